@@ -1,0 +1,39 @@
+name: tabletdb
+channels:
+  - conda-forge
+dependencies:
+  # Toolchain
+  - gxx_linux-64=15
+  - cmake>=3.28
+  - ninja
+  - mold
+  - ccache
+  - pkg-config
+  - clang-tools=22
+  # Libraries
+  - libboost-devel=1.91
+  - liburing
+  - fmt
+  - spdlog>=1.15
+  - cli11
+  - yaml-cpp
+  - zstd
+  - lz4-c
+  - xxhash
+  - mimalloc
+  - openssl
+  - libcurl
+  - pugixml
+  - gtest
+  - gmock
+  - benchmark
+  # Servers for local clusters, the demo and the tests
+  - etcd=3.4
+  - minio-server
+  # Tests and tools
+  - python=3.12
+  - pytest
+  - pytest-xdist
+  - cassandra-driver
+  - ruff
+  - mypy

@@ -1,0 +1,1 @@
+add_module(backup tabletdb_replica pugixml::pugixml)

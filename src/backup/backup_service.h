@@ -1,0 +1,45 @@
+// Backup and restore on one shard: captures and uploads its files, and imports files into its replicas.
+#pragma once
+
+#include "backup/backup_messages.h"
+#include "replica/replica_service.h"
+#include "runtime/http_client.h"
+#include "topology/leader_election.h"
+
+namespace tabletdb::backup {
+
+// Counters are since the start of the process.
+struct UploadStatistics {
+  std::uint64_t pending_file_count = 0;
+  std::uint64_t pending_bytes = 0;
+  std::uint64_t uploaded_file_count = 0;
+  std::uint64_t uploaded_bytes = 0;
+  std::uint64_t uploaded_cleaned_up_file_count = 0;
+  Duration max_release_delay{};  // From the verified end of an upload until its pin is released.
+};
+
+// How a shard reaches object stores.
+struct StoreAccess {
+  HttpClient* http_client = nullptr;  // Null in the simulator.
+  std::optional<AwsCredentials> s3_credentials;
+  // Holds directory locations. The simulator passes one that all machines share.
+  FileSystem* file_system = nullptr;
+};
+
+class BackupService {
+ public:
+  // Registers the RPC handlers. `election` is set on shard 0, which also serves the operator's calls and,
+  // while its node leads, drives the jobs.
+  BackupService(Runtime& runtime, storage::ShardStorage& storage, replica::ReplicaService& replicas,
+                topology::Catalog& catalog, rpc::RpcService& rpc, StoreAccess store_access,
+                topology::LeaderElection* election);
+  ~BackupService();
+
+  void start();
+  // REQUIRES: RpcNode::close() has completed.
+  Task<> close();
+
+  [[nodiscard]] UploadStatistics get_statistics() const;
+};
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,1 @@
+add_module(balancer tabletdb_topology tabletdb_rpc)

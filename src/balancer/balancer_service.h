@@ -1,0 +1,35 @@
+// Polls the load of every shard, runs the planner and commits its moves and splits. Runs on shard 0 of every
+// node, and acts only while that node leads; every change is a compare-and-swap, so a second leader is safe.
+#pragma once
+
+#include "rpc/rpc_service.h"
+#include "topology/catalog.h"
+#include "topology/leader_election.h"
+
+namespace tabletdb::balancer {
+
+struct BalancerStatus {
+  bool is_leader = false;  // The other fields are set only on the leader.
+  // With loads polled after the request arrived, no move or split is in flight or worth planning.
+  bool is_settled = false;
+  std::string waiting_for;  // Why it is not settled, for an operator.
+};
+
+// Served on shard 0.
+struct BalancerStatusRequest {
+  static constexpr std::string_view verb = "balancer.get_status";
+  using Response = BalancerStatus;
+};
+
+class BalancerService {
+ public:
+  // Registers the RPC handler.
+  BalancerService(Runtime& runtime, topology::Catalog& catalog, rpc::RpcService& rpc,
+                  topology::LeaderElection& election);
+  ~BalancerService();
+
+  void start();
+  Task<> close();
+};
+
+}  // namespace tabletdb::balancer

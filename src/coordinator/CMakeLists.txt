@@ -1,0 +1,1 @@
+add_module(coordinator tabletdb_topology tabletdb_rpc)

@@ -1,0 +1,1 @@
+add_module(cql tabletdb_coordinator OpenSSL::Crypto)

@@ -1,0 +1,1 @@
+add_module(model tabletdb_base)

@@ -1,0 +1,60 @@
+// CQL types. A value is always held in its native protocol v4 serialization.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace tabletdb {
+
+// The values are the type ids of the native protocol.
+enum class TypeKind : std::uint16_t {
+  ascii = 0x01,
+  bigint = 0x02,
+  blob = 0x03,
+  boolean = 0x04,
+  decimal = 0x06,
+  float64 = 0x07,
+  float32 = 0x08,
+  int32 = 0x09,
+  timestamp = 0x0B,
+  uuid = 0x0C,
+  text = 0x0D,
+  varint = 0x0E,
+  timeuuid = 0x0F,
+  inet = 0x10,
+  date = 0x11,
+  time = 0x12,
+  smallint = 0x13,
+  tinyint = 0x14,
+  duration = 0x15,
+  list = 0x20,
+  map = 0x21,
+  set = 0x22,
+  user_defined = 0x30,
+  tuple = 0x31,
+};
+
+struct DataType {
+  TypeKind kind = TypeKind::blob;
+  std::vector<DataType> parameters;  // Element, key and value, or field types.
+  bool is_frozen = false;
+  std::string keyspace;  // These three are set for a user-defined type.
+  std::string name;
+  std::vector<std::string> field_names;
+
+  // True if the value is stored as one cell for each element or field.
+  [[nodiscard]] bool is_multi_cell() const;
+
+  friend bool operator==(const DataType&, const DataType&) = default;
+};
+
+// CQL syntax, as in system_schema.columns: "frozen<map<text, int>>".
+[[nodiscard]] std::string format_as(const DataType& type);
+
+// Checks size, UTF-8 and element structure. The `invalid_argument` message names the type and the cause.
+[[nodiscard]] Result<> validate_value(const DataType& type, BytesView value);
+
+}  // namespace tabletdb

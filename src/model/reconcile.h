@@ -1,0 +1,29 @@
+// Last-write-wins reconciliation with Cassandra's tie rules. Pure functions.
+#pragma once
+
+#include "model/partition.h"
+
+namespace tabletdb {
+
+// Establishes the ordering invariants of Partition: sorts, and merges duplicates and overlapping ranges.
+void normalize_partition(Partition& partition);
+
+// Adds `source` to `target`, and drops the data that a tombstone of either hides. The result does not
+// depend on the order of merges. REQUIRES: both are normalized and have the same key.
+void merge_partition(Partition& target, Partition source);
+
+// Returns what `replica` lacks of `merged`: empty if merging `merged` into it would add nothing that matters
+// at time `now` or later. REQUIRES: `replica` was merged into `merged`.
+[[nodiscard]] Partition compute_difference(const Partition& merged, const Partition& replica,
+                                           WallSeconds now);
+
+// Keeps only what a client sees at `now`: no tombstones, hidden or expired data, or rows without live data.
+void remove_dead_data(Partition& partition, WallSeconds now);
+
+// Keeps the partition tombstone, the static cells, and the rows and range tombstone parts within `range`.
+void clip_partition(Partition& partition, const ClusteringRange& range);
+
+// Approximate size of the keys and values, for limits on pages and batches.
+[[nodiscard]] std::size_t estimate_size(const Partition& partition);
+
+}  // namespace tabletdb

@@ -1,0 +1,69 @@
+// Serves one shard's replicas to coordinators, and keeps them in line with the tablet records: creation,
+// split, moves in and out, and cleanup. Single shard.
+#pragma once
+
+#include "rpc/rpc_service.h"
+#include "storage/shard_storage.h"
+#include "topology/catalog.h"
+#include "topology/replica_messages.h"
+
+namespace tabletdb::replica {
+
+enum class MoveStage : std::uint8_t { streaming, handoff, cleanup, done, aborted };
+
+// An outgoing move, as its source sees it.
+struct MoveReport {
+  MoveId id;
+  TableId table;
+  TabletRange range;
+  NodeId destination_node;
+  ShardIndex destination_shard = 0;
+  MoveStage stage = MoveStage::streaming;
+  std::uint64_t total_bytes = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t forwarded_write_count = 0;
+  WallTime start_time;
+  WallTime commit_time;
+  WallTime end_time;
+  Duration handoff_duration{};
+  Duration compaction_wait{};  // Time spent waiting for cancelled background work to leave the replica.
+  // Work on the moving replica itself that was running when the move began, or began during it.
+  bool overlapped_split_compaction = false;
+  bool overlapped_major_compaction = false;
+  bool overlapped_flush = false;
+  bool overlapped_backup_pin = false;
+  std::vector<FileId> dropped_files;  // By cleanup.
+  std::string abort_reason;
+};
+
+struct ReplicaStatus {
+  std::vector<MoveReport> moves;  // Those in flight, and a bounded number of the most recent others.
+  std::uint64_t incoming_move_count = 0;
+  std::uint64_t pending_cleanup_count = 0;  // Local replicas that the records no longer list.
+};
+
+class ReplicaService {
+ public:
+  // Registers the RPC handlers. Also applies the cluster's compaction and stream throughput limits.
+  ReplicaService(Runtime& runtime, storage::ShardStorage& storage, topology::Catalog& catalog,
+                 rpc::RpcService& rpc);
+  ~ReplicaService();
+
+  // Settles the outgoing moves of the previous run in etcd, then serves.
+  // REQUIRES: the view was refreshed from etcd after this process started, and has this node's record.
+  Task<Result<>> start(std::stop_token stop);
+  // REQUIRES: RpcNode::close() has completed.
+  Task<> close();
+
+  [[nodiscard]] ReplicaStatus get_status() const;
+
+  // The admission check of reads, for backup captures too: waits out a handoff, then returns the replica if
+  // it is serving in the step in which the task completes. Fails with `closed` if the caller must be
+  // redirected.
+  Task<Result<std::shared_ptr<storage::TabletReplica>>> find_serving_replica(TableId table,
+                                                                             topology::ReplicaTarget target,
+                                                                             Token token,
+                                                                             rpc::CallContext context);
+};
+
+}  // namespace tabletdb::replica

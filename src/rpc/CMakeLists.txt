@@ -1,0 +1,1 @@
+add_module(rpc tabletdb_runtime tabletdb_model PkgConfig::libxxhash)

@@ -1,0 +1,40 @@
+// The event loop of one shard, as seen by the code that runs on it.
+// Only post() may be called from another thread.
+#pragma once
+
+#include <compare>
+#include <coroutine>
+#include <cstdint>
+#include <functional>
+
+#include "runtime/clock.h"
+
+namespace tabletdb {
+
+// When the core is saturated, each class that has runnable tasks gets a weighted share of it.
+enum class SchedulingClass : std::uint8_t { foreground, flush, streaming, compaction, backup };
+inline constexpr std::size_t scheduling_class_count = 5;
+
+struct TimerId {
+  TimePoint deadline;
+  std::uint64_t sequence = 0;
+
+  friend auto operator<=>(const TimerId&, const TimerId&) = default;
+};
+
+class Executor : public Clock {
+ public:
+  using Callback = std::move_only_function<void()>;
+
+  // Resumes `coroutine` later, never inside this call. The order within one class is FIFO.
+  virtual void schedule(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) = 0;
+  // Thread-safe. Callbacks from one thread run in the order in which they were posted.
+  virtual void post(Callback callback) = 0;
+  virtual TimerId add_timer(TimePoint deadline, Callback callback) = 0;
+  // Does nothing if the timer has fired.
+  virtual void cancel_timer(TimerId timer) = 0;
+  // True when the running task has used up its time slice.
+  [[nodiscard]] virtual bool should_yield() = 0;
+};
+
+}  // namespace tabletdb

@@ -1,0 +1,68 @@
+// The only way to reach a disk. An instance and its files belong to one shard.
+//
+// Durability follows POSIX: file contents are durable after File::sync(); the creation, link, rename or
+// removal of a name is durable after sync_directory() of its parent.
+// Errors: not_found, already_exists, disk_full (ENOSPC, EDQUOT), otherwise io. Messages name the path.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace tabletdb {
+
+// The destructor closes the descriptor without blocking. REQUIRES: no operation is in flight by then.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer than `size` bytes only at the end of the file.
+  virtual Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) = 0;
+  // Writes all of `bytes`.
+  virtual Task<Result<>> write(std::uint64_t offset, BytesView bytes) = 0;
+  // fdatasync. After a failure the contents are unknown, and a later success proves nothing.
+  virtual Task<Result<>> sync() = 0;
+  // Waits for the descriptor to close, so that the space of an unlinked file is free on return.
+  virtual Task<> close() = 0;
+};
+
+enum class OpenMode : std::uint8_t { read, read_write, create_new };
+
+struct FileStatus {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t inode = 0;
+  std::uint32_t link_count = 0;
+};
+
+struct FileSystemSpace {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t available_bytes = 0;
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Task<Result<std::unique_ptr<File>>> open_file(std::string path, OpenMode mode) = 0;
+  virtual Task<Result<FileStatus>> get_file_status(std::string path) = 0;
+  virtual Task<Result<>> remove_file(std::string path) = 0;
+  // Replaces `new_path` atomically if it exists.
+  virtual Task<Result<>> rename_file(std::string old_path, std::string new_path) = 0;
+  virtual Task<Result<>> link_file(std::string existing_path, std::string new_path) = 0;
+  // Creates the directory and its missing parents durably. Succeeds if it exists.
+  virtual Task<Result<>> create_directories(std::string path) = 0;
+  // Returns the entry names, sorted.
+  virtual Task<Result<std::vector<std::string>>> list_directory(std::string path) = 0;
+  virtual Task<Result<>> sync_directory(std::string path) = 0;
+  virtual Task<Result<FileSystemSpace>> get_space(std::string path) = 0;
+};
+
+Task<Result<Bytes>> read_whole_file(FileSystem& file_system, std::string path);
+// Writes `path`.tmp, syncs it, renames it to `path` and syncs the directory.
+Task<Result<>> write_file_atomically(FileSystem& file_system, std::string path, Bytes contents);
+
+}  // namespace tabletdb

@@ -1,0 +1,47 @@
+// HTTP requests to etcd and S3. May be called from any shard; the caller resumes on its own shard.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <stop_token>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace tabletdb {
+
+struct AwsCredentials {
+  std::string region;
+  std::string access_key_id;
+  std::string secret_access_key;
+};
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string url;
+  std::map<std::string, std::string> headers;
+  Bytes body;
+  Duration timeout = 10s;                        // For the whole exchange; zero means none.
+  std::optional<AwsCredentials> s3_credentials;  // Signs the request with Signature Version 4.
+  // If set, receives the response body piece by piece on the caller's shard, in place of HttpResponse::body.
+  std::function<void(BytesView)> on_body;
+};
+
+struct HttpResponse {
+  int status = 0;
+  std::map<std::string, std::string> headers;  // Names in lower case.
+  Bytes body;
+};
+
+class HttpClient {
+ public:
+  virtual ~HttpClient() = default;
+
+  // Any HTTP status is a success. Fails with `unavailable` (no connection was made), `connection_lost`,
+  // `timeout` or, without delay, `cancelled`.
+  virtual Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) = 0;
+};
+
+}  // namespace tabletdb

@@ -1,0 +1,31 @@
+// The real runtime: one thread with one io_uring event loop for each shard.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "runtime/http_client.h"
+#include "runtime/runtime.h"
+
+namespace tabletdb {
+
+struct RealMachineOptions {
+  std::size_t shard_count = 1;
+  std::vector<int> pinned_cpus;  // Empty, or one CPU number for each shard.
+};
+
+class RealMachine {
+ public:
+  // Starts the threads. Fails with a message that names io_uring if the kernel forbids it.
+  static Result<std::unique_ptr<RealMachine>> create(const RealMachineOptions& options, const Logger& logger);
+  // Stops and joins the threads. REQUIRES: every task has ended.
+  ~RealMachine();
+
+  [[nodiscard]] std::vector<Runtime*> get_runtimes();
+  [[nodiscard]] HttpClient& get_http_client();
+  // Runs the task on a shard and blocks until it ends. REQUIRES: not called from a shard's thread.
+  void run_blocking(std::size_t shard_index, std::function<Task<>()> function);
+};
+
+}  // namespace tabletdb

@@ -1,0 +1,52 @@
+// Calls between shards.
+#pragma once
+
+#include <type_traits>
+
+#include "runtime/task.h"
+
+namespace tabletdb {
+
+namespace detail {
+
+template <typename Function>
+class RemoteCall : public std::suspend_always {
+ public:
+  using Value = std::invoke_result_t<Function&>::Value;
+
+  RemoteCall(Executor& target, Function& function) : target_(target), function_(function) {}
+
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> coroutine) {
+    caller_ = Continuation(coroutine);
+    const TaskContext context{&target_, coroutine.promise().context.scheduling_class};
+    target_.post([this, context] { spawn_detached(context, run()); });
+  }
+  Value await_resume() { return result_.take_value(); }
+
+ private:
+  Task<> run() {
+    if constexpr (std::is_void_v<Value>) {
+      co_await function_();
+    } else {
+      result_.return_value(co_await function_());
+    }
+    caller_.get_executor().post([caller = caller_] { caller.schedule(); });
+  }
+
+  Executor& target_;
+  Function& function_;
+  Continuation caller_;
+  TaskResult<Value> result_;
+};
+
+}  // namespace detail
+
+// Runs the task that `function()` returns on `target`, and resumes the caller on its own shard. The caller
+// is suspended meanwhile, so `function` may refer to its local variables.
+template <typename Function>
+auto run_on(Executor& target, Function function) -> std::invoke_result_t<Function&> {
+  co_return co_await detail::RemoteCall<Function>(target, function);
+}
+
+}  // namespace tabletdb

@@ -1,0 +1,23 @@
+// Everything outside the process that the code of one shard may reach. Production code takes time, disk,
+// network and randomness only from here, so that it also runs in the seeded simulator.
+#pragma once
+
+#include "runtime/executor.h"
+#include "runtime/file_system.h"
+#include "runtime/logger.h"
+#include "runtime/random.h"
+#include "runtime/sync_points.h"
+#include "runtime/transport.h"
+
+namespace tabletdb {
+
+struct Runtime {
+  Executor& executor;  // Also the shard's Clock.
+  FileSystem& file_system;
+  Transport& transport;
+  Random random;
+  Logger logger;
+  SyncPoints sync_points;
+};
+
+}  // namespace tabletdb

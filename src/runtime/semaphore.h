@@ -1,0 +1,42 @@
+// Bounds the units (tasks, bytes) in use at once. Waiters are served in FIFO order. Single shard.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "runtime/condition.h"
+
+namespace tabletdb {
+
+class Semaphore {
+  struct Release {
+    std::size_t unit_count;
+    void operator()(Semaphore* semaphore) const { semaphore->release(unit_count); }
+  };
+
+ public:
+  using Permit = std::unique_ptr<Semaphore, Release>;
+
+  explicit Semaphore(std::size_t capacity) : capacity_(capacity), available_(capacity) {}
+  Semaphore(const Semaphore&) = delete;
+  Semaphore& operator=(const Semaphore&) = delete;
+
+  // A request above the capacity takes the whole capacity.
+  [[nodiscard]] std::optional<Permit> try_acquire(std::size_t unit_count = 1);
+  // Fails with `cancelled` or `timeout`.
+  Task<Result<Permit>> acquire(std::size_t unit_count = 1, std::stop_token stop = {},
+                               TimePoint deadline = no_deadline);
+
+  [[nodiscard]] std::size_t get_available() const { return available_; }
+  [[nodiscard]] std::size_t get_waiter_count() const { return waiters_.size(); }
+
+ private:
+  void release(std::size_t unit_count);
+  void wake_first_waiter();
+
+  std::size_t capacity_;
+  std::size_t available_;
+  std::list<Condition> waiters_;
+};
+
+}  // namespace tabletdb

@@ -1,0 +1,1 @@
+add_module(simulation tabletdb_runtime)

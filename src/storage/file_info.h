@@ -1,0 +1,26 @@
+#pragma once
+
+#include "model/partition.h"
+
+namespace tabletdb::storage {
+
+// What the manifest, a move and a backup know of an SSTable without opening it.
+struct FileInfo {
+  FileId id;
+  FileId run;  // Files with the same run id are disjoint in key order.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t checksum = 0;  // XXH3-64 of the whole file.
+  std::uint64_t row_count = 0;
+  Token first_token = 0;  // Inclusive.
+  Token last_token = 0;
+  Timestamp min_timestamp = 0;
+  Timestamp max_timestamp = 0;
+  // The earliest and the latest expiry or deletion time; WallSeconds::max() stands for data that never
+  // expires.
+  WallSeconds min_expiry_time;
+  WallSeconds max_expiry_time;
+
+  friend bool operator==(const FileInfo&, const FileInfo&) = default;
+};
+
+}  // namespace tabletdb::storage

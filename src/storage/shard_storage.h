@@ -1,0 +1,82 @@
+// The storage engine of one shard: its directory, commit log, manifest, file ledger and tablet replicas.
+// Single shard. Losing a race with a close is ErrorCode::closed, never an assertion.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "storage/disk_budget.h"
+#include "storage/file_ledger.h"
+#include "storage/tablet_replica.h"
+
+namespace tabletdb::storage {
+
+// Every other size derives from these and from the disk capacity.
+struct StorageOptions {
+  std::string directory;  // Of this shard.
+  std::size_t shard_count = 1;
+  std::uint64_t memory_bytes = 512 * mebibyte;  // For this shard's memtables and caches.
+};
+
+struct RemovalReport {
+  Duration drain_duration{};    // From the start of the close until all cancelled work had left the groups.
+  std::vector<FileInfo> files;  // The live set that was dropped.
+};
+
+// Counters are since the start of the process.
+struct StorageStatistics {
+  std::uint64_t log_bytes = 0;  // Segments and manifest.
+  std::uint64_t memtable_bytes = 0;
+  std::uint64_t flush_count = 0;
+  std::uint64_t flushed_bytes = 0;
+  std::uint64_t compaction_count = 0;
+  std::uint64_t compacted_bytes = 0;
+  std::uint64_t cancelled_compaction_count = 0;
+  std::uint64_t running_compaction_count = 0;
+};
+
+class ShardStorage {
+ public:
+  // Recovers: loads the manifest, deletes the files that it does not list, and replays the log.
+  // Every replica starts with compaction paused.
+  static Task<Result<std::unique_ptr<ShardStorage>>> open(Runtime& runtime, DiskBudget& budget,
+                                                          StorageOptions options);
+  // Cancels background work and waits for it; flushes nothing.
+  // REQUIRES: every pin, snapshot, staged file and logged write has been destroyed.
+  Task<> close();
+  ~ShardStorage();
+
+  // Without the replicas that are being removed. Two incarnations can cover one token.
+  [[nodiscard]] std::shared_ptr<TabletReplica> find_replica(IncarnationId incarnation, Token token) const;
+  [[nodiscard]] std::vector<std::shared_ptr<TabletReplica>> list_replicas() const;
+
+  // Durably adds an empty replica, with compaction paused. Concurrent calls share one manifest sync.
+  Task<Result<std::shared_ptr<TabletReplica>>> create_replica(ReplicaDescriptor descriptor);
+  // The close order. Idempotent; needs no flush and no free space. On return the files that nothing else
+  // holds are unlinked and closed.
+  Task<Result<RemovalReport>> remove_replica(std::shared_ptr<TabletReplica> replica);
+  // Durably replaces the replica by two that own its child groups, inherit its state and have
+  // `record_version`. find_replica() returns the parent or a child at every step; a read of the parent that
+  // is in flight completes correctly. REQUIRES: is_split_ready().
+  Task<Result<>> finish_split(std::shared_ptr<TabletReplica> replica, std::uint64_t record_version);
+
+  // The first half of a write: validates `partition` (encode(Partition)), waits for log and memory space,
+  // and returns when the record is durable. TabletReplica::apply() makes it visible. A write that is never
+  // applied can surface on replay. Fails with `disk_full` or `overloaded` before anything is logged.
+  Task<Result<LoggedWrite>> log_write(IncarnationId incarnation, BytesView partition, SpaceClass space_class,
+                                      TimePoint deadline);
+
+  // Reserves the space for an SSTable that is received by a move or a restore.
+  Task<Result<std::unique_ptr<StagedFile>>> stage_file(FileInfo info);
+  // The same by a hard link to `path`, a pinned file of another shard of this node; already finished.
+  Task<Result<std::unique_ptr<StagedFile>>> stage_link(FileInfo info, std::string path);
+
+  [[nodiscard]] FileLedger& get_ledger();
+  [[nodiscard]] DiskBudget& get_budget();
+  [[nodiscard]] StorageStatistics get_statistics() const;
+  // For this shard; 0 means unlimited. Flushes are never throttled.
+  void set_compaction_rate(std::uint64_t bytes_per_second);
+};
+
+}  // namespace tabletdb::storage

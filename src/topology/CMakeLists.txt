@@ -1,0 +1,1 @@
+add_module(topology tabletdb_runtime tabletdb_model Boost::json OpenSSL::Crypto)

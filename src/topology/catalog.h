@@ -1,0 +1,60 @@
+// Every change to the records, each as a compare-and-swap. What a call writes or reads is applied to the
+// shard's TopologyView before it returns. Single shard.
+#pragma once
+
+#include <functional>
+
+#include "runtime/runtime.h"
+#include "topology/metadata_store.h"
+#include "topology/topology_view.h"
+
+namespace tabletdb::topology {
+
+// The parent is replaced by the children if there are two replacements.
+struct TabletChange {
+  TabletRecord expected;
+  std::vector<TabletRecord> replacements;  // The catalog sets their versions.
+};
+
+class Catalog {
+ public:
+  Catalog(Runtime& runtime, MetadataStore& store, TopologyView& view);
+
+  [[nodiscard]] TopologyView& get_view();
+  [[nodiscard]] MetadataStore& get_store();
+
+  // Reads all records linearizably.
+  Task<Result<>> refresh(std::stop_token stop);
+  // Reads the cluster, node, keyspace and table records linearizably; cheap with many tablets.
+  Task<Result<>> refresh_schema(std::stop_token stop);
+  // Reads linearizably the tablet records that now cover `range`.
+  Task<Result<>> refresh_tablets(TableId table, TabletRange range, std::stop_token stop);
+
+  // Creates the cluster record unless one exists, and returns the stored one.
+  Task<Result<ClusterRecord>> initialize_cluster(std::string name, std::stop_token stop);
+  // The update functions are called again after a conflict; their error ends the call.
+  Task<Result<>> update_cluster(std::function<Result<>(ClusterRecord&)> update, std::stop_token stop);
+  // Adds or updates the node. Fails if another node has its name or address.
+  Task<Result<>> register_node(NodeRecord node, std::stop_token stop);
+
+  // Fail with `already_exists`, `not_found` or `invalid_argument`, and a message fit for a CQL client.
+  Task<Result<>> create_keyspace(KeyspaceRecord keyspace, std::stop_token stop);
+  Task<Result<>> update_keyspace(std::string name, std::function<Result<>(KeyspaceRecord&)> update,
+                                 std::stop_token stop);
+  // Also drops its tables.
+  Task<Result<>> drop_keyspace(std::string name, std::stop_token stop);
+  // Assigns the table id and places the tablets: `ranges` if given, which must tile the ring.
+  // A restoring table reserves its name.
+  Task<Result<TableId>> create_table(TableSchema schema, TableState state, std::vector<TabletRange> ranges,
+                                     std::stop_token stop);
+  Task<Result<>> update_table(TableId table, std::function<Result<>(TableRecord&)> update,
+                              std::stop_token stop);
+  Task<Result<>> drop_table(TableId table, std::stop_token stop);
+
+  // One transaction; fails with `conflict` if any expected record is not current, or its table is dropped.
+  // REQUIRES: at most max_tablet_change_count changes.
+  static constexpr std::size_t max_tablet_change_count = 40;
+  Task<Result<>> change_tablets(std::vector<TabletChange> changes, std::stop_token stop);
+};
+
+}  // namespace tabletdb::topology

@@ -1,0 +1,110 @@
+// The records that etcd holds. Each has its own version, which grows with every change; a node acts only on
+// a strictly newer record, never on the absence of one.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "model/schema.h"
+#include "model/shard_address.h"
+#include "model/token.h"
+
+namespace tabletdb::topology {
+
+using RecordVersion = std::uint64_t;
+
+// Throughput limits are for each node, and 0 means unlimited.
+struct ClusterRecord {
+  RecordVersion version = 0;
+  ClusterId id;
+  std::string name;
+  bool is_balancer_paused = false;  // No new moves are planned; splits go on.
+  std::uint64_t compaction_bytes_per_second = 0;
+  std::uint64_t stream_bytes_per_second = 0;
+  std::uint64_t upload_bytes_per_second = 0;
+
+  friend bool operator==(const ClusterRecord&, const ClusterRecord&) = default;
+};
+
+struct NodeRecord {
+  RecordVersion version = 0;
+  NodeId id;
+  std::string name;
+  std::string host;
+  std::uint16_t rpc_port = 0;
+  std::uint16_t cql_port = 0;
+  std::uint16_t admin_port = 0;
+  std::string rack;
+  ShardIndex shard_count = 0;
+  std::uint64_t capacity_bytes = 0;
+
+  [[nodiscard]] ShardAddress get_address(ShardIndex shard) const { return {id, {host, rpc_port}, shard}; }
+  friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
+};
+
+inline constexpr std::uint32_t max_replication_factor = 5;
+inline constexpr std::string_view datacenter_name = "datacenter1";
+
+struct KeyspaceRecord {
+  RecordVersion version = 0;
+  std::string name;
+  std::uint32_t replication_factor = 0;
+  std::map<std::string, std::string> replication;  // As system_schema.keyspaces shows it.
+  std::map<std::string, DataType> user_types;
+  bool is_dropped = false;
+
+  friend bool operator==(const KeyspaceRecord&, const KeyspaceRecord&) = default;
+};
+
+enum class TableState : std::uint8_t {
+  restoring,  // Has replicas, but no client sees it, and its tablets neither move nor split.
+  serving,
+  dropped,  // The explicit marker on which replicas delete their data.
+};
+
+// The commit point of a table: tablet records without it are ignored.
+struct TableRecord {
+  RecordVersion version = 0;
+  TableState state = TableState::serving;
+  TableSchema schema;
+
+  friend bool operator==(const TableRecord&, const TableRecord&) = default;
+};
+
+struct ReplicaLocation {
+  NodeId node;
+  ShardIndex shard = 0;
+  IncarnationId incarnation;
+
+  friend bool operator==(const ReplicaLocation&, const ReplicaLocation&) = default;
+};
+
+// The balancer adds a move. The source commits it by replacing its own slot with the destination; anyone
+// aborts it by removing it. Both are a compare-and-swap on the tablet record, so exactly one happens.
+struct Move {
+  MoveId id;
+  std::uint8_t slot = 0;  // Index of the source in TabletRecord::replicas.
+  ReplicaLocation destination;
+
+  friend bool operator==(const Move&, const Move&) = default;
+};
+
+struct TabletRecord {
+  // Grows along the history of every token: the children of a split have a greater version than the parent.
+  RecordVersion version = 0;
+  TableId table;
+  TabletRange range;
+  // One vote for each slot. Moves and splits keep the slot order.
+  std::vector<ReplicaLocation> replicas;
+  std::optional<Move> move;
+  bool is_splitting = false;
+  // Every replica has every tombstone that was deleted, and every cell that expired, before this time.
+  WallSeconds purge_horizon;
+
+  friend bool operator==(const TabletRecord&, const TabletRecord&) = default;
+};
+
+}  // namespace tabletdb::topology

@@ -1,0 +1,87 @@
+// The calls that replicas serve for coordinators and the balancer.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/read_command.h"
+#include "topology/records.h"
+
+namespace tabletdb::topology {
+
+// The replica that the sender's tablet record names. The receiver serves the request only if that
+// incarnation covers the token, is serving, and `version` is not below its fence. Only committed replicas
+// are ever named, so a request also tells the destination of a move that the move has committed.
+struct ReplicaTarget {
+  IncarnationId incarnation;
+  RecordVersion version = 0;
+};
+
+// The request was not served. The sender applies `tablet` to its view and retries.
+struct Redirect {
+  std::optional<TabletRecord> tablet;  // The receiver's record for the token, if newer than the sender's.
+};
+
+struct WriteResponse {
+  std::optional<Redirect> redirect;  // Absent: the write is durable and visible.
+};
+
+// Fails with `disk_full` or `overloaded` if nothing was written, and `not_found` if the table is dropped.
+struct WriteRequest {
+  static constexpr std::string_view verb = "replica.write";
+  using Response = WriteResponse;
+
+  TableId table;
+  ReplicaTarget target;
+  Token token = 0;
+  bool is_repair = false;  // May use the disk space that client writes may not.
+  Bytes partition;         // encode(Partition); logged and forwarded as is.
+};
+
+struct ReadResponse {
+  std::optional<Redirect> redirect;
+  ReadResult result;  // With tombstones. A replica that ends before last_token stops at its own last token.
+};
+
+// Served by the replica that covers command.get_start_token().
+struct ReadRequest {
+  static constexpr std::string_view verb = "replica.read";
+  using Response = ReadResponse;
+
+  ReplicaTarget target;
+  ReadCommand command;
+};
+
+// Durably raises the fence of the replica that covers `range` to target.version. On success no write that
+// names an older version is applied later, not even by log replay. Redirects if the replica has split.
+struct FenceRequest {
+  static constexpr std::string_view verb = "replica.fence";
+  using Response = WriteResponse;
+
+  TableId table;
+  ReplicaTarget target;
+  TabletRange range;
+};
+
+struct ReplicaLoad {
+  TableId table;
+  TabletRange range;
+  IncarnationId incarnation;
+  std::uint64_t live_bytes = 0;  // Files in the live set, and memtables.
+  bool is_split_ready = false;   // Durably, and with the split decision of this range.
+};
+
+struct ShardLoad {
+  // Of the whole node: all bytes on the file system and reserved, and the level up to which moves may fill
+  // it.
+  std::uint64_t node_used_bytes = 0;
+  std::uint64_t node_stream_limit_bytes = 0;
+  std::vector<ReplicaLoad> replicas;  // Also incoming and leaving ones.
+};
+
+struct LoadRequest {
+  static constexpr std::string_view verb = "replica.get_load";
+  using Response = ShardLoad;
+};
+
+}  // namespace tabletdb::topology

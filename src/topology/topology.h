@@ -1,0 +1,53 @@
+// An immutable snapshot of all records. Updates copy with structural sharing, so a long operation keeps its
+// snapshot and blocks nobody. Safe to share between shards.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "topology/records.h"
+
+namespace tabletdb::topology {
+
+using TabletPointer = std::shared_ptr<const TabletRecord>;
+using TablePointer = std::shared_ptr<const TableRecord>;
+
+// A batch of records. One that is not newer than the known record is ignored.
+struct TopologyUpdate {
+  std::optional<ClusterRecord> cluster;
+  std::vector<NodeRecord> nodes;
+  std::vector<KeyspaceRecord> keyspaces;
+  std::vector<TablePointer> tables;
+  std::vector<TabletPointer> tablets;
+};
+
+// Returned raw pointers and references live as long as the snapshot; a null pointer means not found.
+class Topology {
+ public:
+  [[nodiscard]] const ClusterRecord& get_cluster() const;
+  [[nodiscard]] const std::map<NodeId, NodeRecord>& get_nodes() const;
+  [[nodiscard]] const NodeRecord* find_node(NodeId node) const;
+  [[nodiscard]] std::optional<ShardAddress> find_address(const ReplicaLocation& replica) const;
+
+  // Without dropped keyspaces.
+  [[nodiscard]] std::vector<const KeyspaceRecord*> list_keyspaces() const;
+  [[nodiscard]] const KeyspaceRecord* find_keyspace(std::string_view name) const;
+
+  // In any state, also dropped.
+  [[nodiscard]] const std::map<TableId, TablePointer>& get_tables() const;
+  [[nodiscard]] TablePointer find_table(TableId table) const;
+  // Only a serving table.
+  [[nodiscard]] TablePointer find_table(std::string_view keyspace, std::string_view name) const;
+
+  // The newest known record that covers `token`.
+  [[nodiscard]] TabletPointer find_tablet(TableId table, Token token) const;
+  // The records that are the newest for some token of `range`, in token order. They are disjoint, except
+  // briefly after one child of a split was learned from a peer: its parent is then listed too.
+  [[nodiscard]] std::vector<TabletPointer> list_tablets(TableId table, TabletRange range = {}) const;
+
+  // A 16-byte digest of the keyspaces and serving tables; tablets do not affect it.
+  [[nodiscard]] const Bytes& get_schema_version() const;
+};
+
+}  // namespace tabletdb::topology
