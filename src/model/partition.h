@@ -51,6 +51,8 @@ enum class CellKind : std::uint8_t {
   deleted,
   // Has an empty path, and hides the cells of its multi-cell column whose timestamp is at most its own.
   collection_deleted,
+  // An expiring cell whose value compaction has dropped. It is dead also for a reader whose clock is behind.
+  expired,
 };
 
 struct Cell {

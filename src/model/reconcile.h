@@ -6,6 +6,7 @@
 namespace tabletdb {
 
 // Establishes the ordering invariants of Partition: sorts, and merges duplicates and overlapping ranges.
+// Also drops empty rows and the data that the partition's own tombstones hide.
 void normalize_partition(Partition& partition);
 
 // Adds `source` to `target`, and drops the data that a tombstone of either hides. The result does not
@@ -19,6 +20,18 @@ void merge_partition(Partition& target, Partition source);
 
 // Keeps only what a client sees at `now`: no tombstones, hidden or expired data, or rows without live data.
 void remove_dead_data(Partition& partition, WallSeconds now);
+
+struct PurgeLimits {
+  WallSeconds now;
+  WallSeconds purge_horizon;  // The default purges nothing.
+  // The least timestamp of any data outside the compaction that may belong to the same partition.
+  Timestamp min_overlapping_timestamp = std::numeric_limits<Timestamp>::max();
+};
+
+// For compaction. Turns the cells that are expired at `now` into CellKind::expired, without a value. Removes
+// the tombstones and expired data whose deletion or expiry time is before `purge_horizon` and whose timestamp
+// is below `min_overlapping_timestamp`. The result can be empty. REQUIRES: `partition` is normalized.
+void compact_partition(Partition& partition, const PurgeLimits& limits);
 
 // Keeps the partition tombstone, the static cells, and the rows and range tombstone parts within `range`.
 void clip_partition(Partition& partition, const ClusteringRange& range);

@@ -1,0 +1,38 @@
+// The sorted, in-memory writes of one compaction group. Rows stay encoded in an arena, which is freed only
+// with the memtable. Single shard.
+#pragma once
+
+#include <memory>
+
+#include "storage/partition_stream.h"
+
+namespace tabletdb::storage {
+
+// REQUIRES: owned by a shared_ptr.
+class Memtable : public std::enable_shared_from_this<Memtable> {
+ public:
+  Memtable();
+  ~Memtable();
+
+  // An empty partition is ignored. REQUIRES: `partition` has the ordering invariants of Partition.
+  void apply(const Partition& partition);
+
+  [[nodiscard]] bool is_empty() const;
+  // Includes overwritten data. Never decreases.
+  [[nodiscard]] std::size_t get_memory_bytes() const;
+  // The size of the data before compression. The SSTable is usually smaller, but this is not a limit.
+  [[nodiscard]] std::uint64_t estimate_disk_bytes() const;
+
+  // Inclusive bounds of everything applied, tombstones included. An empty memtable returns the greatest
+  // value as its first or minimum, and the least value as its last or maximum.
+  [[nodiscard]] Token get_first_token() const;
+  [[nodiscard]] Token get_last_token() const;
+  [[nodiscard]] Timestamp get_min_timestamp() const;
+  [[nodiscard]] Timestamp get_max_timestamp() const;
+
+  // The stream keeps the memtable alive. It yields every write applied before this call, and may yield later
+  // ones, or parts of them.
+  [[nodiscard]] std::unique_ptr<PartitionStream> create_stream(ReadCommand command) const;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,46 @@
+// Reads the SSTables of one shard. It holds nothing for a file except entries of one bounded LRU cache of
+// index nodes, filters and decoded blocks, which are loaded on demand. Single shard.
+#pragma once
+
+#include <memory>
+
+#include "storage/file_info.h"
+#include "storage/partition_stream.h"
+
+namespace tabletdb::storage {
+
+// The contents of one SSTable. The implementation owns the descriptor and the pin.
+class ByteSource {
+ public:
+  virtual ~ByteSource() = default;
+
+  // Returns fewer than `size` bytes only at the end of the file. One stream has one read in flight at most.
+  virtual Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) = 0;
+};
+
+enum class CachePolicy : std::uint8_t {
+  use,
+  bypass,  // For compaction and other bulk scans: neither reads nor fills the cache, and reads further ahead.
+};
+
+class SectionCache;
+
+class SSTableReader {
+ public:
+  explicit SSTableReader(std::size_t cache_capacity_bytes);
+
+  // Does no I/O; a stream that is served from the cache never calls `source`. The stream may outlive this
+  // reader. It fails with the errors of `source`, with `corruption` if the bytes that it needs are damaged
+  // or missing, and with `unsupported` for another format version.
+  [[nodiscard]] std::unique_ptr<PartitionStream> create_stream(std::shared_ptr<ByteSource> source,
+                                                               const FileInfo& file, ReadCommand command,
+                                                               CachePolicy cache_policy = CachePolicy::use);
+
+  // The entries of a deleted file need no removal: they age out.
+  [[nodiscard]] std::size_t get_cached_bytes() const;
+
+ private:
+  std::shared_ptr<SectionCache> cache_;
+};
+
+}  // namespace tabletdb::storage

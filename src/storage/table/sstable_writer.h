@@ -1,0 +1,45 @@
+// Encodes one SSTable (docs/sstable-format.md). It does no I/O: the caller takes the finished bytes,
+// reserves space for them and appends them to the file. Single shard.
+#pragma once
+
+#include <memory>
+
+#include "storage/file_info.h"
+#include "storage/partition_stream.h"
+
+namespace tabletdb::storage {
+
+struct FinishedSSTable {
+  Bytes tail;  // All bytes that take_output() has not returned.
+  FileInfo info;
+};
+
+class SSTableWriter {
+ public:
+  SSTableWriter(FileId id, FileId run);
+  SSTableWriter(SSTableWriter&&) noexcept;
+  SSTableWriter& operator=(SSTableWriter&&) noexcept;
+  ~SSTableWriter();
+
+  // A chunk without data is ignored. A file may start or end at any chunk, also within a partition.
+  // REQUIRES: the chunks are in the order of a forward stream.
+  void add_chunk(const PartitionChunk& chunk);
+
+  // True until a chunk with data has been added.
+  [[nodiscard]] bool is_empty() const;
+  // The bytes encoded so far, taken or not. It lags by the open block and the index.
+  [[nodiscard]] std::uint64_t get_size_bytes() const;
+  // The size of what take_output() would return.
+  [[nodiscard]] std::size_t get_output_bytes() const;
+  // Returns the next bytes of the file; there may be none.
+  [[nodiscard]] Bytes take_output();
+
+  // REQUIRES: not is_empty(); called once, as the last call.
+  [[nodiscard]] FinishedSSTable finish();
+
+ private:
+  class Encoder;
+  std::unique_ptr<Encoder> encoder_;
+};
+
+}  // namespace tabletdb::storage
