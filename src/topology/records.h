@@ -103,6 +103,8 @@ struct TabletRecord {
   bool is_splitting = false;
   // Every replica has every tombstone that was deleted, and every cell that expired, before this time.
   WallSeconds purge_horizon;
+  // The horizon of the newest repair that has begun. Coordinators write no earlier deletion or expiry time.
+  WallSeconds next_purge_horizon;
 
   friend bool operator==(const TabletRecord&, const TabletRecord&) = default;
 };

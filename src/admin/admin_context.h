@@ -1,0 +1,16 @@
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "topology/catalog.h"
+
+namespace tabletdb::admin {
+
+// The services of shard 0 that operator commands use.
+struct AdminContext {
+  Runtime& runtime;
+  topology::Catalog& catalog;
+  rpc::RpcService& rpc;
+  coordinator::Coordinator& coordinator;
+};
+
+}  // namespace tabletdb::admin

@@ -1,0 +1,26 @@
+// The admin HTTP API: `POST /v1/<command>` with a JSON object of arguments returns a JSON object. Runs on
+// shard 0 of every node.
+#pragma once
+
+#include "admin/admin_context.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::admin {
+
+class AdminServer {
+ public:
+  explicit AdminServer(AdminContext context);
+
+  Result<> start(const Endpoint& endpoint);
+  Task<> close();
+
+ private:
+  Task<> accept_connections();
+  Task<> serve_connection(std::unique_ptr<Connection> connection);
+
+  AdminContext context_;
+  std::unique_ptr<Listener> listener_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::admin

@@ -1,0 +1,67 @@
+// The part of the operator interface that runs on every shard: reports and maintenance of its replicas.
+#pragma once
+
+#include "backup/backup_service.h"
+#include "replica/replica_service.h"
+
+namespace tabletdb::admin {
+
+// Summed over the shards of a node.
+struct ReplicaCounts {
+  std::uint64_t replica_count = 0;
+  std::uint64_t live_bytes = 0;
+  std::uint64_t incoming_move_count = 0;
+  std::uint64_t outgoing_move_count = 0;
+  std::uint64_t pending_cleanup_count = 0;
+  std::uint64_t running_compaction_count = 0;
+  std::uint64_t pending_major_compaction_count = 0;
+};
+
+struct ShardStatus {
+  std::uint64_t node_used_bytes = 0;
+  ReplicaCounts counts;
+  storage::SpaceUsage space;
+  storage::StorageStatistics storage;
+  backup::UploadStatistics uploads;
+};
+
+struct ShardStatusRequest {
+  static constexpr std::string_view verb = "admin.get_status";
+  using Response = ShardStatus;
+};
+
+struct ListMovesRequest {
+  static constexpr std::string_view verb = "admin.list_moves";
+  using Response = std::vector<replica::MoveReport>;
+};
+
+enum class Maintenance : std::uint8_t {
+  flush,
+  request_major_compaction,
+  count_pending_major_compactions,
+};
+
+struct MaintenanceRequest {
+  static constexpr std::string_view verb = "admin.run_maintenance";
+  using Response = std::uint64_t;  // The number of replicas.
+
+  Maintenance operation = Maintenance::flush;
+  std::vector<TableId> tables;
+};
+
+class ShardService {
+ public:
+  // Registers the RPC handlers.
+  ShardService(storage::ShardStorage& storage, replica::ReplicaService& replicas, backup::BackupService& backup,
+               rpc::RpcService& rpc);
+
+ private:
+  [[nodiscard]] ShardStatus get_status() const;
+  Task<Result<std::uint64_t>> run_maintenance(MaintenanceRequest request, std::stop_token stop);
+
+  storage::ShardStorage& storage_;
+  replica::ReplicaService& replicas_;
+  backup::BackupService& backup_;
+};
+
+}  // namespace tabletdb::admin

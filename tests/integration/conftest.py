@@ -1,0 +1,71 @@
+"""Fixtures that start real clusters. TABLETDB_BINARY selects the build."""
+
+import contextlib
+import shutil
+import uuid
+
+import pytest
+from cassandra.cluster import Cluster
+
+from tools.local_cluster import LocalCluster
+
+
+@contextlib.contextmanager
+def run_checked_cluster(directory, environment=None, **options):
+    """Fails the test if a node aborted or a sanitizer reported an error. Keeps only the logs."""
+    with LocalCluster(directory, environment) as cluster:
+        yield cluster.start(**options)
+    for node in cluster.get_nodes():
+        shutil.rmtree(node.data_directory, ignore_errors=True)
+    shutil.rmtree(directory / "etcd")
+    assert cluster.find_crash_reports() == []
+
+
+@contextlib.contextmanager
+def open_session(cluster):
+    nodes = cluster.get_nodes()
+    with Cluster([node.host for node in nodes], port=nodes[0].cql_port) as driver:
+        yield driver.connect()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Three nodes, shared by the tests that do not change the topology."""
+    with run_checked_cluster(tmp_path_factory.mktemp("cluster"), disk_capacity="2GiB") as shared_cluster:
+        yield shared_cluster
+
+
+@pytest.fixture(scope="session")
+def session(cluster):
+    """The stock driver with default settings."""
+    with open_session(cluster) as shared_session:
+        yield shared_session
+
+
+@pytest.fixture
+def keyspace(session):
+    """The name of a new keyspace with RF 3, which is the session's current keyspace."""
+    name = f"test_{uuid.uuid4().hex}"
+    session.execute(
+        f"CREATE KEYSPACE {name} WITH replication = {{'class': 'SimpleStrategy', 'replication_factor': 3}}"
+    )
+    session.set_keyspace(name)
+    yield name
+    session.set_keyspace("system")
+    session.execute(f"DROP KEYSPACE IF EXISTS {name}")
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """start_cluster(node_count=, shard_count=, disk_capacity=, environment=) starts a private cluster."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(
+            run_checked_cluster(tmp_path_factory.mktemp("cluster"), **options)
+        )
+
+
+@pytest.fixture
+def connect():
+    """connect(cluster) returns a driver session that is closed after the test."""
+    with contextlib.ExitStack() as stack:
+        yield lambda cluster: stack.enter_context(open_session(cluster))

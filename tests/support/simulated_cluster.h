@@ -1,0 +1,138 @@
+// Whole nodes (server::Node) on the simulator, with a simulated etcd and a shared directory for backups.
+// The methods that do not return a Task run the simulation and must be called from outside it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "server/node.h"
+#include "simulation/simulation.h"
+#include "topology/simulated_metadata_store.h"
+
+namespace tabletdb::test {
+
+struct ClusterOptions {
+  std::uint64_t seed = 1;
+  std::size_t node_count = 3;
+  std::size_t shard_count = 2;
+  std::uint64_t disk_capacity_bytes = 64 * mebibyte;
+  std::uint64_t shard_memory_bytes = 32 * mebibyte;
+  std::size_t rack_count = 1;  // Node i is in rack i % rack_count.
+  // While paused, the balancer plans no moves; it still starts and finishes splits.
+  bool is_balancer_paused = true;
+};
+
+// Returns the value, or aborts the test program with the error's message.
+template <typename T, typename E>
+T require(std::expected<T, E> result);
+
+// The table that the tests use: (key bigint, position bigint, value blob, PRIMARY KEY (key, position)).
+[[nodiscard]] TableSchema make_test_schema(std::string keyspace, std::string name);
+[[nodiscard]] Partition make_row_write(const TableSchema& schema, std::int64_t key, std::int64_t position,
+                                       Bytes value, Timestamp timestamp);
+[[nodiscard]] PartitionKey make_partition_key(std::int64_t key);
+
+// The live rows of that table: (key, position) to value.
+using RowMap = std::map<std::pair<std::int64_t, std::int64_t>, Bytes>;
+
+class SimulatedCluster {
+ public:
+  static constexpr std::string_view data_directory = "/data";  // Shard s uses /data/shard-s.
+  static constexpr std::string_view backup_disk_name = "backup-store";
+
+  // Returns when every node serves and knows every other node.
+  explicit SimulatedCluster(ClusterOptions options = {});
+  // Releases all sync points and closes the nodes.
+  ~SimulatedCluster();
+
+  [[nodiscard]] simulation::Simulation& get_simulation() { return simulation_; }
+  [[nodiscard]] topology::SimulatedMetadataServer& get_metadata_server() { return metadata_server_; }
+  [[nodiscard]] std::size_t get_node_count() const { return machines_.size(); }
+  [[nodiscard]] static std::string get_host(std::size_t node_index);
+  [[nodiscard]] NodeId get_node_id(std::size_t node_index) const;
+  [[nodiscard]] std::size_t get_node_index(NodeId node) const;
+  [[nodiscard]] simulation::SimulatedDisk& get_disk(std::size_t node_index);
+  // Of the node's newest process.
+  [[nodiscard]] simulation::SimulatedProcess& get_process(std::size_t node_index);
+  // REQUIRES: is_serving(node_index). After a crash the old objects stay valid, and their calls fail.
+  [[nodiscard]] server::Shard& get_shard(std::size_t node_index, std::size_t shard_index = 0);
+  [[nodiscard]] server::Shard& get_shard(const topology::ReplicaLocation& replica);
+  [[nodiscard]] bool is_serving(std::size_t node_index) const;
+
+  // These three do not run the simulation, so a simulated task may call them.
+  std::size_t begin_add_node();
+  void begin_restart_node(std::size_t node_index);
+  // A power loss. The old process closes in isolation.
+  void crash_node(std::size_t node_index);
+
+  std::size_t add_node();
+  // Crashes the node unless it is down, and returns when it serves again.
+  void restart_node(std::size_t node_index);
+  void set_metadata_reachable(std::size_t node_index, bool is_reachable);
+
+  // Runs `function(shard)`, which returns a Task, on that shard and returns its value.
+  template <typename Function>
+  auto run_on_shard(server::Shard& shard, Function function) {
+    return simulation_.run(shard.runtime.executor, [&] { return function(shard); });
+  }
+  // The same on shard 0 of the first serving node.
+  template <typename Function>
+  auto run(Function function) {
+    return run_on_shard(get_serving_shard(), std::move(function));
+  }
+
+  // Creates the keyspace "test_rf<replication_factor>" if needed. Returns when every node knows the table.
+  TableSchema create_table(std::string name, std::uint32_t replication_factor, std::uint32_t tablet_count,
+                           TableOptions options = {});
+  void update_cluster(const std::function<void(topology::ClusterRecord&)>& update);
+  // Read linearizably.
+  [[nodiscard]] std::vector<topology::TabletRecord> list_tablets(TableId table);
+  // These commit the decision and do not wait for the work.
+  MoveId begin_move(TableId table, TabletRange range, std::size_t slot, std::size_t node_index,
+                    ShardIndex shard_index = 0);
+  void begin_split(TableId table, TabletRange range);
+  // Returns false if a tablet still moves or splits, a cleanup is pending, or the balancer has work.
+  [[nodiscard]] bool run_until_settled(Duration timeout = 120s);
+
+  // At QUORUM through the first serving node; a failure aborts the test program.
+  void write_rows(const TableSchema& schema, const RowMap& rows);
+  [[nodiscard]] RowMap read_all_rows(const TableSchema& schema);
+
+ private:
+  struct Incarnation;
+  struct Machine;
+
+  server::Shard& get_serving_shard();
+  void change_tablet(TableId table, TabletRange range,
+                     const std::function<void(topology::TabletRecord&)>& update);
+  void wait_until_serving(std::size_t node_index);
+  static Task<> run_node(Incarnation& incarnation);
+
+  ClusterOptions options_;
+  simulation::Simulation simulation_;
+  topology::SimulatedMetadataServer metadata_server_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+};
+
+// For simulated client tasks; call them on the shard's executor.
+Task<coordinator::RequestResult<>> write_row(server::Shard& shard, const TableSchema& schema, std::int64_t key,
+                                             std::int64_t position, Bytes value);
+// One partition, or without `key` the whole table.
+Task<coordinator::RequestResult<RowMap>> read_rows(server::Shard& shard, const TableSchema& schema,
+                                                   std::optional<std::int64_t> key = std::nullopt);
+
+[[noreturn]] void abort_test(const Error& error);
+[[noreturn]] void abort_test(const coordinator::RequestError& error);
+
+template <typename T, typename E>
+T require(std::expected<T, E> result) {
+  if (!result) {
+    abort_test(result.error());
+  }
+  if constexpr (!std::is_void_v<T>) {
+    return *std::move(result);
+  }
+}
+
+}  // namespace tabletdb::test

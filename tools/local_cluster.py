@@ -1,0 +1,121 @@
+"""Drives a cluster of real processes on this machine through the tabletdb command."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+BINARY = Path(os.environ.get("TABLETDB_BINARY", REPOSITORY / "build/release/bin/tabletdb"))
+
+
+class CommandError(Exception):
+    """A tabletdb command exited with a non-zero code."""
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    pid: int
+    host: str
+    cql_port: int
+    admin_port: int
+    data_directory: Path
+    log_file: Path
+
+    def is_running(self) -> bool:
+        return is_process_running(self.pid)
+
+
+def is_process_running(pid: int) -> bool:
+    """A zombie counts as ended once all its threads have exited."""
+    try:
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def wait_until(is_satisfied: Callable[[], object], description: str, timeout_seconds: float = 120) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not is_satisfied():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {timeout_seconds} s waiting until {description}")
+        time.sleep(0.05)
+
+
+class LocalCluster:
+    """As a context manager, stops every process on exit, also if start() was interrupted."""
+
+    def __init__(self, directory: Path, environment: Mapping[str, str] | None = None) -> None:
+        self.directory = directory
+        self.environment = {**os.environ, **(environment or {})}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.stop()
+
+    def run(self, *arguments: object, timeout_seconds: float = 600) -> Any:
+        """Runs `tabletdb ARGUMENTS --directory D --json` and returns the parsed output."""
+        command = [str(BINARY), *map(str, arguments), "--directory", str(self.directory), "--json"]
+        process = subprocess.run(
+            command, env=self.environment, capture_output=True, text=True, timeout=timeout_seconds
+        )
+        if process.returncode != 0:
+            raise CommandError(f"{' '.join(command)} exited with {process.returncode}: {process.stderr}")
+        return json.loads(process.stdout)
+
+    def start(self, node_count: int = 3, shard_count: int = 2, disk_capacity: int | str = "512MiB") -> Self:
+        self.run(
+            "cluster", "up", "--nodes", node_count, "--shards", shard_count, "--disk-capacity", disk_capacity
+        )
+        return self
+
+    def add_nodes(self, node_count: int) -> None:
+        self.run("cluster", "add", "--nodes", node_count)
+
+    def restart_nodes(self, *names: str) -> None:
+        """Starts the named nodes, or all that are not running."""
+        self.run("cluster", "start", *names)
+
+    def kill_nodes(self, *names: str) -> None:
+        """Sends SIGKILL to the named nodes, or to all, and waits until they have exited."""
+        victims = [node for node in self.get_nodes() if (not names or node.name in names) and node.is_running()]
+        for node in victims:
+            os.kill(node.pid, signal.SIGKILL)
+        wait_until(lambda: not any(node.is_running() for node in victims), "the killed nodes have exited")
+
+    def stop(self) -> None:
+        if (self.directory / "cluster.json").exists():
+            self.run("cluster", "down")
+
+    def get_nodes(self) -> list[Node]:
+        return [
+            Node(
+                name=node["name"],
+                pid=node["pid"],
+                host=node["host"],
+                cql_port=node["cql_port"],
+                admin_port=node["admin_port"],
+                data_directory=Path(node["data_directory"]),
+                log_file=self.directory / f"{node['name']}.log",
+            )
+            for node in json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        ]
+
+    def find_crash_reports(self) -> list[str]:
+        """Returns the log lines that report an abort or a sanitizer finding."""
+        markers = ("Sanitizer", "runtime error:", "terminate called", "Assertion", "fatal signal")
+        return [
+            f"{node.name}: {line}"
+            for node in self.get_nodes()
+            for line in node.log_file.read_text(errors="replace").splitlines()
+            if any(marker in line for marker in markers)
+        ]
