@@ -1,0 +1,125 @@
+#include "bench/cql_connection.h"
+
+namespace tabletdb::bench {
+
+namespace {
+
+constexpr std::size_t initial_input_bytes = 256 * kibibyte;
+
+}  // namespace
+
+CqlConnection::CqlConnection(Executor& executor, std::unique_ptr<Connection> connection)
+    : connection_(std::move(connection)), peer_(connection_->get_peer()), tasks_(executor) {
+  tasks_.spawn(shut_down_on_error(send_requests()));
+  tasks_.spawn(shut_down_on_error(receive_responses()));
+}
+
+Task<Result<Bytes>> CqlConnection::call(Opcode opcode, BytesView body, TimePoint deadline) {
+  if (get_in_flight_count() == stream_count) {
+    shut_down({ErrorCode::timeout, fmt::format("{} requests are unanswered", stream_count)});
+  }
+  if (failure_) {
+    co_return std::unexpected(*failure_);
+  }
+  if (free_streams_.empty()) {
+    free_streams_.push_back(static_cast<std::int16_t>(calls_.size()));
+    calls_.push_back(nullptr);
+    is_stream_used_.push_back(false);
+  }
+  const std::int16_t stream = free_streams_.back();
+  free_streams_.pop_back();
+  PendingCall call;
+  calls_[stream] = &call;
+  is_stream_used_[stream] = true;
+  append_frame(output_, {.version = request_version, .stream = stream, .opcode = opcode, .body = body});
+  has_output_.notify_one();
+
+  co_await call.answered.wait({}, deadline);
+  if (call.response) {
+    co_return *std::move(call.response);
+  }
+  // The stream stays in use, because its response can still arrive.
+  calls_[stream] = nullptr;
+  co_return make_error(ErrorCode::timeout, "{} did not respond before the timeout", peer_);
+}
+
+void CqlConnection::shut_down(Error cause) {
+  if (failure_) {
+    return;
+  }
+  failure_ = {ErrorCode::connection_lost, fmt::format("connection to {}: {}", peer_, cause)};
+  connection_->shut_down();
+  has_output_.notify_one();
+  for (PendingCall*& slot : calls_) {
+    if (PendingCall* call = std::exchange(slot, nullptr)) {
+      call->response = std::unexpected(*failure_);
+      call->answered.notify_one();
+    }
+  }
+}
+
+Task<Error> CqlConnection::wait_until_closed() {
+  co_await tasks_.join();
+  co_return *failure_;
+}
+
+Task<> CqlConnection::shut_down_on_error(Task<Result<>> task) {
+  if (Result<> result = co_await task; !result) {
+    shut_down(std::move(result).error());
+  }
+}
+
+Task<Result<>> CqlConnection::send_requests() {
+  Bytes batch;
+  while (is_open()) {
+    if (output_.empty()) {
+      co_await has_output_.wait();
+      continue;
+    }
+    batch.swap(output_);
+    CO_RETURN_IF_ERROR(co_await connection_->write(batch));
+    batch.clear();
+  }
+  co_return {};
+}
+
+Task<Result<>> CqlConnection::receive_responses() {
+  Bytes buffer(initial_input_bytes, '\0');
+  std::size_t filled_bytes = 0;
+  while (is_open()) {
+    if (filled_bytes == buffer.size()) {
+      buffer.resize(2 * filled_bytes);
+    }
+    CO_ASSIGN_OR_RETURN(const std::size_t size,
+                        co_await connection_->read_some(std::span(buffer).subspan(filled_bytes)));
+    BytesView input(buffer.data(), filled_bytes + size);
+    CO_RETURN_IF_ERROR(deliver_responses(input));
+    if (input.data() != buffer.data()) {
+      std::memmove(buffer.data(), input.data(), input.size());
+    }
+    filled_bytes = input.size();
+  }
+  co_return {};
+}
+
+Result<> CqlConnection::deliver_responses(BytesView& input) {
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<Frame> frame, take_frame(input, response_version));
+    if (!frame) {
+      return {};
+    }
+    // No event is registered for, so a negative stream is an error too.
+    const auto stream = static_cast<std::uint16_t>(frame->stream);
+    if (stream >= calls_.size() || !is_stream_used_[stream]) {
+      return make_error(ErrorCode::corruption, "response on stream {}, which has no request", frame->stream);
+    }
+    if (PendingCall* call = std::exchange(calls_[stream], nullptr)) {
+      call->response = decode_response(*frame);
+      call->answered.notify_one();
+    }
+    is_stream_used_[stream] = false;
+    free_streams_.push_back(frame->stream);
+  }
+}
+
+}  // namespace tabletdb::bench

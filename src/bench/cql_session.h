@@ -1,0 +1,63 @@
+// Connections from one shard to every node of a CQL cluster. It finds nodes in system.peers, reconnects, and
+// prepares statements again when a node has forgotten them. It retries nothing else. Single shard.
+#pragma once
+
+#include <set>
+
+#include "bench/cql_connection.h"
+#include "runtime/runtime.h"
+
+namespace tabletdb::bench {
+
+struct SessionOptions {
+  std::vector<std::string> hosts;
+  std::uint16_t port = 9042;  // Of every node.
+  std::size_t connections_per_node = 2;
+  Duration timeout = 10s;
+};
+
+class CqlSession {
+ public:
+  // Every connection prepares `statements` before it is used.
+  CqlSession(Runtime& runtime, SessionOptions options, std::vector<std::string> statements);
+
+  // Waits until every known node was tried. Fails if none is connected.
+  Task<Result<>> start();
+  // REQUIRES: has completed before destruction, if start() was called.
+  Task<> close();
+
+  // These wait for a connection until the deadline, and return the body of the RESULT.
+  Task<Result<Bytes>> execute(std::size_t statement_index, const ExecuteParameters& parameters,
+                              TimePoint deadline);
+  Task<Result<Bytes>> query(std::string_view statement);
+  // Runs each query, which selects one column, on one node and returns all their values.
+  Task<Result<std::vector<Bytes>>> query_values(std::vector<std::string_view> statements);
+
+ private:
+  using ConnectionPointer = std::shared_ptr<CqlConnection>;
+
+  [[nodiscard]] TimePoint get_deadline() const { return runtime_.executor.get_time() + options_.timeout; }
+  ConnectionPointer find_connection();
+  Task<Result<ConnectionPointer>> wait_for_connection(TimePoint deadline);
+  Task<Result<>> prepare(CqlConnection& connection, std::size_t statement_index, TimePoint deadline);
+  Task<Result<>> initialize(CqlConnection& connection);
+  void add_node(const std::string& host);
+  Task<Error> connect_until_failure(const Endpoint& endpoint, bool& is_first_attempt);
+  Task<> maintain_connection(Endpoint endpoint);
+  void end_attempt(bool& is_first_attempt);
+  Task<> discover_nodes();
+
+  Runtime& runtime_;
+  SessionOptions options_;
+  std::vector<std::string> statements_;
+  std::vector<Bytes> statement_ids_;  // The same on every node.
+  std::set<std::string> hosts_;
+  std::vector<ConnectionPointer> connections_;  // Those that are ready for requests.
+  std::size_t next_connection_index_ = 0;
+  std::size_t first_attempt_count_ = 0;  // Connections whose first attempt has not ended.
+  Error last_connection_error_;
+  Condition attempt_ended_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::bench

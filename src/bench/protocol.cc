@@ -1,0 +1,218 @@
+#include "bench/protocol.h"
+
+#include <utility>
+
+namespace tabletdb::bench {
+
+namespace {
+
+constexpr std::uint32_t max_body_bytes = 256 * mebibyte;
+constexpr std::int32_t page_row_count = 5000;  // The drivers' default.
+
+constexpr std::uint8_t frame_has_custom_payload = 0x04;
+constexpr std::uint8_t frame_has_warnings = 0x08;
+
+constexpr std::uint8_t query_has_values = 0x01;
+constexpr std::uint8_t query_skips_metadata = 0x02;
+constexpr std::uint8_t query_has_page_size = 0x04;
+constexpr std::uint8_t query_has_paging_state = 0x08;
+constexpr std::uint8_t query_has_timestamp = 0x20;
+
+constexpr std::uint32_t rows_have_global_table = 0x01;
+constexpr std::uint32_t rows_have_more_pages = 0x02;
+constexpr std::uint32_t rows_have_no_metadata = 0x04;
+constexpr std::uint16_t custom_type_id = 0x00;
+constexpr std::uint16_t first_composite_type_id = 0x20;
+
+constexpr std::uint32_t already_exists_code = 0x2400;
+constexpr std::uint32_t unprepared_code = 0x2500;
+
+enum class ResultKind : std::uint8_t { void_result = 1, rows = 2, prepared = 4 };
+
+Result<> read_result_kind(ByteReader& reader, ResultKind expected) {
+  if (const auto kind = reader.read_big_endian<std::int32_t>(); kind != std::to_underlying(expected)) {
+    return make_error(ErrorCode::corruption, "the RESULT has kind {}, expected {}", kind,
+                      std::to_underlying(expected));
+  }
+  return {};
+}
+
+void skip_frame_extensions(ByteReader& reader, std::uint8_t flags) {
+  if ((flags & frame_has_warnings) != 0) {
+    for (int count = reader.read_big_endian<std::uint16_t>(); count > 0; --count) {
+      read_short_bytes(reader);
+    }
+  }
+  if ((flags & frame_has_custom_payload) != 0) {
+    for (int count = reader.read_big_endian<std::uint16_t>(); count > 0; --count) {
+      read_short_bytes(reader);
+      read_value(reader);
+    }
+  }
+}
+
+void skip_column_metadata(ByteReader& reader, std::uint32_t flags, std::uint32_t column_count) {
+  for (std::uint32_t column = 0; column < column_count && !reader.has_failed(); ++column) {
+    if (column == 0 || (flags & rows_have_global_table) == 0) {
+      read_short_bytes(reader);  // Keyspace.
+      read_short_bytes(reader);  // Table.
+    }
+    read_short_bytes(reader);  // Column name.
+    if (const auto type = reader.read_big_endian<std::uint16_t>();
+        type == custom_type_id || type >= first_composite_type_id) {
+      reader.set_failed();
+    }
+  }
+}
+
+Error decode_error(ByteReader& reader) {
+  const auto code = reader.read_big_endian<std::uint32_t>();
+  Error error{ErrorCode::unavailable, fmt::format("CQL error {:#06x}: {}", code, read_short_bytes(reader))};
+  if (code == unprepared_code) {
+    error.code = ErrorCode::not_found;
+  } else if (code == already_exists_code) {
+    error.code = ErrorCode::already_exists;
+  }
+  return error;
+}
+
+}  // namespace
+
+void append_frame(Bytes& output, const Frame& frame) {
+  ByteWriter writer(output);
+  writer.write_big_endian(frame.version);
+  writer.write_big_endian(frame.flags);
+  writer.write_big_endian(frame.stream);
+  writer.write_big_endian(std::to_underlying(frame.opcode));
+  write_value(writer, frame.body);
+}
+
+Result<std::optional<Frame>> take_frame(BytesView& input, std::uint8_t expected_version) {
+  ByteReader reader(input);
+  Frame frame{reader.read_big_endian<std::uint8_t>(), reader.read_big_endian<std::uint8_t>(),
+              reader.read_big_endian<std::int16_t>(), Opcode{reader.read_big_endian<std::uint8_t>()}};
+  const auto body_bytes = reader.read_big_endian<std::uint32_t>();
+  if (!reader.has_failed() && (frame.version != expected_version || body_bytes > max_body_bytes)) {
+    return make_error(ErrorCode::corruption, "not a CQL v4 frame: version byte {:#04x}, body of {} bytes",
+                      frame.version, body_bytes);
+  }
+  frame.body = reader.read_raw(body_bytes);
+  if (reader.has_failed()) {
+    return std::nullopt;
+  }
+  input = reader.get_remaining();
+  return frame;
+}
+
+void write_short_bytes(ByteWriter& writer, BytesView bytes) {
+  writer.write_big_endian(static_cast<std::uint16_t>(bytes.size()));
+  writer.write_raw(bytes);
+}
+
+BytesView read_short_bytes(ByteReader& reader) {
+  return reader.read_raw(reader.read_big_endian<std::uint16_t>());
+}
+
+void write_value(ByteWriter& writer, BytesView bytes) {
+  writer.write_big_endian(static_cast<std::uint32_t>(bytes.size()));
+  writer.write_raw(bytes);
+}
+
+BytesView read_value(ByteReader& reader) {
+  const auto size = reader.read_big_endian<std::int32_t>();
+  return size < 0 ? BytesView() : reader.read_raw(size);
+}
+
+Bytes encode_startup() {
+  Bytes body;
+  ByteWriter writer(body);
+  writer.write_big_endian<std::uint16_t>(1);
+  write_short_bytes(writer, "CQL_VERSION");
+  write_short_bytes(writer, "3.0.0");
+  return body;
+}
+
+Bytes encode_prepare(std::string_view statement) {
+  Bytes body;
+  ByteWriter writer(body);
+  write_value(writer, statement);
+  return body;
+}
+
+Bytes encode_query(std::string_view statement) {
+  Bytes body = encode_prepare(statement);
+  ByteWriter writer(body);
+  writer.write_big_endian<std::uint16_t>(std::to_underlying(Consistency::one));
+  writer.write_big_endian<std::uint8_t>(0);
+  return body;
+}
+
+Bytes encode_execute(BytesView statement_id, const ExecuteParameters& parameters, WallTime timestamp) {
+  constexpr std::size_t fixed_field_bytes = 23;
+  Bytes body;
+  body.reserve(fixed_field_bytes + statement_id.size() + parameters.values.bytes.size());
+  ByteWriter writer(body);
+  write_short_bytes(writer, statement_id);
+  writer.write_big_endian<std::uint16_t>(std::to_underlying(parameters.consistency));
+  writer.write_big_endian<std::uint8_t>(query_has_values | query_skips_metadata | query_has_page_size |
+                                        query_has_timestamp |
+                                        (parameters.paging_state.empty() ? 0 : query_has_paging_state));
+  writer.write_big_endian(parameters.values.count);
+  writer.write_raw(parameters.values.bytes);
+  writer.write_big_endian(page_row_count);
+  if (!parameters.paging_state.empty()) {
+    write_value(writer, parameters.paging_state);
+  }
+  writer.write_big_endian<std::int64_t>(timestamp.time_since_epoch().count());
+  return body;
+}
+
+Result<Bytes> decode_response(const Frame& frame) {
+  ByteReader reader(frame.body);
+  skip_frame_extensions(reader, frame.flags);
+  switch (frame.opcode) {
+    case Opcode::ready:
+    case Opcode::result:
+      return Bytes(reader.get_remaining());
+    case Opcode::error:
+      return std::unexpected(decode_error(reader));
+    case Opcode::authenticate:
+      return make_error(ErrorCode::unsupported, "the server requires authentication, which is not supported");
+    default:
+      return make_error(ErrorCode::corruption, "unexpected response opcode {:#04x}",
+                        std::to_underlying(frame.opcode));
+  }
+}
+
+Result<RowsPage> decode_rows(BytesView result) {
+  ByteReader reader(result);
+  RETURN_IF_ERROR(read_result_kind(reader, ResultKind::rows));
+  const auto flags = reader.read_big_endian<std::uint32_t>();
+  const auto column_count = reader.read_big_endian<std::uint32_t>();
+  RowsPage page;
+  if ((flags & rows_have_more_pages) != 0) {
+    page.paging_state = read_value(reader);
+  }
+  if ((flags & rows_have_no_metadata) == 0) {
+    skip_column_metadata(reader, flags, column_count);
+  }
+  page.row_count = reader.read_big_endian<std::uint32_t>();
+  page.rows = reader.get_remaining();
+  if (reader.has_failed()) {
+    return make_error(ErrorCode::corruption, "malformed metadata in a RESULT of {} bytes", result.size());
+  }
+  return page;
+}
+
+Result<Bytes> decode_statement_id(BytesView result) {
+  ByteReader reader(result);
+  RETURN_IF_ERROR(read_result_kind(reader, ResultKind::prepared));
+  return Bytes(read_short_bytes(reader));
+}
+
+Result<> decode_void(BytesView result) {
+  ByteReader reader(result);
+  return read_result_kind(reader, ResultKind::void_result);
+}
+
+}  // namespace tabletdb::bench

@@ -1,0 +1,163 @@
+#include "bench/worker.h"
+
+#include <cmath>
+
+#include "bench/schema.h"
+
+namespace tabletdb::bench {
+
+namespace {
+
+// At high rates the requests of this period are sent together. It counts toward their latency.
+constexpr Duration min_wakeup_interval = 100us;
+constexpr std::uint16_t partition_key_value_count = 2;
+
+}  // namespace
+
+Worker::Worker(Runtime& runtime, WriteHistory& history, WorkerOptions options, std::uint32_t worker_index,
+               std::uint32_t worker_count)
+    : runtime_(runtime),
+      history_(history),
+      options_(std::move(options)),
+      worker_count_(worker_count),
+      owned_series_(history.list_series(worker_index, worker_count)),
+      generator_(history, options_.mix, worker_index, worker_count),
+      session_(runtime, options_.session, list_statements(options_.keyspace)),
+      requests_(runtime.executor) {}
+
+Task<> Worker::run_load() {
+  const TimePoint start_time = get_time();
+  const TimePoint end_time = options_.duration ? start_time + *options_.duration : no_deadline;
+  const double request_count =
+      options_.request_count ? std::round(static_cast<double>(*options_.request_count) * generator_.get_share())
+                             : std::numeric_limits<double>::infinity();
+  TimePoint wakeup_time = start_time;
+  for (std::uint64_t index = 0; static_cast<double>(index) < request_count; ++index) {
+    if (in_flight_count_ >= get_concurrency_limit()) {
+      co_await wait_for_capacity();
+    }
+    const TimePoint now = get_time();
+    TimePoint intended_time = now;
+    if (options_.requests_per_second) {
+      const std::chrono::duration<double> offset(static_cast<double>(index) /
+                                                 (*options_.requests_per_second * generator_.get_share()));
+      intended_time = start_time + std::chrono::duration_cast<Duration>(offset);
+    }
+    if (intended_time > now) {
+      wakeup_time = std::min(std::max(intended_time, wakeup_time + min_wakeup_interval), end_time);
+      co_await sleep_until(wakeup_time, stop_source_.get_token());
+    }
+    if (intended_time >= end_time || stop_source_.stop_requested()) {
+      break;
+    }
+    start_request(generator_.generate_request(), intended_time);
+    co_await maybe_yield();
+  }
+  co_await requests_.join();
+}
+
+Task<> Worker::run_verification() {
+  const std::uint32_t partition_rows = history_.get_workload().rows_per_partition;
+  for (const SeriesKey key : owned_series_) {
+    const std::uint32_t end = history_.get_series(key).get_end();
+    for (std::uint32_t first = 0; first < end && !stop_source_.stop_requested(); first += partition_rows) {
+      co_await wait_for_capacity();
+      start_request(ReadRequest{{key, first}, partition_rows}, get_time());
+    }
+  }
+  co_await requests_.join();
+}
+
+void Worker::copy_history(WriteHistory& copy) const {
+  for (const SeriesKey key : owned_series_) {
+    copy.get_series(key) = history_.get_series(key);
+  }
+}
+
+std::size_t Worker::get_concurrency_limit() const {
+  return options_.requests_per_second ? WorkerOptions::max_concurrency_per_worker
+                                      : std::clamp<std::size_t>(options_.concurrency / worker_count_, 1,
+                                                                WorkerOptions::max_concurrency_per_worker);
+}
+
+Task<> Worker::wait_for_capacity() {
+  co_await request_ended_.wait_until([this] { return in_flight_count_ < get_concurrency_limit(); });
+}
+
+void Worker::start_request(const Request& request, TimePoint intended_time) {
+  ++in_flight_count_;
+  const auto* write = std::get_if<RowKey>(&request);
+  requests_.spawn(write != nullptr ? run_write(*write, intended_time)
+                                   : run_read(std::get<ReadRequest>(request), intended_time));
+}
+
+Task<> Worker::run_write(RowKey key, TimePoint intended_time) {
+  constexpr std::size_t position_bytes = 96;
+  Bytes values;
+  values.reserve(position_bytes);
+  ByteWriter writer(values);
+  history_.get_workload().append_partition_key(writer, key);
+  history_.get_workload().append_row(writer, key);
+  const auto value_count = static_cast<std::uint16_t>(
+      partition_key_value_count + 1 + get_table_definition(key.series.table).value_column_count);
+  const ExecuteParameters parameters{options_.consistency, {value_count, values}};
+  const Result<Bytes> result =
+      co_await session_.execute(get_statement_index(key.series.table, StatementKind::insert), parameters,
+                                intended_time + options_.session.timeout);
+  const Result<> outcome = result.and_then(decode_void);
+  if (outcome) {
+    generator_.record_acknowledgement(key);
+  }
+  statistics_.write_latency.record(get_time() - intended_time);
+  end_request(outcome, statistics_.failed_write_count);
+}
+
+Task<> Worker::run_read(ReadRequest request, TimePoint intended_time) {
+  ReadChecker checker(history_, request);
+  const Result<> outcome = co_await read_pages(request, checker, intended_time + options_.session.timeout);
+  const ReadVerdict verdict = outcome ? checker.finish() : checker.get_partial_verdict();
+  statistics_.read_latency.record(get_time() - intended_time);
+  statistics_.returned_row_count += verdict.returned_row_count;
+  statistics_.stale_read_count += verdict.missing_row_count > 0 ? 1 : 0;
+  statistics_.missing_row_count += verdict.missing_row_count;
+  statistics_.invalid_row_count += verdict.invalid_row_count;
+  if (statistics_.first_wrong_answer.empty()) {
+    statistics_.first_wrong_answer = verdict.first_error;
+  }
+  end_request(outcome, statistics_.failed_read_count);
+}
+
+Task<Result<>> Worker::read_pages(ReadRequest request, ReadChecker& checker, TimePoint deadline) {
+  Bytes values;
+  ByteWriter writer(values);
+  std::uint16_t value_count = partition_key_value_count;
+  history_.get_workload().append_partition_key(writer, request.first);
+  if (!request.is_latest) {
+    history_.get_workload().append_time_bounds(writer, request.first, request.row_count);
+    value_count += 2;
+  }
+  const std::size_t statement_index = get_statement_index(
+      request.first.series.table, request.is_latest ? StatementKind::select_latest : StatementKind::select_range);
+  Bytes paging_state;
+  do {
+    const ExecuteParameters parameters{options_.consistency, {value_count, values}, paging_state};
+    CO_ASSIGN_OR_RETURN(const Bytes result, co_await session_.execute(statement_index, parameters, deadline));
+    CO_ASSIGN_OR_RETURN(const RowsPage page, decode_rows(result));
+    checker.check_page(page.rows, page.row_count);
+    paging_state = page.paging_state;
+  } while (!paging_state.empty());
+  co_return {};
+}
+
+void Worker::end_request(const Result<>& outcome, std::uint64_t& failure_count) {
+  if (!outcome) {
+    ++failure_count;
+    if (statistics_.first_failure.empty()) {
+      statistics_.first_failure = outcome.error().message;
+    }
+  }
+  --in_flight_count_;
+  request_ended_.notify_one();
+}
+
+}  // namespace tabletdb::bench
