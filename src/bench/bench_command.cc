@@ -43,7 +43,8 @@ void add_common_options(CLI::App& command, RunOptions& options) {
   command.add_option("--keyspace", worker.keyspace, "Keyspace of the two tables");
   command
       .add_option_function<std::string>(
-          "--consistency", [&worker, levels](const std::string& name) { worker.consistency = levels.at(name); },
+          "--consistency",
+          [&worker, levels](const std::string& name) { worker.consistency = levels.at(name); },
           "Consistency level")
       ->transform(CLI::IsMember(levels, CLI::ignore_case))
       ->default_str("LOCAL_ONE");
@@ -63,7 +64,8 @@ void add_load_options(CLI::App& command, Arguments& arguments) {
   WorkerOptions& worker = options.worker;
   command.add_option("--state", options.state_path, "Continue from this file if it exists, and save to it");
   command.add_option("--checkpoint", options.checkpoint_path, "Save the state to this file on SIGUSR1");
-  command.add_option("--rate", worker.requests_per_second, "Requests per second; default: as fast as possible")
+  command
+      .add_option("--rate", worker.requests_per_second, "Requests per second; default: as fast as possible")
       ->check(CLI::Range(0.01, 1e9));
   add_seconds_option(
       command, "--duration", [&worker](Duration duration) { worker.duration = duration; },
@@ -91,7 +93,8 @@ void add_mix_options(CLI::App& command, RequestMix& mix) {
 void add_data_options(CLI::App& command, Workload& workload, SchemaOptions& schema) {
   command.option_defaults()->group("Data (ignored when --state exists)");
   command.add_option("--seed", workload.seed, "Seed of all values");
-  command.add_option("--vehicles", workload.vehicle_count, "Vehicle count")->check(CLI::Range(1, 100'000'000));
+  command.add_option("--vehicles", workload.vehicle_count, "Vehicle count")
+      ->check(CLI::Range(1, 100'000'000));
   command.add_option("--rows-per-partition", workload.rows_per_partition, "Rows of a vehicle on one day")
       ->check(CLI::Range(1U, Workload::max_rows_per_partition));
   command.add_option("--payload-bytes", workload.payload_bytes, "Size of a sensor payload")

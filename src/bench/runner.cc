@@ -40,7 +40,8 @@ class Runner {
       : machine_(machine), runtimes_(machine.get_runtimes()), options_(options), reporter_(reporter) {}
 
   Result<Statistics> run(const sigset_t& signals) {
-    ASSIGN_OR_RETURN(WriteHistory history, options_.is_verification ? load_expected_history() : open_history());
+    ASSIGN_OR_RETURN(WriteHistory history,
+                     options_.is_verification ? load_expected_history() : open_history());
     const auto worker_count = std::min(options_.thread_count, history.get_workload().vehicle_count);
     for (std::uint32_t index = 0; index < worker_count; ++index) {
       workers_.push_back(
@@ -95,7 +96,8 @@ class Runner {
     }
     const Bytes bytes = history.serialize();
     const std::string absolute_path = std::filesystem::absolute(path);
-    return run_on_shard(0, [&] { return write_file_atomically(runtimes_[0]->file_system, absolute_path, bytes); });
+    return run_on_shard(
+        0, [&] { return write_file_atomically(runtimes_[0]->file_system, absolute_path, bytes); });
   }
 
   Result<WriteHistory> load_expected_history() {

@@ -18,11 +18,11 @@ std::vector<std::string> list_schema_statements(std::string_view keyspace, const
   for (const Table table : all_tables) {
     const TableDefinition& definition = get_table_definition(table);
     const std::string& table_options = options.table_options[std::to_underlying(table)];
-    statements.push_back(fmt::format(
-        "CREATE TABLE {}.{} (vehicle_id bigint, day int, ts timestamp, {}, "
-        "PRIMARY KEY ((vehicle_id, day), ts)){}{}",
-        keyspace, definition.name, definition.value_column_definitions, table_options.empty() ? "" : " WITH ",
-        table_options));
+    statements.push_back(
+        fmt::format("CREATE TABLE {}.{} (vehicle_id bigint, day int, ts timestamp, {}, "
+                    "PRIMARY KEY ((vehicle_id, day), ts)){}{}",
+                    keyspace, definition.name, definition.value_column_definitions,
+                    table_options.empty() ? "" : " WITH ", table_options));
   }
   return statements;
 }

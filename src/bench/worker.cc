@@ -29,8 +29,9 @@ Task<> Worker::run_load() {
   const TimePoint start_time = get_time();
   const TimePoint end_time = options_.duration ? start_time + *options_.duration : no_deadline;
   const double request_count =
-      options_.request_count ? std::round(static_cast<double>(*options_.request_count) * generator_.get_share())
-                             : std::numeric_limits<double>::infinity();
+      options_.request_count
+          ? std::round(static_cast<double>(*options_.request_count) * generator_.get_share())
+          : std::numeric_limits<double>::infinity();
   TimePoint wakeup_time = start_time;
   for (std::uint64_t index = 0; static_cast<double>(index) < request_count; ++index) {
     if (in_flight_count_ >= get_concurrency_limit()) {
@@ -136,8 +137,9 @@ Task<Result<>> Worker::read_pages(ReadRequest request, ReadChecker& checker, Tim
     history_.get_workload().append_time_bounds(writer, request.first, request.row_count);
     value_count += 2;
   }
-  const std::size_t statement_index = get_statement_index(
-      request.first.series.table, request.is_latest ? StatementKind::select_latest : StatementKind::select_range);
+  const std::size_t statement_index =
+      get_statement_index(request.first.series.table,
+                          request.is_latest ? StatementKind::select_latest : StatementKind::select_range);
   Bytes paging_state;
   do {
     const ExecuteParameters parameters{options_.consistency, {value_count, values}, paging_state};
