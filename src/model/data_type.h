@@ -54,7 +54,12 @@ struct DataType {
 // CQL syntax, as in system_schema.columns: "frozen<map<text, int>>".
 [[nodiscard]] std::string format_as(const DataType& type);
 
+// The size of every non-empty value of this kind, or 0 if it varies.
+[[nodiscard]] std::size_t get_fixed_size(TypeKind kind);
+
 // Checks size, UTF-8 and element structure. The `invalid_argument` message names the type and the cause.
+// As in Cassandra, an empty value is valid except for tinyint, smallint, date, time, duration and
+// collections. The order of set elements and map keys is not checked.
 [[nodiscard]] Result<> validate_value(const DataType& type, BytesView value);
 
 }  // namespace tabletdb

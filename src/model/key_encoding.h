@@ -13,11 +13,14 @@ namespace tabletdb {
 // and each starts with a byte other than 0x00 and 0xFF. Also used for the paths of set and map cells.
 // REQUIRES: validate_value(type, value) succeeded.
 void append_comparable(Bytes& output, const DataType& type, BytesView value, bool is_descending = false);
-// Returns the native serialization. Sets the reader's failure flag on malformed input.
+// Returns the native serialization. Sets the reader's failure flag on malformed input. Values that compare
+// equal have one encoding, so the result is canonical: one NaN, a minimal varint, a decimal without trailing
+// zeros in its fraction, and a tuple with all its fields.
 [[nodiscard]] Bytes read_comparable(ByteReader& reader, const DataType& type, bool is_descending = false);
 
 // `values` may be a prefix of the clustering columns. The key of a prefix sorts before its extensions.
 [[nodiscard]] Bytes encode_clustering_key(const TableSchema& schema, std::span<const Bytes> values);
+// The key of a prefix gives the values of that prefix.
 [[nodiscard]] Result<std::vector<Bytes>> decode_clustering_key(const TableSchema& schema, BytesView key);
 // The bound that sorts after `prefix` and all its extensions, and before every greater key.
 [[nodiscard]] inline Bytes get_bound_after(BytesView prefix) { return Bytes(prefix) + '\xFF'; }

@@ -3,6 +3,7 @@
 // replayed, forwarded or repaired any number of times in any order.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <limits>
@@ -43,6 +44,9 @@ struct Liveness {
   WallSeconds expiry_time;        // If ttl_seconds > 0. For a deleted cell, the deletion time.
 
   [[nodiscard]] bool is_present() const { return timestamp != no_timestamp; }
+  [[nodiscard]] WallSeconds get_end_time() const {
+    return ttl_seconds > 0 ? expiry_time : WallSeconds::max();
+  }
   friend bool operator==(const Liveness&, const Liveness&) = default;
 };
 
@@ -64,6 +68,10 @@ struct Cell {
   Bytes path;
   Bytes value;
 
+  // The time from which the cell is dead: its deletion or expiry time, or WallSeconds::max().
+  [[nodiscard]] WallSeconds get_end_time() const {
+    return kind == CellKind::value ? liveness.get_end_time() : liveness.expiry_time;
+  }
   friend bool operator==(const Cell&, const Cell&) = default;
 };
 
@@ -73,6 +81,9 @@ struct Row {
   Tombstone deletion;
   std::vector<Cell> cells;  // Sorted and unique by (column, path).
 
+  [[nodiscard]] bool is_empty() const {
+    return !marker.is_present() && !deletion.is_present() && cells.empty();
+  }
   friend bool operator==(const Row&, const Row&) = default;
 };
 
@@ -83,6 +94,9 @@ struct ClusteringRange {
 
   [[nodiscard]] bool contains(BytesView key) const { return start <= key && key < end; }
   [[nodiscard]] bool is_empty() const { return start >= end; }
+  [[nodiscard]] ClusteringRange intersect(const ClusteringRange& other) const {
+    return {std::max(start, other.start), std::min(end, other.end)};
+  }
   friend bool operator==(const ClusteringRange&, const ClusteringRange&) = default;
 };
 

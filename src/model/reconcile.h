@@ -13,6 +13,11 @@ void normalize_partition(Partition& partition);
 // depend on the order of merges. REQUIRES: both are normalized and have the same key.
 void merge_partition(Partition& target, Partition source);
 
+// As merge_partition, for two versions of one row.
+void merge_row(Row& target, Row source);
+// Sorts the cells, merges duplicates and drops what the row's own tombstones hide.
+void normalize_row(Row& row);
+
 // Returns what `replica` lacks of `merged`: empty if merging `merged` into it would add nothing that matters
 // at time `now` or later. REQUIRES: `replica` was merged into `merged`.
 [[nodiscard]] Partition compute_difference(const Partition& merged, const Partition& replica,
@@ -38,5 +43,7 @@ void clip_partition(Partition& partition, const ClusteringRange& range);
 
 // Approximate size of the keys and values, for limits on pages and batches.
 [[nodiscard]] std::size_t estimate_size(const Partition& partition);
+[[nodiscard]] std::size_t estimate_size(const Row& row);
+[[nodiscard]] std::size_t estimate_size(const RangeTombstone& tombstone);
 
 }  // namespace tabletdb

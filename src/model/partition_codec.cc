@@ -1,0 +1,221 @@
+// Times are differences from the previous time in the encoding, and a cell that has the liveness of its
+// predecessor or of the row marker stores none, so a row that one statement wrote costs two bytes for each
+// cell beyond the values.
+#include "model/partition_codec.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tabletdb {
+namespace {
+
+// The flags of a row, and in the same bits those of a partition header. The cell count follows them.
+constexpr std::uint64_t has_deletion = 1;
+constexpr std::uint64_t has_marker = 2;
+constexpr std::uint64_t has_range_tombstones = 2;
+constexpr int cell_count_shift = 2;
+
+// The flags of a cell. The difference from the previous column id follows them.
+constexpr std::uint64_t kind_mask = 3;
+constexpr std::uint64_t has_path = 4;
+constexpr std::uint64_t has_liveness = 8;
+constexpr int column_shift = 4;
+
+std::int64_t get_seconds(WallSeconds time) { return time.time_since_epoch().count(); }
+
+class Encoder {
+ public:
+  explicit Encoder(ByteWriter& writer) : writer_(writer) {}
+
+  void write_header(const Partition& partition) {
+    const bool has_ranges = !partition.range_tombstones.empty();
+    write_flags(partition.deletion, has_ranges ? has_range_tombstones : 0, partition.static_cells);
+    write_cells(partition.static_cells);
+    if (has_ranges) {
+      writer_.write_varint(partition.range_tombstones.size());
+    }
+    for (const RangeTombstone& tombstone : partition.range_tombstones) {
+      writer_.write_length_prefixed(tombstone.range.start);
+      writer_.write_length_prefixed(tombstone.range.end);
+      write_tombstone(tombstone.deletion);
+    }
+  }
+
+  void write_row_body(const Row& row) {
+    write_flags(row.deletion, row.marker.is_present() ? has_marker : 0, row.cells);
+    if (row.marker.is_present()) {
+      write_liveness(row.marker);
+    }
+    write_cells(row.cells);
+  }
+
+ private:
+  void write_flags(Tombstone deletion, std::uint64_t flags, const std::vector<Cell>& cells) {
+    writer_.write_varint((cells.size() << cell_count_shift) | flags |
+                         (deletion.is_present() ? has_deletion : 0));
+    if (deletion.is_present()) {
+      write_tombstone(deletion);
+    }
+  }
+
+  void write_difference(std::uint64_t value, std::uint64_t previous) {
+    writer_.write_signed_varint(static_cast<std::int64_t>(value - previous));
+  }
+
+  void write_liveness(const Liveness& liveness) {
+    write_difference(liveness.timestamp, previous_.timestamp);
+    writer_.write_varint(liveness.ttl_seconds);
+    write_difference(get_seconds(liveness.expiry_time), get_seconds(previous_.expiry_time));
+    previous_ = liveness;
+  }
+
+  void write_tombstone(Tombstone tombstone) {
+    write_liveness({tombstone.timestamp, 0, tombstone.deletion_time});
+  }
+
+  void write_cells(const std::vector<Cell>& cells) {
+    std::uint32_t previous_column = 0;
+    for (const Cell& cell : cells) {
+      const std::uint32_t column = std::to_underlying(cell.column);
+      const bool has_own_liveness = cell.liveness != previous_;
+      writer_.write_varint((std::uint64_t{column - previous_column} << column_shift) |
+                           std::to_underlying(cell.kind) | (cell.path.empty() ? 0 : has_path) |
+                           (has_own_liveness ? has_liveness : 0));
+      previous_column = column;
+      if (has_own_liveness) {
+        write_liveness(cell.liveness);
+      }
+      if (!cell.path.empty()) {
+        writer_.write_length_prefixed(cell.path);
+      }
+      writer_.write_length_prefixed(cell.value);
+    }
+  }
+
+  ByteWriter& writer_;
+  Liveness previous_{.timestamp = 0};
+};
+
+class Decoder {
+ public:
+  explicit Decoder(ByteReader& reader) : reader_(reader) {}
+
+  void read_header(Partition& partition) {
+    const std::uint64_t flags = read_flags(partition.deletion);
+    read_cells(partition.static_cells, flags >> cell_count_shift);
+    std::vector<RangeTombstone>& tombstones = partition.range_tombstones;
+    std::size_t count = (flags & has_range_tombstones) != 0 ? reader_.read_element_count() : 0;
+    for (; count > 0 && !reader_.has_failed(); --count) {
+      ClusteringRange range{Bytes(reader_.read_length_prefixed()), Bytes(reader_.read_length_prefixed())};
+      require(!range.is_empty() && (tombstones.empty() || tombstones.back().range.end <= range.start));
+      tombstones.push_back({std::move(range), read_tombstone()});
+    }
+  }
+
+  void read_row_body(Row& row) {
+    const std::uint64_t flags = read_flags(row.deletion);
+    if ((flags & has_marker) != 0) {
+      row.marker = read_liveness();
+    }
+    read_cells(row.cells, flags >> cell_count_shift);
+  }
+
+ private:
+  // Limits the allocation that a corrupt count can cause.
+  static constexpr std::size_t max_reserved_cell_count = 1024;
+
+  void require(bool condition) {
+    if (!condition) {
+      reader_.set_failed();
+    }
+  }
+
+  std::uint64_t read_flags(Tombstone& deletion) {
+    const std::uint64_t flags = reader_.read_varint();
+    if ((flags & has_deletion) != 0) {
+      deletion = read_tombstone();
+    }
+    return flags;
+  }
+
+  std::int64_t read_difference(std::uint64_t previous) {
+    return static_cast<std::int64_t>(previous + static_cast<std::uint64_t>(reader_.read_signed_varint()));
+  }
+
+  Liveness read_liveness() {
+    previous_.timestamp = read_difference(previous_.timestamp);
+    previous_.ttl_seconds = static_cast<std::uint32_t>(reader_.read_varint());
+    previous_.expiry_time =
+        WallSeconds(std::chrono::seconds(read_difference(get_seconds(previous_.expiry_time))));
+    return previous_;
+  }
+
+  Tombstone read_tombstone() {
+    const Liveness liveness = read_liveness();
+    return {liveness.timestamp, liveness.expiry_time};
+  }
+
+  void read_cells(std::vector<Cell>& cells, std::uint64_t count) {
+    cells.reserve(std::min(count, max_reserved_cell_count));
+    std::uint64_t column = 0;
+    for (; count > 0 && !reader_.has_failed(); --count) {
+      const std::uint64_t flags = reader_.read_varint();
+      const std::uint64_t column_difference = flags >> column_shift;
+      column += column_difference;
+      const Liveness liveness = (flags & has_liveness) != 0 ? read_liveness() : previous_;
+      const BytesView path = (flags & has_path) != 0 ? reader_.read_length_prefixed() : BytesView();
+      const auto kind = static_cast<CellKind>(flags & kind_mask);
+      require(std::in_range<std::uint32_t>(column) &&
+              (kind != CellKind::collection_deleted || path.empty()) &&
+              (cells.empty() || column_difference > 0 || cells.back().path < path));
+      cells.emplace_back(static_cast<ColumnId>(column), kind, liveness, Bytes(path),
+                         Bytes(reader_.read_length_prefixed()));
+    }
+  }
+
+  ByteReader& reader_;
+  Liveness previous_{.timestamp = 0};
+};
+
+}  // namespace
+
+void encode_row_body(ByteWriter& writer, const Row& row) { Encoder(writer).write_row_body(row); }
+
+void decode_row_body(ByteReader& reader, Row& row) { Decoder(reader).read_row_body(row); }
+
+void encode_partition_header(ByteWriter& writer, const Partition& partition) {
+  Encoder(writer).write_header(partition);
+}
+
+void decode_partition_header(ByteReader& reader, Partition& partition) {
+  Decoder(reader).read_header(partition);
+}
+
+void encode_custom(ByteWriter& writer, const Partition& partition) {
+  writer.write_little_endian(partition.key.token);
+  writer.write_length_prefixed(partition.key.bytes);
+  Encoder encoder(writer);
+  encoder.write_header(partition);
+  writer.write_varint(partition.rows.size());
+  for (const Row& row : partition.rows) {
+    writer.write_length_prefixed(row.clustering_key);
+    encoder.write_row_body(row);
+  }
+}
+
+void decode_custom(ByteReader& reader, Partition& partition) {
+  partition.key.token = reader.read_little_endian<Token>();
+  partition.key.bytes = reader.read_length_prefixed();
+  Decoder decoder(reader);
+  decoder.read_header(partition);
+  std::vector<Row>& rows = partition.rows;
+  for (std::size_t count = reader.read_element_count(); count > 0 && !reader.has_failed(); --count) {
+    const BytesView key = reader.read_length_prefixed();
+    if (key.starts_with('\xFF') || (!rows.empty() && rows.back().clustering_key >= key)) {
+      return reader.set_failed();
+    }
+    decoder.read_row_body(rows.emplace_back(Bytes(key)));
+  }
+}
+
+}  // namespace tabletdb
