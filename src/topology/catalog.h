@@ -1,11 +1,14 @@
 // Every change to the records, each as a compare-and-swap. What a call writes or reads is applied to the
 // shard's TopologyView before it returns. Single shard.
+//
+// Calls retry for a few seconds while etcd is unreachable. After `timeout` or `cancelled`, the outcome of a
+// change is unknown.
 #pragma once
 
 #include <functional>
 
 #include "runtime/runtime.h"
-#include "topology/metadata_store.h"
+#include "topology/metadata_client.h"
 #include "topology/topology_view.h"
 
 namespace tabletdb::topology {
@@ -13,7 +16,8 @@ namespace tabletdb::topology {
 // The parent is replaced by the children if there are two replacements.
 struct TabletChange {
   TabletRecord expected;
-  std::vector<TabletRecord> replacements;  // The catalog sets their versions.
+  std::vector<TabletRecord>
+      replacements;  // The catalog sets their versions, and clears is_initial of children.
 };
 
 class Catalog {
@@ -34,7 +38,8 @@ class Catalog {
   Task<Result<ClusterRecord>> initialize_cluster(std::string name, std::stop_token stop);
   // The update functions are called again after a conflict; their error ends the call.
   Task<Result<>> update_cluster(std::function<Result<>(ClusterRecord&)> update, std::stop_token stop);
-  // Adds or updates the node. Fails if another node has its name or address.
+  // Adds or updates the node. Fails if another node has its name or address, if its rack changes or if its
+  // shard count decreases.
   Task<Result<>> register_node(NodeRecord node, std::stop_token stop);
 
   // Fail with `already_exists`, `not_found` or `invalid_argument`, and a message fit for a CQL client.
@@ -47,14 +52,29 @@ class Catalog {
   // A restoring table reserves its name.
   Task<Result<TableId>> create_table(TableSchema schema, TableState state, std::vector<TabletRange> ranges,
                                      std::stop_token stop);
+  // `update` may not rename or drop the table, or make a serving table restoring.
   Task<Result<>> update_table(TableId table, std::function<Result<>(TableRecord&)> update,
                               std::stop_token stop);
   Task<Result<>> drop_table(TableId table, std::stop_token stop);
 
   // One transaction; fails with `conflict` if any expected record is not current, or its table is dropped.
+  // Does not retry: after any error but `conflict`, `unavailable` or `invalid_argument`, the change may have
+  // been applied or may be applied later.
   // REQUIRES: at most max_tablet_change_count changes.
   static constexpr std::size_t max_tablet_change_count = 40;
   Task<Result<>> change_tablets(std::vector<TabletChange> changes, std::stop_token stop);
+
+ private:
+  Task<Result<>> refresh_after_error(Error error, std::stop_token stop);
+  Task<Result<>> run_transaction(MetadataClient::Body body, std::stop_token stop);
+  Task<Result<>> write_new_tablets(const std::vector<TabletPointer>& tablets, std::stop_token stop);
+  Task<Result<>> commit_new_table(const TableRecord& table, const std::vector<TabletPointer>& tablets,
+                                  std::stop_token stop);
+
+  Runtime& runtime_;
+  MetadataStore& store_;
+  TopologyView& view_;
+  MetadataClient client_;
 };
 
 }  // namespace tabletdb::topology

@@ -1,8 +1,12 @@
 // Chooses the node that runs the cluster-wide background work. Two nodes can briefly both believe that they
 // lead, so that work must be safe without exclusion. Runs on shard 0.
+//
+// The leader rewrites a heartbeat key by compare-and-swap, and any node replaces a value that has stopped
+// changing. The leader also compacts the store's history and runs the GarbageCollector.
 #pragma once
 
 #include "runtime/runtime.h"
+#include "runtime/task_group.h"
 #include "topology/metadata_store.h"
 #include "topology/records.h"
 
@@ -17,6 +21,21 @@ class LeaderElection {
   Task<> close();
 
   [[nodiscard]] bool is_leader() const;
+
+ private:
+  Task<> run_election();
+  Task<> observe_heartbeat();
+  Task<> write_heartbeat();
+  Task<> run_maintenance();
+
+  Runtime& runtime_;
+  MetadataStore& store_;
+  NodeId local_node_;
+  std::optional<Bytes> heartbeat_;  // The last value read or written.
+  TimePoint takeover_time_;         // When this node may replace heartbeat_.
+  TimePoint leadership_end_time_ = TimePoint::min();
+  Revision revision_ = 0;  // Of this node's last heartbeat.
+  TaskGroup tasks_;
 };
 
 }  // namespace tabletdb::topology

@@ -46,6 +46,7 @@ class MetadataStore {
   // fails with `not_found` if that history has been compacted.
   virtual Task<Error> watch_prefix(std::string prefix, Revision revision,
                                    std::function<void(Listing)> on_changes, std::stop_token stop) = 0;
+  // Succeeds if the history is already compacted beyond `revision`.
   virtual Task<Result<>> compact_history(Revision revision, std::stop_token stop) = 0;
 };
 

@@ -78,6 +78,8 @@ struct ReplicaLocation {
   NodeId node;
   ShardIndex shard = 0;
   IncarnationId incarnation;
+  // The replica starts empty, so its shard may create it. Set by create_table, and cleared by a split.
+  bool is_initial = false;
 
   friend bool operator==(const ReplicaLocation&, const ReplicaLocation&) = default;
 };
@@ -106,6 +108,11 @@ struct TabletRecord {
   // The horizon of the newest repair that has begun. Coordinators write no earlier deletion or expiry time.
   WallSeconds next_purge_horizon;
 
+  // False if `range` or `move->slot` is out of bounds, or there is no replica.
+  [[nodiscard]] bool is_well_formed() const {
+    return range.depth <= TabletRange::max_depth && range.index >> range.depth == 0 && !replicas.empty() &&
+           replicas.size() <= max_replication_factor && (!move || move->slot < replicas.size());
+  }
   friend bool operator==(const TabletRecord&, const TabletRecord&) = default;
 };
 

@@ -7,24 +7,35 @@
 #include <vector>
 
 #include "topology/records.h"
+#include "topology/tablet_map.h"
 
 namespace tabletdb::topology {
 
-using TabletPointer = std::shared_ptr<const TabletRecord>;
 using TablePointer = std::shared_ptr<const TableRecord>;
 
-// A batch of records. One that is not newer than the known record is ignored.
+// A batch of records. One that is not newer than the known record is ignored, and so is a tablet record
+// whose table is dropped, or neither known nor in the batch.
 struct TopologyUpdate {
   std::optional<ClusterRecord> cluster;
   std::vector<NodeRecord> nodes;
   std::vector<KeyspaceRecord> keyspaces;
   std::vector<TablePointer> tables;
   std::vector<TabletPointer> tablets;
+
+  [[nodiscard]] bool is_empty() const {
+    return !cluster && nodes.empty() && keyspaces.empty() && tables.empty() && tablets.empty();
+  }
 };
 
 // Returned raw pointers and references live as long as the snapshot; a null pointer means not found.
 class Topology {
  public:
+  Topology();
+
+  // Returns the records of `update` that were newer and that no other record of `update` supersedes. Copies
+  // of this object are unaffected.
+  TopologyUpdate apply(const TopologyUpdate& update);
+
   [[nodiscard]] const ClusterRecord& get_cluster() const;
   [[nodiscard]] const std::map<NodeId, NodeRecord>& get_nodes() const;
   [[nodiscard]] const NodeRecord* find_node(NodeId node) const;
@@ -37,10 +48,10 @@ class Topology {
   // In any state, also dropped.
   [[nodiscard]] const std::map<TableId, TablePointer>& get_tables() const;
   [[nodiscard]] TablePointer find_table(TableId table) const;
-  // Only a serving table.
+  // Only a serving table whose keyspace is not dropped.
   [[nodiscard]] TablePointer find_table(std::string_view keyspace, std::string_view name) const;
 
-  // The newest known record that covers `token`.
+  // The newest known record that covers `token`. A dropped table has no tablets.
   [[nodiscard]] TabletPointer find_tablet(TableId table, Token token) const;
   // The records that are the newest for some token of `range`, in token order. They are disjoint, except
   // briefly after one child of a split was learned from a peer: its parent is then listed too.
@@ -48,6 +59,18 @@ class Topology {
 
   // A 16-byte digest of the keyspaces and serving tables; tablets do not affect it.
   [[nodiscard]] const Bytes& get_schema_version() const;
+
+ private:
+  struct Schema;
+
+  void apply_nodes(const TopologyUpdate& update, TopologyUpdate& applied);
+  void apply_schema(const TopologyUpdate& update, TopologyUpdate& applied);
+  void apply_tablets(const TopologyUpdate& update, TopologyUpdate& applied);
+
+  std::shared_ptr<const ClusterRecord> cluster_;
+  std::shared_ptr<const std::map<NodeId, NodeRecord>> nodes_;
+  std::shared_ptr<const Schema> schema_;
+  TabletMap tablets_;
 };
 
 }  // namespace tabletdb::topology

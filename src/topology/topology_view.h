@@ -13,6 +13,7 @@ namespace tabletdb::topology {
 class TopologyView {
  public:
   // Receives only the records that were newer, after get_snapshot() includes them. Must not call apply().
+  // It can miss intermediate versions. A new table arrives together with its tablets.
   using Listener = std::function<void(const TopologyUpdate&)>;
   // Unsubscribes when destroyed.
   using Subscription = std::shared_ptr<void>;
@@ -26,6 +27,11 @@ class TopologyView {
   [[nodiscard]] Subscription subscribe(Listener listener);
   // Notified after every change.
   [[nodiscard]] Condition& get_change_condition();
+
+ private:
+  std::shared_ptr<const Topology> snapshot_;
+  std::vector<std::weak_ptr<Listener>> listeners_;
+  Condition changed_;
 };
 
 }  // namespace tabletdb::topology

@@ -1,0 +1,233 @@
+// Reads, and changes to the cluster, node and tablet records. Keyspaces and tables are in catalog_schema.cc.
+#include "topology/catalog.h"
+
+#include <algorithm>
+#include <set>
+
+namespace tabletdb::topology {
+
+namespace {
+
+// Reserves `key` for `node`, and releases the key that it had before.
+Task<Result<>> claim_node_key(TransactionBuilder& transaction, NodeId node, std::string key,
+                              std::string previous_key, std::string description) {
+  CO_ASSIGN_OR_RETURN(const auto owner, co_await transaction.read<NodeId>(key));
+  if (owner && *owner != node) {
+    co_return make_error(ErrorCode::already_exists, "{} belongs to node {}, not to this node {}", description,
+                         *owner, node);
+  }
+  if (previous_key != key) {
+    transaction.erase(std::move(previous_key));
+  }
+  transaction.write(encode_entry(std::move(key), node));
+  co_return {};
+}
+
+Result<> validate_node(const NodeRecord& node, const NodeRecord& previous) {
+  if (node.name.empty() || node.shard_count == 0 || node.capacity_bytes == 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a node needs a name, shards and capacity, but name is '{}', shard_count is {} and "
+                      "capacity_bytes is {}",
+                      node.name, node.shard_count, node.capacity_bytes);
+  }
+  if (node.rack != previous.rack) {
+    return make_error(ErrorCode::invalid_argument, "the rack of node {} cannot change from '{}' to '{}'",
+                      node.name, previous.rack, node.rack);
+  }
+  if (node.shard_count < previous.shard_count) {
+    return make_error(ErrorCode::invalid_argument, "the shard count of node {} cannot decrease from {} to {}",
+                      node.name, previous.shard_count, node.shard_count);
+  }
+  return {};
+}
+
+Result<> validate_change(const TabletChange& change) {
+  const TabletRecord& expected = change.expected;
+  const auto is_replacement = [&](std::size_t index, TabletRange range) {
+    const TabletRecord& replacement = change.replacements[index];
+    return replacement.is_well_formed() && replacement.table == expected.table && replacement.range == range;
+  };
+  const bool is_update = change.replacements.size() == 1 && is_replacement(0, expected.range);
+  const bool is_split = change.replacements.size() == 2 && is_replacement(0, expected.range.get_child(0)) &&
+                        is_replacement(1, expected.range.get_child(1));
+  if (!expected.is_well_formed() || !(is_update || is_split)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "tablet {} must be replaced by one well-formed record of its range, or by its two children",
+        expected.range);
+  }
+  return {};
+}
+
+}  // namespace
+
+Catalog::Catalog(Runtime& runtime, MetadataStore& store, TopologyView& view)
+    : runtime_(runtime), store_(store), view_(view), client_(runtime, store) {}
+
+TopologyView& Catalog::get_view() { return view_; }
+
+MetadataStore& Catalog::get_store() { return store_; }
+
+Task<Result<>> Catalog::refresh(std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const Listing listing, co_await client_.list_prefix(std::string(watched_prefix), stop));
+  TopologyUpdate update;
+  CO_RETURN_IF_ERROR(co_await append_records(listing, update));
+  view_.apply(update);
+  co_return {};
+}
+
+Task<Result<>> Catalog::refresh_schema(std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const Listing listing, co_await client_.list_prefix(std::string(schema_prefix), stop));
+  TopologyUpdate update;
+  CO_RETURN_IF_ERROR(co_await append_records(listing, update));
+  // A view never has a table without its tablets.
+  for (TablePointer& table : update.tables) {
+    const TableId id = table->schema.id;
+    if (table->state == TableState::dropped || view_.get_snapshot()->find_table(id)) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const Listing tablets, co_await client_.list_prefix(format_tablet_key(id, {}), stop));
+    CO_RETURN_IF_ERROR(co_await append_records(tablets, update));
+    // The listing is incomplete if the table was dropped meanwhile.
+    KeyValue entry{.key = format_key(table_prefix, id)};
+    CO_ASSIGN_OR_RETURN(entry.value, co_await client_.get_value(entry.key, stop));
+    if (entry.value) {
+      CO_ASSIGN_OR_RETURN(auto current, decode_entry<TableRecord>(entry));
+      table = std::make_shared<TableRecord>(std::move(current));
+    }
+  }
+  view_.apply(update);
+  co_return {};
+}
+
+Task<Result<>> Catalog::refresh_tablets(TableId table, TabletRange range, std::stop_token stop) {
+  TopologyUpdate update;
+  // If no record lies inside the range, an enclosing record covers it.
+  for (range.depth = std::min(range.depth, TabletRange::max_depth);; --range.depth, range.index /= 2) {
+    CO_ASSIGN_OR_RETURN(const Listing listing,
+                        co_await client_.list_prefix(format_tablet_key(table, range), stop));
+    CO_RETURN_IF_ERROR(co_await append_records(listing, update));
+    if (!update.tablets.empty() || range.depth == 0) {
+      break;
+    }
+  }
+  const auto is_node_known = [this](const ReplicaLocation& replica) {
+    return view_.get_snapshot()->find_node(replica.node) != nullptr;
+  };
+  const auto are_nodes_known = [&](const TabletPointer& tablet) {
+    return std::ranges::all_of(tablet->replicas, is_node_known) &&
+           (!tablet->move || is_node_known(tablet->move->destination));
+  };
+  if (update.tablets.empty() || !view_.get_snapshot()->find_table(table) ||
+      !std::ranges::all_of(update.tablets, are_nodes_known)) {
+    CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
+  }
+  view_.apply(update);
+  co_return {};
+}
+
+// The caller of CREATE ... IF NOT EXISTS or DROP ... IF EXISTS relies on the state that caused the error.
+Task<Result<>> Catalog::refresh_after_error(Error error, std::stop_token stop) {
+  if (error.code == ErrorCode::already_exists || error.code == ErrorCode::not_found) {
+    CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
+  }
+  co_return std::unexpected(std::move(error));
+}
+
+Task<Result<>> Catalog::run_transaction(MetadataClient::Body body, std::stop_token stop) {
+  const Result<Transaction> transaction = co_await client_.run_transaction(std::move(body), stop);
+  if (!transaction) {
+    co_return co_await refresh_after_error(transaction.error(), stop);
+  }
+  TopologyUpdate update;
+  for (const auto* entries : {&transaction->conditions, &transaction->changes}) {
+    for (const KeyValue& entry : *entries) {
+      CO_RETURN_IF_ERROR(append_record(entry, update));
+    }
+  }
+  view_.apply(update);
+  co_return {};
+}
+
+Task<Result<ClusterRecord>> Catalog::initialize_cluster(std::string name, std::stop_token stop) {
+  ClusterRecord cluster;
+  const auto create_if_absent = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const auto stored,
+                        co_await transaction.read<ClusterRecord>(std::string(cluster_key)));
+    cluster = stored.value_or(
+        ClusterRecord{.version = 1, .id = ClusterId::generate(runtime_.random), .name = name});
+    if (!stored) {
+      transaction.write(encode_entry(std::string(cluster_key), cluster));
+    }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_transaction(create_if_absent, stop));
+  co_return cluster;
+}
+
+Task<Result<>> Catalog::update_cluster(std::function<Result<>(ClusterRecord&)> update, std::stop_token stop) {
+  const auto write_update = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const auto stored,
+                        co_await transaction.read<ClusterRecord>(std::string(cluster_key)));
+    if (!stored) {
+      co_return make_error(ErrorCode::not_found, "etcd has no cluster record");
+    }
+    ClusterRecord cluster = *stored;
+    CO_RETURN_IF_ERROR(update(cluster));
+    cluster.version = stored->version + 1;
+    transaction.write(encode_entry(std::string(cluster_key), cluster));
+    co_return {};
+  };
+  co_return co_await run_transaction(write_update, stop);
+}
+
+Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop) {
+  const auto write_node = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    const std::string key = format_key(node_prefix, node.id);
+    CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
+    const NodeRecord previous = stored.value_or(node);
+    CO_RETURN_IF_ERROR(validate_node(node, previous));
+    CO_RETURN_IF_ERROR(co_await claim_node_key(transaction, node.id, format_key(node_name_prefix, node.name),
+                                               format_key(node_name_prefix, previous.name),
+                                               fmt::format("node name {}", node.name)));
+    const Endpoint address = node.get_address(0).endpoint;
+    CO_RETURN_IF_ERROR(
+        co_await claim_node_key(transaction, node.id, format_key(node_address_prefix, address),
+                                format_key(node_address_prefix, previous.get_address(0).endpoint),
+                                fmt::format("address {}", address)));
+    node.version = stored ? stored->version + 1 : 1;
+    transaction.write(encode_entry(key, node));
+    co_return {};
+  };
+  co_return co_await run_transaction(write_node, stop);
+}
+
+Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::stop_token stop) {
+  Transaction transaction;
+  TopologyUpdate update;
+  std::set<TableId> tables;
+  for (TabletChange& change : changes) {
+    CO_RETURN_IF_ERROR(validate_change(change));
+    if (tables.insert(change.expected.table).second) {
+      transaction.conditions.push_back(
+          encode_tablet_set(change.expected.table, {.state = TabletSet::State::live}));
+    }
+    transaction.conditions.push_back(encode_tablet(change.expected));
+    if (change.replacements.size() > 1) {
+      transaction.changes.push_back({.key = transaction.conditions.back().key});
+    }
+    for (TabletRecord& replacement : change.replacements) {
+      for (ReplicaLocation& replica : replacement.replicas) {
+        replica.is_initial &= change.replacements.size() == 1;
+      }
+      replacement.version = change.expected.version + 1;
+      transaction.changes.push_back(encode_tablet(replacement));
+      update.tablets.push_back(std::make_shared<TabletRecord>(std::move(replacement)));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await store_.commit(std::move(transaction), stop));
+  view_.apply(update);
+  co_return {};
+}
+
+}  // namespace tabletdb::topology

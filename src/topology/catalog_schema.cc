@@ -1,0 +1,234 @@
+// The methods of Catalog that change keyspaces and tables.
+#include <algorithm>
+#include <ranges>
+
+#include "topology/catalog.h"
+#include "topology/garbage_collector.h"
+#include "topology/placement.h"
+
+namespace tabletdb::topology {
+
+namespace {
+
+Result<> validate_keyspace(const KeyspaceRecord& keyspace) {
+  if (keyspace.name.empty() || keyspace.name.contains('/')) {
+    return make_error(ErrorCode::invalid_argument, "keyspace name '{}' is empty or contains '/'",
+                      keyspace.name);
+  }
+  if (keyspace.replication_factor == 0 || keyspace.replication_factor > max_replication_factor) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the replication factor of keyspace {} is {}, but must be between 1 and {}",
+                      keyspace.name, keyspace.replication_factor, max_replication_factor);
+  }
+  return {};
+}
+
+std::unexpected<Error> make_missing_keyspace_error(std::string_view name) {
+  return make_error(ErrorCode::not_found, "keyspace {} does not exist", name);
+}
+
+std::unexpected<Error> make_existing_table_error(const TableSchema& schema) {
+  return make_error(ErrorCode::already_exists, "table {}.{} already exists", schema.keyspace, schema.name);
+}
+
+Task<Result<KeyspaceRecord>> read_live_keyspace(TransactionBuilder& transaction, std::string name) {
+  CO_ASSIGN_OR_RETURN(auto keyspace,
+                      co_await transaction.read<KeyspaceRecord>(format_key(keyspace_prefix, name)));
+  if (!keyspace || keyspace->is_dropped) {
+    co_return make_missing_keyspace_error(name);
+  }
+  co_return *std::move(keyspace);
+}
+
+Task<Result<TableRecord>> read_live_table(TransactionBuilder& transaction, TableId id) {
+  CO_ASSIGN_OR_RETURN(auto table, co_await transaction.read<TableRecord>(format_key(table_prefix, id)));
+  if (!table || table->state == TableState::dropped) {
+    co_return make_error(ErrorCode::not_found, "table {} does not exist", id);
+  }
+  co_return *std::move(table);
+}
+
+// Also makes the transaction conflict with the creation of a table in the keyspace.
+Task<Result<bool>> has_tables(MetadataClient& client, TransactionBuilder& transaction, std::string keyspace,
+                              std::stop_token stop) {
+  CO_RETURN_IF_ERROR(co_await transaction.read<TableId>(format_key(newest_table_prefix, keyspace)));
+  CO_ASSIGN_OR_RETURN(const Listing names,
+                      co_await client.list_prefix(format_table_name_key(keyspace, ""), stop));
+  co_return !names.entries.empty();
+}
+
+}  // namespace
+
+Task<Result<>> Catalog::create_keyspace(KeyspaceRecord keyspace, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(validate_keyspace(keyspace));
+  const auto write_keyspace = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    const std::string key = format_key(keyspace_prefix, keyspace.name);
+    CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<KeyspaceRecord>(key));
+    if (stored && !stored->is_dropped) {
+      co_return make_error(ErrorCode::already_exists, "keyspace {} already exists", keyspace.name);
+    }
+    if (stored) {
+      // The tables of an interrupted drop must not reappear, in etcd or in the view.
+      CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, *stored, stop));
+      CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
+    }
+    keyspace.version = stored ? stored->version + 1 : 1;
+    keyspace.is_dropped = false;
+    transaction.write(encode_entry(key, keyspace));
+    co_return {};
+  };
+  co_return co_await run_transaction(write_keyspace, stop);
+}
+
+Task<Result<>> Catalog::update_keyspace(std::string name, std::function<Result<>(KeyspaceRecord&)> update,
+                                        std::stop_token stop) {
+  const auto write_update = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const KeyspaceRecord stored, co_await read_live_keyspace(transaction, name));
+    KeyspaceRecord keyspace = stored;
+    CO_RETURN_IF_ERROR(update(keyspace));
+    CO_RETURN_IF_ERROR(validate_keyspace(keyspace));
+    if (keyspace.name != name || keyspace.is_dropped) {
+      co_return make_error(ErrorCode::invalid_argument, "an update cannot rename or drop keyspace {}", name);
+    }
+    if (keyspace.replication_factor != stored.replication_factor) {
+      CO_ASSIGN_OR_RETURN(const bool is_in_use, co_await has_tables(client_, transaction, name, stop));
+      if (is_in_use) {
+        co_return make_error(
+            ErrorCode::invalid_argument,
+            "the replication factor of keyspace {} cannot change from {} to {} while it has tables", name,
+            stored.replication_factor, keyspace.replication_factor);
+      }
+    }
+    keyspace.version = stored.version + 1;
+    transaction.write(encode_entry(format_key(keyspace_prefix, name), keyspace));
+    co_return {};
+  };
+  co_return co_await run_transaction(write_update, stop);
+}
+
+Task<Result<>> Catalog::drop_keyspace(std::string name, std::stop_token stop) {
+  KeyspaceRecord keyspace;
+  // The commit point: from here on no table is created in the keyspace, and none is found by name.
+  const auto write_marker = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(keyspace, co_await read_live_keyspace(transaction, name));
+    ++keyspace.version;
+    keyspace.is_dropped = true;
+    transaction.write(encode_entry(format_key(keyspace_prefix, name), keyspace));
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_transaction(write_marker, stop));
+  co_await runtime_.sync_points.reach("topology.keyspace_marked_dropped", stop);
+  CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, keyspace, stop));
+  co_return co_await refresh_schema(stop);
+}
+
+Task<Result<TableId>> Catalog::create_table(TableSchema schema, TableState state,
+                                            std::vector<TabletRange> ranges, std::stop_token stop) {
+  if (schema.name.empty() || state == TableState::dropped) {
+    co_return make_error(ErrorCode::invalid_argument, "a new table must have a name and must not be dropped");
+  }
+  CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
+  const std::shared_ptr<const Topology> topology = view_.get_snapshot();
+  const KeyspaceRecord* keyspace = topology->find_keyspace(schema.keyspace);
+  if (keyspace == nullptr) {
+    co_return make_missing_keyspace_error(schema.keyspace);
+  }
+  if (topology->find_table(schema.keyspace, schema.name)) {
+    co_return make_existing_table_error(schema);
+  }
+  schema.id = TableId::generate(runtime_.random);
+  const TableRecord table{.version = 1, .state = state, .schema = std::move(schema)};
+  CO_ASSIGN_OR_RETURN(auto tablets, place_tablets(*topology, table.schema, keyspace->replication_factor,
+                                                  std::move(ranges), runtime_.random));
+  CO_RETURN_IF_ERROR(co_await write_new_tablets(tablets, stop));
+  co_await runtime_.sync_points.reach("topology.tablets_written", stop);
+  CO_RETURN_IF_ERROR(co_await commit_new_table(table, tablets, stop));
+  view_.apply(
+      TopologyUpdate{.tables = {std::make_shared<TableRecord>(table)}, .tablets = std::move(tablets)});
+  co_return table.schema.id;
+}
+
+Task<Result<>> Catalog::write_new_tablets(const std::vector<TabletPointer>& tablets, std::stop_token stop) {
+  const TableId table = tablets.front()->table;
+  KeyValue progress{.key = format_key(tablet_set_prefix, table)};
+  TabletSet tablet_set;
+  for (const auto batch : tablets | std::views::chunk(TransactionBuilder::max_operation_count - 1)) {
+    Transaction transaction{.conditions = {progress}};
+    for (const TabletPointer& tablet : batch) {
+      transaction.changes.push_back(encode_tablet(*tablet));
+    }
+    tablet_set.written_count += batch.size();
+    progress = encode_tablet_set(table, tablet_set);
+    transaction.changes.push_back(progress);
+    CO_RETURN_IF_ERROR(co_await client_.commit(std::move(transaction), stop));
+  }
+  co_return {};
+}
+
+Task<Result<>> Catalog::commit_new_table(const TableRecord& table, const std::vector<TabletPointer>& tablets,
+                                         std::stop_token stop) {
+  const TableSchema& schema = table.schema;
+  const auto write_table = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const KeyspaceRecord keyspace,
+                        co_await read_live_keyspace(transaction, schema.keyspace));
+    const std::string name_key = format_table_name_key(schema.keyspace, schema.name);
+    CO_ASSIGN_OR_RETURN(const auto owner, co_await transaction.read<TableId>(name_key));
+    if (owner) {
+      co_return make_existing_table_error(schema);
+    }
+    CO_ASSIGN_OR_RETURN(const auto tablet_set,
+                        co_await transaction.read<TabletSet>(format_key(tablet_set_prefix, schema.id)));
+    if (!tablet_set || tablet_set->written_count != tablets.size() ||
+        keyspace.replication_factor != tablets.front()->replicas.size()) {
+      co_return make_error(
+          ErrorCode::conflict,
+          "table {}.{} was not created: the creation expired, or the replication factor changed",
+          schema.keyspace, schema.name);
+    }
+    transaction.write(encode_entry(format_key(table_prefix, schema.id), table));
+    transaction.write(encode_entry(name_key, schema.id));
+    transaction.write(encode_entry(format_key(newest_table_prefix, schema.keyspace), schema.id));
+    transaction.write(encode_tablet_set(schema.id, {.state = TabletSet::State::live}));
+    co_return {};
+  };
+  // Not run_transaction(): the view must receive the table record together with the tablets.
+  const Result<Transaction> transaction = co_await client_.run_transaction(write_table, stop);
+  if (!transaction) {
+    co_return co_await refresh_after_error(transaction.error(), stop);
+  }
+  co_return {};
+}
+
+Task<Result<>> Catalog::update_table(TableId table, std::function<Result<>(TableRecord&)> update,
+                                     std::stop_token stop) {
+  const auto write_update = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const TableRecord stored, co_await read_live_table(transaction, table));
+    if (!view_.get_snapshot()->find_table(table)) {
+      CO_RETURN_IF_ERROR(co_await refresh_schema(stop));  // Loads the tablets.
+    }
+    TableRecord record = stored;
+    CO_RETURN_IF_ERROR(update(record));
+    if (record.schema.id != table || record.schema.keyspace != stored.schema.keyspace ||
+        record.schema.name != stored.schema.name ||
+        (record.state != stored.state && record.state != TableState::serving)) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "an update cannot change the id or name of table {}.{}, or make it stop serving",
+                           stored.schema.keyspace, stored.schema.name);
+    }
+    record.version = stored.version + 1;
+    transaction.write(encode_entry(format_key(table_prefix, table), record));
+    co_return {};
+  };
+  co_return co_await run_transaction(write_update, stop);
+}
+
+Task<Result<>> Catalog::drop_table(TableId table, std::stop_token stop) {
+  const auto write_drop = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(TableRecord stored, co_await read_live_table(transaction, table));
+    write_table_drop(transaction, std::move(stored));
+    co_return {};
+  };
+  co_return co_await run_transaction(write_drop, stop);
+}
+
+}  // namespace tabletdb::topology

@@ -1,0 +1,116 @@
+#include "topology/leader_election.h"
+
+#include "topology/garbage_collector.h"
+
+namespace tabletdb::topology {
+
+namespace {
+
+constexpr Duration heartbeat_interval = 400ms;
+constexpr Duration leadership_timeout = 2s;
+constexpr Duration resignation_timeout = 200ms;
+constexpr Duration garbage_collection_interval = 10s;
+// The history is compacted this often, up to the revision of one interval ago.
+constexpr Duration compaction_interval = 60s;
+
+struct Heartbeat {
+  NodeId node;
+  std::uint64_t nonce = 0;
+};
+
+}  // namespace
+
+LeaderElection::LeaderElection(Runtime& runtime, MetadataStore& store, NodeId local_node)
+    : runtime_(runtime), store_(store), local_node_(local_node), tasks_(runtime.executor) {}
+
+void LeaderElection::start() {
+  tasks_.spawn(run_election());
+  tasks_.spawn(run_maintenance());
+}
+
+Task<> LeaderElection::close() {
+  co_await tasks_.close();
+  if (!is_leader()) {
+    co_return;
+  }
+  leadership_end_time_ = TimePoint::min();
+  std::stop_source timeout;
+  const TimerId timer = runtime_.executor.add_timer(runtime_.executor.get_time() + resignation_timeout,
+                                                    [timeout]() mutable { timeout.request_stop(); });
+  Transaction resignation{{{std::string(leader_key), heartbeat_}}, {{.key = std::string(leader_key)}}};
+  if (const auto result = co_await store_.commit(std::move(resignation), timeout.get_token()); !result) {
+    runtime_.logger.debug("could not resign the leadership: {}", result.error());
+  }
+  runtime_.executor.cancel_timer(timer);
+}
+
+bool LeaderElection::is_leader() const { return runtime_.executor.get_time() < leadership_end_time_; }
+
+Task<> LeaderElection::run_election() {
+  do {
+    co_await observe_heartbeat();
+  } while (co_await sleep_for(heartbeat_interval, tasks_.get_stop_token()));
+}
+
+Task<> LeaderElection::observe_heartbeat() {
+  auto heartbeat = co_await store_.get_value(std::string(leader_key), tasks_.get_stop_token());
+  if (!heartbeat) {
+    co_return;
+  }
+  const TimePoint now = runtime_.executor.get_time();
+  if (*heartbeat != heartbeat_) {
+    heartbeat_ = *std::move(heartbeat);
+    takeover_time_ = now + leadership_timeout;
+  }
+  const auto is_local = [this](const Bytes& value) {
+    const auto decoded = decode_versioned<Heartbeat>(metadata_format_version, value);
+    return decoded && decoded->node == local_node_;
+  };
+  if (!heartbeat_ || is_local(*heartbeat_) || now >= takeover_time_) {
+    co_await write_heartbeat();
+  } else {
+    leadership_end_time_ = TimePoint::min();
+  }
+}
+
+Task<> LeaderElection::write_heartbeat() {
+  const TimePoint start_time = runtime_.executor.get_time();
+  const KeyValue entry = encode_entry(std::string(leader_key), Heartbeat{local_node_, runtime_.random()});
+  Transaction transaction{{{entry.key, heartbeat_}}, {entry}};
+  const Result<Revision> revision = co_await store_.commit(std::move(transaction), tasks_.get_stop_token());
+  if (!revision) {
+    co_return;
+  }
+  if (!is_leader()) {
+    runtime_.logger.info("this node is the cluster leader");
+  }
+  heartbeat_ = entry.value;
+  revision_ = *revision;
+  leadership_end_time_ = start_time + leadership_timeout;
+}
+
+Task<> LeaderElection::run_maintenance() {
+  const std::stop_token stop = tasks_.get_stop_token();
+  const auto log_error = [&](const Result<>& result) {
+    if (!result && !stop.stop_requested()) {
+      runtime_.logger.warn("metadata maintenance failed and will be retried: {}", result.error());
+    }
+  };
+  GarbageCollector collector(runtime_, store_);
+  Revision compaction_revision = 0;
+  TimePoint compaction_time = TimePoint::min();
+  while (co_await sleep_for(garbage_collection_interval, stop)) {
+    if (!is_leader()) {
+      continue;
+    }
+    if (const TimePoint now = runtime_.executor.get_time(); now >= compaction_time) {
+      compaction_time = now + compaction_interval;
+      if (const Revision revision = std::exchange(compaction_revision, revision_); revision > 0) {
+        log_error(co_await store_.compact_history(revision, stop));
+      }
+    }
+    log_error(co_await collector.collect_garbage(stop));
+  }
+}
+
+}  // namespace tabletdb::topology

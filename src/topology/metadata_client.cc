@@ -1,0 +1,97 @@
+#include "topology/metadata_client.h"
+
+namespace tabletdb::topology {
+
+namespace {
+
+bool is_transient(ErrorCode code) {
+  return code == ErrorCode::unavailable || code == ErrorCode::timeout || code == ErrorCode::connection_lost;
+}
+
+}  // namespace
+
+Task<Result<KeyValue>> TransactionBuilder::read_entry(std::string key) {
+  CO_ASSIGN_OR_RETURN(auto value, co_await client_.get_value(key, stop_));
+  co_return transaction_.conditions.emplace_back(std::move(key), std::move(value));
+}
+
+template <typename Call>
+std::invoke_result_t<Call&> MetadataClient::retry_transient_errors(Call call, std::stop_token stop) {
+  const TimePoint deadline = runtime_.executor.get_time() + retry_timeout;
+  while (true) {
+    auto result = co_await call();
+    if (result || !is_transient(result.error().code) || runtime_.executor.get_time() >= deadline) {
+      co_return result;
+    }
+    CO_RETURN_IF_ERROR(co_await back_off(200ms, stop));
+  }
+}
+
+Task<Result<>> MetadataClient::back_off(Duration max_delay, std::stop_token stop) {
+  co_await sleep_for(Duration(runtime_.random() % max_delay.count()), stop);
+  co_return check_stop(stop);
+}
+
+Task<Result<std::optional<Bytes>>> MetadataClient::get_value(std::string key, std::stop_token stop) {
+  co_return co_await retry_transient_errors([&] { return store_.get_value(key, stop); }, stop);
+}
+
+Task<Result<Listing>> MetadataClient::list_prefix(std::string prefix, std::stop_token stop) {
+  co_return co_await retry_transient_errors([&] { return store_.list_prefix(prefix, stop); }, stop);
+}
+
+Task<Result<>> MetadataClient::commit(Transaction transaction, std::stop_token stop) {
+  const std::string receipt_key =
+      format_key(receipt_prefix, Id<struct ReceiptTag>::generate(runtime_.random));
+  transaction.conditions.push_back({.key = receipt_key});
+  transaction.changes.push_back({receipt_key, Bytes()});
+
+  const TimePoint start_time = runtime_.executor.get_time();
+  bool is_outcome_unknown = false;
+  const auto attempt_commit = [&]() -> Task<Result<>> {
+    const Result<Revision> revision = co_await store_.commit(transaction, stop);
+    if (!revision && is_transient(revision.error().code) && revision.error().code != ErrorCode::unavailable) {
+      is_outcome_unknown = true;
+    }
+    co_return revision.transform([](Revision) {});
+  };
+  Result<> result = co_await retry_transient_errors(attempt_commit, stop);
+  if (result || !is_outcome_unknown) {
+    co_return result;
+  }
+  if (result.error().code == ErrorCode::conflict) {
+    runtime_.sync_points.mark("topology.receipt_read");
+    const auto receipt = co_await get_value(receipt_key, stop);
+    if (receipt && receipt->has_value()) {
+      co_return {};
+    }
+    if (receipt && runtime_.executor.get_time() < start_time + receipt_lifetime / 2) {
+      co_return result;
+    }
+  }
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  co_return make_error(ErrorCode::timeout, "the outcome of the metadata change is unknown: {}",
+                       result.error());
+}
+
+Task<Result<Transaction>> MetadataClient::run_transaction(Body body, std::stop_token stop) {
+  const TimePoint deadline = runtime_.executor.get_time() + retry_timeout;
+  for (Duration max_delay = 4ms;; max_delay = std::min<Duration>(max_delay * 2, 200ms)) {
+    TransactionBuilder builder(*this, stop);
+    CO_RETURN_IF_ERROR(co_await body(builder));
+    Transaction transaction = builder.take_transaction();
+    if (transaction.changes.empty()) {
+      co_return transaction;
+    }
+    Result<> result = co_await commit(transaction, stop);
+    if (result) {
+      co_return transaction;
+    }
+    if (result.error().code != ErrorCode::conflict || runtime_.executor.get_time() >= deadline) {
+      co_return std::unexpected(std::move(result).error());
+    }
+    CO_RETURN_IF_ERROR(co_await back_off(max_delay, stop));
+  }
+}
+
+}  // namespace tabletdb::topology

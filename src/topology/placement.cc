@@ -1,0 +1,269 @@
+#include "topology/placement.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+#include <set>
+
+namespace tabletdb::topology {
+
+namespace {
+
+constexpr std::uint64_t default_replicas_per_shard = 4;
+
+std::map<NodeId, FailureDomain> map_failure_domains(const Topology& topology) {
+  return std::views::zip(topology.get_nodes() | std::views::keys, list_failure_domains(topology)) |
+         std::ranges::to<std::map<NodeId, FailureDomain>>();
+}
+
+Result<> sort_and_validate_ranges(std::vector<TabletRange>& ranges) {
+  for (const TabletRange range : ranges) {
+    if (range.depth > TabletRange::max_depth || range.index >> range.depth != 0) {
+      return make_error(ErrorCode::invalid_argument, "tablet range {} is out of bounds", range);
+    }
+  }
+  std::ranges::sort(ranges, {}, &TabletRange::get_first_token);
+  for (const auto [left, right] : ranges | std::views::pairwise) {
+    if (left.get_last_token() == max_token || left.get_last_token() + 1 != right.get_first_token()) {
+      return make_error(ErrorCode::invalid_argument, "tablet ranges {} and {} overlap or leave a gap", left,
+                        right);
+    }
+  }
+  if (ranges.front().get_first_token() != min_token || ranges.back().get_last_token() != max_token) {
+    return make_error(ErrorCode::invalid_argument, "tablet ranges from {} to {} do not cover all tokens",
+                      ranges.front(), ranges.back());
+  }
+  return {};
+}
+
+Result<std::vector<TabletRange>> divide_ring(const Topology& topology, std::uint64_t tablet_count,
+                                             std::uint32_t replication_factor) {
+  if (tablet_count > max_initial_tablet_count) {
+    return make_error(ErrorCode::invalid_argument, "the initial tablet count is {}, but the limit is {}",
+                      tablet_count, max_initial_tablet_count);
+  }
+  if (tablet_count == 0) {
+    std::uint64_t shard_count = 0;
+    for (const NodeRecord& node : topology.get_nodes() | std::views::values) {
+      shard_count += node.shard_count;
+    }
+    tablet_count = std::min<std::uint64_t>(shard_count * default_replicas_per_shard / replication_factor,
+                                           max_initial_tablet_count);
+  }
+  const auto depth = static_cast<std::uint8_t>(std::countr_zero(std::bit_ceil(tablet_count)));
+  std::vector<TabletRange> ranges;
+  for (std::uint64_t index = 0; index >> depth == 0; ++index) {
+    ranges.push_back({depth, index});
+  }
+  return ranges;
+}
+
+// Hands out the least loaded shard that the placement rule allows.
+class ReplicaAllocator {
+ public:
+  ReplicaAllocator(const Topology& topology, Random& random) : random_(random) {
+    const auto domains = map_failure_domains(topology);
+    for (const auto& [id, record] : topology.get_nodes()) {
+      nodes_.push_back({&record, domains.at(id), {}, std::vector<ReplicaCounts>(record.shard_count)});
+    }
+    for (const TableId table : topology.get_tables() | std::views::keys) {
+      for (const TabletPointer& tablet : topology.list_tablets(table)) {
+        count_existing_replicas(*tablet, domains);
+      }
+    }
+    for (const Node& node : nodes_) {
+      racks_.resize(std::max<std::size_t>(racks_.size(), node.domain.rack + 1));
+      racks_[node.domain.rack].insert(compute_priority(node));
+    }
+  }
+
+  // REQUIRES: there are at least `replica_count` nodes.
+  std::vector<ReplicaLocation> allocate_replicas(std::size_t replica_count) {
+    std::vector<FailureDomain> domains;
+    std::vector<ReplicaLocation> replicas;
+    while (replicas.size() < replica_count) {
+      const Priority priority = select_node(domains);
+      Node& node = nodes_[priority.node_index];
+      const auto shard = std::ranges::min_element(node.shards);
+      ++shard->new_count;
+      ++node.counts.new_count;
+      racks_[node.domain.rack].erase(priority);
+      racks_[node.domain.rack].insert(compute_priority(node));
+      domains.push_back(node.domain);
+      replicas.push_back({node.record->id, static_cast<ShardIndex>(shard - node.shards.begin()),
+                          IncarnationId::generate(random_), /*is_initial=*/true});
+    }
+    std::ranges::shuffle(replicas, random_);
+    return replicas;
+  }
+
+ private:
+  struct ReplicaCounts {
+    std::uint64_t new_count = 0;
+    std::uint64_t existing_count = 0;
+
+    friend auto operator<=>(const ReplicaCounts&, const ReplicaCounts&) = default;
+  };
+  struct Node {
+    const NodeRecord* record;
+    FailureDomain domain;
+    ReplicaCounts counts;
+    std::vector<ReplicaCounts> shards;
+  };
+  // The least is allocated first.
+  struct Priority {
+    double new_replicas_per_byte = 0;
+    double existing_replicas_per_byte = 0;
+    std::uint64_t random_rank = 0;  // Varies the sets of nodes that share tablets.
+    std::uint32_t node_index = 0;
+
+    friend auto operator<=>(const Priority&, const Priority&) = default;
+  };
+
+  void count_existing_replicas(const TabletRecord& tablet, const std::map<NodeId, FailureDomain>& domains) {
+    for (const ReplicaLocation& replica : tablet.replicas) {
+      const auto domain = domains.find(replica.node);
+      if (domain != domains.end() && replica.shard < nodes_[domain->second.node].shards.size()) {
+        Node& node = nodes_[domain->second.node];
+        ++node.counts.existing_count;
+        ++node.shards[replica.shard].existing_count;
+      }
+    }
+  }
+
+  Priority compute_priority(const Node& node) {
+    const auto capacity = static_cast<double>(node.record->capacity_bytes);
+    return {node.counts.new_count / capacity, node.counts.existing_count / capacity, random_(),
+            node.domain.node};
+  }
+
+  [[nodiscard]] Priority select_node(std::span<const FailureDomain> other_replicas) const {
+    std::optional<std::pair<std::size_t, Priority>> best;
+    for (const std::set<Priority>& rack : racks_) {
+      for (const Priority& priority : rack) {
+        if (const auto peer_count = count_rack_peers(other_replicas, nodes_[priority.node_index].domain)) {
+          const std::pair candidate(*peer_count, priority);
+          best = std::min(best.value_or(candidate), candidate);
+          break;
+        }
+      }
+    }
+    return best->second;
+  }
+
+  Random& random_;
+  std::vector<Node> nodes_;
+  std::vector<std::set<Priority>> racks_;
+};
+
+// REQUIRES: `slot` is valid.
+Result<> check_failure_domains(const Topology& topology, const TabletRecord& tablet, std::size_t slot,
+                               const NodeRecord& destination) {
+  const auto domains = map_failure_domains(topology);
+  std::vector<FailureDomain> replicas;
+  for (const ReplicaLocation& replica : tablet.replicas) {
+    if (!domains.contains(replica.node)) {
+      return make_error(ErrorCode::invalid_argument, "tablet {} has a replica on unknown node {}",
+                        tablet.range, replica.node);
+    }
+    replicas.push_back(domains.at(replica.node));
+  }
+  const FailureDomain source = replicas[slot];
+  replicas.erase(replicas.begin() + slot);
+  switch (judge_move(replicas, source, domains.at(destination.id))) {
+    case PlacementVerdict::node_conflict:
+      return make_error(ErrorCode::invalid_argument, "node {} already has a replica of tablet {}",
+                        destination.name, tablet.range);
+    case PlacementVerdict::rack_conflict:
+      return make_error(ErrorCode::invalid_argument,
+                        "a move to node {} would concentrate the replicas of tablet {} in rack {}",
+                        destination.name, tablet.range, destination.rack);
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+std::vector<FailureDomain> list_failure_domains(const Topology& topology) {
+  std::map<std::string_view, std::uint32_t> rack_indexes;
+  std::vector<FailureDomain> domains;
+  for (const NodeRecord& node : topology.get_nodes() | std::views::values) {
+    const std::uint32_t rack = rack_indexes.try_emplace(node.rack, rack_indexes.size()).first->second;
+    domains.push_back({static_cast<std::uint32_t>(domains.size()), rack});
+  }
+  return domains;
+}
+
+PlacementVerdict judge_move(std::span<const FailureDomain> other_replicas, FailureDomain source,
+                            FailureDomain destination) {
+  const auto new_peer_count = count_rack_peers(other_replicas, destination);
+  if (!new_peer_count) {
+    return PlacementVerdict::node_conflict;
+  }
+  const std::size_t old_peer_count = count_rack_peers(other_replicas, source).value_or(SIZE_MAX);
+  if (*new_peer_count > old_peer_count) {
+    return PlacementVerdict::rack_conflict;
+  }
+  return *new_peer_count < old_peer_count ? PlacementVerdict::improves_racks : PlacementVerdict::keeps_racks;
+}
+
+Result<TabletRecord> add_move(const Topology& topology, TabletRecord tablet, std::size_t slot,
+                              NodeId destination_node, ShardIndex destination_shard, Random& random) {
+  const TablePointer table = topology.find_table(tablet.table);
+  if (!table || table->state != TableState::serving) {
+    return make_error(ErrorCode::invalid_argument, "table {} is not serving", tablet.table);
+  }
+  if (tablet.move) {
+    return make_error(ErrorCode::conflict, "tablet {} is already moving", tablet.range);
+  }
+  if (slot >= tablet.replicas.size()) {
+    return make_error(ErrorCode::invalid_argument, "slot is {}, but tablet {} has {} replicas", slot,
+                      tablet.range, tablet.replicas.size());
+  }
+  const NodeRecord* destination = topology.find_node(destination_node);
+  if (destination == nullptr) {
+    return make_error(ErrorCode::invalid_argument, "destination node {} is unknown", destination_node);
+  }
+  if (destination_shard >= destination->shard_count) {
+    return make_error(ErrorCode::invalid_argument, "the destination shard is {}, but node {} has {} shards",
+                      destination_shard, destination->name, destination->shard_count);
+  }
+  if (tablet.replicas[slot].node == destination_node && tablet.replicas[slot].shard == destination_shard) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the replica of tablet {} is already on shard {} of node {}", tablet.range,
+                      destination_shard, destination->name);
+  }
+  RETURN_IF_ERROR(check_failure_domains(topology, tablet, slot, *destination));
+  tablet.move = Move{MoveId::generate(random),
+                     static_cast<std::uint8_t>(slot),
+                     {destination_node, destination_shard, IncarnationId::generate(random)}};
+  return tablet;
+}
+
+Result<std::vector<TabletPointer>> place_tablets(const Topology& topology, const TableSchema& table,
+                                                 std::uint32_t replication_factor,
+                                                 std::vector<TabletRange> ranges, Random& random) {
+  if (replication_factor == 0 || replication_factor > topology.get_nodes().size()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "keyspace {} has replication factor {}, but the number of nodes is {}", table.keyspace,
+                      replication_factor, topology.get_nodes().size());
+  }
+  if (ranges.empty()) {
+    ASSIGN_OR_RETURN(ranges, divide_ring(topology, table.options.initial_tablet_count, replication_factor));
+  }
+  RETURN_IF_ERROR(sort_and_validate_ranges(ranges));
+  ReplicaAllocator allocator(topology, random);
+  std::vector<TabletPointer> tablets;
+  tablets.reserve(ranges.size());
+  for (const TabletRange range : ranges) {
+    tablets.push_back(std::make_shared<TabletRecord>(
+        TabletRecord{.version = 1,
+                     .table = table.id,
+                     .range = range,
+                     .replicas = allocator.allocate_replicas(replication_factor)}));
+  }
+  return tablets;
+}
+
+}  // namespace tabletdb::topology
