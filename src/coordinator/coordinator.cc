@@ -1,0 +1,32 @@
+#include "coordinator/coordinator.h"
+
+#include "model/reconcile.h"
+
+namespace tabletdb::coordinator {
+
+Coordinator::Coordinator(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc)
+    : context_{runtime, view, rpc}, writes_(context_), reads_(context_) {}
+
+Task<> Coordinator::close() {
+  co_await writes_.close();
+  co_await reads_.close();
+}
+
+Task<RequestResult<ReadResult>> Coordinator::read(const TableSchema& schema, const ReadCommand& command,
+                                                  Consistency consistency, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(ReconciledRead read, co_await reads_.read(schema, command, consistency, deadline));
+  const WallSeconds now = context_.runtime.executor.get_wall_seconds();
+  for (Partition& partition : read.result.partitions) {
+    remove_dead_data(partition, now);
+  }
+  std::erase_if(read.result.partitions, [](const Partition& partition) { return partition.is_empty(); });
+  co_return std::move(read.result);
+}
+
+Timestamp Coordinator::generate_timestamp() {
+  last_timestamp_ =
+      std::max(last_timestamp_ + 1, context_.runtime.executor.get_wall_time().time_since_epoch().count());
+  return last_timestamp_;
+}
+
+}  // namespace tabletdb::coordinator

@@ -1,0 +1,106 @@
+#include "coordinator/quorum.h"
+
+#include <algorithm>
+
+namespace tabletdb::coordinator {
+
+namespace {
+
+constexpr Duration max_availability_wait = 1s;
+constexpr Duration retry_delay = 20ms;
+
+std::uint32_t get_required_count(Consistency consistency, std::uint32_t replica_count) {
+  switch (consistency) {
+    case Consistency::any:
+    case Consistency::one:
+    case Consistency::local_one:
+      return 1;
+    case Consistency::two:
+      return 2;
+    case Consistency::three:
+      return 3;
+    case Consistency::all:
+      return replica_count;
+    default:
+      return (replica_count / 2) + 1;
+  }
+}
+
+Quorum apply_floor(topology::TabletPointer tablet, Consistency requested, Consistency floor) {
+  const auto replica_count = static_cast<std::uint32_t>(tablet->replicas.size());
+  const Consistency consistency =
+      get_required_count(requested, replica_count) < get_required_count(floor, replica_count) ? floor
+                                                                                              : requested;
+  return {std::move(tablet), consistency, get_required_count(consistency, replica_count)};
+}
+
+std::unexpected<RequestError> make_request_error(std::unexpected<Error> error, Consistency consistency) {
+  return std::unexpected(RequestError{std::move(error).error(), consistency});
+}
+
+Error describe_unavailability(const TableSchema& schema, const Quorum& quorum, Consistency requested,
+                              std::uint32_t live_count) {
+  std::string message = fmt::format("{} of the {} replicas of tablet {} of {}.{} respond, but {} are required",
+                                    live_count, quorum.tablet->replicas.size(), quorum.tablet->range,
+                                    schema.keyspace, schema.name, quorum.required_count);
+  if (quorum.consistency != requested) {
+    message +=
+        ". The table raised the request to QUORUM; with the table option consistency_floor = 'ONE' one "
+        "replica is enough, but reads can be stale";
+  }
+  return {ErrorCode::unavailable, std::move(message)};
+}
+
+}  // namespace
+
+Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const TableSchema& schema, Token token,
+                                        Consistency consistency, TimePoint deadline) {
+  if (consistency == Consistency::serial || consistency == Consistency::local_serial) {
+    co_return make_request_error(make_error(ErrorCode::invalid_argument,
+                                            "SERIAL and LOCAL_SERIAL need lightweight transactions, which "
+                                            "are not supported"),
+                                 consistency);
+  }
+  const Clock& clock = context.runtime.executor;
+  const TimePoint wait_deadline = std::min(deadline, clock.get_time() + max_availability_wait);
+  while (true) {
+    const topology::Topology& topology = *context.view.get_snapshot();
+    const topology::TablePointer table = topology.find_table(schema.id);
+    topology::TabletPointer tablet = topology.find_tablet(schema.id, token);
+    if (!table || table->state == topology::TableState::dropped || !tablet) {
+      co_return make_request_error(
+          make_error(ErrorCode::not_found, "table {}.{} does not exist", schema.keyspace, schema.name),
+          consistency);
+    }
+    Quorum quorum = apply_floor(std::move(tablet), consistency, table->schema.options.consistency_floor);
+    const auto live_count = static_cast<std::uint32_t>(std::ranges::count_if(
+        quorum.tablet->replicas, [&](const auto& replica) { return context.is_responsive(replica); }));
+    if (live_count >= quorum.required_count) {
+      co_return quorum;
+    }
+    if (clock.get_time() >= wait_deadline || quorum.required_count > quorum.tablet->replicas.size()) {
+      co_return quorum.make_failure(describe_unavailability(schema, quorum, consistency, live_count),
+                                    live_count);
+    }
+    co_await sleep_for(responsiveness_poll_interval);
+  }
+}
+
+bool is_transient(ErrorCode code) {
+  return code == ErrorCode::unavailable || code == ErrorCode::connection_lost || code == ErrorCode::timeout ||
+         code == ErrorCode::closed || code == ErrorCode::cancelled || code == ErrorCode::overloaded;
+}
+
+Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,
+                          TimePoint deadline) {
+  const Clock& clock = context.runtime.executor;
+  co_await context.view.get_change_condition().wait_until(
+      [&] {
+        const auto newest = context.view.get_snapshot()->find_tablet(tablet.table, token);
+        return !newest || newest->version > tablet.version;
+      },
+      {}, std::min(deadline, clock.get_time() + retry_delay));
+  co_return clock.get_time() < deadline;
+}
+
+}  // namespace tabletdb::coordinator

@@ -1,0 +1,80 @@
+// What reads and writes share: how many replicas a request needs, and when it gives up.
+#pragma once
+
+#include "rpc/rpc_service.h"
+#include "topology/replica_messages.h"
+#include "topology/topology_view.h"
+
+namespace tabletdb::coordinator {
+
+// error.code is `unavailable` or `overloaded` (both: nothing was written), `disk_full`, `timeout` (the outcome
+// of a write is unknown), `not_found` (the table is dropped), `invalid_argument`, or a replica's failure.
+struct RequestError {
+  Error error;
+  Consistency consistency = Consistency::quorum;  // After the table's floor was applied.
+  std::uint32_t required_count = 0;
+  std::uint32_t received_count = 0;  // For `unavailable`, the number of live replicas.
+};
+
+template <typename T = void>
+using RequestResult = std::expected<T, RequestError>;
+
+// The services of one shard that a request uses.
+struct RequestContext {
+  Runtime& runtime;
+  topology::TopologyView& view;
+  rpc::RpcService& rpc;
+
+  [[nodiscard]] bool is_responsive(const topology::ReplicaLocation& replica) const {
+    return rpc.is_responsive(replica.node);
+  }
+
+  // Sends `request` to the replica in `slot` of `tablet`. The record of a redirect is applied to the view.
+  // REQUIRES: `request` is not changed by another task before this one has started.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_replica(const topology::TabletRecord& tablet, std::size_t slot,
+                                                        Request& request, TimePoint deadline) const {
+    const topology::ReplicaLocation& replica = tablet.replicas[slot];
+    auto address = view.get_snapshot()->find_address(replica);
+    if (!address) {
+      co_return make_error(ErrorCode::unavailable, "the address of node {} is not known yet", replica.node);
+    }
+    request.target = {replica.incarnation, tablet.version};
+    const Duration timeout = deadline - runtime.executor.get_time();
+    auto response = co_await rpc.call(*std::move(address), request, {.timeout = timeout});
+    if (response && response->redirect && response->redirect->tablet) {
+      view.apply(*response->redirect->tablet);
+    }
+    co_return response;
+  }
+};
+
+// The tablet record and the number of its replicas that one round of a request uses. Responses are counted
+// only within a round, because a fence separates the versions of a record.
+struct Quorum {
+  topology::TabletPointer tablet;
+  Consistency consistency = Consistency::quorum;
+  std::uint32_t required_count = 0;
+
+  [[nodiscard]] std::unexpected<RequestError> make_failure(Error error, std::uint32_t received_count) const {
+    return std::unexpected(RequestError{std::move(error), consistency, required_count, received_count});
+  }
+};
+
+// How often a waiting request checks whether the failure detector has changed its verdict.
+inline constexpr Duration responsiveness_poll_interval = 20ms;
+
+// Plans a round from the newest record. While too few replicas are responsive it waits briefly, because a
+// stall or a restart is usually shorter than a client's timeout, and then fails with `unavailable`.
+Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const TableSchema& schema, Token token,
+                                        Consistency consistency, TimePoint deadline);
+
+// True for a failure that a later round may not have.
+[[nodiscard]] bool is_transient(ErrorCode code);
+
+// Waits before another round: not at all if a newer record than `tablet` is known for `token`. Returns false
+// if no time is left.
+Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,
+                          TimePoint deadline);
+
+}  // namespace tabletdb::coordinator

@@ -1,0 +1,14 @@
+// Makes all replicas of a token range equal, and then advances its purge horizon. It takes no lock: the
+// tablets may move and split meanwhile, and repairs may overlap. See docs/replication.md.
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "topology/catalog.h"
+
+namespace tabletdb::coordinator {
+
+// Returns the number of partitions that were sent to a replica. Needs every replica.
+Task<Result<std::uint64_t>> repair_range(Coordinator& coordinator, topology::Catalog& catalog, TableId table,
+                                         TabletRange range, std::stop_token stop);
+
+}  // namespace tabletdb::coordinator

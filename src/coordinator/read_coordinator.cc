@@ -1,0 +1,208 @@
+#include "coordinator/read_coordinator.h"
+
+#include <algorithm>
+#include <bitset>
+#include <numeric>
+
+#include "coordinator/reconcile_answers.h"
+
+namespace tabletdb::coordinator {
+
+namespace {
+
+constexpr Duration min_hedge_delay = 2ms;
+constexpr Duration max_hedge_delay = 50ms;
+constexpr std::size_t repair_concurrency = 64;
+
+Error make_redirect_error() { return {ErrorCode::closed, "the replicas redirected the read"}; }
+
+// Hides the tablet boundary: the read goes on in the next tablet, and ends only at the command's last token.
+void set_continuation(ReadResult& result, Token last_read_token, Token last_token) {
+  if (!result.stopped_at) {
+    result.stopped_at = ReadPosition{.token = last_read_token};
+  }
+  if (!result.stopped_at->partition_key && result.stopped_at->token >= last_token) {
+    result.stopped_at.reset();
+  }
+}
+
+}  // namespace
+
+struct ReadCoordinator::Round {
+  Quorum quorum;
+  topology::ReadRequest request;
+  TimePoint deadline;
+  std::size_t pending_read_count = 0;
+  std::vector<std::size_t> answered_slots;
+  std::vector<ReadResult> answers;
+  bool is_redirected = false;
+  std::optional<Error> read_error;
+  std::bitset<topology::max_replication_factor> repairing_slots;
+  std::optional<Error> repair_error;
+  bool is_repair_complete = true;
+  Condition changed;
+
+  [[nodiscard]] bool has_quorum() const { return answered_slots.size() >= quorum.required_count; }
+};
+
+ReadCoordinator::ReadCoordinator(const RequestContext& context)
+    : context_(context), senders_(context.runtime.executor) {}
+
+Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& schema, const ReadCommand& command,
+                                                          Consistency consistency, TimePoint deadline) {
+  const Token token = command.get_start_token();
+  while (true) {
+    const auto round = std::make_shared<Round>();
+    CO_ASSIGN_OR_RETURN(round->quorum, co_await plan_quorum(context_, schema, token, consistency, deadline));
+    const topology::TabletRecord& tablet = *round->quorum.tablet;
+    round->request.command = command;
+    round->request.command.last_token = std::min(command.last_token, tablet.range.get_last_token());
+    round->deadline = deadline;
+    Result<ReconciledRead> read = co_await run_round(round);
+    if (read) {
+      set_continuation(read->result, round->request.command.last_token, command.last_token);
+      co_return *std::move(read);
+    }
+    Error error = std::move(read).error();
+    if (is_transient(error.code)) {
+      if (!senders_.get_stop_token().stop_requested() &&
+          co_await wait_for_retry(context_, tablet, token, deadline)) {
+        context_.runtime.sync_points.mark("coordinator.read.retried");
+        continue;
+      }
+      error.code = ErrorCode::timeout;
+    }
+    co_return round->quorum.make_failure(std::move(error),
+                                         static_cast<std::uint32_t>(round->answered_slots.size()));
+  }
+}
+
+Task<Result<ReconciledRead>> ReadCoordinator::run_round(std::shared_ptr<Round> round) {
+  CO_RETURN_IF_ERROR(co_await collect_answers(round));
+  auto [merged, differences] = reconcile_answers(std::move(round->answers), round->request.command.is_reversed,
+                                                 context_.runtime.executor.get_wall_seconds());
+  ReconciledRead read{.result = std::move(merged)};
+  for (std::size_t index = 0; index < differences.size(); ++index) {
+    if (differences[index].empty()) {
+      continue;
+    }
+    context_.runtime.sync_points.mark("coordinator.read.repaired");
+    read.repaired_partition_count += differences[index].size();
+    const std::size_t slot = round->answered_slots[index];
+    if (!senders_.spawn(repair_replica(round, slot, std::move(differences[index])))) {
+      co_return make_error(ErrorCode::closed, "this node is shutting down");
+    }
+    round->repairing_slots.set(slot);
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_repairs(*round));
+  read.is_repair_complete = round->is_repair_complete;
+  co_return read;
+}
+
+// Asks as few replicas as the quorum needs, and one more for each failure and each hedge delay that passes.
+Task<Result<>> ReadCoordinator::collect_answers(const std::shared_ptr<Round>& round) {
+  const Clock& clock = context_.runtime.executor;
+  const TimePoint start_time = clock.get_time();
+  const Duration hedge_delay = std::clamp(4 * average_latency_, min_hedge_delay, max_hedge_delay);
+  const std::vector<std::size_t> slots = rank_slots(*round->quorum.tablet);
+  std::size_t sent_count = 0;
+  std::size_t hedge_count = 0;
+  while (!round->has_quorum()) {
+    const auto get_possible_count = [&] { return round->answered_slots.size() + round->pending_read_count; };
+    if (round->is_redirected) {
+      co_return std::unexpected(make_redirect_error());
+    }
+    for (; sent_count < slots.size() && get_possible_count() < round->quorum.required_count + hedge_count;
+         ++sent_count) {
+      round->pending_read_count += senders_.spawn(read_from_replica(round, slots[sent_count])) ? 1 : 0;
+    }
+    if (get_possible_count() < round->quorum.required_count) {
+      co_return std::unexpected(round->read_error.value_or(Error{ErrorCode::closed, "this node is shutting down"}));
+    }
+    const TimePoint hedge_time =
+        sent_count < slots.size() ? start_time + hedge_delay * static_cast<int>(hedge_count + 1) : no_deadline;
+    if (co_await round->changed.wait({}, hedge_time) == WaitStatus::timed_out) {
+      context_.runtime.sync_points.mark("coordinator.read.hedged");
+      ++hedge_count;
+    }
+  }
+  // A hedged read counts as the delay only; otherwise a paused replica would lengthen the delay without bound.
+  const Duration latency = hedge_count == 0 ? clock.get_time() - start_time : hedge_delay / 2;
+  average_latency_ += (latency - average_latency_) / 32;
+  co_return {};
+}
+
+// Responsive replicas first, of those the local one first, and the others in random order.
+std::vector<std::size_t> ReadCoordinator::rank_slots(const topology::TabletRecord& tablet) const {
+  std::vector<std::size_t> slots(tablet.replicas.size());
+  std::ranges::iota(slots, 0);
+  std::ranges::shuffle(slots, context_.runtime.random);
+  const NodeId local_node = context_.rpc.get_local_address().node;
+  std::ranges::sort(slots, {}, [&](std::size_t slot) {
+    return std::pair(!context_.is_responsive(tablet.replicas[slot]), tablet.replicas[slot].node != local_node);
+  });
+  return slots;
+}
+
+Task<> ReadCoordinator::read_from_replica(std::shared_ptr<Round> round, std::size_t slot) {
+  auto response = co_await context_.call_replica(*round->quorum.tablet, slot, round->request, round->deadline);
+  --round->pending_read_count;
+  if (!response) {
+    if (!round->read_error || !is_transient(round->read_error->code)) {
+      round->read_error = std::move(response).error();
+    }
+  } else if (response->redirect) {
+    round->is_redirected = true;
+  } else if (!round->has_quorum()) {
+    round->answered_slots.push_back(slot);
+    round->answers.push_back(std::move(response->result));
+  }
+  round->changed.notify_all();
+}
+
+// A repair is sent only under the record version of its read, never redirected: a fence that was raised in
+// between may stand for the purge of a tombstone that covers this data.
+Task<> ReadCoordinator::repair_replica(std::shared_ptr<Round> round, std::size_t slot,
+                                       std::vector<Partition> differences) {
+  const topology::TabletRecord& tablet = *round->quorum.tablet;
+  const Result<> result = co_await for_each_concurrently(
+      differences, repair_concurrency, [&](const Partition& difference) -> Task<Result<>> {
+        topology::WriteRequest request{.table = tablet.table,
+                                       .token = difference.key.token,
+                                       .is_repair = true,
+                                       .partition = encode(difference)};
+        CO_ASSIGN_OR_RETURN(const auto response,
+                            co_await context_.call_replica(tablet, slot, request, round->deadline));
+        if (response.redirect) {
+          co_return std::unexpected(make_redirect_error());
+        }
+        co_return {};
+      });
+  if (!result && is_transient(result.error().code)) {
+    round->repair_error = result.error();
+  } else if (!result) {
+    // The merged result is right without the repair, so a full disk does not stop reads.
+    round->is_repair_complete = false;
+  }
+  round->repairing_slots.reset(slot);
+  round->changed.notify_all();
+}
+
+Task<Result<>> ReadCoordinator::wait_for_repairs(Round& round) {
+  const auto& replicas = round.quorum.tablet->replicas;
+  while (round.repairing_slots.any() && !round.repair_error) {
+    co_await round.changed.wait({}, context_.runtime.executor.get_time() + responsiveness_poll_interval);
+    for (std::size_t slot = 0; slot < replicas.size(); ++slot) {
+      if (round.repairing_slots[slot] && !context_.is_responsive(replicas[slot])) {
+        co_return make_error(ErrorCode::timeout, "node {} stopped responding during a read repair",
+                             replicas[slot].node);
+      }
+    }
+  }
+  if (round.repair_error) {
+    co_return std::unexpected(*round.repair_error);
+  }
+  co_return {};
+}
+
+}  // namespace tabletdb::coordinator

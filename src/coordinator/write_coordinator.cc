@@ -1,0 +1,206 @@
+#include "coordinator/write_coordinator.h"
+
+#include <bitset>
+
+namespace tabletdb::coordinator {
+
+namespace {
+
+// Above this, writes also wait for their slowest responsive replica, so that it cannot fall behind until its
+// queues overflow and it misses writes.
+constexpr std::size_t max_background_bytes = 4 * mebibyte;
+constexpr std::size_t round_overhead_bytes = 2 * kibibyte;
+
+template <typename PartitionType, typename Function>
+void for_each_purge_time(PartitionType& partition, Function function) {
+  const auto visit_tombstone = [&](auto& tombstone) {
+    if (tombstone.is_present()) {
+      function(tombstone.deletion_time);
+    }
+  };
+  const auto visit_cells = [&](auto& cells) {
+    for (auto& cell : cells) {
+      if (cell.kind != CellKind::value || cell.liveness.ttl_seconds > 0) {
+        function(cell.liveness.expiry_time);
+      }
+    }
+  };
+  visit_tombstone(partition.deletion);
+  visit_cells(partition.static_cells);
+  for (auto& range_tombstone : partition.range_tombstones) {
+    visit_tombstone(range_tombstone.deletion);
+  }
+  for (auto& row : partition.rows) {
+    visit_tombstone(row.deletion);
+    visit_cells(row.cells);
+    if (row.marker.ttl_seconds > 0) {
+      function(row.marker.expiry_time);
+    }
+  }
+}
+
+// A repair vouches for all tombstones before its horizon. One that is dated earlier by a slow clock or a long
+// pause, but arrives later, could be purged before every replica has it; so it is dated at the horizon.
+Bytes encode_after_horizon(const Partition& partition, WallSeconds horizon) {
+  bool is_before_horizon = false;
+  for_each_purge_time(partition, [&](WallSeconds time) { is_before_horizon |= time < horizon; });
+  if (!is_before_horizon) {
+    return encode(partition);
+  }
+  Partition redated = partition;
+  for_each_purge_time(redated, [&](WallSeconds& time) { time = std::max(time, horizon); });
+  return encode(redated);
+}
+
+}  // namespace
+
+struct WriteCoordinator::Round {
+  Quorum quorum;
+  topology::WriteRequest request;
+  TimePoint deadline;
+  std::bitset<topology::max_replication_factor> pending_slots;
+  std::uint32_t acknowledged_count = 0;
+  bool is_redirected = false;
+  bool may_be_written = false;     // By a replica that has answered.
+  bool is_superseded = false;      // A later round carries this write.
+  std::size_t background_bytes = 0;
+  std::optional<Error> error;  // A permanent one in preference to a transient one.
+  Condition changed;
+
+  [[nodiscard]] bool has_quorum() const { return acknowledged_count >= quorum.required_count; }
+  [[nodiscard]] bool is_decided() const {
+    return has_quorum() || is_redirected || acknowledged_count + pending_slots.count() < quorum.required_count;
+  }
+
+  void record_response(const Result<topology::WriteResponse>& response) {
+    if (response) {
+      may_be_written = true;
+      is_redirected |= response->redirect.has_value();
+      acknowledged_count += response->redirect ? 0 : 1;
+      return;
+    }
+    const ErrorCode code = response.error().code;
+    may_be_written |= code != ErrorCode::unavailable && code != ErrorCode::overloaded && code != ErrorCode::disk_full;
+    if (!error || is_transient(error->code)) {
+      error = response.error();
+    }
+  }
+};
+
+WriteCoordinator::WriteCoordinator(const RequestContext& context)
+    : context_(context), senders_(context.runtime.executor) {}
+
+Task<RequestResult<>> WriteCoordinator::write(const TableSchema& schema, const Partition& partition,
+                                              Consistency consistency, TimePoint deadline) {
+  const Token token = partition.key.token;
+  bool may_be_written = false;
+  // Drivers resend after `unavailable` and `overloaded`, which therefore must mean that nothing was written.
+  const auto report = [&](RequestError failure) {
+    if (is_transient(failure.error.code) && may_be_written) {
+      failure.error.code = ErrorCode::timeout;
+    }
+    return std::unexpected(std::move(failure));
+  };
+  while (true) {
+    auto quorum = co_await plan_quorum(context_, schema, token, consistency, deadline);
+    if (!quorum) {
+      co_return report(std::move(quorum).error());
+    }
+    const std::shared_ptr<Round> round = start_round(*std::move(quorum), partition, deadline);
+    while (!round->is_decided()) {
+      co_await round->changed.wait();
+    }
+    if (round->has_quorum()) {
+      if (background_bytes_ > max_background_bytes) {
+        co_await wait_for_responsive_replicas(*round);
+      }
+      if (round->pending_slots.any()) {
+        round->background_bytes = round->request.partition.size() + round_overhead_bytes;
+        background_bytes_ += round->background_bytes;
+      }
+      co_return {};
+    }
+    round->is_superseded = true;
+    round->changed.notify_all();
+    may_be_written |= round->may_be_written || round->pending_slots.any();
+    const bool is_retryable = round->is_redirected || is_transient(round->error->code);
+    if (!is_retryable || senders_.get_stop_token().stop_requested() ||
+        !co_await wait_for_retry(context_, *round->quorum.tablet, token, deadline)) {
+      Error error = round->error.value_or(Error{ErrorCode::timeout, "the replicas redirected the write"});
+      co_return report(round->quorum.make_failure(std::move(error), round->acknowledged_count).error());
+    }
+    context_.runtime.sync_points.mark("coordinator.write.retried");
+  }
+}
+
+std::shared_ptr<WriteCoordinator::Round> WriteCoordinator::start_round(Quorum quorum, const Partition& partition,
+                                                                       TimePoint deadline) {
+  auto round = std::make_shared<Round>();
+  round->request = {.table = quorum.tablet->table,
+                    .token = partition.key.token,
+                    .partition = encode_after_horizon(partition, quorum.tablet->next_purge_horizon)};
+  round->quorum = std::move(quorum);
+  round->deadline = deadline;
+  for (std::size_t slot = 0; slot < round->quorum.tablet->replicas.size(); ++slot) {
+    round->pending_slots[slot] = senders_.spawn(send_to_replica(round, slot));
+  }
+  if (round->pending_slots.none()) {
+    round->error = Error{ErrorCode::unavailable, "this node is shutting down"};
+  }
+  return round;
+}
+
+Task<> WriteCoordinator::send_to_replica(std::shared_ptr<Round> round, std::size_t slot) {
+  const auto response =
+      co_await context_.call_replica(*round->quorum.tablet, slot, round->request, round->deadline);
+  const bool had_quorum = round->has_quorum();
+  round->record_response(response);
+  if (response && response->redirect && (had_quorum || !round->is_superseded)) {
+    round->changed.notify_all();
+    co_await follow_redirects(*round, slot);
+  }
+  round->pending_slots.reset(slot);
+  if (round->pending_slots.none()) {
+    background_bytes_ -= round->background_bytes;
+  }
+  round->changed.notify_all();
+}
+
+// If the other replicas form the quorum, no further round follows; the successor in this slot still needs
+// the write.
+Task<> WriteCoordinator::follow_redirects(Round& round, std::size_t slot) {
+  co_await round.changed.wait_until([&] { return round.has_quorum() || round.is_superseded; });
+  topology::TabletPointer tablet = round.quorum.tablet;
+  const Token token = round.request.token;
+  while (!round.is_superseded && !senders_.get_stop_token().stop_requested() &&
+         co_await wait_for_retry(context_, *tablet, token, round.deadline)) {
+    tablet = context_.view.get_snapshot()->find_tablet(tablet->table, token);
+    if (!tablet || slot >= tablet->replicas.size()) {
+      co_return;
+    }
+    topology::WriteRequest request = round.request;
+    const auto partition = decode<Partition>(request.partition);
+    request.partition = encode_after_horizon(*partition, tablet->next_purge_horizon);
+    const auto response = co_await context_.call_replica(*tablet, slot, request, round.deadline);
+    if (!response || !response->redirect) {
+      co_return;
+    }
+  }
+}
+
+Task<> WriteCoordinator::wait_for_responsive_replicas(Round& round) {
+  const auto is_waiting = [&] {
+    const auto& replicas = round.quorum.tablet->replicas;
+    for (std::size_t slot = 0; slot < replicas.size(); ++slot) {
+      if (round.pending_slots[slot] && context_.is_responsive(replicas[slot])) {
+        return true;
+      }
+    }
+    return false;
+  };
+  while (is_waiting()) {
+    co_await round.changed.wait({}, context_.runtime.executor.get_time() + responsiveness_poll_interval);
+  }
+}
+
+}  // namespace tabletdb::coordinator
