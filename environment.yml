@@ -10,6 +10,7 @@ dependencies:
   - ccache
   - pkg-config
   - clang-tools=22
+  - clang-22  # The built-in headers that clang-tidy needs.
   # Libraries
   - libboost-devel=1.91
   - liburing

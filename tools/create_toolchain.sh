@@ -2,7 +2,8 @@
 # Creates .toolchain from environment.yml, unless it was created from the same file.
 set -eu
 cd "$(dirname "$0")/.."
-if cmp -s environment.yml .toolchain/environment.yml; then
+# A symbolic link points to an environment that the developer maintains.
+if [ -L .toolchain ] || cmp -s environment.yml .toolchain/environment.yml; then
   exit 0
 fi
 for installer in micromamba mamba conda; do

@@ -53,6 +53,6 @@ struct Id {
 }  // namespace tabletdb
 
 template <typename Tag>
-struct std::hash<tabletdb::Id<Tag>> {
+struct std::hash<tabletdb::Id<Tag>> {  // NOLINT(bugprone-std-namespace-modification)
   std::size_t operator()(const tabletdb::Id<Tag>& id) const { return hash_value(id); }
 };

@@ -92,15 +92,15 @@ bool is_transient(ErrorCode code) {
 }
 
 Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,
-                          TimePoint deadline) {
+                          TimePoint deadline, std::stop_token stop) {
   const Clock& clock = context.runtime.executor;
   co_await context.view.get_change_condition().wait_until(
       [&] {
         const auto newest = context.view.get_snapshot()->find_tablet(tablet.table, token);
         return !newest || newest->version > tablet.version;
       },
-      {}, std::min(deadline, clock.get_time() + retry_delay));
-  co_return clock.get_time() < deadline;
+      stop, std::min(deadline, clock.get_time() + retry_delay));
+  co_return clock.get_time() < deadline && !stop.stop_requested();
 }
 
 }  // namespace tabletdb::coordinator

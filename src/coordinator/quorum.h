@@ -73,8 +73,8 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
 [[nodiscard]] bool is_transient(ErrorCode code);
 
 // Waits before another round: not at all if a newer record than `tablet` is known for `token`. Returns false
-// if no time is left.
+// if no time is left or `stop` was requested.
 Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,
-                          TimePoint deadline);
+                          TimePoint deadline, std::stop_token stop);
 
 }  // namespace tabletdb::coordinator

@@ -54,8 +54,10 @@ class RangeRepair {
       }
       if (Result<> result = co_await step(*tablet, deadline); !result) {
         const ErrorCode code = result.error().code;
-        if ((code != ErrorCode::conflict && !is_transient(code)) ||
-            !co_await wait_for_retry(context_, *tablet, token, deadline)) {
+        if (code != ErrorCode::conflict && !is_transient(code)) {
+          co_return result;
+        }
+        if (!co_await wait_for_retry(context_, *tablet, token, deadline, stop_)) {
           co_return result;
         }
         CO_RETURN_IF_ERROR(co_await catalog_.refresh_tablets(tablet->table, tablet->range, stop_));

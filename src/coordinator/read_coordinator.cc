@@ -65,8 +65,7 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
     }
     Error error = std::move(read).error();
     if (is_transient(error.code)) {
-      if (!senders_.get_stop_token().stop_requested() &&
-          co_await wait_for_retry(context_, tablet, token, deadline)) {
+      if (co_await wait_for_retry(context_, tablet, token, deadline, senders_.get_stop_token())) {
         context_.runtime.sync_points.mark("coordinator.read.retried");
         continue;
       }

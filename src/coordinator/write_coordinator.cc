@@ -123,9 +123,11 @@ Task<RequestResult<>> WriteCoordinator::write(const TableSchema& schema, const P
     round->is_superseded = true;
     round->changed.notify_all();
     may_be_written |= round->may_be_written || round->pending_slots.any();
-    const bool is_retryable = round->is_redirected || is_transient(round->error->code);
-    if (!is_retryable || senders_.get_stop_token().stop_requested() ||
-        !co_await wait_for_retry(context_, *round->quorum.tablet, token, deadline)) {
+    bool is_retryable = round->is_redirected || is_transient(round->error->code);
+    if (is_retryable) {
+      is_retryable = co_await wait_for_retry(context_, *round->quorum.tablet, token, deadline, senders_.get_stop_token());
+    }
+    if (!is_retryable) {
       Error error = round->error.value_or(Error{ErrorCode::timeout, "the replicas redirected the write"});
       co_return report(round->quorum.make_failure(std::move(error), round->acknowledged_count).error());
     }
@@ -153,9 +155,8 @@ std::shared_ptr<WriteCoordinator::Round> WriteCoordinator::start_round(Quorum qu
 Task<> WriteCoordinator::send_to_replica(std::shared_ptr<Round> round, std::size_t slot) {
   const auto response =
       co_await context_.call_replica(*round->quorum.tablet, slot, round->request, round->deadline);
-  const bool had_quorum = round->has_quorum();
   round->record_response(response);
-  if (response && response->redirect && (had_quorum || !round->is_superseded)) {
+  if (response && response->redirect) {
     round->changed.notify_all();
     co_await follow_redirects(*round, slot);
   }
@@ -172,8 +173,10 @@ Task<> WriteCoordinator::follow_redirects(Round& round, std::size_t slot) {
   co_await round.changed.wait_until([&] { return round.has_quorum() || round.is_superseded; });
   topology::TabletPointer tablet = round.quorum.tablet;
   const Token token = round.request.token;
-  while (!round.is_superseded && !senders_.get_stop_token().stop_requested() &&
-         co_await wait_for_retry(context_, *tablet, token, round.deadline)) {
+  if (round.is_superseded) {
+    co_return;
+  }
+  while (co_await wait_for_retry(context_, *tablet, token, round.deadline, senders_.get_stop_token())) {
     tablet = context_.view.get_snapshot()->find_tablet(tablet->table, token);
     if (!tablet || slot >= tablet->replicas.size()) {
       co_return;
