@@ -63,6 +63,7 @@ class FileSystem {
 
 Task<Result<Bytes>> read_whole_file(FileSystem& file_system, std::string path);
 // Writes `path`.tmp, syncs it, renames it to `path` and syncs the directory.
+// REQUIRES: no concurrent call has the same `path`.
 Task<Result<>> write_file_atomically(FileSystem& file_system, std::string path, Bytes contents);
 
 }  // namespace tabletdb

@@ -32,10 +32,12 @@ Logger Logger::create_asynchronous(LogLevel level) {
   return {thread_pool, logger, level};
 }
 
-Logger Logger::create_synchronous(LogLevel level) {
-  return {nullptr,
-          std::make_shared<spdlog::logger>("tabletdb", std::make_shared<spdlog::sinks::stderr_sink_mt>()),
-          level};
+Logger Logger::create_synchronous(LogLevel level, const Clock* clock) {
+  Logger logger(
+      nullptr,
+      std::make_shared<spdlog::logger>("tabletdb", std::make_shared<spdlog::sinks::stderr_sink_mt>()), level);
+  logger.clock_ = clock;
+  return logger;
 }
 
 Logger Logger::create_child(std::string name) const {
@@ -46,7 +48,8 @@ Logger Logger::create_child(std::string name) const {
 
 void Logger::write(LogLevel level, fmt::string_view format, fmt::format_args arguments) const {
   if (logger_->should_log(to_spdlog_level(level))) {
-    logger_->log(to_spdlog_level(level), fmt::vformat(format, arguments));
+    logger_->log(clock_ != nullptr ? clock_->get_wall_time() : spdlog::log_clock::now(), {},
+                 to_spdlog_level(level), fmt::vformat(format, arguments));
   }
 }
 

@@ -6,6 +6,8 @@
 
 #include <fmt/format.h>
 
+#include "runtime/clock.h"
+
 namespace spdlog {
 class logger;  // NOLINT(readability-identifier-naming)
 }
@@ -18,8 +20,9 @@ class Logger {
  public:
   // Writes to standard error from a background thread, so that a slow pipe cannot block an event loop.
   static Logger create_asynchronous(LogLevel level);
-  // Writes to standard error in the calling thread; for the simulator.
-  static Logger create_synchronous(LogLevel level);
+  // Writes to standard error in the calling thread; for the simulator. With a `clock`, which must outlive
+  // the logger, lines carry its wall time in place of the system's.
+  static Logger create_synchronous(LogLevel level, const Clock* clock = nullptr);
 
   // Returns a logger with the same sink whose lines carry `name`.
   [[nodiscard]] Logger create_child(std::string name) const;
@@ -47,6 +50,7 @@ class Logger {
 
   std::shared_ptr<void> thread_pool_;
   std::shared_ptr<spdlog::logger> logger_;
+  const Clock* clock_ = nullptr;
 };
 
 }  // namespace tabletdb

@@ -26,11 +26,7 @@ class RemoteCall : public std::suspend_always {
 
  private:
   Task<> run() {
-    if constexpr (std::is_void_v<Value>) {
-      co_await function_();
-    } else {
-      result_.return_value(co_await function_());
-    }
+    co_await store_result(function_, result_);
     caller_.get_executor().post([caller = caller_] { caller.schedule(); });
   }
 

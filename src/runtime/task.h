@@ -132,6 +132,16 @@ struct DetachedTask {
 
 inline DetachedTask run_detached(Task<> task) { co_await task; }
 
+// Awaits `function()` and stores its value, which can be void, in `result`.
+template <typename Function, typename Value>
+Task<> store_result(Function& function, TaskResult<Value>& result) {
+  if constexpr (std::is_void_v<Value>) {
+    co_await function();
+  } else {
+    result.return_value(co_await function());
+  }
+}
+
 struct ContextAwaiter : std::suspend_always {
   TaskContext context;
 

@@ -33,6 +33,8 @@ class Listener {
   // Fails only with `closed`, after shut_down(). Transient errors such as EMFILE are retried with a delay.
   virtual Task<Result<std::unique_ptr<Connection>>> accept() = 0;
   virtual void shut_down() = 0;
+  // Has the port that was assigned if listen() was given port 0.
+  [[nodiscard]] virtual Endpoint get_local_endpoint() const = 0;
 };
 
 class Transport {
@@ -40,6 +42,7 @@ class Transport {
   virtual ~Transport() = default;
 
   // Every shard of a node may listen on one endpoint; each connection then goes to one of them.
+  // Fails with `already_exists` if another process listens on it.
   virtual Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) = 0;
   // Fails with `unavailable` if refused or past `deadline`, or with `cancelled`.
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Endpoint endpoint, TimePoint deadline,

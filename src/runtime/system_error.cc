@@ -1,0 +1,27 @@
+#include "runtime/system_error.h"
+
+#include <cerrno>
+#include <system_error>
+
+namespace tabletdb {
+
+std::unexpected<Error> make_system_error(ErrorCode code, int error_number, std::string_view action,
+                                         std::string_view object) {
+  return make_error(code, "cannot {} {}: {}", action, object, std::generic_category().message(error_number));
+}
+
+std::unexpected<Error> make_file_error(int error_number, std::string_view action, std::string_view path) {
+  switch (error_number) {
+    case ENOENT:
+      return make_system_error(ErrorCode::not_found, error_number, action, path);
+    case EEXIST:
+      return make_system_error(ErrorCode::already_exists, error_number, action, path);
+    case ENOSPC:
+    case EDQUOT:
+      return make_system_error(ErrorCode::disk_full, error_number, action, path);
+    default:
+      return make_system_error(ErrorCode::io, error_number, action, path);
+  }
+}
+
+}  // namespace tabletdb

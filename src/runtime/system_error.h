@@ -1,0 +1,17 @@
+// Conversion of errno values to Errors.
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+
+namespace tabletdb {
+
+// The message is "cannot <action> <object>: <description of error_number>".
+[[nodiscard]] std::unexpected<Error> make_system_error(ErrorCode code, int error_number,
+                                                       std::string_view action, std::string_view object);
+// Chooses the code as FileSystem documents.
+[[nodiscard]] std::unexpected<Error> make_file_error(int error_number, std::string_view action,
+                                                     std::string_view path);
+
+}  // namespace tabletdb

@@ -1,0 +1,57 @@
+#include "simulation/network.h"
+
+#include <ranges>
+
+#include "simulation/random_choice.h"
+
+namespace tabletdb::simulation {
+
+namespace {
+
+constexpr Duration minimum_link_latency = 25us;
+constexpr std::uint16_t first_ephemeral_port = 32768;
+
+}  // namespace
+
+Duration Network::choose_link_latency() { return choose_latency(random_, minimum_link_latency); }
+
+Link& Network::get_link(const std::string& source_host, const std::string& target_host) {
+  return links_[{source_host, target_host}];
+}
+
+std::vector<SimulatedListener*>& Network::get_listeners(const Endpoint& endpoint) {
+  return listeners_[endpoint];
+}
+
+std::uint16_t Network::allocate_port() {
+  return first_ephemeral_port + allocated_port_count_++ % (UINT16_MAX - first_ephemeral_port);
+}
+
+void Network::transmit(Link& link, Executor::Callback deliver) {
+  executor_.add_timer(executor_.get_time() + choose_link_latency(),
+                      [&link, deliver = std::move(deliver)]() mutable {
+                        if (link.is_blocked) {
+                          link.delayed_deliveries.push_back(std::move(deliver));
+                        } else {
+                          deliver();
+                        }
+                      });
+}
+
+void Network::set_link_blocked(Link& link, bool is_blocked) {
+  link.is_blocked = is_blocked;
+  if (!is_blocked) {
+    link.unblocked.notify_all();
+    for (Executor::Callback& deliver : std::exchange(link.delayed_deliveries, {})) {
+      transmit(link, std::move(deliver));
+    }
+  }
+}
+
+void Network::unblock_all_links() {
+  for (Link& link : std::views::values(links_)) {
+    set_link_blocked(link, false);
+  }
+}
+
+}  // namespace tabletdb::simulation
