@@ -1,1 +1,1 @@
-add_module(backup tabletdb_replica pugixml::pugixml)
+add_module(backup tabletdb_replica Boost::url OpenSSL::Crypto PkgConfig::libxxhash pugixml::pugixml)

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "backup/backup_messages.h"
+#include "backup/store/store_factory.h"
 #include "replica/replica_service.h"
-#include "runtime/http_client.h"
 #include "topology/leader_election.h"
 
 namespace tabletdb::backup {
@@ -16,14 +16,6 @@ struct UploadStatistics {
   std::uint64_t uploaded_bytes = 0;
   std::uint64_t uploaded_cleaned_up_file_count = 0;
   Duration max_release_delay{};  // From the verified end of an upload until its pin is released.
-};
-
-// How a shard reaches object stores.
-struct StoreAccess {
-  HttpClient* http_client = nullptr;  // Null in the simulator.
-  std::optional<AwsCredentials> s3_credentials;
-  // Holds directory locations. The simulator passes one that all machines share.
-  FileSystem* file_system = nullptr;
 };
 
 class BackupService {
@@ -40,6 +32,11 @@ class BackupService {
   Task<> close();
 
   [[nodiscard]] UploadStatistics get_statistics() const;
+
+ private:
+  struct Parts;
+
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace tabletdb::backup

@@ -1,0 +1,102 @@
+#include "backup/backup_manifest.h"
+
+#include <algorithm>
+
+#include <fmt/chrono.h>
+#include <xxhash.h>
+
+#include "base/codec.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+// An object is the magic, the XXH3-64 of the rest, and the versioned encoding of the manifest.
+constexpr BytesView manifest_magic = "TDBBACKUP";
+constexpr std::uint32_t manifest_format_version = 1;
+constexpr std::string_view manifests_directory = "manifests";
+constexpr std::string_view manifest_extension = ".manifest";
+
+bool is_valid_range(TabletRange range) {
+  return range.depth <= TabletRange::max_depth && range.index < (std::uint64_t{1} << range.depth);
+}
+
+Result<BackupManifest> decode_manifest(BytesView contents) {
+  ByteReader reader(contents);
+  const BytesView magic = reader.read_raw(manifest_magic.size());
+  const auto checksum = reader.read_little_endian<std::uint64_t>();
+  const BytesView body = reader.get_remaining();
+  if (magic != manifest_magic || checksum != XXH3_64bits(body.data(), body.size())) {
+    return make_error(ErrorCode::corruption, "its {} bytes do not match its checksum", contents.size());
+  }
+  ASSIGN_OR_RETURN(auto manifest, decode_versioned<BackupManifest>(manifest_format_version, body));
+  for (const TableBackup& table : manifest.tables) {
+    if (!std::ranges::all_of(table.captures, is_valid_range, &Capture::range) ||
+        (!table.ranges.empty() &&
+         (!is_ring_tiled(table.ranges) || !manifest.keyspaces.contains(table.schema.keyspace)))) {
+      return make_error(ErrorCode::corruption, "table {} has invalid ranges or no keyspace", table.schema.name);
+    }
+  }
+  return manifest;
+}
+
+}  // namespace
+
+std::string get_file_key(FileId file) { return fmt::format("{}/{}.sst", files_directory, file); }
+
+std::string get_manifest_key(BackupId backup, WallTime start_time) {
+  return fmt::format("{}/{:%Y%m%dT%H%M%S}Z-{}{}", manifests_directory, start_time, backup, manifest_extension);
+}
+
+std::string get_pending_manifest_key(BackupId backup) {
+  return fmt::format("{}/{}{}", pending_directory, backup, manifest_extension);
+}
+
+std::uint64_t compute_total_bytes(const std::vector<storage::FileInfo>& files) {
+  return std::ranges::fold_left(files | std::views::transform(&storage::FileInfo::size_bytes), std::uint64_t{0},
+                                std::plus());
+}
+
+bool is_ring_tiled(const std::vector<TabletRange>& ranges) {
+  const auto is_discontinuous = [](TabletRange left, TabletRange right) {
+    return left.get_last_token() == max_token || left.get_last_token() + 1 != right.get_first_token();
+  };
+  return !ranges.empty() && std::ranges::all_of(ranges, is_valid_range) &&
+         ranges.front().get_first_token() == min_token && ranges.back().get_last_token() == max_token &&
+         std::ranges::adjacent_find(ranges, is_discontinuous) == ranges.end();
+}
+
+Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupManifest& manifest,
+                              std::stop_token stop) {
+  const Bytes body = encode_versioned(manifest_format_version, manifest);
+  Bytes contents(manifest_magic);
+  ByteWriter writer(contents);
+  writer.write_little_endian<std::uint64_t>(XXH3_64bits(body.data(), body.size()));
+  writer.write_raw(body);
+  return store.put_whole_object(std::move(key), std::move(contents), std::move(stop));
+}
+
+Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const Bytes contents, co_await store.read_whole_object(key, stop));
+  auto manifest = decode_manifest(contents);
+  if (!manifest) {
+    co_return make_error(manifest.error().code, "the manifest {} cannot be read: {}",
+                         store.describe_object(key), manifest.error());
+  }
+  co_return manifest;
+}
+
+Task<Result<std::string>> find_manifest_key(ObjectStore& store, std::optional<BackupId> backup,
+                                            std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto listing, co_await store.list_objects(std::string(manifests_directory), stop));
+  const std::string suffix = fmt::format("{}{}", backup ? backup->to_string() : "", manifest_extension);
+  for (const std::string& key : listing | std::views::keys | std::views::reverse) {
+    if (key.ends_with(suffix)) {
+      co_return key;
+    }
+  }
+  co_return make_error(ErrorCode::not_found, "there is no complete backup {}in {}",
+                       backup ? fmt::format("{} ", *backup) : "", store.describe_object(manifests_directory));
+}
+
+}  // namespace tabletdb::backup

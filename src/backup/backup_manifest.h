@@ -1,0 +1,60 @@
+// The description of one backup, and the layout of a location:
+//   files/FILE_ID.sst                  SSTables, shared by all backups
+//   manifests/START_TIME-ID.manifest   written last; a backup exists if and only if its manifest does
+//   pending/ID.manifest                the captures of a running backup, for the next leader
+#pragma once
+
+#include <vector>
+
+#include "backup/store/object_store.h"
+#include "storage/file_info.h"
+#include "topology/records.h"
+
+namespace tabletdb::backup {
+
+// All data of one replica at one instant after the start of the backup.
+struct Capture {
+  TabletRange range;
+  std::uint8_t slot = 0;  // Index in TabletRecord::replicas.
+  NodeId node;            // Where the files are pinned.
+  ShardIndex shard = 0;
+  // The files hold every deletion before this time, or nothing that it covers, and lack none that the replica
+  // received for a later time. Captures that share a token have the same value.
+  WallSeconds purge_horizon;
+  std::vector<storage::FileInfo> files;
+};
+
+struct TableBackup {
+  TableSchema schema;
+  // The table's tablets, in token order. In a pending manifest, empty until the captures cover them.
+  std::vector<TabletRange> ranges;
+  std::vector<Capture> captures;
+};
+
+struct BackupManifest {
+  BackupId id;
+  WallTime start_time;
+  std::map<std::string, topology::KeyspaceRecord> keyspaces;
+  std::vector<TableBackup> tables;
+};
+
+inline constexpr std::string_view files_directory = "files";
+inline constexpr std::string_view pending_directory = "pending";
+
+[[nodiscard]] std::string get_file_key(FileId file);
+[[nodiscard]] std::string get_manifest_key(BackupId backup, WallTime start_time);
+[[nodiscard]] std::string get_pending_manifest_key(BackupId backup);
+
+[[nodiscard]] std::uint64_t compute_total_bytes(const std::vector<storage::FileInfo>& files);
+// True if the ranges are valid, in token order, and cover every token once.
+[[nodiscard]] bool is_ring_tiled(const std::vector<TabletRange>& ranges);
+
+Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupManifest& manifest,
+                              std::stop_token stop);
+// Fails with `corruption` or `unsupported`, and a message that names the object, if it cannot be used.
+Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, std::stop_token stop);
+// Returns the key of the manifest of `backup`, or without one of the backup that started last.
+Task<Result<std::string>> find_manifest_key(ObjectStore& store, std::optional<BackupId> backup,
+                                            std::stop_token stop);
+
+}  // namespace tabletdb::backup

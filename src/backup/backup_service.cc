@@ -1,0 +1,61 @@
+#include "backup/backup_service.h"
+
+#include "backup/importer.h"
+#include "backup/job_admission.h"
+#include "backup/job_scheduler.h"
+#include "backup/replica_capture.h"
+#include "backup/uploader.h"
+
+namespace tabletdb::backup {
+
+struct BackupService::Parts {
+  BackupContext context;
+  Uploader uploader{context};
+  Importer importer{context};
+  std::optional<JobScheduler> scheduler;
+};
+
+BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage, replica::ReplicaService& replicas,
+                             topology::Catalog& catalog, rpc::RpcService& rpc, StoreAccess store_access,
+                             topology::LeaderElection* election) {
+  const ShardAddress& address = rpc.get_local_address();
+  StoreFactory stores(std::move(store_access),
+                      {.name = fmt::format("{}-{}", address.node, address.shard), .run_id = runtime.random()});
+  parts_ = std::make_unique<Parts>(
+      BackupContext{runtime, storage, replicas, catalog, rpc, std::move(stores), JobStore(catalog.get_store())});
+  const auto context = std::ref(parts_->context);
+  rpc.register_handler<CaptureRequest>(std::bind_front(capture_replica, context));
+  rpc.register_handler<UploadProgressRequest>([this](UploadProgressRequest request, const rpc::CallContext&) {
+    return parts_->uploader.get_progress(std::move(request));
+  });
+  rpc.register_handler<ImportRequest>(std::bind_front(&Importer::request_import, &parts_->importer));
+  if (election != nullptr) {
+    parts_->scheduler.emplace(parts_->context, *election);
+    rpc.register_handler<StartBackupRequest>(std::bind_front(start_backup, context));
+    rpc.register_handler<StartRestoreRequest>(std::bind_front(start_restore, context));
+    rpc.register_handler<ListJobsRequest>(std::bind_front(list_jobs, context));
+    rpc.register_handler<CheckLocationRequest>(std::bind_front(check_location, context));
+  }
+}
+
+BackupService::~BackupService() = default;
+
+void BackupService::start() {
+  parts_->uploader.start();
+  parts_->importer.start();
+  if (parts_->scheduler) {
+    parts_->scheduler->start();
+  }
+}
+
+Task<> BackupService::close() {
+  if (parts_->scheduler) {
+    co_await parts_->scheduler->close();
+  }
+  co_await parts_->importer.close();
+  co_await parts_->uploader.close();
+}
+
+UploadStatistics BackupService::get_statistics() const { return parts_->uploader.get_statistics(); }
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,216 @@
+#include "backup/job_admission.h"
+
+#include <algorithm>
+
+#include "backup/restore_plan.h"
+#include "backup/stop_scope.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::size_t node_concurrency = 64;
+constexpr Duration node_check_timeout = 2s;
+// The checks of a location end this long before the call's deadline, so that their error reaches the caller.
+constexpr Duration response_margin = 500ms;
+
+// The operator's location is at fault, whatever the store's error is.
+template <typename T>
+Result<T> describe_location_error(Result<T> result) {
+  if (result || result.error().code == ErrorCode::invalid_argument) {
+    return result;
+  }
+  return make_error(ErrorCode::invalid_argument, "the location cannot be used: {}",
+                    result.error().code == ErrorCode::cancelled ? "the store did not answer in time"
+                                                                : result.error().message);
+}
+
+// A node that does not answer is not checked; the job waits for it or goes on without it.
+Task<Result<>> check_location_on_all_nodes(BackupContext& context, CheckLocationRequest request,
+                                           std::stop_token stop) {
+  const auto topology = context.get_topology();
+  const auto check_node = [&](const auto& entry) -> Task<Result<>> {
+    if (!context.rpc.is_responsive(entry.first)) {
+      co_return {};
+    }
+    const rpc::CallOptions options{.timeout = node_check_timeout, .stop = stop};
+    const auto check = co_await context.call_shard(entry.first, 0, request, options);
+    if (check && check->error) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "every node must reach the location, but node {} cannot: {}", entry.second.name,
+                           *check->error);
+    }
+    co_return {};
+  };
+  co_return co_await for_each_concurrently(topology->get_nodes(), node_concurrency, check_node);
+}
+
+JobRecord make_job(BackupContext& context, JobKind kind, std::string location) {
+  return {.kind = kind,
+          .status = {.id = BackupId::generate(context.runtime.random),
+                     .location = std::move(location),
+                     .start_time = context.runtime.executor.get_wall_time()}};
+}
+
+Result<> select_tables(const topology::Topology& topology, const std::string& keyspace, JobRecord& job) {
+  if (!keyspace.empty() && topology.find_keyspace(keyspace) == nullptr) {
+    return make_error(ErrorCode::not_found, "the keyspace '{}' does not exist", keyspace);
+  }
+  std::map<std::string, TableId> tables;
+  for (const auto& [id, table] : topology.get_tables()) {
+    if (table->state == topology::TableState::serving && (keyspace.empty() || table->schema.keyspace == keyspace)) {
+      tables.emplace(get_qualified_name(table->schema), id);
+    }
+  }
+  if (tables.empty()) {
+    return make_error(ErrorCode::not_found, "{} has no table to back up",
+                      keyspace.empty() ? "the cluster" : fmt::format("the keyspace '{}'", keyspace));
+  }
+  job.status.tables.assign_range(tables | std::views::keys);
+  job.tables.assign_range(tables | std::views::values);
+  return {};
+}
+
+std::uint32_t get_replication_factor(const topology::Topology& topology, const BackupManifest& manifest,
+                                     const std::string& keyspace) {
+  const topology::KeyspaceRecord* existing_keyspace = topology.find_keyspace(keyspace);
+  return (existing_keyspace != nullptr ? *existing_keyspace : manifest.keyspaces.at(keyspace)).replication_factor;
+}
+
+Result<> check_restored_tables(const topology::Topology& topology, const BackupManifest& manifest) {
+  for (const TableBackup& table : manifest.tables) {
+    const TableSchema& schema = table.schema;
+    if (table.ranges.empty()) {
+      return make_error(ErrorCode::corruption, "the manifest of backup {} is incomplete", manifest.id);
+    }
+    if (topology.find_table(schema.keyspace, schema.name)) {
+      return make_error(ErrorCode::already_exists,
+                        "the table {} already exists; drop it, or restore into another keyspace",
+                        get_qualified_name(schema));
+    }
+    const std::uint32_t replication_factor = get_replication_factor(topology, manifest, schema.keyspace);
+    if (replication_factor > topology.get_nodes().size()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the keyspace {} has replication factor {}, but the cluster has {} nodes; add nodes, or "
+                        "create the keyspace with a lower replication factor first",
+                        schema.keyspace, replication_factor, topology.get_nodes().size());
+    }
+  }
+  return {};
+}
+
+// The bytes that all nodes together can receive.
+Task<Result<std::uint64_t>> measure_available_space(BackupContext& context, std::stop_token stop) {
+  const auto topology = context.get_topology();
+  std::uint64_t available_bytes = 0;
+  const auto measure_node = [&](const auto& entry) -> Task<Result<>> {
+    const rpc::CallOptions options{.timeout = node_check_timeout, .stop = stop};
+    const auto load = co_await context.call_shard(entry.first, 0, topology::LoadRequest{}, options);
+    if (!load) {
+      co_return make_error(ErrorCode::unavailable, "a restore needs every node, but node {} does not answer: {}",
+                           entry.second.name, load.error());
+    }
+    available_bytes += load->node_stream_limit_bytes - std::min(load->node_stream_limit_bytes, load->node_used_bytes);
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(topology->get_nodes(), node_concurrency, measure_node));
+  co_return available_bytes;
+}
+
+Result<> check_space(const topology::Topology& topology, const BackupManifest& manifest,
+                     std::uint64_t available_bytes) {
+  std::uint64_t data_bytes = 0;
+  std::uint64_t staging_bytes = 0;
+  for (const TableBackup& table : manifest.tables) {
+    const SizeEstimate estimate = estimate_restored_size(table);
+    const std::uint64_t replication_factor = get_replication_factor(topology, manifest, table.schema.keyspace);
+    const std::uint64_t node_count = std::min(topology.get_nodes().size(), replication_factor * table.ranges.size());
+    data_bytes += estimate.replica_bytes * replication_factor;
+    staging_bytes = std::max(staging_bytes, estimate.max_download_bytes * node_count);
+  }
+  if (data_bytes + staging_bytes > available_bytes) {
+    return make_error(ErrorCode::disk_full,
+                      "backup {} does not fit: it needs {} bytes for all replicas and {} bytes for downloads, but "
+                      "the {} nodes have {} bytes available",
+                      manifest.id, data_bytes, staging_bytes, topology.get_nodes().size(), available_bytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest request, rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  JobRecord job = make_job(context, JobKind::backup, request.location);
+  CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
+  CO_RETURN_IF_ERROR(select_tables(*context.get_topology(), request.keyspace, job));
+
+  const StopScope check_scope(context.runtime.executor, call.stop, call.deadline - response_margin);
+  const std::stop_token stop = check_scope.get_token();
+  const CheckLocationRequest probe{request.location, get_pending_manifest_key(job.status.id)};
+  const BackupManifest empty_manifest{.id = job.status.id, .start_time = job.status.start_time};
+  CO_RETURN_IF_ERROR(describe_location_error(co_await write_manifest(*store, probe.key, empty_manifest, stop)));
+  // The backup cannot complete without the permission to list.
+  const auto listing = co_await store->list_objects(std::string(pending_directory), stop);
+  Result<> result = describe_location_error(listing.transform([](const ObjectListing&) {}));
+  if (result) {
+    result = co_await check_location_on_all_nodes(context, probe, stop);
+  }
+  if (result) {
+    result = co_await context.jobs.create_job(job, call.stop);
+  }
+  if (!result) {
+    std::ignore = co_await store->delete_object(probe.key, stop);
+  }
+  co_return result.transform([&] { return job.status; });
+}
+
+Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request, rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  JobRecord job = make_job(context, JobKind::restore, request.location);
+  job.target_keyspace = request.target_keyspace;
+  const StopScope check_scope(context.runtime.executor, call.stop, call.deadline - response_margin);
+  const std::stop_token stop = check_scope.get_token();
+  CO_ASSIGN_OR_RETURN(job.manifest_key,
+                      describe_location_error(co_await find_manifest_key(*store, request.backup, stop)));
+  CO_ASSIGN_OR_RETURN(BackupManifest manifest,
+                      describe_location_error(co_await read_manifest(*store, job.manifest_key, stop)));
+  CO_RETURN_IF_ERROR(rename_keyspace(manifest, request.target_keyspace));
+  for (const TableBackup& table : manifest.tables) {
+    job.status.tables.push_back(get_qualified_name(table.schema));
+  }
+
+  CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
+  const auto topology = context.get_topology();
+  CO_RETURN_IF_ERROR(check_restored_tables(*topology, manifest));
+  CO_ASSIGN_OR_RETURN(const std::uint64_t available_bytes, co_await measure_available_space(context, stop));
+  CO_RETURN_IF_ERROR(check_space(*topology, manifest, available_bytes));
+  const CheckLocationRequest probe{request.location, job.manifest_key};
+  CO_RETURN_IF_ERROR(co_await check_location_on_all_nodes(context, probe, stop));
+  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
+  co_return job.status;
+}
+
+Task<Result<JobList>> list_jobs(BackupContext& context, ListJobsRequest /*request*/, rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(auto jobs, co_await context.jobs.list_jobs(call.stop));
+  JobList list;
+  for (JobRecord& job : jobs) {
+    (job.kind == JobKind::backup ? list.backups : list.restores).push_back(std::move(job.status));
+  }
+  co_return list;
+}
+
+Task<Result<LocationCheck>> check_location(BackupContext& context, CheckLocationRequest request,
+                                           rpc::CallContext call) {
+  const auto store = context.stores.open_store(request.location);
+  if (!store) {
+    co_return LocationCheck{store.error()};
+  }
+  const StopScope scope(context.runtime.executor, call.stop, call.deadline);
+  const auto first_byte = co_await (*store)->read_object(request.key, 0, 1, scope.get_token());
+  CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
+  co_return first_byte ? LocationCheck{} : LocationCheck{first_byte.error()};
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,56 @@
+#include "backup/job_scheduler.h"
+
+#include "backup/backup_driver.h"
+#include "backup/restore_driver.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr Duration election_poll_interval = 100ms;
+
+}  // namespace
+
+Task<> JobScheduler::follow_election() {
+  const std::stop_token stop = tasks_.get_stop_token();
+  while (co_await sleep_for(election_poll_interval, stop)) {
+    if (!election_.is_leader()) {
+      continue;
+    }
+    TaskGroup term(context_.runtime.executor);
+    term.spawn(watch_jobs(term));
+    while (election_.is_leader() && !stop.stop_requested()) {
+      co_await sleep_for(election_poll_interval, stop);
+    }
+    co_await term.close();
+    running_jobs_.clear();
+  }
+}
+
+Task<> JobScheduler::watch_jobs(TaskGroup& term) {
+  const std::stop_token stop = term.get_stop_token();
+  const auto start_driver = [&](const JobRecord& job) {
+    if (!job.is_finished() && running_jobs_.insert(job.status.id).second) {
+      term.spawn(run_job(job, stop));
+    }
+  };
+  do {
+    std::ignore = co_await context_.jobs.watch_jobs(start_driver, stop);
+  } while (co_await sleep_for(RunningJob::retry_delay, stop));
+}
+
+Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {
+  const BackupId id = record.status.id;
+  RunningJob job(context_, std::move(record), stop);
+  // The watch can report an old version of a job that has finished; then this fails.
+  if (const Result<> result = co_await job.update_record([](JobRecord&) {}); result) {
+    TaskGroup publisher(context_.runtime.executor);
+    publisher.spawn(job.publish_progress(publisher.get_stop_token()));
+    const auto drive_job = job.get_record().kind == JobKind::backup ? drive_backup : drive_restore;
+    co_await drive_job(context_, job);
+    co_await publisher.close();
+  }
+  running_jobs_.erase(id);
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,31 @@
+// Runs a driver for every unfinished job while this node leads. Runs on shard 0.
+#pragma once
+
+#include <set>
+
+#include "backup/backup_context.h"
+#include "runtime/task_group.h"
+#include "topology/leader_election.h"
+
+namespace tabletdb::backup {
+
+class JobScheduler {
+ public:
+  JobScheduler(BackupContext& context, topology::LeaderElection& election)
+      : context_(context), election_(election), tasks_(context.runtime.executor) {}
+
+  void start() { tasks_.spawn(follow_election()); }
+  Task<> close() { return tasks_.close(); }
+
+ private:
+  Task<> follow_election();
+  Task<> watch_jobs(TaskGroup& term);
+  Task<> run_job(JobRecord record, std::stop_token stop);
+
+  BackupContext& context_;
+  topology::LeaderElection& election_;
+  std::set<BackupId> running_jobs_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::backup

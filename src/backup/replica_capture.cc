@@ -1,0 +1,73 @@
+#include "backup/replica_capture.h"
+
+#include "backup/stop_scope.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+// Returns nothing unless all tokens of `range` have the same horizon.
+std::optional<WallSeconds> find_purge_horizon(const BackupContext& context, TableId table, TabletRange range) {
+  std::optional<WallSeconds> purge_horizon;
+  for (const topology::TabletPointer& tablet : context.get_topology()->list_tablets(table, range)) {
+    if (purge_horizon && *purge_horizon != tablet->purge_horizon) {
+      return std::nullopt;
+    }
+    purge_horizon = tablet->purge_horizon;
+  }
+  return purge_horizon;
+}
+
+Task<Result<Capture>> pin_replica_files(BackupContext& context, const CaptureRequest& request,
+                                        const rpc::CallContext& call) {
+  const topology::TabletRecord& tablet = request.tablet;
+  const topology::ReplicaLocation& location = tablet.replicas[request.slot];
+  CO_ASSIGN_OR_RETURN(const auto replica,
+                      co_await context.replicas.find_serving_replica(
+                          tablet.table, {location.incarnation, tablet.version}, tablet.range.get_first_token(), call));
+  const TabletRange range = replica->get_descriptor().range;
+  // The horizon before the flush bounds the deletions that the files must have; the one after it bounds
+  // those that compaction can have purged.
+  const auto purge_horizon = find_purge_horizon(context, tablet.table, range);
+  const StopScope scope(context.runtime.executor, call.stop, call.deadline);
+  CO_RETURN_IF_ERROR(co_await replica->flush(scope.get_token()));
+  co_await context.runtime.sync_points.reach("backup.capture_flushed", scope.get_token());
+  CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
+  if (!purge_horizon || purge_horizon != find_purge_horizon(context, tablet.table, range)) {
+    co_return make_error(ErrorCode::closed, "the purge horizon of tablet {} has changed", range);
+  }
+  CO_ASSIGN_OR_RETURN(auto snapshot, replica->take_snapshot(storage::FileHolder::backup));
+  snapshot.unflushed.reset();
+  CO_RETURN_IF_ERROR(
+      co_await context.storage.get_ledger().add_backup_pins(request.backup, tablet.table, snapshot.files));
+  Capture capture{range, request.slot, location.node, location.shard, *purge_horizon};
+  for (const storage::FilePin& file : snapshot.files) {
+    capture.files.push_back(file.get_info());
+  }
+  co_return capture;
+}
+
+}  // namespace
+
+Task<Result<CaptureResponse>> capture_replica(BackupContext& context, CaptureRequest request,
+                                              rpc::CallContext call) {
+  if (request.slot >= request.tablet.replicas.size()) {
+    co_return make_error(ErrorCode::invalid_argument, "slot is {}, but the tablet has {} replicas",
+                         request.slot, request.tablet.replicas.size());
+  }
+  // Files that a move brought here were purged under a horizon that this shard may not know yet.
+  context.catalog.get_view().apply(request.tablet);
+  auto capture = co_await pin_replica_files(context, request, call);
+  if (capture) {
+    co_return CaptureResponse{.capture = *std::move(capture)};
+  }
+  if (capture.error().code != ErrorCode::closed) {
+    co_return std::unexpected(capture.error());
+  }
+  context.runtime.sync_points.mark("backup.capture_redirected");
+  const auto tablet =
+      context.get_topology()->find_tablet(request.tablet.table, request.tablet.range.get_first_token());
+  co_return CaptureResponse{.tablet = tablet ? std::optional(*tablet) : std::nullopt};
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,94 @@
+#include "backup/running_job.h"
+
+#include <fmt/ranges.h>
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr Duration publish_interval = 250ms;
+
+std::string compose_message(const JobRecord& record, const std::string& wait_cause) {
+  std::vector<std::string> parts(std::from_range, record.notes | std::views::values);
+  if (!wait_cause.empty() && !record.is_finished()) {
+    parts.push_back("waiting: " + wait_cause);
+  }
+  return fmt::to_string(fmt::join(parts, "; "));
+}
+
+}  // namespace
+
+bool is_permanent_error(const Error& error) {
+  return error.code == ErrorCode::not_found || error.code == ErrorCode::already_exists ||
+         error.code == ErrorCode::invalid_argument || error.code == ErrorCode::unsupported ||
+         error.code == ErrorCode::corruption;
+}
+
+RunningJob::RunningJob(BackupContext& context, JobRecord record, const std::stop_token& stop)
+    : context_(context),
+      record_(std::move(record)),
+      progress_{.total_bytes = record_.status.total_bytes, .transferred_bytes = record_.status.transferred_bytes},
+      published_progress_(progress_),
+      scope_(context.runtime.executor, stop) {}
+
+void RunningJob::set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes) {
+  progress_.total_bytes = total_bytes;
+  progress_.transferred_bytes = transferred_bytes;
+}
+
+Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update) {
+  const std::stop_token stop = get_stop_token();
+  CO_ASSIGN_OR_RETURN(const auto turn, co_await update_turn_.acquire(1, stop));
+  const auto apply_changes = [&](JobRecord& record) {
+    published_progress_ = progress_;
+    if (progress_.is_transferring) {
+      record.status.state = JobState::transferring;
+    }
+    record.status.total_bytes = progress_.total_bytes;
+    record.status.transferred_bytes = progress_.transferred_bytes;
+    for (const auto& [kind, note] : progress_.notes) {
+      record.notes[kind] = note;
+    }
+    update(record);
+    record.status.message = compose_message(record, progress_.wait_cause);
+  };
+  while (true) {
+    auto record = co_await context_.jobs.update_job(record_.status.id, apply_changes, stop);
+    if (record) {
+      record_ = *std::move(record);
+      co_return {};
+    }
+    if (record.error().code == ErrorCode::closed) {
+      scope_.request_stop();
+    }
+    co_await sleep_for(retry_delay, stop);
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
+}
+
+Task<Result<>> RunningJob::finish() {
+  CO_RETURN_IF_ERROR(co_await update_record([this](JobRecord& record) {
+    record.status.end_time = context_.runtime.executor.get_wall_time();
+    if (record.notes.contains(NoteKind::failure)) {
+      record.status.state = JobState::failed;
+    } else {
+      record.status.state = JobState::complete;
+      record.status.transferred_bytes = record.status.total_bytes;
+    }
+  }));
+  context_.runtime.logger.info("{} {} {}{}{}", record_.kind == JobKind::backup ? "backup" : "restore",
+                               record_.status.id,
+                               record_.status.state == JobState::failed ? "has failed" : "is complete",
+                               record_.status.message.empty() ? "" : ": ", record_.status.message);
+  co_return {};
+}
+
+Task<> RunningJob::publish_progress(std::stop_token stop) {
+  while (co_await sleep_for(publish_interval, stop)) {
+    if (progress_ != published_progress_ && !record_.is_finished()) {
+      std::ignore = co_await update_record([](JobRecord&) {});
+    }
+  }
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,72 @@
+// A job as its driver sees it: the last known record, and the progress that is published with the next
+// change of it. Single shard.
+#pragma once
+
+#include "backup/backup_context.h"
+#include "backup/stop_scope.h"
+#include "runtime/semaphore.h"
+
+namespace tabletdb::backup {
+
+// True for an error that no retry can end.
+[[nodiscard]] bool is_permanent_error(const Error& error);
+
+class RunningJob {
+ public:
+  RunningJob(BackupContext& context, JobRecord record, const std::stop_token& stop);
+
+  // The reference stays valid, but its contents are replaced at any suspension.
+  [[nodiscard]] const JobRecord& get_record() const { return record_; }
+  // Triggered when this node stops leading, or another has finished the job.
+  [[nodiscard]] std::stop_token get_stop_token() const { return scope_.get_token(); }
+
+  void set_transferring() { progress_.is_transferring = true; }
+  void set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes);
+  void set_wait_cause(std::string wait_cause) { progress_.wait_cause = std::move(wait_cause); }
+  void set_note(NoteKind kind, std::string note) { progress_.notes[kind] = std::move(note); }
+
+  // These two retry until they succeed or the driver must stop.
+  Task<Result<>> update_record(std::function<void(JobRecord&)> update);
+  // The job fails if its record then has a note of the kind `failure`.
+  Task<Result<>> finish();
+  // Writes the progress to the record whenever it has changed, until `stop`.
+  Task<> publish_progress(std::stop_token stop);
+
+  // Repeats `operation()` until it succeeds, fails permanently or the driver must stop. Meanwhile its error
+  // is the wait cause.
+  template <typename Operation>
+  auto retry(Operation operation) -> std::invoke_result_t<Operation&> {
+    while (true) {
+      auto result = co_await operation();
+      if (result || is_permanent_error(result.error())) {
+        set_wait_cause("");
+        co_return result;
+      }
+      set_wait_cause(result.error().message);
+      co_await sleep_for(retry_delay, get_stop_token());
+      CO_RETURN_IF_ERROR(check_stop(get_stop_token()));
+    }
+  }
+
+  static constexpr Duration retry_delay = 250ms;
+
+ private:
+  struct Progress {
+    bool is_transferring = false;
+    std::uint64_t total_bytes = 0;
+    std::uint64_t transferred_bytes = 0;
+    std::string wait_cause;
+    std::map<NoteKind, std::string> notes;
+
+    friend bool operator==(const Progress&, const Progress&) = default;
+  };
+
+  BackupContext& context_;
+  JobRecord record_;
+  Progress progress_;
+  Progress published_progress_;
+  Semaphore update_turn_{1};
+  StopScope scope_;
+};
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,36 @@
+// A stop token for part of an operation: it is triggered by the operation's token, at a deadline, or on
+// request. Single shard.
+#pragma once
+
+#include <optional>
+#include <stop_token>
+
+#include "runtime/executor.h"
+
+namespace tabletdb::backup {
+
+class StopScope {
+ public:
+  StopScope(Executor& executor, const std::stop_token& parent, TimePoint deadline = no_deadline)
+      : executor_(executor), parent_callback_(parent, [this] { request_stop(); }) {
+    if (deadline != no_deadline) {
+      timer_ = executor.add_timer(deadline, [this] { request_stop(); });
+    }
+  }
+  ~StopScope() {
+    if (timer_) {
+      executor_.cancel_timer(*timer_);
+    }
+  }
+
+  [[nodiscard]] std::stop_token get_token() const { return source_.get_token(); }
+  void request_stop() { source_.request_stop(); }
+
+ private:
+  Executor& executor_;
+  std::stop_source source_;
+  std::stop_callback<std::function<void()>> parent_callback_;
+  std::optional<TimerId> timer_;
+};
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,132 @@
+#include "backup/store/directory_store.h"
+
+#include "runtime/condition.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::string_view temporary_directory = "temporary";
+constexpr std::size_t listing_concurrency = 16;
+
+// A failed write says nothing about the existence of the object or about the node's own disk.
+template <typename T>
+Result<T> convert_to_io_error(Result<T> result) {
+  if (!result) {
+    result.error().code = ErrorCode::io;
+  }
+  return result;
+}
+
+Result<> ignore_not_found(Result<> result) {
+  return !result && result.error().code == ErrorCode::not_found ? Result<>() : result;
+}
+
+Task<Result<>> write_chunks(File& file, std::uint64_t size_bytes, const ChunkSource& read_chunk,
+                            std::stop_token stop) {
+  for (std::uint64_t offset = 0; offset < size_bytes;) {
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    CO_ASSIGN_OR_RETURN(const Bytes chunk, co_await read_chunk());
+    CO_RETURN_IF_ERROR(convert_to_io_error(co_await file.write(offset, chunk)));
+    offset += chunk.size();
+  }
+  co_return convert_to_io_error(co_await file.sync());
+}
+
+}  // namespace
+
+Task<Result<>> DirectoryStore::put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
+                                          std::stop_token stop) {
+  const std::string temporary_path = get_path(fmt::format(
+      "{}/{}.{:x}.{}", temporary_directory, writer_.name, writer_.run_id, writer_.next_sequence++));
+  CO_ASSIGN_OR_RETURN(const auto file, convert_to_io_error(co_await create_temporary_file(temporary_path)));
+  Result<> result = co_await write_chunks(*file, size_bytes, read_chunk, std::move(stop));
+  co_await file->close();
+  if (result) {
+    result = convert_to_io_error(co_await publish_file(temporary_path, std::move(key)));
+  }
+  if (!result) {
+    std::ignore = co_await file_system_.remove_file(temporary_path);
+  }
+  co_return result;
+}
+
+Task<Result<std::unique_ptr<File>>> DirectoryStore::create_temporary_file(std::string path) {
+  if (!std::exchange(has_removed_earlier_files_, true)) {
+    co_await remove_files_of_earlier_runs();
+  }
+  auto file = co_await file_system_.open_file(path, OpenMode::create_new);
+  if (file || file.error().code != ErrorCode::not_found) {
+    co_return file;
+  }
+  CO_RETURN_IF_ERROR(co_await file_system_.create_directories(get_path(temporary_directory)));
+  co_return co_await file_system_.open_file(path, OpenMode::create_new);
+}
+
+Task<> DirectoryStore::remove_files_of_earlier_runs() {
+  const std::string directory = get_path(temporary_directory);
+  const std::string writer_prefix = writer_.name + ".";
+  const std::string run_prefix = fmt::format("{}{:x}.", writer_prefix, writer_.run_id);
+  const auto names = co_await file_system_.list_directory(directory);
+  if (!names) {
+    co_return;
+  }
+  for (const std::string& name : *names) {
+    if (name.starts_with(writer_prefix) && !name.starts_with(run_prefix)) {
+      std::ignore = co_await file_system_.remove_file(fmt::format("{}/{}", directory, name));
+    }
+  }
+}
+
+Task<Result<>> DirectoryStore::publish_file(std::string temporary_path, std::string key) {
+  const std::string directory = get_path(key.substr(0, key.rfind('/')));
+  Result<> result = co_await file_system_.rename_file(temporary_path, get_path(key));
+  if (!result && result.error().code == ErrorCode::not_found) {
+    CO_RETURN_IF_ERROR(co_await file_system_.create_directories(directory));
+    result = co_await file_system_.rename_file(temporary_path, get_path(key));
+  }
+  CO_RETURN_IF_ERROR(result);
+  co_return co_await file_system_.sync_directory(directory);
+}
+
+Task<Result<Bytes>> DirectoryStore::read_object(std::string key, std::uint64_t offset, std::size_t size,
+                                                std::stop_token stop) {
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system_.open_file(get_path(key), OpenMode::read));
+  co_return co_await file->read(offset, size);
+}
+
+Task<Result<std::uint64_t>> DirectoryStore::get_object_size(std::string key, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  CO_ASSIGN_OR_RETURN(const FileStatus status, co_await file_system_.get_file_status(get_path(key)));
+  co_return status.size_bytes;
+}
+
+Task<Result<ObjectListing>> DirectoryStore::list_objects(std::string directory, std::stop_token stop) {
+  ObjectListing listing;
+  const auto names = co_await file_system_.list_directory(get_path(directory));
+  if (!names) {
+    CO_RETURN_IF_ERROR(ignore_not_found(std::unexpected(names.error())));
+    co_return listing;
+  }
+  const auto add_object = [&](const std::string& name) -> Task<Result<>> {
+    const std::string key = fmt::format("{}/{}", directory, name);
+    const auto size_bytes = co_await get_object_size(key, stop);
+    co_return ignore_not_found(size_bytes.transform([&](std::uint64_t size) { listing[key] = size; }));
+  };
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(*names, listing_concurrency, add_object));
+  co_return listing;
+}
+
+Task<Result<>> DirectoryStore::sync_objects(std::string directory) {
+  CO_RETURN_IF_ERROR(ignore_not_found(co_await file_system_.sync_directory(get_path(directory))));
+  co_return ignore_not_found(co_await file_system_.sync_directory(root_));
+}
+
+Task<Result<>> DirectoryStore::delete_object(std::string key, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  co_return ignore_not_found(co_await file_system_.remove_file(get_path(key)));
+}
+
+}  // namespace tabletdb::backup

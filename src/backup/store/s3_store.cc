@@ -1,0 +1,281 @@
+#include "backup/store/s3_store.h"
+
+#include <array>
+#include <charconv>
+#include <sstream>
+
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <openssl/evp.h>
+#include <pugixml.hpp>
+
+#include "runtime/condition.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::uint64_t max_part_count = 10'000;
+constexpr int max_attempt_count = 4;
+constexpr Duration first_retry_delay = 100ms;
+constexpr Duration base_request_timeout = 30s;
+constexpr std::uint64_t min_transfer_bytes_per_second = 64 * kibibyte;
+constexpr Duration abort_timeout = 2s;
+constexpr std::size_t digest_slice_bytes = 64 * kibibyte;
+constexpr int range_not_satisfiable = 416;
+
+std::string encode_query_value(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
+
+Duration compute_timeout(std::uint64_t transfer_bytes) {
+  return base_request_timeout + std::chrono::seconds(transfer_bytes / min_transfer_bytes_per_second);
+}
+
+Task<std::string> compute_content_md5(BytesView body) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  EVP_DigestInit_ex(context.get(), EVP_md5(), nullptr);
+  for (std::size_t offset = 0; offset < body.size(); offset += digest_slice_bytes) {
+    const BytesView slice = body.substr(offset, digest_slice_bytes);
+    EVP_DigestUpdate(context.get(), slice.data(), slice.size());
+    co_await maybe_yield();
+  }
+  std::array<unsigned char, 16> digest{};
+  EVP_DigestFinal_ex(context.get(), digest.data(), nullptr);
+  std::array<unsigned char, 25> base64{};
+  EVP_EncodeBlock(base64.data(), digest.data(), digest.size());
+  co_return std::string(base64.begin(), base64.end() - 1);
+}
+
+Task<HttpRequest> make_upload_request(std::string method, std::string url, Bytes body) {
+  HttpRequest request{.method = std::move(method), .url = std::move(url), .body = std::move(body)};
+  request.headers["Content-MD5"] = co_await compute_content_md5(request.body);
+  request.headers["Content-Type"] = "application/octet-stream";
+  request.timeout = compute_timeout(request.body.size());
+  co_return request;
+}
+
+// A body that is not XML yields an empty document.
+pugi::xml_document parse_xml(const Bytes& body) {
+  pugi::xml_document document;
+  if (!document.load_buffer(body.data(), body.size())) {
+    document.reset();
+  }
+  return document;
+}
+
+// Transient failures are `unavailable`.
+Result<> check_response(const std::string& method, const HttpResponse& response) {
+  const bool has_success_status = response.status / 100 == 2 || response.status == range_not_satisfiable;
+  // CompleteMultipartUpload, a POST, can report an error after it has sent status 200.
+  if (has_success_status && method != "POST") {
+    return {};
+  }
+  const pugi::xml_document document = parse_xml(response.body);
+  const pugi::xml_node error = document.child("Error");
+  if (has_success_status && !error) {
+    return {};
+  }
+  const std::string_view server_code = error.child_value("Code");
+  ErrorCode code = ErrorCode::io;
+  if (server_code == "NoSuchKey" || (method == "HEAD" && response.status == 404)) {
+    code = ErrorCode::not_found;
+  } else if (has_success_status || response.status >= 500 || response.status == 429 ||
+             server_code == "RequestTimeout" || server_code == "BadDigest") {
+    code = ErrorCode::unavailable;
+  }
+  return error ? make_error(code, "HTTP {} {}: {}", response.status, server_code, error.child_value("Message"))
+               : make_error(code, "HTTP {}", response.status);
+}
+
+}  // namespace
+
+// Cuts the chunks of an object into parts.
+class S3Store::PartReader {
+ public:
+  PartReader(ChunkSource read_chunk, std::uint64_t size_bytes, std::uint64_t part_bytes)
+      : read_chunk_(std::move(read_chunk)), remaining_bytes_(size_bytes), part_bytes_(part_bytes) {}
+
+  [[nodiscard]] bool is_at_end() const { return remaining_bytes_ == 0; }
+
+  Task<Result<Bytes>> read_part() {
+    const std::size_t size = std::min(remaining_bytes_, part_bytes_);
+    Bytes part = std::move(excess_);
+    part.reserve(size);
+    while (part.size() < size) {
+      CO_ASSIGN_OR_RETURN(const Bytes chunk, co_await read_chunk_());
+      part += chunk;
+    }
+    excess_ = part.substr(size);
+    part.resize(size);
+    remaining_bytes_ -= size;
+    co_return part;
+  }
+
+ private:
+  ChunkSource read_chunk_;
+  std::uint64_t remaining_bytes_;
+  std::uint64_t part_bytes_;
+  Bytes excess_;
+};
+
+S3Store::S3Store(HttpClient& client, S3Options options) : client_(client), options_(std::move(options)) {
+  if (!options_.endpoint.empty()) {
+    bucket_url_ = fmt::format("{}/{}", options_.endpoint, options_.bucket);
+  } else if (options_.bucket.contains('.')) {
+    // The wildcard certificate of AWS does not cover a host name with more labels.
+    bucket_url_ = fmt::format("https://s3.{}.amazonaws.com/{}", options_.credentials.region, options_.bucket);
+  } else {
+    bucket_url_ = fmt::format("https://{}.s3.{}.amazonaws.com", options_.bucket, options_.credentials.region);
+  }
+}
+
+std::string S3Store::describe_object(std::string_view key) const {
+  return fmt::format("s3://{}/{}{}", options_.bucket, options_.prefix, key);
+}
+
+std::string S3Store::get_object_url(std::string_view key) const {
+  return bucket_url_ + "/" +
+         boost::urls::encode(options_.prefix + std::string(key), boost::urls::unreserved_chars + '/');
+}
+
+Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest request, std::stop_token stop) {
+  request.s3_credentials = options_.credentials;
+  Duration retry_delay = first_retry_delay;
+  for (int attempt = 1;; ++attempt, retry_delay *= 2) {
+    Result<HttpResponse> response = co_await client_.send(request, stop);
+    Result<> outcome = response ? check_response(request.method, *response)
+                                : make_error(ErrorCode::unavailable, "{}", response.error());
+    if (outcome) {
+      co_return response;
+    }
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    if (outcome.error().code != ErrorCode::unavailable || attempt == max_attempt_count) {
+      co_return make_error(outcome.error().code, "{} {} failed: {}", request.method, describe_object(key),
+                           outcome.error());
+    }
+    co_await sleep_for(retry_delay, stop);
+  }
+}
+
+Task<Result<>> S3Store::put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
+                                   std::stop_token stop) {
+  const std::uint64_t part_bytes = std::max(options_.part_bytes, (size_bytes / max_part_count) + 1);
+  PartReader parts(std::move(read_chunk), size_bytes, part_bytes);
+  const std::string url = get_object_url(key);
+  if (size_bytes <= part_bytes) {
+    CO_ASSIGN_OR_RETURN(Bytes body, co_await parts.read_part());
+    HttpRequest request = co_await make_upload_request("PUT", url, std::move(body));
+    CO_RETURN_IF_ERROR(co_await send_request(key, std::move(request), stop));
+    co_return {};
+  }
+  HttpRequest request = co_await make_upload_request("POST", url + "?uploads=", "");
+  CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(key, std::move(request), stop));
+  const std::string upload_id =
+      encode_query_value(parse_xml(response.body).document_element().child_value("UploadId"));
+  if (upload_id.empty()) {
+    co_return make_error(ErrorCode::io, "POST {} returned no UploadId", describe_object(key));
+  }
+  const Result<> result = co_await upload_parts(key, upload_id, parts, stop);
+  if (!result) {
+    // Sent once, and also after a stop: the parts of an upload that is never aborted use storage.
+    std::ignore = co_await client_.send({.method = "DELETE",
+                                         .url = fmt::format("{}?uploadId={}", url, upload_id),
+                                         .timeout = abort_timeout,
+                                         .s3_credentials = options_.credentials},
+                                        {});
+  }
+  co_return result;
+}
+
+Task<Result<>> S3Store::upload_parts(std::string key, std::string upload_id, PartReader& parts,
+                                     std::stop_token stop) {
+  const std::string url = get_object_url(key);
+  pugi::xml_document completion;
+  pugi::xml_node part_list = completion.append_child("CompleteMultipartUpload");
+  for (int part_number = 1; !parts.is_at_end(); ++part_number) {
+    CO_ASSIGN_OR_RETURN(Bytes body, co_await parts.read_part());
+    HttpRequest request = co_await make_upload_request(
+        "PUT", fmt::format("{}?partNumber={}&uploadId={}", url, part_number, upload_id), std::move(body));
+    CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop));
+    pugi::xml_node part = part_list.append_child("Part");
+    part.append_child("PartNumber").text().set(part_number);
+    part.append_child("ETag").text().set(response.headers["etag"].c_str());
+  }
+  std::ostringstream body;
+  completion.save(body, "", pugi::format_raw);
+  HttpRequest request =
+      co_await make_upload_request("POST", fmt::format("{}?uploadId={}", url, upload_id), body.str());
+  CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(key, std::move(request), stop));
+  if (!parse_xml(response.body).child("CompleteMultipartUploadResult")) {
+    co_return make_error(ErrorCode::io, "POST {} did not confirm the upload", describe_object(key));
+  }
+  co_return {};
+}
+
+Task<Result<Bytes>> S3Store::read_object(std::string key, std::uint64_t offset, std::size_t size,
+                                         std::stop_token stop) {
+  HttpRequest request{.url = get_object_url(key),
+                      .headers = {{"Range", fmt::format("bytes={}-{}", offset, offset + size - 1)}},
+                      .timeout = compute_timeout(size)};
+  CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop));
+  if (response.status == range_not_satisfiable) {
+    co_return Bytes();
+  }
+  // A server may ignore the Range header, and then returns the whole object with status 200.
+  if (response.status == 200) {
+    co_return response.body.substr(std::min<std::size_t>(offset, response.body.size()), size);
+  }
+  co_return std::move(response.body);
+}
+
+Task<Result<std::uint64_t>> S3Store::get_object_size(std::string key, std::stop_token stop) {
+  HttpRequest request{.method = "HEAD", .url = get_object_url(key), .timeout = base_request_timeout};
+  CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop));
+  const std::string& length = response.headers["content-length"];
+  std::uint64_t size_bytes = 0;
+  if (std::from_chars(length.data(), length.data() + length.size(), size_bytes).ec != std::errc()) {
+    co_return make_error(ErrorCode::io, "HEAD {} returned the invalid Content-Length '{}'",
+                         describe_object(key), length);
+  }
+  co_return size_bytes;
+}
+
+Task<Result<ObjectListing>> S3Store::list_objects(std::string directory, std::stop_token stop) {
+  directory += '/';
+  const std::string key_prefix = options_.prefix + directory;
+  ObjectListing listing;
+  std::string continuation_parameter;
+  do {
+    HttpRequest request{.url = fmt::format("{}/?{}list-type=2&max-keys={}&prefix={}", bucket_url_,
+                                           continuation_parameter, options_.listing_page_size,
+                                           encode_query_value(key_prefix)),
+                        .timeout = base_request_timeout};
+    CO_ASSIGN_OR_RETURN(const auto response, co_await send_request(directory, std::move(request), stop));
+    const pugi::xml_document document = parse_xml(response.body);
+    const pugi::xml_node page = document.child("ListBucketResult");
+    const std::string token = page.child_value("NextContinuationToken");
+    const bool is_truncated = page.child("IsTruncated").text().as_bool();
+    if (!page || (is_truncated && token.empty())) {
+      co_return make_error(ErrorCode::io, "GET {} did not return an S3 listing", describe_object(directory));
+    }
+    for (const pugi::xml_node object : page.children("Contents")) {
+      if (const std::string_view key = object.child_value("Key"); key.starts_with(key_prefix)) {
+        listing.emplace(key.substr(options_.prefix.size()), object.child("Size").text().as_ullong());
+      }
+    }
+    continuation_parameter = is_truncated ? fmt::format("continuation-token={}&", encode_query_value(token)) : "";
+  } while (!continuation_parameter.empty());
+  co_return listing;
+}
+
+Task<Result<>> S3Store::delete_object(std::string key, std::stop_token stop) {
+  HttpRequest request{.method = "DELETE", .url = get_object_url(key), .timeout = base_request_timeout};
+  const auto response = co_await send_request(key, std::move(request), stop);
+  if (!response && response.error().code != ErrorCode::not_found) {
+    co_return std::unexpected(response.error());
+  }
+  co_return {};
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,47 @@
+// An ObjectStore in an S3 bucket. The server verifies every request body against its Content-MD5. An upload
+// holds one part in memory. Single shard.
+#pragma once
+
+#include "backup/store/object_store.h"
+#include "runtime/http_client.h"
+
+namespace tabletdb::backup {
+
+struct S3Options {
+  std::string bucket;
+  std::string prefix;    // Empty, or ends with '/'.
+  std::string endpoint;  // Addressed in path style. Empty: AWS.
+  AwsCredentials credentials;
+  std::uint64_t part_bytes = 8 * mebibyte;  // S3 requires at least 5 MiB.
+  std::size_t listing_page_size = 1000;
+};
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(HttpClient& client, S3Options options);
+
+  Task<Result<>> put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
+                            std::stop_token stop) override;
+  Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
+                                  std::stop_token stop) override;
+  Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) override;
+  Task<Result<ObjectListing>> list_objects(std::string directory, std::stop_token stop) override;
+  Task<Result<>> sync_objects(std::string /*directory*/) override { co_return {}; }
+  Task<Result<>> delete_object(std::string key, std::stop_token stop) override;
+  [[nodiscard]] std::string describe_object(std::string_view key) const override;
+
+ private:
+  class PartReader;
+
+  [[nodiscard]] std::string get_object_url(std::string_view key) const;
+  // Retries transient failures. Returns a response with a 2xx status or with 416 (past the end).
+  Task<Result<HttpResponse>> send_request(std::string key, HttpRequest request, std::stop_token stop);
+  Task<Result<>> upload_parts(std::string key, std::string upload_id, PartReader& parts,
+                              std::stop_token stop);
+
+  HttpClient& client_;
+  S3Options options_;
+  std::string bucket_url_;
+};
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,34 @@
+// Turns the location that an operator gives into an ObjectStore. Single shard.
+#pragma once
+
+#include <memory>
+
+#include "backup/store/directory_store.h"
+#include "runtime/http_client.h"
+
+namespace tabletdb::backup {
+
+// How a shard reaches object stores.
+struct StoreAccess {
+  HttpClient* http_client = nullptr;  // Null in the simulator.
+  std::optional<AwsCredentials> s3_credentials;
+  // Holds directory locations. The simulator passes one that all machines share.
+  FileSystem* file_system = nullptr;
+};
+
+class StoreFactory {
+ public:
+  StoreFactory(StoreAccess access, WriterIdentity writer)
+      : access_(std::move(access)), writer_(std::move(writer)) {}
+
+  // Performs no I/O. Fails with `invalid_argument` for a malformed location, or one that could hold a
+  // secret, and with `unavailable` if this node has no credentials. No message repeats an S3 location.
+  // REQUIRES: the factory outlives the store.
+  [[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_store(std::string_view location);
+
+ private:
+  StoreAccess access_;
+  WriterIdentity writer_;
+};
+
+}  // namespace tabletdb::backup

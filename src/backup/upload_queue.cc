@@ -1,0 +1,203 @@
+#include "backup/upload_queue.h"
+
+#include <algorithm>
+#include <array>
+
+#include <xxhash.h>
+
+#include "backup/backup_manifest.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::size_t unthrottled_concurrency = 4;
+constexpr std::size_t max_upload_count = 8;  // Including the paused ones.
+constexpr std::uint64_t min_chunk_bytes = 4 * kibibyte;
+constexpr std::uint64_t max_chunk_bytes = mebibyte;
+constexpr std::uint64_t throttled_chunks_per_second = 20;
+constexpr Duration min_retry_delay = 100ms;
+constexpr Duration max_retry_delay = 3s;
+
+constexpr std::array<std::string_view, 4> rank_names = {"cleaned_up", "compacted", "moving", "live"};
+
+}  // namespace
+
+UploadQueue::UploadQueue(BackupContext& context, UploadResources& resources, std::string location)
+    : context_(context),
+      resources_(resources),
+      location_(std::move(location)),
+      store_(context.stores.open_store(location_)),
+      tasks_(context.runtime.executor, SchedulingClass::backup) {}
+
+void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
+  for (auto& [id, upload] : uploads_) {
+    if (auto file = files.extract(id)) {
+      upload.file = std::move(file.mapped());
+    } else {
+      upload.stop_source.request_stop();
+    }
+  }
+  waiting_files_.assign_range(files | std::views::values | std::views::as_rvalue);
+  std::ranges::stable_sort(waiting_files_, std::greater(), &PendingFile::rank);
+  start_uploads();
+}
+
+Task<> UploadQueue::close() {
+  tasks_.begin_close();
+  set_files({});
+  co_await tasks_.join();
+}
+
+std::uint64_t UploadQueue::get_sent_bytes(FileId file) const {
+  const auto upload = uploads_.find(file);
+  return upload == uploads_.end() ? 0 : upload->second.sent_bytes;
+}
+
+void UploadQueue::start_uploads() {
+  while (!waiting_files_.empty() && can_start(waiting_files_.back().rank)) {
+    Upload& upload = uploads_[waiting_files_.back().info.id];
+    upload.file = std::move(waiting_files_.back());
+    waiting_files_.pop_back();
+    tasks_.spawn(run_upload(upload));
+  }
+  uploads_changed_.notify_all();
+}
+
+// Under a limit, concurrency would only delay the release of every file.
+bool UploadQueue::can_start(UploadRank rank) const {
+  const std::size_t concurrency = resources_.bytes_per_second == 0 ? unthrottled_concurrency : 1;
+  const std::size_t competing_count = std::ranges::count_if(
+      uploads_ | std::views::values, [&](const Upload& upload) { return upload.file.rank <= rank; });
+  return competing_count < concurrency && uploads_.size() < max_upload_count;
+}
+
+bool UploadQueue::is_preempted(const Upload& upload) const {
+  return std::ranges::any_of(uploads_ | std::views::values,
+                             [&](const Upload& other) { return other.file.rank < upload.file.rank; });
+}
+
+Task<> UploadQueue::run_upload(Upload& upload) {
+  const std::stop_token stop = upload.stop_source.get_token();
+  const FileId id = upload.file.info.id;
+  const Result<bool> was_uploaded = co_await store_file(upload);
+  Result<> outcome;
+  if (was_uploaded) {
+    outcome = co_await finish_upload(upload, *was_uploaded);
+  } else if (upload.read_error && !stop.stop_requested()) {
+    resources_.on_unreadable_file(upload.file, *upload.read_error);
+    outcome = co_await release_file(upload.file);
+  } else {
+    outcome = std::unexpected(was_uploaded.error());
+  }
+  if (!outcome && !stop.stop_requested()) {
+    if (std::exchange(store_error_, outcome.error().message).empty()) {
+      context_.runtime.logger.warn("uploads to {} fail and are retried: {}", location_, outcome.error());
+    }
+    upload.sent_bytes = 0;
+    retry_delay_ = std::clamp(retry_delay_ * 2, min_retry_delay, max_retry_delay);
+    if (co_await sleep_for(retry_delay_, stop)) {
+      const auto position =
+          std::ranges::lower_bound(waiting_files_, upload.file.rank, std::greater(), &PendingFile::rank);
+      waiting_files_.insert(position, std::move(upload.file));
+    }
+  }
+  uploads_.erase(id);
+  start_uploads();
+}
+
+Task<Result<bool>> UploadQueue::store_file(Upload& upload) {
+  if (!store_) {
+    co_return std::unexpected(store_.error());
+  }
+  const std::stop_token stop = upload.stop_source.get_token();
+  const storage::FileInfo info = upload.file.info;
+  const auto stored_bytes = co_await (*store_)->get_object_size(get_file_key(info.id), stop);
+  if (stored_bytes == info.size_bytes) {
+    co_return false;
+  }
+  if (!stored_bytes && stored_bytes.error().code != ErrorCode::not_found) {
+    co_return std::unexpected(stored_bytes.error());
+  }
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash(XXH3_createState(), XXH3_freeState);
+  XXH3_64bits_reset(hash.get());
+  // Withholding the last chunk keeps a corrupt file out of the store.
+  const auto read_verified_chunk = [&]() -> Task<Result<Bytes>> {
+    CO_ASSIGN_OR_RETURN(Bytes chunk, co_await read_chunk(upload));
+    XXH3_64bits_update(hash.get(), chunk.data(), chunk.size());
+    if (chunk.empty() ||
+        (upload.sent_bytes == info.size_bytes && XXH3_64bits_digest(hash.get()) != info.checksum)) {
+      upload.read_error = {ErrorCode::corruption, fmt::format("file {} does not match its checksum", info.id)};
+      co_return std::unexpected(*upload.read_error);
+    }
+    co_return chunk;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await (*store_)->put_object(get_file_key(info.id), info.size_bytes, read_verified_chunk, stop));
+  co_return true;
+}
+
+Task<Result<>> UploadQueue::acquire_bandwidth(const Upload& upload, std::size_t byte_count) {
+  const std::stop_token stop = upload.stop_source.get_token();
+  while (true) {
+    if (is_preempted(upload)) {
+      context_.runtime.sync_points.mark("backup.upload_preempted");
+      co_await uploads_changed_.wait_until([&] { return !is_preempted(upload); }, stop);
+    }
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    if (credit_bytes_ >= byte_count) {
+      credit_bytes_ -= byte_count;
+      co_return {};
+    }
+    const std::uint64_t missing_bytes = byte_count - credit_bytes_;
+    CO_RETURN_IF_ERROR(co_await resources_.limiter.acquire(missing_bytes, stop));
+    credit_bytes_ += missing_bytes;
+  }
+}
+
+Task<Result<Bytes>> UploadQueue::read_chunk(Upload& upload) {
+  const std::uint64_t rate = resources_.bytes_per_second;
+  const std::size_t size = std::min(
+      upload.file.info.size_bytes - upload.sent_bytes,
+      rate == 0 ? max_chunk_bytes : std::clamp(rate / throttled_chunks_per_second, min_chunk_bytes, max_chunk_bytes));
+  CO_RETURN_IF_ERROR(co_await acquire_bandwidth(upload, size));
+  // The file is pinned only for the read, so that a stalled request cannot keep its space in use.
+  const auto pin = context_.storage.get_ledger().try_pin(upload.file.info.id, storage::FileHolder::backup);
+  if (!pin) {
+    upload.stop_source.request_stop();
+    co_return make_error(ErrorCode::cancelled, "file {} is no longer pinned", upload.file.info.id);
+  }
+  Result<Bytes> chunk = co_await pin->read(upload.sent_bytes, size);
+  if (chunk) {
+    upload.sent_bytes += chunk->size();
+  } else {
+    upload.read_error = chunk.error();
+  }
+  co_return chunk;
+}
+
+Task<Result<>> UploadQueue::finish_upload(const Upload& upload, bool was_uploaded) {
+  store_error_.clear();
+  retry_delay_ = {};
+  UploadStatistics& statistics = resources_.statistics;
+  if (was_uploaded) {
+    context_.runtime.logger.info("uploaded file {} state={} bytes={}", upload.file.info.id,
+                                 rank_names[std::to_underlying(upload.file.rank)], upload.file.info.size_bytes);
+    ++statistics.uploaded_file_count;
+    statistics.uploaded_bytes += upload.file.info.size_bytes;
+    statistics.uploaded_cleaned_up_file_count += upload.file.rank == UploadRank::cleaned_up ? 1 : 0;
+  }
+  const TimePoint end_time = context_.get_time();
+  CO_RETURN_IF_ERROR(co_await release_file(upload.file));
+  statistics.max_release_delay = std::max(statistics.max_release_delay, context_.get_time() - end_time);
+  co_return {};
+}
+
+Task<Result<>> UploadQueue::release_file(PendingFile file) {
+  for (const BackupId backup : file.backups) {
+    CO_RETURN_IF_ERROR(co_await context_.storage.get_ledger().release_backup_pins(backup, {file.info.id}));
+  }
+  co_return {};
+}
+
+}  // namespace tabletdb::backup

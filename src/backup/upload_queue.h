@@ -1,0 +1,81 @@
+// Uploads the files that one shard pins for one location, most urgent first, and releases each file as its
+// upload ends. Single shard.
+//
+// The order applies to every chunk, not only to the start of a file: an upload pauses while a more urgent one
+// runs, and bandwidth that it has waited for goes to that one.
+#pragma once
+
+#include <map>
+
+#include "backup/backup_context.h"
+#include "backup/backup_service.h"
+#include "runtime/rate_limiter.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::backup {
+
+// The most urgent first.
+enum class UploadRank : std::uint8_t { cleaned_up, compacted, moving, live };
+
+struct PendingFile {
+  storage::FileInfo info;
+  UploadRank rank = UploadRank::live;
+  std::vector<BackupId> backups;  // Those of this location that pin the file.
+};
+
+// What the queues of one shard share.
+struct UploadResources {
+  RateLimiter limiter;
+  std::uint64_t bytes_per_second = 0;  // Of `limiter`.
+  UploadStatistics statistics;
+  // Called before the pins of a file that cannot be read, or does not match its checksum, are released.
+  std::function<void(const PendingFile&, const Error&)> on_unreadable_file;
+};
+
+class UploadQueue {
+ public:
+  UploadQueue(BackupContext& context, UploadResources& resources, std::string location);
+
+  // Replaces the work. Cancels the uploads of files that are not listed.
+  void set_files(std::map<FileId, PendingFile> files);
+  Task<> close();
+
+  // An idle queue can be destroyed without close().
+  [[nodiscard]] bool is_idle() const { return tasks_.get_task_count() == 0; }
+  [[nodiscard]] std::uint64_t get_sent_bytes(FileId file) const;
+  // Empty unless the last attempt failed.
+  [[nodiscard]] const std::string& get_store_error() const { return store_error_; }
+
+ private:
+  struct Upload {
+    PendingFile file;
+    std::stop_source stop_source;
+    std::uint64_t sent_bytes = 0;
+    std::optional<Error> read_error;
+  };
+
+  void start_uploads();
+  [[nodiscard]] bool can_start(UploadRank rank) const;
+  [[nodiscard]] bool is_preempted(const Upload& upload) const;
+  Task<> run_upload(Upload& upload);
+  // Returns false if the store already has the file.
+  Task<Result<bool>> store_file(Upload& upload);
+  Task<Result<>> acquire_bandwidth(const Upload& upload, std::size_t byte_count);
+  Task<Result<Bytes>> read_chunk(Upload& upload);
+  Task<Result<>> finish_upload(const Upload& upload, bool was_uploaded);
+  Task<Result<>> release_file(PendingFile file);
+
+  BackupContext& context_;
+  UploadResources& resources_;
+  std::string location_;
+  Result<std::unique_ptr<ObjectStore>> store_;
+  std::vector<PendingFile> waiting_files_;  // The most urgent last.
+  std::map<FileId, Upload> uploads_;
+  Condition uploads_changed_;
+  std::uint64_t credit_bytes_ = 0;  // Acquired from the limiter and not used yet.
+  std::string store_error_;
+  Duration retry_delay_{};
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::backup
