@@ -90,7 +90,8 @@ Task<> BackupDriver::run() {
 }
 
 Task<Result<>> BackupDriver::write_backup() {
-  CO_ASSIGN_OR_RETURN(BackupManifest manifest, co_await job_.retry([this] { return load_pending_manifest(); }));
+  CO_ASSIGN_OR_RETURN(BackupManifest manifest,
+                      co_await job_.retry([this] { return load_pending_manifest(); }));
   collector_.emplace(context_, job_, std::move(manifest));
   std::size_t removed_count = 0;
   do {
@@ -173,7 +174,8 @@ void BackupDriver::assign_files() {
   }
   std::set<FileId> captured_files;
   total_bytes_ = 0;
-  for (const TableBackup& table : collector_ ? collector_->get_manifest().tables : std::span<const TableBackup>()) {
+  for (const TableBackup& table :
+       collector_ ? collector_->get_manifest().tables : std::span<const TableBackup>()) {
     for (const Capture& capture : table.captures) {
       for (const storage::FileInfo& file : capture.files) {
         total_bytes_ += captured_files.insert(file.id).second ? file.size_bytes : 0;
@@ -189,14 +191,15 @@ void BackupDriver::assign_files() {
     if (!transfer.is_finished) {
       transfer.retained_files.emplace(std::from_range, files | std::views::keys);
       transfer.has_required_files = !files.empty();
-      transfer.remaining_bytes = std::ranges::fold_left(files | std::views::values, std::uint64_t{0}, std::plus());
+      transfer.remaining_bytes =
+          std::ranges::fold_left(files | std::views::values, std::uint64_t{0}, std::plus());
     }
   }
 }
 
 Task<> BackupDriver::poll_shards() {
-  std::ignore = co_await for_each_concurrently(transfers_, poll_concurrency,
-                                               [this](auto& entry) { return poll_shard(entry.first, entry.second); });
+  std::ignore = co_await for_each_concurrently(
+      transfers_, poll_concurrency, [this](auto& entry) { return poll_shard(entry.first, entry.second); });
 }
 
 Task<Result<>> BackupDriver::poll_shard(ShardKey shard, ShardTransfer& transfer) {
@@ -205,7 +208,8 @@ Task<Result<>> BackupDriver::poll_shard(ShardKey shard, ShardTransfer& transfer)
   }
   const UploadProgressRequest request{id_, transfer.retained_files};
   const rpc::CallOptions options{
-      .timeout = context_.rpc.is_responsive(shard.first) ? poll_timeout : unresponsive_poll_timeout, .stop = stop_};
+      .timeout = context_.rpc.is_responsive(shard.first) ? poll_timeout : unresponsive_poll_timeout,
+      .stop = stop_};
   const auto progress = co_await context_.call_shard(shard.first, shard.second, request, options);
   const std::string node_name = context_.get_node_name(shard.first);
   if (!progress) {
@@ -262,7 +266,8 @@ Result<std::size_t> BackupDriver::remove_lost_captures() {
     for (const storage::FileInfo& file : capture.files) {
       if (!is_stored(file)) {
         is_lost = true;
-        if (!transfers_[{capture.node, capture.shard}].is_unreachable && ++loss_counts_[file.id] == max_loss_count) {
+        if (!transfers_[{capture.node, capture.shard}].is_unreachable &&
+            ++loss_counts_[file.id] == max_loss_count) {
           unreadable_file = file.id;
         }
       }

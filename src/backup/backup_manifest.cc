@@ -34,7 +34,8 @@ Result<BackupManifest> decode_manifest(BytesView contents) {
     if (!std::ranges::all_of(table.captures, is_valid_range, &Capture::range) ||
         (!table.ranges.empty() &&
          (!is_ring_tiled(table.ranges) || !manifest.keyspaces.contains(table.schema.keyspace)))) {
-      return make_error(ErrorCode::corruption, "table {} has invalid ranges or no keyspace", table.schema.name);
+      return make_error(ErrorCode::corruption, "table {} has invalid ranges or no keyspace",
+                        table.schema.name);
     }
   }
   return manifest;
@@ -45,7 +46,8 @@ Result<BackupManifest> decode_manifest(BytesView contents) {
 std::string get_file_key(FileId file) { return fmt::format("{}/{}.sst", files_directory, file); }
 
 std::string get_manifest_key(BackupId backup, WallTime start_time) {
-  return fmt::format("{}/{:%Y%m%dT%H%M%S}Z-{}{}", manifests_directory, start_time, backup, manifest_extension);
+  return fmt::format("{}/{:%Y%m%dT%H%M%S}Z-{}{}", manifests_directory, start_time, backup,
+                     manifest_extension);
 }
 
 std::string get_pending_manifest_key(BackupId backup) {
@@ -53,8 +55,8 @@ std::string get_pending_manifest_key(BackupId backup) {
 }
 
 std::uint64_t compute_total_bytes(const std::vector<storage::FileInfo>& files) {
-  return std::ranges::fold_left(files | std::views::transform(&storage::FileInfo::size_bytes), std::uint64_t{0},
-                                std::plus());
+  return std::ranges::fold_left(files | std::views::transform(&storage::FileInfo::size_bytes),
+                                std::uint64_t{0}, std::plus());
 }
 
 bool is_ring_tiled(const std::vector<TabletRange>& ranges) {
@@ -88,7 +90,8 @@ Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, 
 
 Task<Result<std::string>> find_manifest_key(ObjectStore& store, std::optional<BackupId> backup,
                                             std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto listing, co_await store.list_objects(std::string(manifests_directory), stop));
+  CO_ASSIGN_OR_RETURN(const auto listing,
+                      co_await store.list_objects(std::string(manifests_directory), stop));
   const std::string suffix = fmt::format("{}{}", backup ? backup->to_string() : "", manifest_extension);
   for (const std::string& key : listing | std::views::keys | std::views::reverse) {
     if (key.ends_with(suffix)) {

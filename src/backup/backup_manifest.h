@@ -4,6 +4,7 @@
 //   pending/ID.manifest                the captures of a running backup, for the next leader
 #pragma once
 
+#include <ranges>
 #include <vector>
 
 #include "backup/store/object_store.h"

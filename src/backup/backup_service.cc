@@ -15,14 +15,15 @@ struct BackupService::Parts {
   std::optional<JobScheduler> scheduler;
 };
 
-BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage, replica::ReplicaService& replicas,
-                             topology::Catalog& catalog, rpc::RpcService& rpc, StoreAccess store_access,
+BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
+                             replica::ReplicaService& replicas, topology::Catalog& catalog,
+                             rpc::RpcService& rpc, StoreAccess store_access,
                              topology::LeaderElection* election) {
   const ShardAddress& address = rpc.get_local_address();
-  StoreFactory stores(std::move(store_access),
-                      {.name = fmt::format("{}-{}", address.node, address.shard), .run_id = runtime.random()});
-  parts_ = std::make_unique<Parts>(
-      BackupContext{runtime, storage, replicas, catalog, rpc, std::move(stores), JobStore(catalog.get_store())});
+  StoreFactory stores(std::move(store_access), {.name = fmt::format("{}-{}", address.node, address.shard),
+                                                .run_id = runtime.random()});
+  parts_ = std::make_unique<Parts>(BackupContext{runtime, storage, replicas, catalog, rpc, std::move(stores),
+                                                 JobStore(catalog.get_store())});
   const auto context = std::ref(parts_->context);
   rpc.register_handler<CaptureRequest>(std::bind_front(capture_replica, context));
   rpc.register_handler<UploadProgressRequest>([this](UploadProgressRequest request, const rpc::CallContext&) {

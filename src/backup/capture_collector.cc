@@ -40,10 +40,11 @@ Task<Result<>> CaptureCollector::capture_missing_ranges() {
       CO_ASSIGN_OR_RETURN(const Round round, plan_round(*topology));
       if (round.captures.empty() && !round.has_incomplete_topology) {
         if (round.skipped_replica_count > 0) {
-          job_.set_note(NoteKind::unreachable_replicas,
-                        fmt::format("{} unreachable replicas of tables with consistency_floor ONE are left out, "
-                                    "with the writes that only they have",
-                                    round.skipped_replica_count));
+          job_.set_note(
+              NoteKind::unreachable_replicas,
+              fmt::format("{} unreachable replicas of tables with consistency_floor ONE are left out, "
+                          "with the writes that only they have",
+                          round.skipped_replica_count));
         }
         complete_manifest(*topology);
         failures_.clear();
@@ -131,7 +132,8 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
   }
 }
 
-CaptureCollector::ShardFailures CaptureCollector::get_failures(const topology::ReplicaLocation& replica) const {
+CaptureCollector::ShardFailures CaptureCollector::get_failures(
+    const topology::ReplicaLocation& replica) const {
   const auto failures = failures_.find({replica.node, replica.shard});
   return failures == failures_.end() ? ShardFailures{} : failures->second;
 }
@@ -143,9 +145,9 @@ void CaptureCollector::add_failure(ShardKey shard) {
 Task<> CaptureCollector::run_round(const Round& round) {
   const auto capture_on_shard = [&](const auto& entry) -> Task<Result<>> {
     const ShardKey shard = entry.first;
-    const Result<> result =
-        co_await for_each_concurrently(entry.second, captures_in_flight_for_each_shard,
-                                       [&](const PlannedCapture& planned) { return request_capture(shard, planned); });
+    const Result<> result = co_await for_each_concurrently(
+        entry.second, captures_in_flight_for_each_shard,
+        [&](const PlannedCapture& planned) { return request_capture(shard, planned); });
     if (result) {
       failures_.erase(shard);
     } else {
@@ -172,7 +174,8 @@ Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCa
 }
 
 void CaptureCollector::complete_manifest(const topology::Topology& topology) {
-  for (auto&& [table, captures, id] : std::views::zip(manifest_.tables, capture_sets_, job_.get_record().tables)) {
+  for (auto&& [table, captures, id] :
+       std::views::zip(manifest_.tables, capture_sets_, job_.get_record().tables)) {
     if (table.ranges.empty()) {
       table.schema = topology.find_table(id)->schema;
       table.ranges = list_ranges(topology.list_tablets(id));

@@ -1,5 +1,6 @@
 // Asks shards for captures, in rounds, until enough distinct slots cover every token of a backup's tables.
-// Each round plans from the newest tablet records, so it follows moves and splits. Runs on the leader's shard 0.
+// Each round plans from the newest tablet records, so it follows moves and splits. Runs on the leader's shard
+// 0.
 #pragma once
 
 #include "backup/capture_set.h"
@@ -39,8 +40,8 @@ class CaptureCollector {
   };
 
   [[nodiscard]] Result<Round> plan_round(const topology::Topology& topology) const;
-  void plan_tablet(std::size_t table_index, const topology::TabletPointer& tablet, Consistency consistency_floor,
-                   Round& round) const;
+  void plan_tablet(std::size_t table_index, const topology::TabletPointer& tablet,
+                   Consistency consistency_floor, Round& round) const;
   [[nodiscard]] ShardFailures get_failures(const topology::ReplicaLocation& replica) const;
   void add_failure(ShardKey shard);
   Task<> run_round(const Round& round);

@@ -59,7 +59,8 @@ std::vector<const Capture*> CaptureSet::find_overlapping(TabletRange range) cons
 std::vector<const Capture*> CaptureSet::find_overlapping(TabletRange range, std::uint8_t slot) const {
   std::vector<const Capture*> captures;
   for (auto entry = captures_.lower_bound({slot, range.get_first_token()});
-       entry != captures_.end() && entry->second.slot == slot && entry->second.range.overlaps(range); ++entry) {
+       entry != captures_.end() && entry->second.slot == slot && entry->second.range.overlaps(range);
+       ++entry) {
     captures.push_back(&entry->second);
   }
   return captures;

@@ -62,7 +62,8 @@ Task<Result<ImportProgress>> Importer::request_import(ImportRequest request, rpc
   const std::shared_ptr<Import> import = entry->second;
   const auto has_ended = [&] { return import->progress.is_complete || import->progress.error; };
   co_await import->ended.wait_until(has_ended, call.stop, context_.get_time() + max_response_delay);
-  if (const auto current = imports_.find(key); has_ended() && current != imports_.end() && current->second == import) {
+  if (const auto current = imports_.find(key);
+      has_ended() && current != imports_.end() && current->second == import) {
     imports_.erase(current);
   }
   co_return import->progress;
@@ -87,10 +88,11 @@ Task<Result<>> Importer::import_replica(const ImportRequest& request, Import& im
     co_return {};
   }
   CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
-  const topology::NodeRecord* node = context_.get_topology()->find_node(context_.rpc.get_local_address().node);
+  const topology::NodeRecord* node =
+      context_.get_topology()->find_node(context_.rpc.get_local_address().node);
   const std::size_t shard_count = node != nullptr ? node->shard_count : 1;
-  CO_ASSIGN_OR_RETURN(const auto permit,
-                      co_await staging_bytes_.acquire(compute_total_bytes(request.files) * shard_count, stop));
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await staging_bytes_.acquire(
+                                             compute_total_bytes(request.files) * shard_count, stop));
   StagedFiles files;
   for (const storage::FileInfo& info : request.files) {
     CO_ASSIGN_OR_RETURN(auto file, co_await context_.storage.stage_file(info));

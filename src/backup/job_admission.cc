@@ -59,7 +59,8 @@ Result<> select_tables(const topology::Topology& topology, const std::string& ke
   }
   std::map<std::string, TableId> tables;
   for (const auto& [id, table] : topology.get_tables()) {
-    if (table->state == topology::TableState::serving && (keyspace.empty() || table->schema.keyspace == keyspace)) {
+    if (table->state == topology::TableState::serving &&
+        (keyspace.empty() || table->schema.keyspace == keyspace)) {
       tables.emplace(get_qualified_name(table->schema), id);
     }
   }
@@ -75,7 +76,8 @@ Result<> select_tables(const topology::Topology& topology, const std::string& ke
 std::uint32_t get_replication_factor(const topology::Topology& topology, const BackupManifest& manifest,
                                      const std::string& keyspace) {
   const topology::KeyspaceRecord* existing_keyspace = topology.find_keyspace(keyspace);
-  return (existing_keyspace != nullptr ? *existing_keyspace : manifest.keyspaces.at(keyspace)).replication_factor;
+  return (existing_keyspace != nullptr ? *existing_keyspace : manifest.keyspaces.at(keyspace))
+      .replication_factor;
 }
 
 Result<> check_restored_tables(const topology::Topology& topology, const BackupManifest& manifest) {
@@ -91,10 +93,11 @@ Result<> check_restored_tables(const topology::Topology& topology, const BackupM
     }
     const std::uint32_t replication_factor = get_replication_factor(topology, manifest, schema.keyspace);
     if (replication_factor > topology.get_nodes().size()) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the keyspace {} has replication factor {}, but the cluster has {} nodes; add nodes, or "
-                        "create the keyspace with a lower replication factor first",
-                        schema.keyspace, replication_factor, topology.get_nodes().size());
+      return make_error(
+          ErrorCode::invalid_argument,
+          "the keyspace {} has replication factor {}, but the cluster has {} nodes; add nodes, or "
+          "create the keyspace with a lower replication factor first",
+          schema.keyspace, replication_factor, topology.get_nodes().size());
     }
   }
   return {};
@@ -108,10 +111,12 @@ Task<Result<std::uint64_t>> measure_available_space(BackupContext& context, std:
     const rpc::CallOptions options{.timeout = node_check_timeout, .stop = stop};
     const auto load = co_await context.call_shard(entry.first, 0, topology::LoadRequest{}, options);
     if (!load) {
-      co_return make_error(ErrorCode::unavailable, "a restore needs every node, but node {} does not answer: {}",
-                           entry.second.name, load.error());
+      co_return make_error(ErrorCode::unavailable,
+                           "a restore needs every node, but node {} does not answer: {}", entry.second.name,
+                           load.error());
     }
-    available_bytes += load->node_stream_limit_bytes - std::min(load->node_stream_limit_bytes, load->node_used_bytes);
+    available_bytes +=
+        load->node_stream_limit_bytes - std::min(load->node_stream_limit_bytes, load->node_used_bytes);
     co_return {};
   };
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(topology->get_nodes(), node_concurrency, measure_node));
@@ -124,23 +129,27 @@ Result<> check_space(const topology::Topology& topology, const BackupManifest& m
   std::uint64_t staging_bytes = 0;
   for (const TableBackup& table : manifest.tables) {
     const SizeEstimate estimate = estimate_restored_size(table);
-    const std::uint64_t replication_factor = get_replication_factor(topology, manifest, table.schema.keyspace);
-    const std::uint64_t node_count = std::min(topology.get_nodes().size(), replication_factor * table.ranges.size());
+    const std::uint64_t replication_factor =
+        get_replication_factor(topology, manifest, table.schema.keyspace);
+    const std::uint64_t node_count =
+        std::min(topology.get_nodes().size(), replication_factor * table.ranges.size());
     data_bytes += estimate.replica_bytes * replication_factor;
     staging_bytes = std::max(staging_bytes, estimate.max_download_bytes * node_count);
   }
   if (data_bytes + staging_bytes > available_bytes) {
-    return make_error(ErrorCode::disk_full,
-                      "backup {} does not fit: it needs {} bytes for all replicas and {} bytes for downloads, but "
-                      "the {} nodes have {} bytes available",
-                      manifest.id, data_bytes, staging_bytes, topology.get_nodes().size(), available_bytes);
+    return make_error(
+        ErrorCode::disk_full,
+        "backup {} does not fit: it needs {} bytes for all replicas and {} bytes for downloads, but "
+        "the {} nodes have {} bytes available",
+        manifest.id, data_bytes, staging_bytes, topology.get_nodes().size(), available_bytes);
   }
   return {};
 }
 
 }  // namespace
 
-Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest request, rpc::CallContext call) {
+Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest request,
+                                     rpc::CallContext call) {
   CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
   JobRecord job = make_job(context, JobKind::backup, request.location);
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
@@ -150,7 +159,8 @@ Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest 
   const std::stop_token stop = check_scope.get_token();
   const CheckLocationRequest probe{request.location, get_pending_manifest_key(job.status.id)};
   const BackupManifest empty_manifest{.id = job.status.id, .start_time = job.status.start_time};
-  CO_RETURN_IF_ERROR(describe_location_error(co_await write_manifest(*store, probe.key, empty_manifest, stop)));
+  CO_RETURN_IF_ERROR(
+      describe_location_error(co_await write_manifest(*store, probe.key, empty_manifest, stop)));
   // The backup cannot complete without the permission to list.
   const auto listing = co_await store->list_objects(std::string(pending_directory), stop);
   Result<> result = describe_location_error(listing.transform([](const ObjectListing&) {}));
@@ -166,7 +176,8 @@ Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest 
   co_return result.transform([&] { return job.status; });
 }
 
-Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request, rpc::CallContext call) {
+Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request,
+                                      rpc::CallContext call) {
   CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
   JobRecord job = make_job(context, JobKind::restore, request.location);
   job.target_keyspace = request.target_keyspace;

@@ -6,8 +6,10 @@
 
 namespace tabletdb::backup {
 
-Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest request, rpc::CallContext call);
-Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request, rpc::CallContext call);
+Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest request,
+                                     rpc::CallContext call);
+Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request,
+                                      rpc::CallContext call);
 Task<Result<JobList>> list_jobs(BackupContext& context, ListJobsRequest request, rpc::CallContext call);
 Task<Result<LocationCheck>> check_location(BackupContext& context, CheckLocationRequest request,
                                            rpc::CallContext call);

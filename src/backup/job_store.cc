@@ -16,7 +16,9 @@ constexpr std::string_view newest_job_key = "/tabletdb-backup/newest-job";
 
 std::string get_job_key(BackupId id) { return fmt::format("{}{}", job_key_prefix, id); }
 
-Result<JobRecord> decode_job(BytesView value) { return decode_versioned<JobRecord>(job_format_version, value); }
+Result<JobRecord> decode_job(BytesView value) {
+  return decode_versioned<JobRecord>(job_format_version, value);
+}
 
 Result<std::vector<JobRecord>> decode_jobs(const topology::Listing& listing) {
   std::vector<JobRecord> jobs;

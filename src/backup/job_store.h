@@ -1,5 +1,5 @@
-// The records of backup and restore jobs in etcd. Every change is a compare-and-swap, and a finished job never
-// changes again, so two nodes may drive one job. Single shard.
+// The records of backup and restore jobs in etcd. Every change is a compare-and-swap, and a finished job
+// never changes again, so two nodes may drive one job. Single shard.
 #pragma once
 
 #include <functional>
@@ -51,8 +51,10 @@ class JobStore {
   // Fails with `already_exists` if `job` and a running job restore the same table. Deletes the oldest
   // finished records beyond the limit.
   Task<Result<>> create_job(JobRecord job, std::stop_token stop);
-  // Returns the new record. Calls `update` again after a conflict. Fails with `closed` if the job has finished.
-  Task<Result<JobRecord>> update_job(BackupId id, std::function<void(JobRecord&)> update, std::stop_token stop);
+  // Returns the new record. Calls `update` again after a conflict. Fails with `closed` if the job has
+  // finished.
+  Task<Result<JobRecord>> update_job(BackupId id, std::function<void(JobRecord&)> update,
+                                     std::stop_token stop);
   // Reports every record, and then every change, until it fails.
   Task<Result<>> watch_jobs(std::function<void(const JobRecord&)> on_job, std::stop_token stop);
 

@@ -7,7 +7,8 @@ namespace tabletdb::backup {
 namespace {
 
 // Returns nothing unless all tokens of `range` have the same horizon.
-std::optional<WallSeconds> find_purge_horizon(const BackupContext& context, TableId table, TabletRange range) {
+std::optional<WallSeconds> find_purge_horizon(const BackupContext& context, TableId table,
+                                              TabletRange range) {
   std::optional<WallSeconds> purge_horizon;
   for (const topology::TabletPointer& tablet : context.get_topology()->list_tablets(table, range)) {
     if (purge_horizon && *purge_horizon != tablet->purge_horizon) {
@@ -22,9 +23,9 @@ Task<Result<Capture>> pin_replica_files(BackupContext& context, const CaptureReq
                                         const rpc::CallContext& call) {
   const topology::TabletRecord& tablet = request.tablet;
   const topology::ReplicaLocation& location = tablet.replicas[request.slot];
-  CO_ASSIGN_OR_RETURN(const auto replica,
-                      co_await context.replicas.find_serving_replica(
-                          tablet.table, {location.incarnation, tablet.version}, tablet.range.get_first_token(), call));
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await context.replicas.find_serving_replica(
+                                              tablet.table, {location.incarnation, tablet.version},
+                                              tablet.range.get_first_token(), call));
   const TabletRange range = replica->get_descriptor().range;
   // The horizon before the flush bounds the deletions that the files must have; the one after it bounds
   // those that compaction can have purged.

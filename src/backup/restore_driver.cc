@@ -145,8 +145,8 @@ Task<Result<TableId>> RestoreDriver::create_table(const BackupManifest& manifest
       co_return std::unexpected(result.error());
     }
   }
-  const auto id =
-      co_await context_.catalog.create_table(table.schema, topology::TableState::restoring, table.ranges, stop_);
+  const auto id = co_await context_.catalog.create_table(table.schema, topology::TableState::restoring,
+                                                         table.ranges, stop_);
   if (id || id.error().code != ErrorCode::already_exists) {
     co_return id;
   }
@@ -189,8 +189,8 @@ Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
       if (std::exchange(has_set_wait_cause, false)) {
         job_.set_wait_cause("");
       }
-      set_downloaded_bytes(
-          import, progress.is_complete ? compute_total_bytes(import.request.files) : progress.downloaded_bytes);
+      set_downloaded_bytes(import, progress.is_complete ? compute_total_bytes(import.request.files)
+                                                        : progress.downloaded_bytes);
       if (progress.is_complete) {
         disk_full_times_.erase(node);
         co_return {};
@@ -201,13 +201,15 @@ Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
                       fmt::format("node {} cannot import tablet {}: {}", context_.get_node_name(node),
                                   import.request.range, *progress.error)};
     const TimePoint now = context_.get_time();
-    if (is_permanent_error(error) || (error.code == ErrorCode::disk_full &&
-                                      now > disk_full_times_.emplace(node, now).first->second + disk_full_timeout)) {
+    if (is_permanent_error(error) ||
+        (error.code == ErrorCode::disk_full &&
+         now > disk_full_times_.emplace(node, now).first->second + disk_full_timeout)) {
       co_return std::unexpected(error);
     }
     has_set_wait_cause = true;
     job_.set_wait_cause(error.message);
-    co_await sleep_for(error.code == ErrorCode::closed ? replica_creation_delay : RunningJob::retry_delay, stop);
+    co_await sleep_for(error.code == ErrorCode::closed ? replica_creation_delay : RunningJob::retry_delay,
+                       stop);
   }
   co_return check_stop(stop);
 }

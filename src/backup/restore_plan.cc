@@ -26,8 +26,9 @@ Result<> rename_keyspace(BackupManifest& manifest, const std::string& target_key
   }
   if (manifest.keyspaces.size() != 1) {
     return make_error(ErrorCode::invalid_argument,
-                      "a target keyspace requires a backup of one keyspace, but backup {} has {}: {}", manifest.id,
-                      manifest.keyspaces.size(), fmt::join(manifest.keyspaces | std::views::keys, ", "));
+                      "a target keyspace requires a backup of one keyspace, but backup {} has {}: {}",
+                      manifest.id, manifest.keyspaces.size(),
+                      fmt::join(manifest.keyspaces | std::views::keys, ", "));
   }
   topology::KeyspaceRecord keyspace = manifest.keyspaces.begin()->second;
   keyspace.name = target_keyspace;

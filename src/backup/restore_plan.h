@@ -10,7 +10,8 @@ namespace tabletdb::backup {
 [[nodiscard]] Result<> rename_keyspace(BackupManifest& manifest, const std::string& target_keyspace);
 
 // The captured files that can hold a token of `range`, each once.
-[[nodiscard]] std::vector<storage::FileInfo> list_files_of_range(const CaptureSet& captures, TabletRange range);
+[[nodiscard]] std::vector<storage::FileInfo> list_files_of_range(const CaptureSet& captures,
+                                                                 TabletRange range);
 
 struct SizeEstimate {
   std::uint64_t replica_bytes = 0;       // Of one copy of the table: the largest slot of each range.

@@ -27,7 +27,8 @@ bool is_permanent_error(const Error& error) {
 RunningJob::RunningJob(BackupContext& context, JobRecord record, const std::stop_token& stop)
     : context_(context),
       record_(std::move(record)),
-      progress_{.total_bytes = record_.status.total_bytes, .transferred_bytes = record_.status.transferred_bytes},
+      progress_{.total_bytes = record_.status.total_bytes,
+                .transferred_bytes = record_.status.transferred_bytes},
       published_progress_(progress_),
       scope_(context.runtime.executor, stop) {}
 

@@ -127,7 +127,8 @@ Task<Result<bool>> UploadQueue::store_file(Upload& upload) {
     XXH3_64bits_update(hash.get(), chunk.data(), chunk.size());
     if (chunk.empty() ||
         (upload.sent_bytes == info.size_bytes && XXH3_64bits_digest(hash.get()) != info.checksum)) {
-      upload.read_error = {ErrorCode::corruption, fmt::format("file {} does not match its checksum", info.id)};
+      upload.read_error = {ErrorCode::corruption,
+                           fmt::format("file {} does not match its checksum", info.id)};
       co_return std::unexpected(*upload.read_error);
     }
     co_return chunk;
@@ -157,9 +158,10 @@ Task<Result<>> UploadQueue::acquire_bandwidth(const Upload& upload, std::size_t 
 
 Task<Result<Bytes>> UploadQueue::read_chunk(Upload& upload) {
   const std::uint64_t rate = resources_.bytes_per_second;
-  const std::size_t size = std::min(
-      upload.file.info.size_bytes - upload.sent_bytes,
-      rate == 0 ? max_chunk_bytes : std::clamp(rate / throttled_chunks_per_second, min_chunk_bytes, max_chunk_bytes));
+  const std::size_t size =
+      std::min(upload.file.info.size_bytes - upload.sent_bytes,
+               rate == 0 ? max_chunk_bytes
+                         : std::clamp(rate / throttled_chunks_per_second, min_chunk_bytes, max_chunk_bytes));
   CO_RETURN_IF_ERROR(co_await acquire_bandwidth(upload, size));
   // The file is pinned only for the read, so that a stalled request cannot keep its space in use.
   const auto pin = context_.storage.get_ledger().try_pin(upload.file.info.id, storage::FileHolder::backup);
@@ -182,7 +184,8 @@ Task<Result<>> UploadQueue::finish_upload(const Upload& upload, bool was_uploade
   UploadStatistics& statistics = resources_.statistics;
   if (was_uploaded) {
     context_.runtime.logger.info("uploaded file {} state={} bytes={}", upload.file.info.id,
-                                 rank_names[std::to_underlying(upload.file.rank)], upload.file.info.size_bytes);
+                                 rank_names[std::to_underlying(upload.file.rank)],
+                                 upload.file.info.size_bytes);
     ++statistics.uploaded_file_count;
     statistics.uploaded_bytes += upload.file.info.size_bytes;
     statistics.uploaded_cleaned_up_file_count += upload.file.rank == UploadRank::cleaned_up ? 1 : 0;

@@ -203,12 +203,14 @@ Task<> Uploader::run_space_checks() {
   } while (co_await sleep_for(space_check_interval, stop));
 }
 
-// Drops the pins of files that are not live, the least urgent upload first, until they add up to `byte_count`.
+// Drops the pins of files that are not live, the least urgent upload first, until they add up to
+// `byte_count`.
 Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
   std::vector<storage::BackupPin> pins = context_.storage.get_ledger().list_backup_pins();
   std::erase_if(pins, [](const storage::BackupPin& pin) { return pin.state == storage::FileState::live; });
-  std::ranges::sort(pins, std::greater(),
-                    [](const storage::BackupPin& pin) { return std::tie(pin.state, pin.file.id, pin.backup); });
+  std::ranges::sort(pins, std::greater(), [](const storage::BackupPin& pin) {
+    return std::tie(pin.state, pin.file.id, pin.backup);
+  });
   std::map<BackupId, std::vector<FileId>> files_by_backup;
   std::set<FileId> files;
   std::uint64_t dropped_bytes = 0;
@@ -223,8 +225,9 @@ Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
   }
   for (auto& [backup, backup_files] : files_by_backup) {
     context_.runtime.sync_points.mark("backup.pins_dropped");
-    context_.runtime.logger.warn("the disk is nearly full: backup {} drops {} pins and captures their ranges again",
-                                 backup, backup_files.size());
+    context_.runtime.logger.warn(
+        "the disk is nearly full: backup {} drops {} pins and captures their ranges again", backup,
+        backup_files.size());
     CO_RETURN_IF_ERROR(
         co_await context_.storage.get_ledger().release_backup_pins(backup, std::move(backup_files)));
   }
@@ -250,7 +253,8 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
   for (const storage::BackupPin& pin : context_.storage.get_ledger().list_backup_pins()) {
     if (pin.backup == request.backup) {
       ++progress.pinned_file_count;
-      progress.remaining_bytes += pin.file.size_bytes - (queue != nullptr ? queue->get_sent_bytes(pin.file.id) : 0);
+      progress.remaining_bytes +=
+          pin.file.size_bytes - (queue != nullptr ? queue->get_sent_bytes(pin.file.id) : 0);
     }
   }
   co_return progress;

@@ -32,7 +32,8 @@ class Uploader {
   Task<> watch_pins();
   Task<> run_ranking();
   void rank_pins(const std::vector<storage::BackupPin>& pins);
-  [[nodiscard]] UploadRank compute_rank(const topology::Topology& topology, const storage::BackupPin& pin) const;
+  [[nodiscard]] UploadRank compute_rank(const topology::Topology& topology,
+                                        const storage::BackupPin& pin) const;
   Task<> run_job_checks();
   Task<Result<>> check_job(BackupId backup);
   Task<Result<>> release_pins_except(BackupId backup, std::vector<FileId> retained_files);

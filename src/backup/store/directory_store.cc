@@ -38,8 +38,8 @@ Task<Result<>> write_chunks(File& file, std::uint64_t size_bytes, const ChunkSou
 
 Task<Result<>> DirectoryStore::put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
                                           std::stop_token stop) {
-  const std::string temporary_path = get_path(fmt::format(
-      "{}/{}.{:x}.{}", temporary_directory, writer_.name, writer_.run_id, writer_.next_sequence++));
+  const std::string temporary_path = get_path(fmt::format("{}/{}.{:x}.{}", temporary_directory, writer_.name,
+                                                          writer_.run_id, writer_.next_sequence++));
   CO_ASSIGN_OR_RETURN(const auto file, convert_to_io_error(co_await create_temporary_file(temporary_path)));
   Result<> result = co_await write_chunks(*file, size_bytes, read_chunk, std::move(stop));
   co_await file->close();

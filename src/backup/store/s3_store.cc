@@ -84,8 +84,9 @@ Result<> check_response(const std::string& method, const HttpResponse& response)
              server_code == "RequestTimeout" || server_code == "BadDigest") {
     code = ErrorCode::unavailable;
   }
-  return error ? make_error(code, "HTTP {} {}: {}", response.status, server_code, error.child_value("Message"))
-               : make_error(code, "HTTP {}", response.status);
+  return error
+             ? make_error(code, "HTTP {} {}: {}", response.status, server_code, error.child_value("Message"))
+             : make_error(code, "HTTP {}", response.status);
 }
 
 }  // namespace
@@ -247,10 +248,10 @@ Task<Result<ObjectListing>> S3Store::list_objects(std::string directory, std::st
   ObjectListing listing;
   std::string continuation_parameter;
   do {
-    HttpRequest request{.url = fmt::format("{}/?{}list-type=2&max-keys={}&prefix={}", bucket_url_,
-                                           continuation_parameter, options_.listing_page_size,
-                                           encode_query_value(key_prefix)),
-                        .timeout = base_request_timeout};
+    HttpRequest request{
+        .url = fmt::format("{}/?{}list-type=2&max-keys={}&prefix={}", bucket_url_, continuation_parameter,
+                           options_.listing_page_size, encode_query_value(key_prefix)),
+        .timeout = base_request_timeout};
     CO_ASSIGN_OR_RETURN(const auto response, co_await send_request(directory, std::move(request), stop));
     const pugi::xml_document document = parse_xml(response.body);
     const pugi::xml_node page = document.child("ListBucketResult");
@@ -264,7 +265,8 @@ Task<Result<ObjectListing>> S3Store::list_objects(std::string directory, std::st
         listing.emplace(key.substr(options_.prefix.size()), object.child("Size").text().as_ullong());
       }
     }
-    continuation_parameter = is_truncated ? fmt::format("continuation-token={}&", encode_query_value(token)) : "";
+    continuation_parameter =
+        is_truncated ? fmt::format("continuation-token={}&", encode_query_value(token)) : "";
   } while (!continuation_parameter.empty());
   co_return listing;
 }
