@@ -11,7 +11,7 @@ namespace tabletdb::bench {
 namespace {
 
 constexpr int failure_exit_code = 1;
-constexpr int wrong_answer_exit_code = 2;
+constexpr int wrong_answer_exit_code = 3;
 constexpr std::size_t default_verification_concurrency = 64;
 
 struct Arguments {

@@ -6,7 +6,7 @@
 namespace tabletdb::bench {
 
 // The command runs in a callback of `app`, reads `is_json` then, and sets `exit_code`: 0, 1 after an error or
-// a failed request, 2 after a wrong answer.
+// a failed request, 3 after a wrong answer.
 // REQUIRES: the process has no other thread when the callback runs.
 void add_bench_command(CLI::App& app, const bool& is_json, int& exit_code);
 

@@ -1,0 +1,1 @@
+add_module_test(bench tabletdb_bench tabletdb_simulation)
