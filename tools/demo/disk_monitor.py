@@ -39,11 +39,13 @@ class DiskHistory:
     def find_removal_time(self, node: str, path: str, start_time: float) -> float:
         """Returns the time of the first sample after `start_time` that lacks the file, or infinity."""
         index = bisect.bisect_right(self.samples, start_time, key=lambda sample: sample.time)
-        if index == len(self.samples):
-            return math.inf
         changes = [*self.file_changes.get((node, path), []), math.inf]
-        change_count = bisect.bisect_right(changes, self.samples[index].time)
-        return changes[change_count] if change_count % 2 == 1 else self.samples[index].time
+        # The first of these scans can have begun before the file was created.
+        for sample in self.samples[index : index + 2]:
+            change_count = bisect.bisect_right(changes, sample.time)
+            if change_count % 2 == 1:
+                return changes[change_count]
+        return self.samples[index].time if index < len(self.samples) else math.inf
 
     def measure_nodes(self, nodes: Iterable[Node]) -> None:
         used_bytes = {}

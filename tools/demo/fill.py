@@ -1,0 +1,57 @@
+"""Creates the tables and fills a cluster."""
+
+from pathlib import Path
+
+from tools.demo import settings
+from tools.demo.bench_process import count_failed_requests, run_bench
+from tools.demo.disk_monitor import measure_directory
+from tools.local_cluster import CommandError, LocalCluster, wait_until
+
+PAYLOAD_FRACTION = 0.5
+TARGET_FILL_PERCENT = settings.MIN_FILL_PERCENT + 0.5
+# Large enough that no tablet splits.
+INITIAL_TARGET_SIZE_BYTES = 2**30
+
+
+def format_tablets_option(tablet_count: int, target_size_bytes: int = INITIAL_TARGET_SIZE_BYTES) -> str:
+    return f"tablets = {{'initial_count': {tablet_count}, 'target_size_bytes': {target_size_bytes}}}"
+
+
+def fill_cluster(cluster: LocalCluster, capacity_bytes: int, state: Path, thread_count: int) -> float:
+    """Writes until the disks are on average MIN_FILL_PERCENT full without any temporary file.
+
+    Returns that average in percent.
+    """
+    nodes = cluster.get_nodes()
+    bytes_per_percent = len(nodes) * capacity_bytes / 100
+    bytes_per_request = settings.REPLICATION_FACTOR * PAYLOAD_FRACTION * settings.PAYLOAD_BYTES
+    while True:
+        used_bytes = sum(measure_directory(node.data_directory, node.pid)[0] for node in nodes)
+        if used_bytes >= settings.MIN_FILL_PERCENT * bytes_per_percent:
+            return used_bytes / bytes_per_percent
+        # The estimate ignores keys and file overhead, so each round writes only a part of the remainder.
+        missing_bytes = TARGET_FILL_PERCENT * bytes_per_percent - used_bytes
+        summary = run_bench(
+            cluster,
+            state=state,
+            requests=round(0.9 * missing_bytes / bytes_per_request),
+            threads=thread_count,
+            concurrency=512 * thread_count,
+            read_fraction=0,
+            payload_fraction=PAYLOAD_FRACTION,
+            keyspace=settings.KEYSPACE,
+            vehicles=10_000,
+            rows_per_partition=50,
+            payload_bytes=settings.PAYLOAD_BYTES,
+            positions_options=format_tablets_option(settings.POSITION_TABLET_COUNT),
+            payloads_options=format_tablets_option(settings.PAYLOAD_TABLET_COUNT),
+        )
+        if failed_count := count_failed_requests(summary):
+            raise CommandError(f"{failed_count} writes failed during the fill: {summary['first_failure']}")
+        cluster.run("flush")
+        cluster.run("wait", "--timeout", 120)
+        wait_until(lambda: not _is_compacting(cluster), "no compaction is running")
+
+
+def _is_compacting(cluster: LocalCluster) -> bool:
+    return any(node["running_compaction_count"] for node in cluster.run("status")["nodes"])

@@ -1,0 +1,52 @@
+"""What the scenario records. All times are Unix times."""
+
+import re
+from dataclasses import dataclass, field
+from pathlib import PurePath
+
+from tools.demo.bench_process import Record
+from tools.demo.disk_monitor import DiskHistory
+from tools.local_cluster import Node
+
+UPLOAD_LINE = re.compile(r"uploaded file (\w+) state=(\w+) bytes=(\d+)")
+
+
+@dataclass(frozen=True)
+class Upload:
+    node: str
+    file_id: str
+    state: str  # As the node logged it: cleaned_up, compacted, moving or live.
+    size_bytes: int
+    end_time: float  # As the object store recorded it.
+
+
+@dataclass
+class Observations:
+    capacity_bytes: int  # Of each node.
+    upload_rate: int  # The limit for each node, in bytes per second.
+    copy_bandwidth: float = 0
+    fill_percent: float = 0
+    background_work_time: float = 0  # Just before the backup is started.
+    scale_out_time: float = 0  # Just before the new nodes are started.
+    settled_time: float = 0
+    disk: DiskHistory = field(default_factory=DiskHistory)
+    live_bytes: list[tuple[float, int]] = field(default_factory=list)  # Of the whole cluster, with the time.
+    split_count: int = 0
+    moves: list[Record] = field(default_factory=list)  # Those that began after scale_out_time.
+    uploads: list[Upload] = field(default_factory=list)
+    aborts: list[str] = field(default_factory=list)
+    # Output of `tabletdb bench`.
+    windows: list[Record] = field(default_factory=list)
+    load: Record = field(default_factory=dict)
+    verification: Record = field(default_factory=dict)
+    restore_verification: Record = field(default_factory=dict)
+
+
+def list_uploads(nodes: list[Node], object_times: dict[str, float]) -> list[Upload]:
+    """Joins the nodes' logs with the store's objects, which map each key to the end of its upload."""
+    end_times = {PurePath(key).stem: end_time for key, end_time in object_times.items()}
+    return [
+        Upload(node.name, file_id, state, int(size), end_times[file_id])
+        for node in nodes
+        for file_id, state, size in UPLOAD_LINE.findall(node.log_file.read_text(errors="replace"))
+    ]
