@@ -61,5 +61,6 @@ def _format_window(window: Record) -> str:
     writes, reads = window["writes"], window["reads"]
     return (
         f"{(writes['count'] + reads['count']) / window['duration_seconds']:.0f} requests/s,"
-        f" p99 write {writes['p99_ms']:.1f} read {reads['p99_ms']:.1f} ms, {count_failed_requests(window)} failed"
+        f" p99 write {writes['p99_ms']:.1f} read {reads['p99_ms']:.1f} ms,"
+        f" {count_failed_requests(window)} failed"
     )

@@ -158,8 +158,9 @@ class Scenario:
             driver.connect().execute(f"ALTER TABLE {settings.KEYSPACE}.sensor_payloads WITH {option}")
 
     def _scale_out(self) -> None:
+        splitting_count = self._status["splitting_tablet_count"]
         self._progress.print_step(
-            f"Adding {settings.ADDED_NODE_COUNT} nodes while {self._status['splitting_tablet_count']} tablets split"
+            f"Adding {settings.ADDED_NODE_COUNT} nodes while {splitting_count} tablets split"
         )
         flush_thread = self._start_thread(lambda: self._cluster.run("flush"), FLUSH_INTERVAL_SECONDS)
         self._observed.scale_out_time = time.time()

@@ -152,7 +152,8 @@ def format_checks(checks: list[Check]) -> str:
     for check in checks:
         target = ""
         if check.target is not None:
-            target = f"{_format_value(check.target, check.unit)}: {'met' if check.value <= check.target else 'missed'}"
+            outcome = "met" if check.value <= check.target else "missed"
+            target = f"{_format_value(check.target, check.unit)}: {outcome}"
         rows.append(
             (check.name, _format_value(check.value, check.unit), check.detail, _format_limit(check), target)
         )
