@@ -1,0 +1,114 @@
+#include "replica/request_handler.h"
+
+namespace tabletdb::replica {
+
+using topology::ReadResponse;
+using topology::WriteResponse;
+
+RequestHandler::RequestHandler(ShardContext shard, Admission& admission)
+    : shard_(shard), admission_(admission) {
+  shard.register_handler(this, &RequestHandler::handle_write);
+  shard.register_handler(this, &RequestHandler::handle_read);
+  shard.register_handler(this, &RequestHandler::handle_fence);
+  shard.register_handler(this, &RequestHandler::handle_load);
+}
+
+template <typename Response>
+Result<Response> RequestHandler::make_refusal(const ReplicaQuery& query, Error error) const {
+  if (error.code == ErrorCode::closed) {
+    return Response{.redirect = admission_.make_redirect(query)};
+  }
+  return std::unexpected(std::move(error));
+}
+
+Task<Result<WriteResponse>> RequestHandler::handle_write(topology::WriteRequest request,
+                                                         rpc::CallContext context) {
+  const ReplicaQuery query{request.table, request.target, request.token};
+  if (!admission_.try_admit(query)) {
+    if (auto admitted = co_await admission_.admit(query, context); !admitted) {
+      co_return make_refusal<WriteResponse>(query, std::move(admitted).error());
+    }
+  }
+  const auto space_class =
+      request.is_repair ? storage::SpaceClass::internal : storage::SpaceClass::client_write;
+  auto logged = co_await shard_.storage.log_write(request.target.incarnation, request.partition, space_class,
+                                                  context.deadline);
+  if (!logged) {
+    co_return make_refusal<WriteResponse>(query, std::move(logged).error());
+  }
+
+  std::optional<ServingReplica> serving = admission_.try_admit(query);
+  if (!serving) {
+    shard_.runtime.sync_points.mark("replica.write.stopped_after_log");
+    auto admitted = co_await admission_.admit(query, context);
+    if (!admitted) {
+      Error error = std::move(admitted).error();
+      if (error.code == ErrorCode::unavailable || error.code == ErrorCode::overloaded) {
+        error.code = ErrorCode::timeout;  // The log record can surface on replay.
+      }
+      co_return make_refusal<WriteResponse>(query, std::move(error));
+    }
+    serving = *std::move(admitted);
+  }
+  // The second check, the apply and the forward are one step: a write is in the snapshot or in the queue.
+  if (Result<> applied = serving->replica->apply(*std::move(logged)); !applied) {
+    co_return make_refusal<WriteResponse>(query, std::move(applied).error());
+  }
+  if (serving->forwards != nullptr) {
+    serving->forwards->push(std::move(request.partition));
+  }
+  co_return WriteResponse{};
+}
+
+Task<Result<ReadResponse>> RequestHandler::handle_read(topology::ReadRequest request,
+                                                       rpc::CallContext context) {
+  const ReplicaQuery query{request.command.table, request.target, request.command.get_start_token()};
+  auto serving = co_await admission_.admit(query, std::move(context));
+  if (!serving) {
+    co_return make_refusal<ReadResponse>(query, std::move(serving).error());
+  }
+  auto result = co_await serving->replica->read(request.command);
+  if (!result) {
+    co_return make_refusal<ReadResponse>(query, std::move(result).error());
+  }
+  co_return ReadResponse{.result = *std::move(result)};
+}
+
+Task<Result<WriteResponse>> RequestHandler::handle_fence(topology::FenceRequest request,
+                                                         rpc::CallContext context) {
+  if (request.range.depth > TabletRange::max_depth) {
+    co_return make_error(ErrorCode::invalid_argument, "tablet range {} is too deep", request.range);
+  }
+  // The fence of a parent must not take a child's version: the sibling's record may never reach it.
+  const ReplicaQuery query{request.table, request.target, request.range.get_first_token(),
+                           request.range.depth};
+  auto serving = co_await admission_.admit(query, std::move(context));
+  if (!serving) {
+    co_return make_refusal<WriteResponse>(query, std::move(serving).error());
+  }
+  if (serving->replica->get_descriptor().range != request.range) {
+    co_return WriteResponse{admission_.make_redirect(query)};
+  }
+  if (Result<> raised = co_await serving->replica->raise_fence(request.target.version); !raised) {
+    co_return make_refusal<WriteResponse>(query, std::move(raised).error());
+  }
+  co_return WriteResponse{};
+}
+
+Task<Result<topology::ShardLoad>> RequestHandler::handle_load(topology::LoadRequest /*request*/,
+                                                              rpc::CallContext /*context*/) {
+  const storage::DiskBudget& budget = shard_.storage.get_budget();
+  topology::ShardLoad load{.node_used_bytes = budget.get_used_bytes(),
+                           .node_stream_limit_bytes = budget.get_limit_bytes(storage::SpaceClass::stream)};
+  for (const ReplicaPointer& replica : shard_.storage.list_replicas()) {
+    const storage::ReplicaDescriptor& descriptor = replica->get_descriptor();
+    load.replicas.push_back({.table = descriptor.table,
+                             .range = descriptor.range,
+                             .incarnation = descriptor.incarnation,
+                             .live_bytes = replica->get_live_bytes(),
+                             .is_split_ready = replica->is_split_ready()});
+  }
+  co_return load;
+}
+
+}  // namespace tabletdb::replica

@@ -1,0 +1,29 @@
+// Serves the calls of topology/replica_messages.h. Single shard.
+#pragma once
+
+#include "replica/admission.h"
+
+namespace tabletdb::replica {
+
+class RequestHandler {
+ public:
+  // Registers the RPC handlers.
+  RequestHandler(ShardContext shard, Admission& admission);
+
+ private:
+  Task<Result<topology::WriteResponse>> handle_write(topology::WriteRequest request,
+                                                     rpc::CallContext context);
+  Task<Result<topology::ReadResponse>> handle_read(topology::ReadRequest request, rpc::CallContext context);
+  Task<Result<topology::WriteResponse>> handle_fence(topology::FenceRequest request,
+                                                     rpc::CallContext context);
+  Task<Result<topology::ShardLoad>> handle_load(topology::LoadRequest request, rpc::CallContext context);
+
+  // Turns `closed`, from admission or from a race with a split or cleanup, into a redirect.
+  template <typename Response>
+  [[nodiscard]] Result<Response> make_refusal(const ReplicaQuery& query, Error error) const;
+
+  ShardContext shard_;
+  Admission& admission_;
+};
+
+}  // namespace tabletdb::replica

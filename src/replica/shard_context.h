@@ -1,0 +1,38 @@
+// The services of one shard that the parts of this module use. Single shard.
+#pragma once
+
+#include "rpc/rpc_service.h"
+#include "storage/shard_storage.h"
+#include "topology/catalog.h"
+
+namespace tabletdb::replica {
+
+using ReplicaPointer = std::shared_ptr<storage::TabletReplica>;
+
+struct ShardContext {
+  Runtime& runtime;
+  storage::ShardStorage& storage;
+  topology::Catalog& catalog;
+  rpc::RpcService& rpc;
+
+  [[nodiscard]] topology::TopologyView& get_view() const { return catalog.get_view(); }
+  // Valid until the next suspension or change of the view.
+  [[nodiscard]] const topology::Topology& get_topology() const { return *get_view().get_snapshot(); }
+  [[nodiscard]] TimePoint get_time() const { return runtime.executor.get_time(); }
+
+  [[nodiscard]] bool is_local(const topology::ReplicaLocation& location) const {
+    const ShardAddress& local = rpc.get_local_address();
+    return location.shard == local.shard && location.node == local.node;
+  }
+
+  // REQUIRES: `service` stays alive until RpcNode::close() has completed.
+  template <typename Service, typename Request>
+  void register_handler(Service* service,
+                        Task<Result<typename Request::Response>> (Service::*method)(Request,
+                                                                                    rpc::CallContext),
+                        SchedulingClass scheduling_class = SchedulingClass::foreground) const {
+    rpc.register_handler<Request>(std::bind_front(method, service), scheduling_class);
+  }
+};
+
+}  // namespace tabletdb::replica
