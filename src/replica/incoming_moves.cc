@@ -131,7 +131,8 @@ Task<Result<>> IncomingMoves::run_step(Session& session, const BeginMoveRequest&
   const storage::ReplicaDescriptor descriptor{.table = tablet.table,
                                               .incarnation = tablet.move->destination.incarnation,
                                               .range = tablet.range,
-                                              .record_version = tablet.version};
+                                              .record_version = tablet.version,
+                                              .fence = request.fence};
   CO_ASSIGN_OR_RETURN(session.replica, co_await shard_.storage.create_replica(descriptor));
   reconciler_.add_replica(session.replica);
   session.is_ready = true;

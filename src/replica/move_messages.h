@@ -15,6 +15,7 @@ struct BeginMoveRequest {
   using Response = Acknowledgement;
 
   topology::TabletRecord tablet;
+  std::uint64_t fence = 0;
   std::vector<storage::FileInfo> files;
   // Between shards of one node: the path of each file, which is hard-linked in this call. Otherwise empty.
   std::vector<std::string> link_paths;

@@ -86,7 +86,7 @@ Task<Result<>> OutgoingMove::begin_at_destination(const std::vector<storage::Fil
     co_return make_error(ErrorCode::not_found, "destination node {} is unknown", report_.destination_node);
   }
   destination_ = *address;
-  BeginMoveRequest request{.tablet = *tablet_};
+  BeginMoveRequest request{.tablet = *tablet_, .fence = replica_->get_descriptor().fence};
   for (const storage::FilePin& file : files) {
     report_.total_bytes += file.get_info().size_bytes;
     request.files.push_back(file.get_info());
