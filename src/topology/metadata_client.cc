@@ -2,14 +2,6 @@
 
 namespace tabletdb::topology {
 
-namespace {
-
-bool is_transient(ErrorCode code) {
-  return code == ErrorCode::unavailable || code == ErrorCode::timeout || code == ErrorCode::connection_lost;
-}
-
-}  // namespace
-
 Task<Result<KeyValue>> TransactionBuilder::read_entry(std::string key) {
   CO_ASSIGN_OR_RETURN(auto value, co_await client_.get_value(key, stop_));
   co_return transaction_.conditions.emplace_back(std::move(key), std::move(value));

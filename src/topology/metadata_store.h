@@ -1,6 +1,6 @@
 // A linearizable key-value store with transactions and watches: etcd, or its simulation.
 // One instance belongs to one shard. A write that fails with anything but `conflict`, `unavailable` or
-// `invalid_argument` may have been applied, or may still be applied later.
+// `invalid_argument` may have been applied, or may still be applied later. Keys and prefixes are not empty.
 #pragma once
 
 #include <functional>
@@ -33,6 +33,11 @@ struct Listing {
   Revision revision = 0;
   std::vector<KeyValue> entries;  // Sorted by key; one consistent snapshot.
 };
+
+// True if a later attempt, or another member of the store, may succeed.
+[[nodiscard]] inline bool is_transient(ErrorCode code) {
+  return code == ErrorCode::unavailable || code == ErrorCode::timeout || code == ErrorCode::connection_lost;
+}
 
 class MetadataStore {
  public:

@@ -1,0 +1,22 @@
+// MetadataStore over the JSON gateway of etcd's v3 API, for etcd 3.4 and later.
+//
+// A request goes to one member, and fails over to the next when that is safe: a read after any failure, and a
+// write only if it certainly was not applied. A watch reconnects when its member fails, has no leader or
+// sends nothing for a few seconds; it fails when no member accepts it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/http_client.h"
+#include "runtime/runtime.h"
+#include "topology/metadata_store.h"
+
+namespace tabletdb::topology {
+
+// `endpoint_urls` are the client URLs of the members, such as "http://10.0.0.1:2379". Makes no connection.
+[[nodiscard]] Result<std::unique_ptr<MetadataStore>> create_etcd_store(
+    Runtime& runtime, HttpClient& http_client, std::vector<std::string> endpoint_urls);
+
+}  // namespace tabletdb::topology
