@@ -30,6 +30,19 @@ class BalancerService {
 
   void start();
   Task<> close();
+
+ private:
+  class Term;
+
+  Task<> run_terms();
+  Task<Result<BalancerStatus>> get_status(rpc::CallContext context);
+
+  Runtime& runtime_;
+  topology::Catalog& catalog_;
+  rpc::RpcService& rpc_;
+  topology::LeaderElection& election_;
+  std::shared_ptr<Term> term_;  // Set while this node leads.
+  TaskGroup tasks_;
 };
 
 }  // namespace tabletdb::balancer

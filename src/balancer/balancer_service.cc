@@ -1,0 +1,210 @@
+#include "balancer/balancer_service.h"
+
+#include <ranges>
+
+#include "balancer/load_poller.h"
+#include "balancer/planner.h"
+
+namespace tabletdb::balancer {
+
+namespace {
+
+using topology::TabletChange;
+
+constexpr Duration leadership_check_interval = 50ms;
+// The node set is stable when no node has registered for this long.
+constexpr Duration node_set_stability_timeout = 1s;
+constexpr Duration first_poll_timeout = 500ms;
+constexpr Duration max_status_delay = 2s;
+constexpr Duration commit_retry_delay = 100ms;
+constexpr std::size_t commit_concurrency = 8;
+// The planner uses at most one part in this many of its core.
+constexpr int planning_duty_divisor = 4;
+
+}  // namespace
+
+// The state of one period of leadership.
+class BalancerService::Term {
+ public:
+  explicit Term(BalancerService& service)
+      : runtime_(service.runtime_),
+        catalog_(service.catalog_),
+        view_(catalog_.get_view()),
+        poller_(runtime_, view_, service.rpc_, [this] { request_plan(); }),
+        subscription_(
+            view_.subscribe([this](const topology::TopologyUpdate& update) { observe_update(update); })) {}
+
+  Task<> run_term(const topology::LeaderElection& election, std::stop_token stop) {
+    observe_node_set();
+    co_await poller_.poll_now(stop, runtime_.executor.get_time() + first_poll_timeout);
+    while (election.is_leader() && !stop.stop_requested()) {
+      co_await plan_and_commit(stop);
+      co_await plan_requested_.wait_until([this] { return is_plan_requested_; }, stop,
+                                          runtime_.executor.get_time() + poller_.get_interval());
+    }
+    subscription_.reset();
+    waiting_for_ = "a new leader";
+    co_await poller_.close();
+  }
+
+  // Returns an empty string only if a plan from newer records and loads than this call has nothing to wait
+  // for.
+  Task<std::string> describe_wait(std::stop_token stop, TimePoint deadline) {
+    if (!waiting_for_.empty()) {
+      co_return waiting_for_;
+    }
+    if (const Result<> refreshed = co_await catalog_.refresh_schema(stop); !refreshed) {
+      co_return fmt::format("etcd: {}", refreshed.error());
+    }
+    if (co_await poller_.poll_now(stop, deadline) != WaitStatus::ready) {
+      co_return "load reports";
+    }
+    const std::uint64_t plan_count = started_plan_count_;
+    request_plan();
+    const WaitStatus status = co_await plan_completed_.wait_until(
+        [&] { return completed_plan_count_ > plan_count; }, stop, deadline);
+    co_return status == WaitStatus::ready ? waiting_for_ : "the next plan";
+  }
+
+ private:
+  void request_plan() {
+    is_plan_requested_ = true;
+    plan_requested_.notify_all();
+  }
+
+  void observe_node_set() {
+    const std::size_t node_count = view_.get_snapshot()->get_nodes().size();
+    if (std::exchange(node_count_, node_count) != node_count) {
+      stability_time_ = runtime_.executor.get_time() + node_set_stability_timeout;
+    }
+    poller_.add_new_shards();
+  }
+
+  void observe_update(const topology::TopologyUpdate& update) {
+    if (!update.nodes.empty()) {
+      observe_node_set();
+    }
+    const auto may_free_slot = [](const topology::TabletPointer& tablet) { return !tablet->move; };
+    if (update.cluster || !update.tables.empty() || std::ranges::any_of(update.tablets, may_free_slot)) {
+      request_plan();
+    }
+  }
+
+  Task<> plan_and_commit(std::stop_token stop) {
+    is_plan_requested_ = false;
+    ++started_plan_count_;
+    const TimePoint start_time = runtime_.executor.get_time();
+    const std::shared_ptr<const topology::Topology> topology = view_.get_snapshot();
+    const ClusterLoads loads = poller_.get_loads();
+    history_.record_moves(moves_, *topology, start_time);
+    Plan plan = co_await compute_plan({*topology, loads, history_, start_time, start_time >= stability_time_},
+                                      runtime_.random);
+    const Duration planning_duration = runtime_.executor.get_time() - start_time;
+    moves_ = std::move(plan.moves);
+    waiting_for_ = std::move(plan.waiting_for);
+    completed_plan_count_ = started_plan_count_;
+    plan_completed_.notify_all();
+
+    co_await runtime_.sync_points.reach("balancer.before_commit", stop);
+    const Result<> committed = co_await for_each_concurrently(
+        std::span(plan.changes) | std::views::chunk(topology::Catalog::max_tablet_change_count),
+        commit_concurrency, [&](std::span<const TabletChange> batch) { return commit_changes(batch, stop); });
+    if (!committed && !stop.stop_requested()) {
+      runtime_.logger.warn("cannot commit the balancer's changes: {}", committed.error());
+    }
+    if (!committed) {
+      co_await sleep_for(commit_retry_delay, stop);
+    }
+    co_await sleep_until(start_time + (planning_duration * planning_duty_divisor), stop);
+  }
+
+  // Halves a batch that conflicts, so that only the stale changes are left out.
+  Task<Result<>> commit_changes(std::span<const TabletChange> changes, std::stop_token stop) {
+    const Result<> result = co_await catalog_.change_tablets({changes.begin(), changes.end()}, stop);
+    if (result) {
+      log_changes(changes);
+    }
+    if (result || result.error().code != ErrorCode::conflict) {
+      co_return result;
+    }
+    if (changes.size() == 1) {
+      runtime_.sync_points.mark("balancer.change_conflicted");
+      co_return {};
+    }
+    const std::array halves{changes.first(changes.size() / 2), changes.subspan(changes.size() / 2)};
+    co_return co_await for_each_concurrently(halves, halves.size(), [&](std::span<const TabletChange> half) {
+      return commit_changes(half, stop);
+    });
+  }
+
+  void log_changes(std::span<const TabletChange> changes) {
+    for (const auto& [expected, replacements] : changes) {
+      if (expected.move) {
+        runtime_.sync_points.mark("balancer.move_aborted");
+        runtime_.logger.warn(
+            "aborted the move of tablet {} of table {}: its source or destination is unreachable",
+            expected.range, expected.table);
+      } else if (const auto& move = replacements.front().move) {
+        runtime_.logger.debug("moving tablet {} of table {} from node {} to shard {} of node {}",
+                              expected.range, expected.table, expected.replicas[move->slot].node,
+                              move->destination.shard, move->destination.node);
+      }
+    }
+  }
+
+  Runtime& runtime_;
+  topology::Catalog& catalog_;
+  topology::TopologyView& view_;
+  LoadPoller poller_;
+  topology::TopologyView::Subscription subscription_;
+  MoveHistory history_;
+  std::vector<ActiveMove> moves_;  // Of the last plan.
+  std::string waiting_for_ = "the first plan";
+  std::size_t node_count_ = 0;
+  TimePoint stability_time_;
+  bool is_plan_requested_ = false;
+  std::uint64_t started_plan_count_ = 0;
+  std::uint64_t completed_plan_count_ = 0;
+  Condition plan_requested_;
+  Condition plan_completed_;
+};
+
+BalancerService::BalancerService(Runtime& runtime, topology::Catalog& catalog, rpc::RpcService& rpc,
+                                 topology::LeaderElection& election)
+    : runtime_(runtime), catalog_(catalog), rpc_(rpc), election_(election), tasks_(runtime.executor) {
+  rpc.register_handler<BalancerStatusRequest>(
+      [this](BalancerStatusRequest /*request*/, rpc::CallContext context) {
+        return get_status(std::move(context));
+      });
+}
+
+BalancerService::~BalancerService() = default;
+
+void BalancerService::start() { tasks_.spawn(run_terms()); }
+
+Task<> BalancerService::close() { return tasks_.close(); }
+
+Task<> BalancerService::run_terms() {
+  const std::stop_token stop = tasks_.get_stop_token();
+  while (co_await sleep_for(leadership_check_interval, stop)) {
+    if (election_.is_leader()) {
+      term_ = std::make_shared<Term>(*this);
+      co_await term_->run_term(election_, stop);
+      term_.reset();
+    }
+  }
+}
+
+Task<Result<BalancerStatus>> BalancerService::get_status(rpc::CallContext context) {
+  const std::shared_ptr<Term> term = term_;
+  if (!term || !election_.is_leader()) {
+    co_return BalancerStatus{};
+  }
+  const TimePoint now = runtime_.executor.get_time();
+  std::string waiting_for = co_await term->describe_wait(
+      context.stop, now + std::min(max_status_delay, (context.deadline - now) / 2));
+  co_return BalancerStatus{
+      .is_leader = true, .is_settled = waiting_for.empty(), .waiting_for = std::move(waiting_for)};
+}
+
+}  // namespace tabletdb::balancer

@@ -1,0 +1,274 @@
+#include "balancer/cluster_model.h"
+
+#include <cmath>
+#include <ranges>
+
+namespace tabletdb::balancer {
+
+namespace {
+
+// A table is small if all its replicas take less than this fraction of the cluster's capacity.
+constexpr double small_table_fraction = 0.05;
+
+bool has_failed_for(const ShardStatus* status, Duration duration, TimePoint now) {
+  return status != nullptr && status->failure_time && now - *status->failure_time >= duration;
+}
+
+class ModelBuilder {
+ public:
+  explicit ModelBuilder(const PlannerInput& input) : input_(input) {}
+
+  Task<ClusterModel> build_model() {
+    for (const auto& [record, domain] : std::views::zip(input_.topology.get_nodes() | std::views::values,
+                                                        topology::list_failure_domains(input_.topology))) {
+      add_node(record, domain);
+    }
+    for (const topology::TablePointer& table : input_.topology.get_tables() | std::views::values) {
+      if (table->state != topology::TableState::dropped) {
+        co_await add_table(*table);
+      }
+    }
+    for (NodeModel& node : model_.nodes) {
+      // The load of a node that has replicas, but has not reported them, is unknown.
+      node.is_counted = !node.is_excluded && (has_all_reports(node) || !has_replicas_[node.domain.node]);
+    }
+    co_return std::move(model_);
+  }
+
+ private:
+  static bool has_all_reports(const NodeModel& node) {
+    return std::ranges::all_of(node.shards,
+                               [](const ShardModel& shard) { return shard.status && shard.status->report; });
+  }
+
+  void add_node(const topology::NodeRecord& record, topology::FailureDomain domain) {
+    NodeModel node{
+        .record = &record, .domain = domain, .capacity = static_cast<double>(record.capacity_bytes)};
+    node.shards.resize(record.shard_count);
+    if (const auto statuses = input_.loads.find(record.id); statuses != input_.loads.end()) {
+      for (const auto& [shard, status] : std::views::zip(node.shards, statuses->second)) {
+        shard.status = &status;
+      }
+    }
+    node.is_reachable = has_all_reports(node);
+    auto& cursors = cursors_.emplace_back(record.shard_count);
+    TimePoint newest_time = TimePoint::min();
+    for (const auto& [shard, cursor] : std::views::zip(node.shards, cursors)) {
+      node.is_reachable &= !has_failed_for(shard.status, 0s, input_.now);
+      node.is_excluded |= has_failed_for(shard.status, node_exclusion_timeout, input_.now);
+      const ShardReport* report = shard.status != nullptr ? shard.status->report.get() : nullptr;
+      if (report == nullptr) {
+        continue;
+      }
+      cursor = report->load.replicas;
+      if (report->request_time >= newest_time) {
+        newest_time = report->request_time;
+        node.admissible_bytes = static_cast<double>(report->load.node_stream_limit_bytes) -
+                                static_cast<double>(report->load.node_used_bytes);
+      }
+    }
+    total_capacity_ += node.capacity;
+    node_indexes_[record.id] = domain.node;
+    has_replicas_.push_back(false);
+    model_.rack_count = std::max<std::size_t>(model_.rack_count, domain.rack + 1);
+    model_.nodes.push_back(std::move(node));
+  }
+
+  Task<> add_table(const topology::TableRecord& record) {
+    const std::size_t first_index = model_.tablets.size();
+    TableModel& table = model_.tables.emplace_back(&record);
+    table.ring_shares.resize(model_.nodes.size());
+    const std::vector<topology::TabletPointer> tablets = input_.topology.list_tablets(record.schema.id);
+    model_.tablets.reserve(std::bit_ceil(first_index + tablets.size()));
+    double replica_bytes = 0;
+    for (const topology::TabletPointer& tablet_record : tablets) {
+      if (const std::optional<TabletModel> tablet = create_tablet(*tablet_record)) {
+        for (const ReplicaModel& replica : tablet->get_replicas()) {
+          replica_bytes += replica.bytes;
+          table.bytes += replica.bytes / tablet->replica_count;
+          table.ring_share_per_byte += tablet->ring_share / total_capacity_;
+        }
+        model_.tablets.push_back(*tablet);
+      }
+      co_await maybe_yield();
+    }
+    table.is_small = replica_bytes < small_table_fraction * total_capacity_;
+    for (std::size_t index = first_index; index < model_.tablets.size(); ++index) {
+      place_tablet(index);
+      co_await maybe_yield();
+    }
+  }
+
+  NodeModel* find_node(const topology::ReplicaLocation& location) {
+    const auto index = node_indexes_.find(location.node);
+    return index != node_indexes_.end() && location.shard < model_.nodes[index->second].shards.size()
+               ? &model_.nodes[index->second]
+               : nullptr;
+  }
+
+  // Returns the reported replica that covers the tablet: itself, or its parent if the report is older than a
+  // split. REQUIRES: calls are in the order of tables and tokens.
+  const topology::ReplicaLoad* find_reported(const NodeModel& node, const topology::TabletRecord& tablet,
+                                             const topology::ReplicaLocation& location) {
+    std::span<const topology::ReplicaLoad>& cursor = cursors_[node.domain.node][location.shard];
+    const std::pair position(tablet.table, tablet.range.get_first_token());
+    while (!cursor.empty() &&
+           std::pair(cursor.front().table, cursor.front().range.get_last_token()) < position) {
+      cursor = cursor.subspan(1);
+    }
+    for (const topology::ReplicaLoad& replica : cursor) {
+      if (std::pair(replica.table, replica.range.get_first_token()) > position) {
+        break;
+      }
+      if (replica.incarnation == location.incarnation && replica.range.contains(tablet.range)) {
+        return &replica;
+      }
+    }
+    return nullptr;
+  }
+
+  static double scale_bytes(std::uint64_t byte_count, std::uint8_t measured_depth, TabletRange range) {
+    return static_cast<double>(byte_count >> std::max(range.depth - measured_depth, 0));
+  }
+  static double get_bytes(const topology::ReplicaLoad* reported, TabletRange range) {
+    return reported != nullptr ? scale_bytes(reported->live_bytes, reported->range.depth, range) : 0;
+  }
+
+  // Returns nothing if the record names a node or shard that the topology does not have yet.
+  std::optional<TabletModel> create_tablet(const topology::TabletRecord& record) {
+    TabletModel tablet{.record = &record,
+                       .table = static_cast<std::uint32_t>(model_.tables.size() - 1),
+                       .is_split_ready = record.is_splitting,
+                       .ring_share = 1 / static_cast<double>(std::uint64_t{1} << record.range.depth)};
+    std::size_t exact_report_count = 0;
+    for (const topology::ReplicaLocation& location : record.replicas) {
+      NodeModel* node = find_node(location);
+      if (node == nullptr) {
+        return std::nullopt;
+      }
+      const topology::ReplicaLoad* reported = find_reported(*node, record, location);
+      const bool is_exact = reported != nullptr && reported->range == record.range;
+      if (is_exact) {
+        tablet.reported_bytes += static_cast<double>(reported->live_bytes);
+        ++exact_report_count;
+      } else if (node->is_reachable && model_.missing_report.empty()) {
+        model_.missing_report = fmt::format("node {} to report tablet {} of table {}", node->record->name,
+                                            record.range, model_.tables.back().record->schema.name);
+      }
+      tablet.is_split_ready &= is_exact && reported->is_split_ready;
+      tablet.replicas[tablet.replica_count++] = create_replica(*node, location, record.range, reported);
+    }
+    tablet.reported_bytes /= static_cast<double>(std::max<std::size_t>(exact_report_count, 1));
+    if (record.move && !add_move_destination(tablet)) {
+      return std::nullopt;
+    }
+    tablet.is_movable = model_.tables.back().record->state == topology::TableState::serving && !record.move &&
+                        !tablet.is_split_ready &&
+                        !input_.history.is_tablet_backed_off(record.table, record.range, input_.now);
+    return tablet;
+  }
+
+  ReplicaModel create_replica(NodeModel& node, const topology::ReplicaLocation& location, TabletRange range,
+                              const topology::ReplicaLoad* reported) {
+    has_replicas_[node.domain.node] = true;
+    const Arrival* arrival = input_.history.find_arrival(location.incarnation);
+    ReplicaModel replica{get_bytes(reported, range), node.domain, location.shard, reported != nullptr,
+                         arrival != nullptr};
+    const ShardStatus* status = node.shards[location.shard].status;
+    if (arrival != nullptr && status != nullptr && status->report &&
+        status->report->request_time <= arrival->commit_time) {
+      // The report can be from the middle of the move.
+      const double moved_bytes =
+          std::max(scale_bytes(arrival->byte_count, arrival->depth, range), replica.bytes);
+      node.admissible_bytes -= moved_bytes - replica.bytes;
+      replica.bytes = moved_bytes;
+    }
+    return replica;
+  }
+
+  // Accounts for what the destination already has. place_tablet() then moves the replica.
+  bool add_move_destination(TabletModel& tablet) {
+    const topology::TabletRecord& record = *tablet.record;
+    const topology::ReplicaLocation& location = record.move->destination;
+    NodeModel* destination = find_node(location);
+    if (destination == nullptr) {
+      return false;
+    }
+    ReplicaModel& replica = tablet.replicas[record.move->slot];
+    const double received_bytes = get_bytes(find_reported(*destination, record, location), record.range);
+    if (!replica.is_reported) {
+      // The source has committed the move and cleaned up, and the topology does not show that yet.
+      const Arrival* arrival = input_.history.find_arrival(location.incarnation);
+      replica.bytes =
+          std::max(received_bytes, arrival != nullptr ? static_cast<double>(arrival->byte_count) : 0);
+    }
+    if (replica.domain.node != destination->domain.node) {
+      destination->admissible_bytes += std::min(received_bytes, replica.bytes);
+    }
+    const ShardModel& source_shard = model_.nodes[replica.domain.node].shards[replica.shard];
+    tablet.has_unreachable_move =
+        has_failed_for(source_shard.status, move_abort_timeout, input_.now) ||
+        has_failed_for(destination->shards[location.shard].status, move_abort_timeout, input_.now);
+    return true;
+  }
+
+  void place_tablet(std::uint32_t index) {
+    const TabletModel& tablet = model_.tablets[index];
+    for (std::uint8_t slot = 0; slot < tablet.replica_count; ++slot) {
+      model_.account_replica(tablet, slot, 1);
+      if (const ReplicaModel& replica = tablet.replicas[slot]; tablet.is_movable && replica.is_reported) {
+        model_.nodes[replica.domain.node].shards[replica.shard].replicas.push_back({index, slot});
+      }
+    }
+    if (const auto& move = tablet.record->move) {
+      model_.move_replica({index, move->slot}, *find_node(move->destination), move->destination.shard);
+    }
+  }
+
+  const PlannerInput& input_;
+  ClusterModel model_;
+  double total_capacity_ = 0;
+  boost::unordered_flat_map<NodeId, std::uint32_t> node_indexes_;
+  std::vector<bool> has_replicas_;
+  // By node and shard: the reported replicas that no tablet has passed yet.
+  std::vector<std::vector<std::span<const topology::ReplicaLoad>>> cursors_;
+};
+
+}  // namespace
+
+void ClusterModel::account_replica(const TabletModel& tablet, std::size_t slot, int sign) {
+  const ReplicaModel& replica = tablet.replicas[slot];
+  const Load load = get_load(tablet, slot);
+  NodeModel& node = nodes[replica.domain.node];
+  for (Load* total : {&node.load, &node.shards[replica.shard].load}) {
+    total->bytes += sign * load.bytes;
+    total->ring_share += sign * load.ring_share;
+  }
+  tables[tablet.table].ring_shares[replica.domain.node] += static_cast<float>(sign * tablet.ring_share);
+}
+
+void ClusterModel::move_replica(ReplicaReference reference, NodeModel& destination,
+                                ShardIndex destination_shard) {
+  TabletModel& tablet = tablets[reference.tablet];
+  ReplicaModel& replica = tablet.replicas[reference.slot];
+  NodeModel& source = nodes[replica.domain.node];
+  ++source.shards[replica.shard].outgoing_count;
+  ++destination.shards[destination_shard].incoming_count;
+  if (&source != &destination) {  // A move between shards makes hard links.
+    source.is_sending = true;
+    destination.is_receiving = true;
+    destination.admissible_bytes -= replica.bytes;
+  }
+  account_replica(tablet, reference.slot, -1);
+  replica.domain = destination.domain;
+  replica.shard = destination_shard;
+  account_replica(tablet, reference.slot, 1);
+  tablet.is_movable = false;
+}
+
+Task<ClusterModel> build_cluster_model(PlannerInput input) {
+  ModelBuilder builder(input);
+  co_return co_await builder.build_model();
+}
+
+}  // namespace tabletdb::balancer

@@ -1,0 +1,87 @@
+#include "balancer/load_poller.h"
+
+#include <ranges>
+
+namespace tabletdb::balancer {
+
+namespace {
+
+constexpr Duration min_interval = 100ms;
+constexpr Duration interval_per_replica = 2us;
+constexpr Duration poll_timeout = 2s;
+constexpr Duration completion_check_interval = 5ms;
+
+}  // namespace
+
+LoadPoller::LoadPoller(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc,
+                       std::function<void()> on_first_report)
+    : runtime_(runtime),
+      view_(view),
+      rpc_(rpc),
+      on_first_report_(std::move(on_first_report)),
+      tasks_(runtime.executor) {}
+
+void LoadPoller::add_new_shards() {
+  for (const auto& [id, node] : view_.get_snapshot()->get_nodes()) {
+    for (std::vector<ShardStatus>& shards = loads_[id]; shards.size() < node.shard_count;
+         shards.emplace_back()) {
+      tasks_.spawn(poll_shard(id, shards.size()));
+    }
+  }
+}
+
+Task<WaitStatus> LoadPoller::poll_now(std::stop_token stop, TimePoint deadline) {
+  const TimePoint start_time = demand_time_ = runtime_.executor.get_time();
+  add_new_shards();
+  poll_demanded_.notify_all();
+  const auto is_current = [&](const ShardStatus& status) {
+    return status.failure_time || (status.report && status.report->request_time >= start_time);
+  };
+  while (!std::ranges::all_of(loads_ | std::views::values | std::views::join, is_current)) {
+    if (runtime_.executor.get_time() >= deadline) {
+      co_return WaitStatus::timed_out;
+    }
+    if (!co_await sleep_for(completion_check_interval, stop)) {
+      co_return WaitStatus::cancelled;
+    }
+  }
+  co_return WaitStatus::ready;
+}
+
+Task<> LoadPoller::close() { return tasks_.close(); }
+
+Duration LoadPoller::get_interval() const {
+  return std::max<Duration>(min_interval, interval_per_replica * replica_count_);
+}
+
+Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
+  const std::stop_token stop = tasks_.get_stop_token();
+  while (!stop.stop_requested()) {
+    const TimePoint request_time = runtime_.executor.get_time();
+    const ShardAddress address = view_.get_snapshot()->find_node(node)->get_address(shard);
+    auto load = co_await rpc_.call(address, topology::LoadRequest{}, {.timeout = poll_timeout, .stop = stop});
+    ShardStatus& status = loads_[node][shard];
+    const TimePoint now = runtime_.executor.get_time();
+    if (load) {
+      store_report(status, std::make_shared<ShardReport>(request_time, *std::move(load)));
+    } else if (!status.failure_time) {
+      runtime_.logger.debug("cannot poll the load of shard {} at {}: {}", shard, address.endpoint,
+                            load.error());
+      status.failure_time = now;
+    }
+    if (demand_time_ <= request_time) {
+      co_await poll_demanded_.wait(stop, now + (load ? get_interval() : min_interval));
+    }
+  }
+}
+
+void LoadPoller::store_report(ShardStatus& status, std::shared_ptr<const ShardReport> report) {
+  const bool is_first = !status.report || status.failure_time;
+  replica_count_ += report->load.replicas.size() - (status.report ? status.report->load.replicas.size() : 0);
+  status = {.report = std::move(report)};
+  if (is_first) {
+    on_first_report_();
+  }
+}
+
+}  // namespace tabletdb::balancer

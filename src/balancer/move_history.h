@@ -1,0 +1,52 @@
+// What the planner remembers between plans: the sizes of moved replicas, which their destinations report
+// late, and the tablets and node pairs whose moves abort. Losing it costs only efficiency. Single shard.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "topology/topology.h"
+
+namespace tabletdb::balancer {
+
+struct ActiveMove {
+  topology::TabletRecord tablet;  // Has a move.
+  std::uint64_t byte_count = 0;
+};
+
+// The replica that a move creates.
+struct Arrival {
+  std::uint8_t depth = 0;  // Of the range that moved.
+  std::uint64_t byte_count = 0;
+  TimePoint commit_time = TimePoint::max();  // When the commit was observed.
+};
+
+class MoveHistory {
+ public:
+  // Takes the moves that the last plan found or added, and records those that have ended in `topology`.
+  void record_moves(const std::vector<ActiveMove>& moves, const topology::Topology& topology, TimePoint now);
+
+  [[nodiscard]] const Arrival* find_arrival(IncarnationId incarnation) const;
+  [[nodiscard]] bool is_tablet_backed_off(TableId table, TabletRange range, TimePoint now) const;
+  [[nodiscard]] bool is_route_backed_off(NodeId source, NodeId destination, TimePoint now) const;
+  [[nodiscard]] bool has_backoff(TimePoint now) const { return now < last_backoff_end_time_; }
+
+ private:
+  struct Backoff {
+    Duration delay{};
+    TimePoint end_time = TimePoint::min();
+  };
+
+  void extend_backoff(Backoff& backoff, TimePoint now);
+  void remove_expired(TimePoint now);
+
+  boost::unordered_flat_map<IncarnationId, Arrival> arrivals_;
+  std::deque<std::pair<TimePoint, IncarnationId>> commits_;
+  std::map<std::pair<TableId, TabletRange>, Backoff> tablet_backoffs_;
+  std::map<std::pair<NodeId, NodeId>, Backoff> route_backoffs_;
+  TimePoint last_backoff_end_time_ = TimePoint::min();
+};
+
+}  // namespace tabletdb::balancer

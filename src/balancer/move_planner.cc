@@ -1,0 +1,341 @@
+#include "balancer/move_planner.h"
+
+#include <cmath>
+#include <limits>
+#include <ranges>
+#include <set>
+
+#include <boost/container/static_vector.hpp>
+
+#include "balancer/load_targets.h"
+
+namespace tabletdb::balancer {
+
+namespace {
+
+using topology::FailureDomain;
+using topology::PlacementVerdict;
+
+// A pass starts when a node is twice its tolerance from its target, and ends within the tolerance.
+constexpr double byte_tolerance = 0.005;       // Of node capacity.
+constexpr double ring_share_tolerance = 0.05;  // Of the target.
+constexpr double shard_gap_tolerance = 0.04;   // Of a shard's part of the capacity.
+// A replica of a small table below this fraction of the mean shard capacity counts as empty.
+constexpr double negligible_fraction = 1e-4;
+// While the node set is unstable, a node is filled to this fraction of its target. That is below its final
+// target unless the capacity triples.
+constexpr double provisional_target_fraction = 1.0 / 3;
+constexpr double infinity = std::numeric_limits<double>::infinity();
+
+enum class Role : std::uint8_t { source, destination };
+
+// How much load one move may carry.
+struct Allowance {
+  double preferred = 0;  // More takes a node beyond its tolerance on the other side of its target.
+  double maximum = 0;
+};
+
+struct Route {
+  NodeModel& source;
+  NodeModel& destination;
+  Allowance allowance;
+};
+
+class MovePlanner {
+ public:
+  MovePlanner(ClusterModel& model, const PlannerInput& input, Random& random)
+      : model_(model),
+        input_(input),
+        random_(random),
+        negligible_bytes_(negligible_fraction * compute_mean_shard_capacity(input.topology)) {}
+
+  Task<std::vector<ReplicaReference>> plan_moves() {
+    co_await balance_nodes(&Load::bytes);
+    const bool is_relieving = std::ranges::any_of(model_.nodes, [this](const NodeModel& node) {
+      return (node.is_sending || node.is_receiving) && !is_within_tolerance(node, 2);
+    });
+    if (input_.is_node_set_stable && !is_relieving) {
+      co_await balance_nodes(&Load::ring_share);
+      metric_ = &Load::bytes;
+      for (NodeModel& node : model_.nodes) {
+        while (node.is_reachable && move_between_shards(node)) {
+        }
+        co_await maybe_yield();
+      }
+    }
+    co_return std::move(moves_);
+  }
+
+ private:
+  using NodeQueue = std::set<std::pair<double, std::uint32_t>>;
+
+  [[nodiscard]] double get_level(const NodeModel& node) const { return node.load.*metric_ / node.capacity; }
+
+  [[nodiscard]] double get_tolerance(const NodeModel& node) const {
+    return metric_ == &Load::bytes ? byte_tolerance * node.capacity
+                                   : ring_share_tolerance * node.target.ring_share;
+  }
+
+  [[nodiscard]] bool is_within_tolerance(const NodeModel& node, double factor = 1) const {
+    return !node.is_counted ||
+           std::abs(node.load.*metric_ - node.target.*metric_) <= factor * get_tolerance(node);
+  }
+
+  // The load that the node has yet to send or receive.
+  [[nodiscard]] double get_demand(const NodeModel& node, Role role) const {
+    if (role == Role::source) {
+      return node.load.*metric_ - node.target.*metric_;
+    }
+    return (node.target.*metric_ * (input_.is_node_set_stable ? 1 : provisional_target_fraction)) -
+           node.load.*metric_;
+  }
+
+  // A node may overshoot its target, or move at all within its tolerance, only if no busy node has far more
+  // to do. Otherwise it would take over work that the busy node does better, and be corrected later.
+  [[nodiscard]] Allowance get_allowance(const NodeModel& node, Role role) const {
+    const double demand = get_demand(node, role);
+    const double preferred = demand + get_tolerance(node);
+    if (demand / node.capacity >= busy_demands_[std::to_underlying(role)] / 2) {
+      return {preferred, infinity};
+    }
+    return demand > get_tolerance(node) ? Allowance{preferred, preferred} : Allowance{};
+  }
+
+  void update_busy_demands() {
+    busy_demands_ = {};
+    for (const NodeModel& node : model_.nodes) {
+      for (const Role role : {Role::source, Role::destination}) {
+        if (node.is_reachable && (role == Role::source ? node.is_sending : node.is_receiving)) {
+          double& busy_demand = busy_demands_[std::to_underlying(role)];
+          busy_demand = std::max(busy_demand, get_demand(node, role) / node.capacity);
+        }
+      }
+    }
+  }
+
+  // The shards that can start a move, best first. Omits those that have far less to do than a saturated one,
+  // so that the shards of a node reach their targets together.
+  [[nodiscard]] std::vector<ShardIndex> list_open_shards(const NodeModel& node, Role role,
+                                                         double node_target) const {
+    std::vector<std::pair<double, ShardIndex>> demands;
+    double min_demand = -infinity;
+    for (const auto& [index, shard] : std::views::enumerate(node.shards)) {
+      const double excess = shard.load.*metric_ - (node_target / node.shards.size());
+      const double demand = role == Role::source ? excess : -excess;
+      if (role == Role::source ? shard.outgoing_count < max_outgoing_moves_per_shard
+                               : shard.incoming_count < max_incoming_moves_per_shard) {
+        demands.emplace_back(demand, index);
+      } else {
+        min_demand = std::max(min_demand, std::min(demand, demand / 2));
+      }
+    }
+    std::erase_if(demands, [&](const auto& entry) { return entry.first < min_demand; });
+    std::ranges::sort(demands, std::greater());
+    return demands | std::views::values | std::ranges::to<std::vector>();
+  }
+
+  [[nodiscard]] std::vector<ShardIndex> list_open_shards(const NodeModel& node, Role role) const {
+    return list_open_shards(node, role, node.target.*metric_);
+  }
+
+  void enqueue_node(NodeQueue& queue, const NodeModel& node, Role role) const {
+    if (node.is_reachable && get_demand(node, role) > 0 && !list_open_shards(node, role).empty()) {
+      queue.emplace(role == Role::source ? -get_level(node) : get_level(node), node.domain.node);
+    }
+  }
+
+  Task<> balance_nodes(Metric metric) {
+    metric_ = metric;
+    co_await assign_targets(model_, metric);
+    if (std::ranges::all_of(model_.nodes, [this](const NodeModel& node) {
+          return !node.is_sending && is_within_tolerance(node, 2);
+        })) {
+      co_return;
+    }
+    NodeQueue sources;       // The fullest first.
+    NodeQueue destinations;  // The emptiest first.
+    for (const NodeModel& node : model_.nodes) {
+      enqueue_node(sources, node, Role::source);
+      enqueue_node(destinations, node, Role::destination);
+    }
+    update_busy_demands();
+    while (!sources.empty()) {
+      NodeModel& source = model_.nodes[sources.extract(sources.begin()).value().second];
+      for (auto entry = destinations.begin(); entry != destinations.end(); ++entry) {
+        if (NodeModel& destination = model_.nodes[entry->second]; move_between_nodes(source, destination)) {
+          destinations.erase(entry);
+          enqueue_node(sources, source, Role::source);
+          enqueue_node(destinations, destination, Role::destination);
+          update_busy_demands();
+          break;
+        }
+      }
+      co_await maybe_yield();
+    }
+  }
+
+  bool move_between_nodes(NodeModel& source, NodeModel& destination) {
+    if (is_within_tolerance(source) && is_within_tolerance(destination)) {
+      return false;
+    }
+    const Allowance sent = get_allowance(source, Role::source);
+    const Allowance received = get_allowance(destination, Role::destination);
+    // More than this would make the destination fuller than the source.
+    const double equalizing_load =
+        (get_level(source) - get_level(destination)) / ((1 / source.capacity) + (1 / destination.capacity));
+    constexpr double rounding_margin = 1 + 1e-9;
+    const Route route{source,
+                      destination,
+                      {std::min(sent.preferred, received.preferred),
+                       std::min({sent.maximum, received.maximum, equalizing_load * rounding_margin})}};
+    if (route.allowance.maximum <= 0 || !can_send_to_rack(source, destination.domain.rack)) {
+      return false;
+    }
+    return move_best_replica(route, list_open_shards(source, Role::source),
+                             list_open_shards(destination, Role::destination).front());
+  }
+
+  bool move_between_shards(NodeModel& node) {
+    const std::vector<ShardIndex> destinations = list_open_shards(node, Role::destination, node.load.bytes);
+    if (destinations.empty()) {
+      return false;
+    }
+    const double mean_bytes = node.load.bytes / node.shards.size();
+    const double destination_bytes = node.shards[destinations.front()].load.bytes;
+    return std::ranges::any_of(list_open_shards(node, Role::source, node.load.bytes), [&](ShardIndex source) {
+      const double source_bytes = node.shards[source].load.bytes;
+      const double gap = source_bytes - destination_bytes;
+      return source_bytes > mean_bytes && destination_bytes < mean_bytes &&
+             gap > shard_gap_tolerance * node.capacity / node.shards.size() &&
+             move_best_replica({node, node, {gap / 2, gap / 2}}, {source}, destinations.front());
+    });
+  }
+
+  // Takes the replica from the first of `source_shards` that has a candidate.
+  bool move_best_replica(const Route& route, const std::vector<ShardIndex>& source_shards,
+                         ShardIndex destination_shard) {
+    if (input_.history.is_route_backed_off(route.source.record->id, route.destination.record->id,
+                                           input_.now)) {
+      return false;
+    }
+    for (const ShardIndex shard : source_shards) {
+      if (const auto replica = select_replica(route, route.source.shards[shard])) {
+        model_.move_replica(*replica, route.destination, destination_shard);
+        moves_.push_back(*replica);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Among equals the choice is random, so that it is independent of a tablet's size and of its split.
+  std::optional<ReplicaReference> select_replica(const Route& route, const ShardModel& shard) {
+    std::optional<ReplicaReference> best_replica;
+    Penalty best_penalty;
+    std::uint64_t tie_count = 0;
+    for (const ReplicaReference replica : shard.replicas) {
+      const std::optional<Penalty> penalty = compute_penalty(route, replica);
+      if (!penalty || (best_replica && *penalty > best_penalty)) {
+        continue;
+      }
+      tie_count = best_replica && *penalty == best_penalty ? tie_count + 1 : 1;
+      if (random_() % tie_count == 0) {
+        best_replica = replica;
+        best_penalty = *penalty;
+      }
+    }
+    return best_replica;
+  }
+
+  // The least is chosen.
+  struct Penalty {
+    bool has_moved = false;
+    double overshoot = 0;
+    bool keeps_racks = false;
+    int table_skew = 0;  // The number of the two nodes that get further from their share of the table.
+
+    friend auto operator<=>(const Penalty&, const Penalty&) = default;
+  };
+
+  // Returns nothing if the replica must not take the route.
+  [[nodiscard]] std::optional<Penalty> compute_penalty(const Route& route, ReplicaReference reference) const {
+    const TabletModel& tablet = model_.tablets[reference.tablet];
+    const Load load = model_.get_load(tablet, reference.slot);
+    if (!tablet.is_movable || load.*metric_ <= 0 || load.*metric_ > route.allowance.maximum ||
+        !are_bytes_acceptable(route, load)) {
+      return std::nullopt;
+    }
+    const PlacementVerdict verdict = judge_move(reference, route.destination.domain);
+    if (verdict == PlacementVerdict::node_conflict || verdict == PlacementVerdict::rack_conflict) {
+      return std::nullopt;
+    }
+    const TableModel& table = model_.tables[tablet.table];
+    const auto get_table_excess = [&](const NodeModel& node) {
+      return table.ring_shares[node.domain.node] - (table.ring_share_per_byte * node.capacity);
+    };
+    return Penalty{tablet.replicas[reference.slot].has_moved,
+                   std::max(load.*metric_ - route.allowance.preferred, 0.0),
+                   verdict == PlacementVerdict::keeps_racks,
+                   (get_table_excess(route.source) < tablet.ring_share / 2 ? 1 : 0) +
+                       (-get_table_excess(route.destination) < tablet.ring_share / 2 ? 1 : 0)};
+  }
+
+  [[nodiscard]] bool are_bytes_acceptable(const Route& route, Load load) const {
+    const auto& [source, destination, allowance] = route;
+    if (&source != &destination && load.bytes > destination.admissible_bytes) {
+      return false;
+    }
+    const bool is_negligible = load.ring_share > 0 && load.bytes < negligible_bytes_;
+    if (metric_ == &Load::bytes) {
+      return !is_negligible;
+    }
+    // A move for ring shares must not give the byte pass a reason to undo it.
+    return is_negligible ||
+           (source.load.bytes - load.bytes >= source.target.bytes - (byte_tolerance * source.capacity) &&
+            destination.load.bytes + load.bytes <=
+                destination.target.bytes + (byte_tolerance * destination.capacity));
+  }
+
+  [[nodiscard]] PlacementVerdict judge_move(ReplicaReference reference, FailureDomain destination) const {
+    const TabletModel& tablet = model_.tablets[reference.tablet];
+    boost::container::static_vector<FailureDomain, topology::max_replication_factor> others;
+    for (std::size_t slot = 0; slot < tablet.replica_count; ++slot) {
+      if (slot != reference.slot) {
+        others.push_back(tablet.replicas[slot].domain);
+      }
+    }
+    return topology::judge_move(others, tablet.replicas[reference.slot].domain, destination);
+  }
+
+  // Saves a scan of the source's replicas for every node of a rack that can take none of them.
+  bool can_send_to_rack(const NodeModel& source, std::uint32_t rack) {
+    const auto [entry, is_new] = open_racks_.try_emplace({source.domain.node, rack});
+    if (is_new) {
+      const FailureDomain empty_node{std::numeric_limits<std::uint32_t>::max(), rack};
+      entry->second =
+          std::ranges::any_of(source.shards | std::views::transform(&ShardModel::replicas) | std::views::join,
+                              [&](ReplicaReference replica) {
+                                return judge_move(replica, empty_node) != PlacementVerdict::rack_conflict;
+                              });
+    }
+    return entry->second;
+  }
+
+  ClusterModel& model_;
+  const PlannerInput& input_;
+  Random& random_;
+  double negligible_bytes_;
+  Metric metric_ = &Load::bytes;
+  std::array<double, 2> busy_demands_{};  // By role: the greatest of a node with a move, over its capacity.
+  boost::unordered_flat_map<std::pair<std::uint32_t, std::uint32_t>, bool> open_racks_;
+  std::vector<ReplicaReference> moves_;
+};
+
+}  // namespace
+
+Task<std::vector<ReplicaReference>> plan_moves(ClusterModel& model, PlannerInput input, Random& random) {
+  MovePlanner planner(model, input, random);
+  co_return co_await planner.plan_moves();
+}
+
+}  // namespace tabletdb::balancer

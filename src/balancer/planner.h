@@ -1,0 +1,41 @@
+// Decides the next moves, splits and aborts. The plan depends only on the input and the random generator; the
+// planner is a task only so that it can yield. docs/balancer.md describes its policy.
+#pragma once
+
+#include "balancer/cluster_loads.h"
+#include "balancer/move_history.h"
+#include "topology/catalog.h"
+
+namespace tabletdb::balancer {
+
+// A source pins its files while they stream, so it sends few replicas at once. One new node in a scale-out by
+// a third receives from three sources.
+inline constexpr std::uint32_t max_outgoing_moves_per_shard = 2;
+inline constexpr std::uint32_t max_incoming_moves_per_shard = 6;
+// A move is aborted when the polls of its source or destination have failed for this long.
+inline constexpr Duration move_abort_timeout = 3s;
+// A node whose polls have failed for this long no longer counts in the targets of the other nodes.
+inline constexpr Duration node_exclusion_timeout = 30s;
+
+// REQUIRES: nothing changes until the plan is complete.
+struct PlannerInput {
+  const topology::Topology& topology;
+  const ClusterLoads& loads;
+  const MoveHistory& history;
+  TimePoint now;
+  bool is_node_set_stable = true;  // False while more new nodes are likely to register.
+};
+
+struct Plan {
+  std::vector<topology::TabletChange> changes;  // For distinct tablets; the most urgent first.
+  std::vector<ActiveMove> moves;                // Those in flight and those in `changes`, for MoveHistory.
+  std::string waiting_for;                      // Empty if the cluster is settled.
+};
+
+Task<Plan> compute_plan(PlannerInput input, Random& random);
+
+[[nodiscard]] double compute_mean_shard_capacity(const topology::Topology& topology);
+// The target_tablet_bytes of a table that sets none.
+[[nodiscard]] std::uint64_t compute_default_tablet_bytes(const topology::Topology& topology);
+
+}  // namespace tabletdb::balancer
