@@ -62,6 +62,9 @@ class Node {
   // Stop tokens stay on their shard, so this passes each shard its own, which follows `stop`.
   Task<Result<>> run_on_all_shards(std::stop_token stop,
                                    std::function<Task<Result<>>(Shard&, std::stop_token)> function);
+  template <typename Service>
+  Task<> close_on_all_shards(std::unique_ptr<Service> Shard::* service);
+  Task<Result<>> create_budget();
   Task<Result<>> connect_metadata(std::stop_token stop);
   Task<Result<>> open_storage();
   Task<Result<>> create_services();
@@ -76,9 +79,9 @@ class Node {
   std::unique_ptr<storage::DiskBudget> budget_;
   std::unique_ptr<rpc::RpcNode> rpc_;
   cql::PreparedStatementRegistry prepared_statements_;
+  std::unique_ptr<topology::LeaderElection> election_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::unique_ptr<topology::TopologyWatcher> watcher_;
-  std::unique_ptr<topology::LeaderElection> election_;
   std::unique_ptr<balancer::BalancerService> balancer_;
   std::unique_ptr<admin::AdminServer> admin_server_;
   TaskGroup background_tasks_;

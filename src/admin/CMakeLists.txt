@@ -1,0 +1,1 @@
+add_module(admin tabletdb_backup tabletdb_balancer tabletdb_coordinator Boost::json)

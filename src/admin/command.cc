@@ -1,0 +1,92 @@
+#include "admin/command.h"
+
+#include <array>
+
+namespace tabletdb::admin {
+
+CommandHandler find_command(std::string_view name) {
+  static constexpr auto commands = std::to_array<std::pair<std::string_view, CommandHandler>>({
+      {"status", get_status},
+      {"space", get_space},
+      {"settlement", get_settlement},
+      {"tablet/list", list_tablets},
+      {"tablet/moves", list_moves},
+      {"tablet/move", move_tablet},
+      {"tablet/split", split_tablet},
+      {"tablet/repair", repair_tablet},
+      {"flush", flush_tables},
+      {"compact/start", start_major_compaction},
+      {"compact/status", count_major_compactions},
+      {"throttle", set_throttles},
+      {"balancer/pause", pause_balancer},
+      {"balancer/resume", resume_balancer},
+      {"backup/create", start_backup},
+      {"backup/status", list_jobs},
+      {"restore", start_restore},
+  });
+  const auto* command = std::ranges::find(commands, name, [](const auto& entry) { return entry.first; });
+  return command == commands.end() ? nullptr : command->second;
+}
+
+Result<std::string> Command::get_string(std::string_view name) const {
+  const json::value* value = arguments.if_contains(name);
+  if (value == nullptr) {
+    return "";
+  }
+  if (!value->is_string()) {
+    return make_error(ErrorCode::invalid_argument, "argument '{}' must be a string", name);
+  }
+  return std::string(value->get_string());
+}
+
+Result<std::optional<std::uint64_t>> Command::get_number(std::string_view name) const {
+  const json::value* value = arguments.if_contains(name);
+  if (value == nullptr) {
+    return std::nullopt;
+  }
+  const auto number = value->try_to_number<std::uint64_t>();
+  if (!number) {
+    return make_error(ErrorCode::invalid_argument, "argument '{}' must be a non-negative integer", name);
+  }
+  return *number;
+}
+
+Result<topology::NodeRecord> Command::get_node(std::string_view name) const {
+  ASSIGN_OR_RETURN(const std::string node_name, get_string(name));
+  for (const auto& [id, node] : get_topology()->get_nodes()) {
+    if (node.name == node_name) {
+      return node;
+    }
+  }
+  return make_error(ErrorCode::not_found, "no node is named '{}'", node_name);
+}
+
+Task<Result<std::vector<topology::TablePointer>>> Command::get_target_tables() const {
+  CO_ASSIGN_OR_RETURN(const std::string target, get_string("target"));
+  // Sees a table that was just created through another node. Without etcd the local view has to do.
+  std::ignore = co_await context.catalog.refresh_schema(stop);
+  const auto topology = get_topology();
+  std::vector<topology::TablePointer> tables;
+  for (const auto& [id, table] : topology->get_tables()) {
+    if (table->state == topology::TableState::serving &&
+        (target.empty() || target == table->schema.keyspace || target == get_table_name(*topology, id))) {
+      tables.push_back(table);
+    }
+  }
+  if (tables.empty() && !target.empty() && topology->find_keyspace(target) == nullptr) {
+    co_return make_error(ErrorCode::not_found, "no keyspace or table is named '{}'", target);
+  }
+  co_return tables;
+}
+
+std::string get_table_name(const topology::Topology& topology, TableId table) {
+  const topology::TablePointer record = topology.find_table(table);
+  return record ? record->schema.keyspace + "." + record->schema.name : table.to_string();
+}
+
+std::string get_node_name(const topology::Topology& topology, NodeId node) {
+  const topology::NodeRecord* record = topology.find_node(node);
+  return record != nullptr ? record->name : node.to_string();
+}
+
+}  // namespace tabletdb::admin

@@ -1,0 +1,104 @@
+// What the admin commands share: their signature, their arguments and calls to all shards.
+#pragma once
+
+#include <boost/json/value.hpp>
+
+#include "admin/admin_context.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::admin {
+
+namespace json = boost::json;
+
+// One request. The getters fail with `invalid_argument` and name the argument.
+struct Command {
+  AdminContext& context;
+  json::object arguments;
+  std::stop_token stop;
+
+  [[nodiscard]] std::shared_ptr<const topology::Topology> get_topology() const {
+    return context.catalog.get_view().get_snapshot();
+  }
+  // An absent string is empty.
+  [[nodiscard]] Result<std::string> get_string(std::string_view name) const;
+  [[nodiscard]] Result<std::optional<std::uint64_t>> get_number(std::string_view name) const;
+  [[nodiscard]] Result<topology::NodeRecord> get_node(std::string_view name) const;
+  // The serving tables that the argument "target" selects: all, "keyspace" or "keyspace.table".
+  Task<Result<std::vector<topology::TablePointer>>> get_target_tables() const;
+};
+
+using CommandResult = Task<Result<json::object>>;
+using CommandHandler = CommandResult (*)(const Command&);
+
+// Returns nullptr for an unknown name.
+[[nodiscard]] CommandHandler find_command(std::string_view name);
+
+[[nodiscard]] std::string get_table_name(const topology::Topology& topology, TableId table);
+[[nodiscard]] std::string get_node_name(const topology::Topology& topology, NodeId node);
+
+template <typename Response>
+struct NodeResponses {
+  topology::NodeRecord node;
+  Result<std::vector<Response>> shards;  // The error of any shard that failed.
+};
+
+// Calls the first `shard_limit` shards of every node concurrently. Sorted by node name.
+template <typename Request>
+Task<std::vector<NodeResponses<typename Request::Response>>> call_all_nodes(const Command& command,
+                                                                            Request request, Duration timeout,
+                                                                            ShardIndex shard_limit = UINT16_MAX) {
+  using Response = Request::Response;
+  std::vector<NodeResponses<Response>> nodes;
+  for (const auto& [id, node] : command.get_topology()->get_nodes()) {
+    nodes.push_back({node, std::vector<Response>(std::min(node.shard_count, shard_limit))});
+  }
+  // Orders "node10" after "node9".
+  std::ranges::sort(nodes, {}, [](const auto& entry) { return std::pair(entry.node.name.size(), entry.node.name); });
+  TaskGroup calls(co_await get_task_context());
+  for (auto& entry : nodes) {
+    if (!command.context.rpc.is_responsive(entry.node.id)) {
+      entry.shards = make_error(ErrorCode::unavailable, "node {} does not respond", entry.node.name);
+      continue;
+    }
+    for (ShardIndex shard = 0; shard < std::min(entry.node.shard_count, shard_limit); ++shard) {
+      calls.spawn([&, shard]() -> Task<> {
+        const rpc::CallOptions options{.timeout = timeout, .stop = command.stop};
+        auto response = co_await command.context.rpc.call(entry.node.get_address(shard), request, options);
+        if (!response) {
+          entry.shards = make_error(response.error().code, "node {}: {}", entry.node.name, response.error());
+        } else if (entry.shards) {
+          (*entry.shards)[shard] = *std::move(response);
+        }
+      });
+    }
+  }
+  co_await calls.join();
+  co_return nodes;
+}
+
+// report_commands.cc
+CommandResult get_status(const Command& command);
+CommandResult get_space(const Command& command);
+CommandResult get_settlement(const Command& command);
+CommandResult list_moves(const Command& command);
+
+// tablet_commands.cc
+CommandResult list_tablets(const Command& command);
+CommandResult move_tablet(const Command& command);
+CommandResult split_tablet(const Command& command);
+CommandResult repair_tablet(const Command& command);
+
+// maintenance_commands.cc
+CommandResult flush_tables(const Command& command);
+CommandResult start_major_compaction(const Command& command);
+CommandResult count_major_compactions(const Command& command);
+CommandResult set_throttles(const Command& command);
+CommandResult pause_balancer(const Command& command);
+CommandResult resume_balancer(const Command& command);
+
+// backup_commands.cc
+CommandResult start_backup(const Command& command);
+CommandResult start_restore(const Command& command);
+CommandResult list_jobs(const Command& command);
+
+}  // namespace tabletdb::admin

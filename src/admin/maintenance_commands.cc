@@ -1,0 +1,70 @@
+// Commands that start or pace background work on all nodes.
+#include "admin/command.h"
+#include "admin/json_conversion.h"
+#include "admin/shard_service.h"
+
+namespace tabletdb::admin {
+
+namespace {
+
+constexpr Duration maintenance_timeout = 10min;
+
+CommandResult run_maintenance(const Command& command, Maintenance operation) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await command.get_target_tables());
+  MaintenanceRequest request{.operation = operation};
+  for (const auto& table : tables) {
+    request.tables.push_back(table->schema.id);
+  }
+  std::uint64_t replica_count = 0;
+  for (const auto& node : co_await call_all_nodes(command, std::move(request), maintenance_timeout)) {
+    CO_RETURN_IF_ERROR(node.shards);
+    replica_count = std::ranges::fold_left(*node.shards, replica_count, std::plus{});
+  }
+  json::object result;
+  result["replica_count"] = replica_count;
+  co_return result;
+}
+
+CommandResult update_cluster(const Command& command, std::function<Result<>(topology::ClusterRecord&)> update) {
+  CO_RETURN_IF_ERROR(co_await command.context.catalog.update_cluster(std::move(update), command.stop));
+  json::object result;
+  result["cluster"] = to_json(command.get_topology()->get_cluster());
+  co_return result;
+}
+
+CommandResult set_balancer_paused(const Command& command, bool is_paused) {
+  return update_cluster(command, [is_paused](topology::ClusterRecord& cluster) -> Result<> {
+    cluster.is_balancer_paused = is_paused;
+    return {};
+  });
+}
+
+}  // namespace
+
+CommandResult flush_tables(const Command& command) { return run_maintenance(command, Maintenance::flush); }
+
+CommandResult start_major_compaction(const Command& command) {
+  return run_maintenance(command, Maintenance::request_major_compaction);
+}
+
+CommandResult count_major_compactions(const Command& command) {
+  return run_maintenance(command, Maintenance::count_pending_major_compactions);
+}
+
+CommandResult set_throttles(const Command& command) {
+  return update_cluster(command, [&command](topology::ClusterRecord& cluster) -> Result<> {
+    for (const auto& [name, rate] : {std::pair{"compaction", &cluster.compaction_bytes_per_second},
+                                     {"stream", &cluster.stream_bytes_per_second},
+                                     {"upload", &cluster.upload_bytes_per_second}}) {
+      ASSIGN_OR_RETURN(const auto new_rate, command.get_number(name));
+      *rate = new_rate.value_or(*rate);
+    }
+    return {};
+  });
+}
+
+CommandResult pause_balancer(const Command& command) { return set_balancer_paused(command, true); }
+
+CommandResult resume_balancer(const Command& command) { return set_balancer_paused(command, false); }
+
+}  // namespace tabletdb::admin

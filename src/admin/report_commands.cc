@@ -1,0 +1,162 @@
+// Commands that gather the state of all nodes.
+#include <boost/pfr/core.hpp>
+
+#include "admin/command.h"
+#include "admin/json_conversion.h"
+#include "admin/shard_service.h"
+#include "balancer/balancer_service.h"
+
+namespace tabletdb::admin {
+
+namespace {
+
+constexpr Duration report_timeout = 5s;
+
+using NodeStatus = NodeResponses<ShardStatus>;
+
+// Adds up, field by field, one member of the status of each shard. Zero for a node that is down.
+template <typename Counters>
+Counters sum_over_shards(const NodeStatus& node, Counters ShardStatus::* member) {
+  Counters total;
+  for (const ShardStatus& shard : node.shards.value_or(std::vector<ShardStatus>())) {
+    boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<Counters>>>(
+        [&](auto index) { boost::pfr::get<index>(total) += boost::pfr::get<index>(shard.*member); });
+  }
+  return total;
+}
+
+template <typename Counters>
+json::object describe_node(const NodeStatus& node, Counters ShardStatus::* member) {
+  json::object object{{"name", node.node.name},
+                      {"is_up", node.shards.has_value()},
+                      {"capacity_bytes", node.node.capacity_bytes},
+                      {"used_bytes", node.shards ? node.shards->front().node_used_bytes : 0}};
+  for (const auto& field : to_json_object(sum_over_shards(node, member))) {
+    object.insert(field);
+  }
+  return object;
+}
+
+struct TabletCounts {
+  std::uint64_t tablet_count = 0;
+  std::uint64_t moving_tablet_count = 0;
+  std::uint64_t splitting_tablet_count = 0;
+};
+
+TabletCounts count_tablets(const topology::Topology& topology) {
+  TabletCounts counts;
+  for (const auto& [id, table] : topology.get_tables()) {
+    if (table->state == topology::TableState::dropped) {
+      continue;
+    }
+    for (const auto& tablet : topology.list_tablets(id)) {
+      ++counts.tablet_count;
+      counts.moving_tablet_count += tablet->move ? 1 : 0;
+      counts.splitting_tablet_count += tablet->is_splitting ? 1 : 0;
+    }
+  }
+  return counts;
+}
+
+// Returns an empty string if the balancer has nothing to do.
+Task<std::string> describe_balancer_work(const Command& command) {
+  std::string work = "the election of a leader";
+  for (const auto& node : co_await call_all_nodes(command, balancer::BalancerStatusRequest{}, report_timeout, 1)) {
+    if (node.shards && node.shards->front().is_leader) {
+      const balancer::BalancerStatus& status = node.shards->front();
+      if (!status.is_settled) {
+        co_return status.waiting_for.empty() ? "the balancer" : status.waiting_for;
+      }
+      work.clear();
+    }
+  }
+  co_return work;
+}
+
+// Returns an empty string if every node is up and has released the space of the tablets that left it.
+Task<std::string> describe_cleanup_work(const Command& command) {
+  for (const NodeStatus& node : co_await call_all_nodes(command, ShardStatusRequest{}, report_timeout)) {
+    if (!node.shards) {
+      co_return node.shards.error().message;
+    }
+    const ReplicaCounts counts = sum_over_shards(node, &ShardStatus::counts);
+    if (counts.pending_cleanup_count + counts.outgoing_move_count + counts.incoming_move_count > 0) {
+      co_return fmt::format("{}: {} cleanups, {} outgoing and {} incoming moves", node.node.name,
+                            counts.pending_cleanup_count, counts.outgoing_move_count, counts.incoming_move_count);
+    }
+  }
+  co_return "";
+}
+
+}  // namespace
+
+CommandResult get_status(const Command& command) {
+  json::array nodes;
+  for (const NodeStatus& node : co_await call_all_nodes(command, ShardStatusRequest{}, report_timeout)) {
+    json::object object = describe_node(node, &ShardStatus::counts);
+    object["id"] = to_json(node.node.id);
+    object["host"] = node.node.host;
+    object["rack"] = node.node.rack;
+    object["shards"] = node.shards ? to_json(*node.shards) : json::array();
+    nodes.emplace_back(std::move(object));
+  }
+  const auto topology = command.get_topology();
+  json::object status = to_json_object(count_tablets(*topology));
+  status["cluster"] = to_json(topology->get_cluster());
+  status["nodes"] = std::move(nodes);
+  co_return status;
+}
+
+CommandResult get_space(const Command& command) {
+  json::array nodes;
+  for (const NodeStatus& node : co_await call_all_nodes(command, ShardStatusRequest{}, report_timeout)) {
+    json::object object = describe_node(node, &ShardStatus::space);
+    object["log_bytes"] = sum_over_shards(node, &ShardStatus::storage).log_bytes;
+    nodes.emplace_back(std::move(object));
+  }
+  json::object space;
+  space["nodes"] = std::move(nodes);
+  co_return space;
+}
+
+CommandResult get_settlement(const Command& command) {
+  std::string work;
+  if (const Result<> refreshed = co_await command.context.catalog.refresh_schema(command.stop); !refreshed) {
+    work = "etcd: " + refreshed.error().message;
+  }
+  if (work.empty()) {
+    work = co_await describe_balancer_work(command);
+  }
+  if (work.empty()) {
+    work = co_await describe_cleanup_work(command);
+  }
+  json::object settlement;
+  settlement["is_settled"] = work.empty();
+  settlement["waiting_for"] = work;
+  co_return settlement;
+}
+
+CommandResult list_moves(const Command& command) {
+  const auto nodes = co_await call_all_nodes(command, ListMovesRequest{}, report_timeout);
+  const auto topology = command.get_topology();
+  json::array moves;
+  for (const auto& node : nodes) {
+    for (std::size_t shard = 0; node.shards && shard < node.shards->size(); ++shard) {
+      for (const replica::MoveReport& report : (*node.shards)[shard]) {
+        json::object move = to_json_object(report);
+        move.erase("destination_node");
+        move["table"] = get_table_name(*topology, report.table);
+        move["source"] = node.node.name;
+        move["source_shard"] = shard;
+        move["destination"] = get_node_name(*topology, report.destination_node);
+        moves.emplace_back(std::move(move));
+      }
+    }
+    co_await maybe_yield();
+  }
+  json::object listing;
+  listing["moves"] = std::move(moves);
+  co_return listing;
+}
+
+}  // namespace tabletdb::admin

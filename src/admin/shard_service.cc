@@ -1,0 +1,74 @@
+#include "admin/shard_service.h"
+
+#include "runtime/task_group.h"
+
+namespace tabletdb::admin {
+
+namespace {
+
+constexpr std::size_t flush_concurrency = 8;
+
+}  // namespace
+
+ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaService& replicas,
+                           backup::BackupService& backup, rpc::RpcService& rpc)
+    : storage_(storage), replicas_(replicas), backup_(backup) {
+  rpc.register_handler<ShardStatusRequest>(
+      [this](ShardStatusRequest, rpc::CallContext) -> Task<Result<ShardStatus>> { co_return get_status(); });
+  rpc.register_handler<ListMovesRequest>(
+      [this](ListMovesRequest, rpc::CallContext) -> Task<Result<ListMovesRequest::Response>> {
+        co_return replicas_.get_status().moves;
+      });
+  rpc.register_handler<MaintenanceRequest>([this](MaintenanceRequest request, rpc::CallContext context) {
+    return run_maintenance(std::move(request), std::move(context.stop));
+  });
+}
+
+ShardStatus ShardService::get_status() const {
+  ShardStatus status{.node_used_bytes = storage_.get_budget().get_used_bytes(),
+                     .space = storage_.get_ledger().get_space_usage(),
+                     .storage = storage_.get_statistics(),
+                     .uploads = backup_.get_statistics()};
+  ReplicaCounts& counts = status.counts;
+  for (const auto& replica : storage_.list_replicas()) {
+    ++counts.replica_count;
+    counts.live_bytes += replica->get_live_bytes();
+    counts.pending_major_compaction_count += replica->is_major_compaction_pending() ? 1 : 0;
+  }
+  const replica::ReplicaStatus replica_status = replicas_.get_status();
+  counts.incoming_move_count = replica_status.incoming_move_count;
+  counts.outgoing_move_count = std::ranges::count_if(replica_status.moves, [](const replica::MoveReport& move) {
+    return move.stage != replica::MoveStage::done && move.stage != replica::MoveStage::aborted;
+  });
+  counts.pending_cleanup_count = replica_status.pending_cleanup_count;
+  counts.running_compaction_count = status.storage.running_compaction_count;
+  return status;
+}
+
+Task<Result<std::uint64_t>> ShardService::run_maintenance(MaintenanceRequest request, std::stop_token stop) {
+  auto selected = storage_.list_replicas();
+  std::erase_if(selected, [&](const auto& replica) {
+    return !std::ranges::contains(request.tables, replica->get_descriptor().table);
+  });
+  switch (request.operation) {
+    case Maintenance::flush:
+      CO_RETURN_IF_ERROR(
+          co_await for_each_concurrently(selected, flush_concurrency, [&](const auto& replica) -> Task<Result<>> {
+            Result<> result = co_await replica->flush(stop);
+            // The replica has left or split since it was listed.
+            co_return !result && result.error().code == ErrorCode::closed ? Result<>() : result;
+          }));
+      break;
+    case Maintenance::request_major_compaction:
+      for (const auto& replica : selected) {
+        replica->request_major_compaction();
+      }
+      break;
+    case Maintenance::count_pending_major_compactions:
+      std::erase_if(selected, [](const auto& replica) { return !replica->is_major_compaction_pending(); });
+      break;
+  }
+  co_return selected.size();
+}
+
+}  // namespace tabletdb::admin

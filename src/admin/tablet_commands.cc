@@ -1,0 +1,136 @@
+// Commands on single tablets.
+#include "admin/command.h"
+#include "admin/json_conversion.h"
+#include "coordinator/range_repair.h"
+#include "topology/placement.h"
+
+namespace tabletdb::admin {
+
+namespace {
+
+struct ReplicaDescription {
+  std::string node;
+  ShardIndex shard = 0;
+  IncarnationId incarnation;
+};
+
+struct TabletDescription {
+  std::string table;
+  TabletRange range;
+  topology::RecordVersion version = 0;
+  bool is_splitting = false;
+  std::optional<ReplicaDescription> destination;
+  std::vector<ReplicaDescription> replicas;
+};
+
+TabletDescription describe_tablet(const topology::Topology& topology, const topology::TabletRecord& tablet) {
+  const auto describe_replica = [&](const topology::ReplicaLocation& replica) {
+    return ReplicaDescription{get_node_name(topology, replica.node), replica.shard, replica.incarnation};
+  };
+  return {get_table_name(topology, tablet.table),
+          tablet.range,
+          tablet.version,
+          tablet.is_splitting,
+          tablet.move.transform([&](const topology::Move& move) { return describe_replica(move.destination); }),
+          tablet.replicas | std::views::transform(describe_replica) | std::ranges::to<std::vector>()};
+}
+
+struct TabletKey {
+  TableId table;
+  TabletRange range;
+};
+
+// From the arguments "target" and "range".
+Task<Result<TabletKey>> parse_tablet_key(const Command& command) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await command.get_target_tables());
+  CO_ASSIGN_OR_RETURN(const std::string target, command.get_string("target"));
+  if (tables.size() != 1 || !target.contains('.')) {
+    co_return make_error(ErrorCode::invalid_argument, "'{}' is not of the form KEYSPACE.TABLE", target);
+  }
+  CO_ASSIGN_OR_RETURN(const std::string text, command.get_string("range"));
+  TabletRange range;
+  const char* end = text.data() + text.size();
+  if (const char* separator = std::from_chars(text.data(), end, range.depth).ptr; separator != end) {
+    std::from_chars(separator + 1, end, range.index);
+  }
+  if (format_as(range) != text || range.depth > TabletRange::max_depth || range.index >> range.depth != 0) {
+    co_return make_error(ErrorCode::invalid_argument, "range '{}' is not DEPTH-INDEX with INDEX < 2^DEPTH", text);
+  }
+  co_return TabletKey{tables.front()->schema.id, range};
+}
+
+// Replaces the current record of the tablet by `update(record)`, and returns the replacement.
+Task<Result<topology::TabletRecord>> update_tablet(
+    const Command& command, std::function<Result<topology::TabletRecord>(topology::TabletRecord)> update) {
+  topology::Catalog& catalog = command.context.catalog;
+  CO_ASSIGN_OR_RETURN(const TabletKey key, co_await parse_tablet_key(command));
+  CO_RETURN_IF_ERROR(co_await catalog.refresh_tablets(key.table, key.range, command.stop));
+  const auto tablet = command.get_topology()->find_tablet(key.table, key.range.get_first_token());
+  if (!tablet || tablet->range != key.range) {
+    co_return make_error(ErrorCode::not_found, "the table has no tablet {}; see `tabletdb tablet list`", key.range);
+  }
+  CO_ASSIGN_OR_RETURN(topology::TabletRecord replacement, update(*tablet));
+  std::vector<topology::TabletChange> changes{{*tablet, {replacement}}};
+  CO_RETURN_IF_ERROR(co_await catalog.change_tablets(std::move(changes), command.stop));
+  co_return replacement;
+}
+
+}  // namespace
+
+CommandResult list_tablets(const Command& command) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await command.get_target_tables());
+  const auto topology = command.get_topology();
+  json::array tablets;
+  for (const auto& table : tables) {
+    for (const auto& tablet : topology->list_tablets(table->schema.id)) {
+      tablets.push_back(to_json(describe_tablet(*topology, *tablet)));
+      co_await maybe_yield();
+    }
+  }
+  json::object listing;
+  listing["tablets"] = std::move(tablets);
+  co_return listing;
+}
+
+CommandResult move_tablet(const Command& command) {
+  const auto add_move = [&](topology::TabletRecord tablet) -> Result<topology::TabletRecord> {
+    ASSIGN_OR_RETURN(const auto source, command.get_node("from"));
+    ASSIGN_OR_RETURN(const auto destination, command.get_node("to"));
+    ASSIGN_OR_RETURN(const auto shard, command.get_number("shard"));
+    const auto slot = static_cast<std::size_t>(
+        std::ranges::find(tablet.replicas, source.id, &topology::ReplicaLocation::node) - tablet.replicas.begin());
+    if (slot == tablet.replicas.size()) {
+      return make_error(ErrorCode::invalid_argument, "node {} has no replica of tablet {}", source.name, tablet.range);
+    }
+    return topology::add_move(*command.get_topology(), std::move(tablet), slot, destination.id,
+                              std::min<std::uint64_t>(shard.value_or(0), UINT16_MAX), command.context.runtime.random);
+  };
+  CO_ASSIGN_OR_RETURN(const auto tablet, co_await update_tablet(command, add_move));
+  json::object result;
+  result["id"] = to_json(tablet.move->id);
+  co_return result;
+}
+
+CommandResult split_tablet(const Command& command) {
+  const auto add_split = [](topology::TabletRecord tablet) -> Result<topology::TabletRecord> {
+    if (tablet.range.depth == TabletRange::max_depth) {
+      return make_error(ErrorCode::invalid_argument, "tablet {} has the maximum depth", tablet.range);
+    }
+    tablet.is_splitting = true;
+    return tablet;
+  };
+  CO_RETURN_IF_ERROR(co_await update_tablet(command, add_split));
+  co_return json::object();
+}
+
+CommandResult repair_tablet(const Command& command) {
+  CO_ASSIGN_OR_RETURN(const TabletKey key, co_await parse_tablet_key(command));
+  CO_ASSIGN_OR_RETURN(const std::uint64_t partition_count,
+                      co_await coordinator::repair_range(command.context.coordinator, command.context.catalog,
+                                                         key.table, key.range, command.stop));
+  json::object result;
+  result["repaired_partition_count"] = partition_count;
+  co_return result;
+}
+
+}  // namespace tabletdb::admin

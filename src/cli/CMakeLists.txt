@@ -1,0 +1,14 @@
+add_module(cli tabletdb_server tabletdb_bench CLI11::CLI11 CURL::libcurl yaml-cpp::yaml-cpp)
+
+add_executable(tabletdb main.cc)
+target_compile_definitions(tabletdb PRIVATE TABLETDB_VERSION="${PROJECT_VERSION}")
+if(NOT TABLETDB_SANITIZERS)
+  # First in link order, so that its malloc replaces that of libc.
+  target_link_libraries(tabletdb PRIVATE -Wl,--no-as-needed PkgConfig::mimalloc)
+endif()
+target_link_libraries(tabletdb PRIVATE tabletdb_cli)
+
+# `tabletdb cluster` runs the etcd that is in the directory of the binary.
+find_program(ETCD_PROGRAM etcd REQUIRED)
+file(MAKE_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+file(CREATE_LINK ${ETCD_PROGRAM} ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/etcd SYMBOLIC)

@@ -1,0 +1,279 @@
+// `tabletdb cluster`: etcd and several nodes as processes of this machine.
+#include <csignal>
+#include <fstream>
+#include <random>
+#include <ranges>
+#include <thread>
+
+#include <boost/scope/defer.hpp>
+
+#include "base/time.h"
+#include "cli/admin_client.h"
+#include "cli/cluster_file.h"
+#include "cli/commands.h"
+#include "cli/process.h"
+#include "cli/text_output.h"
+#include "server/node_options.h"
+
+namespace tabletdb::cli {
+
+namespace {
+
+namespace filesystem = std::filesystem;
+
+constexpr std::size_t max_node_count = 250;
+constexpr auto start_timeout = 120s;
+
+struct ClusterArguments {
+  std::string directory;
+  std::size_t node_count = 0;
+  std::size_t rack_count = 1;
+  std::uint16_t cql_port = server::NodeOptions().cql_port;
+  // `cluster add` copies the settings that are not given from the first node.
+  std::optional<std::size_t> shard_count;
+  std::optional<std::uint64_t> disk_capacity_bytes;
+  std::optional<std::uint64_t> shard_memory_bytes;
+  std::vector<std::string> node_names;
+};
+
+filesystem::path get_binary_path() { return filesystem::read_symlink("/proc/self/exe"); }
+
+std::string read_last_line(const filesystem::path& path) {
+  std::ifstream input(path);
+  std::string last_line;
+  for (std::string line; std::getline(input, line);) {
+    last_line = line;
+  }
+  return last_line;
+}
+
+class LocalCluster {
+ public:
+  LocalCluster(filesystem::path directory, ClusterFile file)
+      : directory_(std::move(directory)), file_(std::move(file)) {}
+
+  [[nodiscard]] const ClusterFile& get_file() const { return file_; }
+
+  // Returns the names of the new nodes.
+  Result<std::vector<std::string>> define_nodes(const ClusterArguments& arguments) {
+    if (file_.nodes.size() + arguments.node_count > max_node_count) {
+      return make_error(ErrorCode::invalid_argument, "a local cluster has at most {} nodes", max_node_count);
+    }
+    const server::NodeOptions defaults;
+    LocalNode node = file_.nodes.empty() ? LocalNode{.cql_port = arguments.cql_port,
+                                                     .admin_port = defaults.admin_port,
+                                                     .shard_count = 2,
+                                                     .disk_capacity_bytes = 512 * mebibyte,
+                                                     .shard_memory_bytes = defaults.shard_memory_bytes}
+                                         : file_.nodes.front();
+    node.pid = 0;
+    node.shard_count = arguments.shard_count.value_or(node.shard_count);
+    node.disk_capacity_bytes = arguments.disk_capacity_bytes.value_or(node.disk_capacity_bytes);
+    node.shard_memory_bytes = arguments.shard_memory_bytes.value_or(node.shard_memory_bytes);
+    std::vector<std::string> names;
+    while (names.size() < arguments.node_count) {
+      const std::size_t index = file_.nodes.size();
+      node.name = fmt::format("node{}", index + 1);
+      node.host = fmt::format("{}{}", file_.address_prefix, index + 1);
+      node.rack = fmt::format("rack{}", (index % file_.rack_count) + 1);
+      node.data_directory = directory_ / node.name;
+      file_.nodes.push_back(node);
+      names.push_back(node.name);
+    }
+    return names;
+  }
+
+  // Starts etcd and the named nodes, or all, unless they are running.
+  Result<> start(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      if (!std::ranges::contains(file_.nodes, name, &LocalNode::name)) {
+        return make_error(ErrorCode::not_found, "{} has no node named '{}'", directory_.string(), name);
+      }
+    }
+    LocalEtcd& etcd = file_.etcd;
+    RETURN_IF_ERROR(start_process("etcd", etcd.pid, etcd.data_directory, get_etcd_arguments()));
+    RETURN_IF_ERROR(wait_until_serving("etcd", etcd.pid, etcd.data_directory, etcd.url));
+    auto nodes = file_.nodes | std::views::filter([&](const LocalNode& node) {
+                   return names.empty() || std::ranges::contains(names, node.name);
+                 });
+    for (LocalNode& node : nodes) {
+      RETURN_IF_ERROR(start_process(node.name, node.pid, node.data_directory, get_node_arguments(node)));
+    }
+    for (const LocalNode& node : nodes) {
+      RETURN_IF_ERROR(wait_until_serving(node.name, node.pid, node.data_directory, node.get_admin_url()));
+    }
+    return {};
+  }
+
+  Result<> stop() {
+    std::vector<int> pids;
+    for (const LocalNode& node : file_.nodes) {
+      if (is_daemon_running(node.pid, node.data_directory)) {
+        pids.push_back(node.pid);
+      }
+    }
+    Result<> nodes_stopped = stop_daemons(pids);
+    if (is_daemon_running(file_.etcd.pid, file_.etcd.data_directory)) {
+      RETURN_IF_ERROR(stop_daemons({file_.etcd.pid}));
+    }
+    return nodes_stopped;
+  }
+
+ private:
+  [[nodiscard]] filesystem::path get_log_file(const std::string& name) const { return directory_ / (name + ".log"); }
+
+  [[nodiscard]] std::vector<std::string> get_etcd_arguments() const {
+    const LocalEtcd& etcd = file_.etcd;
+    return {get_binary_path().replace_filename("etcd"),
+            "--data-dir",
+            etcd.data_directory,
+            "--logger=zap",
+            "--listen-client-urls=" + etcd.url,
+            "--advertise-client-urls=" + etcd.url,
+            "--listen-peer-urls=" + etcd.peer_url,
+            "--initial-advertise-peer-urls=" + etcd.peer_url,
+            "--initial-cluster=default=" + etcd.peer_url};
+  }
+
+  [[nodiscard]] std::vector<std::string> get_node_arguments(const LocalNode& node) const {
+    return {get_binary_path(),
+            "server",
+            "--data-directory",
+            node.data_directory,
+            "--etcd=" + file_.etcd.url,
+            "--cluster-name=" + file_.name,
+            "--name=" + node.name,
+            "--host=" + node.host,
+            "--rack=" + node.rack,
+            fmt::format("--cql-port={}", node.cql_port),
+            fmt::format("--admin-port={}", node.admin_port),
+            fmt::format("--shards={}", node.shard_count),
+            fmt::format("--disk-capacity={}", node.disk_capacity_bytes),
+            fmt::format("--shard-memory={}", node.shard_memory_bytes)};
+  }
+
+  Result<> start_process(const std::string& name, int& pid, const std::string& data_directory,
+                         std::vector<std::string> arguments) {
+    if (is_daemon_running(pid, data_directory)) {
+      return {};
+    }
+    // A signal must not end this command before `cluster down` can find the new process.
+    sigset_t all_signals;
+    sigset_t previous_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+    const boost::scope::defer_guard restore([&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); });
+    ASSIGN_OR_RETURN(pid, start_daemon(std::move(arguments), get_log_file(name)));
+    return save_cluster_file(directory_, file_);
+  }
+
+  [[nodiscard]] Result<> wait_until_serving(const std::string& name, int pid, const std::string& data_directory,
+                                            const std::string& url) const {
+    const auto deadline = std::chrono::steady_clock::now() + start_timeout;
+    while (!is_http_server_up(url)) {
+      std::this_thread::sleep_for(20ms);
+      const bool is_running = is_daemon_running(pid, data_directory);
+      if (!is_running || std::chrono::steady_clock::now() > deadline) {
+        return make_error(ErrorCode::unavailable, "{} {}; {} ends with: {}", name,
+                          is_running ? "did not start in time" : "has exited", get_log_file(name).string(),
+                          read_last_line(get_log_file(name)));
+      }
+    }
+    return {};
+  }
+
+  filesystem::path directory_;
+  ClusterFile file_;
+};
+
+ClusterFile create_cluster_file(const filesystem::path& directory, const ClusterArguments& arguments) {
+  std::random_device random;
+  const std::string prefix = fmt::format("127.{}.{}.", 1 + (random() % 254), random() % 256);
+  // If another cluster has drawn the same prefix, the unique name makes the nodes refuse its etcd. The ports
+  // are not etcd's default ones, which another etcd may have bound on all addresses.
+  return {.name = fmt::format("local-{:08x}", random()),
+          .address_prefix = prefix,
+          .rack_count = arguments.rack_count,
+          .etcd = {.url = fmt::format("http://{}254:9179", prefix),
+                   .peer_url = fmt::format("http://{}254:9178", prefix),
+                   .data_directory = directory / "etcd"}};
+}
+
+Result<json::object> create_cluster(const ClusterArguments& arguments) {
+  filesystem::create_directories(arguments.directory);
+  const filesystem::path directory = filesystem::canonical(arguments.directory);
+  ASSIGN_OR_RETURN(const auto lock, lock_directory(directory, start_timeout));
+  if (filesystem::exists(directory / ClusterFile::file_name)) {
+    return make_error(ErrorCode::already_exists, "{} already holds a cluster; `tabletdb cluster start` starts it",
+                      directory.string());
+  }
+  LocalCluster cluster(directory, create_cluster_file(directory, arguments));
+  ASSIGN_OR_RETURN(const auto names, cluster.define_nodes(arguments));
+  if (Result<> started = cluster.start(names); !started) {
+    std::ignore = cluster.stop();
+    return std::unexpected(std::move(started).error());
+  }
+  return to_json_object(cluster.get_file());
+}
+
+Result<json::object> change_cluster(const ClusterArguments& arguments,
+                                    const std::function<Result<>(LocalCluster&)>& change) {
+  ASSIGN_OR_RETURN(const auto lock, lock_directory(arguments.directory, start_timeout));
+  ASSIGN_OR_RETURN(ClusterFile file, load_cluster_file(arguments.directory));
+  LocalCluster cluster(filesystem::canonical(arguments.directory), std::move(file));
+  RETURN_IF_ERROR(change(cluster));
+  return to_json_object(cluster.get_file());
+}
+
+std::string format_cluster(const json::object& cluster) {
+  return format_table(cluster.at("nodes"), {"name", "pid", "host", "cql_port", "admin_port", "data_directory"});
+}
+
+void add_node_options(CLI::App& command, ClusterArguments& arguments) {
+  command.add_option("--nodes", arguments.node_count, "Number of nodes to start")
+      ->required()
+      ->check(CLI::Range(1UZ, max_node_count));
+  command.add_option("--shards", arguments.shard_count, "Event loops of each node [2]")->check(CLI::Range(1, 256));
+  accept_size(command.add_option("--disk-capacity", arguments.disk_capacity_bytes, "Of each node [512MiB]"));
+  accept_size(command.add_option("--shard-memory", arguments.shard_memory_bytes, "Of each shard [512MiB]"));
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app, Invocation& invocation) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  CLI::App& cluster = *app.add_subcommand("cluster", "Run a cluster on this machine")->require_subcommand(1);
+  const auto add_command = [&](const std::string& name, const std::string& description) -> CLI::App& {
+    CLI::App& command = *cluster.add_subcommand(name, description);
+    command.add_option("--directory", arguments->directory, "Holds the data and the logs")->required();
+    return command;
+  };
+
+  CLI::App& up = add_command("up", "Create a cluster and start it");
+  add_node_options(up, *arguments);
+  up.add_option("--racks", arguments->rack_count, "Number of racks [1]")->check(CLI::Range(1UZ, max_node_count));
+  up.add_option("--cql-port", arguments->cql_port, "Of every node [9042]");
+  up.callback([&invocation, arguments] { invocation.finish(create_cluster(*arguments), format_cluster); });
+
+  CLI::App& add = add_command("add", "Add nodes, by default with the settings of the first");
+  add_node_options(add, *arguments);
+  add.callback([&invocation, arguments] {
+    const auto add_nodes = [&](LocalCluster& local) {
+      return local.define_nodes(*arguments).and_then([&](const auto& names) { return local.start(names); });
+    };
+    invocation.finish(change_cluster(*arguments, add_nodes), format_cluster);
+  });
+
+  CLI::App& start = add_command("start", "Start etcd and nodes that are not running");
+  start.add_option("node", arguments->node_names, "Names of nodes [all]");
+  start.callback([&invocation, arguments] {
+    const auto start_nodes = [&](LocalCluster& local) { return local.start(arguments->node_names); };
+    invocation.finish(change_cluster(*arguments, start_nodes), format_cluster);
+  });
+
+  add_command("down", "Stop every process and keep the data").callback([&invocation, arguments] {
+    invocation.finish(change_cluster(*arguments, &LocalCluster::stop));
+  });
+}
+
+}  // namespace tabletdb::cli

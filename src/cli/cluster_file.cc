@@ -1,0 +1,45 @@
+#include "cli/cluster_file.h"
+
+#include <fstream>
+
+#include <boost/describe/class.hpp>
+#include <boost/json.hpp>
+
+namespace tabletdb::cli {
+
+BOOST_DESCRIBE_STRUCT(LocalEtcd, (), (pid, url, peer_url, data_directory))
+BOOST_DESCRIBE_STRUCT(LocalNode, (),
+                      (name, pid, host, cql_port, admin_port, data_directory, rack, shard_count,
+                       disk_capacity_bytes, shard_memory_bytes))
+BOOST_DESCRIBE_STRUCT(ClusterFile, (), (format_version, name, address_prefix, rack_count, etcd, nodes))
+
+Result<ClusterFile> load_cluster_file(const std::filesystem::path& directory) {
+  const std::string path = directory / ClusterFile::file_name;
+  std::ifstream input(path);
+  if (!input) {
+    return make_error(ErrorCode::not_found, "cannot read {}; `tabletdb cluster up` creates it", path);
+  }
+  boost::system::error_code error;
+  auto cluster = boost::json::try_value_to<ClusterFile>(boost::json::parse(input, error));
+  if (!cluster) {
+    return make_error(ErrorCode::corruption, "{} is malformed: {}", path, (error ? error : cluster.error()).message());
+  }
+  if (cluster->format_version != ClusterFile::current_format_version) {
+    return make_error(ErrorCode::unsupported, "{} has format version {}, but this release reads version {}", path,
+                      cluster->format_version, ClusterFile::current_format_version);
+  }
+  return *std::move(cluster);
+}
+
+Result<> save_cluster_file(const std::filesystem::path& directory, const ClusterFile& cluster) {
+  const std::string path = directory / ClusterFile::file_name;
+  if (std::ofstream output(path + ".tmp"); !(output << to_json_object(cluster) << '\n' << std::flush)) {
+    return make_error(ErrorCode::io, "cannot write {}.tmp", path);
+  }
+  std::filesystem::rename(path + ".tmp", path);
+  return {};
+}
+
+boost::json::object to_json_object(const ClusterFile& cluster) { return boost::json::value_from(cluster).as_object(); }
+
+}  // namespace tabletdb::cli

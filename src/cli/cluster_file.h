@@ -1,0 +1,52 @@
+// cluster.json: the processes of a cluster on this machine.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include <boost/json/value.hpp>
+
+#include "base/result.h"
+
+namespace tabletdb::cli {
+
+struct LocalEtcd {
+  int pid = 0;
+  std::string url;
+  std::string peer_url;
+  std::string data_directory;
+};
+
+struct LocalNode {
+  std::string name;
+  int pid = 0;
+  std::string host;
+  std::uint16_t cql_port = 0;
+  std::uint16_t admin_port = 0;
+  std::string data_directory;
+  std::string rack;
+  std::size_t shard_count = 0;
+  std::uint64_t disk_capacity_bytes = 0;
+  std::uint64_t shard_memory_bytes = 0;
+
+  [[nodiscard]] std::string get_admin_url() const { return fmt::format("http://{}:{}", host, admin_port); }
+};
+
+struct ClusterFile {
+  static constexpr int current_format_version = 1;
+  static constexpr std::string_view file_name = "cluster.json";
+
+  int format_version = current_format_version;
+  std::string name;
+  std::string address_prefix;  // "127.x.y."
+  std::size_t rack_count = 1;
+  LocalEtcd etcd;
+  std::vector<LocalNode> nodes;
+};
+
+Result<ClusterFile> load_cluster_file(const std::filesystem::path& directory);
+Result<> save_cluster_file(const std::filesystem::path& directory, const ClusterFile& cluster);
+[[nodiscard]] boost::json::object to_json_object(const ClusterFile& cluster);
+
+}  // namespace tabletdb::cli

@@ -1,0 +1,39 @@
+#include "cli/invocation.h"
+
+#include <boost/json/serialize.hpp>
+#include <unistd.h>
+
+namespace tabletdb::cli {
+
+namespace {
+
+bool is_terminal() { return isatty(STDERR_FILENO) != 0; }
+
+constexpr std::string_view erase_line = "\r\033[K";
+
+}  // namespace
+
+void Invocation::finish(const Result<json::object>& result, const TextFormatter& format_text) {
+  if (!last_progress.empty() && is_terminal()) {
+    fmt::print(stderr, erase_line);
+  }
+  if (!result) {
+    exit_code = failure_exit_code;
+    fmt::print(stderr, "tabletdb: {}\n", result.error());
+  }
+  if (is_json) {
+    fmt::print("{}\n", json::serialize(result ? *result : json::object{{"error", result.error().message}}));
+  } else if (result && format_text) {
+    fmt::print("{}\n", format_text(*result));
+  }
+}
+
+void Invocation::report_progress(const std::string& line) {
+  if (is_json || line == last_progress) {
+    return;
+  }
+  last_progress = line;
+  fmt::print(stderr, "{}{}{}", is_terminal() ? erase_line : "", line, is_terminal() ? "" : "\n");
+}
+
+}  // namespace tabletdb::cli

@@ -1,0 +1,127 @@
+#include "cli/long_operations.h"
+
+#include <mutex>
+#include <thread>
+
+#include "base/time.h"
+#include "cli/text_output.h"
+
+namespace tabletdb::cli {
+
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr auto poll_interval = 100ms;
+constexpr auto max_outage = 60s;
+constexpr std::size_t repair_concurrency = 16;
+
+// For a call that changes nothing: outlasts the restart of a node, or a leader election in etcd.
+Result<json::object> poll_command(Operation& operation, std::string_view command) {
+  const auto deadline = steady_clock::now() + max_outage;
+  while (true) {
+    std::this_thread::sleep_for(poll_interval);
+    Result<json::object> result = operation.client.call(command, operation.arguments);
+    if (result || steady_clock::now() > deadline) {
+      return result;
+    }
+    operation.invocation.report_progress("retrying after: " + result.error().message);
+  }
+}
+
+Result<json::object> find_job(const json::object& jobs, const json::value& id) {
+  for (const auto& [kind, list] : jobs) {
+    for (const json::value& job : list.as_array()) {
+      if (job.at("id") == id) {
+        return job.as_object();
+      }
+    }
+  }
+  return make_error(ErrorCode::not_found, "no backup or restore has the id {}", std::string_view(id.as_string()));
+}
+
+}  // namespace
+
+Result<json::object> wait_until_settled(Operation& operation) {
+  const json::value* timeout = operation.arguments.if_contains("timeout");
+  const auto start_time = steady_clock::now();
+  Result<json::object> settlement = operation.client.call("settlement");
+  while (settlement && !settlement->at("is_settled").as_bool()) {
+    const std::string_view work = settlement->at("waiting_for").as_string();
+    if (timeout != nullptr && steady_clock::now() - start_time > std::chrono::duration<double>(timeout->as_uint64())) {
+      return make_error(ErrorCode::timeout, "timed out after {} s, waiting for {}", timeout->as_uint64(), work);
+    }
+    operation.invocation.report_progress(fmt::format("waiting for {}", work));
+    settlement = poll_command(operation, "settlement");
+  }
+  return settlement;
+}
+
+Result<json::object> run_major_compaction(Operation& operation) {
+  ASSIGN_OR_RETURN(json::object started, operation.client.call("compact/start", operation.arguments));
+  while (!operation.is_detached) {
+    ASSIGN_OR_RETURN(const json::object pending, poll_command(operation, "compact/status"));
+    const auto pending_count = pending.at("replica_count").to_number<std::uint64_t>();
+    if (pending_count == 0) {
+      break;
+    }
+    operation.invocation.report_progress(fmt::format("{} replicas left to compact", pending_count));
+  }
+  return started;
+}
+
+Result<json::object> run_repair(Operation& operation) {
+  ASSIGN_OR_RETURN(const json::object listing, operation.client.call("tablet/list", operation.arguments));
+  const json::array& tablets = listing.at("tablets").as_array();
+  std::mutex mutex;
+  std::size_t next_index = 0;
+  std::size_t finished_count = 0;
+  Result<std::uint64_t> partition_count = 0;
+  const auto repair_tablets = [&](AdminClient client) {
+    for (std::unique_lock lock(mutex); partition_count && next_index < tablets.size();) {
+      const json::value& tablet = tablets[next_index++];
+      lock.unlock();
+      const auto result = client.call("tablet/repair", {{"target", tablet.at("table")}, {"range", tablet.at("range")}});
+      lock.lock();
+      if (!result) {
+        partition_count = std::unexpected(result.error());
+      } else if (partition_count) {
+        *partition_count += result->at("repaired_partition_count").to_number<std::uint64_t>();
+        operation.invocation.report_progress(fmt::format("repaired {}% of the tablets", 100 * ++finished_count / tablets.size()));
+      }
+    }
+  };
+  {
+    std::vector<std::jthread> workers;
+    while (workers.size() < repair_concurrency) {
+      workers.emplace_back(repair_tablets, operation.client);
+    }
+  }
+  RETURN_IF_ERROR(partition_count);
+  return json::object{{"tablet_count", tablets.size()}, {"repaired_partition_count", *partition_count}};
+}
+
+Result<json::object> run_job(Operation& operation, std::string_view command) {
+  ASSIGN_OR_RETURN(json::object job, operation.client.call(command, operation.arguments));
+  while (!operation.is_detached && job.at("state") != "complete" && job.at("state") != "failed") {
+    operation.invocation.report_progress(
+        fmt::format("{} {} of {} {}", std::string_view(job.at("state").as_string()),
+                    format_bytes(job.at("transferred_bytes").to_number<std::uint64_t>()),
+                    format_bytes(job.at("total_bytes").to_number<std::uint64_t>()),
+                    std::string_view(job.at("message").as_string())));
+    ASSIGN_OR_RETURN(const json::object jobs, poll_command(operation, "backup/status"));
+    ASSIGN_OR_RETURN(job, find_job(jobs, job.at("id")));
+  }
+  if (job.at("state") == "failed") {
+    return make_error(ErrorCode::internal, "{}", std::string_view(job.at("message").as_string()));
+  }
+  return job;
+}
+
+Result<json::object> get_job_status(Operation& operation) {
+  ASSIGN_OR_RETURN(json::object jobs, operation.client.call("backup/status"));
+  const json::value* id = operation.arguments.if_contains("id");
+  return id != nullptr ? find_job(jobs, *id) : jobs;
+}
+
+}  // namespace tabletdb::cli

@@ -1,0 +1,24 @@
+// Operator commands that take several admin calls, and report progress meanwhile.
+#pragma once
+
+#include "cli/admin_client.h"
+#include "cli/invocation.h"
+
+namespace tabletdb::cli {
+
+struct Operation {
+  Invocation& invocation;
+  AdminClient client;
+  json::object arguments;
+  bool is_detached = false;
+};
+
+Result<json::object> wait_until_settled(Operation& operation);
+Result<json::object> run_major_compaction(Operation& operation);
+Result<json::object> run_repair(Operation& operation);
+// Starts a backup or a restore with `command` and follows it to its end.
+Result<json::object> run_job(Operation& operation, std::string_view command);
+// The job with the argument "id", or all jobs.
+Result<json::object> get_job_status(Operation& operation);
+
+}  // namespace tabletdb::cli

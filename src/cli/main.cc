@@ -1,0 +1,26 @@
+#include <exception>
+
+#include "bench/bench_command.h"
+#include "cli/commands.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace tabletdb;
+  cli::Invocation invocation;
+  CLI::App app("A sharded, replicated LSM store that Cassandra drivers talk to", "tabletdb");
+  app.require_subcommand(1)->fallthrough();
+  app.set_version_flag("--version", TABLETDB_VERSION);
+  app.add_flag("--json", invocation.is_json, "Print JSON");
+  cli::add_server_command(app, invocation);
+  cli::add_cluster_commands(app, invocation);
+  cli::add_operator_commands(app, invocation);
+  bench::add_bench_command(app, invocation.is_json, invocation.exit_code);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : cli::usage_exit_code;
+  } catch (const std::exception& error) {
+    // std::filesystem and Boost.JSON report errors as exceptions.
+    invocation.finish(make_error(ErrorCode::internal, "{}", error.what()));
+  }
+  return invocation.exit_code;
+}

@@ -1,0 +1,200 @@
+// `tabletdb server`: one node on the real runtime, until a signal stops it.
+#include <array>
+#include <csignal>
+#include <cstdlib>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <execinfo.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+#include <yaml-cpp/yaml.h>
+
+#include "cli/commands.h"
+#include "cli/process.h"
+#include "runtime/real_machine.h"
+#include "server/node.h"
+#include "topology/etcd_store.h"
+
+namespace tabletdb::cli {
+
+namespace {
+
+// The lock of a process that was just killed lasts until the kernel has ended its I/O.
+constexpr auto directory_lock_timeout = 3s;
+
+struct ServerArguments {
+  std::string config_file;
+  std::vector<std::string> etcd_urls;
+  server::NodeOptions node;
+  RealMachineOptions machine;
+  LogLevel log_level = LogLevel::info;
+};
+
+std::size_t count_available_cpus() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+}
+
+// Sets the options that the command line did not set.
+Result<> apply_config_file(CLI::App& command, const std::string& path) {
+  int line = 1;
+  std::string key;
+  try {
+    const YAML::Node config = YAML::LoadFile(path);
+    if (!config.IsMap() && !config.IsNull()) {
+      return make_error(ErrorCode::invalid_argument, "{}: expected lines of the form `key: value`", path);
+    }
+    std::set<std::string> flags;
+    for (const auto& entry : config) {
+      line = entry.first.Mark().line + 1;
+      key = entry.first.as<std::string>();
+      const std::string flag = "--" + boost::replace_all_copy(boost::to_lower_copy(key), "_", "-");
+      CLI::Option* option = command.get_option_no_throw(flag);
+      if (option == nullptr || !option->get_configurable() || !flags.insert(flag).second) {
+        return make_error(ErrorCode::invalid_argument, "{}:{}: unknown or repeated key '{}'", path, line, key);
+      }
+      if (entry.second.IsNull() || entry.second.IsMap()) {
+        return make_error(ErrorCode::invalid_argument, "{}:{}: key '{}' needs a value or a list", path, line, key);
+      }
+      if (option->empty()) {
+        option->add_result(entry.second.IsSequence() ? entry.second.as<std::vector<std::string>>()
+                                                     : std::vector{entry.second.as<std::string>()});
+        option->run_callback();
+      }
+    }
+  } catch (const YAML::Exception& error) {
+    return make_error(ErrorCode::invalid_argument, "{}: {}", path, error.what());
+  } catch (const CLI::Error& error) {
+    return make_error(ErrorCode::invalid_argument, "{}:{}: key '{}': {}", path, line, key, error.what());
+  }
+  return {};
+}
+
+std::optional<AwsCredentials> read_s3_credentials() {
+  const char* key_id = std::getenv("AWS_ACCESS_KEY_ID");
+  const char* secret = std::getenv("AWS_SECRET_ACCESS_KEY");
+  const char* region = std::getenv("AWS_REGION");
+  if (key_id == nullptr || secret == nullptr) {
+    return std::nullopt;
+  }
+  return AwsCredentials{region != nullptr ? region : "us-east-1", key_id, secret};
+}
+
+[[maybe_unused]] void report_fatal_signal(int signal) {
+  constexpr std::string_view message = "tabletdb: fatal signal; backtrace:\n";
+  std::ignore = write(STDERR_FILENO, message.data(), message.size());
+  std::array<void*, 64> frames{};
+  backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
+  std::signal(signal, SIG_DFL);
+  raise(signal);
+}
+
+// Returns the signals that stop the node, which are blocked in this thread and in those that it starts.
+sigset_t prepare_process() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptors);
+  std::signal(SIGPIPE, SIG_IGN);
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+  for (const int signal : {SIGSEGV, SIGABRT, SIGBUS, SIGILL, SIGFPE}) {
+    std::signal(signal, report_fatal_signal);
+  }
+#endif
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  return stop_signals;
+}
+
+server::NodeEnvironment create_environment(RealMachine& machine, const std::vector<std::string>& etcd_urls) {
+  HttpClient* http_client = &machine.get_http_client();
+  return {
+      .runtimes = machine.get_runtimes(),
+      .connect_metadata_store =
+          [=](Runtime& runtime) { return topology::create_etcd_store(runtime, *http_client, etcd_urls); },
+      .get_store_access =
+          [http_client, credentials = read_s3_credentials()](Runtime& runtime) {
+            return backup::StoreAccess{http_client, credentials, &runtime.file_system};
+          },
+  };
+}
+
+Result<json::object> run_server(ServerArguments arguments) {
+  if (arguments.etcd_urls.empty() || arguments.node.data_directory.empty()) {
+    return make_error(ErrorCode::invalid_argument, "the settings etcd and data-directory are required");
+  }
+  if (arguments.node.host == "0.0.0.0" || arguments.node.host == "::") {
+    return make_error(ErrorCode::invalid_argument, "host is {}, but must be an address that other nodes can call",
+                      arguments.node.host);
+  }
+  std::filesystem::create_directories(arguments.node.data_directory);
+  arguments.node.data_directory = std::filesystem::canonical(arguments.node.data_directory);
+  ASSIGN_OR_RETURN(const auto lock, lock_directory(arguments.node.data_directory, directory_lock_timeout));
+  const sigset_t stop_signals = prepare_process();
+  const Logger logger = Logger::create_asynchronous(arguments.log_level);
+  ASSIGN_OR_RETURN(const auto machine, RealMachine::create(arguments.machine, logger));
+  server::Node node(create_environment(*machine, arguments.etcd_urls), arguments.node);
+
+  Result<> outcome;
+  TaskGroup starter(machine->get_runtimes().front()->executor);
+  machine->run_blocking(0, [&]() -> Task<> {
+    starter.spawn([&]() -> Task<> {
+      const std::stop_token stop = starter.get_stop_token();
+      if (Result<> started = co_await node.start(stop); !started && !stop.stop_requested()) {
+        outcome = std::move(started);
+        kill(getpid(), SIGTERM);
+      }
+    });
+    co_return;
+  });
+  int signal = 0;
+  sigwait(&stop_signals, &signal);
+  machine->run_blocking(0, [&]() -> Task<> {
+    co_await starter.close();
+    co_await node.close();
+  });
+  RETURN_IF_ERROR(outcome);
+  logger.info("the node has stopped");
+  return json::object{{"id", node.get_id().to_string()}};
+}
+
+}  // namespace
+
+void add_server_command(CLI::App& app, Invocation& invocation) {
+  const auto arguments = std::make_shared<ServerArguments>();
+  arguments->machine.shard_count = count_available_cpus();
+  server::NodeOptions& node = arguments->node;
+  CLI::App& command = *app.add_subcommand("server", "Run one node");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--config", arguments->config_file, "YAML file with the settings below")->configurable(false);
+  command.add_option("--etcd", arguments->etcd_urls, "Client URLs of the etcd members")->delimiter(',');
+  command.add_option("--data-directory", node.data_directory, "Holds this node's data");
+  command.add_option("--host", node.host, "IP address to listen on and to advertise");
+  command.add_option("--cql-port", node.cql_port, "Port for drivers")->check(CLI::Range(1, 65535));
+  command.add_option("--rpc-port", node.rpc_port, "Port for other nodes")->check(CLI::Range(1, 65535));
+  command.add_option("--admin-port", node.admin_port, "Port for operator commands")->check(CLI::Range(1, 65535));
+  command.add_option("--name", node.name, "Unique name of this node [the host]");
+  command.add_option("--cluster-name", node.cluster_name, "Must match the cluster in etcd");
+  command.add_option("--rack", node.rack, "Failure domain of this node");
+  command.add_option("--shards", arguments->machine.shard_count, "Event loops")->check(CLI::Range(1, 1024));
+  command.add_option("--cpus", arguments->machine.pinned_cpus, "CPU of each shard")->delimiter(',');
+  accept_size(command.add_option("--disk-capacity", node.disk_capacity_bytes, "0: the size of the file system"));
+  accept_size(command.add_option("--shard-memory", node.shard_memory_bytes, "For memtables and caches"));
+  const std::map<std::string, LogLevel> log_levels{
+      {"debug", LogLevel::debug}, {"info", LogLevel::info}, {"warning", LogLevel::warning}, {"error", LogLevel::error}};
+  command.add_option("--log-level", arguments->log_level, "debug, info, warning or error")
+      ->transform(CLI::CheckedTransformer(log_levels, CLI::ignore_case).description(""))
+      ->default_str("info");
+  command.callback([&invocation, &command, arguments] {
+    const Result<> configured =
+        arguments->config_file.empty() ? Result<>() : apply_config_file(command, arguments->config_file);
+    invocation.finish(configured.and_then([&] { return run_server(*arguments); }));
+  });
+}
+
+}  // namespace tabletdb::cli

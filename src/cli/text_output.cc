@@ -1,0 +1,138 @@
+#include "cli/text_output.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <ranges>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/json/serialize.hpp>
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+namespace tabletdb::cli {
+
+namespace {
+
+constexpr int disk_bar_width = 20;
+
+std::string format_value(std::string_view key, const json::value& value) {
+  if (value.is_null()) {
+    return "-";
+  }
+  if (value.is_string()) {
+    return std::string(value.get_string());
+  }
+  if (value.is_bool()) {
+    return value.get_bool() ? "yes" : "no";
+  }
+  if (value.is_array()) {
+    const auto format_element = [&](const json::value& element) { return format_value(key, element); };
+    return fmt::to_string(fmt::join(value.get_array() | std::views::transform(format_element), ", "));
+  }
+  if (key.ends_with("_bytes")) {
+    return format_bytes(value.to_number<std::uint64_t>());
+  }
+  if (key.ends_with("_bytes_per_second")) {
+    return value == 0 ? "unlimited" : format_bytes(value.to_number<std::uint64_t>()) + "/s";
+  }
+  if (key.ends_with("_time")) {
+    const std::chrono::seconds seconds(static_cast<std::int64_t>(value.to_number<double>()));
+    return seconds.count() == 0 ? "-" : fmt::format("{:%FT%TZ}", std::chrono::sys_seconds(seconds));
+  }
+  return json::serialize(value);
+}
+
+std::string format_heading(std::string_view key) {
+  for (const std::string_view suffix : {"_bytes", "_count"}) {
+    key.remove_suffix(key.ends_with(suffix) ? suffix.size() : 0);
+  }
+  key.remove_prefix(key.starts_with("is_") ? 3 : 0);
+  return boost::to_upper_copy(std::string(key));
+}
+
+std::string format_disk_bar(const json::value& node) {
+  if (!node.at("is_up").as_bool()) {
+    return "down";
+  }
+  const double fraction = node.at("used_bytes").to_number<double>() / node.at("capacity_bytes").to_number<double>();
+  const auto filled_width = static_cast<std::size_t>(std::lround(std::min(fraction, 1.0) * disk_bar_width));
+  return fmt::format("[{:.<{}}] {:5.1f}%", std::string(filled_width, '#'), disk_bar_width, 100 * fraction);
+}
+
+std::string format_replica(const json::value& replica) {
+  return format_value("", replica.at("node")) + "/" + format_value("", replica.at("shard"));
+}
+
+}  // namespace
+
+std::string format_bytes(std::uint64_t byte_count) {
+  constexpr std::array units{"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
+  auto size = static_cast<double>(byte_count);
+  std::size_t unit_index = 0;
+  while (size >= 1024) {
+    size /= 1024;
+    ++unit_index;
+  }
+  return fmt::format("{:.{}f} {}", size, unit_index == 0 ? 0 : 1, units.at(unit_index));
+}
+
+std::string format_table(const json::value& rows, const std::vector<std::string>& keys) {
+  std::vector<std::string> lines(rows.as_array().size() + 1);
+  for (const std::string& key : keys) {
+    const std::size_t offset = std::ranges::max(lines | std::views::transform(&std::string::size));
+    for (std::size_t index = 0; index < lines.size(); ++index) {
+      lines[index].resize(offset == 0 ? 0 : offset + 2, ' ');
+      lines[index] += index == 0 ? format_heading(key) : format_value(key, rows.at(index - 1).at(key));
+    }
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+std::string format_fields(const json::object& object) {
+  std::vector<std::string> lines;
+  for (const auto& [key, value] : object) {
+    lines.push_back(value.is_object() ? format_fields(value.get_object())
+                                      : fmt::format("{}: {}", std::string_view(key), format_value(key, value)));
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+std::string format_status(const json::object& status) {
+  json::value nodes = status.at("nodes");
+  for (json::value& node : nodes.as_array()) {
+    const std::string disk_bar = format_disk_bar(node);
+    node.as_object()["disk"] = disk_bar;
+  }
+  return fmt::format(
+      "{}\n{} tablets, {} moving, {} splitting{}",
+      format_table(nodes, {"name", "disk", "live_bytes", "replica_count", "incoming_move_count", "outgoing_move_count",
+                           "running_compaction_count"}),
+      format_value("", status.at("tablet_count")), format_value("", status.at("moving_tablet_count")),
+      format_value("", status.at("splitting_tablet_count")),
+      status.at("cluster").at("is_balancer_paused").as_bool() ? "; the balancer is paused" : "");
+}
+
+std::string format_tablets(const json::object& listing) {
+  json::value tablets = listing.at("tablets");
+  for (json::value& tablet : tablets.as_array()) {
+    for (json::value& replica : tablet.at("replicas").as_array()) {
+      replica = format_replica(replica);
+    }
+    if (json::value& destination = tablet.at("destination"); !destination.is_null()) {
+      destination = format_replica(destination);
+    }
+  }
+  return format_table(tablets, {"table", "range", "replicas", "is_splitting", "destination"});
+}
+
+std::string format_jobs(const json::object& jobs) {
+  if (!jobs.contains("backups")) {
+    return format_fields(jobs);
+  }
+  const std::vector<std::string> keys{"id", "state", "start_time", "transferred_bytes", "total_bytes", "location", "message"};
+  return fmt::format("Backups\n{}\n\nRestores\n{}", format_table(jobs.at("backups"), keys),
+                     format_table(jobs.at("restores"), keys));
+}
+
+}  // namespace tabletdb::cli

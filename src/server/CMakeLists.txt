@@ -1,0 +1,1 @@
+add_module(server tabletdb_admin tabletdb_cql)

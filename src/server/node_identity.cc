@@ -1,0 +1,58 @@
+#include "server/node_identity.h"
+
+#include <algorithm>
+
+#include <xxhash.h>
+
+#include "base/codec.h"
+
+namespace tabletdb::server {
+
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::string_view file_name = "identity";
+constexpr std::string_view shard_prefix = "shard-";
+
+struct IdentityFile {
+  StoredIdentity identity;
+  std::uint64_t checksum = 0;
+};
+
+std::uint64_t compute_checksum(const StoredIdentity& identity) {
+  const Bytes encoded = encode(identity);
+  return XXH3_64bits(encoded.data(), encoded.size());
+}
+
+}  // namespace
+
+Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_system, std::string data_directory) {
+  const std::string path = fmt::format("{}/{}", data_directory, file_name);
+  CO_ASSIGN_OR_RETURN(const auto names, co_await file_system.list_directory(data_directory));
+  if (!std::ranges::contains(names, file_name)) {
+    if (std::ranges::any_of(names, [](const std::string& name) { return name.starts_with(shard_prefix); })) {
+      co_return make_error(ErrorCode::corruption, "{} is missing, but the directory holds shards", path);
+    }
+    co_return std::nullopt;
+  }
+  CO_ASSIGN_OR_RETURN(const Bytes contents, co_await read_whole_file(file_system, path));
+  const auto file = decode_versioned<IdentityFile>(format_version, contents);
+  if (!file) {
+    co_return make_error(file.error().code, "{}: {}", path, file.error());
+  }
+  if (file->checksum != compute_checksum(file->identity)) {
+    co_return make_error(ErrorCode::corruption, "{}: checksum mismatch", path);
+  }
+  co_return file->identity;
+}
+
+Task<Result<>> store_identity(FileSystem& file_system, std::string data_directory, StoredIdentity identity) {
+  return write_file_atomically(file_system, fmt::format("{}/{}", data_directory, file_name),
+                               encode_versioned(format_version, IdentityFile{identity, compute_checksum(identity)}));
+}
+
+std::string get_shard_directory(const std::string& data_directory, ShardIndex shard) {
+  return fmt::format("{}/{}{}", data_directory, shard_prefix, shard);
+}
+
+}  // namespace tabletdb::server
