@@ -87,7 +87,9 @@ class LocalCluster:
 
     def kill_nodes(self, *names: str) -> None:
         """Sends SIGKILL to the named nodes, or to all, and waits until they have exited."""
-        victims = [node for node in self.get_nodes() if (not names or node.name in names) and node.is_running()]
+        victims = [
+            node for node in self.get_nodes() if (not names or node.name in names) and node.is_running()
+        ]
         for node in victims:
             os.kill(node.pid, signal.SIGKILL)
         wait_until(lambda: not any(node.is_running() for node in victims), "the killed nodes have exited")

@@ -29,7 +29,8 @@ class SocketWatchdog {
  public:
   SocketWatchdog(Executor& executor, Connection& connection, const std::stop_token& stop)
       : executor_(executor),
-        timer_(executor.add_timer(executor.get_time() + socket_timeout, [&connection] { connection.shut_down(); })),
+        timer_(executor.add_timer(executor.get_time() + socket_timeout,
+                                  [&connection] { connection.shut_down(); })),
         stop_callback_(stop, [&connection] { connection.shut_down(); }) {}
   ~SocketWatchdog() { executor_.cancel_timer(timer_); }
 
@@ -52,7 +53,8 @@ Task<Result<Request>> read_request(Executor& executor, Connection& connection, s
     boost::beast::error_code error;
     input.erase(0, parser.put(boost::asio::buffer(input), error));
     if ((error && error != http::error::need_more) || input.size() > max_body_bytes) {
-      co_return make_error(ErrorCode::invalid_argument, "malformed or oversized HTTP request: {}", error.message());
+      co_return make_error(ErrorCode::invalid_argument, "malformed or oversized HTTP request: {}",
+                           error.message());
     }
   }
   co_return parser.release();
@@ -64,9 +66,11 @@ CommandResult run_request(AdminContext& context, const Request& request, std::st
     co_return make_error(ErrorCode::invalid_argument, "requests with an Origin header are refused");
   }
   const std::string_view path = request.target();
-  const CommandHandler handler = path.starts_with(path_prefix) ? find_command(path.substr(path_prefix.size())) : nullptr;
+  const CommandHandler handler =
+      path.starts_with(path_prefix) ? find_command(path.substr(path_prefix.size())) : nullptr;
   if (handler == nullptr || request.method() != http::verb::post) {
-    co_return make_error(ErrorCode::not_found, "unknown command; the API takes POST {}<command>", path_prefix);
+    co_return make_error(ErrorCode::not_found, "unknown command; the API takes POST {}<command>",
+                         path_prefix);
   }
   boost::system::error_code error;
   json::value arguments = request.body().empty() ? json::object() : json::parse(request.body(), error);
@@ -88,15 +92,18 @@ http::status get_http_status(ErrorCode code) {
     case ErrorCode::already_exists:
       return http::status::conflict;
     default:
-      return coordinator::is_transient(code) ? http::status::service_unavailable : http::status::internal_server_error;
+      return coordinator::is_transient(code) ? http::status::service_unavailable
+                                             : http::status::internal_server_error;
   }
 }
 
 Bytes format_response(const Result<json::object>& result) {
-  http::response<http::string_body> response(result ? http::status::ok : get_http_status(result.error().code), 11);
+  http::response<http::string_body> response(result ? http::status::ok : get_http_status(result.error().code),
+                                             11);
   response.set(http::field::content_type, "application/json");
   response.keep_alive(false);
-  response.body() = result ? json::serialize(*result) : json::serialize(json::object{{"error", result.error().message}});
+  response.body() =
+      result ? json::serialize(*result) : json::serialize(json::object{{"error", result.error().message}});
   response.prepare_payload();
   std::ostringstream output;
   output << response;

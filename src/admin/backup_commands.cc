@@ -32,11 +32,14 @@ CommandResult start_restore(const Command& command) {
   CO_ASSIGN_OR_RETURN(const std::string backup_id, command.get_string("backup"));
   request.backup = BackupId::parse(backup_id);
   if (!backup_id.empty() && !request.backup) {
-    co_return make_error(ErrorCode::invalid_argument, "backup id '{}' is not 32 hexadecimal digits", backup_id);
+    co_return make_error(ErrorCode::invalid_argument, "backup id '{}' is not 32 hexadecimal digits",
+                         backup_id);
   }
   co_return co_await call_backup_service(command, std::move(request));
 }
 
-CommandResult list_jobs(const Command& command) { return call_backup_service(command, backup::ListJobsRequest{}); }
+CommandResult list_jobs(const Command& command) {
+  return call_backup_service(command, backup::ListJobsRequest{});
+}
 
 }  // namespace tabletdb::admin

@@ -44,16 +44,16 @@ struct NodeResponses {
 
 // Calls the first `shard_limit` shards of every node concurrently. Sorted by node name.
 template <typename Request>
-Task<std::vector<NodeResponses<typename Request::Response>>> call_all_nodes(const Command& command,
-                                                                            Request request, Duration timeout,
-                                                                            ShardIndex shard_limit = UINT16_MAX) {
+Task<std::vector<NodeResponses<typename Request::Response>>> call_all_nodes(
+    const Command& command, Request request, Duration timeout, ShardIndex shard_limit = UINT16_MAX) {
   using Response = Request::Response;
   std::vector<NodeResponses<Response>> nodes;
   for (const auto& [id, node] : command.get_topology()->get_nodes()) {
     nodes.push_back({node, std::vector<Response>(std::min(node.shard_count, shard_limit))});
   }
   // Orders "node10" after "node9".
-  std::ranges::sort(nodes, {}, [](const auto& entry) { return std::pair(entry.node.name.size(), entry.node.name); });
+  std::ranges::sort(nodes, {},
+                    [](const auto& entry) { return std::pair(entry.node.name.size(), entry.node.name); });
   TaskGroup calls(co_await get_task_context());
   for (auto& entry : nodes) {
     if (!command.context.rpc.is_responsive(entry.node.id)) {

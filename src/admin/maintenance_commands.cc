@@ -25,7 +25,8 @@ CommandResult run_maintenance(const Command& command, Maintenance operation) {
   co_return result;
 }
 
-CommandResult update_cluster(const Command& command, std::function<Result<>(topology::ClusterRecord&)> update) {
+CommandResult update_cluster(const Command& command,
+                             std::function<Result<>(topology::ClusterRecord&)> update) {
   CO_RETURN_IF_ERROR(co_await command.context.catalog.update_cluster(std::move(update), command.stop));
   json::object result;
   result["cluster"] = to_json(command.get_topology()->get_cluster());

@@ -61,7 +61,8 @@ TabletCounts count_tablets(const topology::Topology& topology) {
 // Returns an empty string if the balancer has nothing to do.
 Task<std::string> describe_balancer_work(const Command& command) {
   std::string work = "the election of a leader";
-  for (const auto& node : co_await call_all_nodes(command, balancer::BalancerStatusRequest{}, report_timeout, 1)) {
+  for (const auto& node :
+       co_await call_all_nodes(command, balancer::BalancerStatusRequest{}, report_timeout, 1)) {
     if (node.shards && node.shards->front().is_leader) {
       const balancer::BalancerStatus& status = node.shards->front();
       if (!status.is_settled) {
@@ -82,7 +83,8 @@ Task<std::string> describe_cleanup_work(const Command& command) {
     const ReplicaCounts counts = sum_over_shards(node, &ShardStatus::counts);
     if (counts.pending_cleanup_count + counts.outgoing_move_count + counts.incoming_move_count > 0) {
       co_return fmt::format("{}: {} cleanups, {} outgoing and {} incoming moves", node.node.name,
-                            counts.pending_cleanup_count, counts.outgoing_move_count, counts.incoming_move_count);
+                            counts.pending_cleanup_count, counts.outgoing_move_count,
+                            counts.incoming_move_count);
     }
   }
   co_return "";

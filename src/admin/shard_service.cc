@@ -37,9 +37,10 @@ ShardStatus ShardService::get_status() const {
   }
   const replica::ReplicaStatus replica_status = replicas_.get_status();
   counts.incoming_move_count = replica_status.incoming_move_count;
-  counts.outgoing_move_count = std::ranges::count_if(replica_status.moves, [](const replica::MoveReport& move) {
-    return move.stage != replica::MoveStage::done && move.stage != replica::MoveStage::aborted;
-  });
+  counts.outgoing_move_count =
+      std::ranges::count_if(replica_status.moves, [](const replica::MoveReport& move) {
+        return move.stage != replica::MoveStage::done && move.stage != replica::MoveStage::aborted;
+      });
   counts.pending_cleanup_count = replica_status.pending_cleanup_count;
   counts.running_compaction_count = status.storage.running_compaction_count;
   return status;
@@ -52,8 +53,8 @@ Task<Result<std::uint64_t>> ShardService::run_maintenance(MaintenanceRequest req
   });
   switch (request.operation) {
     case Maintenance::flush:
-      CO_RETURN_IF_ERROR(
-          co_await for_each_concurrently(selected, flush_concurrency, [&](const auto& replica) -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+          selected, flush_concurrency, [&](const auto& replica) -> Task<Result<>> {
             Result<> result = co_await replica->flush(stop);
             // The replica has left or split since it was listed.
             co_return !result && result.error().code == ErrorCode::closed ? Result<>() : result;

@@ -52,8 +52,8 @@ struct MaintenanceRequest {
 class ShardService {
  public:
   // Registers the RPC handlers.
-  ShardService(storage::ShardStorage& storage, replica::ReplicaService& replicas, backup::BackupService& backup,
-               rpc::RpcService& rpc);
+  ShardService(storage::ShardStorage& storage, replica::ReplicaService& replicas,
+               backup::BackupService& backup, rpc::RpcService& rpc);
 
  private:
   [[nodiscard]] ShardStatus get_status() const;

@@ -27,12 +27,13 @@ TabletDescription describe_tablet(const topology::Topology& topology, const topo
   const auto describe_replica = [&](const topology::ReplicaLocation& replica) {
     return ReplicaDescription{get_node_name(topology, replica.node), replica.shard, replica.incarnation};
   };
-  return {get_table_name(topology, tablet.table),
-          tablet.range,
-          tablet.version,
-          tablet.is_splitting,
-          tablet.move.transform([&](const topology::Move& move) { return describe_replica(move.destination); }),
-          tablet.replicas | std::views::transform(describe_replica) | std::ranges::to<std::vector>()};
+  return {
+      get_table_name(topology, tablet.table),
+      tablet.range,
+      tablet.version,
+      tablet.is_splitting,
+      tablet.move.transform([&](const topology::Move& move) { return describe_replica(move.destination); }),
+      tablet.replicas | std::views::transform(describe_replica) | std::ranges::to<std::vector>()};
 }
 
 struct TabletKey {
@@ -54,7 +55,8 @@ Task<Result<TabletKey>> parse_tablet_key(const Command& command) {
     std::from_chars(separator + 1, end, range.index);
   }
   if (format_as(range) != text || range.depth > TabletRange::max_depth || range.index >> range.depth != 0) {
-    co_return make_error(ErrorCode::invalid_argument, "range '{}' is not DEPTH-INDEX with INDEX < 2^DEPTH", text);
+    co_return make_error(ErrorCode::invalid_argument, "range '{}' is not DEPTH-INDEX with INDEX < 2^DEPTH",
+                         text);
   }
   co_return TabletKey{tables.front()->schema.id, range};
 }
@@ -67,7 +69,8 @@ Task<Result<topology::TabletRecord>> update_tablet(
   CO_RETURN_IF_ERROR(co_await catalog.refresh_tablets(key.table, key.range, command.stop));
   const auto tablet = command.get_topology()->find_tablet(key.table, key.range.get_first_token());
   if (!tablet || tablet->range != key.range) {
-    co_return make_error(ErrorCode::not_found, "the table has no tablet {}; see `tabletdb tablet list`", key.range);
+    co_return make_error(ErrorCode::not_found, "the table has no tablet {}; see `tabletdb tablet list`",
+                         key.range);
   }
   CO_ASSIGN_OR_RETURN(topology::TabletRecord replacement, update(*tablet));
   std::vector<topology::TabletChange> changes{{*tablet, {replacement}}};
@@ -98,12 +101,15 @@ CommandResult move_tablet(const Command& command) {
     ASSIGN_OR_RETURN(const auto destination, command.get_node("to"));
     ASSIGN_OR_RETURN(const auto shard, command.get_number("shard"));
     const auto slot = static_cast<std::size_t>(
-        std::ranges::find(tablet.replicas, source.id, &topology::ReplicaLocation::node) - tablet.replicas.begin());
+        std::ranges::find(tablet.replicas, source.id, &topology::ReplicaLocation::node) -
+        tablet.replicas.begin());
     if (slot == tablet.replicas.size()) {
-      return make_error(ErrorCode::invalid_argument, "node {} has no replica of tablet {}", source.name, tablet.range);
+      return make_error(ErrorCode::invalid_argument, "node {} has no replica of tablet {}", source.name,
+                        tablet.range);
     }
     return topology::add_move(*command.get_topology(), std::move(tablet), slot, destination.id,
-                              std::min<std::uint64_t>(shard.value_or(0), UINT16_MAX), command.context.runtime.random);
+                              std::min<std::uint64_t>(shard.value_or(0), UINT16_MAX),
+                              command.context.runtime.random);
   };
   CO_ASSIGN_OR_RETURN(const auto tablet, co_await update_tablet(command, add_move));
   json::object result;

@@ -120,7 +120,9 @@ class LocalCluster {
   }
 
  private:
-  [[nodiscard]] filesystem::path get_log_file(const std::string& name) const { return directory_ / (name + ".log"); }
+  [[nodiscard]] filesystem::path get_log_file(const std::string& name) const {
+    return directory_ / (name + ".log");
+  }
 
   [[nodiscard]] std::vector<std::string> get_etcd_arguments() const {
     const LocalEtcd& etcd = file_.etcd;
@@ -162,13 +164,14 @@ class LocalCluster {
     sigset_t previous_signals;
     sigfillset(&all_signals);
     pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
-    const boost::scope::defer_guard restore([&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); });
+    const boost::scope::defer_guard restore(
+        [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); });
     ASSIGN_OR_RETURN(pid, start_daemon(std::move(arguments), get_log_file(name)));
     return save_cluster_file(directory_, file_);
   }
 
-  [[nodiscard]] Result<> wait_until_serving(const std::string& name, int pid, const std::string& data_directory,
-                                            const std::string& url) const {
+  [[nodiscard]] Result<> wait_until_serving(const std::string& name, int pid,
+                                            const std::string& data_directory, const std::string& url) const {
     const auto deadline = std::chrono::steady_clock::now() + start_timeout;
     while (!is_http_server_up(url)) {
       std::this_thread::sleep_for(20ms);
@@ -204,8 +207,8 @@ Result<json::object> create_cluster(const ClusterArguments& arguments) {
   const filesystem::path directory = filesystem::canonical(arguments.directory);
   ASSIGN_OR_RETURN(const auto lock, lock_directory(directory, start_timeout));
   if (filesystem::exists(directory / ClusterFile::file_name)) {
-    return make_error(ErrorCode::already_exists, "{} already holds a cluster; `tabletdb cluster start` starts it",
-                      directory.string());
+    return make_error(ErrorCode::already_exists,
+                      "{} already holds a cluster; `tabletdb cluster start` starts it", directory.string());
   }
   LocalCluster cluster(directory, create_cluster_file(directory, arguments));
   ASSIGN_OR_RETURN(const auto names, cluster.define_nodes(arguments));
@@ -226,14 +229,16 @@ Result<json::object> change_cluster(const ClusterArguments& arguments,
 }
 
 std::string format_cluster(const json::object& cluster) {
-  return format_table(cluster.at("nodes"), {"name", "pid", "host", "cql_port", "admin_port", "data_directory"});
+  return format_table(cluster.at("nodes"),
+                      {"name", "pid", "host", "cql_port", "admin_port", "data_directory"});
 }
 
 void add_node_options(CLI::App& command, ClusterArguments& arguments) {
   command.add_option("--nodes", arguments.node_count, "Number of nodes to start")
       ->required()
       ->check(CLI::Range(1UZ, max_node_count));
-  command.add_option("--shards", arguments.shard_count, "Event loops of each node [2]")->check(CLI::Range(1, 256));
+  command.add_option("--shards", arguments.shard_count, "Event loops of each node [2]")
+      ->check(CLI::Range(1, 256));
   accept_size(command.add_option("--disk-capacity", arguments.disk_capacity_bytes, "Of each node [512MiB]"));
   accept_size(command.add_option("--shard-memory", arguments.shard_memory_bytes, "Of each shard [512MiB]"));
 }
@@ -251,7 +256,8 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
 
   CLI::App& up = add_command("up", "Create a cluster and start it");
   add_node_options(up, *arguments);
-  up.add_option("--racks", arguments->rack_count, "Number of racks [1]")->check(CLI::Range(1UZ, max_node_count));
+  up.add_option("--racks", arguments->rack_count, "Number of racks [1]")
+      ->check(CLI::Range(1UZ, max_node_count));
   up.add_option("--cql-port", arguments->cql_port, "Of every node [9042]");
   up.callback([&invocation, arguments] { invocation.finish(create_cluster(*arguments), format_cluster); });
 

@@ -22,11 +22,12 @@ Result<ClusterFile> load_cluster_file(const std::filesystem::path& directory) {
   boost::system::error_code error;
   auto cluster = boost::json::try_value_to<ClusterFile>(boost::json::parse(input, error));
   if (!cluster) {
-    return make_error(ErrorCode::corruption, "{} is malformed: {}", path, (error ? error : cluster.error()).message());
+    return make_error(ErrorCode::corruption, "{} is malformed: {}", path,
+                      (error ? error : cluster.error()).message());
   }
   if (cluster->format_version != ClusterFile::current_format_version) {
-    return make_error(ErrorCode::unsupported, "{} has format version {}, but this release reads version {}", path,
-                      cluster->format_version, ClusterFile::current_format_version);
+    return make_error(ErrorCode::unsupported, "{} has format version {}, but this release reads version {}",
+                      path, cluster->format_version, ClusterFile::current_format_version);
   }
   return *std::move(cluster);
 }
@@ -40,6 +41,8 @@ Result<> save_cluster_file(const std::filesystem::path& directory, const Cluster
   return {};
 }
 
-boost::json::object to_json_object(const ClusterFile& cluster) { return boost::json::value_from(cluster).as_object(); }
+boost::json::object to_json_object(const ClusterFile& cluster) {
+  return boost::json::value_from(cluster).as_object();
+}
 
 }  // namespace tabletdb::cli

@@ -37,7 +37,8 @@ Result<json::object> find_job(const json::object& jobs, const json::value& id) {
       }
     }
   }
-  return make_error(ErrorCode::not_found, "no backup or restore has the id {}", std::string_view(id.as_string()));
+  return make_error(ErrorCode::not_found, "no backup or restore has the id {}",
+                    std::string_view(id.as_string()));
 }
 
 }  // namespace
@@ -48,8 +49,10 @@ Result<json::object> wait_until_settled(Operation& operation) {
   Result<json::object> settlement = operation.client.call("settlement");
   while (settlement && !settlement->at("is_settled").as_bool()) {
     const std::string_view work = settlement->at("waiting_for").as_string();
-    if (timeout != nullptr && steady_clock::now() - start_time > std::chrono::duration<double>(timeout->as_uint64())) {
-      return make_error(ErrorCode::timeout, "timed out after {} s, waiting for {}", timeout->as_uint64(), work);
+    if (timeout != nullptr &&
+        steady_clock::now() - start_time > std::chrono::duration<double>(timeout->as_uint64())) {
+      return make_error(ErrorCode::timeout, "timed out after {} s, waiting for {}", timeout->as_uint64(),
+                        work);
     }
     operation.invocation.report_progress(fmt::format("waiting for {}", work));
     settlement = poll_command(operation, "settlement");
@@ -81,13 +84,15 @@ Result<json::object> run_repair(Operation& operation) {
     for (std::unique_lock lock(mutex); partition_count && next_index < tablets.size();) {
       const json::value& tablet = tablets[next_index++];
       lock.unlock();
-      const auto result = client.call("tablet/repair", {{"target", tablet.at("table")}, {"range", tablet.at("range")}});
+      const auto result =
+          client.call("tablet/repair", {{"target", tablet.at("table")}, {"range", tablet.at("range")}});
       lock.lock();
       if (!result) {
         partition_count = std::unexpected(result.error());
       } else if (partition_count) {
         *partition_count += result->at("repaired_partition_count").to_number<std::uint64_t>();
-        operation.invocation.report_progress(fmt::format("repaired {}% of the tablets", 100 * ++finished_count / tablets.size()));
+        operation.invocation.report_progress(
+            fmt::format("repaired {}% of the tablets", 100 * ++finished_count / tablets.size()));
       }
     }
   };

@@ -15,17 +15,22 @@ using Action = std::function<Result<json::object>(Operation&)>;
 // Defines one subcommand; CLI11 keeps the definition after this object is gone.
 class OperatorCommand {
  public:
-  OperatorCommand(CLI::App& parent, Invocation& invocation, const std::string& name, const std::string& description,
-                  Action action, TextFormatter format_text)
+  OperatorCommand(CLI::App& parent, Invocation& invocation, const std::string& name,
+                  const std::string& description, Action action, TextFormatter format_text)
       : command_(*parent.add_subcommand(name, description)) {
-    CLI::Option* directory = command_.add_option("--directory", state_->directory, "Directory of a local cluster");
-    command_.add_option("--admin", state_->admin_urls, "Admin URLs of any nodes")->delimiter(',')->allow_extra_args(false)->excludes(directory);
-    command_.callback([&invocation, state = state_, action = std::move(action), format_text = std::move(format_text)] {
-      if (state->directory.empty() && state->admin_urls.empty()) {
-        throw CLI::RequiredError("--directory or --admin");
-      }
-      invocation.finish(run_action(invocation, *state, action), format_text);
-    });
+    CLI::Option* directory =
+        command_.add_option("--directory", state_->directory, "Directory of a local cluster");
+    command_.add_option("--admin", state_->admin_urls, "Admin URLs of any nodes")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->excludes(directory);
+    command_.callback(
+        [&invocation, state = state_, action = std::move(action), format_text = std::move(format_text)] {
+          if (state->directory.empty() && state->admin_urls.empty()) {
+            throw CLI::RequiredError("--directory or --admin");
+          }
+          invocation.finish(run_action(invocation, *state, action), format_text);
+        });
   }
 
   template <typename Value = std::string>
@@ -56,7 +61,9 @@ class OperatorCommand {
     add_argument("location", "s3://BUCKET/PREFIX?endpoint=URL, or a directory that all nodes share")
         ->required()
         ->transform([](const std::string& location) {
-          return location.empty() || location.contains("://") ? location : std::filesystem::absolute(location).lexically_normal().string();
+          return location.empty() || location.contains("://")
+                     ? location
+                     : std::filesystem::absolute(location).lexically_normal().string();
         });
     return *this;
   }
@@ -101,49 +108,61 @@ CLI::App& add_group(CLI::App& app, const std::string& name, const std::string& d
 }
 
 void add_report_commands(CLI::App& app, Invocation& invocation) {
-  const OperatorCommand status(app, invocation, "status", "Show disk use and work in progress", call_command("status"),
-                               format_status);
-  const OperatorCommand space(
-      app, invocation, "space", "Show who holds each node's disk space", call_command("space"),
-      format_list("nodes", {"name", "is_up", "capacity_bytes", "used_bytes", "live_bytes", "log_bytes", "backup_bytes",
-                            "stream_bytes", "compaction_bytes", "reader_bytes", "deleting_bytes"}));
-  OperatorCommand(app, invocation, "wait", "Return when the cluster is balanced and cleaned up", wait_until_settled,
+  const OperatorCommand status(app, invocation, "status", "Show disk use and work in progress",
+                               call_command("status"), format_status);
+  const OperatorCommand space(app, invocation, "space", "Show who holds each node's disk space",
+                              call_command("space"),
+                              format_list("nodes", {"name", "is_up", "capacity_bytes", "used_bytes",
+                                                    "live_bytes", "log_bytes", "backup_bytes", "stream_bytes",
+                                                    "compaction_bytes", "reader_bytes", "deleting_bytes"}));
+  OperatorCommand(app, invocation, "wait", "Return when the cluster is balanced and cleaned up",
+                  wait_until_settled,
                   [](const json::object&) { return "The cluster is balanced and cleaned up."; })
       .add_argument<std::uint64_t>("--timeout", "Fail after this many seconds");
-  const OperatorCommand nodes(add_group(app, "node", "Inspect nodes"), invocation, "list", "List the nodes",
-                              call_command("status"),
-                              format_list("nodes", {"name", "is_up", "host", "rack", "capacity_bytes", "id"}));
+  const OperatorCommand nodes(
+      add_group(app, "node", "Inspect nodes"), invocation, "list", "List the nodes", call_command("status"),
+      format_list("nodes", {"name", "is_up", "host", "rack", "capacity_bytes", "id"}));
 }
 
 void add_tablet_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& tablet = add_group(app, "tablet", "Inspect, move and split tablets");
-  OperatorCommand(tablet, invocation, "list", "List tablets and their replicas", call_command("tablet/list"), format_tablets)
+  OperatorCommand(tablet, invocation, "list", "List tablets and their replicas", call_command("tablet/list"),
+                  format_tablets)
       .add_target();
-  const OperatorCommand moves(tablet, invocation, "moves", "List moves in flight and recent ones", call_command("tablet/moves"),
-                              format_list("moves", {"table", "range", "source", "destination", "stage", "sent_bytes",
-                                                    "total_bytes", "start_time", "abort_reason"}));
-  OperatorCommand move(tablet, invocation, "move", "Start to move one replica", call_command("tablet/move"), format_fields);
+  const OperatorCommand moves(
+      tablet, invocation, "moves", "List moves in flight and recent ones", call_command("tablet/moves"),
+      format_list("moves", {"table", "range", "source", "destination", "stage", "sent_bytes", "total_bytes",
+                            "start_time", "abort_reason"}));
+  OperatorCommand move(tablet, invocation, "move", "Start to move one replica", call_command("tablet/move"),
+                       format_fields);
   move.add_tablet().add_argument("--from", "Node that has the replica")->required();
   move.add_argument("--to", "Destination node; the same node moves it between shards")->required();
   move.add_argument<std::uint64_t>("--shard", "Destination shard [0]");
-  OperatorCommand(tablet, invocation, "split", "Start to split one tablet", call_command("tablet/split"), {}).add_tablet();
+  OperatorCommand(tablet, invocation, "split", "Start to split one tablet", call_command("tablet/split"), {})
+      .add_tablet();
 
   CLI::App& balancer = add_group(app, "balancer", "Pause or resume automatic moves");
-  const OperatorCommand pause(balancer, invocation, "pause", "Plan no new moves", call_command("balancer/pause"), format_fields);
-  const OperatorCommand resume(balancer, invocation, "resume", "Plan moves again", call_command("balancer/resume"), format_fields);
+  const OperatorCommand pause(balancer, invocation, "pause", "Plan no new moves",
+                              call_command("balancer/pause"), format_fields);
+  const OperatorCommand resume(balancer, invocation, "resume", "Plan moves again",
+                               call_command("balancer/resume"), format_fields);
 }
 
 void add_maintenance_commands(CLI::App& app, Invocation& invocation) {
-  OperatorCommand throttle(app, invocation, "throttle", "Limit background work, in bytes per second for each node",
+  OperatorCommand throttle(app, invocation, "throttle",
+                           "Limit background work, in bytes per second for each node",
                            call_command("throttle"), format_fields);
   for (const char* name : {"--compaction", "--stream", "--upload"}) {
     accept_size(throttle.add_argument<std::uint64_t>(name, "0 removes the limit"));
   }
-  OperatorCommand(app, invocation, "flush", "Write memtables to SSTables", call_command("flush"), format_fields).add_target();
+  OperatorCommand(app, invocation, "flush", "Write memtables to SSTables", call_command("flush"),
+                  format_fields)
+      .add_target();
   OperatorCommand(app, invocation, "compact", "Run a major compaction", run_major_compaction, format_fields)
       .add_target()
       .add_detach_flag();
-  OperatorCommand(app, invocation, "repair", "Make all replicas equal", run_repair, format_fields).add_target();
+  OperatorCommand(app, invocation, "repair", "Make all replicas equal", run_repair, format_fields)
+      .add_target();
 }
 
 void add_backup_commands(CLI::App& app, Invocation& invocation) {
@@ -154,7 +173,8 @@ void add_backup_commands(CLI::App& app, Invocation& invocation) {
       .add_argument("--keyspace", "[all keyspaces]");
   OperatorCommand(backup, invocation, "status", "Show backups and restores", get_job_status, format_jobs)
       .add_argument("id", "One backup or restore [all]");
-  OperatorCommand restore(app, invocation, "restore", "Restore a backup", follow_job("restore"), format_fields);
+  OperatorCommand restore(app, invocation, "restore", "Restore a backup", follow_job("restore"),
+                          format_fields);
   restore.add_location().add_detach_flag().add_argument("--backup", "Backup id [the newest]");
   restore.add_argument("--target-keyspace", "Restore under this keyspace name");
 }

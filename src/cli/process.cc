@@ -24,7 +24,8 @@ constexpr std::chrono::seconds stop_grace_period = 30s;
 
 // Returns false on a timeout.
 bool wait_for_exit(const boost::scope::unique_fd& process, std::chrono::steady_clock::time_point deadline) {
-  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+  const auto timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
   pollfd request{.fd = process.get(), .events = POLLIN};
   return poll(&request, 1, std::max(0, static_cast<int>(timeout.count()))) > 0;
 }
@@ -39,7 +40,8 @@ Result<int> start_daemon(std::vector<std::string> arguments, const std::filesyst
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND,
+                                   0644);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
@@ -53,7 +55,8 @@ Result<int> start_daemon(std::vector<std::string> arguments, const std::filesyst
   std::vector<char*> argument_pointers(arguments.size() + 1);
   std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& text) { return text.data(); });
   pid_t pid = 0;
-  const int error = posix_spawn(&pid, arguments[0].c_str(), &actions, &attributes, argument_pointers.data(), environ);
+  const int error =
+      posix_spawn(&pid, arguments[0].c_str(), &actions, &attributes, argument_pointers.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) {
@@ -87,8 +90,9 @@ Result<> stop_daemons(const std::vector<int>& pids) {
     if (!wait_for_exit(process, deadline)) {
       send_signal(process, SIGKILL);
       wait_for_exit(process, deadline + stop_grace_period);
-      outcome = make_error(ErrorCode::timeout, "process {} was killed, because it still ran {} s after SIGTERM", pid,
-                           stop_grace_period.count());
+      outcome =
+          make_error(ErrorCode::timeout, "process {} was killed, because it still ran {} s after SIGTERM",
+                     pid, stop_grace_period.count());
     }
   }
   return outcome;

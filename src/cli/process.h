@@ -18,8 +18,8 @@ Result<int> start_daemon(std::vector<std::string> arguments, const std::filesyst
 // True if `pid` is alive and has `argument` on its command line, which guards against a reused pid.
 [[nodiscard]] bool is_daemon_running(int pid, const std::string& argument);
 
-// Sends SIGTERM, and SIGKILL to those that are still alive after a grace period. Returns when all have exited;
-// fails if one needed SIGKILL.
+// Sends SIGTERM, and SIGKILL to those that are still alive after a grace period. Returns when all have
+// exited; fails if one needed SIGKILL.
 Result<> stop_daemons(const std::vector<int>& pids);
 
 // Takes an exclusive lock on a directory, which lasts as long as the descriptor. Fails with `conflict` if

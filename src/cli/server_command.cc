@@ -53,10 +53,12 @@ Result<> apply_config_file(CLI::App& command, const std::string& path) {
       const std::string flag = "--" + boost::replace_all_copy(boost::to_lower_copy(key), "_", "-");
       CLI::Option* option = command.get_option_no_throw(flag);
       if (option == nullptr || !option->get_configurable() || !flags.insert(flag).second) {
-        return make_error(ErrorCode::invalid_argument, "{}:{}: unknown or repeated key '{}'", path, line, key);
+        return make_error(ErrorCode::invalid_argument, "{}:{}: unknown or repeated key '{}'", path, line,
+                          key);
       }
       if (entry.second.IsNull() || entry.second.IsMap()) {
-        return make_error(ErrorCode::invalid_argument, "{}:{}: key '{}' needs a value or a list", path, line, key);
+        return make_error(ErrorCode::invalid_argument, "{}:{}: key '{}' needs a value or a list", path, line,
+                          key);
       }
       if (option->empty()) {
         option->add_result(entry.second.IsSequence() ? entry.second.as<std::vector<std::string>>()
@@ -129,8 +131,8 @@ Result<json::object> run_server(ServerArguments arguments) {
     return make_error(ErrorCode::invalid_argument, "the settings etcd and data-directory are required");
   }
   if (arguments.node.host == "0.0.0.0" || arguments.node.host == "::") {
-    return make_error(ErrorCode::invalid_argument, "host is {}, but must be an address that other nodes can call",
-                      arguments.node.host);
+    return make_error(ErrorCode::invalid_argument,
+                      "host is {}, but must be an address that other nodes can call", arguments.node.host);
   }
   std::filesystem::create_directories(arguments.node.data_directory);
   arguments.node.data_directory = std::filesystem::canonical(arguments.node.data_directory);
@@ -171,22 +173,27 @@ void add_server_command(CLI::App& app, Invocation& invocation) {
   server::NodeOptions& node = arguments->node;
   CLI::App& command = *app.add_subcommand("server", "Run one node");
   command.option_defaults()->always_capture_default();
-  command.add_option("--config", arguments->config_file, "YAML file with the settings below")->configurable(false);
+  command.add_option("--config", arguments->config_file, "YAML file with the settings below")
+      ->configurable(false);
   command.add_option("--etcd", arguments->etcd_urls, "Client URLs of the etcd members")->delimiter(',');
   command.add_option("--data-directory", node.data_directory, "Holds this node's data");
   command.add_option("--host", node.host, "IP address to listen on and to advertise");
   command.add_option("--cql-port", node.cql_port, "Port for drivers")->check(CLI::Range(1, 65535));
   command.add_option("--rpc-port", node.rpc_port, "Port for other nodes")->check(CLI::Range(1, 65535));
-  command.add_option("--admin-port", node.admin_port, "Port for operator commands")->check(CLI::Range(1, 65535));
+  command.add_option("--admin-port", node.admin_port, "Port for operator commands")
+      ->check(CLI::Range(1, 65535));
   command.add_option("--name", node.name, "Unique name of this node [the host]");
   command.add_option("--cluster-name", node.cluster_name, "Must match the cluster in etcd");
   command.add_option("--rack", node.rack, "Failure domain of this node");
   command.add_option("--shards", arguments->machine.shard_count, "Event loops")->check(CLI::Range(1, 1024));
   command.add_option("--cpus", arguments->machine.pinned_cpus, "CPU of each shard")->delimiter(',');
-  accept_size(command.add_option("--disk-capacity", node.disk_capacity_bytes, "0: the size of the file system"));
+  accept_size(
+      command.add_option("--disk-capacity", node.disk_capacity_bytes, "0: the size of the file system"));
   accept_size(command.add_option("--shard-memory", node.shard_memory_bytes, "For memtables and caches"));
-  const std::map<std::string, LogLevel> log_levels{
-      {"debug", LogLevel::debug}, {"info", LogLevel::info}, {"warning", LogLevel::warning}, {"error", LogLevel::error}};
+  const std::map<std::string, LogLevel> log_levels{{"debug", LogLevel::debug},
+                                                   {"info", LogLevel::info},
+                                                   {"warning", LogLevel::warning},
+                                                   {"error", LogLevel::error}};
   command.add_option("--log-level", arguments->log_level, "debug, info, warning or error")
       ->transform(CLI::CheckedTransformer(log_levels, CLI::ignore_case).description(""))
       ->default_str("info");

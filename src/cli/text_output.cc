@@ -55,7 +55,8 @@ std::string format_disk_bar(const json::value& node) {
   if (!node.at("is_up").as_bool()) {
     return "down";
   }
-  const double fraction = node.at("used_bytes").to_number<double>() / node.at("capacity_bytes").to_number<double>();
+  const double fraction =
+      node.at("used_bytes").to_number<double>() / node.at("capacity_bytes").to_number<double>();
   const auto filled_width = static_cast<std::size_t>(std::lround(std::min(fraction, 1.0) * disk_bar_width));
   return fmt::format("[{:.<{}}] {:5.1f}%", std::string(filled_width, '#'), disk_bar_width, 100 * fraction);
 }
@@ -92,8 +93,9 @@ std::string format_table(const json::value& rows, const std::vector<std::string>
 std::string format_fields(const json::object& object) {
   std::vector<std::string> lines;
   for (const auto& [key, value] : object) {
-    lines.push_back(value.is_object() ? format_fields(value.get_object())
-                                      : fmt::format("{}: {}", std::string_view(key), format_value(key, value)));
+    lines.push_back(value.is_object()
+                        ? format_fields(value.get_object())
+                        : fmt::format("{}: {}", std::string_view(key), format_value(key, value)));
   }
   return fmt::to_string(fmt::join(lines, "\n"));
 }
@@ -106,8 +108,8 @@ std::string format_status(const json::object& status) {
   }
   return fmt::format(
       "{}\n{} tablets, {} moving, {} splitting{}",
-      format_table(nodes, {"name", "disk", "live_bytes", "replica_count", "incoming_move_count", "outgoing_move_count",
-                           "running_compaction_count"}),
+      format_table(nodes, {"name", "disk", "live_bytes", "replica_count", "incoming_move_count",
+                           "outgoing_move_count", "running_compaction_count"}),
       format_value("", status.at("tablet_count")), format_value("", status.at("moving_tablet_count")),
       format_value("", status.at("splitting_tablet_count")),
       status.at("cluster").at("is_balancer_paused").as_bool() ? "; the balancer is paused" : "");
@@ -130,7 +132,8 @@ std::string format_jobs(const json::object& jobs) {
   if (!jobs.contains("backups")) {
     return format_fields(jobs);
   }
-  const std::vector<std::string> keys{"id", "state", "start_time", "transferred_bytes", "total_bytes", "location", "message"};
+  const std::vector<std::string> keys{"id",          "state",    "start_time", "transferred_bytes",
+                                      "total_bytes", "location", "message"};
   return fmt::format("Backups\n{}\n\nRestores\n{}", format_table(jobs.at("backups"), keys),
                      format_table(jobs.at("restores"), keys));
 }

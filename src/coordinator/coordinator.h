@@ -20,7 +20,8 @@ class Coordinator {
   }
 
   // One round against one tablet. Returns only live data (remove_dead_data), which a quorum holds by then.
-  // The result can be short or empty; the caller continues with resume_after = stopped_at until that is absent.
+  // The result can be short or empty; the caller continues with resume_after = stopped_at until that is
+  // absent.
   Task<RequestResult<ReadResult>> read(const TableSchema& schema, const ReadCommand& command,
                                        Consistency consistency, TimePoint deadline);
 

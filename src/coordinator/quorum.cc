@@ -40,9 +40,10 @@ std::unexpected<RequestError> make_request_error(std::unexpected<Error> error, C
 
 Error describe_unavailability(const TableSchema& schema, const Quorum& quorum, Consistency requested,
                               std::uint32_t live_count) {
-  std::string message = fmt::format("{} of the {} replicas of tablet {} of {}.{} respond, but {} are required",
-                                    live_count, quorum.tablet->replicas.size(), quorum.tablet->range,
-                                    schema.keyspace, schema.name, quorum.required_count);
+  std::string message =
+      fmt::format("{} of the {} replicas of tablet {} of {}.{} respond, but {} are required", live_count,
+                  quorum.tablet->replicas.size(), quorum.tablet->range, schema.keyspace, schema.name,
+                  quorum.required_count);
   if (quorum.consistency != requested) {
     message +=
         ". The table raised the request to QUORUM; with the table option consistency_floor = 'ONE' one "

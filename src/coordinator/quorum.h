@@ -7,8 +7,9 @@
 
 namespace tabletdb::coordinator {
 
-// error.code is `unavailable` or `overloaded` (both: nothing was written), `disk_full`, `timeout` (the outcome
-// of a write is unknown), `not_found` (the table is dropped), `invalid_argument`, or a replica's failure.
+// error.code is `unavailable` or `overloaded` (both: nothing was written), `disk_full`, `timeout` (the
+// outcome of a write is unknown), `not_found` (the table is dropped), `invalid_argument`, or a replica's
+// failure.
 struct RequestError {
   Error error;
   Consistency consistency = Consistency::quorum;  // After the table's floor was applied.
@@ -32,8 +33,9 @@ struct RequestContext {
   // Sends `request` to the replica in `slot` of `tablet`. The record of a redirect is applied to the view.
   // REQUIRES: `request` is not changed by another task before this one has started.
   template <typename Request>
-  Task<Result<typename Request::Response>> call_replica(const topology::TabletRecord& tablet, std::size_t slot,
-                                                        Request& request, TimePoint deadline) const {
+  Task<Result<typename Request::Response>> call_replica(const topology::TabletRecord& tablet,
+                                                        std::size_t slot, Request& request,
+                                                        TimePoint deadline) const {
     const topology::ReplicaLocation& replica = tablet.replicas[slot];
     auto address = view.get_snapshot()->find_address(replica);
     if (!address) {

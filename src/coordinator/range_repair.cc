@@ -21,7 +21,8 @@ class RangeRepair {
         stop_(std::move(stop)) {}
 
   Task<Result<std::uint64_t>> run() {
-    const WallSeconds horizon = context_.runtime.executor.get_wall_seconds() - table_->schema.options.gc_grace;
+    const WallSeconds horizon =
+        context_.runtime.executor.get_wall_seconds() - table_->schema.options.gc_grace;
     // After this fence, no tombstone from before the horizon can reach a replica except by repair.
     CO_RETURN_IF_ERROR(co_await update_tablets([&](topology::TabletRecord& tablet) {
       tablet.next_purge_horizon = std::max(tablet.next_purge_horizon, horizon);
@@ -38,7 +39,9 @@ class RangeRepair {
   }
 
  private:
-  [[nodiscard]] TimePoint get_step_deadline() const { return context_.runtime.executor.get_time() + step_timeout; }
+  [[nodiscard]] TimePoint get_step_deadline() const {
+    return context_.runtime.executor.get_time() + step_timeout;
+  }
 
   // Calls `step` with the newest record of each tablet of the range, again after a transient failure.
   template <typename Step>
@@ -90,11 +93,13 @@ class RangeRepair {
         std::views::iota(0UZ, tablet.replicas.size()), tablet.replicas.size(),
         [&](std::size_t slot) -> Task<Result<>> {
           if (!context_.is_responsive(tablet.replicas[slot])) {
-            co_return make_error(ErrorCode::not_found, "repair needs every replica, but node {} does not respond",
+            co_return make_error(ErrorCode::not_found,
+                                 "repair needs every replica, but node {} does not respond",
                                  tablet.replicas[slot].node);
           }
           topology::FenceRequest request{.table = tablet.table, .range = tablet.range};
-          CO_ASSIGN_OR_RETURN(const auto response, co_await context_.call_replica(tablet, slot, request, deadline));
+          CO_ASSIGN_OR_RETURN(const auto response,
+                              co_await context_.call_replica(tablet, slot, request, deadline));
           if (response.redirect) {
             co_return make_error(ErrorCode::closed, "tablet {} changed during its repair", tablet.range);
           }
@@ -116,7 +121,8 @@ class RangeRepair {
         co_return std::unexpected(std::move(read).error().error);
       }
       if (!read->is_repair_complete) {
-        co_return make_error(ErrorCode::disk_full, "a replica of tablet {} could not store its repair", range_);
+        co_return make_error(ErrorCode::disk_full, "a replica of tablet {} could not store its repair",
+                             range_);
       }
       repaired_count += read->repaired_partition_count;
       command.resume_after = std::move(read->result.stopped_at);

@@ -48,8 +48,9 @@ struct ReadCoordinator::Round {
 ReadCoordinator::ReadCoordinator(const RequestContext& context)
     : context_(context), senders_(context.runtime.executor) {}
 
-Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& schema, const ReadCommand& command,
-                                                          Consistency consistency, TimePoint deadline) {
+Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& schema,
+                                                          const ReadCommand& command, Consistency consistency,
+                                                          TimePoint deadline) {
   const Token token = command.get_start_token();
   while (true) {
     const auto round = std::make_shared<Round>();
@@ -78,8 +79,9 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
 
 Task<Result<ReconciledRead>> ReadCoordinator::run_round(std::shared_ptr<Round> round) {
   CO_RETURN_IF_ERROR(co_await collect_answers(round));
-  auto [merged, differences] = reconcile_answers(std::move(round->answers), round->request.command.is_reversed,
-                                                 context_.runtime.executor.get_wall_seconds());
+  auto [merged, differences] =
+      reconcile_answers(std::move(round->answers), round->request.command.is_reversed,
+                        context_.runtime.executor.get_wall_seconds());
   ReconciledRead read{.result = std::move(merged)};
   for (std::size_t index = 0; index < differences.size(); ++index) {
     if (differences[index].empty()) {
@@ -116,16 +118,19 @@ Task<Result<>> ReadCoordinator::collect_answers(const std::shared_ptr<Round>& ro
       round->pending_read_count += senders_.spawn(read_from_replica(round, slots[sent_count])) ? 1 : 0;
     }
     if (get_possible_count() < round->quorum.required_count) {
-      co_return std::unexpected(round->read_error.value_or(Error{ErrorCode::closed, "this node is shutting down"}));
+      co_return std::unexpected(
+          round->read_error.value_or(Error{ErrorCode::closed, "this node is shutting down"}));
     }
-    const TimePoint hedge_time =
-        sent_count < slots.size() ? start_time + hedge_delay * static_cast<int>(hedge_count + 1) : no_deadline;
+    const TimePoint hedge_time = sent_count < slots.size()
+                                     ? start_time + hedge_delay * static_cast<int>(hedge_count + 1)
+                                     : no_deadline;
     if (co_await round->changed.wait({}, hedge_time) == WaitStatus::timed_out) {
       context_.runtime.sync_points.mark("coordinator.read.hedged");
       ++hedge_count;
     }
   }
-  // A hedged read counts as the delay only; otherwise a paused replica would lengthen the delay without bound.
+  // A hedged read counts as the delay only; otherwise a paused replica would lengthen the delay without
+  // bound.
   const Duration latency = hedge_count == 0 ? clock.get_time() - start_time : hedge_delay / 2;
   average_latency_ += (latency - average_latency_) / 32;
   co_return {};
@@ -138,13 +143,15 @@ std::vector<std::size_t> ReadCoordinator::rank_slots(const topology::TabletRecor
   std::ranges::shuffle(slots, context_.runtime.random);
   const NodeId local_node = context_.rpc.get_local_address().node;
   std::ranges::sort(slots, {}, [&](std::size_t slot) {
-    return std::pair(!context_.is_responsive(tablet.replicas[slot]), tablet.replicas[slot].node != local_node);
+    return std::pair(!context_.is_responsive(tablet.replicas[slot]),
+                     tablet.replicas[slot].node != local_node);
   });
   return slots;
 }
 
 Task<> ReadCoordinator::read_from_replica(std::shared_ptr<Round> round, std::size_t slot) {
-  auto response = co_await context_.call_replica(*round->quorum.tablet, slot, round->request, round->deadline);
+  auto response =
+      co_await context_.call_replica(*round->quorum.tablet, slot, round->request, round->deadline);
   --round->pending_read_count;
   if (!response) {
     if (!round->read_error || !is_transient(round->read_error->code)) {

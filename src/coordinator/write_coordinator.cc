@@ -61,15 +61,16 @@ struct WriteCoordinator::Round {
   std::bitset<topology::max_replication_factor> pending_slots;
   std::uint32_t acknowledged_count = 0;
   bool is_redirected = false;
-  bool may_be_written = false;     // By a replica that has answered.
-  bool is_superseded = false;      // A later round carries this write.
+  bool may_be_written = false;  // By a replica that has answered.
+  bool is_superseded = false;   // A later round carries this write.
   std::size_t background_bytes = 0;
   std::optional<Error> error;  // A permanent one in preference to a transient one.
   Condition changed;
 
   [[nodiscard]] bool has_quorum() const { return acknowledged_count >= quorum.required_count; }
   [[nodiscard]] bool is_decided() const {
-    return has_quorum() || is_redirected || acknowledged_count + pending_slots.count() < quorum.required_count;
+    return has_quorum() || is_redirected ||
+           acknowledged_count + pending_slots.count() < quorum.required_count;
   }
 
   void record_response(const Result<topology::WriteResponse>& response) {
@@ -80,7 +81,8 @@ struct WriteCoordinator::Round {
       return;
     }
     const ErrorCode code = response.error().code;
-    may_be_written |= code != ErrorCode::unavailable && code != ErrorCode::overloaded && code != ErrorCode::disk_full;
+    may_be_written |=
+        code != ErrorCode::unavailable && code != ErrorCode::overloaded && code != ErrorCode::disk_full;
     if (!error || is_transient(error->code)) {
       error = response.error();
     }
@@ -125,7 +127,8 @@ Task<RequestResult<>> WriteCoordinator::write(const TableSchema& schema, const P
     may_be_written |= round->may_be_written || round->pending_slots.any();
     bool is_retryable = round->is_redirected || is_transient(round->error->code);
     if (is_retryable) {
-      is_retryable = co_await wait_for_retry(context_, *round->quorum.tablet, token, deadline, senders_.get_stop_token());
+      is_retryable = co_await wait_for_retry(context_, *round->quorum.tablet, token, deadline,
+                                             senders_.get_stop_token());
     }
     if (!is_retryable) {
       Error error = round->error.value_or(Error{ErrorCode::timeout, "the replicas redirected the write"});
@@ -135,7 +138,8 @@ Task<RequestResult<>> WriteCoordinator::write(const TableSchema& schema, const P
   }
 }
 
-std::shared_ptr<WriteCoordinator::Round> WriteCoordinator::start_round(Quorum quorum, const Partition& partition,
+std::shared_ptr<WriteCoordinator::Round> WriteCoordinator::start_round(Quorum quorum,
+                                                                       const Partition& partition,
                                                                        TimePoint deadline) {
   auto round = std::make_shared<Round>();
   round->request = {.table = quorum.tablet->table,

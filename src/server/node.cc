@@ -111,12 +111,14 @@ Task<Result<>> Node::run_on_all_shards(std::stop_token stop,
 
 Task<Result<>> Node::create_budget() {
   CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(options_.data_directory));
-  CO_ASSIGN_OR_RETURN(const FileSystemSpace space, co_await runtime_.file_system.get_space(options_.data_directory));
-  const std::uint64_t capacity = options_.disk_capacity_bytes != 0 ? options_.disk_capacity_bytes : space.capacity_bytes;
+  CO_ASSIGN_OR_RETURN(const FileSystemSpace space,
+                      co_await runtime_.file_system.get_space(options_.data_directory));
+  const std::uint64_t capacity =
+      options_.disk_capacity_bytes != 0 ? options_.disk_capacity_bytes : space.capacity_bytes;
   if (capacity > space.capacity_bytes) {
     co_return make_error(ErrorCode::invalid_argument,
-                         "the disk capacity of {} bytes exceeds the {} bytes of the file system of {}", capacity,
-                         space.capacity_bytes, options_.data_directory);
+                         "the disk capacity of {} bytes exceeds the {} bytes of the file system of {}",
+                         capacity, space.capacity_bytes, options_.data_directory);
   }
   if (capacity < min_capacity_bytes_per_shard * shards_.size()) {
     co_return make_error(ErrorCode::invalid_argument,
@@ -156,8 +158,8 @@ Task<Result<>> Node::connect_metadata(std::stop_token stop) {
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, *stored));
   }
   if (stored->shard_count != shards_.size()) {
-    co_return make_error(ErrorCode::invalid_argument, "shards is {}, but {} was created with {}", shards_.size(),
-                         options_.data_directory, stored->shard_count);
+    co_return make_error(ErrorCode::invalid_argument, "shards is {}, but {} was created with {}",
+                         shards_.size(), options_.data_directory, stored->shard_count);
   }
   identity_ = {stored->cluster, stored->node, {options_.host, options_.rpc_port}};
   co_return {};
@@ -183,12 +185,14 @@ Task<Result<>> Node::create_services() {
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
     Runtime& runtime = shard.runtime;
     shard.rpc = &rpc_->get_service(shard.index);
-    shard.replicas = std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog, *shard.rpc);
+    shard.replicas =
+        std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog, *shard.rpc);
     shard.coordinator = std::make_unique<coordinator::Coordinator>(runtime, shard.view, *shard.rpc);
     shard.backup = std::make_unique<backup::BackupService>(
         runtime, *shard.storage, *shard.replicas, *shard.catalog, *shard.rpc,
         environment_.get_store_access(runtime), shard.index == 0 ? election_.get() : nullptr);
-    shard.admin = std::make_unique<admin::ShardService>(*shard.storage, *shard.replicas, *shard.backup, *shard.rpc);
+    shard.admin =
+        std::make_unique<admin::ShardService>(*shard.storage, *shard.replicas, *shard.backup, *shard.rpc);
     shard.cql = std::make_unique<cql::CqlServer>(runtime, *shard.catalog, *shard.coordinator, *shard.rpc,
                                                  prepared_statements_);
     co_return {};
@@ -214,8 +218,8 @@ Task<Result<>> Node::register_node(std::stop_token stop) {
   for (const std::uint16_t port : {options_.rpc_port, options_.cql_port, options_.admin_port}) {
     CO_RETURN_IF_ERROR(runtime_.transport.listen({options_.host, port}));
   }
-  CO_RETURN_IF_ERROR(co_await retry_until_reachable(runtime_.logger, stop,
-                                                    [&] { return first.catalog->register_node(record, stop); }));
+  CO_RETURN_IF_ERROR(co_await retry_until_reachable(
+      runtime_.logger, stop, [&] { return first.catalog->register_node(record, stop); }));
   std::vector<topology::TopologyWatcher::Shard> views;
   views.reserve(shards_.size());
   for (const auto& shard : shards_) {
@@ -226,8 +230,9 @@ Task<Result<>> Node::register_node(std::stop_token stop) {
 }
 
 Task<Result<>> Node::start_services(std::stop_token stop) {
-  CO_RETURN_IF_ERROR(co_await run_on_all_shards(
-      stop, [](Shard& shard, std::stop_token shard_stop) { return shard.replicas->start(std::move(shard_stop)); }));
+  CO_RETURN_IF_ERROR(co_await run_on_all_shards(stop, [](Shard& shard, std::stop_token shard_stop) {
+    return shard.replicas->start(std::move(shard_stop));
+  }));
   CO_RETURN_IF_ERROR(co_await rpc_->start());
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
     shard.backup->start();

@@ -26,7 +26,8 @@ std::uint64_t compute_checksum(const StoredIdentity& identity) {
 
 }  // namespace
 
-Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_system, std::string data_directory) {
+Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_system,
+                                                          std::string data_directory) {
   const std::string path = fmt::format("{}/{}", data_directory, file_name);
   CO_ASSIGN_OR_RETURN(const auto names, co_await file_system.list_directory(data_directory));
   if (!std::ranges::contains(names, file_name)) {
@@ -47,8 +48,9 @@ Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_syste
 }
 
 Task<Result<>> store_identity(FileSystem& file_system, std::string data_directory, StoredIdentity identity) {
-  return write_file_atomically(file_system, fmt::format("{}/{}", data_directory, file_name),
-                               encode_versioned(format_version, IdentityFile{identity, compute_checksum(identity)}));
+  return write_file_atomically(
+      file_system, fmt::format("{}/{}", data_directory, file_name),
+      encode_versioned(format_version, IdentityFile{identity, compute_checksum(identity)}));
 }
 
 std::string get_shard_directory(const std::string& data_directory, ShardIndex shard) {

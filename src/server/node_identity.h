@@ -16,7 +16,8 @@ struct StoredIdentity {
 
 // Returns nothing for a new data directory. Fails if the directory has shards but no identity, because a new
 // node would delete their data.
-Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_system, std::string data_directory);
+Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_system,
+                                                          std::string data_directory);
 Task<Result<>> store_identity(FileSystem& file_system, std::string data_directory, StoredIdentity identity);
 
 [[nodiscard]] std::string get_shard_directory(const std::string& data_directory, ShardIndex shard);

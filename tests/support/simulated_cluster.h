@@ -8,6 +8,7 @@
 
 #include "server/node.h"
 #include "simulation/simulation.h"
+#include "tests/support/test_table.h"
 #include "topology/simulated_metadata_store.h"
 
 namespace tabletdb::test {
@@ -22,19 +23,6 @@ struct ClusterOptions {
   // While paused, the balancer plans no moves; it still starts and finishes splits.
   bool is_balancer_paused = true;
 };
-
-// Returns the value, or aborts the test program with the error's message.
-template <typename T, typename E>
-T require(std::expected<T, E> result);
-
-// The table that the tests use: (key bigint, position bigint, value blob, PRIMARY KEY (key, position)).
-[[nodiscard]] TableSchema make_test_schema(std::string keyspace, std::string name);
-[[nodiscard]] Partition make_row_write(const TableSchema& schema, std::int64_t key, std::int64_t position,
-                                       Bytes value, Timestamp timestamp);
-[[nodiscard]] PartitionKey make_partition_key(std::int64_t key);
-
-// The live rows of that table: (key, position) to value.
-using RowMap = std::map<std::pair<std::int64_t, std::int64_t>, Bytes>;
 
 class SimulatedCluster {
  public:
@@ -100,39 +88,20 @@ class SimulatedCluster {
   [[nodiscard]] RowMap read_all_rows(const TableSchema& schema);
 
  private:
-  struct Incarnation;
+  struct NodeProcess;
   struct Machine;
 
   server::Shard& get_serving_shard();
   void change_tablet(TableId table, TabletRange range,
                      const std::function<void(topology::TabletRecord&)>& update);
+  [[nodiscard]] bool is_settled();
   void wait_until_serving(std::size_t node_index);
-  static Task<> run_node(Incarnation& incarnation);
+  static Task<> run_node(NodeProcess& process);
 
   ClusterOptions options_;
   simulation::Simulation simulation_;
   topology::SimulatedMetadataServer metadata_server_;
   std::vector<std::unique_ptr<Machine>> machines_;
 };
-
-// For simulated client tasks; call them on the shard's executor.
-Task<coordinator::RequestResult<>> write_row(server::Shard& shard, const TableSchema& schema, std::int64_t key,
-                                             std::int64_t position, Bytes value);
-// One partition, or without `key` the whole table.
-Task<coordinator::RequestResult<RowMap>> read_rows(server::Shard& shard, const TableSchema& schema,
-                                                   std::optional<std::int64_t> key = std::nullopt);
-
-[[noreturn]] void abort_test(const Error& error);
-[[noreturn]] void abort_test(const coordinator::RequestError& error);
-
-template <typename T, typename E>
-T require(std::expected<T, E> result) {
-  if (!result) {
-    abort_test(result.error());
-  }
-  if constexpr (!std::is_void_v<T>) {
-    return *std::move(result);
-  }
-}
 
 }  // namespace tabletdb::test

@@ -1,0 +1,2 @@
+add_module(test_support tabletdb_server tabletdb_simulation)
+target_include_directories(tabletdb_test_support PUBLIC ${PROJECT_SOURCE_DIR})
