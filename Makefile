@@ -1,4 +1,6 @@
 # Every target creates the toolchain in .toolchain and builds what it needs.
+# Make looks up a simple command in its original PATH unless a non-default shell runs it.
+SHELL := /usr/bin/env bash
 PRESET ?= release
 JOBS ?= $(shell nproc)
 
@@ -7,23 +9,45 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export TABLETDB_BINARY := $(CURDIR)/build/$(PRESET)/bin/tabletdb
 
-TOOLCHAIN := .toolchain/environment.yml
 CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
+# An integration test runs a cluster of several processes.
+CLUSTER_JOBS = $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: build configure demo format lint test
+.PHONY: binary build configure demo format lint mutants test toolchain
 
 build: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) $(if $(TARGET),--target $(TARGET))
 
-configure: build/$(PRESET)/build.ninja
+binary: configure
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target tabletdb
 
-build/$(PRESET)/build.ninja: CMakePresets.json | $(TOOLCHAIN)
-	cmake --preset $(PRESET)
+demo: binary
+	python -m tools.demo $(ARGUMENTS)
 
-$(TOOLCHAIN): FORCE
-	@tools/create_toolchain.sh
-FORCE:
+# PRESET=asan and PRESET=tsan run the same tests under the sanitizers.
+test: build
+	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --progress --no-tests=error
+	pytest --quiet --numprocesses $(CLUSTER_JOBS)
 
-format: $(TOOLCHAIN)
+# Removes one rule at a time from a copy of the tree, and checks that its test fails.
+mutants: toolchain
+	python -m tools.run_mutants --jobs $(JOBS)
+
+lint: configure
+	clang-format --dry-run --Werror $(CXX_FILES)
+	ruff format --check .
+	ruff check .
+	mypy tools
+	JOBS=$(JOBS) tools/run_clang_tidy.sh
+
+format: toolchain
 	clang-format -i $(CXX_FILES)
 	ruff format .
+
+configure: build/$(PRESET)/build.ninja
+
+build/$(PRESET)/build.ninja: CMakePresets.json | toolchain
+	cmake --preset $(PRESET)
+
+toolchain:
+	@tools/create_toolchain.sh

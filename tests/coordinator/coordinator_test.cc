@@ -1,0 +1,189 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "coordinator/range_repair.h"
+#include "model/reconcile.h"
+#include "tests/support/simulated_cluster.h"
+
+namespace tabletdb::test {
+namespace {
+
+using coordinator::RequestResult;
+using server::Shard;
+using testing::HasSubstr;
+
+// Three nodes that each hold the one tablet of an RF 3 table.
+class CoordinatorTest : public testing::Test {
+ protected:
+  explicit CoordinatorTest(std::uint64_t seed = 1) : cluster({.seed = seed}) {}
+
+  // Writes past the coordinator, so that the replicas differ.
+  void write_to_replica(std::size_t slot, const Partition& partition) {
+    const topology::TabletRecord tablet =
+        *cluster.get_shard(0).view.get_snapshot()->find_tablet(schema.id, partition.key.token);
+    topology::WriteRequest request{.table = schema.id, .token = partition.key.token, .partition = encode(partition)};
+    const auto response = require(cluster.run([&](Shard& shard) {
+      return shard.coordinator->get_context().call_replica(tablet, slot, request, get_deadline(shard));
+    }));
+    ASSERT_FALSE(response.redirect);
+  }
+
+  // With tombstones.
+  ReadResult read_from_replica(std::size_t slot) {
+    const topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
+    topology::ReadRequest request{.command = {.table = schema.id}};
+    return require(cluster.run([&](Shard& shard) {
+             return shard.coordinator->get_context().call_replica(tablet, slot, request, get_deadline(shard));
+           })).result;
+  }
+
+  RequestResult<> write(std::int64_t key, Consistency consistency) {
+    const Partition partition = make_row_write(schema, key, 0, "value", 1);
+    return cluster.run([&](Shard& shard) { return shard.coordinator->write(schema, partition, consistency, get_deadline(shard)); });
+  }
+
+  Result<std::uint64_t> repair() {
+    return cluster.run([&](Shard& shard) { return coordinator::repair_range(*shard.coordinator, *shard.catalog, schema.id, {}, {}); });
+  }
+
+  void compact_all_replicas() {
+    cluster.get_simulation().run_for(1s);
+    for (const auto& location : cluster.list_tablets(schema.id).at(0).replicas) {
+      const auto replica = cluster.get_shard(location).storage->find_replica(location.incarnation, 0);
+      require(cluster.run_on_shard(cluster.get_shard(location), [&](Shard&) { return replica->flush({}); }));
+      replica->request_major_compaction();
+      ASSERT_TRUE(cluster.get_simulation().run_until([&] { return !replica->is_major_compaction_pending(); }));
+    }
+  }
+
+  static TimePoint get_deadline(Shard& shard) { return shard.runtime.executor.get_time() + 5s; }
+  TimePoint get_time() { return cluster.get_simulation().get_executor().get_time(); }
+  WallSeconds get_wall_seconds() { return cluster.get_shard(0).runtime.executor.get_wall_seconds(); }
+
+  SimulatedCluster cluster;
+  TableSchema schema = cluster.create_table("table", 3, 1, {.gc_grace = 0s});
+};
+
+TEST_F(CoordinatorTest, ServesWithOneReplicaDown) {
+  cluster.crash_node(2);
+  ASSERT_TRUE(write(1, Consistency::local_one));
+  EXPECT_EQ(cluster.read_all_rows(schema), (RowMap{{{1, 0}, "value"}}));
+  EXPECT_EQ(write(2, Consistency::all).error().error.code, ErrorCode::unavailable);
+}
+
+TEST_F(CoordinatorTest, RaisesWeakLevelsToTheFloorAndNamesTheOption) {
+  const TableSchema available = cluster.create_table("available", 3, 1, {.consistency_floor = Consistency::one});
+  cluster.crash_node(1);
+  cluster.crash_node(2);
+  cluster.get_simulation().run_for(2s);
+  const coordinator::RequestError failure = write(1, Consistency::local_one).error();
+  EXPECT_EQ(failure.error.code, ErrorCode::unavailable);
+  EXPECT_EQ(failure.consistency, Consistency::quorum);
+  EXPECT_EQ(failure.required_count, 2);
+  EXPECT_EQ(failure.received_count, 1);
+  EXPECT_THAT(failure.error.message, HasSubstr("consistency_floor = 'ONE'"));
+  schema = available;
+  EXPECT_TRUE(write(1, Consistency::local_one));
+}
+
+TEST_F(CoordinatorTest, ReportsAnUnknownOutcomeAsTimeout) {
+  ASSERT_TRUE(write(1, Consistency::all));
+  cluster.get_process(1).set_paused(true);
+  cluster.get_process(2).set_paused(true);
+  EXPECT_EQ(write(2, Consistency::quorum).error().error.code, ErrorCode::timeout);
+}
+
+TEST_F(CoordinatorTest, APausedReplicaCostsMilliseconds) {
+  ASSERT_TRUE(write(0, Consistency::all));
+  cluster.get_process(1).set_paused(true);
+  for (std::int64_t key = 1; key < 100; ++key) {
+    const TimePoint start_time = get_time();
+    ASSERT_TRUE(write(key, Consistency::quorum));
+    ASSERT_EQ(require(cluster.run([&](Shard& shard) { return read_rows(shard, schema, key); })).size(), 1);
+    ASSERT_LT(get_time() - start_time, 100ms);
+  }
+  EXPECT_GT(cluster.get_shard(0).runtime.sync_points.get_hit_count("coordinator.read.hedged"), 0);
+}
+
+TEST_F(CoordinatorTest, AReadRepairsWhatItReturns) {
+  write_to_replica(0, make_row_write(schema, 1, 0, "new", 2));
+  write_to_replica(1, make_row_write(schema, 1, 0, "old", 1));
+  const ReadCommand command{.table = schema.id};
+  const ReadResult result = require(
+      cluster.run([&](Shard& shard) { return shard.coordinator->read(schema, command, Consistency::all, get_deadline(shard)); }));
+  EXPECT_EQ(result.partitions.at(0).rows.at(0).cells.at(0).value, "new");
+  for (std::size_t slot = 0; slot < 3; ++slot) {
+    EXPECT_EQ(read_from_replica(slot).partitions, result.partitions) << slot;
+  }
+}
+
+TEST_F(CoordinatorTest, TombstonesArePurgedOnlyAfterARepairOfAllReplicas) {
+  ASSERT_TRUE(write(1, Consistency::all));
+  write_to_replica(0, make_row_deletion(schema, 1, 0, {2, get_wall_seconds()}));
+  write_to_replica(1, make_row_deletion(schema, 1, 0, {2, get_wall_seconds()}));
+  cluster.get_simulation().run_for(10s);
+  compact_all_replicas();
+  EXPECT_TRUE(read_from_replica(0).partitions.at(0).rows.at(0).deletion.is_present());
+
+  cluster.crash_node(2);
+  cluster.get_simulation().run_for(2s);
+  EXPECT_THAT(repair().error().message, HasSubstr("repair needs every replica"));
+  EXPECT_EQ(cluster.list_tablets(schema.id).at(0).purge_horizon, WallSeconds());
+
+  cluster.restart_node(2);
+  cluster.get_simulation().run_for(2s);
+  require(repair());
+  compact_all_replicas();
+  for (std::size_t slot = 0; slot < 3; ++slot) {
+    EXPECT_THAT(read_from_replica(slot).partitions, testing::IsEmpty()) << slot;
+  }
+}
+
+TEST_F(CoordinatorTest, ATombstoneFromASlowClockIsNotBehindTheHorizon) {
+  require(repair());
+  const WallSeconds horizon = cluster.list_tablets(schema.id).at(0).purge_horizon;
+  const Partition deletion = make_row_deletion(schema, 1, 0, {2, horizon - 1h});
+  require(cluster.run([&](Shard& shard) { return write_partition(shard, schema, deletion); }));
+  compact_all_replicas();
+  EXPECT_EQ(read_from_replica(0).partitions.at(0).rows.at(0).deletion.deletion_time, horizon);
+}
+
+class DivergentReplicaTest : public CoordinatorTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  DivergentReplicaTest() : CoordinatorTest(GetParam()) {}
+};
+
+TEST_P(DivergentReplicaTest, SmallPagesReturnExactlyTheQuorumWritesInBothDirections) {
+  Random& random = cluster.get_simulation().get_random();
+  schema = cluster.create_table("divergent", 3, 4);
+  RowMap expected;
+  for (Timestamp timestamp = 1; timestamp <= 400; ++timestamp) {
+    const std::pair<std::int64_t, std::int64_t> key(random() % 6, random() % 30);
+    const bool is_deletion = random() % 2 == 0;
+    expected[key] = std::to_string(timestamp);
+    const Partition partition = is_deletion ? make_row_deletion(schema, key.first, key.second, {timestamp, get_wall_seconds()})
+                                            : make_row_write(schema, key.first, key.second, expected[key], timestamp);
+    if (is_deletion) {
+      expected.erase(key);
+    }
+    const std::size_t skipped_slot = random() % 3;
+    write_to_replica((skipped_slot + 1) % 3, partition);
+    write_to_replica((skipped_slot + 2) % 3, partition);
+  }
+  ReadCommand command{.table = schema.id, .is_reversed = GetParam() % 2 == 0};
+  RowMap rows;
+  do {
+    command.row_limit = 1 + (random() % 5);
+    const ReadResult page = require(cluster.run_on_shard(cluster.get_shard(random() % 3), [&](Shard& shard) {
+      return shard.coordinator->read(schema, command, Consistency::one, get_deadline(shard));
+    }));
+    add_rows(schema, page, rows);
+    command.resume_after = page.stopped_at;
+  } while (command.resume_after);
+  EXPECT_EQ(rows, expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DivergentReplicaTest, testing::Range<std::uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace tabletdb::test

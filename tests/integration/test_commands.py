@@ -1,0 +1,169 @@
+"""The operator commands, the server's settings and the admin API, on real processes."""
+
+import json
+import socket
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+
+from tools.local_cluster import BINARY, CommandError, wait_until
+
+ROW_COUNT = 200
+
+
+def run_binary(*arguments):
+    return subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120)
+
+
+def create_rows(session, replication_factor=3):
+    session.execute(
+        "CREATE KEYSPACE fleet WITH replication = "
+        f"{{'class': 'SimpleStrategy', 'replication_factor': {replication_factor}}}"
+    )
+    session.execute(
+        "CREATE TABLE fleet.trucks (id int PRIMARY KEY, name text) WITH tablets = {'initial_count': 2}"
+    )
+    for key in range(ROW_COUNT):
+        session.execute("INSERT INTO fleet.trucks (id, name) VALUES (%s, %s)", (key, f"truck {key}"))
+
+
+def assert_rows(session):
+    rows = {row.id: row.name for row in session.execute("SELECT * FROM fleet.trucks")}
+    assert rows == {key: f"truck {key}" for key in range(ROW_COUNT)}
+
+
+def test_maintenance_commands_and_restart(start_cluster, connect):
+    cluster = start_cluster()
+    session = connect(cluster)
+    create_rows(session)
+    assert cluster.run("flush", "fleet.trucks") == {"replica_count": 6}
+    assert cluster.run("compact", "fleet") == {"replica_count": 6}
+    for node in cluster.run("space")["nodes"]:
+        assert 0 < node["live_bytes"] < node["used_bytes"] < node["capacity_bytes"] == 512 * 2**20
+    assert cluster.run("throttle", "--upload", "2MiB")["cluster"]["upload_bytes_per_second"] == 2 * 2**20
+    for command in (["status"], ["space"], ["node", "list"], ["tablet", "list"]):
+        assert "node3" in run_binary(*command, "--directory", cluster.directory).stdout
+    session.cluster.shutdown()
+    cluster.stop()
+    assert not any(node.is_running() for node in cluster.get_nodes())
+    cluster.restart_nodes()
+    assert_rows(connect(cluster))
+
+
+def test_move_and_split_by_command(start_cluster, connect):
+    cluster = start_cluster(node_count=2)
+    cluster.run("balancer", "pause")
+    session = connect(cluster)
+    create_rows(session, replication_factor=1)
+    source = cluster.run("tablet", "list")["tablets"][0]["replicas"][0]["node"]
+    destination = {"node1": "node2", "node2": "node1"}[source]
+    move = cluster.run("tablet", "move", "fleet.trucks", "1-0", "--from", source, "--to", destination)
+    cluster.run("tablet", "split", "fleet.trucks", "1-1")
+    cluster.run("wait", "--timeout", 60)
+    tablets = cluster.run("tablet", "list", "fleet")["tablets"]
+    assert [tablet["range"] for tablet in tablets] == ["1-0", "2-2", "2-3"]
+    assert tablets[0]["replicas"][0]["node"] == destination
+    assert {report["id"]: report["stage"] for report in cluster.run("tablet", "moves")["moves"]} == {
+        move["id"]: "done"
+    }
+    assert_rows(session)
+
+
+def test_repair_needs_every_replica_and_makes_them_equal(start_cluster, connect):
+    cluster = start_cluster()
+    session = connect(cluster)
+    cluster.kill_nodes("node3")
+    create_rows(session)
+    wait_until(lambda: not cluster.run("status")["nodes"][2]["is_up"], "node3 is reported down")
+    with pytest.raises(CommandError, match="repair needs every replica"):
+        cluster.run("repair")
+    with pytest.raises(CommandError, match="timed out after 1 s"):
+        cluster.run("wait", "--timeout", 1)
+    cluster.restart_nodes("node3")
+    cluster.run("wait", "--timeout", 60)
+    assert cluster.run("repair") == {"tablet_count": 2, "repaired_partition_count": ROW_COUNT}
+    assert cluster.run("repair")["repaired_partition_count"] == 0
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["flush", "missing"], "no keyspace or table is named 'missing'"),
+        (["backup", "status", "0" * 32], "no backup or restore has the id"),
+        (["restore", "/backups", "--backup", "xyz"], "not 32 hexadecimal digits"),
+        (["cluster", "start", "node9"], "no node named 'node9'"),
+        (["cluster", "up", "--nodes", 1], "already holds a cluster"),
+        (["throttle", "--upload", "fast"], "--upload"),
+    ],
+)
+def test_bad_arguments_name_the_cause(cluster, arguments, message):
+    with pytest.raises(CommandError, match=message):
+        cluster.run(*arguments)
+
+
+def test_exit_codes(tmp_path):
+    assert run_binary("--version").returncode == 0
+    assert run_binary("status").returncode == 2
+    process = run_binary("status", "--directory", tmp_path, "--json")
+    assert process.returncode == 1
+    assert "cluster.json" in json.loads(process.stdout)["error"]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("\ufeffrack: a\r\ncolour: red\r\n", "node.yaml:2: unknown or repeated key 'colour'"),
+        ("rack: a\nRack: b\n", "node.yaml:2: unknown or repeated key 'Rack'"),
+        ("\n\ndisk_capacity: large\n", "node.yaml:3: key 'disk_capacity'"),
+        ("shards:\n", "node.yaml:1: key 'shards' needs a value"),
+        ("etcd: [a\n", "node.yaml: yaml-cpp: error at line"),
+        ("rack: a\n", "etcd and data-directory are required"),
+    ],
+)
+def test_configuration_errors_name_the_key_and_line(tmp_path, text, message):
+    (tmp_path / "node.yaml").write_text(text)
+    process = run_binary("server", "--config", tmp_path / "node.yaml")
+    assert process.returncode == 1
+    assert message in process.stderr
+
+
+def test_server_refuses_to_take_over_another_node(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    description = json.loads((cluster.directory / "cluster.json").read_text())
+    node = cluster.get_nodes()[0]
+    (tmp_path / "node.yaml").write_text(
+        f"etcd: [{description['etcd']['url']}]\ncluster_name: {description['name']}\nname: node1\n"
+        f"host: {node.host}\ndata_directory: {node.data_directory}\nshards: 2\ndisk_capacity: 512MiB\n"
+    )
+
+    def assert_refused(message, *flags):
+        process = run_binary("server", "--config", tmp_path / "node.yaml", *flags)
+        assert process.returncode == 1
+        assert message in process.stderr
+
+    assert_refused("another process is using")
+    cluster.kill_nodes()
+    assert_refused("cluster-name is 'other'", "--cluster-name", "other")
+    assert_refused("was created with 2", "--shards", 3)
+    assert_refused("node1", "--data-directory", tmp_path / "empty")
+
+
+def test_admin_api_refuses_web_pages_and_malformed_requests(cluster):
+    node = cluster.get_nodes()[0]
+    url = f"http://{node.host}:{node.admin_port}/v1/"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for path, body, headers, status in [
+        ("balancer/pause", b"{}", {"Origin": "http://page.example"}, 400),
+        ("balancer/pause", None, {}, 404),
+        ("flush", b"[1", {}, 400),
+        ("throttle", b'{"upload": -1}', {}, 400),
+    ]:
+        with pytest.raises(urllib.error.HTTPError) as error:
+            opener.open(urllib.request.Request(url + path, body, headers))
+        assert error.value.code == status
+    with socket.create_connection((node.host, node.admin_port)) as connection:
+        connection.sendall(b"\x00\xff not HTTP\r\n\r\n")
+        assert connection.recv(4096).startswith(b"HTTP/1.1 400")
+    assert not cluster.run("status")["cluster"]["is_balancer_paused"]
