@@ -23,7 +23,7 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
   StoreFactory stores(std::move(store_access), {.name = fmt::format("{}-{}", address.node, address.shard),
                                                 .run_id = runtime.random()});
   parts_ = std::make_unique<Parts>(BackupContext{runtime, storage, replicas, catalog, rpc, std::move(stores),
-                                                 JobStore(catalog.get_store())});
+                                                 JobStore(runtime, catalog.get_store())});
   const auto context = std::ref(parts_->context);
   rpc.register_handler<CaptureRequest>(std::bind_front(capture_replica, context));
   rpc.register_handler<UploadProgressRequest>([this](UploadProgressRequest request, const rpc::CallContext&) {

@@ -3,33 +3,15 @@
 #include <algorithm>
 #include <set>
 
-#include "base/codec.h"
-
 namespace tabletdb::backup {
 
 namespace {
 
-constexpr std::uint32_t job_format_version = 1;
-constexpr std::string_view job_key_prefix = "/tabletdb-backup/jobs/";
+constexpr std::string_view job_prefix = "tabletdb/backup/jobs/";
 // Every creation changes this key, which orders the creations.
-constexpr std::string_view newest_job_key = "/tabletdb-backup/newest-job";
+constexpr std::string_view newest_job_key = "tabletdb/backup/newest_job";
 
-std::string get_job_key(BackupId id) { return fmt::format("{}{}", job_key_prefix, id); }
-
-Result<JobRecord> decode_job(BytesView value) {
-  return decode_versioned<JobRecord>(job_format_version, value);
-}
-
-Result<std::vector<JobRecord>> decode_jobs(const topology::Listing& listing) {
-  std::vector<JobRecord> jobs;
-  for (const topology::KeyValue& entry : listing.entries) {
-    if (entry.value) {
-      ASSIGN_OR_RETURN(jobs.emplace_back(), decode_job(*entry.value));
-    }
-  }
-  std::ranges::stable_sort(jobs, {}, &JobRecord::sequence);
-  return jobs;
-}
+std::string get_job_key(BackupId id) { return topology::format_key(job_prefix, id); }
 
 Result<> check_admission(const JobRecord& job, const std::vector<JobRecord>& jobs) {
   const std::set<std::string> tables(job.status.tables.begin(), job.status.tables.end());
@@ -52,73 +34,65 @@ Result<> check_admission(const JobRecord& job, const std::vector<JobRecord>& job
 }  // namespace
 
 Task<Result<std::vector<JobRecord>>> JobStore::list_jobs(std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto listing, co_await store_.list_prefix(std::string(job_key_prefix), stop));
-  co_return decode_jobs(listing);
+  CO_ASSIGN_OR_RETURN(const auto listing, co_await client_.list_prefix(std::string(job_prefix), stop));
+  std::vector<JobRecord> jobs;
+  for (const topology::KeyValue& entry : listing.entries) {
+    CO_ASSIGN_OR_RETURN(jobs.emplace_back(), topology::decode_entry<JobRecord>(entry));
+  }
+  std::ranges::stable_sort(jobs, {}, &JobRecord::sequence);
+  co_return jobs;
 }
 
 Task<Result<std::optional<JobRecord>>> JobStore::find_job(BackupId id, std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto value, co_await store_.get_value(get_job_key(id), stop));
-  if (!value) {
-    co_return std::nullopt;
-  }
-  co_return decode_job(*value);
+  topology::TransactionBuilder reader(client_, std::move(stop));
+  co_return co_await reader.read<JobRecord>(get_job_key(id));
 }
 
 Task<Result<>> JobStore::create_job(JobRecord job, std::stop_token stop) {
-  const std::string order_key(newest_job_key);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const auto newest_job, co_await store_.get_value(order_key, stop));
+  const auto write_job = [&](topology::TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await transaction.read<BackupId>(std::string(newest_job_key)));
     CO_ASSIGN_OR_RETURN(auto jobs, co_await list_jobs(stop));
     CO_RETURN_IF_ERROR(check_admission(job, jobs));
     job.sequence = jobs.empty() ? 1 : jobs.back().sequence + 1;
-    topology::Transaction transaction{
-        .conditions = {{order_key, newest_job}},
-        .changes = {{order_key, encode_versioned(job_format_version, job.status.id)},
-                    {get_job_key(job.status.id), encode_versioned(job_format_version, job)}}};
+    transaction.write(topology::encode_entry(std::string(newest_job_key), job.status.id));
+    transaction.write(topology::encode_entry(get_job_key(job.status.id), job));
     std::erase_if(jobs, std::not_fn(&JobRecord::is_finished));
     for (const JobRecord& old_job : jobs | std::views::reverse | std::views::drop(max_finished_job_count)) {
-      transaction.changes.push_back({get_job_key(old_job.status.id), std::nullopt});
+      transaction.erase(get_job_key(old_job.status.id));
     }
-    const auto revision = co_await store_.commit(std::move(transaction), stop);
-    if (revision || revision.error().code != ErrorCode::conflict) {
-      co_return revision.transform([](topology::Revision) {});
-    }
-  }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await client_.run_transaction(write_job, stop));
+  co_return {};
 }
 
 Task<Result<JobRecord>> JobStore::update_job(BackupId id, std::function<void(JobRecord&)> update,
                                              std::stop_token stop) {
-  const std::string key = get_job_key(id);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const auto value, co_await store_.get_value(key, stop));
-    if (!value) {
-      co_return make_error(ErrorCode::closed, "job {} has no record", id);
-    }
-    CO_ASSIGN_OR_RETURN(JobRecord job, decode_job(*value));
-    if (job.is_finished()) {
+  std::optional<JobRecord> job;
+  const auto write_update = [&](topology::TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(job, co_await transaction.read<JobRecord>(get_job_key(id)));
+    if (!job || job->is_finished()) {
       co_return make_error(ErrorCode::closed, "job {} has finished", id);
     }
-    update(job);
-    ++job.version;
-    topology::Transaction transaction{.conditions = {{key, value}},
-                                      .changes = {{key, encode_versioned(job_format_version, job)}}};
-    const auto revision = co_await store_.commit(std::move(transaction), stop);
-    if (revision || revision.error().code != ErrorCode::conflict) {
-      co_return revision.transform([&](topology::Revision) { return std::move(job); });
-    }
-  }
+    update(*job);
+    ++job->version;
+    transaction.write(topology::encode_entry(get_job_key(id), *job));
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await client_.run_transaction(write_update, stop));
+  co_return *std::move(job);
 }
 
 Task<Result<>> JobStore::watch_jobs(std::function<void(const JobRecord&)> on_job, std::stop_token stop) {
   const auto report_jobs = [&](const topology::Listing& changes) {
     for (const topology::KeyValue& entry : changes.entries) {
-      if (const auto job = decode_job(entry.value.value_or(""))) {
-        on_job(*job);
+      if (entry.value) {
+        std::ignore = topology::decode_entry<JobRecord>(entry).transform(on_job);
       }
     }
   };
-  const std::string prefix(job_key_prefix);
-  CO_ASSIGN_OR_RETURN(const auto listing, co_await store_.list_prefix(prefix, stop));
+  const std::string prefix(job_prefix);
+  CO_ASSIGN_OR_RETURN(const auto listing, co_await client_.list_prefix(prefix, stop));
   report_jobs(listing);
   co_return std::unexpected(co_await store_.watch_prefix(prefix, listing.revision, report_jobs, stop));
 }

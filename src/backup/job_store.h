@@ -6,7 +6,7 @@
 #include <map>
 
 #include "backup/backup_messages.h"
-#include "topology/metadata_store.h"
+#include "topology/metadata_client.h"
 
 namespace tabletdb::backup {
 
@@ -43,7 +43,7 @@ class JobStore {
   static constexpr std::size_t max_running_job_count = 16;
   static constexpr std::size_t max_finished_job_count = 100;
 
-  explicit JobStore(topology::MetadataStore& store) : store_(store) {}
+  JobStore(Runtime& runtime, topology::MetadataStore& store) : store_(store), client_(runtime, store) {}
 
   // Oldest first.
   Task<Result<std::vector<JobRecord>>> list_jobs(std::stop_token stop);
@@ -60,6 +60,7 @@ class JobStore {
 
  private:
   topology::MetadataStore& store_;
+  topology::MetadataClient client_;
 };
 
 }  // namespace tabletdb::backup

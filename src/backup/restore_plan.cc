@@ -1,13 +1,23 @@
 #include "backup/restore_plan.h"
 
 #include <algorithm>
-#include <array>
+#include <cctype>
 
 #include <fmt/ranges.h>
 
 namespace tabletdb::backup {
 
 namespace {
+
+constexpr std::size_t max_keyspace_name_size = 48;
+
+bool is_valid_keyspace_name(std::string_view name) {
+  const auto is_word_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_';
+  };
+  return name.size() <= max_keyspace_name_size && std::ranges::all_of(name, is_word_character) &&
+         name != "system" && !name.starts_with("system_");
+}
 
 void rename_type_keyspace(DataType& type, const std::string& keyspace) {
   if (type.kind == TypeKind::user_defined) {
@@ -23,6 +33,11 @@ void rename_type_keyspace(DataType& type, const std::string& keyspace) {
 Result<> rename_keyspace(BackupManifest& manifest, const std::string& target_keyspace) {
   if (target_keyspace.empty()) {
     return {};
+  }
+  if (!is_valid_keyspace_name(target_keyspace)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the target keyspace '{}' must have at most {} letters, digits or underscores, and must not "
+                      "be a system keyspace", target_keyspace, max_keyspace_name_size);
   }
   if (manifest.keyspaces.size() != 1) {
     return make_error(ErrorCode::invalid_argument,
