@@ -8,6 +8,8 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr Duration election_poll_interval = 100ms;
+// A watch on a broken connection looks the same as an idle one.
+constexpr Duration watch_lifetime = 10s;
 
 }  // namespace
 
@@ -35,8 +37,9 @@ Task<> JobScheduler::watch_jobs(TaskGroup& term) {
     }
   };
   do {
-    std::ignore = co_await context_.jobs.watch_jobs(start_driver, stop);
-  } while (co_await sleep_for(RunningJob::retry_delay, stop));
+    const StopScope watch_scope(context_.runtime.executor, stop, context_.get_time() + watch_lifetime);
+    std::ignore = co_await context_.jobs.watch_jobs(start_driver, watch_scope.get_token());
+  } while (co_await sleep_for(election_poll_interval, stop));
 }
 
 Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {

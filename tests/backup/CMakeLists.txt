@@ -1,0 +1,1 @@
+add_module_test(backup tabletdb_test_support)

@@ -1,0 +1,240 @@
+#include "tests/backup/backup_cluster.h"
+
+#include "runtime/path.h"
+
+namespace tabletdb::backup {
+
+RowMap generate_rows(std::int64_t first_key, std::int64_t key_count, std::size_t value_bytes,
+                     std::int64_t position) {
+  Random random((first_key * 1'000'003) + position);
+  RowMap rows;
+  for (std::int64_t key = first_key; key < first_key + key_count; ++key) {
+    Bytes& value = rows[{key, position}];
+    while (value.size() < value_bytes) {
+      ByteWriter(value).write_little_endian(random());
+    }
+  }
+  return rows;
+}
+
+TableOptions make_unsplit_options() { return {.target_tablet_bytes = gibibyte}; }
+
+Partition make_partition_deletion(std::int64_t key, WallTime time) {
+  return {.key = test::make_partition_key(key),
+          .deletion = {time.time_since_epoch().count(), std::chrono::floor<std::chrono::seconds>(time)}};
+}
+
+BackupId BackupCluster::start_backup(const std::string& location) {
+  return require(call_operator(StartBackupRequest{.location = location})).id;
+}
+
+BackupId BackupCluster::start_restore(const std::string& target_keyspace) {
+  return require(call_operator(StartRestoreRequest{.location = test_location, .target_keyspace = target_keyspace})).id;
+}
+
+JobStatus BackupCluster::get_job(BackupId id) {
+  JobList jobs = require(call_operator(ListJobsRequest{}));
+  jobs.backups.append_range(jobs.restores);
+  const auto job = std::ranges::find(jobs.backups, id, &JobStatus::id);
+  if (job == jobs.backups.end()) {
+    test::abort_test(make_error(ErrorCode::not_found, "job {} is not listed", id).error());
+  }
+  return *job;
+}
+
+JobStatus BackupCluster::run_until_job(BackupId id, const std::function<bool(const JobStatus&)>& is_satisfied,
+                                       Duration timeout) {
+  const TimePoint deadline = get_time() + timeout;
+  JobStatus job = get_job(id);
+  for (; !is_satisfied(job); job = get_job(id)) {
+    if (get_time() > deadline) {
+      test::abort_test(make_error(ErrorCode::timeout, "job {} stays in state {} at {} of {} bytes: {}", id,
+                                  std::to_underlying(job.state), job.transferred_bytes, job.total_bytes, job.message)
+                           .error());
+    }
+    get_simulation().run_for(50ms);
+  }
+  return job;
+}
+
+void BackupCluster::run_until(const std::function<bool()>& is_satisfied, std::string_view description,
+                              Duration timeout) {
+  if (!get_simulation().run_until(is_satisfied, timeout)) {
+    test::abort_test(make_error(ErrorCode::timeout, "timed out waiting until {}", description).error());
+  }
+}
+
+JobStatus BackupCluster::run_until_transferring(BackupId id) {
+  return run_until_job(id, [](const JobStatus& job) { return job.state != JobState::preparing; });
+}
+
+JobStatus BackupCluster::run_until_finished(BackupId id) {
+  return run_until_job(
+      id, [](const JobStatus& job) { return job.state == JobState::complete || job.state == JobState::failed; });
+}
+
+JobStatus BackupCluster::expect_complete(BackupId id) {
+  const JobStatus job = run_until_finished(id);
+  EXPECT_EQ(job.state, JobState::complete) << job.message;
+  EXPECT_EQ(job.transferred_bytes, job.total_bytes);
+  for (int second = 0; second < 10 && !list_pins().empty(); ++second) {
+    get_simulation().run_for(1s);
+  }
+  EXPECT_EQ(list_pins().size(), 0);
+  return job;
+}
+
+RowMap BackupCluster::restore_rows(const std::string& table_name) {
+  expect_complete(start_restore());
+  return read_table("restored", table_name);
+}
+
+RowMap BackupCluster::read_table(const std::string& keyspace, const std::string& table_name) {
+  const topology::TablePointer table = run([&](server::Shard& shard) -> Task<topology::TablePointer> {
+    require(co_await shard.catalog->refresh({}));
+    co_return shard.view.get_snapshot()->find_table(keyspace, table_name);
+  });
+  EXPECT_NE(table, nullptr) << keyspace << "." << table_name;
+  return table ? read_all_rows(table->schema) : RowMap();
+}
+
+void BackupCluster::set_upload_rate(std::uint64_t bytes_per_second) {
+  update_cluster([&](topology::ClusterRecord& cluster) { cluster.upload_bytes_per_second = bytes_per_second; });
+}
+
+simulation::SimulatedDisk& BackupCluster::get_store_disk() {
+  return get_simulation().get_disk(std::string(backup_disk_name));
+}
+
+void BackupCluster::set_store_down(bool is_down) {
+  get_store_disk().set_fault_hook([is_down](std::string_view, const std::string& path) {
+    return is_down ? make_error(ErrorCode::io, "injected outage at {}", path) : Result<>();
+  });
+}
+
+void BackupCluster::copy_store_from(BackupCluster& other) {
+  FileSystem& file_system = get_process(0).mount_disk(get_store_disk());
+  run_on_shard(get_shard(0), [&](server::Shard&) -> Task<> {
+    for (const std::string& path : other.get_store_disk().list_files(test_location)) {
+      require(co_await file_system.create_directories(split_path(path).directory));
+      Bytes contents = require(other.get_store_disk().get_file_contents(path));
+      require(co_await write_file_atomically(file_system, path, std::move(contents)));
+    }
+  });
+}
+
+std::string BackupCluster::get_object_path(FileId file) { return test_location + "/" + get_file_key(file); }
+
+BackupManifest BackupCluster::read_newest_manifest() {
+  const std::size_t node_index = get_node_index(list_serving_shards().front()->rpc->get_local_address().node);
+  WriterIdentity writer;
+  DirectoryStore store(get_process(node_index).mount_disk(get_store_disk()), test_location, writer);
+  return run_on_shard(get_shard(node_index), [&](server::Shard&) -> Task<BackupManifest> {
+    const std::string key = require(co_await find_manifest_key(store, std::nullopt, {}));
+    co_return require(co_await read_manifest(store, key, {}));
+  });
+}
+
+std::vector<server::Shard*> BackupCluster::list_serving_shards() {
+  std::vector<server::Shard*> shards;
+  for (std::size_t node_index = 0; node_index < get_node_count(); ++node_index) {
+    const std::size_t shard_count = is_serving(node_index) ? get_process(node_index).get_runtimes().size() : 0;
+    for (std::size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
+      shards.push_back(&get_shard(node_index, shard_index));
+    }
+  }
+  return shards;
+}
+
+std::vector<storage::BackupPin> BackupCluster::list_pins() {
+  std::vector<storage::BackupPin> pins;
+  for (server::Shard* shard : list_serving_shards()) {
+    pins.append_range(shard->storage->get_ledger().list_backup_pins());
+  }
+  return pins;
+}
+
+std::vector<std::shared_ptr<storage::TabletReplica>> BackupCluster::list_replicas(TableId table) {
+  std::vector<std::shared_ptr<storage::TabletReplica>> replicas;
+  for (server::Shard* shard : list_serving_shards()) {
+    replicas.append_range(shard->storage->list_replicas());
+  }
+  std::erase_if(replicas, [&](const auto& replica) { return replica->get_descriptor().table != table; });
+  return replicas;
+}
+
+std::string BackupCluster::find_file_path(std::size_t node_index, FileId file) {
+  for (const std::string& path : get_disk(node_index).list_files(std::string(data_directory))) {
+    if (path.contains(file.to_string())) {
+      return path;
+    }
+  }
+  return "";
+}
+
+std::size_t BackupCluster::count_hits(const std::string& sync_point) {
+  std::size_t hit_count = 0;
+  for (server::Shard* shard : list_serving_shards()) {
+    hit_count += shard->runtime.sync_points.get_hit_count(sync_point);
+  }
+  return hit_count;
+}
+
+void BackupCluster::hold_everywhere(const std::string& sync_point) {
+  for (server::Shard* shard : list_serving_shards()) {
+    shard->runtime.sync_points.hold(sync_point);
+  }
+}
+
+void BackupCluster::release_everywhere(const std::string& sync_point) {
+  for (server::Shard* shard : list_serving_shards()) {
+    shard->runtime.sync_points.release(sync_point);
+  }
+}
+
+std::size_t BackupCluster::run_until_held(const std::string& sync_point) {
+  const std::vector<server::Shard*> shards = list_serving_shards();
+  const auto has_held_task = [&](server::Shard* shard) {
+    return shard->runtime.sync_points.get_held_count(sync_point) > 0;
+  };
+  run_until([&] { return std::ranges::any_of(shards, has_held_task); }, "a task is held at " + sync_point);
+  return get_node_index((*std::ranges::find_if(shards, has_held_task))->rpc->get_local_address().node);
+}
+
+void BackupCluster::flush_all_replicas() {
+  for (server::Shard* serving_shard : list_serving_shards()) {
+    run_on_shard(*serving_shard, [](server::Shard& shard) -> Task<> {
+      for (const auto& replica : shard.storage->list_replicas()) {
+        require(co_await replica->flush({}));
+      }
+    });
+  }
+}
+
+void BackupCluster::compact_replica(const topology::TabletRecord& tablet, std::size_t slot) {
+  const topology::ReplicaLocation& location = tablet.replicas[slot];
+  const auto replica = get_shard(location).storage->find_replica(location.incarnation, tablet.range.get_first_token());
+  replica->request_major_compaction();
+  run_until([&] { return !replica->is_major_compaction_pending(); }, "the major compaction has finished");
+}
+
+void BackupCluster::write_to_slots(TableId table, const Partition& partition, const std::vector<std::size_t>& slots) {
+  run([&](server::Shard& shard) -> Task<> {
+    const auto topology = shard.view.get_snapshot();
+    const topology::TabletPointer tablet = topology->find_tablet(table, partition.key.token);
+    for (const std::size_t slot : slots) {
+      const topology::WriteRequest request{.table = table,
+                                           .target = {tablet->replicas[slot].incarnation, tablet->version},
+                                           .token = partition.key.token,
+                                           .partition = encode(partition)};
+      const auto response = require(co_await shard.rpc->call(*topology->find_address(tablet->replicas[slot]), request));
+      EXPECT_FALSE(response.redirect);
+    }
+  });
+}
+
+WallTime BackupCluster::get_wall_time() { return list_serving_shards().front()->runtime.executor.get_wall_time(); }
+
+TimePoint BackupCluster::get_time() { return get_simulation().get_executor().get_time(); }
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,252 @@
+#include "tests/backup/backup_cluster.h"
+
+namespace tabletdb::backup {
+namespace {
+
+using testing::HasSubstr;
+
+class BackupFault : public testing::Test {
+ protected:
+  BackupFault() { cluster.write_rows(schema, rows); }
+
+  BackupId start_stalled_backup() {
+    cluster.set_upload_rate(stalled_rate);
+    const BackupId backup = cluster.start_backup();
+    cluster.run_until_transferring(backup);
+    return backup;
+  }
+
+  // Returns the final message.
+  std::string expect_restorable(BackupId backup) {
+    cluster.set_upload_rate(0);
+    std::string message = cluster.expect_complete(backup).message;
+    for (std::size_t node_index = 0; node_index < cluster.get_node_count(); ++node_index) {
+      if (!cluster.is_serving(node_index)) {
+        cluster.restart_node(node_index);
+      }
+    }
+    EXPECT_EQ(cluster.restore_rows("events"), rows);
+    return message;
+  }
+
+  void corrupt_pinned_file(std::size_t node_index) {
+    const storage::FileInfo file = cluster.get_shard(node_index).storage->get_ledger().list_backup_pins().at(0).file;
+    cluster.get_disk(node_index).flip_bit(cluster.find_file_path(node_index, file.id), file.size_bytes - 1);
+    corrupt_file = file.id;
+  }
+
+  BackupCluster cluster;
+  TableSchema schema = cluster.create_table("events", 3, 8, make_unsplit_options());
+  RowMap rows = generate_rows(0, 400, 1000);
+  FileId corrupt_file;
+};
+
+TEST_F(BackupFault, KeepsItsCapturesThroughAPowerLossOfAllNodes) {
+  const BackupId backup = start_stalled_backup();
+  cluster.write_rows(schema, generate_rows(1000, 50, 100));
+  cluster.set_upload_rate(50 * kibibyte);
+  cluster.run_until_job(backup, [](const JobStatus& job) { return job.transferred_bytes > job.total_bytes / 2; });
+  for (std::size_t node_index = 0; node_index < 3; ++node_index) {
+    cluster.crash_node(node_index);
+  }
+  for (std::size_t node_index = 0; node_index < 3; ++node_index) {
+    cluster.restart_node(node_index);
+  }
+  EXPECT_EQ(expect_restorable(backup), "");
+  EXPECT_THAT(cluster.get_store_disk().list_files(test_location + "/temporary"), testing::IsEmpty());
+}
+
+TEST_F(BackupFault, AnotherLeaderWritesTheManifest) {
+  cluster.hold_everywhere("backup.files_verified");
+  const BackupId backup = cluster.start_backup();
+  const std::size_t leader = cluster.run_until_held("backup.files_verified");
+  EXPECT_THAT(get_error_message(cluster.call_operator(StartRestoreRequest{.location = test_location})),
+              HasSubstr("there is no complete backup"));
+  cluster.crash_node(leader);
+  cluster.release_everywhere("backup.files_verified");
+  EXPECT_EQ(expect_restorable(backup), "");
+}
+
+TEST_F(BackupFault, CapturesOtherReplicasWhenANodeStaysDown) {
+  const BackupId backup = start_stalled_backup();
+  cluster.crash_node(1);
+  cluster.run_until_job(backup, [](const JobStatus& job) { return job.message.contains("does not answer"); });
+  EXPECT_THAT(expect_restorable(backup), HasSubstr("replicas were captured again"));
+  EXPECT_GT(cluster.count_hits("backup.pins_of_finished_job"), 0);
+}
+
+TEST_F(BackupFault, WaitsForAQuorum) {
+  cluster.crash_node(1);
+  cluster.crash_node(2);
+  const BackupId backup = cluster.start_backup();
+  cluster.get_simulation().run_for(100s);
+  const JobStatus job = cluster.get_job(backup);
+  EXPECT_EQ(job.state, JobState::preparing);
+  EXPECT_THAT(job.message, HasSubstr("waiting: a capture on node"));
+  cluster.restart_node(2);
+  EXPECT_EQ(expect_restorable(backup), "");
+}
+
+TEST_F(BackupFault, CapturesDuringAStoreOutageAndFinishesAfterIt) {
+  const BackupId backup = cluster.start_backup();
+  cluster.set_store_down(true);
+  cluster.run_until_transferring(backup);
+  cluster.write_rows(schema, generate_rows(1000, 50, 100));
+  cluster.get_simulation().run_for(10min);
+  const JobStatus job = cluster.get_job(backup);
+  EXPECT_EQ(job.state, JobState::transferring);
+  EXPECT_THAT(job.message, HasSubstr("cannot upload: injected outage"));
+  cluster.set_store_down(false);
+  EXPECT_EQ(expect_restorable(backup), "");
+}
+
+TEST_F(BackupFault, AnOutageOfOneLocationDoesNotStopAnother) {
+  const BackupId blocked_backup = cluster.start_backup("/other");
+  cluster.get_store_disk().set_fault_hook([](std::string_view, const std::string& path) {
+    return path.starts_with("/other") ? make_error(ErrorCode::io, "injected outage") : Result<>();
+  });
+  EXPECT_EQ(cluster.run_until_finished(cluster.start_backup()).state, JobState::complete);
+  cluster.set_store_down(false);
+  EXPECT_EQ(expect_restorable(blocked_backup), "");
+}
+
+TEST_F(BackupFault, UsesAnotherReplicaInPlaceOfACorruptFile) {
+  const BackupId backup = start_stalled_backup();
+  corrupt_pinned_file(0);
+  EXPECT_THAT(expect_restorable(backup), HasSubstr("1 replicas were captured again"));
+  EXPECT_FALSE(cluster.get_store_disk().has_file(BackupCluster::get_object_path(corrupt_file)));
+}
+
+TEST_F(BackupFault, FailsIfTheOnlyCopyOfAFileIsCorrupt) {
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(schema.id, {}); }));
+  cluster.write_rows(cluster.create_table("single", 1, 8, make_unsplit_options()), rows);
+  const BackupId backup = start_stalled_backup();
+  corrupt_pinned_file(0);
+  cluster.set_upload_rate(0);
+  const JobStatus job = cluster.run_until_finished(backup);
+  EXPECT_EQ(job.state, JobState::failed);
+  EXPECT_THAT(job.message, HasSubstr(fmt::format("file {} does not match its checksum", corrupt_file)));
+  EXPECT_EQ(cluster.list_pins().size(), 0);
+}
+
+// R35: node 0 holds the pinned files of a table that has left it, and clients need that space.
+TEST(BackupDiskSpace, DropsPinsBeforeClientWritesAreRefused) {
+  BackupCluster cluster({.node_count = 1, .shard_count = 1, .disk_capacity_bytes = 32 * mebibyte});
+  const TableSchema leaving = cluster.create_table("leaving", 1, 32, make_unsplit_options());
+  const RowMap rows = generate_rows(0, 3000, 4096);
+  cluster.write_rows(leaving, rows);
+  const BackupId backup = cluster.start_backup();
+  cluster.set_store_down(true);
+  cluster.run_until_transferring(backup);
+  const TableSchema growing = cluster.create_table("growing", 1, 32, make_unsplit_options());
+  cluster.add_node();
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(leaving.id)) {
+    cluster.begin_move(leaving.id, tablet.range, 0, 1);
+  }
+  ASSERT_TRUE(cluster.run_until_settled());
+  EXPECT_GT(cluster.get_shard(0).storage->get_ledger().get_space_usage().backup_bytes, 11 * mebibyte);
+
+  for (std::int64_t first_key = 0; first_key < 6000; first_key += 50) {
+    // Aborts if a write is refused.
+    cluster.write_rows(growing, generate_rows(first_key, 50, 4096));
+    cluster.get_simulation().run_for(50ms);
+  }
+  cluster.run_until_job(backup, [](const JobStatus& job) { return job.message.contains("dropped pins"); });
+
+  cluster.set_store_down(false);
+  EXPECT_THAT(cluster.expect_complete(backup).message,
+              testing::AllOf(HasSubstr("dropped pins because its disk was nearly full"), HasSubstr("captured again")));
+  BackupCluster target({.node_count = 1});
+  target.copy_store_from(cluster);
+  EXPECT_EQ(target.restore_rows("leaving"), rows);
+}
+
+// Starts a move or a split of a random tablet, unless it has one.
+void change_random_tablet(BackupCluster& cluster, TableId table, Random& random) {
+  const std::vector<topology::TabletRecord> tablets = cluster.list_tablets(table);
+  const topology::TabletRecord& tablet = tablets[random() % tablets.size()];
+  const std::size_t node_index = random() % cluster.get_node_count();
+  if (tablet.move || tablet.is_splitting) {
+    return;
+  }
+  if (random() % 3 == 0) {
+    cluster.begin_split(table, tablet.range);
+  } else if (!std::ranges::contains(tablet.replicas, cluster.get_node_id(node_index), &topology::ReplicaLocation::node)) {
+    cluster.begin_move(table, tablet.range, random() % 3, node_index, random() % 2);
+  }
+}
+
+void inject_random_fault(BackupCluster& cluster, Random& random) {
+  const std::size_t node_index = random() % cluster.get_node_count();
+  const Duration duration = std::chrono::milliseconds(random() % 8000);
+  switch (random() % 4) {
+    case 0:
+      cluster.restart_node(node_index);
+      break;
+    case 1:
+      cluster.get_process(node_index).set_paused(true);
+      cluster.get_simulation().run_for(duration);
+      cluster.get_process(node_index).set_paused(false);
+      break;
+    case 2:
+      cluster.set_metadata_reachable(node_index, false);
+      cluster.get_simulation().run_for(duration);
+      cluster.set_metadata_reachable(node_index, true);
+      break;
+    default:
+      cluster.set_store_down(true);
+      cluster.get_simulation().run_for(duration);
+      cluster.set_store_down(false);
+  }
+}
+
+class BackupRandomized : public testing::TestWithParam<std::uint64_t> {};
+
+// R33, R34. Each write and deletion reaches only a quorum, so no single replica has the expected rows.
+TEST_P(BackupRandomized, RestoresCompletelyAfterMovesSplitsAndFaults) {
+  BackupCluster cluster({.seed = GetParam(), .node_count = 5});
+  Random random(GetParam());
+  const TableSchema schema = cluster.create_table("events", 3, 8, make_unsplit_options());
+  RowMap expected_rows;
+  for (std::int64_t write_index = 0; write_index < 300; ++write_index) {
+    const auto key = static_cast<std::int64_t>(random() % 150);
+    const std::size_t slot = random() % 3;
+    const WallTime time = cluster.get_wall_time();
+    Partition partition = make_partition_deletion(key, time);
+    expected_rows.erase({key, 0});
+    if (random() % 5 != 0) {
+      const Bytes& value = expected_rows[{key, 0}] = generate_rows(write_index, 1, 1000).begin()->second;
+      partition = test::make_row_write(schema, key, 0, value, time.time_since_epoch().count());
+    }
+    cluster.write_to_slots(schema.id, partition, {slot, (slot + 1) % 3});
+    if (random() % 100 == 0) {
+      cluster.flush_all_replicas();
+    }
+  }
+  cluster.set_upload_rate(8 * kibibyte);
+  for (int change_count = 0; change_count < 8; ++change_count) {
+    change_random_tablet(cluster, schema.id, random);
+  }
+  const BackupId backup = cluster.start_backup();
+  for (int step = 0; step < 30; ++step) {
+    change_random_tablet(cluster, schema.id, random);
+    cluster.get_simulation().run_for(std::chrono::milliseconds(random() % (1 + (10 * step))));
+    if (random() % 6 == 0) {
+      inject_random_fault(cluster, random);
+    }
+  }
+  cluster.expect_complete(backup);
+
+  const BackupId restore = cluster.start_restore();
+  for (int fault_count = 0; fault_count < 3; ++fault_count) {
+    cluster.get_simulation().run_for(std::chrono::milliseconds(random() % 60));
+    inject_random_fault(cluster, random);
+  }
+  cluster.expect_complete(restore);
+  EXPECT_EQ(cluster.read_table("restored", "events"), expected_rows);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BackupRandomized, testing::Range<std::uint64_t>(1, 21));
+
+}  // namespace
+}  // namespace tabletdb::backup

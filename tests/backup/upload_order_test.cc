@@ -1,0 +1,157 @@
+#include "tests/backup/backup_cluster.h"
+
+namespace tabletdb::backup {
+namespace {
+
+using testing::UnorderedElementsAreArray;
+
+// One node holds eight tablets of three files each, and a backup pins them all. A second node is empty.
+class UploadOrder : public testing::Test {
+ protected:
+  static constexpr std::size_t files_for_each_tablet = 3;
+  static constexpr std::uint64_t slow_rate = 20 * kibibyte;
+
+  UploadOrder() {
+    for (std::size_t position = 0; position < files_for_each_tablet; ++position) {
+      RowMap batch = generate_rows(0, 320, 1000, position);
+      cluster.write_rows(schema, batch);
+      cluster.flush_all_replicas();
+      rows.merge(batch);
+    }
+    cluster.add_node();
+    cluster.set_upload_rate(stalled_rate);
+    backup = cluster.start_backup();
+    cluster.run_until_transferring(backup);
+    pins = cluster.list_pins();
+  }
+
+  [[nodiscard]] std::vector<FileId> list_files_of(const topology::TabletRecord& tablet) const {
+    std::vector<FileId> files;
+    for (const storage::BackupPin& pin : pins) {
+      if (tablet.range.contains(pin.file.first_token)) {
+        files.push_back(pin.file.id);
+      }
+    }
+    return files;
+  }
+
+  void migrate_tablet(const topology::TabletRecord& tablet) {
+    cluster.begin_move(schema.id, tablet.range, 0, 1);
+    ASSERT_TRUE(cluster.run_until_settled());
+  }
+
+  // Stops in the step in which the file appears in the store.
+  storage::FileInfo run_until_next_upload() {
+    const auto is_new = [&](const storage::BackupPin& pin) {
+      return !uploaded_files.contains(pin.file.id) &&
+             cluster.get_store_disk().has_file(BackupCluster::get_object_path(pin.file.id));
+    };
+    cluster.run_until([&] { return std::ranges::any_of(pins, is_new); }, "a file is uploaded");
+    const storage::FileInfo file = std::ranges::find_if(pins, is_new)->file;
+    uploaded_files.insert(file.id);
+    return file;
+  }
+
+  void expect_next_uploads(const topology::TabletRecord& tablet) {
+    std::vector<FileId> files;
+    while (files.size() < files_for_each_tablet) {
+      files.push_back(run_until_next_upload().id);
+    }
+    EXPECT_THAT(files, UnorderedElementsAreArray(list_files_of(tablet)));
+  }
+
+  BackupCluster cluster{{.node_count = 1, .shard_count = 1}};
+  TableSchema schema = cluster.create_table("events", 1, 8, make_unsplit_options());
+  std::vector<topology::TabletRecord> tablets = cluster.list_tablets(schema.id);
+  RowMap rows;
+  BackupId backup;
+  std::vector<storage::BackupPin> pins;
+  std::set<FileId> uploaded_files;
+};
+
+// R35, P6.
+TEST_F(UploadOrder, FilesOfMigratedTabletUploadFirstAndAreReleasedOneByOne) {
+  ASSERT_EQ(pins.size(), tablets.size() * files_for_each_tablet);
+  migrate_tablet(tablets[5]);
+  std::vector<FileId> held_files = list_files_of(tablets[5]);
+  ASSERT_EQ(held_files.size(), files_for_each_tablet);
+  ASSERT_TRUE(cluster.get_store_disk().list_files(test_location + "/files").empty());
+
+  cluster.set_upload_rate(slow_rate);
+  while (!held_files.empty()) {
+    for (const FileId held_file : held_files) {
+      ASSERT_NE(cluster.find_file_path(0, held_file), "") << "a file was deleted before its upload";
+    }
+    const std::uint64_t used_bytes = cluster.get_disk(0).get_used_bytes();
+    const storage::FileInfo file = run_until_next_upload();
+    ASSERT_EQ(std::erase(held_files, file.id), 1) << "a live file was uploaded before the migrated tablet's";
+    // Far less than the second or more that the next upload takes.
+    cluster.get_simulation().run_for(100ms);
+    ASSERT_EQ(cluster.find_file_path(0, file.id), "") << "the file was not released when its upload ended";
+    ASSERT_GE(used_bytes - cluster.get_disk(0).get_used_bytes(), file.size_bytes);
+  }
+  const UploadStatistics statistics = cluster.get_shard(0).backup->get_statistics();
+  EXPECT_EQ(statistics.uploaded_file_count, files_for_each_tablet);
+  EXPECT_EQ(statistics.uploaded_cleaned_up_file_count, files_for_each_tablet);
+  EXPECT_EQ(statistics.pending_file_count, pins.size() - files_for_each_tablet);
+  EXPECT_LT(statistics.max_release_delay, 100ms);
+  EXPECT_EQ(cluster.get_job(backup).state, JobState::transferring);
+
+  cluster.set_upload_rate(0);
+  cluster.expect_complete(backup);
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST_F(UploadOrder, CleanedUpThenCompactedThenMovingThenLive) {
+  cluster.compact_replica(tablets[2], 0);
+  migrate_tablet(tablets[6]);
+  cluster.update_cluster([](topology::ClusterRecord& record) { record.stream_bytes_per_second = stalled_rate; });
+  cluster.begin_move(schema.id, tablets[4].range, 0, 1);
+  cluster.get_simulation().run_for(100ms);
+
+  cluster.set_upload_rate(5 * slow_rate);
+  expect_next_uploads(tablets[6]);
+  expect_next_uploads(tablets[2]);
+  expect_next_uploads(tablets[4]);
+}
+
+TEST_F(UploadOrder, CleanupPreemptsAnUploadInProgress) {
+  cluster.set_upload_rate(slow_rate / 4);
+  const storage::FileInfo first_file = run_until_next_upload();
+  cluster.get_simulation().run_for(2s);
+  const auto tablet = std::ranges::find_if(
+      tablets, [&](const topology::TabletRecord& record) { return !record.range.contains(first_file.first_token); });
+  migrate_tablet(*tablet);
+  expect_next_uploads(*tablet);
+  EXPECT_GT(cluster.count_hits("backup.upload_preempted"), 0);
+}
+
+TEST_F(UploadOrder, SurvivesARestart) {
+  migrate_tablet(tablets[3]);
+  cluster.restart_node(0);
+  cluster.set_upload_rate(slow_rate);
+  expect_next_uploads(tablets[3]);
+}
+
+TEST(UploadLimit, IsForEachNodeAndShowsLiveProgress) {
+  constexpr std::uint64_t rate = 100 * kibibyte;
+  BackupCluster cluster({.node_count = 2, .shard_count = 4});
+  cluster.write_rows(cluster.create_table("events", 1, 16, make_unsplit_options()), generate_rows(0, 1000, 4000));
+  cluster.set_upload_rate(rate);
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_transferring(backup);
+  cluster.get_simulation().run_for(1s);
+  const JobStatus early = cluster.get_job(backup);
+  cluster.get_simulation().run_for(8s);
+  const JobStatus late = cluster.get_job(backup);
+  EXPECT_GT(late.total_bytes, 4'000'000);
+  EXPECT_NEAR(late.transferred_bytes - early.transferred_bytes, 2 * rate * 8, 2 * rate);
+
+  cluster.set_upload_rate(0);
+  const TimePoint start_time = cluster.get_time();
+  cluster.expect_complete(backup);
+  EXPECT_LT(cluster.get_time() - start_time, 2s);
+}
+
+}  // namespace
+}  // namespace tabletdb::backup
