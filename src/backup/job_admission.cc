@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t node_concurrency = 64;
 constexpr Duration node_check_timeout = 2s;
+constexpr Duration probe_timeout = 20s;
 // The checks of a location end this long before the call's deadline, so that their error reaches the caller.
 constexpr Duration response_margin = 500ms;
 
@@ -155,7 +156,8 @@ Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest 
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
   CO_RETURN_IF_ERROR(select_tables(*context.get_topology(), request.keyspace, job));
 
-  const StopScope check_scope(context.runtime.executor, call.stop, call.deadline - response_margin);
+  const StopScope check_scope(context.runtime.executor, call.stop,
+                              std::min(call.deadline - response_margin, context.get_time() + probe_timeout));
   const std::stop_token stop = check_scope.get_token();
   const CheckLocationRequest probe{request.location, get_pending_manifest_key(job.status.id)};
   const BackupManifest empty_manifest{.id = job.status.id, .start_time = job.status.start_time};

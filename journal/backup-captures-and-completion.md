@@ -1,0 +1,32 @@
+# Backup: captures and completion
+
+**Problem.** A backup must hold every acknowledged write while tablets move and split (R34), and must survive the
+loss of the node that drives it. The list of captured files is large: at the target size, 64,000 captures of some
+tens of files at about 80 bytes each are hundreds of megabytes (an estimate).
+
+**Where the captures are kept.**
+
+| Option | Verdict |
+|---|---|
+| In etcd, one key for each capture | Too large for etcd, which also serves every move |
+| Nowhere; a new leader captures again | Correct, but a leader change silently shifts the backup to a later time. An operator who sees `transferring` and then deletes data would lose it |
+| On each shard's disk | A new file format, and disk space on nodes that have none |
+| In the store, as a pending manifest | Chosen. It is the manifest's format. If the store is down when the leader changes, and the pending manifest was never written, it degrades to capturing again |
+
+**What decides completion.** The first sketch had shards report each uploaded file durably. That needs a second
+durable state beside the pins, and every lost report, dropped pin, replaced disk or second leader is a special case.
+Instead the driver waits until no reachable shard has pins, lists `files/`, and discards each capture that has a
+missing file. The same loop then captures what is uncovered. Dropped pins, corrupt files, dead nodes and stale leaders
+all take this path, and none of them can make an incomplete backup look complete. The cost is one listing request for
+each 1,000 objects, twice for each backup, and that a dropped pin is replaced only after the other uploads.
+
+**Coverage is counted by slot**, the index in the tablet record, and not by node. A replica that is captured before
+and after its move is one vote.
+
+**Which replicas.** For each tablet the planner takes the slots whose shards have failed least and whose nodes have
+the fewest captures. With an unchanged topology it repeats its choice, so the next backup finds its files in the
+store. After a scale-out it can choose the third replica, whose files must be uploaded once. Choosing by a hash of the
+range would be stable, but only statistically even, and the node with the most pins sets the time of the backup.
+
+**A dropped table fails the backup** if it was not captured yet. Leaving it out would produce a `complete` backup
+without writes that were acknowledged before its start.

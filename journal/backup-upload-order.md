@@ -1,0 +1,27 @@
+# Backup: upload order and dropped pins
+
+**Problem.** Pins keep the files of migrated tablets on the fullest disks (R35). Under an upload limit, whatever is
+sent first delays their release.
+
+| Option | Verdict |
+|---|---|
+| Choose a file when the previous one ends | A live file that has just started holds up the urgent ones for its whole duration: 100 s for 1 GB at 10 MB/s |
+| Wait for a file's whole credit, then choose and send | The order is exact, but the file leaves in one burst, which is what the limit is meant to prevent |
+| Cancel the running upload | Wastes bandwidth at every cleanup, and can starve a large file |
+| Decide for each chunk | Chosen. A more urgent file starts at once and the others pause. Credit that a paused upload waited for goes to the urgent one |
+
+Under a limit one file of a rank is in flight, because n concurrent uploads would release the first file n times
+later. Without a limit four are.
+
+Each location has its own queue. With one queue, urgent files for a store that is down would block a backup to another.
+
+**Ranking** rebuilds the queue from the ledger's list of pins, and then pauses 10 µs for each pin. An incremental index
+would need an event for each state change from the ledger and from the topology; the rebuild has no state that can
+drift, and the pause bounds its share of the core however many changes arrive.
+
+**An upload holds no file between reads.** It pins the file for one chunk. A request that hangs for its whole timeout
+therefore cannot delay the release of a dropped pin.
+
+**Pins are dropped whatever the reason for the delay.** The design asks for it when the store is down. A stalled store
+cannot be told from a slow one in time, and a low upload limit refuses client writes just as well, so the only condition
+is the disk level. Only as many bytes are dropped as are needed, because each dropped file costs a new capture.

@@ -1,0 +1,185 @@
+// The contract of ObjectStore, on a real directory and on a real MinIO.
+#include <cstdlib>
+
+#include "backup/store/s3_store.h"
+#include "runtime/real_machine.h"
+#include "tests/backup/backup_cluster.h"
+#include "tests/backup/minio_process.h"
+
+namespace tabletdb::backup {
+namespace {
+
+using testing::HasSubstr;
+
+enum class StoreKind : std::uint8_t { directory, s3 };
+
+constexpr std::uint64_t part_bytes = 5 * mebibyte;
+
+Bytes generate_bytes(std::size_t size) { return generate_rows(1, 1, size).begin()->second.substr(0, size); }
+
+class ObjectStoreContract : public testing::TestWithParam<StoreKind> {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(directory.data()), nullptr);
+    if (GetParam() == StoreKind::directory) {
+      store = std::make_unique<DirectoryStore>(machine->get_runtimes()[0]->file_system, directory + "/a b", writer);
+      return;
+    }
+    minio.emplace(directory);
+    ASSERT_TRUE(run(minio->wait_until_ready(machine->get_http_client())));
+    store = std::make_unique<S3Store>(machine->get_http_client(), make_s3_options());
+  }
+
+  void TearDown() override {
+    machine.reset();
+    minio.reset();
+    std::filesystem::remove_all(directory);
+  }
+
+  [[nodiscard]] S3Options make_s3_options() const {
+    return {.bucket = std::string(MinioProcess::bucket),
+            .prefix = "a b/c+d&e=\xC3\xA9/",
+            .endpoint = minio->get_endpoint(),
+            .credentials = minio->get_credentials(),
+            .part_bytes = part_bytes,
+            .listing_page_size = 4};
+  }
+
+  template <typename T>
+  T run(Task<T> task) {
+    std::optional<T> value;
+    machine->run_blocking(0, [&]() -> Task<> { value.emplace(co_await task); });
+    return *std::move(value);
+  }
+
+  Bytes read_range(std::uint64_t offset, std::size_t size) {
+    return require(run(store->read_object("files/a", offset, size, {})));
+  }
+
+  std::string directory = std::filesystem::temp_directory_path() / "tabletdb-store-XXXXXX";
+  std::unique_ptr<RealMachine> machine = require(RealMachine::create({}, Logger::create_synchronous(LogLevel::warning)));
+  std::optional<MinioProcess> minio;
+  WriterIdentity writer{.name = "writer"};
+  std::unique_ptr<ObjectStore> store;
+};
+
+TEST_P(ObjectStoreContract, ReturnsWhatWasPutLast) {
+  for (const std::size_t size : {(2 * part_bytes) + 1, 0UL, 1UL, 4 * mebibyte, part_bytes, 2 * part_bytes}) {
+    SCOPED_TRACE(size);
+    const Bytes contents = generate_bytes(size);
+    require(run(store->put_whole_object("files/a", contents, {})));
+    EXPECT_EQ(require(run(store->get_object_size("files/a", {}))), size);
+    EXPECT_TRUE(require(run(store->read_whole_object("files/a", {}))) == contents);
+  }
+}
+
+TEST_P(ObjectStoreContract, ReadsRanges) {
+  require(run(store->put_whole_object("files/a", "0123456789", {})));
+  EXPECT_EQ(read_range(0, 1), "0");
+  EXPECT_EQ(read_range(3, 4), "3456");
+  EXPECT_EQ(read_range(8, 100), "89");
+  EXPECT_EQ(read_range(10, 1), "");
+  EXPECT_EQ(read_range(500, 1), "");
+}
+
+TEST_P(ObjectStoreContract, ListsOneDirectoryAcrossPagesAndDeletes) {
+  EXPECT_EQ(require(run(store->list_objects("files", {}))), ObjectListing());
+  require(run(store->put_whole_object("files2/other", "x", {})));
+  ObjectListing expected_listing;
+  for (std::size_t size = 0; size < 11; ++size) {
+    const std::string key = fmt::format("files/{}.sst", size);
+    require(run(store->put_whole_object(key, Bytes(size, 'x'), {})));
+    expected_listing[key] = size;
+  }
+  require(run(store->delete_object("files/3.sst", {})));
+  require(run(store->delete_object("files/3.sst", {})));
+  require(run(store->sync_objects("files")));
+  expected_listing.erase("files/3.sst");
+  EXPECT_EQ(require(run(store->list_objects("files", {}))), expected_listing);
+}
+
+TEST_P(ObjectStoreContract, AMissingObjectIsNotFound) {
+  for (const Error& error : {run(store->read_object("files/a", 0, 1, {})).error_or(Error{}),
+                             run(store->get_object_size("files/a", {})).error_or(Error{})}) {
+    EXPECT_EQ(error.code, ErrorCode::not_found);
+    EXPECT_THAT(error.message, HasSubstr(store->describe_object("files/a")));
+  }
+}
+
+TEST_P(ObjectStoreContract, AFailedOrCancelledPutChangesNothing) {
+  require(run(store->put_whole_object("files/a", "old", {})));
+  for (const ErrorCode expected_code : {ErrorCode::corruption, ErrorCode::cancelled}) {
+    for (const std::size_t chunk_count : {3, 12}) {
+      std::stop_source stop_source;
+      std::size_t read_count = 0;
+      const auto read_chunk = [&]() -> Task<Result<Bytes>> {
+        ++read_count;
+        if (expected_code == ErrorCode::cancelled && read_count == chunk_count - 1) {
+          stop_source.request_stop();
+        } else if (expected_code == ErrorCode::corruption && read_count == chunk_count) {
+          co_return make_error(expected_code, "injected");
+        }
+        co_return Bytes(mebibyte, 'x');
+      };
+      const Result<> result = run(store->put_object("files/a", chunk_count * mebibyte, read_chunk, stop_source.get_token()));
+      EXPECT_EQ(result.error_or(Error{}).code, expected_code);
+      EXPECT_EQ(read_range(0, 100), "old");
+    }
+  }
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    // MinIO moves aborted parts to its trash directory.
+    const bool is_leftover = entry.is_regular_file() && entry.file_size() >= mebibyte;
+    EXPECT_FALSE(is_leftover && !entry.path().string().contains("/.trash/")) << entry.path();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, ObjectStoreContract, testing::Values(StoreKind::directory, StoreKind::s3),
+                         [](const auto& test) { return test.param == StoreKind::s3 ? "S3" : "Directory"; });
+
+// Changes one bit of the first request body.
+class CorruptingHttpClient final : public HttpClient {
+ public:
+  explicit CorruptingHttpClient(HttpClient& client) : client_(client) {}
+
+  Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) override {
+    if (++request_count == 1) {
+      request.body.at(0) ^= 1;
+    }
+    return client_.send(std::move(request), std::move(stop));
+  }
+
+  int request_count = 0;
+
+ private:
+  HttpClient& client_;
+};
+
+using S3Server = ObjectStoreContract;
+
+TEST_P(S3Server, RejectsADamagedBodyWhichIsThenSentAgain) {
+  CorruptingHttpClient client(machine->get_http_client());
+  S3Store corrupting_store(client, make_s3_options());
+  require(run(corrupting_store.put_whole_object("files/a", "contents", {})));
+  EXPECT_EQ(client.request_count, 2);
+  EXPECT_EQ(read_range(0, 100), "contents");
+}
+
+TEST_P(S3Server, ErrorsQuoteItsCode) {
+  const auto get_put_error = [&](S3Options options) {
+    S3Store bad_store(machine->get_http_client(), std::move(options));
+    const Error error = run(bad_store.put_whole_object("files/a", "x", {})).error_or(Error{});
+    EXPECT_NE(error.code, ErrorCode::not_found);
+    return error.message;
+  };
+  S3Options options = make_s3_options();
+  options.bucket = "missing";
+  EXPECT_THAT(get_put_error(options), HasSubstr("HTTP 404 NoSuchBucket"));
+  options = make_s3_options();
+  options.credentials.secret_access_key = "incorrect";
+  EXPECT_THAT(get_put_error(options), HasSubstr("HTTP 403 SignatureDoesNotMatch"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, S3Server, testing::Values(StoreKind::s3), [](const auto&) { return "S3"; });
+
+}  // namespace
+}  // namespace tabletdb::backup
