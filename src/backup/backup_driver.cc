@@ -227,8 +227,11 @@ Task<Result<>> BackupDriver::poll_shard(ShardKey shard, ShardTransfer& transfer)
                             ? ""
                             : fmt::format("node {} cannot upload: {}", node_name, progress->store_error);
   if (progress->has_dropped_pins) {
-    job_.set_note(NoteKind::dropped_pins,
-                  fmt::format("node {} dropped pins because its disk was nearly full", node_name));
+    job_.set_note(
+        NoteKind::dropped_pins,
+        fmt::format(
+            "node {} dropped pins because its disk was nearly full, so their ranges need new captures",
+            node_name));
   }
   if (!progress->read_error.empty()) {
     read_error_ = fmt::format("; node {} reported: {}", node_name, progress->read_error);

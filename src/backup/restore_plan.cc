@@ -35,9 +35,11 @@ Result<> rename_keyspace(BackupManifest& manifest, const std::string& target_key
     return {};
   }
   if (!is_valid_keyspace_name(target_keyspace)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the target keyspace '{}' must have at most {} letters, digits or underscores, and must not "
-                      "be a system keyspace", target_keyspace, max_keyspace_name_size);
+    return make_error(
+        ErrorCode::invalid_argument,
+        "the target keyspace '{}' must have at most {} letters, digits or underscores, and must not "
+        "be a system keyspace",
+        target_keyspace, max_keyspace_name_size);
   }
   if (manifest.keyspaces.size() != 1) {
     return make_error(ErrorCode::invalid_argument,

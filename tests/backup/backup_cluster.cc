@@ -29,7 +29,9 @@ BackupId BackupCluster::start_backup(const std::string& location) {
 }
 
 BackupId BackupCluster::start_restore(const std::string& target_keyspace) {
-  return require(call_operator(StartRestoreRequest{.location = test_location, .target_keyspace = target_keyspace})).id;
+  return require(call_operator(
+                     StartRestoreRequest{.location = test_location, .target_keyspace = target_keyspace}))
+      .id;
 }
 
 JobStatus BackupCluster::get_job(BackupId id) {
@@ -49,7 +51,8 @@ JobStatus BackupCluster::run_until_job(BackupId id, const std::function<bool(con
   for (; !is_satisfied(job); job = get_job(id)) {
     if (get_time() > deadline) {
       test::abort_test(make_error(ErrorCode::timeout, "job {} stays in state {} at {} of {} bytes: {}", id,
-                                  std::to_underlying(job.state), job.transferred_bytes, job.total_bytes, job.message)
+                                  std::to_underlying(job.state), job.transferred_bytes, job.total_bytes,
+                                  job.message)
                            .error());
     }
     get_simulation().run_for(50ms);
@@ -69,8 +72,9 @@ JobStatus BackupCluster::run_until_transferring(BackupId id) {
 }
 
 JobStatus BackupCluster::run_until_finished(BackupId id) {
-  return run_until_job(
-      id, [](const JobStatus& job) { return job.state == JobState::complete || job.state == JobState::failed; });
+  return run_until_job(id, [](const JobStatus& job) {
+    return job.state == JobState::complete || job.state == JobState::failed;
+  });
 }
 
 JobStatus BackupCluster::expect_complete(BackupId id) {
@@ -99,7 +103,8 @@ RowMap BackupCluster::read_table(const std::string& keyspace, const std::string&
 }
 
 void BackupCluster::set_upload_rate(std::uint64_t bytes_per_second) {
-  update_cluster([&](topology::ClusterRecord& cluster) { cluster.upload_bytes_per_second = bytes_per_second; });
+  update_cluster(
+      [&](topology::ClusterRecord& cluster) { cluster.upload_bytes_per_second = bytes_per_second; });
 }
 
 simulation::SimulatedDisk& BackupCluster::get_store_disk() {
@@ -138,7 +143,8 @@ BackupManifest BackupCluster::read_newest_manifest() {
 std::vector<server::Shard*> BackupCluster::list_serving_shards() {
   std::vector<server::Shard*> shards;
   for (std::size_t node_index = 0; node_index < get_node_count(); ++node_index) {
-    const std::size_t shard_count = is_serving(node_index) ? get_process(node_index).get_runtimes().size() : 0;
+    const std::size_t shard_count =
+        is_serving(node_index) ? get_process(node_index).get_runtimes().size() : 0;
     for (std::size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
       shards.push_back(&get_shard(node_index, shard_index));
     }
@@ -213,12 +219,14 @@ void BackupCluster::flush_all_replicas() {
 
 void BackupCluster::compact_replica(const topology::TabletRecord& tablet, std::size_t slot) {
   const topology::ReplicaLocation& location = tablet.replicas[slot];
-  const auto replica = get_shard(location).storage->find_replica(location.incarnation, tablet.range.get_first_token());
+  const auto replica =
+      get_shard(location).storage->find_replica(location.incarnation, tablet.range.get_first_token());
   replica->request_major_compaction();
   run_until([&] { return !replica->is_major_compaction_pending(); }, "the major compaction has finished");
 }
 
-void BackupCluster::write_to_slots(TableId table, const Partition& partition, const std::vector<std::size_t>& slots) {
+void BackupCluster::write_to_slots(TableId table, const Partition& partition,
+                                   const std::vector<std::size_t>& slots) {
   run([&](server::Shard& shard) -> Task<> {
     const auto topology = shard.view.get_snapshot();
     const topology::TabletPointer tablet = topology->find_tablet(table, partition.key.token);
@@ -227,13 +235,16 @@ void BackupCluster::write_to_slots(TableId table, const Partition& partition, co
                                            .target = {tablet->replicas[slot].incarnation, tablet->version},
                                            .token = partition.key.token,
                                            .partition = encode(partition)};
-      const auto response = require(co_await shard.rpc->call(*topology->find_address(tablet->replicas[slot]), request));
+      const auto response =
+          require(co_await shard.rpc->call(*topology->find_address(tablet->replicas[slot]), request));
       EXPECT_FALSE(response.redirect);
     }
   });
 }
 
-WallTime BackupCluster::get_wall_time() { return list_serving_shards().front()->runtime.executor.get_wall_time(); }
+WallTime BackupCluster::get_wall_time() {
+  return list_serving_shards().front()->runtime.executor.get_wall_time();
+}
 
 TimePoint BackupCluster::get_time() { return get_simulation().get_executor().get_time(); }
 

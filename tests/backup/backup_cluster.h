@@ -45,7 +45,8 @@ class BackupCluster : public test::SimulatedCluster {
   // These two abort the test program on a timeout.
   JobStatus run_until_job(BackupId id, const std::function<bool(const JobStatus&)>& is_satisfied,
                           Duration timeout = 300s);
-  void run_until(const std::function<bool()>& is_satisfied, std::string_view description, Duration timeout = 60s);
+  void run_until(const std::function<bool()>& is_satisfied, std::string_view description,
+                 Duration timeout = 60s);
   JobStatus run_until_transferring(BackupId id);
   JobStatus run_until_finished(BackupId id);
   // Also expects that every pin ends.

@@ -30,7 +30,8 @@ class BackupFault : public testing::Test {
   }
 
   void corrupt_pinned_file(std::size_t node_index) {
-    const storage::FileInfo file = cluster.get_shard(node_index).storage->get_ledger().list_backup_pins().at(0).file;
+    const storage::FileInfo file =
+        cluster.get_shard(node_index).storage->get_ledger().list_backup_pins().at(0).file;
     cluster.get_disk(node_index).flip_bit(cluster.find_file_path(node_index, file.id), file.size_bytes - 1);
     corrupt_file = file.id;
   }
@@ -45,7 +46,8 @@ TEST_F(BackupFault, KeepsItsCapturesThroughAPowerLossOfAllNodes) {
   const BackupId backup = start_stalled_backup();
   cluster.write_rows(schema, generate_rows(1000, 50, 100));
   cluster.set_upload_rate(50 * kibibyte);
-  cluster.run_until_job(backup, [](const JobStatus& job) { return job.transferred_bytes > job.total_bytes / 2; });
+  cluster.run_until_job(backup,
+                        [](const JobStatus& job) { return job.transferred_bytes > job.total_bytes / 2; });
   for (std::size_t node_index = 0; node_index < 3; ++node_index) {
     cluster.crash_node(node_index);
   }
@@ -155,7 +157,8 @@ TEST(BackupDiskSpace, DropsPinsBeforeClientWritesAreRefused) {
 
   cluster.set_store_down(false);
   EXPECT_THAT(cluster.expect_complete(backup).message,
-              testing::AllOf(HasSubstr("dropped pins because its disk was nearly full"), HasSubstr("captured again")));
+              testing::AllOf(HasSubstr("dropped pins because its disk was nearly full"),
+                             HasSubstr("captured again")));
   BackupCluster target({.node_count = 1});
   target.copy_store_from(cluster);
   EXPECT_EQ(target.restore_rows("leaving"), rows);
@@ -171,7 +174,8 @@ void change_random_tablet(BackupCluster& cluster, TableId table, Random& random)
   }
   if (random() % 3 == 0) {
     cluster.begin_split(table, tablet.range);
-  } else if (!std::ranges::contains(tablet.replicas, cluster.get_node_id(node_index), &topology::ReplicaLocation::node)) {
+  } else if (!std::ranges::contains(tablet.replicas, cluster.get_node_id(node_index),
+                                    &topology::ReplicaLocation::node)) {
     cluster.begin_move(table, tablet.range, random() % 3, node_index, random() % 2);
   }
 }

@@ -37,7 +37,8 @@ TEST(Backup, UploadsNoFileTwice) {
   RowMap rows = generate_rows(0, 200, 1000);
   cluster.write_rows(schema, rows);
   cluster.get_store_disk().set_fault_hook([&](std::string_view operation, const std::string& path) {
-    EXPECT_FALSE(operation == "rename" && path.ends_with(".sst") && cluster.get_store_disk().has_file(path)) << path;
+    EXPECT_FALSE(operation == "rename" && path.ends_with(".sst") && cluster.get_store_disk().has_file(path))
+        << path;
     return Result<>();
   });
   cluster.set_upload_rate(stalled_rate);
@@ -80,8 +81,9 @@ TEST(Backup, CapturesAQuorumOf1200ReplicasEvenly) {
       ++capture_counts[capture.node];
     }
   }
-  EXPECT_THAT(capture_counts, AllOf(testing::SizeIs(6), testing::Each(testing::Pair(
-                                                            testing::_, AllOf(testing::Ge(130), testing::Le(137))))));
+  EXPECT_THAT(capture_counts,
+              AllOf(testing::SizeIs(6),
+                    testing::Each(testing::Pair(testing::_, AllOf(testing::Ge(130), testing::Le(137))))));
 }
 
 // R34: both captures are held before their snapshots while the tablet moves and splits.
@@ -109,7 +111,8 @@ TEST(Backup, FollowsATabletThatMovesAndSplitsDuringItsCapture) {
 // Slot 0 is captured while it lacks a tombstone, which the others purge before their capture.
 TEST(Backup, DoesNotMergeCapturesFromBeforeAndAfterAPurge) {
   BackupCluster cluster;
-  const TableSchema schema = cluster.create_table("events", 3, 1, {.gc_grace = 0s, .target_tablet_bytes = gibibyte});
+  const TableSchema schema =
+      cluster.create_table("events", 3, 1, {.gc_grace = 0s, .target_tablet_bytes = gibibyte});
   RowMap rows = generate_rows(0, 10, 100);
   cluster.write_rows(schema, rows);
   cluster.get_simulation().run_for(1s);
@@ -127,7 +130,9 @@ TEST(Backup, DoesNotMergeCapturesFromBeforeAndAfterAPurge) {
   cluster.write_to_slots(schema.id, deletion, {0});
   topology::TabletRecord repaired_tablet = tablet;
   repaired_tablet.purge_horizon = repaired_tablet.next_purge_horizon = deletion.deletion.deletion_time + 2s;
-  require(cluster.run([&](server::Shard& shard) { return shard.catalog->change_tablets({{tablet, {repaired_tablet}}}, {}); }));
+  require(cluster.run([&](server::Shard& shard) {
+    return shard.catalog->change_tablets({{tablet, {repaired_tablet}}}, {});
+  }));
   cluster.get_simulation().run_for(100ms);
   cluster.flush_all_replicas();
   cluster.compact_replica(tablet, 1);
@@ -176,7 +181,8 @@ TEST(Backup, FailsAndEndsItsPinsIfATableIsDroppedBeforeItsCapture) {
 TEST(Backup, RefusesBadRequests) {
   BackupCluster cluster;
   const auto get_start_error = [&](std::string location, std::string keyspace = "") {
-    return get_error_message(cluster.call_operator(StartBackupRequest{std::move(location), std::move(keyspace)}));
+    return get_error_message(
+        cluster.call_operator(StartBackupRequest{std::move(location), std::move(keyspace)}));
   };
   EXPECT_THAT(get_start_error(test_location), HasSubstr("the cluster has no table"));
   cluster.create_table("events", 3, 2);

@@ -19,9 +19,10 @@ TabletRange generate_range(Random& random) {
 bool is_covered_by_scan(const CaptureSet& captures, TabletRange range, std::uint8_t slot) {
   return std::ranges::all_of(std::views::iota(0U, 1U << leaf_depth), [&](std::uint64_t index) {
     const TabletRange leaf{leaf_depth, index};
-    return !range.contains(leaf) || std::ranges::any_of(captures.list_captures(), [&](const Capture& capture) {
-      return capture.slot == slot && capture.range.contains(leaf);
-    });
+    return !range.contains(leaf) ||
+           std::ranges::any_of(captures.list_captures(), [&](const Capture& capture) {
+             return capture.slot == slot && capture.range.contains(leaf);
+           });
   });
 }
 

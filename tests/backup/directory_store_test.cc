@@ -12,7 +12,8 @@ void put_with_power_loss(std::uint64_t seed, int crash_index) {
   const Bytes new_contents(9000, 'n');
   simulation::Simulation simulation(seed);
   simulation::SimulatedDisk& disk = simulation.get_disk(host);
-  const auto put_object = [&](simulation::SimulatedProcess& process, const std::string& key, const Bytes& contents) {
+  const auto put_object = [&](simulation::SimulatedProcess& process, const std::string& key,
+                              const Bytes& contents) {
     Runtime& runtime = process.get_runtime();
     WriterIdentity writer{.name = "writer", .run_id = runtime.random()};
     DirectoryStore store(runtime.file_system, "/backups", writer);

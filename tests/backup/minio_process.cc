@@ -23,7 +23,8 @@ std::uint16_t find_free_port() {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
-  if (bind(listener.get(), generic_address, size) != 0 || getsockname(listener.get(), generic_address, &size) != 0) {
+  if (bind(listener.get(), generic_address, size) != 0 ||
+      getsockname(listener.get(), generic_address, &size) != 0) {
     test::abort_test(Error{ErrorCode::io, "cannot bind a loopback port"});
   }
   return ntohs(address.sin_port);
@@ -41,8 +42,9 @@ MinioProcess::MinioProcess(const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory / "data" / bucket);
   const std::array variables{"HOME=" + directory.string(), "MINIO_ROOT_USER=" + credentials_.access_key_id,
                              "MINIO_ROOT_PASSWORD=" + credentials_.secret_access_key};
-  const std::array<const char*, 6> environment{variables[0].c_str(), variables[1].c_str(), variables[2].c_str(),
-                                               "MINIO_BROWSER=off",  "MINIO_UPDATE=off",   nullptr};
+  const std::array<const char*, 6> environment{variables[0].c_str(), variables[1].c_str(),
+                                               variables[2].c_str(), "MINIO_BROWSER=off",
+                                               "MINIO_UPDATE=off",   nullptr};
   pid_ = fork();
   if (pid_ == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);

@@ -22,7 +22,8 @@ class ObjectStoreContract : public testing::TestWithParam<StoreKind> {
   void SetUp() override {
     ASSERT_NE(mkdtemp(directory.data()), nullptr);
     if (GetParam() == StoreKind::directory) {
-      store = std::make_unique<DirectoryStore>(machine->get_runtimes()[0]->file_system, directory + "/a b", writer);
+      store = std::make_unique<DirectoryStore>(machine->get_runtimes()[0]->file_system, directory + "/a b",
+                                               writer);
       return;
     }
     minio.emplace(directory);
@@ -57,7 +58,8 @@ class ObjectStoreContract : public testing::TestWithParam<StoreKind> {
   }
 
   std::string directory = std::filesystem::temp_directory_path() / "tabletdb-store-XXXXXX";
-  std::unique_ptr<RealMachine> machine = require(RealMachine::create({}, Logger::create_synchronous(LogLevel::warning)));
+  std::unique_ptr<RealMachine> machine =
+      require(RealMachine::create({}, Logger::create_synchronous(LogLevel::warning)));
   std::optional<MinioProcess> minio;
   WriterIdentity writer{.name = "writer"};
   std::unique_ptr<ObjectStore> store;
@@ -121,7 +123,8 @@ TEST_P(ObjectStoreContract, AFailedOrCancelledPutChangesNothing) {
         }
         co_return Bytes(mebibyte, 'x');
       };
-      const Result<> result = run(store->put_object("files/a", chunk_count * mebibyte, read_chunk, stop_source.get_token()));
+      const Result<> result =
+          run(store->put_object("files/a", chunk_count * mebibyte, read_chunk, stop_source.get_token()));
       EXPECT_EQ(result.error_or(Error{}).code, expected_code);
       EXPECT_EQ(read_range(0, 100), "old");
     }

@@ -17,14 +17,17 @@ class Restore : public testing::Test {
   }
 
   static std::string get_start_error(BackupCluster& target, std::string target_keyspace) {
-    return get_error_message(target.call_operator(StartRestoreRequest{test_location, {}, std::move(target_keyspace)}));
+    return get_error_message(
+        target.call_operator(StartRestoreRequest{test_location, {}, std::move(target_keyspace)}));
   }
 
   [[nodiscard]] std::vector<topology::TablePointer> list_restored_tables() {
     require(cluster.run([](server::Shard& shard) { return shard.catalog->refresh({}); }));
     std::vector<topology::TablePointer> tables(
-        std::from_range, cluster.list_serving_shards().front()->view.get_snapshot()->get_tables() | std::views::values);
-    std::erase_if(tables, [](const topology::TablePointer& table) { return table->schema.keyspace != "restored"; });
+        std::from_range,
+        cluster.list_serving_shards().front()->view.get_snapshot()->get_tables() | std::views::values);
+    std::erase_if(tables,
+                  [](const topology::TablePointer& table) { return table->schema.keyspace != "restored"; });
     return tables;
   }
 
@@ -57,7 +60,8 @@ class Restore : public testing::Test {
   }
 
   [[nodiscard]] std::string get_last_object_path() {
-    return BackupCluster::get_object_path(cluster.read_newest_manifest().tables.back().captures.back().files.at(0).id);
+    return BackupCluster::get_object_path(
+        cluster.read_newest_manifest().tables.back().captures.back().files.at(0).id);
   }
 
   // Without `contents`, removes the object.
@@ -112,7 +116,8 @@ TEST_F(Restore, RefusesBadRequests) {
   EXPECT_THAT(get_error_message(cluster.call_operator(StartRestoreRequest{test_location, BackupId{1, 2}})),
               HasSubstr("there is no complete backup 00000000000000010000000000000002 in /backups"));
   const BackupId restore = cluster.start_restore();
-  EXPECT_THAT(get_start_error(cluster, "restored"), HasSubstr("is already creating the table restored.accounts"));
+  EXPECT_THAT(get_start_error(cluster, "restored"),
+              HasSubstr("is already creating the table restored.accounts"));
   expect_restored(restore);
 
   cluster.expect_complete(cluster.start_backup());
@@ -125,9 +130,11 @@ TEST_F(Restore, RefusesBadRequests) {
 TEST_F(Restore, RefusesWithTheNumbersIfTheDataCannotFit) {
   BackupCluster target({.shard_count = 1, .disk_capacity_bytes = 32 * mebibyte});
   target.copy_store_from(cluster);
-  target.write_rows(target.create_table("filler", 3, 64, make_unsplit_options()), generate_rows(0, 6300, 4096));
+  target.write_rows(target.create_table("filler", 3, 64, make_unsplit_options()),
+                    generate_rows(0, 6300, 4096));
   EXPECT_THAT(get_start_error(target, "restored"),
-              testing::ContainsRegex("needs 12[0-9]{6} bytes for all replicas .* 3 nodes have [0-9]+ bytes available"));
+              testing::ContainsRegex(
+                  "needs 12[0-9]{6} bytes for all replicas .* 3 nodes have [0-9]+ bytes available"));
 }
 
 TEST_F(Restore, ServesOnlyWhenEveryReplicaIsCompleteAndBoundsItsStaging) {

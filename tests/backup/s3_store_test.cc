@@ -30,13 +30,15 @@ class ScriptedHttpClient final : public HttpClient {
 };
 
 HttpResponse make_error_response(int status, std::string_view code) {
-  return {.status = status, .body = fmt::format("<Error><Code>{}</Code><Message>text</Message></Error>", code)};
+  return {.status = status,
+          .body = fmt::format("<Error><Code>{}</Code><Message>text</Message></Error>", code)};
 }
 
 class S3StoreScripted : public testing::Test {
  protected:
   Result<> put_object(ObjectStore& target, Bytes contents) {
-    return simulation.run(simulation.get_executor(), [&] { return target.put_whole_object("files/a", contents, {}); });
+    return simulation.run(simulation.get_executor(),
+                          [&] { return target.put_whole_object("files/a", contents, {}); });
   }
   std::string get_put_url(std::string_view location) {
     require(put_object(*require(factory.open_store(location)), "x"));
@@ -62,7 +64,8 @@ TEST_F(S3StoreScripted, RetriesTransientFailuresWithBackoff) {
 
 TEST_F(S3StoreScripted, GivesUpAndQuotesTheServer) {
   client.responses.assign(10, make_error_response(503, "SlowDown"));
-  EXPECT_EQ(get_error_message(put_object(store, "abc")), "PUT s3://bucket/files/a failed: HTTP 503 SlowDown: text");
+  EXPECT_EQ(get_error_message(put_object(store, "abc")),
+            "PUT s3://bucket/files/a failed: HTTP 503 SlowDown: text");
   EXPECT_EQ(client.requests.size(), 4);
   client.responses = {make_error_response(403, "AccessDenied")};
   EXPECT_THAT(get_error_message(put_object(store, "abc")), HasSubstr("HTTP 403 AccessDenied"));
@@ -82,14 +85,16 @@ TEST_F(S3StoreScripted, AbortsAnUploadWhoseCompletionFailsWithStatus200) {
 
 TEST_F(S3StoreScripted, DoesNotTakeAnotherPageForAnEmptyListing) {
   client.responses = {HttpResponse{.status = 200, .body = "<html>proxy login</html>"}};
-  const auto listing = simulation.run(simulation.get_executor(), [&] { return store.list_objects("files", {}); });
+  const auto listing =
+      simulation.run(simulation.get_executor(), [&] { return store.list_objects("files", {}); });
   EXPECT_THAT(get_error_message(listing), HasSubstr("did not return an S3 listing"));
 }
 
 TEST_F(S3StoreScripted, BuildsUrlsFromLocations) {
   EXPECT_EQ(get_put_url("s3://bucket?endpoint=http://127.0.0.1:1/"), "http://127.0.0.1:1/bucket/files/a");
   EXPECT_EQ(client.requests.back().s3_credentials->region, "us-east-1");
-  EXPECT_EQ(get_put_url("s3://bucket/a%20b//c/?region=test-1"), "https://bucket.s3.test-1.amazonaws.com/a%20b/c/files/a");
+  EXPECT_EQ(get_put_url("s3://bucket/a%20b//c/?region=test-1"),
+            "https://bucket.s3.test-1.amazonaws.com/a%20b/c/files/a");
   EXPECT_EQ(client.requests.back().s3_credentials->region, "test-1");
   EXPECT_EQ(get_put_url("s3://a.b/c?region=test-1"), "https://s3.test-1.amazonaws.com/a.b/c/files/a");
 }
@@ -110,7 +115,8 @@ TEST_F(S3StoreScripted, RefusesBadLocationsWithoutRepeatingSecrets) {
       {"s3://bucket?endpoint=http://key:hunter2@127.0.0.1:1", "without credentials"},
   };
   for (const auto& [location, cause] : causes) {
-    EXPECT_THAT(get_error_message(factory.open_store(location)), AllOf(HasSubstr(cause), Not(HasSubstr("hunter2"))));
+    EXPECT_THAT(get_error_message(factory.open_store(location)),
+                AllOf(HasSubstr(cause), Not(HasSubstr("hunter2"))));
   }
 }
 

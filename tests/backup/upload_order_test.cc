@@ -105,7 +105,8 @@ TEST_F(UploadOrder, FilesOfMigratedTabletUploadFirstAndAreReleasedOneByOne) {
 TEST_F(UploadOrder, CleanedUpThenCompactedThenMovingThenLive) {
   cluster.compact_replica(tablets[2], 0);
   migrate_tablet(tablets[6]);
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.stream_bytes_per_second = stalled_rate; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.stream_bytes_per_second = stalled_rate; });
   cluster.begin_move(schema.id, tablets[4].range, 0, 1);
   cluster.get_simulation().run_for(100ms);
 
@@ -119,8 +120,9 @@ TEST_F(UploadOrder, CleanupPreemptsAnUploadInProgress) {
   cluster.set_upload_rate(slow_rate / 4);
   const storage::FileInfo first_file = run_until_next_upload();
   cluster.get_simulation().run_for(2s);
-  const auto tablet = std::ranges::find_if(
-      tablets, [&](const topology::TabletRecord& record) { return !record.range.contains(first_file.first_token); });
+  const auto tablet = std::ranges::find_if(tablets, [&](const topology::TabletRecord& record) {
+    return !record.range.contains(first_file.first_token);
+  });
   migrate_tablet(*tablet);
   expect_next_uploads(*tablet);
   EXPECT_GT(cluster.count_hits("backup.upload_preempted"), 0);
@@ -136,7 +138,8 @@ TEST_F(UploadOrder, SurvivesARestart) {
 TEST(UploadLimit, IsForEachNodeAndShowsLiveProgress) {
   constexpr std::uint64_t rate = 100 * kibibyte;
   BackupCluster cluster({.node_count = 2, .shard_count = 4});
-  cluster.write_rows(cluster.create_table("events", 1, 16, make_unsplit_options()), generate_rows(0, 1000, 4000));
+  cluster.write_rows(cluster.create_table("events", 1, 16, make_unsplit_options()),
+                     generate_rows(0, 1000, 4000));
   cluster.set_upload_rate(rate);
   const BackupId backup = cluster.start_backup();
   cluster.run_until_transferring(backup);

@@ -11,7 +11,9 @@ from tools.minio_server import MinioServer
 
 DEVICE_COUNT = 200
 READING_COUNT = 20
-UPLOAD_LINE = re.compile(r"uploaded file ([0-9a-f]{32}) state=(?:cleaned_up|compacted|moving|live) bytes=\d+$")
+UPLOAD_LINE = re.compile(
+    r"uploaded file ([0-9a-f]{32}) state=(?:cleaned_up|compacted|moving|live) bytes=\d+$"
+)
 
 
 @pytest.fixture
@@ -32,7 +34,9 @@ def create_table(session, replication_factor=3):
 def write_rows(session, devices):
     generator = random.Random(devices.start)
     rows = {
-        (device, sequence): generator.randbytes(1000) for device in devices for sequence in range(READING_COUNT)
+        (device, sequence): generator.randbytes(1000)
+        for device in devices
+        for sequence in range(READING_COUNT)
     }
     insert = session.prepare("INSERT INTO fleet.readings (device, sequence, payload) VALUES (?, ?, ?)")
     execute_concurrent_with_args(session, insert, [(*key, payload) for key, payload in rows.items()])
