@@ -5,14 +5,14 @@
 #include "model/reconcile.h"
 
 namespace tabletdb {
-namespace {
 
-// An absent value is after every other.
 bool is_before(const std::optional<Bytes>& left, const std::optional<Bytes>& right, bool is_reversed) {
   return left && (!right || (is_reversed ? *left > *right : *left < *right));
 }
 
-}  // namespace
+ClusteringRange get_range_before(const Bytes& bound, bool is_reversed) {
+  return is_reversed ? ClusteringRange{.start = bound} : ClusteringRange{.end = bound};
+}
 
 ReadPosition get_position_after_row(const PartitionKey& key, BytesView clustering_key, bool is_reversed) {
   return {key.token, key.bytes, is_reversed ? Bytes(clustering_key) : Bytes(clustering_key) + '\0'};
@@ -46,7 +46,7 @@ void truncate_result(ReadResult& result, const ReadPosition& position, bool is_r
     }
     if (has_same_token && last.key.bytes == *position.partition_key) {
       if (const std::optional<Bytes>& bound = position.clustering_bound) {
-        clip_partition(last, is_reversed ? ClusteringRange{.start = *bound} : ClusteringRange{.end = *bound});
+        clip_partition(last, get_range_before(*bound, is_reversed));
       }
       if (!last.is_empty()) {
         break;

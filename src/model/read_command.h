@@ -26,6 +26,11 @@ struct ReadPosition {
                                                   bool is_reversed);
 // True if a read reaches `left` strictly before `right`.
 [[nodiscard]] bool is_before(const ReadPosition& left, const ReadPosition& right, bool is_reversed);
+// The same for two clustering bounds of one partition. An absent bound is after every other.
+[[nodiscard]] bool is_before(const std::optional<Bytes>& left, const std::optional<Bytes>& right,
+                             bool is_reversed);
+// The keys that a read has passed when it reaches the clustering bound `bound`.
+[[nodiscard]] ClusteringRange get_range_before(const Bytes& bound, bool is_reversed);
 
 struct ReadCommand {
   TableId table;

@@ -184,28 +184,37 @@ Row subtract_row(const Row& merged, const Row& replica, WallSeconds now) {
           subtract_cells(merged.cells, replica.cells, now)};
 }
 
-bool is_purgeable(Timestamp timestamp, WallSeconds end_time, const PurgeLimits& limits) {
-  return end_time < limits.purge_horizon && end_time <= limits.now &&
-         timestamp < limits.min_overlapping_timestamp;
-}
+struct Purger {
+  const PurgeLimits& limits;
+  Timestamp max_purged_timestamp = no_timestamp;
 
-void purge_tombstone(Tombstone& tombstone, const PurgeLimits& limits) {
-  if (is_purgeable(tombstone.timestamp, tombstone.deletion_time, limits)) {
-    tombstone = {};
+  // Returns true if the caller is to remove the element.
+  bool try_purge(Timestamp timestamp, WallSeconds end_time) {
+    if (end_time >= limits.purge_horizon || end_time > limits.now ||
+        timestamp >= limits.min_overlapping_timestamp) {
+      return false;
+    }
+    max_purged_timestamp = std::max(max_purged_timestamp, timestamp);
+    return true;
   }
-}
 
-void compact_cells(std::vector<Cell>& cells, const PurgeLimits& limits) {
-  for (Cell& cell : cells) {
-    if (cell.kind == CellKind::value && !is_live(cell, limits.now)) {
-      cell.kind = CellKind::expired;
-      cell.value.clear();
+  void compact_tombstone(Tombstone& tombstone) {
+    if (try_purge(tombstone.timestamp, tombstone.deletion_time)) {
+      tombstone = {};
     }
   }
-  std::erase_if(cells, [&](const Cell& cell) {
-    return is_purgeable(cell.liveness.timestamp, cell.get_end_time(), limits);
-  });
-}
+
+  void compact_cells(std::vector<Cell>& cells) {
+    for (Cell& cell : cells) {
+      if (cell.kind == CellKind::value && !is_live(cell, limits.now)) {
+        cell.kind = CellKind::expired;
+        cell.value.clear();
+      }
+    }
+    std::erase_if(cells,
+                  [&](const Cell& cell) { return try_purge(cell.liveness.timestamp, cell.get_end_time()); });
+  }
+};
 
 std::size_t estimate_size(const std::vector<Cell>& cells) {
   std::size_t size = 0;
@@ -284,20 +293,22 @@ void remove_dead_data(Partition& partition, WallSeconds now) {
   partition.range_tombstones.clear();
 }
 
-void compact_partition(Partition& partition, const PurgeLimits& limits) {
-  purge_tombstone(partition.deletion, limits);
-  compact_cells(partition.static_cells, limits);
+Timestamp compact_partition(Partition& partition, const PurgeLimits& limits) {
+  Purger purger{limits};
+  purger.compact_tombstone(partition.deletion);
+  purger.compact_cells(partition.static_cells);
   std::erase_if(partition.range_tombstones, [&](const RangeTombstone& tombstone) {
-    return is_purgeable(tombstone.deletion.timestamp, tombstone.deletion.deletion_time, limits);
+    return purger.try_purge(tombstone.deletion.timestamp, tombstone.deletion.deletion_time);
   });
   for (Row& row : partition.rows) {
-    purge_tombstone(row.deletion, limits);
-    if (is_purgeable(row.marker.timestamp, row.marker.get_end_time(), limits)) {
+    purger.compact_tombstone(row.deletion);
+    if (purger.try_purge(row.marker.timestamp, row.marker.get_end_time())) {
       row.marker = {};
     }
-    compact_cells(row.cells, limits);
+    purger.compact_cells(row.cells);
   }
   remove_empty_rows(partition);
+  return purger.max_purged_timestamp;
 }
 
 void clip_partition(Partition& partition, const ClusteringRange& range) {
@@ -315,9 +326,12 @@ std::size_t estimate_size(const RangeTombstone& tombstone) {
   return element_overhead_bytes + tombstone.range.start.size() + tombstone.range.end.size();
 }
 
+std::size_t estimate_header_size(const Partition& partition) {
+  return element_overhead_bytes + partition.key.bytes.size() + estimate_size(partition.static_cells);
+}
+
 std::size_t estimate_size(const Partition& partition) {
-  std::size_t size =
-      element_overhead_bytes + partition.key.bytes.size() + estimate_size(partition.static_cells);
+  std::size_t size = estimate_header_size(partition);
   for (const RangeTombstone& tombstone : partition.range_tombstones) {
     size += estimate_size(tombstone);
   }

@@ -36,7 +36,8 @@ struct PurgeLimits {
 // For compaction. Turns the cells that are expired at `now` into CellKind::expired, without a value. Removes
 // the tombstones and expired data whose deletion or expiry time is before `purge_horizon` and whose timestamp
 // is below `min_overlapping_timestamp`. The result can be empty. REQUIRES: `partition` is normalized.
-void compact_partition(Partition& partition, const PurgeLimits& limits);
+// Returns the greatest timestamp of what it removed, or no_timestamp.
+Timestamp compact_partition(Partition& partition, const PurgeLimits& limits);
 
 // Keeps the partition tombstone, the static cells, and the rows and range tombstone parts within `range`.
 void clip_partition(Partition& partition, const ClusteringRange& range);
@@ -45,5 +46,7 @@ void clip_partition(Partition& partition, const ClusteringRange& range);
 [[nodiscard]] std::size_t estimate_size(const Partition& partition);
 [[nodiscard]] std::size_t estimate_size(const Row& row);
 [[nodiscard]] std::size_t estimate_size(const RangeTombstone& tombstone);
+// The key, the partition tombstone and the static cells.
+[[nodiscard]] std::size_t estimate_header_size(const Partition& partition);
 
 }  // namespace tabletdb

@@ -19,6 +19,8 @@ struct FileInfo {
   // expires.
   WallSeconds min_expiry_time;
   WallSeconds max_expiry_time;
+  // By this time about half of the rows and tombstones are wholly expired or deleted. From a sample.
+  WallSeconds median_expiry_time;
 
   friend bool operator==(const FileInfo&, const FileInfo&) = default;
 };

@@ -20,7 +20,8 @@ struct PartitionChunk {
 };
 
 // Yields what a ReadCommand selects, in its order. The command's limits are only a hint for chunk size and
-// read-ahead.
+// read-ahead. A chunk can be empty. Bounds advance strictly within a partition. If the source takes writes
+// meanwhile, a later chunk can have a newer partition tombstone or static cells than an earlier one.
 class PartitionStream {
  public:
   virtual ~PartitionStream() = default;

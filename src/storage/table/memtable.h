@@ -33,6 +33,12 @@ class Memtable : public std::enable_shared_from_this<Memtable> {
   // The stream keeps the memtable alive. It yields every write applied before this call, and may yield later
   // ones, or parts of them.
   [[nodiscard]] std::unique_ptr<PartitionStream> create_stream(ReadCommand command) const;
+
+ private:
+  struct Contents;
+  class Stream;
+
+  std::unique_ptr<Contents> contents_;
 };
 
 }  // namespace tabletdb::storage

@@ -1,0 +1,226 @@
+#include "storage/partition_stream.h"
+
+#include <algorithm>
+
+#include "model/range_tombstones.h"
+#include "model/reconcile.h"
+
+namespace tabletdb::storage {
+namespace {
+
+// Merges in the order of the first rows, so that pieces that do not overlap are only appended.
+// REQUIRES: `pieces` is not empty.
+Partition merge_pieces(std::vector<Partition>& pieces) {
+  std::ranges::sort(pieces, {}, [](const Partition& piece) {
+    if (!piece.rows.empty()) {
+      return BytesView(piece.rows.front().clustering_key);
+    }
+    return piece.range_tombstones.empty() ? BytesView()
+                                          : BytesView(piece.range_tombstones.front().range.start);
+  });
+  Partition merged = std::move(pieces.front());
+  for (Partition& piece : std::span(pieces).subspan(1)) {
+    merge_partition(merged, std::move(piece));
+  }
+  pieces.clear();
+  return merged;
+}
+
+// One source of a merge, and the part of its current chunk that the merge has not taken yet.
+struct MergeInput {
+  std::unique_ptr<PartitionStream> stream;
+  PartitionChunk chunk;
+  std::span<Row> rows;
+  ClusteringRange range;
+
+  void set_chunk(PartitionChunk next) {
+    chunk = std::move(next);
+    rows = chunk.partition.rows;
+    range = {};
+  }
+
+  // REQUIRES: `bound` is not after chunk.bound.
+  Partition take_until(const std::optional<Bytes>& bound, bool is_reversed) {
+    Partition& partition = chunk.partition;
+    if (bound == chunk.bound && range == ClusteringRange{}) {
+      return std::move(partition);
+    }
+    ClusteringRange taken_range = range;
+    std::span<Row> taken_rows = rows;
+    if (bound) {
+      const auto split = std::ranges::lower_bound(rows, *bound, {}, &Row::clustering_key);
+      const std::span below(rows.begin(), split);
+      const std::span above(split, rows.end());
+      taken_rows = is_reversed ? above : below;
+      rows = is_reversed ? below : above;
+      (is_reversed ? taken_range.start : taken_range.end) = *bound;
+      (is_reversed ? range.end : range.start) = *bound;
+    }
+    return {partition.key,
+            partition.deletion,
+            partition.static_cells,
+            clip_range_tombstones(partition.range_tombstones, taken_range),
+            {std::make_move_iterator(taken_rows.begin()), std::make_move_iterator(taken_rows.end())}};
+  }
+};
+
+// Each step takes, from all inputs that are at the least partition key, the data up to their earliest bound.
+class MergingStream final : public PartitionStream {
+ public:
+  MergingStream(std::vector<std::unique_ptr<PartitionStream>> sources, bool is_reversed)
+      : inputs_(sources.size()), is_reversed_(is_reversed) {
+    consumed_.reserve(sources.size());
+    heap_.reserve(sources.size());
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      inputs_[index].stream = std::move(sources[index]);
+      consumed_.push_back(&inputs_[index]);
+    }
+  }
+
+  Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
+    for (MergeInput* input : consumed_) {
+      CO_ASSIGN_OR_RETURN(std::optional<PartitionChunk> chunk, co_await input->stream->read_chunk());
+      if (chunk) {
+        input->set_chunk(*std::move(chunk));
+        push_input(input);
+      } else {
+        input->stream.reset();  // Releases its file before the merge ends.
+      }
+    }
+    consumed_.clear();
+    if (heap_.empty()) {
+      co_return std::nullopt;
+    }
+    co_return merge_next_chunk();
+  }
+
+ private:
+  static const PartitionKey& get_key(const MergeInput* input) { return input->chunk.partition.key; }
+
+  void push_input(MergeInput* input) {
+    heap_.push_back(input);
+    std::ranges::push_heap(heap_, std::greater(), get_key);
+  }
+
+  PartitionChunk merge_next_chunk() {
+    std::optional<Bytes> bound;
+    active_.clear();
+    while (!heap_.empty() && (active_.empty() || get_key(heap_.front()) == get_key(active_.front()))) {
+      std::ranges::pop_heap(heap_, std::greater(), get_key);
+      active_.push_back(heap_.back());
+      heap_.pop_back();
+      if (is_before(active_.back()->chunk.bound, bound, is_reversed_)) {
+        bound = active_.back()->chunk.bound;
+      }
+    }
+    for (MergeInput* input : active_) {
+      pieces_.push_back(input->take_until(bound, is_reversed_));
+      if (input->chunk.bound == bound) {
+        consumed_.push_back(input);
+      } else {
+        push_input(input);
+      }
+    }
+    return {merge_pieces(pieces_), std::move(bound)};
+  }
+
+  std::vector<MergeInput> inputs_;
+  bool is_reversed_;
+  std::vector<MergeInput*> consumed_;  // Need their next chunk. It is read only when the caller goes on.
+  std::vector<MergeInput*> heap_;
+  std::vector<MergeInput*> active_;  // These two are members only to reuse their capacity.
+  std::vector<Partition> pieces_;
+};
+
+class ResultBuilder {
+ public:
+  explicit ResultBuilder(const ReadCommand& command) : command_(command) {}
+
+  // Returns false when the result is complete.
+  bool add_chunk(PartitionChunk chunk) {
+    Partition& partition = chunk.partition;
+    if (pieces_.empty() && !partition.is_empty()) {
+      byte_count_ += estimate_header_size(partition);
+    }
+    has_rows_ = has_rows_ || !partition.rows.empty();
+    count_rows(chunk);
+    for (const RangeTombstone& tombstone : partition.range_tombstones) {
+      byte_count_ += estimate_size(tombstone);
+    }
+    if (!chunk.bound && !has_rows_ && !(pieces_.empty() && partition.is_empty())) {
+      ++row_count_;
+    }
+    const bool is_end = !chunk.bound && command_.partition_key;
+    if (!is_end && is_limit_reached()) {
+      result_.stopped_at = {partition.key.token, partition.key.bytes, chunk.bound};
+    }
+    if (!partition.is_empty()) {
+      pieces_.push_back(std::move(partition));
+    }
+    if (!chunk.bound) {
+      finish_partition();
+    }
+    return !is_end && !result_.stopped_at;
+  }
+
+  ReadResult finish() {
+    finish_partition();
+    return std::move(result_);
+  }
+
+ private:
+  [[nodiscard]] bool is_limit_reached() const {
+    return row_count_ >= command_.row_limit || byte_count_ >= command_.byte_limit;
+  }
+
+  // Counts the rows in read order, and ends the chunk after the one that reaches a limit.
+  void count_rows(PartitionChunk& chunk) {
+    const std::vector<Row>& rows = chunk.partition.rows;
+    const bool is_reversed = command_.is_reversed;
+    for (std::size_t count = 1; count <= rows.size(); ++count) {
+      const Row& row = rows[is_reversed ? rows.size() - count : count - 1];
+      ++row_count_;
+      byte_count_ += estimate_size(row);
+      if (is_limit_reached() && (count < rows.size() || chunk.bound)) {
+        chunk.bound = get_position_after_row({}, row.clustering_key, is_reversed).clustering_bound;
+        return clip_partition(chunk.partition, get_range_before(*chunk.bound, is_reversed));
+      }
+    }
+  }
+
+  void finish_partition() {
+    if (!pieces_.empty()) {
+      result_.partitions.push_back(merge_pieces(pieces_));
+    }
+    has_rows_ = false;
+  }
+
+  const ReadCommand& command_;
+  ReadResult result_;
+  std::vector<Partition> pieces_;  // Of the current partition.
+  bool has_rows_ = false;
+  std::size_t row_count_ = 0;
+  std::size_t byte_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<PartitionStream> merge_streams(std::vector<std::unique_ptr<PartitionStream>> sources,
+                                               bool is_reversed) {
+  if (sources.size() == 1) {
+    return std::move(sources.front());
+  }
+  return std::make_unique<MergingStream>(std::move(sources), is_reversed);
+}
+
+Task<Result<ReadResult>> collect_result(PartitionStream& stream, const ReadCommand& command) {
+  ResultBuilder builder(command);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::optional<PartitionChunk> chunk, co_await stream.read_chunk());
+    if (!chunk || !builder.add_chunk(*std::move(chunk))) {
+      co_return builder.finish();
+    }
+  }
+}
+
+}  // namespace tabletdb::storage

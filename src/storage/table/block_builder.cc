@@ -1,0 +1,132 @@
+#include "storage/table/block_builder.h"
+
+#include <utility>
+
+#include "model/partition_codec.h"
+
+namespace tabletdb::storage {
+namespace {
+
+// What a row and a piece count for beyond their bytes. This limits their number in a block.
+constexpr std::size_t element_overhead_bytes = 8;
+
+void flush_column(Bytes& output, IntegerColumn& column) {
+  encode_integers(output, column);
+  column.clear();
+}
+
+void flush_column(Bytes& output, BytesColumn& column) {
+  column.encode(output);
+  column.clear();
+}
+
+}  // namespace
+
+void BlockBuilder::add_row(const Row& row) {
+  shape_.clear();
+  ByteWriter(shape_).write_varint((row.deletion.is_present() ? shape_flags::has_deletion : 0) |
+                                  (row.marker.is_present() ? shape_flags::has_marker : 0));
+  if (row.deletion.is_present()) {
+    add_liveness({row.deletion.timestamp, 0, row.deletion.deletion_time});
+  }
+  if (row.marker.is_present()) {
+    add_liveness(row.marker);
+  }
+  add_cells(row);
+  add_shape_index();
+  clustering_keys_.append(row.clustering_key);
+  content_bytes_ += element_overhead_bytes + row.clustering_key.size() + row.cells.size();
+  ++piece_row_count_;
+}
+
+void BlockBuilder::add_liveness(const Liveness& liveness) {
+  timestamps_.push_back(liveness.timestamp);
+  ttls_.push_back(liveness.ttl_seconds);
+  expiry_offsets_.push_back(liveness.expiry_time.time_since_epoch().count() -
+                            predict_expiry_time(liveness.timestamp, liveness.ttl_seconds));
+}
+
+void BlockBuilder::add_cells(const Row& row) {
+  ByteWriter shape_writer(shape_);
+  const Liveness* previous = row.marker.is_present() ? &row.marker : nullptr;
+  auto column = cell_columns_.begin();
+  for (const Cell& cell : row.cells) {
+    if (column != cell_columns_.end() && column->id < cell.column) {
+      ++column;  // In a row that has every column, this avoids the search.
+    }
+    if (column == cell_columns_.end() || column->id != cell.column) {
+      column = std::ranges::lower_bound(cell_columns_, cell.column, {}, &CellColumn::id);
+      if (column == cell_columns_.end() || column->id != cell.column) {
+        column = cell_columns_.emplace(column, cell.column);
+      }
+    }
+    std::uint64_t flags = std::to_underlying(cell.kind);
+    if (previous == nullptr || *previous != cell.liveness) {
+      flags |= shape_flags::has_liveness;
+      add_liveness(cell.liveness);
+      previous = &cell.liveness;
+    }
+    if (!cell.path.empty()) {
+      flags |= shape_flags::has_path;
+      column->paths.append(cell.path);
+    }
+    if (!cell.value.empty()) {
+      flags |= shape_flags::has_value;
+      column->values.append(cell.value);
+    }
+    shape_writer.write_varint((std::uint64_t{std::to_underlying(cell.column)} << shape_flags::column_shift) |
+                              flags);
+    content_bytes_ += cell.path.size() + cell.value.size();
+  }
+}
+
+void BlockBuilder::add_shape_index() {
+  if (!shape_indexes_.empty() && shapes_[shape_indexes_.back()] == shape_) {
+    return shape_indexes_.push_back(shape_indexes_.back());
+  }
+  const auto [entry, is_new] = index_by_shape_.try_emplace(shape_, shapes_.get_count());
+  if (is_new) {
+    shapes_.append(shape_);
+  }
+  shape_indexes_.push_back(entry->second);
+}
+
+void BlockBuilder::finish_piece(const Partition& header) {
+  Bytes encoded_header;
+  if (header.deletion.is_present() || !header.static_cells.empty() || !header.range_tombstones.empty()) {
+    ByteWriter writer(encoded_header);
+    encode_partition_header(writer, header);
+  }
+  tokens_.push_back(header.key.token);
+  partition_keys_.append(header.key.bytes);
+  headers_.append(encoded_header);
+  piece_row_counts_.push_back(std::exchange(piece_row_count_, 0));
+  content_bytes_ += element_overhead_bytes + header.key.bytes.size() + encoded_header.size();
+}
+
+void BlockBuilder::finish_block(Bytes& output, const ClusteringRange& bounds) {
+  ByteWriter writer(output);
+  writer.write_length_prefixed(bounds.start);
+  writer.write_length_prefixed(bounds.end);
+  writer.write_varint(tokens_.size());
+  writer.write_varint(shape_indexes_.size());
+  writer.write_varint(shapes_.get_count());
+  flush_column(output, piece_row_counts_);
+  flush_column(output, tokens_);
+  flush_column(output, partition_keys_);
+  flush_column(output, headers_);
+  flush_column(output, shapes_);
+  flush_column(output, shape_indexes_);
+  flush_column(output, clustering_keys_);
+  flush_column(output, timestamps_);
+  flush_column(output, ttls_);
+  flush_column(output, expiry_offsets_);
+  for (CellColumn& column : cell_columns_) {
+    flush_column(output, column.paths);
+    flush_column(output, column.values);
+  }
+  index_by_shape_.clear();
+  content_bytes_ = 0;
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,49 @@
+// Encodes the data blocks of an SSTable (storage/table/block_format.h), one after the other. Single shard.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "storage/table/block_format.h"
+
+namespace tabletdb::storage {
+
+class BlockBuilder {
+ public:
+  // REQUIRES: the rows of a piece ascend.
+  void add_row(const Row& row);
+  // Ends a piece with the rows added since the previous one. The rows of `header` are ignored.
+  // REQUIRES: the keys of the pieces ascend.
+  void finish_piece(const Partition& header);
+
+  // Approximate size before compression, of all rows and of the finished pieces.
+  [[nodiscard]] std::size_t get_content_bytes() const { return content_bytes_; }
+
+  // Appends the block and starts an empty one. `bounds` has the start of the first piece and the end of the
+  // last. REQUIRES: there is a piece, and no row after the last piece.
+  void finish_block(Bytes& output, const ClusteringRange& bounds);
+
+ private:
+  void add_liveness(const Liveness& liveness);
+  void add_cells(const Row& row);
+  void add_shape_index();
+
+  IntegerColumn tokens_;
+  BytesColumn partition_keys_;
+  BytesColumn headers_;
+  IntegerColumn piece_row_counts_;
+  std::size_t piece_row_count_ = 0;
+
+  BytesColumn clustering_keys_;
+  IntegerColumn shape_indexes_;
+  BytesColumn shapes_;
+  boost::unordered_flat_map<Bytes, std::size_t> index_by_shape_;
+  Bytes shape_;  // Of the row that is being added.
+
+  IntegerColumn timestamps_;
+  IntegerColumn ttls_;
+  IntegerColumn expiry_offsets_;
+  std::vector<CellColumn> cell_columns_;  // Sorted by id. Kept across blocks for their capacity.
+  std::size_t content_bytes_ = 0;
+};
+
+}  // namespace tabletdb::storage

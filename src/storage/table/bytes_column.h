@@ -1,0 +1,62 @@
+// A sequence of byte strings, and its compression. The encoding is chosen from the bytes alone: short values
+// of one size are coded as integers or decimal floats, and the rest are compressed if that pays. The count is
+// not part of the encoding. A plain value.
+#pragma once
+
+#include <algorithm>
+#include <ranges>
+
+#include "storage/table/integer_column.h"
+
+namespace tabletdb::storage {
+
+class BytesColumn {
+ public:
+  void append(BytesView value) {
+    if (count_ == 0) {
+      uniform_size_ = value.size();
+    }
+    if (value.size() != uniform_size_ || !ends_.empty()) {
+      append_end(value.size());
+    }
+    data_.append(value);
+    ++count_;
+  }
+  void clear();
+
+  [[nodiscard]] std::size_t get_count() const { return count_; }
+  [[nodiscard]] std::size_t get_data_bytes() const { return data_.size(); }
+  [[nodiscard]] std::size_t get_memory_bytes() const {
+    return data_.capacity() + (ends_.capacity() * sizeof(std::uint64_t));
+  }
+  [[nodiscard]] BytesView operator[](std::size_t index) const {
+    if (ends_.empty()) {
+      return {data_.data() + (index * uniform_size_), uniform_size_};
+    }
+    return {data_.data() + (index == 0 ? 0 : ends_[index - 1]), data_.data() + ends_[index]};
+  }
+
+  // The first index in [first, last) whose value is not less than `value`, or `last`.
+  // REQUIRES: that part is sorted.
+  [[nodiscard]] std::size_t find_lower_bound(BytesView value, std::size_t first, std::size_t last) const {
+    return *std::ranges::partition_point(std::views::iota(first, last),
+                                         [&](std::size_t index) { return (*this)[index] < value; });
+  }
+
+  void encode(Bytes& output) const;
+  // The result must not be used if the reader has failed.
+  [[nodiscard]] static BytesColumn decode(ByteReader& reader, std::size_t count);
+
+ private:
+  void append_end(std::size_t value_size);
+  void encode_sizes(Bytes& output) const;
+  // Returns the total size.
+  std::size_t decode_sizes(ByteReader& reader);
+
+  Bytes data_;
+  std::size_t count_ = 0;
+  std::size_t uniform_size_ = 0;  // The size of every value, if ends_ is empty.
+  IntegerColumn ends_;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,46 @@
+// The index of an SSTable has one or two levels. A leaf lists data blocks and has a Bloom filter of their
+// tokens; the root lists the leaves, or is the only leaf. A plain value.
+//
+// An entry has a separator: a byte string that orders positions (token, partition key, clustering bound) as
+// a forward read meets them. Its child holds the positions from the previous separator up to its own.
+#pragma once
+
+#include <optional>
+
+#include "model/partition.h"
+#include "storage/table/bytes_column.h"
+#include "storage/table/section.h"
+
+namespace tabletdb::storage {
+
+[[nodiscard]] Bytes encode_position(const PartitionKey& key, BytesView clustering_bound);
+// After every partition with this token. It is short, however long their keys are.
+[[nodiscard]] Bytes encode_position_after_token(Token token);
+
+class IndexNode {
+ public:
+  // REQUIRES: the separators ascend.
+  void add_entry(BytesView separator, SectionLocation child);
+  // Makes this node a leaf. REQUIRES: `tokens` is not empty.
+  void set_filter(std::span<const Token> tokens);
+  void encode(Bytes& output) const;
+  // Returns nothing if `bytes` is malformed.
+  [[nodiscard]] static std::optional<IndexNode> decode(BytesView bytes);
+
+  [[nodiscard]] bool is_leaf() const { return !filter_.empty(); }
+  [[nodiscard]] std::size_t get_entry_count() const { return offsets_.size(); }
+  [[nodiscard]] std::size_t get_memory_bytes() const;
+
+  // Wrongly true for about 1% of absent tokens. REQUIRES: is_leaf().
+  [[nodiscard]] bool may_contain(Token token) const;
+  // The first child whose separator is not less than `position`.
+  [[nodiscard]] std::optional<SectionLocation> find_child(BytesView position) const;
+
+ private:
+  BytesColumn separators_;
+  IntegerColumn offsets_;
+  IntegerColumn sizes_;
+  Bytes filter_;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,243 @@
+#include "storage/table/integer_column.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <numeric>
+#include <utility>
+
+namespace tabletdb::storage {
+namespace {
+
+using Values = std::span<const std::uint64_t>;
+
+constexpr int max_order = 2;
+constexpr std::size_t max_sample_count = 24;
+// One unaligned 8-byte load reads a value of up to this width at any bit offset. Wider ones take 64 bits.
+constexpr int max_packed_width = 56;
+
+std::int64_t to_signed(std::uint64_t value) { return static_cast<std::int64_t>(value); }
+std::uint64_t to_zigzag(std::uint64_t value) { return (value << 1) ^ (0 - (value >> 63)); }
+std::uint64_t get_mask(int width) {
+  return width == 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << width) - 1;
+}
+
+// The greatest common divisor of the differences from the first value; 0 if all values are equal.
+std::uint64_t compute_divisor(Values values) {
+  std::uint64_t divisor = 0;
+  for (const std::uint64_t value : values) {
+    if (const std::uint64_t difference = value - values[0]; difference != 0) {
+      const std::uint64_t magnitude = std::min(difference, 0 - difference);
+      if (divisor == 0 || magnitude % divisor != 0) {
+        divisor = std::gcd(divisor, magnitude);
+      }
+      if (divisor == 1) {
+        break;
+      }
+    }
+  }
+  return to_signed(divisor) < 0 ? 1 : divisor;
+}
+
+// The difference of the given order at `index`; elements before the first count as 0.
+std::uint64_t get_difference(Values values, std::size_t index, int order) {
+  const std::uint64_t previous = order > 0 && index > 0 ? values[index - 1] : 0;
+  const std::uint64_t previous_step =
+      order > 1 && index > 0 ? previous - (index > 1 ? values[index - 2] : 0) : 0;
+  return values[index] - previous - previous_step;
+}
+
+struct Packing {
+  int width = 0;
+  std::size_t bit_count = std::numeric_limits<std::size_t>::max();
+};
+
+// Finds the width at which transform(value) is smallest, counting wider values as exceptions.
+template <typename Transform>
+Packing choose_width(Values values, Transform transform) {
+  std::array<std::uint32_t, 65> histogram{};
+  std::uint64_t all_bits = 0;
+  for (const std::uint64_t value : values) {
+    const std::uint64_t transformed = transform(value);
+    ++histogram[std::bit_width(transformed)];
+    all_bits |= transformed;
+  }
+  Packing best{64, 64 * values.size()};
+  std::size_t exception_bits = 0;
+  for (int width = std::bit_width(all_bits); width >= 0; --width) {
+    if (const std::size_t bits = (width * values.size()) + exception_bits;
+        width <= max_packed_width && bits <= best.bit_count) {
+      best = {width, bits};
+    }
+    exception_bits += std::size_t{histogram[width]} * 8 * (2 + (width / 7));
+  }
+  return best;
+}
+
+Packing choose_centered_width(Values values, std::uint64_t center) {
+  return choose_width(values, [center](std::uint64_t value) { return to_zigzag(value - center); });
+}
+
+struct Predictor {
+  int order = 0;
+  std::uint64_t center = 0;  // The median of the differences.
+};
+
+// REQUIRES: at least two values.
+Predictor choose_predictor(Values values) {
+  const std::size_t count = values.size() - 1;
+  std::array<std::uint64_t, max_sample_count> storage{};
+  const std::span sample = std::span(storage).first(std::min(count, max_sample_count));
+  Predictor best;
+  std::size_t best_bit_count = std::numeric_limits<std::size_t>::max();
+  for (int order = 0; order <= max_order; ++order) {
+    for (std::uint32_t number = 0; number < sample.size(); ++number) {
+      sample[number] = get_difference(
+          values, 1 + (count == sample.size() ? number : get_sample_index(number + 1, count)), order);
+    }
+    const auto median = sample.begin() + (sample.size() / 2);
+    std::ranges::nth_element(sample, median, {}, to_signed);
+    if (const std::size_t bits = choose_centered_width(sample, *median).bit_count; bits < best_bit_count) {
+      best = {order, *median};
+      best_bit_count = bits;
+    }
+  }
+  return best;
+}
+
+// The least value that is not an outlier.
+std::uint64_t choose_base(Values values, std::uint64_t center) {
+  const std::uint64_t mask = get_mask(choose_centered_width(values, center).width);
+  std::int64_t min_offset = 0;
+  for (const std::uint64_t value : values) {
+    min_offset = std::min(min_offset, to_zigzag(value - center) <= mask ? to_signed(value - center) : 0);
+  }
+  return center + static_cast<std::uint64_t>(min_offset);
+}
+
+void pack_values(Bytes& output, Values values, std::uint64_t base) {
+  const int width = choose_width(values, [base](std::uint64_t value) { return value - base; }).width;
+  ByteWriter writer(output);
+  writer.write_signed_varint(to_signed(base));
+  writer.write_varint(width);
+
+  const std::size_t start = output.size();
+  const std::size_t packed_bytes = ((values.size() * width) + 7) / 8;
+  output.resize(start + packed_bytes + sizeof(std::uint64_t));
+  char* next = output.data() + start;
+  const std::uint64_t mask = get_mask(width);
+  std::uint64_t pending = 0;
+  unsigned pending_bits = 0;
+  Bytes exceptions;
+  ByteWriter exception_writer(exceptions);
+  for (std::size_t index = 0, exception_end = 0; index < values.size(); ++index) {
+    std::uint64_t offset = values[index] - base;
+    if (offset > mask) {
+      exception_writer.write_varint(index + 1 - std::exchange(exception_end, index + 1));
+      exception_writer.write_signed_varint(to_signed(std::exchange(offset, 0)));
+    }
+    pending |= offset << pending_bits;
+    pending_bits += width;
+    std::memcpy(next, &pending, sizeof pending);
+    next += pending_bits / 8;
+    pending = width == 64 ? 0 : pending >> (pending_bits & ~7U);
+    pending_bits %= 8;
+  }
+  output.resize(start + packed_bytes);
+  writer.write_raw(exceptions);
+  writer.write_varint(0);
+}
+
+void unpack_values(ByteReader& reader, std::span<std::uint64_t> values) {
+  const auto base = static_cast<std::uint64_t>(reader.read_signed_varint());
+  const std::uint64_t width = reader.read_varint();
+  const BytesView packed = reader.read_raw(((values.size() * width) + 7) / 8);
+  if (reader.has_failed() || (width > max_packed_width && width != 64)) {
+    return reader.set_failed();
+  }
+  const std::uint64_t mask = get_mask(static_cast<int>(width));
+  std::size_t bit_offset = 0;
+  for (std::uint64_t& value : values) {
+    std::uint64_t word = 0;
+    if (const std::size_t offset = bit_offset / 8; offset + sizeof word <= packed.size()) [[likely]] {
+      std::memcpy(&word, &packed[offset], sizeof word);
+    } else if (width > 0) {
+      std::memcpy(&word, &packed[offset], packed.size() - offset);
+    }
+    value = base + ((word >> (bit_offset % 8)) & mask);
+    bit_offset += width;
+  }
+  for (std::size_t end = 0; const std::uint64_t gap = reader.read_varint();) {
+    if (gap > values.size() - end) {
+      return reader.set_failed();
+    }
+    end += gap;
+    values[end - 1] = base + static_cast<std::uint64_t>(reader.read_signed_varint());
+  }
+}
+
+}  // namespace
+
+void encode_integers(Bytes& output, Values values) {
+  if (values.empty()) {
+    return;
+  }
+  ByteWriter writer(output);
+  const std::uint64_t first = values[0];
+  const std::uint64_t divisor = compute_divisor(values);
+  writer.write_signed_varint(to_signed(first));
+  writer.write_varint(divisor);
+  if (divisor == 0) {
+    return;
+  }
+  IntegerColumn residuals(values.begin(), values.end());
+  for (std::uint64_t& residual : residuals) {
+    residual -= first;
+    if (divisor > 1) {
+      residual = static_cast<std::uint64_t>(to_signed(residual) / to_signed(divisor));
+    }
+  }
+  const Predictor predictor = choose_predictor(residuals);
+  writer.write_varint(predictor.order);
+  for (int order = 0; order < predictor.order; ++order) {
+    std::adjacent_difference(residuals.begin(), residuals.end(), residuals.begin());
+  }
+  const Values stored = Values(residuals).subspan(1);  // The first is always 0.
+  pack_values(output, stored, choose_base(stored, predictor.center));
+}
+
+bool is_constant_column(ByteReader reader) {
+  reader.read_varint();
+  return reader.read_varint() == 0;
+}
+
+IntegerColumn decode_integers(ByteReader& reader, std::size_t count) {
+  if (count == 0) {
+    return {};
+  }
+  const auto first = static_cast<std::uint64_t>(reader.read_signed_varint());
+  const std::uint64_t divisor = reader.read_varint();
+  IntegerColumn values(count, first);
+  if (divisor == 0) {
+    return values;
+  }
+  const std::uint64_t order = reader.read_varint();
+  if (order > max_order) {
+    reader.set_failed();
+  }
+  const std::span rest = std::span(values).subspan(1);
+  unpack_values(reader, rest);
+  // One pass undoes every order: a sum that the order does not have is masked out.
+  const std::uint64_t step_mask = order > 1 ? ~std::uint64_t{0} : 0;
+  const std::uint64_t sum_mask = order > 0 ? ~std::uint64_t{0} : 0;
+  std::uint64_t step = 0;
+  std::uint64_t sum = 0;
+  for (std::uint64_t& value : rest) {
+    step = (step & step_mask) + value;
+    sum = (sum & sum_mask) + step;
+    value = first + (sum * divisor);
+  }
+  return values;
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,275 @@
+#include "storage/table/memtable.h"
+
+#include <map>
+#include <ranges>
+
+#include "model/range_tombstones.h"
+#include "model/reconcile.h"
+#include "storage/table/row_arena.h"
+#include "storage/table/scan_cursor.h"
+#include "storage/table/sorted_sequence.h"
+#include "storage/table/time_bounds.h"
+
+namespace tabletdb::storage {
+namespace {
+
+constexpr std::size_t max_chunk_bytes = 64 * kibibyte;
+
+// What few partitions have.
+struct PartitionHeader {
+  Tombstone deletion;
+  StoredRow static_row;
+  std::map<Bytes, RangeTombstone> range_tombstones;  // Disjoint, by the end of the range.
+};
+
+struct StoredPartition {
+  Bytes key;
+  SortedSequence<StoredRow> rows;
+  std::unique_ptr<PartitionHeader> header;
+
+  [[nodiscard]] auto find_row(BytesView clustering_key) const {
+    return rows.find_partition_point([&](StoredRow row) { return row.get_key() < clustering_key; });
+  }
+};
+
+struct PartitionSlot {
+  Token token = 0;
+  std::unique_ptr<StoredPartition> partition;
+};
+
+// Memory outside the arena. A leaf of a SortedSequence is two thirds full on average.
+constexpr std::size_t row_overhead_bytes = sizeof(StoredRow) * 3 / 2;
+constexpr std::size_t partition_overhead_bytes = sizeof(StoredPartition) + (sizeof(PartitionSlot) * 3 / 2);
+constexpr std::size_t range_overhead_bytes = sizeof(RangeTombstone) + sizeof(Bytes) + (4 * sizeof(void*));
+
+void add_range_tombstone(std::map<Bytes, RangeTombstone>& tombstones, const RangeTombstone& added) {
+  std::vector<RangeTombstone> merged;
+  auto next = tombstones.upper_bound(added.range.start);
+  for (; next != tombstones.end() && next->second.range.start < added.range.end;
+       next = tombstones.erase(next)) {
+    merged.push_back(std::move(next->second));
+  }
+  merge_range_tombstones(merged, {&added, 1});
+  for (const RangeTombstone& tombstone : merged) {
+    tombstones.emplace_hint(next, tombstone.range.end, tombstone);
+  }
+}
+
+// Admits elements to a chunk until it is full; always the first.
+class ChunkBudget {
+ public:
+  explicit ChunkBudget(const ScanCursor& cursor)
+      : row_limit_(cursor.get_chunk_row_limit()),
+        byte_limit_(std::clamp<std::size_t>(cursor.get_command().byte_limit, 1, max_chunk_bytes)) {}
+
+  [[nodiscard]] bool is_exhausted() const { return row_count_ >= row_limit_ || byte_count_ >= byte_limit_; }
+  void consume(std::size_t size) {
+    ++row_count_;
+    byte_count_ += size;
+  }
+
+ private:
+  std::size_t row_limit_;
+  std::size_t byte_limit_;
+  std::size_t row_count_ = 0;
+  std::size_t byte_count_ = 0;
+};
+
+// The next two return what fits in one chunk, and shrink `covered` to exclude the rest.
+
+std::vector<RangeTombstone> read_range_tombstones(const std::map<Bytes, RangeTombstone>& tombstones,
+                                                  const ScanCursor& cursor, ClusteringRange& covered) {
+  const bool is_reversed = cursor.get_command().is_reversed;
+  auto first = tombstones.upper_bound(covered.start);
+  auto last = tombstones.upper_bound(covered.end);
+  if (last != tombstones.end() && last->second.range.start < covered.end) {
+    ++last;
+  }
+  std::vector<RangeTombstone> parts;
+  for (ChunkBudget budget(cursor); first != last; budget.consume(estimate_size(parts.back()))) {
+    const RangeTombstone& next = (is_reversed ? --last : first++)->second;
+    if (budget.is_exhausted()) {
+      (is_reversed ? covered.start : covered.end) = is_reversed ? next.range.end : next.range.start;
+      break;
+    }
+    parts.push_back(next);
+  }
+  if (is_reversed) {
+    std::ranges::reverse(parts);
+  }
+  return parts;
+}
+
+std::vector<Row> read_rows(const StoredPartition& stored, const ScanCursor& cursor,
+                           ClusteringRange& covered) {
+  const bool is_reversed = cursor.get_command().is_reversed;
+  auto first = stored.find_row(covered.start);
+  auto last = stored.find_row(covered.end);
+  std::vector<Row> rows;
+  for (ChunkBudget budget(cursor); first < last; budget.consume(estimate_size(rows.back()))) {
+    if (budget.is_exhausted()) {
+      (is_reversed ? covered.start : covered.end) =
+          is_reversed ? BytesView(rows.back().clustering_key) : stored.rows[first].get_key();
+      break;
+    }
+    if (is_reversed) {
+      last = stored.rows.get_previous(last);
+      rows.push_back(stored.rows[last].decode());
+    } else {
+      rows.push_back(stored.rows[first].decode());
+      first = stored.rows.get_next(first);
+    }
+  }
+  if (is_reversed) {
+    std::ranges::reverse(rows);
+  }
+  return rows;
+}
+
+}  // namespace
+
+struct Memtable::Contents {
+  RowArena arena;
+  SortedSequence<PartitionSlot> partitions;
+  Token first_token = max_token;
+  Token last_token = min_token;
+  TimeBounds time_bounds;
+  std::size_t overhead_bytes = 0;     // In memory, outside the arena.
+  std::size_t header_disk_bytes = 0;  // Partition keys and range tombstones.
+
+  [[nodiscard]] auto find_partition(const PartitionKey& key) const {
+    return partitions.find_partition_point([&](const PartitionSlot& slot) {
+      return slot.token != key.token ? slot.token < key.token : slot.partition->key < key.bytes;
+    });
+  }
+
+  StoredPartition& find_or_add_partition(const PartitionKey& key) {
+    const auto position = find_partition(key);
+    if (position != partitions.get_end() && partitions[position].token == key.token &&
+        partitions[position].partition->key == key.bytes) {
+      return *partitions[position].partition;
+    }
+    first_token = std::min(first_token, key.token);
+    last_token = std::max(last_token, key.token);
+    overhead_bytes += partition_overhead_bytes + key.bytes.size();
+    header_disk_bytes += sizeof(Token) + key.bytes.size();
+    return *partitions.insert(position, {key.token, std::make_unique<StoredPartition>(key.bytes)}).partition;
+  }
+
+  void apply_header(StoredPartition& stored, const Partition& partition) {
+    if (!stored.header) {
+      stored.header = std::make_unique<PartitionHeader>();
+      overhead_bytes += sizeof(PartitionHeader);
+    }
+    PartitionHeader& header = *stored.header;
+    time_bounds.add(compute_time_bounds(partition.deletion, partition.static_cells));
+    header.deletion = std::max(header.deletion, partition.deletion);
+    if (!partition.static_cells.empty()) {
+      header.static_row = arena.add_version(header.static_row, {.cells = partition.static_cells});
+    }
+    for (const RangeTombstone& tombstone : partition.range_tombstones) {
+      time_bounds.add(compute_time_bounds(tombstone.deletion));
+      add_range_tombstone(header.range_tombstones, tombstone);
+      overhead_bytes += range_overhead_bytes + estimate_size(tombstone);
+      header_disk_bytes += estimate_size(tombstone);
+    }
+  }
+
+  void apply_row(StoredPartition& stored, const Row& row) {
+    time_bounds.add(compute_time_bounds(row));
+    const auto position = stored.find_row(row.clustering_key);
+    if (position != stored.rows.get_end() && stored.rows[position].get_key() == row.clustering_key) {
+      stored.rows[position] = arena.add_version(stored.rows[position], row);
+    } else {
+      stored.rows.insert(position, arena.add_version({}, row));
+      overhead_bytes += row_overhead_bytes;
+    }
+  }
+};
+
+// Keeps only keys between chunks, so writes cannot invalidate it.
+class Memtable::Stream final : public PartitionStream {
+ public:
+  Stream(std::shared_ptr<const Memtable> memtable, ReadCommand command)
+      : memtable_(std::move(memtable)), cursor_(std::move(command)) {}
+
+  Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
+    co_await maybe_yield();
+    if (!cursor_.is_in_partition() && !cursor_.is_finished()) {
+      begin_next_partition();
+    }
+    if (cursor_.is_finished()) {
+      co_return std::nullopt;
+    }
+    co_return read_next_chunk();
+  }
+
+ private:
+  void begin_next_partition() {
+    const Contents& contents = *memtable_->contents_;
+    const auto position = contents.find_partition(cursor_.get_key());
+    if (position == contents.partitions.get_end()) {
+      return cursor_.finish();
+    }
+    stored_ = contents.partitions[position].partition.get();
+    cursor_.begin_partition(contents.partitions[position].token, stored_->key);
+  }
+
+  PartitionChunk read_next_chunk() {
+    Partition partition{cursor_.get_key()};
+    ClusteringRange covered = cursor_.get_range();
+    if (const PartitionHeader* header = stored_->header.get()) {
+      partition.deletion = header->deletion;
+      if (header->static_row.is_present()) {
+        partition.static_cells = header->static_row.decode().cells;
+      }
+      partition.range_tombstones = read_range_tombstones(header->range_tombstones, cursor_, covered);
+    }
+    partition.rows = read_rows(*stored_, cursor_, covered);
+    partition.range_tombstones = clip_range_tombstones(partition.range_tombstones, covered);
+    normalize_partition(partition);
+    return cursor_.finish_chunk(std::move(partition), covered);
+  }
+
+  std::shared_ptr<const Memtable> memtable_;
+  ScanCursor cursor_;
+  const StoredPartition* stored_ = nullptr;  // The cursor's partition; its address is stable.
+};
+
+Memtable::Memtable() : contents_(std::make_unique<Contents>()) {}
+Memtable::~Memtable() = default;
+
+void Memtable::apply(const Partition& partition) {
+  if (partition.is_empty()) {
+    return;
+  }
+  StoredPartition& stored = contents_->find_or_add_partition(partition.key);
+  if (partition.deletion.is_present() || !partition.static_cells.empty() ||
+      !partition.range_tombstones.empty()) {
+    contents_->apply_header(stored, partition);
+  }
+  for (const Row& row : partition.rows) {
+    contents_->apply_row(stored, row);
+  }
+}
+
+bool Memtable::is_empty() const { return contents_->first_token > contents_->last_token; }
+
+std::size_t Memtable::get_memory_bytes() const {
+  return contents_->arena.get_allocated_bytes() + contents_->overhead_bytes;
+}
+
+std::uint64_t Memtable::estimate_disk_bytes() const {
+  return contents_->arena.get_live_bytes() + contents_->header_disk_bytes;
+}
+
+Token Memtable::get_first_token() const { return contents_->first_token; }
+Token Memtable::get_last_token() const { return contents_->last_token; }
+Timestamp Memtable::get_min_timestamp() const { return contents_->time_bounds.min_timestamp; }
+Timestamp Memtable::get_max_timestamp() const { return contents_->time_bounds.max_timestamp; }
+
+std::unique_ptr<PartitionStream> Memtable::create_stream(ReadCommand command) const {
+  return std::make_unique<Stream>(shared_from_this(), std::move(command));
+}
+
+}  // namespace tabletdb::storage

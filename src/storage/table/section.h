@@ -1,0 +1,34 @@
+// An SSTable is a sequence of sections: data blocks, index nodes and, last, the footer. Each ends with a
+// checksum of its contents and its offset, so bytes that are intact but misplaced are detected too.
+// Pure functions.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace tabletdb::storage {
+
+inline constexpr std::uint32_t sstable_format_version = 1;
+inline constexpr std::size_t footer_bytes = 24;
+
+// Includes the checksum.
+struct SectionLocation {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+
+  friend bool operator==(const SectionLocation&, const SectionLocation&) = default;
+};
+
+// Appends the checksum to `contents`, which will start at `offset` in the file.
+void append_section_checksum(Bytes& contents, std::uint64_t offset);
+// Returns the contents, or nothing if the checksum does not match.
+[[nodiscard]] std::optional<BytesView> verify_section(BytesView section, std::uint64_t offset);
+
+// The contents of the footer, which directly follows the root of the index.
+[[nodiscard]] Bytes encode_footer(std::uint64_t root_size);
+// Returns the size of the root.
+[[nodiscard]] Result<std::uint64_t> decode_footer(BytesView contents);
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,34 @@
+#include "storage/table/section_cache.h"
+
+namespace tabletdb::storage {
+namespace {
+
+// The list node, the hash table slot and the control block.
+constexpr std::size_t entry_overhead_bytes = 160;
+
+}  // namespace
+
+const SectionCache::Section* SectionCache::find(const Key& key) {
+  const auto found = entry_by_key_.find(key);
+  if (found == entry_by_key_.end()) {
+    return nullptr;
+  }
+  entries_.splice(entries_.begin(), entries_, found->second);
+  return &found->second->section;
+}
+
+void SectionCache::insert(const Key& key, Section section, std::size_t memory_bytes) {
+  const std::size_t size_bytes = memory_bytes + entry_overhead_bytes;
+  if (size_bytes > capacity_bytes_ / 2 || entry_by_key_.contains(key)) {
+    return;
+  }
+  for (; size_bytes_ + size_bytes > capacity_bytes_; entries_.pop_back()) {
+    size_bytes_ -= entries_.back().size_bytes;
+    entry_by_key_.erase(entries_.back().key);
+  }
+  entries_.emplace_front(key, std::move(section), size_bytes);
+  entry_by_key_.emplace(key, entries_.begin());
+  size_bytes_ += size_bytes;
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,45 @@
+// Decoded SSTable sections, evicted in LRU order. An evicted section lives on while a stream holds it.
+// Single shard.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <variant>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "model/ids.h"
+
+namespace tabletdb::storage {
+
+class DataBlock;
+class IndexNode;
+
+class SectionCache {
+ public:
+  using Key = std::pair<FileId, std::uint64_t>;  // The offset of the section in its file.
+  using Section = std::variant<std::shared_ptr<const IndexNode>, std::shared_ptr<const DataBlock>>;
+
+  explicit SectionCache(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Returns nullptr on a miss. The pointer is valid until the next insertion.
+  [[nodiscard]] const Section* find(const Key& key);
+  // Does nothing if the key is present, or if the section would displace a large part of the cache.
+  void insert(const Key& key, Section section, std::size_t memory_bytes);
+
+  [[nodiscard]] std::size_t get_size_bytes() const { return size_bytes_; }
+
+ private:
+  struct Entry {
+    Key key;
+    Section section;
+    std::size_t size_bytes = 0;
+  };
+
+  std::size_t capacity_bytes_;
+  std::size_t size_bytes_ = 0;
+  std::list<Entry> entries_;  // The most recently used is first.
+  boost::unordered_flat_map<Key, std::list<Entry>::iterator> entry_by_key_;
+};
+
+}  // namespace tabletdb::storage

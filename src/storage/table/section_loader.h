@@ -1,0 +1,51 @@
+// Loads the sections of one SSTable for one stream: from the cache, or else reads, verifies and decodes them.
+// It reads further ahead the longer the stream moves through adjacent blocks, in either direction.
+// Single shard; one call at a time.
+#pragma once
+
+#include "storage/table/data_block.h"
+#include "storage/table/index_node.h"
+#include "storage/table/section_cache.h"
+#include "storage/table/sstable_reader.h"
+
+namespace tabletdb::storage {
+
+class SectionLoader {
+ public:
+  // A null `cache` stands for CachePolicy::bypass.
+  SectionLoader(std::shared_ptr<ByteSource> source, const FileInfo& file, std::shared_ptr<SectionCache> cache)
+      : source_(std::move(source)),
+        cache_(std::move(cache)),
+        file_id_(file.id),
+        file_bytes_(file.size_bytes) {}
+
+  Task<Result<std::shared_ptr<const IndexNode>>> load_root();
+  Task<Result<std::shared_ptr<const IndexNode>>> load_leaf(SectionLocation location);
+  Task<Result<std::shared_ptr<const DataBlock>>> load_block(SectionLocation location);
+
+  [[nodiscard]] std::unexpected<Error> make_corruption_error(std::string_view cause,
+                                                             std::uint64_t offset) const;
+
+ private:
+  template <typename T>
+  std::shared_ptr<const T> find_cached(std::uint64_t cache_offset);
+  template <typename T>
+  Task<Result<std::shared_ptr<const T>>> load_section(SectionLocation location, std::uint64_t cache_offset);
+
+  [[nodiscard]] bool is_buffered(SectionLocation location) const;
+  // The bytes to read for `location`, which they include.
+  SectionLocation plan_read(SectionLocation location);
+  Task<Result<>> fill_buffer(SectionLocation extent);
+  // Returns the verified contents, valid until the next read.
+  Task<Result<BytesView>> read_section(SectionLocation location);
+
+  std::shared_ptr<ByteSource> source_;
+  std::shared_ptr<SectionCache> cache_;
+  FileId file_id_;
+  std::uint64_t file_bytes_;
+  Bytes buffer_;
+  std::uint64_t buffer_offset_ = 0;
+  std::uint64_t read_ahead_bytes_ = 0;
+};
+
+}  // namespace tabletdb::storage

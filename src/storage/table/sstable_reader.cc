@@ -1,0 +1,165 @@
+#include "storage/table/sstable_reader.h"
+
+#include "storage/table/scan_cursor.h"
+#include "storage/table/section_loader.h"
+
+namespace tabletdb::storage {
+namespace {
+
+// Each chunk comes from one block. The stream searches the index only when the cursor leaves its block.
+class SSTableStream final : public PartitionStream {
+ public:
+  SSTableStream(SectionLoader loader, const FileInfo& file, ReadCommand command)
+      : loader_(std::move(loader)), cursor_(std::move(command)) {
+    const ReadCommand& selection = cursor_.get_command();
+    if (cursor_.get_key().token > file.last_token || selection.last_token < file.first_token) {
+      cursor_.finish();
+    } else if (selection.partition_key && !cursor_.is_finished()) {
+      cursor_.begin_partition(selection.first_token, *selection.partition_key);
+    }
+  }
+
+  Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
+    co_await maybe_yield();
+    if (!cursor_.is_finished() && !cursor_.is_in_partition() && !try_begin_partition()) {
+      CO_RETURN_IF_ERROR(co_await seek_next_partition());
+    }
+    if (!cursor_.is_finished() && !try_select_piece()) {
+      CO_RETURN_IF_ERROR(co_await seek_piece());
+    }
+    if (cursor_.is_finished()) {
+      co_return std::nullopt;
+    }
+    const ReadCommand& command = cursor_.get_command();
+    ClusteringRange covered = cursor_.get_range().intersect(block_->get_piece_range(piece_));
+    std::optional<Partition> partition =
+        block_->read_piece(piece_, covered, cursor_.get_chunk_row_limit(), command.is_reversed);
+    if (!partition) {
+      co_return loader_.make_corruption_error("malformed partition in the block", block_location_.offset);
+    }
+    co_return cursor_.finish_chunk(*std::move(partition), covered);
+  }
+
+ private:
+  // Moves the cursor to the next partition, if that is in the current block.
+  bool try_begin_partition() {
+    if (!block_) {
+      return false;
+    }
+    const std::size_t piece = block_->find_piece(cursor_.get_key());
+    if (piece == block_->get_piece_count()) {
+      return false;
+    }
+    cursor_.begin_partition(block_->get_token(piece), block_->get_partition_key(piece));
+    return true;
+  }
+
+  [[nodiscard]] bool has_piece_of_partition() const {
+    const PartitionKey& key = cursor_.get_key();
+    return piece_ < block_->get_piece_count() && block_->get_token(piece_) == key.token &&
+           block_->get_partition_key(piece_) == key.bytes;
+  }
+
+  // Sets piece_, and returns true if that piece is where the cursor's range starts.
+  bool try_select_piece() {
+    if (!block_) {
+      return false;
+    }
+    piece_ = block_->find_piece(cursor_.get_key());
+    if (!has_piece_of_partition()) {
+      return false;
+    }
+    const ClusteringRange& range = cursor_.get_range();
+    const ClusteringRange stored = block_->get_piece_range(piece_);
+    return range.is_empty() ||
+           (cursor_.get_command().is_reversed ? stored.start < range.end && range.end <= stored.end
+                                              : stored.contains(range.start));
+  }
+
+  Task<Result<>> seek_next_partition() {
+    CO_RETURN_IF_ERROR(co_await seek_block(encode_position(cursor_.get_key(), {})));
+    if (block_ && !try_begin_partition()) {
+      // The block's separator is after the token, but all its partitions are before the cursor.
+      CO_RETURN_IF_ERROR(co_await seek_block(encode_position_after_token(cursor_.get_key().token) + '\0'));
+      if (block_ && !try_begin_partition()) {
+        co_return make_index_error();
+      }
+    }
+    if (!block_) {
+      cursor_.finish();
+    }
+    co_return {};
+  }
+
+  Task<Result<>> seek_piece() {
+    const ClusteringRange& range = cursor_.get_range();
+    const ReadCommand& command = cursor_.get_command();
+    CO_RETURN_IF_ERROR(co_await seek_block(
+        encode_position(cursor_.get_key(), command.is_reversed ? range.end : range.start + '\0')));
+    if (try_select_piece()) {
+      co_return {};
+    }
+    if (!command.partition_key || (block_ && has_piece_of_partition())) {
+      co_return make_index_error();
+    }
+    cursor_.finish();
+    co_return {};
+  }
+
+  // Sets block_ to the first block whose separator is not less than `position`. Sets it to null if there is
+  // none, or if the filter excludes the one partition of the command.
+  Task<Result<>> seek_block(Bytes position) {
+    if (!root_) {
+      CO_ASSIGN_OR_RETURN(root_, co_await loader_.load_root());
+    }
+    std::optional<SectionLocation> location = root_->find_child(position);
+    if (root_->is_leaf()) {
+      leaf_ = root_;
+    } else if (location) {
+      if (*location != leaf_location_) {
+        CO_ASSIGN_OR_RETURN(leaf_, co_await loader_.load_leaf(*location));
+        leaf_location_ = *location;
+      }
+      location = leaf_->find_child(position);
+      if (!location || !leaf_->is_leaf()) {
+        co_return make_index_error();
+      }
+    }
+    if (!location || (cursor_.get_command().partition_key && !leaf_->may_contain(cursor_.get_key().token))) {
+      block_ = nullptr;
+    } else if (!block_ || *location != block_location_) {
+      CO_ASSIGN_OR_RETURN(block_, co_await loader_.load_block(*location));
+      block_location_ = *location;
+    }
+    co_return {};
+  }
+
+  [[nodiscard]] std::unexpected<Error> make_index_error() const {
+    return loader_.make_corruption_error("the index does not match the data", block_location_.offset);
+  }
+
+  SectionLoader loader_;
+  ScanCursor cursor_;
+  std::shared_ptr<const IndexNode> root_;
+  std::shared_ptr<const IndexNode> leaf_;
+  SectionLocation leaf_location_{.offset = ~std::uint64_t{0}};
+  std::shared_ptr<const DataBlock> block_;
+  SectionLocation block_location_;
+  std::size_t piece_ = 0;
+};
+
+}  // namespace
+
+SSTableReader::SSTableReader(std::size_t cache_capacity_bytes)
+    : cache_(std::make_shared<SectionCache>(cache_capacity_bytes)) {}
+
+std::unique_ptr<PartitionStream> SSTableReader::create_stream(std::shared_ptr<ByteSource> source,
+                                                              const FileInfo& file, ReadCommand command,
+                                                              CachePolicy cache_policy) {
+  SectionLoader loader(std::move(source), file, cache_policy == CachePolicy::use ? cache_ : nullptr);
+  return std::make_unique<SSTableStream>(std::move(loader), file, std::move(command));
+}
+
+std::size_t SSTableReader::get_cached_bytes() const { return cache_->get_size_bytes(); }
+
+}  // namespace tabletdb::storage
