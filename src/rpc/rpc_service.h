@@ -9,33 +9,22 @@
 
 #include "base/codec.h"
 #include "model/shard_address.h"
+#include "rpc/call.h"
 #include "runtime/runtime.h"
 
 namespace tabletdb::rpc {
 
-// Each channel has its own connections, so that file streaming never queues in front of a client request.
-enum class Channel : std::uint8_t { foreground, bulk };
-
-struct CallOptions {
-  Duration timeout = 5s;
-  Channel channel = Channel::foreground;
-  std::stop_token stop;
-};
-
-struct CallContext {
-  NodeId caller;
-  TimePoint deadline;    // On the handler's clock.
-  std::stop_token stop;  // Requested when the RpcNode closes.
-};
-
-inline constexpr std::size_t max_message_bytes = 128 * mebibyte;
+class RpcShard;
 
 // The end of the RPC system on one shard; used only there.
 class RpcService {
  public:
-  using RawHandler = std::function<Task<Result<Bytes>>(Bytes request, CallContext context)>;
+  using RawHandler = rpc::RawHandler;
+
+  explicit RpcService(RpcShard& shard) : shard_(shard) {}
 
   // `handler(Request, CallContext)` returns Task<Result<Request::Response>>. Each call runs in its own task.
+  // Beyond max_running_calls_per_verb or max_running_bytes_per_verb, calls fail with `overloaded`.
   // REQUIRES: the handler's object stays alive until RpcNode::close() has completed.
   template <typename Request, typename Handler>
   void register_handler(Handler handler, SchedulingClass scheduling_class = SchedulingClass::foreground) {
@@ -73,18 +62,14 @@ class RpcService {
     CO_ASSIGN_OR_RETURN(const Bytes payload, co_await call);
     co_return decode<Response>(payload);
   }
-};
 
-struct NodeIdentity {
-  ClusterId cluster;
-  NodeId node;
-  Endpoint endpoint;
+  RpcShard& shard_;
 };
 
 // The RPC system of one node. Its methods are called on shard 0.
 class RpcNode {
  public:
-  RpcNode(std::vector<Runtime*> runtimes, NodeIdentity identity);
+  RpcNode(const std::vector<Runtime*>& runtimes, const NodeIdentity& identity);
   ~RpcNode();
 
   // Thread-safe.
@@ -92,7 +77,11 @@ class RpcNode {
   // Starts to listen. REQUIRES: all handlers are registered.
   Task<Result<>> start();
   // Fails pending and later calls, requests a stop of the running handlers and waits for them.
+  // REQUIRES: has completed before destruction, if start() or a call was made.
   Task<> close();
+
+ private:
+  std::vector<std::unique_ptr<RpcShard>> shards_;
 };
 
 }  // namespace tabletdb::rpc

@@ -45,7 +45,7 @@ Task<bool> sleep_until(TimePoint deadline, std::stop_token stop) {
 
 Task<bool> sleep_for(Duration duration, std::stop_token stop) {
   const TaskContext context = co_await get_task_context();
-  co_return co_await sleep_until(context.executor->get_time() + duration, std::move(stop));
+  co_return co_await sleep_until(context.executor->get_deadline(duration), std::move(stop));
 }
 
 Result<> check_stop(const std::stop_token& stop) {

@@ -1,0 +1,71 @@
+// Runs the handlers of one shard. Only submit() may be called from another shard.
+#pragma once
+
+#include <memory>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "rpc/frame.h"
+#include "runtime/gate.h"
+
+namespace tabletdb::rpc {
+
+// Receives results on the shard on which the calls entered the node.
+class ResultSink {
+ public:
+  virtual ~ResultSink() = default;
+  virtual void deliver_result(CallId call_id, Result<Bytes> result) = 0;
+};
+
+// Created and destroyed on `origin`; owned by the handler's shard in between.
+struct IncomingCall {
+  Executor& origin;
+  ResultSink& sink;
+  Gate::Holder sink_holder;
+  CallId id;
+  VerbId verb;
+  NodeId caller;
+  TimePoint deadline;
+  Result<Bytes> message;  // The request, and later the result.
+};
+
+class Dispatcher {
+ public:
+  // `stop` is passed to the handlers. Once it is requested, calls are refused.
+  Dispatcher(Executor& executor, std::stop_token stop) : executor_(executor), stop_(std::move(stop)) {}
+
+  void register_handler(std::string_view verb, RawHandler handler, SchedulingClass scheduling_class);
+  // Delivers exactly one result, possibly before it returns. REQUIRES: called on call->origin.
+  void submit(std::unique_ptr<IncomingCall> call);
+
+ private:
+  struct Verb {
+    std::string name;
+    RawHandler handler;
+    SchedulingClass scheduling_class;
+    std::size_t running_call_count = 0;
+    std::size_t running_bytes = 0;
+  };
+
+  void dispatch(std::unique_ptr<IncomingCall> call);
+  [[nodiscard]] Result<Verb*> admit(const IncomingCall& call);
+  Task<> run_handler(Verb& verb, std::unique_ptr<IncomingCall> call);
+  void return_result(std::unique_ptr<IncomingCall> call);
+
+  Executor& executor_;
+  std::stop_token stop_;
+  boost::unordered_flat_map<VerbId, std::unique_ptr<Verb>> verbs_;
+};
+
+// The dispatchers of all shards of a node. Immutable once the node is constructed.
+class DispatcherTable {
+ public:
+  void add_dispatcher(Dispatcher& dispatcher) { dispatchers_.push_back(&dispatcher); }
+  // As Dispatcher::submit(); the result is `unavailable` if there is no such shard.
+  void submit(ShardIndex shard, std::unique_ptr<IncomingCall> call) const;
+
+ private:
+  std::vector<Dispatcher*> dispatchers_;
+};
+
+}  // namespace tabletdb::rpc

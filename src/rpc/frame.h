@@ -1,0 +1,68 @@
+// The wire format: pure functions that are safe on arbitrary input.
+//
+// A frame is a 40-byte little-endian header and a payload, each with its own checksum, so that a corrupt
+// size is detected before any memory is allocated for it. The client's first frame is a handshake, which
+// carries the protocol version; the server answers it with a response or an error frame. The layout of the
+// header and of the error frame is the same in every version.
+#pragma once
+
+#include <optional>
+
+#include "rpc/call.h"
+
+namespace tabletdb::rpc {
+
+inline constexpr std::uint32_t protocol_version = 1;
+inline constexpr std::size_t frame_header_bytes = 40;
+inline constexpr std::size_t max_handshake_bytes = 4 * kibibyte;
+inline constexpr Duration handshake_timeout = 10s;
+
+enum class FrameType : std::uint16_t { handshake, request, response, error, ping, pong };
+
+// The hash of a verb's name.
+using VerbId = std::uint64_t;
+// Never reused on one connection, so that a late response cannot match another call.
+using CallId = std::uint64_t;
+
+struct FrameHeader {
+  FrameType type = FrameType::handshake;
+  ShardIndex shard = 0;  // Request.
+  CallId call_id = 0;    // Request, response, error.
+  VerbId verb = 0;       // Request.
+  Duration timeout{};    // Request.
+
+  friend bool operator==(const FrameHeader&, const FrameHeader&) = default;
+};
+
+struct Frame {
+  FrameHeader header;
+  BytesView payload;
+};
+
+struct DecodedFrame {
+  std::optional<Frame> frame;  // Absent if the input is shorter than size_bytes.
+  std::size_t size_bytes = 0;  // Of the frame, or of the header if that is incomplete.
+};
+
+struct Handshake {
+  ClusterId cluster;
+  NodeId caller;
+  NodeId target;
+  Channel channel = Channel::foreground;
+};
+
+[[nodiscard]] VerbId get_verb_id(std::string_view verb);
+
+// REQUIRES: payload.size() <= max_message_bytes.
+void append_frame(Bytes& output, const FrameHeader& header, BytesView payload);
+// Decodes the frame at the start of `input`. Fails with `corruption`.
+[[nodiscard]] Result<DecodedFrame> decode_frame(BytesView input, std::size_t max_payload_bytes);
+// Returns the handler's result that a response or error frame carries.
+[[nodiscard]] Result<Bytes> decode_call_result(const Frame& frame);
+[[nodiscard]] std::unexpected<Error> make_unexpected_frame_error(const Frame& frame);
+
+[[nodiscard]] Bytes encode_handshake(const Handshake& handshake);
+// Fails unless the version is supported and the client means to reach `server`.
+[[nodiscard]] Result<Handshake> validate_handshake(BytesView payload, const NodeIdentity& server);
+
+}  // namespace tabletdb::rpc

@@ -1,0 +1,120 @@
+#include "rpc/outbound_connection.h"
+
+#include "runtime/scoped_timer.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::rpc {
+
+namespace {
+
+// A ping is sent only after this much silence, so a busy connection carries none.
+constexpr Duration heartbeat_interval = 200ms;
+// TCP retransmits with exponential backoff, so after a long outage a new connection works much sooner.
+constexpr Duration retirement_timeout = 2s;
+// Calls beyond this stay in the queue, from which a timeout can still remove them unsent.
+constexpr std::size_t max_buffered_request_bytes = 256 * kibibyte;
+
+}  // namespace
+
+OutboundConnection::OutboundConnection(Executor& executor, CallQueue& unsent_calls,
+                                       std::unique_ptr<Connection> connection, const std::stop_token& stop)
+    : executor_(executor), unsent_calls_(unsent_calls), stream_(std::move(connection), stop) {}
+
+Task<Result<>> OutboundConnection::perform_handshake(Handshake handshake) {
+  bool has_timed_out = false;
+  const ScopedTimer timer(executor_, executor_.get_deadline(handshake_timeout), [&] {
+    has_timed_out = true;
+    stream_.shut_down();
+  });
+  stream_.send_frame({.type = FrameType::handshake}, encode_handshake(handshake));
+  Result<> result = co_await stream_.flush();
+  if (result) {
+    result = co_await stream_.read_first_frame(
+        [](const Frame& frame) { return decode_call_result(frame).transform([](const Bytes&) {}); });
+  }
+  if (has_timed_out) {
+    co_return make_error(ErrorCode::timeout, "no handshake reply in {} s", handshake_timeout / 1s);
+  }
+  last_receive_time_ = executor_.get_time();
+  co_return result;
+}
+
+Task<> OutboundConnection::run() {
+  TaskGroup tasks(co_await get_task_context());
+  tasks.spawn(stream_.run_writer([this] { send_queued_calls(); }));
+  tasks.spawn(run_heartbeats());
+  co_await read_results();
+  co_await tasks.join();
+}
+
+Task<Error> OutboundConnection::wait_until_retired() {
+  co_await state_changed_.wait_until([this] { return retirement_cause_.has_value(); });
+  co_return *retirement_cause_;
+}
+
+void OutboundConnection::send_queued_calls() {
+  while (unsent_calls_.get_call_count() > 0 && !retirement_cause_ && !stream_.is_shut_down() &&
+         stream_.get_buffered_output_bytes() < max_buffered_request_bytes) {
+    PendingCall& call = unsent_calls_.pop_call();
+    const Bytes request = std::move(call.request);
+    stream_.send_frame({FrameType::request, call.shard, sent_calls_.add_call(call), call.verb,
+                        call.deadline - executor_.get_time()},
+                       request);
+  }
+}
+
+bool OutboundConnection::is_responsive() const {
+  return !retirement_cause_ &&
+         (!unanswered_ping_time_ || executor_.get_time() < *unanswered_ping_time_ + responsiveness_timeout);
+}
+
+Task<> OutboundConnection::read_results() {
+  const FrameStream::FrameHandler handler = std::bind_front(&OutboundConnection::handle_frame, this);
+  Result<> result;
+  while (result) {
+    result = co_await stream_.read_frames(handler);
+    last_receive_time_ = executor_.get_time();
+    unanswered_ping_time_.reset();
+  }
+  stream_.shut_down();
+  const Error error{ErrorCode::connection_lost,
+                    fmt::format("lost the RPC connection to {}: {}", stream_.get_peer(), result.error())};
+  sent_calls_.fail_calls(error);
+  retire(error);
+}
+
+Result<> OutboundConnection::handle_frame(const Frame& frame) {
+  if (frame.header.type == FrameType::response || frame.header.type == FrameType::error) {
+    sent_calls_.complete_call(frame.header.call_id, decode_call_result(frame));
+  } else if (frame.header.type != FrameType::pong) {
+    return make_unexpected_frame_error(frame);
+  }
+  return {};
+}
+
+Task<> OutboundConnection::run_heartbeats() {
+  while (!stream_.is_shut_down()) {
+    const TimePoint now = executor_.get_time();
+    const TimePoint ping_time = last_receive_time_ + heartbeat_interval;
+    if (!unanswered_ping_time_ && now >= ping_time) {
+      unanswered_ping_time_ = now;
+      stream_.send_frame({.type = FrameType::ping});
+    } else if (unanswered_ping_time_ && now >= *unanswered_ping_time_ + retirement_timeout) {
+      retire({ErrorCode::timeout, fmt::format("no heartbeat reply in {} s", retirement_timeout / 1s)});
+    }
+    if (retirement_cause_ && sent_calls_.get_call_count() == 0) {
+      stream_.shut_down();
+      break;
+    }
+    co_await state_changed_.wait({}, unanswered_ping_time_ ? now + heartbeat_interval : ping_time);
+  }
+}
+
+void OutboundConnection::retire(Error cause) {
+  if (!retirement_cause_) {
+    retirement_cause_ = std::move(cause);
+  }
+  state_changed_.notify_all();
+}
+
+}  // namespace tabletdb::rpc

@@ -1,0 +1,48 @@
+// The client's end of one connection: sends calls, matches their results, and detects silence with
+// heartbeats. Silence never fails a call, because the peer may only be slow. Single shard.
+#pragma once
+
+#include "rpc/frame_stream.h"
+#include "rpc/pending_call.h"
+
+namespace tabletdb::rpc {
+
+// A peer is unresponsive once a heartbeat or a connection attempt has had no answer for this long.
+inline constexpr Duration responsiveness_timeout = 250ms;
+
+class OutboundConnection {
+ public:
+  // Takes calls from `unsent_calls` whenever the socket has space, until it is retired.
+  OutboundConnection(Executor& executor, CallQueue& unsent_calls, std::unique_ptr<Connection> connection,
+                     const std::stop_token& stop);
+
+  // Fails with `timeout` if the server does not answer.
+  Task<Result<>> perform_handshake(Handshake handshake);
+  // Returns when the connection has ended and its calls have results.
+  Task<> run();
+  // Waits until the connection breaks or stays silent for so long that it should be replaced, and returns
+  // the cause. From then on it sends no new call, and it ends after its last pending one.
+  Task<Error> wait_until_retired();
+
+  // Sends as many of the unsent calls as the output buffer has space for.
+  void send_queued_calls();
+  [[nodiscard]] std::size_t get_sent_call_count() const { return sent_calls_.get_call_count(); }
+  [[nodiscard]] bool is_responsive() const;
+
+ private:
+  Task<> read_results();
+  Result<> handle_frame(const Frame& frame);
+  Task<> run_heartbeats();
+  void retire(Error cause);
+
+  Executor& executor_;
+  CallQueue& unsent_calls_;
+  CallTable sent_calls_;
+  FrameStream stream_;
+  TimePoint last_receive_time_;
+  std::optional<TimePoint> unanswered_ping_time_;
+  std::optional<Error> retirement_cause_;
+  Condition state_changed_;
+};
+
+}  // namespace tabletdb::rpc

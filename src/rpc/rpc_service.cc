@@ -1,0 +1,66 @@
+#include "rpc/rpc_service.h"
+
+#include "rpc/rpc_shard.h"
+#include "runtime/run_on.h"
+
+namespace tabletdb::rpc {
+
+bool RpcService::is_responsive(NodeId node) const { return shard_.is_responsive(node); }
+
+const ShardAddress& RpcService::get_local_address() const { return shard_.get_address(); }
+
+void RpcService::register_raw_handler(std::string_view verb, RawHandler handler,
+                                      SchedulingClass scheduling_class) {
+  shard_.get_dispatcher().register_handler(verb, std::move(handler), scheduling_class);
+}
+
+Task<Result<Bytes>> RpcService::call_raw(ShardAddress target, std::string_view verb, Bytes request,
+                                         CallOptions options) {
+  CO_RETURN_IF_ERROR(check_stop(options.stop));
+  if (request.size() > max_message_bytes) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the {} request of {} bytes exceeds the limit of {} bytes", verb, request.size(),
+                         max_message_bytes);
+  }
+  PendingCall call(target.shard, get_verb_id(verb), std::move(request),
+                   shard_.get_executor().get_deadline(options.timeout));
+  shard_.start_call(target, options.channel, call);
+  if (!call.result) {
+    co_await call.completed.wait(options.stop, call.deadline);
+  }
+  if (call.result) {
+    co_return *std::move(call.result);
+  }
+  CO_RETURN_IF_ERROR(check_stop(options.stop));
+  co_return make_error(ErrorCode::timeout, "the {} call to shard {} of {} timed out after {} ms", verb,
+                       target.shard, target.endpoint, options.timeout / 1ms);
+}
+
+RpcNode::RpcNode(const std::vector<Runtime*>& runtimes, const NodeIdentity& identity) {
+  const auto dispatchers = std::make_shared<DispatcherTable>();
+  for (Runtime* runtime : runtimes) {
+    shards_.push_back(std::make_unique<RpcShard>(*runtime, identity, shards_.size(), dispatchers));
+  }
+}
+
+RpcNode::~RpcNode() = default;
+
+RpcService& RpcNode::get_service(ShardIndex shard) { return shards_.at(shard)->get_service(); }
+
+Task<Result<>> RpcNode::start() {
+  for (const auto& shard : shards_) {
+    CO_RETURN_IF_ERROR(co_await run_on(shard->get_executor(), [&] { return shard->listen(); }));
+  }
+  co_return {};
+}
+
+Task<> RpcNode::close() {
+  for (const auto& shard : shards_) {
+    co_await run_on(shard->get_executor(), [&] { return shard->begin_close(); });
+  }
+  for (const auto& shard : shards_) {
+    co_await run_on(shard->get_executor(), [&] { return shard->finish_close(); });
+  }
+}
+
+}  // namespace tabletdb::rpc

@@ -1,0 +1,109 @@
+#include "rpc/rpc_shard.h"
+
+#include "rpc/inbound_connection.h"
+
+namespace tabletdb::rpc {
+
+RpcShard::RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
+                   const std::shared_ptr<DispatcherTable>& dispatchers)
+    : runtime_(runtime),
+      identity_(std::move(identity)),
+      address_{identity_.node, identity_.endpoint, index},
+      tasks_(runtime.executor),
+      stop_(tasks_.get_stop_token()),
+      dispatcher_(runtime.executor, stop_),
+      dispatchers_(dispatchers) {
+  dispatchers->add_dispatcher(dispatcher_);
+}
+
+Task<Result<>> RpcShard::listen() {
+  CO_RETURN_IF_ERROR(check_stop(stop_));
+  CO_ASSIGN_OR_RETURN(listener_, runtime_.transport.listen(identity_.endpoint));
+  tasks_.spawn(accept_connections());
+  co_return {};
+}
+
+Task<> RpcShard::begin_close() {
+  running_local_calls_.begin_close();
+  tasks_.begin_close();
+  local_calls_.fail_calls({ErrorCode::connection_lost, "the local RPC node closed during the call"});
+  if (listener_) {
+    listener_->shut_down();
+  }
+  co_return;
+}
+
+Task<> RpcShard::finish_close() {
+  co_await tasks_.close();
+  co_await running_local_calls_.close();
+  listener_.reset();
+}
+
+Task<> RpcShard::accept_connections() {
+  while (auto connection = co_await listener_->accept()) {
+    tasks_.spawn(serve_connection(*std::move(connection)));
+  }
+}
+
+Task<> RpcShard::serve_connection(std::unique_ptr<Connection> connection) {
+  InboundConnection inbound(runtime_, identity_, *dispatchers_, std::move(connection), stop_);
+  co_await inbound.serve();
+}
+
+void RpcShard::start_call(const ShardAddress& target, Channel channel, PendingCall& call) {
+  if (running_local_calls_.is_closed()) {
+    call.complete(make_error(ErrorCode::unavailable, "the local RPC node is closed"));
+  } else if (target.node == identity_.node) {
+    start_local_call(call);
+  } else {
+    get_or_create_channel(target, channel).start_call(call);
+  }
+}
+
+void RpcShard::start_local_call(PendingCall& call) {
+  ResultSink& sink = *this;
+  dispatchers_->submit(
+      call.shard, std::make_unique<IncomingCall>(runtime_.executor, sink, *running_local_calls_.try_enter(),
+                                                 local_calls_.add_call(call), call.verb, identity_.node,
+                                                 call.deadline, std::move(call.request)));
+}
+
+void RpcShard::deliver_result(CallId call_id, Result<Bytes> result) {
+  local_calls_.complete_call(call_id, std::move(result));
+}
+
+PeerChannel& RpcShard::get_or_create_channel(const ShardAddress& target, Channel channel) {
+  auto& node_channels = channels_[target.node];
+  for (const auto& candidate : node_channels) {
+    if (candidate->get_channel() == channel && candidate->get_endpoint() == target.endpoint &&
+        !candidate->is_closed()) {
+      return *candidate;
+    }
+  }
+  PeerChannel& created = *node_channels.emplace_back(std::make_unique<PeerChannel>(
+      runtime_, Handshake{identity_.cluster, identity_.node, target.node, channel}, target.endpoint));
+  tasks_.spawn(run_channel(target.node, created));
+  return created;
+}
+
+Task<> RpcShard::run_channel(NodeId node, PeerChannel& channel) {
+  co_await channel.run(stop_);
+  std::erase_if(channels_[node], [&](const auto& candidate) { return candidate.get() == &channel; });
+  if (channels_[node].empty()) {
+    channels_.erase(node);
+  }
+}
+
+bool RpcShard::is_responsive(NodeId node) const {
+  const auto found = channels_.find(node);
+  if (found == channels_.end()) {
+    return true;
+  }
+  // A heartbeat on the bulk channel can wait behind file data, so the foreground channel takes precedence.
+  const auto get_precedence = [](const auto& channel) {
+    return std::pair(channel->get_channel() == Channel::foreground, channel->get_last_call_time());
+  };
+  return (*std::ranges::max_element(found->second, {}, get_precedence))->is_responsive();
+}
+
+}  // namespace tabletdb::rpc

@@ -1,0 +1,54 @@
+// The RPC state of one shard: its listener, its handlers, and its channels to other nodes. Single shard.
+#pragma once
+
+#include "rpc/dispatcher.h"
+#include "rpc/peer_channel.h"
+#include "rpc/rpc_service.h"
+
+namespace tabletdb::rpc {
+
+class RpcShard final : private ResultSink {
+ public:
+  // Adds its dispatcher to `dispatchers`, which all shards of the node share.
+  RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
+           const std::shared_ptr<DispatcherTable>& dispatchers);
+
+  [[nodiscard]] Executor& get_executor() const { return runtime_.executor; }
+  [[nodiscard]] RpcService& get_service() { return service_; }
+  [[nodiscard]] Dispatcher& get_dispatcher() { return dispatcher_; }
+  [[nodiscard]] const ShardAddress& get_address() const { return address_; }
+
+  Task<Result<>> listen();
+  // Fails pending and later calls, and requests a stop of the running handlers.
+  Task<> begin_close();
+  // Waits for the calls that entered the node on this shard. REQUIRES: begin_close() has run on all shards.
+  Task<> finish_close();
+
+  // The call has a result, now or later, unless its caller stops waiting first.
+  void start_call(const ShardAddress& target, Channel channel, PendingCall& call);
+  [[nodiscard]] bool is_responsive(NodeId node) const;
+
+ private:
+  Task<> accept_connections();
+  Task<> serve_connection(std::unique_ptr<Connection> connection);
+  void start_local_call(PendingCall& call);
+  void deliver_result(CallId call_id, Result<Bytes> result) override;
+  PeerChannel& get_or_create_channel(const ShardAddress& target, Channel channel);
+  Task<> run_channel(NodeId node, PeerChannel& channel);
+
+  Runtime& runtime_;
+  NodeIdentity identity_;
+  ShardAddress address_;
+  RpcService service_{*this};
+  TaskGroup tasks_;
+  std::stop_token stop_;
+  Dispatcher dispatcher_;
+  std::shared_ptr<const DispatcherTable> dispatchers_;
+  std::unique_ptr<Listener> listener_;
+  CallTable local_calls_;
+  Gate running_local_calls_;
+  // A node has more than one for a channel only while callers disagree about its endpoint.
+  boost::unordered_flat_map<NodeId, std::vector<std::unique_ptr<PeerChannel>>> channels_;
+};
+
+}  // namespace tabletdb::rpc

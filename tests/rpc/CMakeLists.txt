@@ -1,0 +1,1 @@
+add_module_test(rpc tabletdb_rpc tabletdb_simulation)
