@@ -31,6 +31,10 @@ class MoveHistory {
   [[nodiscard]] const Arrival* find_arrival(IncarnationId incarnation) const;
   [[nodiscard]] bool is_tablet_backed_off(TableId table, TabletRange range, TimePoint now) const;
   [[nodiscard]] bool is_route_backed_off(NodeId source, NodeId destination, TimePoint now) const;
+  // True if the last record_moves(), at `now`, found a committed move.
+  [[nodiscard]] bool has_recent_commit(TimePoint now) const {
+    return !commits_.empty() && commits_.back().first == now;
+  }
   [[nodiscard]] bool has_backoff(TimePoint now) const { return now < last_backoff_end_time_; }
 
  private:

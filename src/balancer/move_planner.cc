@@ -39,6 +39,32 @@ struct Route {
   NodeModel& source;
   NodeModel& destination;
   Allowance allowance;
+  bool may_move_again = false;  // The imbalance justifies copying a recently moved replica again.
+};
+
+// Ranks the replicas that may take a route; the least is chosen.
+struct Penalty {
+  bool has_moved = false;
+  double overshoot = 0;
+  bool keeps_racks = false;
+  int table_skew = 0;  // The number of the two nodes that get further from their share of the table.
+
+  friend auto operator<=>(const Penalty&, const Penalty&) = default;
+};
+
+// The greatest of a set of values that change. REQUIRES: get_maximum() follows a set_value().
+class MaximumTracker {
+ public:
+  void set_value(std::uint32_t index, double value) {
+    values_.resize(std::max<std::size_t>(values_.size(), index + 1));
+    ordered_.erase({std::exchange(values_[index], value), index});
+    ordered_.emplace(value, index);
+  }
+  [[nodiscard]] double get_maximum() const { return ordered_.rbegin()->first; }
+
+ private:
+  std::vector<double> values_;
+  std::set<std::pair<double, std::uint32_t>> ordered_;
 };
 
 class MovePlanner {
@@ -95,29 +121,26 @@ class MovePlanner {
   [[nodiscard]] Allowance get_allowance(const NodeModel& node, Role role) const {
     const double demand = get_demand(node, role);
     const double preferred = demand + get_tolerance(node);
-    if (demand / node.capacity >= busy_demands_[std::to_underlying(role)] / 2) {
+    if (demand / node.capacity >= busy_demands_[std::to_underlying(role)].get_maximum() / 2) {
       return {preferred, infinity};
     }
     return demand > get_tolerance(node) ? Allowance{preferred, preferred} : Allowance{};
   }
 
-  void update_busy_demands() {
-    busy_demands_ = {};
-    for (const NodeModel& node : model_.nodes) {
-      for (const Role role : {Role::source, Role::destination}) {
-        if (node.is_reachable && (role == Role::source ? node.is_sending : node.is_receiving)) {
-          double& busy_demand = busy_demands_[std::to_underlying(role)];
-          busy_demand = std::max(busy_demand, get_demand(node, role) / node.capacity);
-        }
-      }
+  void update_busy_demands(const NodeModel& node) {
+    for (const Role role : {Role::source, Role::destination}) {
+      const bool is_busy = node.is_reachable && (role == Role::source ? node.is_sending : node.is_receiving);
+      busy_demands_[std::to_underlying(role)].set_value(node.domain.node,
+                                                        is_busy ? get_demand(node, role) / node.capacity : 0);
     }
   }
 
-  // The shards that can start a move, best first. Omits those that have far less to do than a saturated one,
-  // so that the shards of a node reach their targets together.
+  // The shards that can start a move, best first. Omits those that are nearly done while a saturated one has
+  // far more to do, so that the shards of a node reach their targets together.
   [[nodiscard]] std::vector<ShardIndex> list_open_shards(const NodeModel& node, Role role,
                                                          double node_target) const {
     std::vector<std::pair<double, ShardIndex>> demands;
+    const double final_demand = 8 * get_tolerance(node) / node.shards.size();
     double min_demand = -infinity;
     for (const auto& [index, shard] : std::views::enumerate(node.shards)) {
       const double excess = shard.load.*metric_ - (node_target / node.shards.size());
@@ -126,7 +149,7 @@ class MovePlanner {
                                : shard.incoming_count < max_incoming_moves_per_shard) {
         demands.emplace_back(demand, index);
       } else {
-        min_demand = std::max(min_demand, std::min(demand, demand / 2));
+        min_demand = std::max(min_demand, std::min({demand, demand / 2, final_demand}));
       }
     }
     std::erase_if(demands, [&](const auto& entry) { return entry.first < min_demand; });
@@ -147,7 +170,8 @@ class MovePlanner {
   Task<> balance_nodes(Metric metric) {
     metric_ = metric;
     co_await assign_targets(model_, metric);
-    if (std::ranges::all_of(model_.nodes, [this](const NodeModel& node) {
+    if (!input_.history.has_recent_commit(input_.now) &&
+        std::ranges::all_of(model_.nodes, [this](const NodeModel& node) {
           return !node.is_sending && is_within_tolerance(node, 2);
         })) {
       co_return;
@@ -157,8 +181,8 @@ class MovePlanner {
     for (const NodeModel& node : model_.nodes) {
       enqueue_node(sources, node, Role::source);
       enqueue_node(destinations, node, Role::destination);
+      update_busy_demands(node);
     }
-    update_busy_demands();
     while (!sources.empty()) {
       NodeModel& source = model_.nodes[sources.extract(sources.begin()).value().second];
       for (auto entry = destinations.begin(); entry != destinations.end(); ++entry) {
@@ -166,7 +190,8 @@ class MovePlanner {
           destinations.erase(entry);
           enqueue_node(sources, source, Role::source);
           enqueue_node(destinations, destination, Role::destination);
-          update_busy_demands();
+          update_busy_demands(source);
+          update_busy_demands(destination);
           break;
         }
       }
@@ -184,10 +209,12 @@ class MovePlanner {
     const double equalizing_load =
         (get_level(source) - get_level(destination)) / ((1 / source.capacity) + (1 / destination.capacity));
     constexpr double rounding_margin = 1 + 1e-9;
-    const Route route{source,
-                      destination,
-                      {std::min(sent.preferred, received.preferred),
-                       std::min({sent.maximum, received.maximum, equalizing_load * rounding_margin})}};
+    const Route route{
+        source,
+        destination,
+        {std::min(sent.preferred, received.preferred),
+         std::min({sent.maximum, received.maximum, equalizing_load * rounding_margin})},
+        metric_ == &Load::bytes && (!is_within_tolerance(source, 2) || !is_within_tolerance(destination, 2))};
     if (route.allowance.maximum <= 0 || !can_send_to_rack(source, destination.domain.rack)) {
       return false;
     }
@@ -200,14 +227,15 @@ class MovePlanner {
     if (destinations.empty()) {
       return false;
     }
+    const double tolerance = shard_gap_tolerance * node.capacity / node.shards.size();
     const double mean_bytes = node.load.bytes / node.shards.size();
     const double destination_bytes = node.shards[destinations.front()].load.bytes;
     return std::ranges::any_of(list_open_shards(node, Role::source, node.load.bytes), [&](ShardIndex source) {
       const double source_bytes = node.shards[source].load.bytes;
       const double gap = source_bytes - destination_bytes;
-      return source_bytes > mean_bytes && destination_bytes < mean_bytes &&
-             gap > shard_gap_tolerance * node.capacity / node.shards.size() &&
-             move_best_replica({node, node, {gap / 2, gap / 2}}, {source}, destinations.front());
+      return source_bytes > mean_bytes && destination_bytes < mean_bytes && gap > tolerance &&
+             move_best_replica({node, node, {gap / 2, gap / 2}, gap > 2 * tolerance}, {source},
+                               destinations.front());
     });
   }
 
@@ -228,41 +256,33 @@ class MovePlanner {
     return false;
   }
 
-  // Among equals the choice is random, so that it is independent of a tablet's size and of its split.
+  // The search starts at a random replica and takes the first of equals, so the choice is independent of a
+  // tablet's size and of its split. It ends after a few good candidates.
   std::optional<ReplicaReference> select_replica(const Route& route, const ShardModel& shard) {
+    constexpr std::size_t max_good_count = 4;
+    constexpr Penalty good_penalty{.keeps_racks = true};
     std::optional<ReplicaReference> best_replica;
     Penalty best_penalty;
-    std::uint64_t tie_count = 0;
-    for (const ReplicaReference replica : shard.replicas) {
+    const std::size_t start_index = random_() >> 1;
+    for (std::size_t offset = 0, good_count = 0;
+         offset < shard.replicas.size() && good_count < max_good_count; ++offset) {
+      const ReplicaReference replica = shard.replicas[(start_index + offset) % shard.replicas.size()];
       const std::optional<Penalty> penalty = compute_penalty(route, replica);
-      if (!penalty || (best_replica && *penalty > best_penalty)) {
-        continue;
-      }
-      tie_count = best_replica && *penalty == best_penalty ? tie_count + 1 : 1;
-      if (random_() % tie_count == 0) {
+      if (penalty && (!best_replica || *penalty < best_penalty)) {
         best_replica = replica;
         best_penalty = *penalty;
       }
+      good_count += penalty && *penalty <= good_penalty ? 1 : 0;
     }
     return best_replica;
   }
-
-  // The least is chosen.
-  struct Penalty {
-    bool has_moved = false;
-    double overshoot = 0;
-    bool keeps_racks = false;
-    int table_skew = 0;  // The number of the two nodes that get further from their share of the table.
-
-    friend auto operator<=>(const Penalty&, const Penalty&) = default;
-  };
 
   // Returns nothing if the replica must not take the route.
   [[nodiscard]] std::optional<Penalty> compute_penalty(const Route& route, ReplicaReference reference) const {
     const TabletModel& tablet = model_.tablets[reference.tablet];
     const Load load = model_.get_load(tablet, reference.slot);
     if (!tablet.is_movable || load.*metric_ <= 0 || load.*metric_ > route.allowance.maximum ||
-        !are_bytes_acceptable(route, load)) {
+        !are_bytes_acceptable(route, load, tablet.replicas[reference.slot].has_moved)) {
       return std::nullopt;
     }
     const PlacementVerdict verdict = judge_move(reference, route.destination.domain);
@@ -280,12 +300,16 @@ class MovePlanner {
                        (-get_table_excess(route.destination) < tablet.ring_share / 2 ? 1 : 0)};
   }
 
-  [[nodiscard]] bool are_bytes_acceptable(const Route& route, Load load) const {
-    const auto& [source, destination, allowance] = route;
+  [[nodiscard]] bool are_bytes_acceptable(const Route& route, Load load, bool has_moved) const {
+    const NodeModel& source = route.source;
+    const NodeModel& destination = route.destination;
     if (&source != &destination && load.bytes > destination.admissible_bytes) {
       return false;
     }
     const bool is_negligible = load.ring_share > 0 && load.bytes < negligible_bytes_;
+    if (has_moved && !route.may_move_again && !is_negligible) {
+      return false;
+    }
     if (metric_ == &Load::bytes) {
       return !is_negligible;
     }
@@ -326,7 +350,8 @@ class MovePlanner {
   Random& random_;
   double negligible_bytes_;
   Metric metric_ = &Load::bytes;
-  std::array<double, 2> busy_demands_{};  // By role: the greatest of a node with a move, over its capacity.
+  // By role: the demand of each node that has a move, as a fraction of its capacity.
+  std::array<MaximumTracker, 2> busy_demands_;
   boost::unordered_flat_map<std::pair<std::uint32_t, std::uint32_t>, bool> open_racks_;
   std::vector<ReplicaReference> moves_;
 };
