@@ -1,0 +1,65 @@
+#include "cql/analysis/analyzer.h"
+
+#include "cql/system/system_tables.h"
+
+namespace tabletdb::cql {
+
+namespace {
+
+[[noreturn]] void throw_unknown_name(std::string_view keyspace, std::string message) {
+  throw CqlException({.code = CqlErrorCode::invalid,
+                      .message = std::move(message),
+                      .may_be_stale_schema = !is_system_keyspace(keyspace)});
+}
+
+}  // namespace
+
+std::string Analyzer::resolve_keyspace_name(const ast::QualifiedName& name) {
+  if (name.keyspace) {
+    return *name.keyspace;
+  }
+  if (session_keyspace_.empty()) {
+    throw_invalid("No keyspace is specified for table {0}: run USE, or write keyspace.{0}", name.name);
+  }
+  has_used_session_keyspace_ = true;
+  return std::string(session_keyspace_);
+}
+
+topology::TablePointer Analyzer::resolve_table(const ast::QualifiedName& name) {
+  const std::string keyspace = resolve_keyspace_name(name);
+  topology::TablePointer table = is_system_keyspace(keyspace) ? system_tables_.find_table(keyspace, name.name)
+                                                              : topology_.find_table(keyspace, name.name);
+  if (!table) {
+    check_keyspace_exists(keyspace);
+    throw_unknown_name(keyspace, fmt::format("Table {}.{} does not exist", keyspace, name.name));
+  }
+  return table;
+}
+
+void Analyzer::check_keyspace_exists(const std::string& keyspace) const {
+  if (!is_system_keyspace(keyspace) && topology_.find_keyspace(keyspace) == nullptr) {
+    throw_unknown_name(keyspace, fmt::format("Keyspace {} does not exist", keyspace));
+  }
+}
+
+void Analyzer::declare_variable(std::size_t index, ColumnSpecification variable) {
+  variables_.resize(std::max(variables_.size(), index + 1));
+  variables_[index] = std::move(variable);
+}
+
+const Column& resolve_column(const TableSchema& table, const std::string& name) {
+  const Column* column = table.find_column(name);
+  if (column == nullptr) {
+    throw_unknown_name(table.keyspace,
+                       fmt::format("Undefined column name {} in table {}.{}", name, table.keyspace, table.name));
+  }
+  return *column;
+}
+
+void check_keyspace_writable(const std::string& keyspace) {
+  if (is_system_keyspace(keyspace)) {
+    throw_error(CqlErrorCode::unauthorized, "The system keyspace {} cannot be modified", keyspace);
+  }
+}
+
+}  // namespace tabletdb::cql

@@ -1,0 +1,40 @@
+// The context in which one statement is checked against the schema. It resolves table names and collects
+// the bind variables. Synchronous; throws CqlException.
+#pragma once
+
+#include "cql/parser/ast.h"
+#include "cql/protocol/response.h"
+#include "topology/topology.h"
+
+namespace tabletdb::cql {
+
+class SystemTables;
+
+class Analyzer {
+ public:
+  // `session_keyspace` is empty before USE. The arguments must outlive the analyzer.
+  Analyzer(const topology::Topology& topology, const SystemTables& system_tables,
+           std::string_view session_keyspace)
+      : topology_(topology), system_tables_(system_tables), session_keyspace_(session_keyspace) {}
+
+  [[nodiscard]] std::string resolve_keyspace_name(const ast::QualifiedName& name);
+  [[nodiscard]] topology::TablePointer resolve_table(const ast::QualifiedName& name);
+  void check_keyspace_exists(const std::string& keyspace) const;
+
+  void declare_variable(std::size_t index, ColumnSpecification variable);
+  [[nodiscard]] std::vector<ColumnSpecification> take_variables() { return std::move(variables_); }
+  [[nodiscard]] bool has_used_session_keyspace() const { return has_used_session_keyspace_; }
+
+ private:
+  const topology::Topology& topology_;
+  const SystemTables& system_tables_;
+  std::string_view session_keyspace_;
+  bool has_used_session_keyspace_ = false;
+  std::vector<ColumnSpecification> variables_;
+};
+
+[[nodiscard]] const Column& resolve_column(const TableSchema& table, const std::string& name);
+// Throws `unauthorized` for a system keyspace.
+void check_keyspace_writable(const std::string& keyspace);
+
+}  // namespace tabletdb::cql

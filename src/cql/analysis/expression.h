@@ -1,0 +1,76 @@
+// A term after analysis: typed, with its names resolved and its literals serialized. Immutable, so one
+// expression serves every execution of a prepared statement. The functions throw CqlException.
+#pragma once
+
+#include <span>
+#include <variant>
+
+#include "cql/analysis/analyzer.h"
+
+namespace tabletdb::cql {
+
+// One live row of a read result.
+struct RowView {
+  const Partition& partition;
+  const Row* row = nullptr;  // Null for the row that stands for a partition with only static cells.
+  std::span<const Bytes> partition_values;
+  std::span<const Bytes> clustering_values;
+};
+
+struct EvaluationContext {
+  std::span<const ValueView> variables;  // Validated against their types.
+  WallSeconds now;
+  const RowView* row = nullptr;  // Set for an expression that refers to columns.
+};
+
+struct Expression {
+  struct Constant {
+    std::optional<Bytes> value;
+  };
+  struct Variable {
+    std::size_t index = 0;
+  };
+  struct ColumnValue {
+    ColumnId id{};
+    ColumnKind kind = ColumnKind::regular;
+    std::size_t position = 0;  // Among the columns of its kind.
+  };
+  struct CellAttribute {
+    ColumnValue column;
+    bool is_ttl = false;  // Otherwise the write time.
+  };
+  // The result is null if an argument is null.
+  struct FunctionCall {
+    Bytes (*function)(std::span<const Bytes> arguments) = nullptr;
+    std::vector<Expression> arguments;
+  };
+
+  DataType type;
+  std::variant<Constant, Variable, ColumnValue, CellAttribute, FunctionCall> node;
+};
+
+// What a value is assigned to or compared with.
+struct Receiver {
+  std::string name;
+  DataType type;
+};
+
+// A term that does not depend on a row. Declares its bind variables.
+[[nodiscard]] Expression analyze_value(Analyzer& analyzer, const TableSchema& table, const ast::Term& term,
+                                       const Receiver& receiver);
+// A term that depends on a row: a selector, or the left side of a relation.
+[[nodiscard]] Expression analyze_selector(const TableSchema& table, const ast::Term& term);
+[[nodiscard]] Expression make_column_expression(const TableSchema& table, const Column& column);
+
+// The result points into the expression, the context or `buffer`.
+[[nodiscard]] ValueView evaluate_expression(const Expression& expression, const EvaluationContext& context,
+                                            Bytes& buffer);
+// For an int or bigint expression. Returns nothing if it is unset; throws if it is null or empty.
+[[nodiscard]] std::optional<std::int64_t> evaluate_integer(const Expression& expression,
+                                                           const EvaluationContext& context,
+                                                           std::string_view description);
+
+// The name of a result column without an alias; also quotes a term in an error message.
+[[nodiscard]] std::string format_term(const ast::Term& term);
+
+}  // namespace tabletdb::cql

@@ -1,0 +1,18 @@
+// Translates the failure of a read, write or schema change into the CQL error from which a driver draws the
+// right conclusion. Pure functions.
+#pragma once
+
+#include "coordinator/coordinator.h"
+#include "cql/cql_error.h"
+
+namespace tabletdb::cql {
+
+enum class WriteType : std::uint8_t { simple, batch, unlogged_batch };
+
+// True if drivers send the request again after this error, even if it is not idempotent.
+[[nodiscard]] bool is_rejection(const coordinator::RequestError& error);
+
+[[nodiscard]] CqlError map_read_error(const coordinator::RequestError& error);
+[[nodiscard]] CqlError map_write_error(const coordinator::RequestError& error, WriteType type);
+
+}  // namespace tabletdb::cql

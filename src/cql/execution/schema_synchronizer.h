@@ -1,0 +1,46 @@
+// A shard learns of schema changes from a watch, some time after they commit. This class closes that gap
+// from both sides: a schema statement returns only when the other shards have its change, and a statement
+// that names something unknown first reads the stored schema. Single shard.
+#pragma once
+
+#include <memory>
+
+#include "rpc/rpc_service.h"
+#include "runtime/task_group.h"
+#include "topology/catalog.h"
+
+namespace tabletdb::cql {
+
+class SchemaSynchronizer {
+ public:
+  // The RPC handler that this registers shares the ownership, and fails once close() has begun.
+  static std::shared_ptr<SchemaSynchronizer> create(Runtime& runtime, topology::Catalog& catalog,
+                                                    rpc::RpcService& rpc);
+  SchemaSynchronizer(Runtime& runtime, topology::Catalog& catalog, rpc::RpcService& rpc);
+  Task<> close();
+
+  // On success the view has every change that committed before the call. Concurrent callers share one read
+  // of the metadata store. Takes at most one second.
+  Task<Result<>> refresh_schema();
+
+  // Waits, for a bounded time, until every responsive shard of the cluster has this shard's schema. Fails
+  // with `timeout` if a quorum of the replicas of a table that was dropped since `previous` may still
+  // accept writes.
+  Task<Result<>> publish_change(std::shared_ptr<const topology::Topology> previous);
+
+ private:
+  Task<> run_refreshes();
+  Task<Result<Acknowledgement>> await_schema(Bytes schema_version);
+
+  Runtime& runtime_;
+  topology::Catalog& catalog_;
+  rpc::RpcService& rpc_;
+  Gate handler_gate_;
+  TaskGroup refresh_tasks_;
+  Condition refresh_finished_;
+  std::uint64_t requested_count_ = 0;
+  std::uint64_t served_count_ = 0;  // The requests that precede the start of the last finished refresh.
+  Result<> last_result_;
+};
+
+}  // namespace tabletdb::cql

@@ -1,0 +1,98 @@
+#include "cql/execution/error_mapping.h"
+#include "cql/execution/page_builder.h"
+#include "cql/execution/statement.h"
+#include "cql/limits.h"
+#include "cql/system/system_tables.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::cql {
+
+namespace {
+
+// A page with rows ends before the shortest default timeout of a driver, 2 s. An empty page ends later,
+// because an application that asks only for the first row takes it for an empty result.
+constexpr Duration page_time_limit = 1s;
+constexpr Duration empty_page_time_limit = 5s;
+
+using ReadOutcome = coordinator::RequestResult<ReadResult>;
+
+class SelectStatement final : public Statement {
+ public:
+  explicit SelectStatement(SelectPlan plan)
+      : plan_(std::move(plan)), is_system_table_(is_system_keyspace(plan_.table->schema.keyspace)) {
+    metadata.partition_key_indexes = get_partition_key_indexes(plan_.restrictions);
+    metadata.result_columns = plan_.result_columns;
+  }
+
+  Task<CqlResult<Response>> execute(const ExecutionContext& context) const override {
+    if (context.options.consistency == Consistency::any) {
+      co_return make_cql_error(CqlErrorCode::invalid, "The consistency level ANY applies only to writes");
+    }
+    std::optional<PageBuilder> builder;
+    CO_ASSIGN_OR_RETURN(const Duration timeout, catch_cql_error([&] {
+      builder.emplace(plan_, context.evaluation, context.options);
+      return plan_.attributes.evaluate_timeout(context.evaluation).value_or(default_request_timeout);
+    }));
+    const Clock& clock = context.services.runtime.executor;
+    const TimePoint start_time = clock.get_time();
+    while (!builder->is_complete()) {
+      CO_RETURN_IF_ERROR(co_await read_round(context, *builder, clock.get_time() + timeout));
+      const Duration elapsed = clock.get_time() - start_time;
+      if (builder->is_complete() ||
+          (builder->can_end_early() && elapsed >= (builder->has_rows() ? page_time_limit : empty_page_time_limit))) {
+        break;
+      }
+      if (elapsed >= page_time_limit && context.stop.stop_requested()) {
+        co_return make_cql_error(CqlErrorCode::overloaded, "The scan ended because the connection is closing");
+      }
+      co_await maybe_yield();
+    }
+    co_return encode_rows_result(plan_.result_columns, builder->finish_page(), context.options.skips_metadata);
+  }
+
+ private:
+  Task<ReadOutcome> read_system_table(const ShardServices& services, const ReadCommand& command) const {
+    co_return services.system_tables.read_table(
+        *services.catalog.get_view().get_snapshot(), plan_.table->schema, command,
+        [this](ColumnId column) { return may_select_column(plan_, column); });
+  }
+
+  Task<CqlResult<>> read_round(const ExecutionContext& context, PageBuilder& builder, TimePoint deadline) const {
+    const ShardServices& services = context.services;
+    const KeyList<ReadCommand> commands = builder.plan_reads();
+    std::vector<Task<ReadOutcome>> reads;
+    for (const ReadCommand& command : commands) {
+      reads.push_back(is_system_table_ ? read_system_table(services, command)
+                                       : services.coordinator.read(plan_.table->schema, command,
+                                                                   context.options.consistency, deadline));
+    }
+    std::vector<ReadOutcome> outcomes;
+    if (reads.size() == 1) {
+      outcomes.push_back(co_await reads.front());
+    } else {
+      outcomes = co_await wait_for_all(std::move(reads));
+    }
+    const WallSeconds now = services.runtime.executor.get_wall_seconds();
+    for (const ReadOutcome& outcome : outcomes) {
+      if (!outcome) {
+        co_return std::unexpected(map_read_error(outcome.error()));
+      }
+      CO_ASSIGN_OR_RETURN(const bool needs_next, catch_cql_error([&] { return builder.add_result(*outcome, now); }));
+      if (!needs_next) {
+        break;
+      }
+    }
+    co_return {};
+  }
+
+  SelectPlan plan_;
+  bool is_system_table_;
+};
+
+}  // namespace
+
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Select& syntax) {
+  return std::make_unique<SelectStatement>(analyze_select(analyzer, syntax));
+}
+
+}  // namespace tabletdb::cql

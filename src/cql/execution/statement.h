@@ -1,0 +1,65 @@
+// A statement that is ready to run. It is immutable and belongs to the schema against which it was
+// analyzed, so a prepared statement is analyzed once and executed many times. Single shard.
+#pragma once
+
+#include <memory>
+
+#include "coordinator/coordinator.h"
+#include "cql/analysis/expression.h"
+#include "topology/catalog.h"
+
+namespace tabletdb::cql {
+
+class SchemaSynchronizer;
+
+// What a statement can reach on its shard.
+struct ShardServices {
+  Runtime& runtime;
+  topology::Catalog& catalog;
+  coordinator::Coordinator& coordinator;
+  SchemaSynchronizer& schema_synchronizer;
+  const SystemTables& system_tables;
+};
+
+struct ExecutionContext {
+  const ShardServices& services;
+  const QueryOptions& options;  // Has a default timestamp.
+  EvaluationContext evaluation;
+  std::string& session_keyspace;
+  const std::stop_token& stop;  // Requested when the connection closes; ends only a long scan.
+};
+
+class ModificationPlan;
+
+class Statement {
+ public:
+  virtual ~Statement() = default;
+
+  // REQUIRES: `context` and the statement outlive the task.
+  [[nodiscard]] virtual Task<CqlResult<Response>> execute(const ExecutionContext& context) const = 0;
+  // Null unless the statement can be a member of a batch.
+  [[nodiscard]] virtual const ModificationPlan* find_modification() const { return nullptr; }
+
+  StatementMetadata metadata;
+};
+
+// The overloads for each kind of statement throw CqlException, and leave metadata.variables empty.
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Select& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Modification& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Batch& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Use& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::CreateKeyspace& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::DropKeyspace& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::CreateTable& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::AlterTable& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::DropTable& syntax);
+
+using StatementPointer = std::shared_ptr<const Statement>;
+
+// Parses and analyzes `text`. Safe on arbitrary input.
+[[nodiscard]] CqlResult<StatementPointer> compile_statement(Analyzer& analyzer, std::string_view text);
+
+// Validates `bound` against the statement's variables, and puts named values into their order.
+[[nodiscard]] CqlResult<> bind_values(const StatementMetadata& metadata, BoundValues& bound);
+
+}  // namespace tabletdb::cql

@@ -1,0 +1,136 @@
+#include "cql/execution/write_execution.h"
+
+#include "runtime/task_group.h"
+
+namespace tabletdb::cql {
+
+namespace {
+
+constexpr std::size_t max_write_concurrency = 256;
+
+Task<coordinator::RequestResult<>> write_concurrently(coordinator::Coordinator& coordinator,
+                                                      std::span<const Mutation> mutations,
+                                                      Consistency consistency, TimePoint deadline) {
+  std::optional<coordinator::RequestError> failure;
+  bool may_have_written = false;
+  const Result<> outcome = co_await for_each_concurrently(
+      mutations, max_write_concurrency, [&](const Mutation& mutation) -> Task<Result<>> {
+        const auto result = co_await coordinator.write(*mutation.table, mutation.partition, consistency, deadline);
+        may_have_written = may_have_written || result || !is_rejection(result.error());
+        if (result) {
+          co_return {};
+        }
+        if (!failure) {
+          failure = result.error();
+        }
+        co_return std::unexpected(result.error().error);
+      });
+  if (outcome) {
+    co_return {};
+  }
+  if (may_have_written && is_rejection(*failure)) {
+    failure->error = {ErrorCode::timeout, "some partitions were not written: " + failure->error.message};
+  }
+  co_return std::unexpected(*std::move(failure));
+}
+
+class ModificationStatement final : public Statement {
+ public:
+  explicit ModificationStatement(ModificationPlan plan) : plan_(std::move(plan)) {
+    metadata.partition_key_indexes = get_partition_key_indexes(plan_.get_restrictions());
+  }
+
+  Task<CqlResult<Response>> execute(const ExecutionContext& context) const override {
+    WriteSet writes;
+    CO_RETURN_IF_ERROR(catch_cql_error(
+        [&] { plan_.add_mutations(context.evaluation, *context.options.default_timestamp, writes); }));
+    co_return co_await execute_writes(context.services, writes, context.options.consistency, WriteType::simple);
+  }
+
+  [[nodiscard]] const ModificationPlan* find_modification() const override { return &plan_; }
+
+ private:
+  ModificationPlan plan_;
+};
+
+// BEGIN BATCH ... APPLY BATCH.
+class BatchStatement final : public Statement {
+ public:
+  BatchStatement(Analyzer& analyzer, const ast::Batch& syntax)
+      : type_(syntax.is_logged ? WriteType::batch : WriteType::unlogged_batch) {
+    check_batch_size(syntax.modifications.size());
+    for (const ast::Modification& modification : syntax.modifications) {
+      if (syntax.using_clause.timestamp && modification.using_clause.timestamp) {
+        throw_invalid("A TIMESTAMP is set both on the batch and on one of its statements");
+      }
+      plans_.emplace_back(analyzer, modification);
+    }
+    const TableSchema no_table;
+    const TableSchema& table = plans_.empty() ? no_table : plans_.front().get_table();
+    attributes_ = RequestAttributes(analyzer, table, syntax.using_clause);
+    const auto has_that_table = [&](const ModificationPlan& plan) { return plan.get_table().id == table.id; };
+    if (!plans_.empty() && std::ranges::all_of(plans_, has_that_table)) {
+      metadata.partition_key_indexes = get_partition_key_indexes(plans_.front().get_restrictions());
+    }
+  }
+
+  Task<CqlResult<Response>> execute(const ExecutionContext& context) const override {
+    WriteSet writes;
+    CO_RETURN_IF_ERROR(catch_cql_error([&] {
+      writes.add_timeout(attributes_.evaluate_timeout(context.evaluation));
+      const Timestamp timestamp =
+          attributes_.evaluate_timestamp(context.evaluation).value_or(*context.options.default_timestamp);
+      for (const ModificationPlan& plan : plans_) {
+        plan.add_mutations(context.evaluation, timestamp, writes);
+      }
+    }));
+    co_return co_await execute_writes(context.services, writes, context.options.consistency, type_);
+  }
+
+ private:
+  WriteType type_;
+  RequestAttributes attributes_;
+  std::vector<ModificationPlan> plans_;
+};
+
+}  // namespace
+
+void check_batch_size(std::size_t statement_count) {
+  if (statement_count > max_batch_statement_count) {
+    throw_invalid("The batch has {} statements, but the limit is {}", statement_count,
+                  max_batch_statement_count);
+  }
+}
+
+Task<CqlResult<Response>> execute_writes(const ShardServices& services, WriteSet& writes,
+                                         Consistency consistency, WriteType type) {
+  if (type != WriteType::simple) {
+    writes.group_by_partition();
+  }
+  const std::span<const Mutation> mutations = writes.get_mutations();
+  if (type == WriteType::batch && mutations.size() > 1) {
+    co_return make_cql_error(CqlErrorCode::invalid,
+                             "Unsupported feature: logged batches that span partitions or tables (this one has "
+                             "{} partitions); use an UNLOGGED batch, which is atomic for each partition",
+                             mutations.size());
+  }
+  const TimePoint deadline = services.runtime.executor.get_time() + writes.get_timeout();
+  auto write = mutations.size() == 1
+                   ? services.coordinator.write(*mutations[0].table, mutations[0].partition, consistency, deadline)
+                   : write_concurrently(services.coordinator, mutations, consistency, deadline);
+  if (const coordinator::RequestResult<> result = co_await write; !result) {
+    co_return std::unexpected(
+        map_write_error(result.error(), mutations.size() > 1 ? WriteType::unlogged_batch : type));
+  }
+  co_return encode_void_result();
+}
+
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Modification& syntax) {
+  return std::make_unique<ModificationStatement>(ModificationPlan(analyzer, syntax));
+}
+
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Batch& syntax) {
+  return std::make_unique<BatchStatement>(analyzer, syntax);
+}
+
+}  // namespace tabletdb::cql

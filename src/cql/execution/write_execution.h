@@ -1,0 +1,18 @@
+// Sends the mutations of one request to the coordinator. Single shard.
+#pragma once
+
+#include "cql/analysis/modification_plan.h"
+#include "cql/execution/error_mapping.h"
+#include "cql/execution/statement.h"
+
+namespace tabletdb::cql {
+
+// Throws CqlException.
+void check_batch_size(std::size_t statement_count);
+
+// Writes the partitions concurrently. A logged batch (`batch`) must have one partition, whose write is
+// atomic. REQUIRES: the arguments outlive the task.
+[[nodiscard]] Task<CqlResult<Response>> execute_writes(const ShardServices& services, WriteSet& writes,
+                                                       Consistency consistency, WriteType type);
+
+}  // namespace tabletdb::cql

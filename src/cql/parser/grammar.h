@@ -1,0 +1,21 @@
+// The grammar rules that the parser's source files share. Each throws CqlException.
+#pragma once
+
+#include "cql/parser/parser_cursor.h"
+
+namespace tabletdb::cql {
+
+// term_grammar.cc
+[[nodiscard]] ast::Term parse_term(ParserCursor& cursor);
+[[nodiscard]] std::string parse_column_name(ParserCursor& cursor);
+[[nodiscard]] ast::Ordering parse_ordering(ParserCursor& cursor);
+
+// data_grammar.cc. The cursor is at the first keyword of the statement.
+[[nodiscard]] ast::Select parse_select(ParserCursor& cursor);
+[[nodiscard]] ast::Modification parse_modification(ParserCursor& cursor);
+[[nodiscard]] ast::Batch parse_batch(ParserCursor& cursor);
+
+// schema_grammar.cc. The cursor is at CREATE, ALTER or DROP.
+[[nodiscard]] ast::Statement parse_schema_statement(ParserCursor& cursor);
+
+}  // namespace tabletdb::cql

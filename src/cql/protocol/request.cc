@@ -1,0 +1,191 @@
+#include "cql/protocol/request.h"
+
+#include <algorithm>
+
+namespace tabletdb::cql {
+
+namespace {
+
+constexpr std::uint8_t compression_flag = 0x01;
+constexpr std::uint8_t tracing_flag = 0x02;
+constexpr std::uint8_t custom_payload_flag = 0x04;
+
+constexpr std::uint8_t values_flag = 0x01;
+constexpr std::uint8_t skip_metadata_flag = 0x02;
+constexpr std::uint8_t page_size_flag = 0x04;
+constexpr std::uint8_t paging_state_flag = 0x08;
+constexpr std::uint8_t serial_consistency_flag = 0x10;
+constexpr std::uint8_t default_timestamp_flag = 0x20;
+constexpr std::uint8_t value_names_flag = 0x40;
+
+enum class BatchType : std::uint8_t { logged, unlogged, counter };
+
+// Calls `read_element` for each element of a sequence with a [short] count.
+template <typename Function>
+void read_sequence(ByteReader& reader, Function read_element) {
+  for (auto count = reader.read_big_endian<std::uint16_t>(); count > 0 && !reader.has_failed(); --count) {
+    read_element();
+  }
+}
+
+BytesView read_long_string(ByteReader& reader) {
+  return reader.read_raw(reader.read_big_endian<std::uint32_t>());
+}
+
+Consistency read_consistency(ByteReader& reader) {
+  const auto code = reader.read_big_endian<std::uint16_t>();
+  if (code > std::to_underlying(Consistency::local_one)) {
+    throw_error(CqlErrorCode::protocol, "Unknown consistency level 0x{:04x}", code);
+  }
+  return Consistency{code};
+}
+
+BoundValues read_bound_values(ByteReader& reader, bool has_names) {
+  BoundValues bound;
+  const std::size_t count = ByteReader(reader).read_big_endian<std::uint16_t>();
+  bound.values.reserve(std::min(count, reader.get_remaining().size() / sizeof(std::int32_t)));
+  read_sequence(reader, [&] {
+    if (has_names) {
+      bound.names.push_back(read_string(reader));
+    }
+    bound.values.push_back(read_value(reader));
+  });
+  return bound;
+}
+
+// `bound` is null for a BATCH, which has only the serial consistency and the timestamp.
+QueryOptions read_query_options(ByteReader& reader, BoundValues* bound) {
+  QueryOptions options{.consistency = read_consistency(reader)};
+  const auto flags = reader.read_big_endian<std::uint8_t>();
+  const std::uint8_t known_flags = bound != nullptr ? 0x7F : serial_consistency_flag | default_timestamp_flag;
+  if ((flags & ~known_flags) != 0) {
+    throw_error(CqlErrorCode::protocol, "Unsupported query flags 0x{:02x}", flags & ~known_flags);
+  }
+  if (bound != nullptr && (flags & values_flag) != 0) {
+    *bound = read_bound_values(reader, (flags & value_names_flag) != 0);
+  }
+  options.skips_metadata = (flags & skip_metadata_flag) != 0;
+  if ((flags & page_size_flag) != 0) {
+    if (const auto page_size = reader.read_big_endian<std::int32_t>(); page_size > 0) {
+      options.page_size = page_size;
+    }
+  }
+  if ((flags & paging_state_flag) != 0) {
+    if (const ValueView state = read_value(reader); !state.bytes.empty()) {
+      options.paging_state = state.bytes;
+    }
+  }
+  if ((flags & serial_consistency_flag) != 0) {
+    read_consistency(reader);  // Applies only to lightweight transactions.
+  }
+  if ((flags & default_timestamp_flag) != 0) {
+    options.default_timestamp = reader.read_big_endian<Timestamp>();
+    if (options.default_timestamp == no_timestamp) {
+      throw_error(CqlErrorCode::protocol, "The default timestamp {} is out of range", no_timestamp);
+    }
+  }
+  return options;
+}
+
+StatementCall read_statement_call(ByteReader& reader, bool is_prepared) {
+  return {is_prepared, is_prepared ? read_string(reader) : read_long_string(reader)};
+}
+
+StatementRequest read_statement_request(ByteReader& reader, bool is_prepared) {
+  StatementRequest request{read_statement_call(reader, is_prepared)};
+  request.options = read_query_options(reader, &request.call.bound);
+  return request;
+}
+
+BatchRequest read_batch(ByteReader& reader) {
+  const auto type = BatchType{reader.read_big_endian<std::uint8_t>()};
+  if (type == BatchType::counter) {
+    throw_unsupported("counters");
+  }
+  if (type > BatchType::counter) {
+    throw_error(CqlErrorCode::protocol, "Unknown batch type {}", std::to_underlying(type));
+  }
+  BatchRequest request{.is_logged = type == BatchType::logged};
+  read_sequence(reader, [&] {
+    const auto kind = reader.read_big_endian<std::uint8_t>();
+    if (kind > 1) {
+      throw_error(CqlErrorCode::protocol, "Unknown batch statement kind {}", kind);
+    }
+    request.calls.push_back(read_statement_call(reader, kind == 1));
+    request.calls.back().bound = read_bound_values(reader, false);
+  });
+  request.options = read_query_options(reader, nullptr);
+  return request;
+}
+
+StartupRequest read_startup(ByteReader& reader) {
+  StartupRequest request;
+  read_sequence(reader, [&] {
+    const std::string_view key = read_string(reader);
+    request.options[key] = read_string(reader);
+  });
+  return request;
+}
+
+RegisterRequest read_register(ByteReader& reader) {
+  RegisterRequest request;
+  read_sequence(reader, [&] {
+    const std::string_view name = read_string(reader);
+    if (const auto match = std::ranges::find(event_type_names, name); match != event_type_names.end()) {
+      request.event_types.set(match - event_type_names.begin());
+    } else if (!reader.has_failed()) {
+      throw_error(CqlErrorCode::protocol, "Unknown event type '{}'", name);
+    }
+  });
+  return request;
+}
+
+Request read_body(ByteReader& reader, Opcode opcode) {
+  switch (opcode) {
+    case Opcode::options:
+      return OptionsRequest{};
+    case Opcode::startup:
+      return read_startup(reader);
+    case Opcode::register_events:
+      return read_register(reader);
+    case Opcode::prepare:
+      return PrepareRequest{read_long_string(reader)};
+    case Opcode::query:
+    case Opcode::execute:
+      return read_statement_request(reader, opcode == Opcode::execute);
+    case Opcode::batch:
+      return read_batch(reader);
+    default:
+      throw_error(CqlErrorCode::protocol, "Unexpected opcode 0x{:02x}", std::to_underlying(opcode));
+  }
+}
+
+}  // namespace
+
+CqlResult<Request> decode_request(const FrameHeader& header, BytesView body) {
+  return catch_cql_error([&] {
+    if (header.stream < 0) {
+      throw_error(CqlErrorCode::protocol, "The stream id {} of a request is negative", header.stream);
+    }
+    if ((header.flags & compression_flag) != 0) {
+      throw_error(CqlErrorCode::protocol, "The frame is compressed, but no compression was negotiated");
+    }
+    if ((header.flags & tracing_flag) != 0) {
+      throw_unsupported("query tracing");
+    }
+    ByteReader reader(body);
+    if ((header.flags & custom_payload_flag) != 0) {
+      read_bound_values(reader, true);  // A [bytes map] has the layout of named values.
+    }
+    Request request = read_body(reader, header.opcode);
+    if (reader.has_failed() || !reader.get_remaining().empty()) {
+      throw_error(CqlErrorCode::protocol, "Malformed body of {} bytes for opcode 0x{:02x}: {}", body.size(),
+                  std::to_underlying(header.opcode),
+                  reader.has_failed() ? "a field is truncated or has an invalid length"
+                                      : "bytes follow the last field");
+    }
+    return request;
+  });
+}
+
+}  // namespace tabletdb::cql

@@ -1,0 +1,172 @@
+#include "cql/protocol/response.h"
+
+#include <algorithm>
+
+#include "cql/values/literal.h"
+
+namespace tabletdb::cql {
+
+namespace {
+
+enum class ResultKind : std::int32_t { void_result = 1, rows, set_keyspace, prepared, schema_change };
+
+constexpr std::int32_t global_table_flag = 0x01;
+constexpr std::int32_t more_pages_flag = 0x02;
+constexpr std::int32_t no_metadata_flag = 0x04;
+
+constexpr std::size_t max_message_bytes = 2048;
+
+Response begin_result(ResultKind kind) { return {Opcode::result, serialize_integer(std::to_underlying(kind))}; }
+
+Response begin_event(EventType type) {
+  Response response{Opcode::event};
+  ByteWriter writer(response.body);
+  write_string(writer, event_type_names[std::to_underlying(type)]);
+  return response;
+}
+
+// A message can quote arbitrary client bytes, and drivers fail on a [string] that is not UTF-8.
+std::string sanitize_message(std::string_view message) {
+  std::string text(message.substr(0, max_message_bytes));
+  if (!validate_value({TypeKind::text}, text)) {
+    std::ranges::replace_if(text, [](char byte) { return (byte & 0x80) != 0; }, '?');
+  }
+  return text;
+}
+
+void write_type(ByteWriter& writer, const DataType& type) {
+  if (type.kind == TypeKind::duration) {
+    // Protocol v4 has no id for this type; drivers know it as a custom type with this class name.
+    writer.write_big_endian<std::uint16_t>(0);
+    write_string(writer, "org.apache.cassandra.db.marshal.DurationType");
+    return;
+  }
+  writer.write_big_endian(std::to_underlying(type.kind));
+  for (const DataType& parameter : type.parameters) {
+    write_type(writer, parameter);
+  }
+}
+
+bool has_single_table(std::span<const ColumnSpecification> columns) {
+  return !columns.empty() && std::ranges::all_of(columns, [&](const ColumnSpecification& column) {
+    return column.keyspace == columns.front().keyspace && column.table == columns.front().table;
+  });
+}
+
+void write_columns(ByteWriter& writer, std::span<const ColumnSpecification> columns, bool is_single_table) {
+  for (const ColumnSpecification& column : columns) {
+    if (!is_single_table || &column == columns.data()) {
+      write_string(writer, column.keyspace);
+      write_string(writer, column.table);
+    }
+    write_string(writer, column.name);
+    write_type(writer, column.type);
+  }
+}
+
+// REQUIRES: the columns belong to one table.
+void write_result_metadata(ByteWriter& writer, std::span<const ColumnSpecification> columns,
+                           const std::optional<Bytes>& paging_state, bool skips_metadata) {
+  writer.write_big_endian<std::int32_t>((skips_metadata ? no_metadata_flag : global_table_flag) |
+                                        (paging_state ? more_pages_flag : 0));
+  writer.write_big_endian(static_cast<std::int32_t>(columns.size()));
+  if (paging_state) {
+    write_value(writer, ValueView(*paging_state));
+  }
+  if (!skips_metadata) {
+    write_columns(writer, columns, true);
+  }
+}
+
+Response append_schema_change(Response response, const SchemaChange& change) {
+  constexpr std::array<std::string_view, 3> kind_names{"CREATED", "UPDATED", "DROPPED"};
+  ByteWriter writer(response.body);
+  write_string(writer, kind_names[std::to_underlying(change.kind)]);
+  write_string(writer, change.table ? "TABLE" : "KEYSPACE");
+  write_string(writer, change.keyspace);
+  if (change.table) {
+    write_string(writer, *change.table);
+  }
+  return response;
+}
+
+}  // namespace
+
+Response encode_error(const CqlError& error) {
+  Response response{Opcode::error, serialize_integer(std::to_underlying(error.code))};
+  ByteWriter writer(response.body);
+  write_string(writer, sanitize_message(error.message));
+  writer.write_raw(error.details);
+  return response;
+}
+
+Response encode_supported() {
+  const std::map<std::string_view, std::vector<std::string_view>> options{
+      {"COMPRESSION", {}}, {"CQL_VERSION", {cql_version}}, {"PROTOCOL_VERSIONS", {"4/v4"}}};
+  Response response{Opcode::supported, serialize_integer(static_cast<std::uint16_t>(options.size()))};
+  ByteWriter writer(response.body);
+  for (const auto& [name, values] : options) {
+    write_string(writer, name);
+    writer.write_big_endian(static_cast<std::uint16_t>(values.size()));
+    for (const std::string_view value : values) {
+      write_string(writer, value);
+    }
+  }
+  return response;
+}
+
+Response encode_void_result() { return begin_result(ResultKind::void_result); }
+
+Response encode_rows_result(std::span<const ColumnSpecification> columns, const Page& page,
+                            bool skips_metadata) {
+  Response response = begin_result(ResultKind::rows);
+  ByteWriter writer(response.body);
+  write_result_metadata(writer, columns, page.paging_state, skips_metadata);
+  writer.write_big_endian(page.row_count);
+  writer.write_raw(page.rows);
+  return response;
+}
+
+Response encode_keyspace_result(std::string_view keyspace) {
+  Response response = begin_result(ResultKind::set_keyspace);
+  ByteWriter writer(response.body);
+  write_string(writer, keyspace);
+  return response;
+}
+
+Response encode_prepared_result(BytesView id, const StatementMetadata& metadata) {
+  Response response = begin_result(ResultKind::prepared);
+  ByteWriter writer(response.body);
+  write_string(writer, id);
+  const bool is_single_table = has_single_table(metadata.variables);
+  writer.write_big_endian<std::int32_t>(is_single_table ? global_table_flag : 0);
+  writer.write_big_endian(static_cast<std::int32_t>(metadata.variables.size()));
+  writer.write_big_endian(static_cast<std::int32_t>(metadata.partition_key_indexes.size()));
+  for (const std::uint16_t index : metadata.partition_key_indexes) {
+    writer.write_big_endian(index);
+  }
+  write_columns(writer, metadata.variables, is_single_table);
+  write_result_metadata(writer, metadata.result_columns, std::nullopt, metadata.result_columns.empty());
+  return response;
+}
+
+Response encode_schema_change_result(const SchemaChange& change) {
+  return append_schema_change(begin_result(ResultKind::schema_change), change);
+}
+
+Response encode_schema_change_event(const SchemaChange& change) {
+  return append_schema_change(begin_event(EventType::schema_change), change);
+}
+
+Response encode_node_event(EventType type, std::string_view change, const Endpoint& endpoint) {
+  Response response = begin_event(type);
+  ByteWriter writer(response.body);
+  write_string(writer, change);
+  const Bytes address = serialize_inet(endpoint.host).value_or(Bytes(4, '\0'));
+  writer.write_big_endian(static_cast<std::uint8_t>(address.size()));
+  writer.write_raw(address);
+  writer.write_big_endian<std::int32_t>(endpoint.port);
+  return response;
+}
+
+}  // namespace tabletdb::cql

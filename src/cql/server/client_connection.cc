@@ -1,0 +1,142 @@
+#include "cql/server/client_connection.h"
+
+#include <cstring>
+
+namespace tabletdb::cql {
+
+namespace {
+
+constexpr std::size_t read_buffer_bytes = 64 * kibibyte;
+constexpr Duration large_frame_timeout = 30s;
+constexpr Duration final_write_timeout = 1s;
+
+}  // namespace
+
+ClientConnection::ClientConnection(ShardContext& shard, std::unique_ptr<Connection> socket)
+    : shard_(shard),
+      socket_(std::move(socket)),
+      socket_tasks_(shard.services.runtime.executor),
+      request_tasks_(shard.services.runtime.executor),
+      writer_(*socket_),
+      handler_(shard, writer_, request_tasks_.get_stop_token()),
+      buffer_(read_buffer_bytes, '\0'),
+      unread_(buffer_.data(), 0) {}
+
+Task<> ClientConnection::run(std::stop_token stop) {
+  socket_tasks_.spawn(run_reader());
+  socket_tasks_.spawn(writer_.run(socket_tasks_.get_stop_token()));
+  co_await input_ended_.wait_until([this] { return has_input_ended_; }, stop);
+  co_await request_tasks_.close();
+  co_await writer_.get_progress_condition().wait_until(
+      [this] { return writer_.is_empty(); }, {}, shard_.services.runtime.executor.get_time() + final_write_timeout);
+  socket_->shut_down();
+  co_await socket_tasks_.close();
+}
+
+void ClientConnection::send_event(EventType type, const Response& event) {
+  if (handler_.is_registered_for(type)) {
+    writer_.send_event(event);
+  }
+}
+
+Task<> ClientConnection::run_reader() {
+  if (const Result<> result = co_await read_frames(); !result) {
+    shard_.services.runtime.logger.debug("closing a CQL connection: {}", result.error());
+  }
+  has_input_ended_ = true;
+  input_ended_.notify_all();
+}
+
+Task<Result<>> ClientConnection::read_frames() {
+  while (true) {
+    const std::optional<FrameHeader> header = decode_frame_header(unread_);
+    if (const CqlResult<> validity = header ? validate_frame_header(*header) : CqlResult<>(); !validity) {
+      writer_.send_response(header->stream, encode_error(validity.error()));
+      co_return make_error(ErrorCode::invalid_argument, "{}", validity.error().message);
+    }
+    const std::size_t body_bytes = header ? header->body_bytes : 0;
+    if (frame_header_bytes + body_bytes > read_buffer_bytes) {
+      CO_RETURN_IF_ERROR(co_await read_large_frame(*header));
+    } else if (frame_header_bytes + body_bytes > unread_.size()) {
+      CO_RETURN_IF_ERROR(co_await fill_buffer());
+    } else {
+      auto permit = has_capacity() ? shard_.small_frame_bytes.try_acquire(body_bytes + request_overhead_bytes)
+                                   : std::nullopt;
+      if (!permit) {
+        CO_ASSIGN_OR_RETURN(permit, co_await wait_for_capacity(shard_.small_frame_bytes, body_bytes));
+      }
+      start_request(*header, Bytes(unread_.substr(frame_header_bytes, body_bytes)), *std::move(permit));
+      unread_.remove_prefix(frame_header_bytes + body_bytes);
+    }
+  }
+}
+
+Task<Result<>> ClientConnection::fill_buffer() {
+  co_await maybe_yield();
+  const std::size_t kept_bytes = unread_.size();
+  std::memmove(buffer_.data(), std::to_address(unread_.begin()), kept_bytes);
+  CO_ASSIGN_OR_RETURN(const std::size_t read_bytes,
+                      co_await socket_->read_some(std::span(buffer_).subspan(kept_bytes)));
+  unread_ = BytesView(buffer_).substr(0, kept_bytes + read_bytes);
+  co_return {};
+}
+
+Task<Result<>> ClientConnection::read_large_frame(FrameHeader header) {
+  const std::size_t body_bytes = header.body_bytes;
+  unread_.remove_prefix(frame_header_bytes);
+  CO_ASSIGN_OR_RETURN(auto permit, co_await wait_for_capacity(shard_.large_frame_bytes,
+                                                              body_bytes > max_frame_body_bytes ? 0 : body_bytes));
+  if (body_bytes > max_frame_body_bytes) {
+    const auto error = make_cql_error(CqlErrorCode::invalid, "The frame has {} bytes, but the limit is {}",
+                                      body_bytes, max_frame_body_bytes);
+    writer_.send_response(header.stream, encode_error(error.error()));
+    co_return co_await read_body(body_bytes, nullptr);
+  }
+  Bytes body;
+  body.reserve(body_bytes);
+  CO_RETURN_IF_ERROR(co_await read_body(body_bytes, &body));
+  start_request(header, std::move(body), std::move(permit));
+  co_return {};
+}
+
+Task<Result<>> ClientConnection::read_body(std::size_t byte_count, Bytes* output) {
+  Executor& executor = shard_.services.runtime.executor;
+  const TimerId timer =
+      executor.add_timer(executor.get_time() + large_frame_timeout, [this] { socket_->shut_down(); });
+  Result<> result;
+  while (result && byte_count > 0) {
+    const BytesView piece = unread_.substr(0, byte_count);
+    if (output != nullptr) {
+      output->append(piece);
+    }
+    unread_.remove_prefix(piece.size());
+    byte_count -= piece.size();
+    if (byte_count > 0) {
+      result = co_await fill_buffer();
+    }
+  }
+  executor.cancel_timer(timer);
+  co_return result;
+}
+
+// Every request ends with a response, so the writer's progress also signals that requests have ended.
+Task<Result<Semaphore::Permit>> ClientConnection::wait_for_capacity(Semaphore& budget, std::size_t body_bytes) {
+  const std::stop_token stop = socket_tasks_.get_stop_token();
+  if (!has_capacity()) {
+    shard_.services.runtime.sync_points.mark("cql.connection_backpressure");
+    co_await writer_.get_progress_condition().wait_until([this] { return has_capacity(); }, stop);
+  }
+  co_return co_await budget.acquire(body_bytes + request_overhead_bytes, stop);
+}
+
+bool ClientConnection::has_capacity() const {
+  return request_tasks_.get_task_count() < max_connection_request_count && !writer_.is_congested();
+}
+
+void ClientConnection::start_request(const FrameHeader& header, Bytes body, Semaphore::Permit memory_permit) {
+  if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(memory_permit)))) {
+    writer_.send_response(header.stream, encode_error({CqlErrorCode::overloaded, "The node is shutting down"}));
+  }
+}
+
+}  // namespace tabletdb::cql

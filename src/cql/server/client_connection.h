@@ -1,0 +1,43 @@
+// One client's socket: cuts the input into frames, and runs each request in its own task. It stops reading
+// while the connection or the shard has too much in flight. Single shard.
+#pragma once
+
+#include "cql/server/request_handler.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::cql {
+
+class ClientConnection {
+ public:
+  ClientConnection(ShardContext& shard, std::unique_ptr<Connection> socket);
+
+  // Serves until the input ends or `stop` is requested, then answers the requests in flight and closes.
+  Task<> run(std::stop_token stop);
+  // Does nothing unless the client has registered for `type`.
+  void send_event(EventType type, const Response& event);
+
+ private:
+  // The functions that read fail when the connection must close.
+  Task<> run_reader();
+  Task<Result<>> read_frames();
+  Task<Result<>> fill_buffer();
+  Task<Result<>> read_large_frame(FrameHeader header);
+  // Appends the next `byte_count` bytes of the input to `output`, or discards them if that is null.
+  Task<Result<>> read_body(std::size_t byte_count, Bytes* output);
+  Task<Result<Semaphore::Permit>> wait_for_capacity(Semaphore& budget, std::size_t body_bytes);
+  [[nodiscard]] bool has_capacity() const;
+  void start_request(const FrameHeader& header, Bytes body, Semaphore::Permit memory_permit);
+
+  ShardContext& shard_;
+  std::unique_ptr<Connection> socket_;
+  TaskGroup socket_tasks_;
+  TaskGroup request_tasks_;
+  ResponseWriter writer_;
+  RequestHandler handler_;
+  Bytes buffer_;
+  BytesView unread_;  // Points into buffer_.
+  bool has_input_ended_ = false;
+  Condition input_ended_;
+};
+
+}  // namespace tabletdb::cql

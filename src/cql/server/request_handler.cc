@@ -1,0 +1,143 @@
+#include "cql/server/request_handler.h"
+
+#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/write_execution.h"
+#include "cql/values/temporal.h"
+
+namespace tabletdb::cql {
+
+Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore::Permit /*memory_permit*/) {
+  CqlResult<Request> request = decode_request(header, body);
+  if (!request) {
+    writer_.send_response(header.stream, encode_error(request.error()));
+    co_return;
+  }
+  CqlResult<Response> response = co_await dispatch_request(*request);
+  if (!response && response.error().may_be_stale_schema) {
+    // Whatever the first attempt wrote, the second writes again with the same timestamp.
+    if (const Result<> refreshed = co_await shard_.services.schema_synchronizer.refresh_schema(); refreshed) {
+      response = co_await dispatch_request(*request);
+    } else {
+      response.error().message += fmt::format(" (this node could not refresh its schema: {})", refreshed.error());
+    }
+  }
+  if (!response) {
+    response = encode_error(response.error());
+  }
+  writer_.send_response(header.stream, *response);
+}
+
+Task<CqlResult<Response>> RequestHandler::dispatch_request(Request& request) {
+  if (auto* statement = std::get_if<StatementRequest>(&request); statement != nullptr && is_started_) {
+    return execute_statement(*statement);
+  }
+  if (auto* batch = std::get_if<BatchRequest>(&request); batch != nullptr && is_started_) {
+    return execute_batch(*batch);
+  }
+  return answer_immediately(request);
+}
+
+Task<CqlResult<Response>> RequestHandler::answer_immediately(const Request& request) {
+  if (std::holds_alternative<OptionsRequest>(request)) {
+    co_return encode_supported();
+  }
+  if (const auto* startup = std::get_if<StartupRequest>(&request)) {
+    co_return start_session(*startup);
+  }
+  if (!is_started_) {
+    co_return make_cql_error(CqlErrorCode::protocol, "Expected STARTUP or OPTIONS before any other request");
+  }
+  if (const auto* registration = std::get_if<RegisterRequest>(&request)) {
+    event_types_ |= registration->event_types;
+    co_return Response{Opcode::ready};
+  }
+  co_return shard_.statements.prepare_statement(std::get<PrepareRequest>(request).text, keyspace_);
+}
+
+CqlResult<Response> RequestHandler::start_session(const StartupRequest& request) {
+  if (is_started_) {
+    return make_cql_error(CqlErrorCode::protocol, "Unexpected STARTUP: the connection is already started");
+  }
+  const auto get_option = [&](std::string_view name) {
+    const auto entry = request.options.find(name);
+    return entry != request.options.end() ? entry->second : std::string_view();
+  };
+  const std::string_view version = get_option("CQL_VERSION");
+  if (parse_number<int>(version.substr(0, version.find('.'))).value_or(0) < 3) {
+    return make_cql_error(CqlErrorCode::protocol, "STARTUP needs a CQL_VERSION of at least 3.0.0, but has '{}'",
+                          version);
+  }
+  if (const std::string_view compression = get_option("COMPRESSION"); !compression.empty()) {
+    return make_cql_error(CqlErrorCode::protocol, "Unsupported compression algorithm '{}'", compression);
+  }
+  is_started_ = true;
+  return Response{Opcode::ready};
+}
+
+Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& request) {
+  CO_ASSIGN_OR_RETURN(const StatementPointer statement,
+                      shard_.statements.resolve_statement(request.call, keyspace_));
+  CO_RETURN_IF_ERROR(bind_values(statement->metadata, request.call.bound));
+  Semaphore::Permit select_permit;
+  if (!statement->metadata.result_columns.empty()) {
+    CO_ASSIGN_OR_RETURN(select_permit, co_await admit_select());
+  }
+  assign_default_timestamp(request.options);
+  const EvaluationContext evaluation{request.call.bound.values,
+                                     shard_.services.runtime.executor.get_wall_seconds()};
+  const ExecutionContext context{shard_.services, request.options, evaluation, keyspace_, stop_};
+  co_return co_await statement->execute(context);
+}
+
+Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request) {
+  CO_RETURN_IF_ERROR(catch_cql_error([&] { check_batch_size(request.calls.size()); }));
+  assign_default_timestamp(request.options);
+  const WallSeconds now = shard_.services.runtime.executor.get_wall_seconds();
+  std::vector<StatementPointer> statements;  // They own the schemas to which `writes` points.
+  statements.reserve(request.calls.size());
+  WriteSet writes;
+  for (StatementCall& call : request.calls) {
+    CO_ASSIGN_OR_RETURN(StatementPointer statement, shard_.statements.resolve_statement(call, keyspace_));
+    const ModificationPlan* plan = statement->find_modification();
+    if (plan == nullptr) {
+      co_return make_cql_error(CqlErrorCode::invalid, "A batch can hold only INSERT, UPDATE and DELETE");
+    }
+    CO_RETURN_IF_ERROR(bind_values(statement->metadata, call.bound));
+    CO_RETURN_IF_ERROR(catch_cql_error(
+        [&] { plan->add_mutations({call.bound.values, now}, *request.options.default_timestamp, writes); }));
+    statements.push_back(std::move(statement));
+    co_await maybe_yield();
+  }
+  co_return co_await execute_writes(shard_.services, writes, request.options.consistency,
+                                    request.is_logged ? WriteType::batch : WriteType::unlogged_batch);
+}
+
+// A SELECT is small and its response can be large, so it starts only while its client keeps up.
+Task<CqlResult<Semaphore::Permit>> RequestHandler::admit_select() {
+  const TimePoint deadline = shard_.services.runtime.executor.get_time() + default_request_timeout;
+  while (true) {
+    Result<Semaphore::Permit> permit = co_await shard_.select_slots.acquire(1, {}, deadline);
+    if (!permit) {
+      co_return make_cql_error(CqlErrorCode::overloaded, "The shard is already running {} SELECT statements",
+                               max_shard_select_count);
+    }
+    if (!writer_.is_congested()) {
+      co_return *std::move(permit);
+    }
+    permit->reset();
+    const WaitStatus status = co_await writer_.get_progress_condition().wait_until(
+        [this] { return !writer_.is_congested(); }, stop_, deadline);
+    if (status != WaitStatus::ready) {
+      co_return make_cql_error(CqlErrorCode::overloaded, "The client has left more than {} response bytes unread",
+                               max_connection_output_bytes);
+    }
+  }
+}
+
+void RequestHandler::assign_default_timestamp(QueryOptions& options) {
+  if (!options.default_timestamp) {
+    options.default_timestamp = shard_.services.coordinator.generate_timestamp();
+  }
+}
+
+}  // namespace tabletdb::cql

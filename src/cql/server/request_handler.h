@@ -1,0 +1,51 @@
+// The protocol state of one client connection, and the execution of its requests, many at a time.
+// Single shard.
+#pragma once
+
+#include "cql/server/response_writer.h"
+#include "cql/server/statement_cache.h"
+#include "runtime/semaphore.h"
+
+namespace tabletdb::cql {
+
+// What the connections of a shard share.
+struct ShardContext {
+  ShardServices services;
+  StatementCache& statements;
+  // A large frame holds its bytes while it arrives, so a slow sender must not hold up small frames.
+  Semaphore small_frame_bytes{max_shard_request_bytes};
+  Semaphore large_frame_bytes{max_shard_request_bytes};
+  Semaphore select_slots{max_shard_select_count};
+};
+
+class RequestHandler {
+ public:
+  // `stop` is requested when the connection begins to close.
+  RequestHandler(ShardContext& shard, ResponseWriter& writer, std::stop_token stop)
+      : shard_(shard), writer_(writer), stop_(std::move(stop)) {}
+
+  // Sends exactly one response.
+  Task<> handle_request(FrameHeader header, Bytes body, Semaphore::Permit memory_permit);
+
+  [[nodiscard]] bool is_registered_for(EventType type) const {
+    return event_types_[std::to_underlying(type)];
+  }
+
+ private:
+  Task<CqlResult<Response>> dispatch_request(Request& request);
+  Task<CqlResult<Response>> answer_immediately(const Request& request);
+  CqlResult<Response> start_session(const StartupRequest& request);
+  Task<CqlResult<Response>> execute_statement(StatementRequest& request);
+  Task<CqlResult<Response>> execute_batch(BatchRequest& request);
+  Task<CqlResult<Semaphore::Permit>> admit_select();
+  void assign_default_timestamp(QueryOptions& options);
+
+  ShardContext& shard_;
+  ResponseWriter& writer_;
+  std::stop_token stop_;
+  bool is_started_ = false;
+  std::string keyspace_;
+  EventTypeSet event_types_;
+};
+
+}  // namespace tabletdb::cql

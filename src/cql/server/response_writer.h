@@ -1,0 +1,40 @@
+// The output side of a client connection. The responses that become ready while a write is in flight
+// leave together in the next write. Single shard.
+#pragma once
+
+#include "cql/limits.h"
+#include "cql/protocol/response.h"
+#include "runtime/condition.h"
+#include "runtime/transport.h"
+
+namespace tabletdb::cql {
+
+class ResponseWriter {
+ public:
+  explicit ResponseWriter(Connection& socket) : socket_(socket) {}
+
+  // Writes until `stop` is requested. After a failure it shuts the socket down and discards all output.
+  Task<> run(std::stop_token stop);
+
+  void send_response(StreamId stream, const Response& response);
+  // Events obey no backpressure, so a client that lets too many accumulate is disconnected.
+  void send_event(const Response& event);
+
+  [[nodiscard]] bool is_empty() const { return queued_.empty() && writing_.empty(); }
+  // True while the client reads too slowly. Producers then wait, which bounds the queue.
+  [[nodiscard]] bool is_congested() const {
+    return queued_.size() + writing_.size() >= max_connection_output_bytes;
+  }
+  // Notified after each write.
+  [[nodiscard]] Condition& get_progress_condition() { return progress_; }
+
+ private:
+  Connection& socket_;
+  Bytes queued_;
+  Bytes writing_;
+  std::size_t queued_event_bytes_ = 0;
+  Condition has_output_;
+  Condition progress_;
+};
+
+}  // namespace tabletdb::cql

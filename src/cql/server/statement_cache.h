@@ -1,0 +1,38 @@
+// Turns statement texts and prepared ids into statements for the shard's current schema. Single shard.
+#pragma once
+
+#include "cql/execution/statement.h"
+#include "cql/server/prepared_statement_registry.h"
+
+namespace tabletdb::cql {
+
+class StatementCache {
+ public:
+  StatementCache(topology::TopologyView& view, const SystemTables& system_tables,
+                 PreparedStatementRegistry& registry);
+
+  // Returns the PREPARED result. The id depends only on the text and on the keyspace that the text needs.
+  [[nodiscard]] CqlResult<Response> prepare_statement(std::string_view text, std::string_view keyspace);
+
+  // A prepared statement is analyzed again after a schema change. Fails with `unprepared` if its id is
+  // unknown, or if its metadata is no longer what the last PREPARE returned.
+  [[nodiscard]] CqlResult<StatementPointer> resolve_statement(const StatementCall& call,
+                                                              std::string_view keyspace);
+
+ private:
+  struct Entry {
+    StatementPointer statement;
+    std::uint64_t schema_generation = 0;
+  };
+
+  CqlResult<StatementPointer> resolve_prepared(BytesView id_bytes);
+
+  topology::TopologyView& view_;
+  const SystemTables& system_tables_;
+  PreparedStatementRegistry& registry_;
+  LruCache<PreparedId, Entry> entries_{prepared_cache_bytes};
+  std::uint64_t schema_generation_ = 0;
+  topology::TopologyView::Subscription subscription_;
+};
+
+}  // namespace tabletdb::cql

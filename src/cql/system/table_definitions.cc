@@ -1,0 +1,202 @@
+#include "cql/system/table_definitions.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cql/analysis/table_options.h"
+#include "cql/protocol/frame.h"
+#include "cql/system/system_tables.h"
+#include "cql/values/literal.h"
+#include "cql/values/value.h"
+
+namespace tabletdb::cql {
+
+namespace {
+
+// Drivers choose their metadata queries by this version.
+constexpr std::string_view release_version = "5.0.0";
+constexpr std::uint32_t ring_token_count = 256;
+
+// The ring has no relation to the tablets; it only spreads the clients of token-aware drivers evenly.
+Bytes serialize_ring_tokens(NodeId node) {
+  std::vector<Bytes> tokens;
+  Bytes seed = serialize_id(node);
+  for (std::uint32_t index = 0; index < ring_token_count; ++index) {
+    seed.replace(sizeof node, sizeof index, serialize_integer(index));
+    tokens.push_back(std::to_string(compute_token(seed)));
+  }
+  std::ranges::sort(tokens);
+  return serialize_list(tokens);
+}
+
+// The columns that system.local, system.peers and system.peers_v2 have for one node.
+SystemRow describe_node(const RowSource& source, const topology::NodeRecord& node) {
+  const Bytes address = serialize_inet(node.host).value_or("");
+  const Bytes client_port = serialize_integer<std::int32_t>(node.cql_port);
+  const Bytes internode_port = serialize_integer<std::int32_t>(node.rpc_port);
+  SystemRow row{{"key", "local"},
+                {"bootstrapped", "COMPLETED"},
+                {"cluster_name", source.topology.get_cluster().name},
+                {"cql_version", Bytes(cql_version)},
+                {"data_center", Bytes(topology::datacenter_name)},
+                {"host_id", serialize_id(node.id)},
+                {"native_protocol_version", std::to_string(protocol_version)},
+                {"partitioner", "org.apache.cassandra.dht.Murmur3Partitioner"},
+                {"rack", node.rack},
+                {"release_version", Bytes(release_version)},
+                {"schema_version", source.topology.get_schema_version()},
+                {"broadcast_address", address},
+                {"listen_address", address},
+                {"native_address", address},
+                {"rpc_address", address},
+                {"peer", address},
+                {"broadcast_port", internode_port},
+                {"listen_port", internode_port},
+                {"peer_port", internode_port},
+                {"native_port", client_port},
+                {"rpc_port", client_port}};
+  if (source.is_needed(source.table.find_column("tokens")->id)) {
+    row["tokens"] = serialize_ring_tokens(node.id);
+  }
+  return row;
+}
+
+std::vector<SystemRow> compute_node_rows(const RowSource& source) {
+  std::vector<SystemRow> rows;
+  for (const auto& [id, node] : source.topology.get_nodes()) {
+    if ((id == source.local_node) == (source.table.name == "local")) {
+      rows.push_back(describe_node(source, node));
+    }
+  }
+  return rows;
+}
+
+// system_virtual_schema describes only itself, and system_schema describes all other keyspaces.
+bool describes_keyspace(const RowSource& source, std::string_view keyspace) {
+  return (source.table.keyspace == virtual_schema_keyspace) == (keyspace == virtual_schema_keyspace);
+}
+
+std::vector<SystemRow> compute_keyspace_rows(const RowSource& source) {
+  std::vector<SystemRow> rows;
+  const auto add_row = [&](std::string_view name, const ast::PropertyMap& replication) {
+    if (describes_keyspace(source, name)) {
+      rows.push_back({{"keyspace_name", Bytes(name)},
+                      {"durable_writes", serialize_boolean(true)},
+                      {"replication", serialize_text_map(replication)}});
+    }
+  };
+  for (const std::string_view name : system_keyspaces) {
+    add_row(name, {{"class", "org.apache.cassandra.locator.LocalStrategy"}});
+  }
+  for (const topology::KeyspaceRecord* keyspace : source.topology.list_keyspaces()) {
+    add_row(keyspace->name, keyspace->replication);
+  }
+  return rows;
+}
+
+std::vector<const TableSchema*> list_described_tables(const RowSource& source) {
+  std::vector<const TableSchema*> tables;
+  for (const topology::TablePointer& table : source.system_tables) {
+    tables.push_back(&table->schema);
+  }
+  for (const topology::TablePointer& table : source.topology.get_tables() | std::views::values) {
+    if (source.topology.find_table(table->schema.keyspace, table->schema.name) == table) {
+      tables.push_back(&table->schema);
+    }
+  }
+  std::erase_if(tables, [&](const TableSchema* table) { return !describes_keyspace(source, table->keyspace); });
+  return tables;
+}
+
+std::vector<SystemRow> compute_table_rows(const RowSource& source) {
+  std::vector<SystemRow> rows;
+  for (const TableSchema* table : list_described_tables(source)) {
+    rows.push_back(serialize_table_options(table->options));
+    rows.back().insert({{"keyspace_name", table->keyspace},
+                        {"table_name", table->name},
+                        {"id", serialize_id(table->id)},
+                        {"flags", serialize_list(std::array{Bytes("compound")})}});
+  }
+  return rows;
+}
+
+std::vector<SystemRow> compute_column_rows(const RowSource& source) {
+  constexpr std::array<std::string_view, 4> kind_names{"partition_key", "clustering", "static", "regular"};
+  std::vector<SystemRow> rows;
+  for (const TableSchema* table : list_described_tables(source)) {
+    for (const Column& column : table->columns) {
+      const bool is_clustering = column.kind == ColumnKind::clustering;
+      const bool is_key = is_clustering || column.kind == ColumnKind::partition_key;
+      const std::int32_t position = is_key ? &column - table->get_columns(column.kind).data() : -1;
+      rows.push_back({{"keyspace_name", table->keyspace},
+                      {"table_name", table->name},
+                      {"column_name", column.name},
+                      {"column_name_bytes", column.name},
+                      {"clustering_order", is_clustering ? (column.is_descending ? "desc" : "asc") : "none"},
+                      {"kind", Bytes(kind_names[std::to_underlying(column.kind)])},
+                      {"position", serialize_integer(position)},
+                      {"type", format_as(column.type)}});
+    }
+  }
+  return rows;
+}
+
+}  // namespace
+
+std::vector<SystemTableDefinition> list_system_table_definitions() {
+  const std::string node_columns =
+      ", data_center text, host_id uuid, rack text, release_version text, schema_version uuid, "
+      "tokens frozen<set<text>>";
+  const std::string column_columns =
+      "keyspace_name text, table_name text, column_name text, clustering_order text, column_name_bytes blob, "
+      "kind text, position int, type text, PRIMARY KEY (keyspace_name, table_name, column_name)";
+  const std::string option_columns = ", id uuid, " + format_table_option_columns();
+  return {
+      {"system.local",
+       "key text PRIMARY KEY, bootstrapped text, broadcast_address inet, broadcast_port int, "
+       "cluster_name text, cql_version text, listen_address inet, listen_port int, "
+       "native_protocol_version text, partitioner text, rpc_address inet, rpc_port int" + node_columns,
+       compute_node_rows},
+      {"system.peers", "peer inet PRIMARY KEY, preferred_ip inet, rpc_address inet" + node_columns,
+       compute_node_rows},
+      {"system.peers_v2",
+       "peer inet, peer_port int, native_address inet, native_port int, preferred_ip inet, "
+       "preferred_port int, PRIMARY KEY (peer, peer_port)" + node_columns,
+       compute_node_rows},
+      {"system_schema.keyspaces",
+       "keyspace_name text PRIMARY KEY, durable_writes boolean, replication frozen<map<text, text>>",
+       compute_keyspace_rows},
+      {"system_schema.tables",
+       "keyspace_name text, table_name text, flags frozen<set<text>>, "
+       "PRIMARY KEY (keyspace_name, table_name)" + option_columns,
+       compute_table_rows},
+      {"system_schema.columns", column_columns, compute_column_rows},
+      {"system_schema.types",
+       "keyspace_name text, type_name text, field_names frozen<list<text>>, field_types frozen<list<text>>, "
+       "PRIMARY KEY (keyspace_name, type_name)"},
+      {"system_schema.views",
+       "keyspace_name text, view_name text, base_table_id uuid, base_table_name text, where_clause text, "
+       "include_all_columns boolean, PRIMARY KEY (keyspace_name, view_name)" + option_columns},
+      {"system_schema.indexes",
+       "keyspace_name text, table_name text, index_name text, kind text, options frozen<map<text, text>>, "
+       "PRIMARY KEY (keyspace_name, table_name, index_name)"},
+      {"system_schema.triggers",
+       "keyspace_name text, table_name text, trigger_name text, options frozen<map<text, text>>, "
+       "PRIMARY KEY (keyspace_name, table_name, trigger_name)"},
+      {"system_schema.functions",
+       "keyspace_name text, function_name text, argument_types frozen<list<text>>, "
+       "argument_names frozen<list<text>>, body text, language text, return_type text, "
+       "called_on_null_input boolean, PRIMARY KEY (keyspace_name, function_name, argument_types)"},
+      {"system_schema.aggregates",
+       "keyspace_name text, aggregate_name text, argument_types frozen<list<text>>, final_func text, "
+       "initcond text, return_type text, state_func text, state_type text, "
+       "PRIMARY KEY (keyspace_name, aggregate_name, argument_types)"},
+      {"system_virtual_schema.keyspaces", "keyspace_name text PRIMARY KEY", compute_keyspace_rows},
+      {"system_virtual_schema.tables",
+       "keyspace_name text, table_name text, comment text, PRIMARY KEY (keyspace_name, table_name)",
+       compute_table_rows},
+      {"system_virtual_schema.columns", column_columns, compute_column_rows},
+  };
+}
+
+}  // namespace tabletdb::cql
