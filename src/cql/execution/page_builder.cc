@@ -52,7 +52,7 @@ void PageBuilder::restore_state(BytesView encoded_state) {
     throw_invalid_paging_state("it belongs to another table or statement");
   }
   cursor_.resume_after(state.position);
-  has_partition_rows_ = state.has_partition_rows;
+  key_with_rows_ = state.has_partition_rows ? state.position.partition_key : std::nullopt;
   earlier_row_count_ = std::min(state.returned_row_count, row_limit_);
 }
 
@@ -98,7 +98,6 @@ bool PageBuilder::add_result(const ReadResult& result, WallSeconds now) {
   if (plan_.sorts_across_partitions && count_needed_rows() == 0) {
     position.reset();
   }
-  has_partition_rows_ = has_partition_rows_ && position && position->clustering_bound;
   // The read reached its limit on dead or filtered rows, so the next one must be larger.
   if (position && position->partition_key) {
     min_read_row_count_ = std::min(min_read_row_count_ * 8, max_read_row_count);
@@ -116,20 +115,20 @@ std::optional<ReadPosition> PageBuilder::add_partition(const Partition& partitio
   const auto partition_values =
       get_value_or_throw(decode_partition_key(table, partition.key.bytes), CqlErrorCode::server);
   const std::size_t row_count = partition.rows.size();
+  if (row_count > 0) {
+    key_with_rows_ = partition.key.bytes;
+  }
   for (std::size_t index = 0; index < row_count; ++index) {
     const Row& row = partition.rows[plan_.is_reversed ? row_count - 1 - index : index];
-    has_partition_rows_ = true;
     add_row({partition, &row, partition_values,
              get_value_or_throw(decode_clustering_key(table, row.clustering_key), CqlErrorCode::server)});
     if ((is_full() || count_needed_rows() == 0) && index + 1 < row_count) {
       return get_position_after_row(partition.key, row.clustering_key, plan_.is_reversed);
     }
   }
-  if (!is_continued) {
-    if (!has_partition_rows_ && plan_.returns_static_only_rows && !partition.static_cells.empty()) {
-      add_row({partition, nullptr, partition_values});
-    }
-    has_partition_rows_ = false;
+  if (!is_continued && key_with_rows_ != partition.key.bytes && plan_.returns_static_only_rows &&
+      !partition.static_cells.empty()) {
+    add_row({partition, nullptr, partition_values});
   }
   return std::nullopt;
 }
@@ -194,8 +193,9 @@ Page PageBuilder::finish_page() {
   } else if (plan_.sorts_across_partitions) {
     write_sorted_rows();
   } else if (cursor_.get_command_count() > 0 && !has_reached_limit()) {
-    page_.paging_state = encode_paging_state({plan_.table->schema.id, plan_.is_reversed, cursor_.get_position(),
-                                              has_partition_rows_, earlier_row_count_ + page_.row_count});
+    const ReadPosition position = cursor_.get_position();
+    page_.paging_state = encode_paging_state({plan_.table->schema.id, plan_.is_reversed, position,
+                                              key_with_rows_ && key_with_rows_ == position.partition_key, earlier_row_count_ + page_.row_count});
   }
   return std::move(page_);
 }

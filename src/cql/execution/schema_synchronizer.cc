@@ -63,7 +63,7 @@ Task<Result<>> SchemaSynchronizer::refresh_schema() {
   }
   const std::uint64_t request_number = ++requested_count_;
   const WaitStatus status = co_await refresh_finished_.wait_until(
-      [&] { return served_count_ >= request_number; }, {}, runtime_.executor.get_time() + refresh_timeout);
+      [&] { return served_count_ >= request_number; }, {}, runtime_.executor.get_deadline(refresh_timeout));
   if (status != WaitStatus::ready) {
     co_return make_error(ErrorCode::timeout, "the metadata store did not answer within {} s",
                          refresh_timeout / 1s);
@@ -90,7 +90,7 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::await_schema(Bytes schema_vers
   topology::TopologyView& view = catalog_.get_view();
   const WaitStatus status = co_await view.get_change_condition().wait_until(
       [&] { return view.get_snapshot()->get_schema_version() == schema_version; },
-      refresh_tasks_.get_stop_token(), runtime_.executor.get_time() + watch_timeout);
+      refresh_tasks_.get_stop_token(), runtime_.executor.get_deadline(watch_timeout));
   if (status != WaitStatus::ready) {
     CO_RETURN_IF_ERROR(co_await refresh_schema());
   }

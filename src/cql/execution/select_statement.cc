@@ -36,7 +36,7 @@ class SelectStatement final : public Statement {
     const Clock& clock = context.services.runtime.executor;
     const TimePoint start_time = clock.get_time();
     while (!builder->is_complete()) {
-      CO_RETURN_IF_ERROR(co_await read_round(context, *builder, clock.get_time() + timeout));
+      CO_RETURN_IF_ERROR(co_await read_round(context, *builder, clock.get_deadline(timeout)));
       const Duration elapsed = clock.get_time() - start_time;
       if (builder->is_complete() ||
           (builder->can_end_early() && elapsed >= (builder->has_rows() ? page_time_limit : empty_page_time_limit))) {

@@ -114,7 +114,7 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, WriteSet
                              "{} partitions); use an UNLOGGED batch, which is atomic for each partition",
                              mutations.size());
   }
-  const TimePoint deadline = services.runtime.executor.get_time() + writes.get_timeout();
+  const TimePoint deadline = services.runtime.executor.get_deadline(writes.get_timeout());
   auto write = mutations.size() == 1
                    ? services.coordinator.write(*mutations[0].table, mutations[0].partition, consistency, deadline)
                    : write_concurrently(services.coordinator, mutations, consistency, deadline);

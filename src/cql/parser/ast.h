@@ -2,6 +2,7 @@
 // lower case.
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <optional>
 #include <string>

@@ -1,6 +1,7 @@
 // Splits statement text into lexemes, on demand. Throws CqlException.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "runtime/scoped_timer.h"
+
 namespace tabletdb::cql {
 
 namespace {
@@ -28,7 +30,7 @@ Task<> ClientConnection::run(std::stop_token stop) {
   co_await input_ended_.wait_until([this] { return has_input_ended_; }, stop);
   co_await request_tasks_.close();
   co_await writer_.get_progress_condition().wait_until(
-      [this] { return writer_.is_empty(); }, {}, shard_.services.runtime.executor.get_time() + final_write_timeout);
+      [this] { return writer_.is_empty(); }, {}, shard_.services.runtime.executor.get_deadline(final_write_timeout));
   socket_->shut_down();
   co_await socket_tasks_.close();
 }
@@ -101,10 +103,8 @@ Task<Result<>> ClientConnection::read_large_frame(FrameHeader header) {
 
 Task<Result<>> ClientConnection::read_body(std::size_t byte_count, Bytes* output) {
   Executor& executor = shard_.services.runtime.executor;
-  const TimerId timer =
-      executor.add_timer(executor.get_time() + large_frame_timeout, [this] { socket_->shut_down(); });
-  Result<> result;
-  while (result && byte_count > 0) {
+  const ScopedTimer timer(executor, executor.get_deadline(large_frame_timeout), [this] { socket_->shut_down(); });
+  while (byte_count > 0) {
     const BytesView piece = unread_.substr(0, byte_count);
     if (output != nullptr) {
       output->append(piece);
@@ -112,11 +112,10 @@ Task<Result<>> ClientConnection::read_body(std::size_t byte_count, Bytes* output
     unread_.remove_prefix(piece.size());
     byte_count -= piece.size();
     if (byte_count > 0) {
-      result = co_await fill_buffer();
+      CO_RETURN_IF_ERROR(co_await fill_buffer());
     }
   }
-  executor.cancel_timer(timer);
-  co_return result;
+  co_return {};
 }
 
 // Every request ends with a response, so the writer's progress also signals that requests have ended.

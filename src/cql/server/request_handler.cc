@@ -114,7 +114,7 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request) {
 
 // A SELECT is small and its response can be large, so it starts only while its client keeps up.
 Task<CqlResult<Semaphore::Permit>> RequestHandler::admit_select() {
-  const TimePoint deadline = shard_.services.runtime.executor.get_time() + default_request_timeout;
+  const TimePoint deadline = shard_.services.runtime.executor.get_deadline(default_request_timeout);
   while (true) {
     Result<Semaphore::Permit> permit = co_await shard_.select_slots.acquire(1, {}, deadline);
     if (!permit) {
