@@ -50,8 +50,8 @@ void Analyzer::declare_variable(std::size_t index, ColumnSpecification variable)
 const Column& resolve_column(const TableSchema& table, const std::string& name) {
   const Column* column = table.find_column(name);
   if (column == nullptr) {
-    throw_unknown_name(table.keyspace,
-                       fmt::format("Undefined column name {} in table {}.{}", name, table.keyspace, table.name));
+    throw_unknown_name(table.keyspace, fmt::format("Undefined column name {} in table {}.{}", name,
+                                                   table.keyspace, table.name));
   }
   return *column;
 }

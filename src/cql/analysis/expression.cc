@@ -91,12 +91,15 @@ struct Evaluator {
     return constant.value ? ValueView(*constant.value) : ValueView();
   }
 
-  ValueView operator()(const Expression::Variable& variable) const { return context.variables[variable.index]; }
+  ValueView operator()(const Expression::Variable& variable) const {
+    return context.variables[variable.index];
+  }
 
   ValueView operator()(const Expression::ColumnValue& column) const {
     const RowView& view = *context.row;
     if (column.kind == ColumnKind::partition_key || column.kind == ColumnKind::clustering) {
-      const auto values = column.kind == ColumnKind::clustering ? view.clustering_values : view.partition_values;
+      const auto values =
+          column.kind == ColumnKind::clustering ? view.clustering_values : view.partition_values;
       return column.position < values.size() ? ValueView(values[column.position]) : ValueView();
     }
     const Cell* cell = find_cell(view, column);
@@ -144,8 +147,9 @@ Expression analyze_value(Analyzer& analyzer, const TableSchema& table, const ast
     case TermKind::null:
       return {receiver.type, Expression::Constant{}};
     case TermKind::bind_marker:
-      analyzer.declare_variable(term.marker_index, {table.keyspace, table.name,
-                                                    term.text.empty() ? receiver.name : term.text, receiver.type});
+      analyzer.declare_variable(
+          term.marker_index,
+          {table.keyspace, table.name, term.text.empty() ? receiver.name : term.text, receiver.type});
       return {receiver.type, Expression::Variable{term.marker_index}};
     case TermKind::function_call: {
       const auto analyze_argument = [&](const ast::Term& argument, const Receiver& parameter) {
@@ -157,8 +161,8 @@ Expression analyze_value(Analyzer& analyzer, const TableSchema& table, const ast
     case TermKind::set:
     case TermKind::map:
     case TermKind::tuple:
-      throw_unsupported(fmt::format("collection and tuple literals (for {} of type {})", receiver.name,
-                                    receiver.type));
+      throw_unsupported(
+          fmt::format("collection and tuple literals (for {} of type {})", receiver.name, receiver.type));
     default:
       return analyze_literal(term, receiver);
   }

@@ -113,7 +113,8 @@ void ModificationPlan::check_restrictions() const {
   }
   for (const Restriction& filter : restrictions_.filters) {
     if (filter.column->kind != ColumnKind::clustering) {
-      throw_invalid("Column {} cannot be restricted, because it is not in the PRIMARY KEY", filter.column->name);
+      throw_invalid("Column {} cannot be restricted, because it is not in the PRIMARY KEY",
+                    filter.column->name);
     }
   }
   const bool restricts_rows = restrictions_.restricts_clustering_key() || !restrictions_.filters.empty();
@@ -124,8 +125,9 @@ void ModificationPlan::check_restrictions() const {
     throw_invalid("Clustering columns cannot be restricted by a statement that modifies only static columns");
   }
   if (!has_full_clustering_key() && (!deletes_rows() || !restrictions_.filters.empty())) {
-    throw_invalid("Clustering column {} needs a value, or a restriction by = or IN",
-                  get_table().get_columns(ColumnKind::clustering)[restrictions_.clustering_prefix.size()].name);
+    throw_invalid(
+        "Clustering column {} needs a value, or a restriction by = or IN",
+        get_table().get_columns(ColumnKind::clustering)[restrictions_.clustering_prefix.size()].name);
   }
 }
 
@@ -213,7 +215,8 @@ Partition ModificationPlan::build_deletion(const EvaluationContext& context, Tom
 
 Partition ModificationPlan::build_update(const EvaluationContext& context, Timestamp timestamp,
                                          WriteSet& writes) const {
-  const std::chrono::seconds ttl = attributes_.evaluate_ttl(context).value_or(get_table().options.default_ttl);
+  const std::chrono::seconds ttl =
+      attributes_.evaluate_ttl(context).value_or(get_table().options.default_ttl);
   const Liveness liveness{timestamp, static_cast<std::uint32_t>(ttl.count()),
                           ttl > 0s ? context.now + ttl : WallSeconds()};
   Partition partition{.static_cells = build_cells(static_assignments_, context, liveness, writes)};

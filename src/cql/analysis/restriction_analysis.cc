@@ -25,7 +25,8 @@ Restriction analyze_target(const TableSchema& table, const ast::Relation& relati
   if (relation.left.kind == TermKind::tuple) {
     throw_unsupported("multi-column relations");
   }
-  Restriction restriction{.target = analyze_selector(table, relation.left), .comparison = relation.comparison};
+  Restriction restriction{.target = analyze_selector(table, relation.left),
+                          .comparison = relation.comparison};
   if (relation.left.kind == TermKind::column) {
     restriction.column = &resolve_column(table, relation.left.text);
   } else if (relation.left.text != "token") {
@@ -65,7 +66,8 @@ Restriction analyze_relation(Analyzer& analyzer, const TableSchema& table, const
 // One column has either one = or IN, or at most one lower and one upper bound.
 void add_restriction(std::vector<Restriction>& group, Restriction restriction) {
   for (const Restriction& other : group) {
-    if (!other.is_slice() || !restriction.is_slice() || other.is_lower_bound() == restriction.is_lower_bound()) {
+    if (!other.is_slice() || !restriction.is_slice() ||
+        other.is_lower_bound() == restriction.is_lower_bound()) {
       throw_invalid("{} has conflicting restrictions: use one = or IN, or one bound in each direction",
                     restriction.column != nullptr ? "Column " + restriction.column->name : "token()");
     }

@@ -21,7 +21,8 @@ class ExpansionBudget {
   void consume_bytes(std::size_t byte_count) {
     used_bytes_ += byte_count;
     if (used_bytes_ > max_expanded_request_bytes) {
-      throw_invalid("The WHERE clause expands to more than the limit of {} bytes", max_expanded_request_bytes);
+      throw_invalid("The WHERE clause expands to more than the limit of {} bytes",
+                    max_expanded_request_bytes);
     }
   }
 
@@ -224,7 +225,8 @@ bool RowFilter::matches_row(const EvaluationContext& context) const {
     const auto& [filter, operand_keys] = entry;
     const ValueView value = evaluate_expression(filter.target, context, buffer);
     return value.is_present() &&
-           satisfies_comparison(filter.comparison, get_sort_key(filter.target.type, value.bytes), operand_keys);
+           satisfies_comparison(filter.comparison, get_sort_key(filter.target.type, value.bytes),
+                                operand_keys);
   });
 }
 

@@ -48,7 +48,8 @@ using KeyList = boost::container::small_vector<T, 1>;
 [[nodiscard]] KeyList<PartitionKey> compute_partition_keys(const Restrictions& restrictions,
                                                            const EvaluationContext& context);
 // The keys of clustering_prefix, ascending and unique.
-[[nodiscard]] KeyList<Bytes> compute_clustering_keys(const TableSchema& table, const Restrictions& restrictions,
+[[nodiscard]] KeyList<Bytes> compute_clustering_keys(const TableSchema& table,
+                                                     const Restrictions& restrictions,
                                                      const EvaluationContext& context);
 // Ascending, disjoint and non-empty ranges.
 [[nodiscard]] std::vector<ClusteringRange> compute_clustering_ranges(const TableSchema& table,

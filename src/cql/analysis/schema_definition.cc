@@ -14,7 +14,9 @@ constexpr std::size_t max_keyspace_name_bytes = 48;
 constexpr std::size_t max_table_name_bytes = 222;
 
 void check_object_name(std::string_view object, const std::string& name, std::size_t max_bytes) {
-  const auto is_allowed = [](unsigned char character) { return std::isalnum(character) != 0 || character == '_'; };
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_';
+  };
   if (name.size() > max_bytes || !std::ranges::all_of(name, is_allowed)) {
     throw_invalid("The {} name \"{}\" must have at most {} letters, digits and underscores", object, name,
                   max_bytes);
@@ -86,7 +88,8 @@ DataType resolve_type(const ast::TypeName& type_name) {
 
 std::map<std::string, Column> build_columns(const ast::CreateTable& statement) {
   if (statement.columns.size() > max_column_count) {
-    throw_invalid("The table has {} columns, but the limit is {}", statement.columns.size(), max_column_count);
+    throw_invalid("The table has {} columns, but the limit is {}", statement.columns.size(),
+                  max_column_count);
   }
   std::map<std::string, Column> columns;
   for (const auto& [name, type, is_static] : statement.columns) {

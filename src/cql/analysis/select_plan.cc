@@ -39,12 +39,14 @@ void analyze_selectors(SelectPlan& plan, std::span<const ast::Selector> selector
 
 void check_filtering_unnecessary(const Restrictions& restrictions) {
   if (!restrictions.filters.empty()) {
-    throw_invalid("The restriction on column {} filters rows after reading them; add ALLOW FILTERING to run it",
-                  restrictions.filters.front().column->name);
+    throw_invalid(
+        "The restriction on column {} filters rows after reading them; add ALLOW FILTERING to run it",
+        restrictions.filters.front().column->name);
   }
   if (restrictions.partition_key.empty() && restrictions.restricts_clustering_key()) {
-    throw_invalid("Restricting clustering columns without the partition key reads every partition; add ALLOW "
-                  "FILTERING to run it");
+    throw_invalid(
+        "Restricting clustering columns without the partition key reads every partition; add ALLOW "
+        "FILTERING to run it");
   }
 }
 
@@ -65,7 +67,8 @@ bool analyze_orderings(const SelectPlan& plan, std::span<const ast::Ordering> or
       ++position;
     }
     if (position == columns.size() || &columns[position++] != &column) {
-      throw_invalid("ORDER BY must list clustering columns in their declared order, but lists {}", column.name);
+      throw_invalid("ORDER BY must list clustering columns in their declared order, but lists {}",
+                    column.name);
     }
     if (is_reversed == (ordering.is_descending == column.is_descending)) {
       throw_invalid("ORDER BY must keep or reverse the clustering order of all its columns");
@@ -92,8 +95,8 @@ SelectPlan analyze_select(Analyzer& analyzer, const ast::Select& statement) {
   if (!statement.orderings.empty()) {
     plan.is_reversed = analyze_orderings(plan, statement.orderings);
     plan.sorts_across_partitions =
-        !plan.is_aggregate && std::ranges::contains(plan.restrictions.partition_key, ast::Operator::in,
-                                                    &Restriction::comparison);
+        !plan.is_aggregate &&
+        std::ranges::contains(plan.restrictions.partition_key, ast::Operator::in, &Restriction::comparison);
   }
   plan.returns_static_only_rows =
       !plan.restrictions.restricts_clustering_key() &&

@@ -47,13 +47,29 @@ constexpr auto size_tiered_classes =
                                      "UnifiedCompactionStrategy", "IncrementalCompactionStrategy"});
 
 // The compaction options of Cassandra's strategies that have no effect.
-constexpr auto stored_compaction_options = std::to_array<std::string_view>(
-    {"base_shard_count", "bucket_high", "bucket_low", "expired_sstable_check_frequency_seconds", "fanout_size",
-     "log_all", "max_sstables_to_compact", "max_threshold", "min_sstable_size", "min_threshold",
-     "only_purge_repaired_tombstones", "provide_overlapping_tombstones", "scaling_parameters",
-     "single_sstable_uplevel", "sstable_growth", "sstable_size_in_mb", "target_sstable_size",
-     "timestamp_resolution", "tombstone_compaction_interval", "tombstone_threshold",
-     "unchecked_tombstone_compaction", "unsafe_aggressive_sstable_expiration"});
+constexpr auto stored_compaction_options =
+    std::to_array<std::string_view>({"base_shard_count",
+                                     "bucket_high",
+                                     "bucket_low",
+                                     "expired_sstable_check_frequency_seconds",
+                                     "fanout_size",
+                                     "log_all",
+                                     "max_sstables_to_compact",
+                                     "max_threshold",
+                                     "min_sstable_size",
+                                     "min_threshold",
+                                     "only_purge_repaired_tombstones",
+                                     "provide_overlapping_tombstones",
+                                     "scaling_parameters",
+                                     "single_sstable_uplevel",
+                                     "sstable_growth",
+                                     "sstable_size_in_mb",
+                                     "target_sstable_size",
+                                     "timestamp_resolution",
+                                     "tombstone_compaction_interval",
+                                     "tombstone_threshold",
+                                     "unchecked_tombstone_compaction",
+                                     "unsafe_aggressive_sstable_expiration"});
 
 const std::string& get_property_text(const std::string& name, const ast::PropertyValue& value) {
   if (!std::holds_alternative<std::string>(value)) {
@@ -67,8 +83,8 @@ T parse_number_property(const std::string& name, const ast::PropertyValue& value
   const std::string& text = get_property_text(name, value);
   const std::optional<T> number = parse_number<T>(text);
   if (!number || !(*number >= minimum && *number <= maximum)) {
-    throw_error(CqlErrorCode::configuration, "Option '{}' is '{}', but must be {} between {} and {}", name, text,
-                std::integral<T> ? "an integer" : "a number", minimum, maximum);
+    throw_error(CqlErrorCode::configuration, "Option '{}' is '{}', but must be {} between {} and {}", name,
+                text, std::integral<T> ? "an integer" : "a number", minimum, maximum);
   }
   return *number;
 }
@@ -103,7 +119,8 @@ void apply_compaction(TableOptions& options, ast::PropertyMap entries) {
         throw_unsupported("disabling compaction");
       }
     } else if (!std::ranges::contains(stored_compaction_options, name)) {
-      throw_error(CqlErrorCode::configuration, "Unknown option '{}' of compaction class {}", name, class_name);
+      throw_error(CqlErrorCode::configuration, "Unknown option '{}' of compaction class {}", name,
+                  class_name);
     }
   }
   options.compaction = {is_time_window ? CompactionStrategy::time_window : CompactionStrategy::size_tiered,
@@ -204,10 +221,10 @@ void apply_table_options(TableOptions& options, const ast::Properties& propertie
 
 std::map<std::string, Bytes> serialize_table_options(const TableOptions& options) {
   ast::PropertyMap compaction = find_stored_entries(options, "compaction");
-  compaction.emplace("class", fmt::format("{}{}CompactionStrategy", compaction_package,
-                                          options.compaction.strategy == CompactionStrategy::time_window
-                                              ? "TimeWindow"
-                                              : "SizeTiered"));
+  compaction.emplace(
+      "class", fmt::format("{}{}CompactionStrategy", compaction_package,
+                           options.compaction.strategy == CompactionStrategy::time_window ? "TimeWindow"
+                                                                                          : "SizeTiered"));
   std::map<std::string, Bytes> values{
       {"comment", options.comment},
       {"compaction", serialize_text_map(compaction)},
@@ -228,9 +245,9 @@ std::string format_table_option_columns() {
       "comment text, compaction frozen<map<text, text>>, consistency_floor text, default_time_to_live int, "
       "extensions frozen<map<text, blob>>, gc_grace_seconds int, tablets frozen<map<text, text>>";
   for (const StoredOption& option : stored_options) {
-    definitions += fmt::format(", {} {}", option.name,
-                               option.kind == TypeKind::map ? "frozen<map<text, text>>"
-                                                            : format_as(DataType{option.kind}));
+    definitions += fmt::format(
+        ", {} {}", option.name,
+        option.kind == TypeKind::map ? "frozen<map<text, text>>" : format_as(DataType{option.kind}));
   }
   return definitions;
 }

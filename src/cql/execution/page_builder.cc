@@ -29,7 +29,8 @@ bool ends_within(const std::optional<ReadPosition>& position, const Partition& p
 
 }  // namespace
 
-PageBuilder::PageBuilder(const SelectPlan& plan, const EvaluationContext& context, const QueryOptions& options)
+PageBuilder::PageBuilder(const SelectPlan& plan, const EvaluationContext& context,
+                         const QueryOptions& options)
     : plan_(plan),
       context_(context),
       cursor_(plan, context),
@@ -37,8 +38,9 @@ PageBuilder::PageBuilder(const SelectPlan& plan, const EvaluationContext& contex
       page_size_(plan.is_aggregate ? std::nullopt : options.page_size),
       row_limit_(evaluate_row_limit(plan, context)) {
   if (plan.sorts_across_partitions && page_size_) {
-    throw_invalid("A statement with both ORDER BY and IN on the partition key cannot be paged; disable paging "
-                  "for it, or sort on the client");
+    throw_invalid(
+        "A statement with both ORDER BY and IN on the partition key cannot be paged; disable paging "
+        "for it, or sort on the client");
   }
   if (options.paging_state) {
     restore_state(*options.paging_state);
@@ -159,7 +161,8 @@ void PageBuilder::write_row(const EvaluationContext& context, Bytes& output) {
     const ValueView value = evaluate_expression(selector.expression, context, buffer);
     result_bytes_ += sizeof(std::int32_t) + value.bytes.size();
     if (result_bytes_ > max_result_bytes) {
-      throw_invalid("The result exceeds the limit of {} bytes for one response; use paging", max_result_bytes);
+      throw_invalid("The result exceeds the limit of {} bytes for one response; use paging",
+                    max_result_bytes);
     }
     write_value(writer, value);
   }
@@ -195,7 +198,8 @@ Page PageBuilder::finish_page() {
   } else if (cursor_.get_command_count() > 0 && !has_reached_limit()) {
     const ReadPosition position = cursor_.get_position();
     page_.paging_state = encode_paging_state({plan_.table->schema.id, plan_.is_reversed, position,
-                                              key_with_rows_ && key_with_rows_ == position.partition_key, earlier_row_count_ + page_.row_count});
+                                              key_with_rows_ && key_with_rows_ == position.partition_key,
+                                              earlier_row_count_ + page_.row_count});
   }
   return std::move(page_);
 }

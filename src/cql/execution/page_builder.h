@@ -50,7 +50,7 @@ class PageBuilder {
 
   Page page_;
   std::size_t result_bytes_ = 0;
-  std::optional<Bytes> key_with_rows_;  // The last partition that had a live row.
+  std::optional<Bytes> key_with_rows_;   // The last partition that had a live row.
   std::uint64_t command_row_count_ = 0;  // Matching rows of the current command.
   std::uint64_t matching_row_count_ = 0;
   Bytes first_row_;  // For an aggregate.

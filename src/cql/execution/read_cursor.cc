@@ -7,9 +7,10 @@
 namespace tabletdb::cql {
 
 ReadCursor::ReadCursor(const SelectPlan& plan, const EvaluationContext& context)
-    : template_{.table = plan.table->schema.id,
-                .clustering_ranges = compute_clustering_ranges(plan.table->schema, plan.restrictions, context),
-                .is_reversed = plan.is_reversed} {
+    : template_{
+          .table = plan.table->schema.id,
+          .clustering_ranges = compute_clustering_ranges(plan.table->schema, plan.restrictions, context),
+          .is_reversed = plan.is_reversed} {
   const TokenRange tokens = compute_token_range(plan.restrictions, context);
   template_.first_token = tokens.first;
   template_.last_token = tokens.last;

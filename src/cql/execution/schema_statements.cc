@@ -129,8 +129,9 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Alter
     const std::uint32_t initial_count = options.initial_tablet_count;
     apply_table_options(options, properties);
     if (options.initial_tablet_count != initial_count) {
-      return make_error(ErrorCode::invalid_argument, "The tablets option initial_count cannot change from {} to {}",
-                        initial_count, options.initial_tablet_count);
+      return make_error(ErrorCode::invalid_argument,
+                        "The tablets option initial_count cannot change from {} to {}", initial_count,
+                        options.initial_tablet_count);
     }
     return {};
   };

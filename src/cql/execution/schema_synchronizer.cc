@@ -28,10 +28,11 @@ Result<> check_drop_confirmed(const topology::Topology& previous, const TableSch
       return !confirmed_shards.contains({replica.node, replica.shard});
     });
     if (unconfirmed_count > tablet->replicas.size() / 2) {
-      return make_error(ErrorCode::timeout,
-                        "table {}.{} is dropped, but {} of the {} replicas of its tablet {} have not confirmed "
-                        "that they refuse writes",
-                        table.keyspace, table.name, unconfirmed_count, tablet->replicas.size(), tablet->range);
+      return make_error(
+          ErrorCode::timeout,
+          "table {}.{} is dropped, but {} of the {} replicas of its tablet {} have not confirmed "
+          "that they refuse writes",
+          table.keyspace, table.name, unconfirmed_count, tablet->replicas.size(), tablet->range);
     }
   }
   return {};
@@ -42,9 +43,10 @@ Result<> check_drop_confirmed(const topology::Topology& previous, const TableSch
 std::shared_ptr<SchemaSynchronizer> SchemaSynchronizer::create(Runtime& runtime, topology::Catalog& catalog,
                                                                rpc::RpcService& rpc) {
   auto synchronizer = std::make_shared<SchemaSynchronizer>(runtime, catalog, rpc);
-  rpc.register_handler<AwaitSchemaRequest>([synchronizer](AwaitSchemaRequest request, const rpc::CallContext&) {
-    return synchronizer->await_schema(std::move(request.schema_version));
-  });
+  rpc.register_handler<AwaitSchemaRequest>(
+      [synchronizer](AwaitSchemaRequest request, const rpc::CallContext&) {
+        return synchronizer->await_schema(std::move(request.schema_version));
+      });
   return synchronizer;
 }
 
@@ -116,7 +118,8 @@ Task<Result<>> SchemaSynchronizer::publish_change(std::shared_ptr<const topology
         co_return {};
       }));
   for (const auto& [id, table] : previous->get_tables()) {
-    if (const auto newest = current->find_table(id); newest && newest->state == topology::TableState::dropped) {
+    if (const auto newest = current->find_table(id);
+        newest && newest->state == topology::TableState::dropped) {
       CO_RETURN_IF_ERROR(check_drop_confirmed(*previous, table->schema, confirmed_shards));
     }
   }

@@ -29,25 +29,29 @@ class SelectStatement final : public Statement {
       co_return make_cql_error(CqlErrorCode::invalid, "The consistency level ANY applies only to writes");
     }
     std::optional<PageBuilder> builder;
-    CO_ASSIGN_OR_RETURN(const Duration timeout, catch_cql_error([&] {
-      builder.emplace(plan_, context.evaluation, context.options);
-      return plan_.attributes.evaluate_timeout(context.evaluation).value_or(default_request_timeout);
-    }));
+    CO_ASSIGN_OR_RETURN(
+        const Duration timeout, catch_cql_error([&] {
+          builder.emplace(plan_, context.evaluation, context.options);
+          return plan_.attributes.evaluate_timeout(context.evaluation).value_or(default_request_timeout);
+        }));
     const Clock& clock = context.services.runtime.executor;
     const TimePoint start_time = clock.get_time();
     while (!builder->is_complete()) {
       CO_RETURN_IF_ERROR(co_await read_round(context, *builder, clock.get_deadline(timeout)));
       const Duration elapsed = clock.get_time() - start_time;
       if (builder->is_complete() ||
-          (builder->can_end_early() && elapsed >= (builder->has_rows() ? page_time_limit : empty_page_time_limit))) {
+          (builder->can_end_early() &&
+           elapsed >= (builder->has_rows() ? page_time_limit : empty_page_time_limit))) {
         break;
       }
       if (elapsed >= page_time_limit && context.stop.stop_requested()) {
-        co_return make_cql_error(CqlErrorCode::overloaded, "The scan ended because the connection is closing");
+        co_return make_cql_error(CqlErrorCode::overloaded,
+                                 "The scan ended because the connection is closing");
       }
       co_await maybe_yield();
     }
-    co_return encode_rows_result(plan_.result_columns, builder->finish_page(), context.options.skips_metadata);
+    co_return encode_rows_result(plan_.result_columns, builder->finish_page(),
+                                 context.options.skips_metadata);
   }
 
  private:
@@ -57,7 +61,8 @@ class SelectStatement final : public Statement {
         [this](ColumnId column) { return may_select_column(plan_, column); });
   }
 
-  Task<CqlResult<>> read_round(const ExecutionContext& context, PageBuilder& builder, TimePoint deadline) const {
+  Task<CqlResult<>> read_round(const ExecutionContext& context, PageBuilder& builder,
+                               TimePoint deadline) const {
     const ShardServices& services = context.services;
     const KeyList<ReadCommand> commands = builder.plan_reads();
     std::vector<Task<ReadOutcome>> reads;
@@ -77,7 +82,8 @@ class SelectStatement final : public Statement {
       if (!outcome) {
         co_return std::unexpected(map_read_error(outcome.error()));
       }
-      CO_ASSIGN_OR_RETURN(const bool needs_next, catch_cql_error([&] { return builder.add_result(*outcome, now); }));
+      CO_ASSIGN_OR_RETURN(const bool needs_next,
+                          catch_cql_error([&] { return builder.add_result(*outcome, now); }));
       if (!needs_next) {
         break;
       }

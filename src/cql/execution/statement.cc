@@ -19,7 +19,8 @@ CqlResult<> order_named_values(const StatementMetadata& metadata, BoundValues& b
   for (const ColumnSpecification& variable : metadata.variables) {
     const auto entry = named_values.find(variable.name);
     if (entry == named_values.end()) {
-      return make_cql_error(CqlErrorCode::invalid, "No value is named for the bind variable {}", variable.name);
+      return make_cql_error(CqlErrorCode::invalid, "No value is named for the bind variable {}",
+                            variable.name);
     }
     ordered.values.push_back(entry->second);
   }
@@ -43,16 +44,18 @@ CqlResult<> bind_values(const StatementMetadata& metadata, BoundValues& bound) {
     RETURN_IF_ERROR(order_named_values(metadata, bound));
   }
   if (bound.values.size() != metadata.variables.size()) {
-    return make_cql_error(CqlErrorCode::invalid, "The statement has {} bind variables, but {} values are bound",
+    return make_cql_error(CqlErrorCode::invalid,
+                          "The statement has {} bind variables, but {} values are bound",
                           metadata.variables.size(), bound.values.size());
   }
   std::size_t total_bytes = 0;  // One named value can be bound to many variables.
   for (const auto& [variable, value] : std::views::zip(metadata.variables, bound.values)) {
     total_bytes += value.bytes.size();
     if (value.bytes.size() > max_value_bytes || total_bytes > max_expanded_request_bytes) {
-      return make_cql_error(CqlErrorCode::invalid,
-                            "The value of {} has {} bytes, but the limit is {}, and {} for all values together",
-                            variable.name, value.bytes.size(), max_value_bytes, max_expanded_request_bytes);
+      return make_cql_error(
+          CqlErrorCode::invalid,
+          "The value of {} has {} bytes, but the limit is {}, and {} for all values together", variable.name,
+          value.bytes.size(), max_value_bytes, max_expanded_request_bytes);
     }
     if (value.is_present()) {
       if (const Result<> validity = validate_value(variable.type, value.bytes); !validity) {

@@ -15,7 +15,8 @@ Task<coordinator::RequestResult<>> write_concurrently(coordinator::Coordinator& 
   bool may_have_written = false;
   const Result<> outcome = co_await for_each_concurrently(
       mutations, max_write_concurrency, [&](const Mutation& mutation) -> Task<Result<>> {
-        const auto result = co_await coordinator.write(*mutation.table, mutation.partition, consistency, deadline);
+        const auto result =
+            co_await coordinator.write(*mutation.table, mutation.partition, consistency, deadline);
         may_have_written = may_have_written || result || !is_rejection(result.error());
         if (result) {
           co_return {};
@@ -44,7 +45,8 @@ class ModificationStatement final : public Statement {
     WriteSet writes;
     CO_RETURN_IF_ERROR(catch_cql_error(
         [&] { plan_.add_mutations(context.evaluation, *context.options.default_timestamp, writes); }));
-    co_return co_await execute_writes(context.services, writes, context.options.consistency, WriteType::simple);
+    co_return co_await execute_writes(context.services, writes, context.options.consistency,
+                                      WriteType::simple);
   }
 
   [[nodiscard]] const ModificationPlan* find_modification() const override { return &plan_; }
@@ -109,15 +111,17 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, WriteSet
   }
   const std::span<const Mutation> mutations = writes.get_mutations();
   if (type == WriteType::batch && mutations.size() > 1) {
-    co_return make_cql_error(CqlErrorCode::invalid,
-                             "Unsupported feature: logged batches that span partitions or tables (this one has "
-                             "{} partitions); use an UNLOGGED batch, which is atomic for each partition",
-                             mutations.size());
+    co_return make_cql_error(
+        CqlErrorCode::invalid,
+        "Unsupported feature: logged batches that span partitions or tables (this one has "
+        "{} partitions); use an UNLOGGED batch, which is atomic for each partition",
+        mutations.size());
   }
   const TimePoint deadline = services.runtime.executor.get_deadline(writes.get_timeout());
-  auto write = mutations.size() == 1
-                   ? services.coordinator.write(*mutations[0].table, mutations[0].partition, consistency, deadline)
-                   : write_concurrently(services.coordinator, mutations, consistency, deadline);
+  auto write =
+      mutations.size() == 1
+          ? services.coordinator.write(*mutations[0].table, mutations[0].partition, consistency, deadline)
+          : write_concurrently(services.coordinator, mutations, consistency, deadline);
   if (const coordinator::RequestResult<> result = co_await write; !result) {
     co_return std::unexpected(
         map_write_error(result.error(), mutations.size() > 1 ? WriteType::unlogged_batch : type));

@@ -37,8 +37,8 @@ std::optional<TermKind> find_literal_kind(const ParserCursor& cursor) {
 // The lexer includes the sign in a literal that starts with a digit; these are the others.
 Term parse_negated_literal(ParserCursor& cursor) {
   if (cursor.is_at_any({"nan", "infinity"})) {
-    return {TermKind::floating_point, cursor.is_at("nan") ? cursor.take_lexeme().text
-                                                          : "-" + cursor.take_lexeme().text};
+    return {TermKind::floating_point,
+            cursor.is_at("nan") ? cursor.take_lexeme().text : "-" + cursor.take_lexeme().text};
   }
   if (cursor.get_current().text.starts_with('p') || cursor.get_current().kind == LexemeKind::duration) {
     return {TermKind::duration, "-" + cursor.take_lexeme().text};

@@ -29,7 +29,8 @@ CqlResult<> validate_frame_header(const FrameHeader& header) {
                           version, protocol_version);
   }
   if ((header.version & response_bit) != 0) {
-    return make_cql_error(CqlErrorCode::protocol, "Expected a request, but the frame is marked as a response");
+    return make_cql_error(CqlErrorCode::protocol,
+                          "Expected a request, but the frame is marked as a response");
   }
   if (header.body_bytes < 0) {
     return make_cql_error(CqlErrorCode::protocol, "The frame length {} is negative", header.body_bytes);

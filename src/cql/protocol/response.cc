@@ -16,7 +16,9 @@ constexpr std::int32_t no_metadata_flag = 0x04;
 
 constexpr std::size_t max_message_bytes = 2048;
 
-Response begin_result(ResultKind kind) { return {Opcode::result, serialize_integer(std::to_underlying(kind))}; }
+Response begin_result(ResultKind kind) {
+  return {Opcode::result, serialize_integer(std::to_underlying(kind))};
+}
 
 Response begin_event(EventType type) {
   Response response{Opcode::event};

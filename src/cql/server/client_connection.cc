@@ -30,7 +30,8 @@ Task<> ClientConnection::run(std::stop_token stop) {
   co_await input_ended_.wait_until([this] { return has_input_ended_; }, stop);
   co_await request_tasks_.close();
   co_await writer_.get_progress_condition().wait_until(
-      [this] { return writer_.is_empty(); }, {}, shard_.services.runtime.executor.get_deadline(final_write_timeout));
+      [this] { return writer_.is_empty(); }, {},
+      shard_.services.runtime.executor.get_deadline(final_write_timeout));
   socket_->shut_down();
   co_await socket_tasks_.close();
 }
@@ -86,8 +87,9 @@ Task<Result<>> ClientConnection::fill_buffer() {
 Task<Result<>> ClientConnection::read_large_frame(FrameHeader header) {
   const std::size_t body_bytes = header.body_bytes;
   unread_.remove_prefix(frame_header_bytes);
-  CO_ASSIGN_OR_RETURN(auto permit, co_await wait_for_capacity(shard_.large_frame_bytes,
-                                                              body_bytes > max_frame_body_bytes ? 0 : body_bytes));
+  CO_ASSIGN_OR_RETURN(auto permit,
+                      co_await wait_for_capacity(shard_.large_frame_bytes,
+                                                 body_bytes > max_frame_body_bytes ? 0 : body_bytes));
   if (body_bytes > max_frame_body_bytes) {
     const auto error = make_cql_error(CqlErrorCode::invalid, "The frame has {} bytes, but the limit is {}",
                                       body_bytes, max_frame_body_bytes);
@@ -103,7 +105,8 @@ Task<Result<>> ClientConnection::read_large_frame(FrameHeader header) {
 
 Task<Result<>> ClientConnection::read_body(std::size_t byte_count, Bytes* output) {
   Executor& executor = shard_.services.runtime.executor;
-  const ScopedTimer timer(executor, executor.get_deadline(large_frame_timeout), [this] { socket_->shut_down(); });
+  const ScopedTimer timer(executor, executor.get_deadline(large_frame_timeout),
+                          [this] { socket_->shut_down(); });
   while (byte_count > 0) {
     const BytesView piece = unread_.substr(0, byte_count);
     if (output != nullptr) {
@@ -119,7 +122,8 @@ Task<Result<>> ClientConnection::read_body(std::size_t byte_count, Bytes* output
 }
 
 // Every request ends with a response, so the writer's progress also signals that requests have ended.
-Task<Result<Semaphore::Permit>> ClientConnection::wait_for_capacity(Semaphore& budget, std::size_t body_bytes) {
+Task<Result<Semaphore::Permit>> ClientConnection::wait_for_capacity(Semaphore& budget,
+                                                                    std::size_t body_bytes) {
   const std::stop_token stop = socket_tasks_.get_stop_token();
   if (!has_capacity()) {
     shard_.services.runtime.sync_points.mark("cql.connection_backpressure");
@@ -134,7 +138,8 @@ bool ClientConnection::has_capacity() const {
 
 void ClientConnection::start_request(const FrameHeader& header, Bytes body, Semaphore::Permit memory_permit) {
   if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(memory_permit)))) {
-    writer_.send_response(header.stream, encode_error({CqlErrorCode::overloaded, "The node is shutting down"}));
+    writer_.send_response(header.stream,
+                          encode_error({CqlErrorCode::overloaded, "The node is shutting down"}));
   }
 }
 

@@ -19,7 +19,9 @@ struct PreparedSource {
   Bytes response_body;  // Has the metadata from which clients serialize values and read rows.
 
   // An estimate of the memory that the source and its analyzed statement take.
-  [[nodiscard]] std::size_t get_weight() const { return kibibyte + (16 * (text.size() + response_body.size())); }
+  [[nodiscard]] std::size_t get_weight() const {
+    return kibibyte + (16 * (text.size() + response_body.size()));
+  }
 };
 using PreparedSourcePointer = std::shared_ptr<const PreparedSource>;
 

@@ -18,7 +18,8 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore:
     if (const Result<> refreshed = co_await shard_.services.schema_synchronizer.refresh_schema(); refreshed) {
       response = co_await dispatch_request(*request);
     } else {
-      response.error().message += fmt::format(" (this node could not refresh its schema: {})", refreshed.error());
+      response.error().message +=
+          fmt::format(" (this node could not refresh its schema: {})", refreshed.error());
     }
   }
   if (!response) {
@@ -64,8 +65,8 @@ CqlResult<Response> RequestHandler::start_session(const StartupRequest& request)
   };
   const std::string_view version = get_option("CQL_VERSION");
   if (parse_number<int>(version.substr(0, version.find('.'))).value_or(0) < 3) {
-    return make_cql_error(CqlErrorCode::protocol, "STARTUP needs a CQL_VERSION of at least 3.0.0, but has '{}'",
-                          version);
+    return make_cql_error(CqlErrorCode::protocol,
+                          "STARTUP needs a CQL_VERSION of at least 3.0.0, but has '{}'", version);
   }
   if (const std::string_view compression = get_option("COMPRESSION"); !compression.empty()) {
     return make_cql_error(CqlErrorCode::protocol, "Unsupported compression algorithm '{}'", compression);
@@ -128,7 +129,8 @@ Task<CqlResult<Semaphore::Permit>> RequestHandler::admit_select() {
     const WaitStatus status = co_await writer_.get_progress_condition().wait_until(
         [this] { return !writer_.is_congested(); }, stop_, deadline);
     if (status != WaitStatus::ready) {
-      co_return make_cql_error(CqlErrorCode::overloaded, "The client has left more than {} response bytes unread",
+      co_return make_cql_error(CqlErrorCode::overloaded,
+                               "The client has left more than {} response bytes unread",
                                max_connection_output_bytes);
     }
   }

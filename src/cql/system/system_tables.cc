@@ -41,13 +41,14 @@ Row build_row(const TableSchema& table, SystemRow& values) {
 }
 
 bool selects_row(const ReadCommand& command, const PartitionKey& key, const Row& row) {
-  const auto range = std::ranges::upper_bound(command.clustering_ranges, row.clustering_key, {},
-                                              &ClusteringRange::end);
+  const auto range =
+      std::ranges::upper_bound(command.clustering_ranges, row.clustering_key, {}, &ClusteringRange::end);
   return key.token >= command.first_token && key.token <= command.last_token &&
          (!command.partition_key || *command.partition_key == key.bytes) &&
          range != command.clustering_ranges.end() && range->contains(row.clustering_key) &&
          (!command.resume_after ||
-          is_before(*command.resume_after, get_position_after_row(key, row.clustering_key, command.is_reversed),
+          is_before(*command.resume_after,
+                    get_position_after_row(key, row.clustering_key, command.is_reversed),
                     command.is_reversed));
 }
 
@@ -70,7 +71,8 @@ topology::TablePointer SystemTables::find_table(std::string_view keyspace, std::
 ReadResult SystemTables::read_table(const topology::Topology& topology, const TableSchema& table,
                                     const ReadCommand& command,
                                     const std::function<bool(ColumnId)>& is_needed) const {
-  const auto record = std::ranges::find(tables_, table.id, [](const auto& entry) { return entry->schema.id; });
+  const auto record =
+      std::ranges::find(tables_, table.id, [](const auto& entry) { return entry->schema.id; });
   const auto compute_rows = definitions_[record - tables_.begin()].compute_rows;
   if (compute_rows == nullptr) {
     return {};

@@ -104,7 +104,8 @@ std::vector<const TableSchema*> list_described_tables(const RowSource& source) {
       tables.push_back(&table->schema);
     }
   }
-  std::erase_if(tables, [&](const TableSchema* table) { return !describes_keyspace(source, table->keyspace); });
+  std::erase_if(tables,
+                [&](const TableSchema* table) { return !describes_keyspace(source, table->keyspace); });
   return tables;
 }
 
@@ -155,20 +156,23 @@ std::vector<SystemTableDefinition> list_system_table_definitions() {
       {"system.local",
        "key text PRIMARY KEY, bootstrapped text, broadcast_address inet, broadcast_port int, "
        "cluster_name text, cql_version text, listen_address inet, listen_port int, "
-       "native_protocol_version text, partitioner text, rpc_address inet, rpc_port int" + node_columns,
+       "native_protocol_version text, partitioner text, rpc_address inet, rpc_port int" +
+           node_columns,
        compute_node_rows},
       {"system.peers", "peer inet PRIMARY KEY, preferred_ip inet, rpc_address inet" + node_columns,
        compute_node_rows},
       {"system.peers_v2",
        "peer inet, peer_port int, native_address inet, native_port int, preferred_ip inet, "
-       "preferred_port int, PRIMARY KEY (peer, peer_port)" + node_columns,
+       "preferred_port int, PRIMARY KEY (peer, peer_port)" +
+           node_columns,
        compute_node_rows},
       {"system_schema.keyspaces",
        "keyspace_name text PRIMARY KEY, durable_writes boolean, replication frozen<map<text, text>>",
        compute_keyspace_rows},
       {"system_schema.tables",
        "keyspace_name text, table_name text, flags frozen<set<text>>, "
-       "PRIMARY KEY (keyspace_name, table_name)" + option_columns,
+       "PRIMARY KEY (keyspace_name, table_name)" +
+           option_columns,
        compute_table_rows},
       {"system_schema.columns", column_columns, compute_column_rows},
       {"system_schema.types",
@@ -176,7 +180,8 @@ std::vector<SystemTableDefinition> list_system_table_definitions() {
        "PRIMARY KEY (keyspace_name, type_name)"},
       {"system_schema.views",
        "keyspace_name text, view_name text, base_table_id uuid, base_table_name text, where_clause text, "
-       "include_all_columns boolean, PRIMARY KEY (keyspace_name, view_name)" + option_columns},
+       "include_all_columns boolean, PRIMARY KEY (keyspace_name, view_name)" +
+           option_columns},
       {"system_schema.indexes",
        "keyspace_name text, table_name text, index_name text, kind text, options frozen<map<text, text>>, "
        "PRIMARY KEY (keyspace_name, table_name, index_name)"},

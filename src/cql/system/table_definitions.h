@@ -20,8 +20,8 @@ struct RowSource {
 };
 
 struct SystemTableDefinition {
-  std::string name;     // With the keyspace.
-  std::string columns;  // As in CREATE TABLE.
+  std::string name;                                                    // With the keyspace.
+  std::string columns;                                                 // As in CREATE TABLE.
   std::vector<SystemRow> (*compute_rows)(const RowSource&) = nullptr;  // Null: the table is empty.
 };
 

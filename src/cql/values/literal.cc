@@ -132,7 +132,8 @@ std::optional<Bytes> serialize_unchecked(const ast::Term& literal, TypeKind kind
     case TermKind::boolean:
       return kind == TypeKind::boolean ? std::optional(serialize_boolean(text == "true")) : std::nullopt;
     case TermKind::uuid:
-      return kind == TypeKind::uuid || kind == TypeKind::timeuuid ? serialize_hexadecimal(text) : std::nullopt;
+      return kind == TypeKind::uuid || kind == TypeKind::timeuuid ? serialize_hexadecimal(text)
+                                                                  : std::nullopt;
     case TermKind::blob:
       return kind == TypeKind::blob ? serialize_hexadecimal(text.substr(2)) : std::nullopt;
     case TermKind::duration:

@@ -117,8 +117,9 @@ constexpr std::array<DurationUnit, 11> standard_units{{{"y", in_months, 12},
                                                        {"ns", in_nanoseconds, 1}}};
 constexpr std::array<DurationUnit, 4> iso_date_units{
     {{"y", in_months, 12}, {"m", in_months, 1}, {"w", in_days, 7}, {"d", in_days, 1}}};
-constexpr std::array<DurationUnit, 3> iso_time_units{
-    {{"h", in_nanoseconds, 3600 * second}, {"m", in_nanoseconds, 60 * second}, {"s", in_nanoseconds, second}}};
+constexpr std::array<DurationUnit, 3> iso_time_units{{{"h", in_nanoseconds, 3600 * second},
+                                                      {"m", in_nanoseconds, 60 * second},
+                                                      {"s", in_nanoseconds, second}}};
 
 // Reads "<number><unit>" pairs from the largest unit to the smallest. Returns false if there is none.
 bool read_quantities(TextScanner& scanner, std::span<const DurationUnit> units, DurationTotals& totals) {
