@@ -1,15 +1,27 @@
 // Counts who holds each SSTable of a shard, and deletes a file when its last holder lets go. Single shard.
 #pragma once
 
+#include <array>
+#include <list>
+#include <map>
 #include <memory>
+#include <set>
+#include <variant>
 #include <vector>
 
-#include "runtime/condition.h"
+#include "runtime/runtime.h"
+#include "runtime/semaphore.h"
+#include "storage/disk_budget.h"
 #include "storage/file_info.h"
+#include "storage/group_committer.h"
 
 namespace tabletdb::storage {
 
-enum class FileHolder : std::uint8_t { reader, compaction, stream, backup };
+class FileLedger;
+class Manifest;
+
+// Only a compaction group holds a file as `live_set`.
+enum class FileHolder : std::uint8_t { reader, compaction, stream, backup, live_set };
 
 // In the order of urgency for an upload.
 enum class FileState : std::uint8_t {
@@ -18,24 +30,47 @@ enum class FileState : std::uint8_t {
   live,
 };
 
+// The ledger's record of one file. Internal to storage.
+struct LedgerEntry {
+  FileLedger& ledger;
+  FileInfo info;
+  SpaceReservation reservation;  // The blocks of a file that is being written.
+  DiskBudget::Charge charge;
+  bool is_complete = false;  // Synced, and not known to be damaged.
+  bool is_being_replaced = false;
+  bool is_being_deleted = false;
+  FileState dropped_state = FileState::compacted;  // Applies while no live set holds the file.
+  std::array<std::uint32_t, 5> pin_counts{};       // Indexed by FileHolder.
+  std::shared_ptr<File> descriptor;
+  std::list<LedgerEntry*>::iterator descriptor_position;  // Valid if `descriptor` is set.
+
+  [[nodiscard]] bool is_held_by(FileHolder holder) const { return pin_counts[std::to_underlying(holder)] > 0; }
+};
+
 // Keeps a file on disk. Move-only.
 class FilePin {
  public:
-  [[nodiscard]] const FileInfo& get_info() const;
+  [[nodiscard]] const FileInfo& get_info() const { return entry_->info; }
   [[nodiscard]] std::string get_path() const;
   Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) const;
-};
 
-// An SSTable that is being received. Deleted if it is destroyed before a replica has attached it.
-class StagedFile {
- public:
-  ~StagedFile();
+  [[nodiscard]] FilePin clone(FileHolder holder) const { return {*entry_, holder}; }
+  [[nodiscard]] bool is_held_by(FileHolder holder) const { return entry_->is_held_by(holder); }
+  // Sets the state that the file has once it is in no live set.
+  void set_dropped_state(FileState state) const { entry_->dropped_state = state; }
 
-  [[nodiscard]] const FileInfo& get_info() const;
-  // One call at a time.
-  Task<Result<>> append(BytesView bytes);
-  // Verifies size and checksum (`corruption`), and syncs.
-  Task<Result<>> finish();
+ private:
+  friend FileLedger;
+  friend class FileOutput;
+
+  struct Release {
+    FileHolder holder;
+    void operator()(LedgerEntry* entry) const;
+  };
+
+  FilePin(LedgerEntry& entry, FileHolder holder);
+
+  std::unique_ptr<LedgerEntry, Release> entry_;
 };
 
 struct BackupPin {
@@ -63,11 +98,71 @@ class FileLedger {
   Task<Result<>> release_backup_pins(BackupId backup, std::vector<FileId> files);
   [[nodiscard]] std::vector<BackupPin> list_backup_pins() const;
   // Notified when a backup pin is added or the state of a pinned file changes.
-  [[nodiscard]] Condition& get_backup_pin_condition();
+  [[nodiscard]] Condition& get_backup_pin_condition() { return backup_pins_changed_; }
 
   // Returns nothing if the file is being deleted or is unknown.
   [[nodiscard]] std::optional<FilePin> try_pin(FileId file, FileHolder holder);
   [[nodiscard]] SpaceUsage get_space_usage() const;
+
+  // The rest is internal to storage.
+
+  FileLedger(Runtime& runtime, DiskBudget& budget, Manifest& manifest, std::string directory,
+             std::size_t max_descriptor_count);
+  ~FileLedger();
+
+  // Deletes the files that the manifest does not list, and returns a pin for each one that it does.
+  Task<Result<std::map<FileId, FilePin>>> open(bool has_manifest);
+  // Call once the live sets hold their files.
+  void enable_deletion() { is_deletion_enabled_ = true; }
+  // From this call on, releasing the last pin of a file leaves it on disk.
+  Task<> close();
+
+  // Returns a pin for a new random id. The file does not exist yet.
+  [[nodiscard]] FilePin allocate_file(FileHolder holder);
+  // Charges a file whose contents are durable, and makes it available to try_pin().
+  Task<Result<>> complete_file(const FilePin& file, FileInfo info);
+  // Returns nothing unless this shard has an intact copy of the file; reads it to find out.
+  Task<Result<std::optional<FilePin>>> find_intact_copy(FileInfo info);
+  // Renames `temporary`, whose contents are durable, to the file `info`, unless this shard has that already.
+  Task<Result<FilePin>> adopt_file(FilePin temporary, FileInfo info);
+  // Makes the names of all complete files durable. Concurrent calls share a sync.
+  Task<Result<>> sync_directory() { return directory_syncs_.commit(); }
+  // Waits until each deletion that has begun has succeeded, or has failed once.
+  Task<> wait_for_deletions();
+  [[nodiscard]] bool is_held_by_backup(FileId file) const;
+
+ private:
+  friend FilePin;
+
+  [[nodiscard]] std::string get_path(FileId file) const;
+  LedgerEntry& get_or_add_entry(const FileInfo& info);
+  Task<Result<>> remove_unlisted_files(bool has_manifest, const std::map<FileId, FilePin>& listed_files);
+  Task<Result<>> charge_file(LedgerEntry& entry);
+  void notify_if_held_by_backup(const LedgerEntry& entry);
+
+  Task<Result<Bytes>> read_file(LedgerEntry& entry, std::uint64_t offset, std::size_t size);
+  std::shared_ptr<File> take_descriptor(LedgerEntry& entry);
+
+  void release_pin(LedgerEntry& entry, FileHolder holder);
+  Task<> run_deletion(LedgerEntry& entry, std::uint64_t deletion_number);
+  Task<Result<>> delete_file(LedgerEntry& entry);
+
+  Runtime& runtime_;
+  DiskBudget& budget_;
+  Manifest& manifest_;
+  const std::string directory_;
+  const std::size_t max_descriptor_count_;
+  std::map<FileId, LedgerEntry> entries_;
+  std::list<LedgerEntry*> open_entries_;  // The least recently read is first.
+  Condition entries_changed_;             // Notified when a deletion or a replacement ends.
+  Condition backup_pins_changed_;
+  std::set<std::uint64_t> pending_deletions_;
+  std::uint64_t deletion_count_ = 0;
+  Semaphore deletion_slots_{16};
+  bool is_deletion_enabled_ = false;
+  TaskGroup deletions_;
+  GroupCommitter<std::monostate> directory_syncs_;
+  std::map<std::pair<BackupId, FileId>, FilePin> backup_pins_;  // The manifest has the same keys.
 };
 
 }  // namespace tabletdb::storage

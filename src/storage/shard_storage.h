@@ -17,11 +17,7 @@ struct StorageOptions {
   std::string directory;  // Of this shard.
   std::size_t shard_count = 1;
   std::uint64_t memory_bytes = 512 * mebibyte;  // For this shard's memtables and caches.
-};
-
-struct RemovalReport {
-  Duration drain_duration{};    // From the start of the close until all cancelled work had left the groups.
-  std::vector<FileInfo> files;  // The live set that was dropped.
+  std::size_t max_open_file_count = 256;  // The SSTable descriptors that stay open between reads.
 };
 
 // Counters are since the start of the process.
@@ -54,7 +50,7 @@ class ShardStorage {
   // Durably adds an empty replica, with compaction paused. Concurrent calls share one manifest sync.
   Task<Result<std::shared_ptr<TabletReplica>>> create_replica(ReplicaDescriptor descriptor);
   // The close order. Idempotent; needs no flush and no free space. On return the files that nothing else
-  // holds are unlinked and closed.
+  // holds are unlinked and closed. After an I/O error the removal goes on in the background.
   Task<Result<RemovalReport>> remove_replica(std::shared_ptr<TabletReplica> replica);
   // Durably replaces the replica by two that own its child groups, inherit its state and have
   // `record_version`. find_replica() returns the parent or a child at every step; a read of the parent that
@@ -63,9 +59,11 @@ class ShardStorage {
 
   // The first half of a write: validates `partition` (encode(Partition)), waits for log and memory space,
   // and returns when the record is durable. TabletReplica::apply() makes it visible. A write that is never
-  // applied can surface on replay. Fails with `disk_full` or `overloaded` before anything is logged.
+  // applied can surface on replay. Fails before anything is logged with `disk_full`, `overloaded`,
+  // `invalid_argument` (malformed or too large) or `closed` (no replica covers it).
   Task<Result<LoggedWrite>> log_write(IncarnationId incarnation, BytesView partition, SpaceClass space_class,
                                       TimePoint deadline);
+  [[nodiscard]] std::uint64_t get_max_write_bytes() const;
 
   // Reserves the space for an SSTable that is received by a move or a restore.
   Task<Result<std::unique_ptr<StagedFile>>> stage_file(FileInfo info);
@@ -77,6 +75,13 @@ class ShardStorage {
   [[nodiscard]] StorageStatistics get_statistics() const;
   // For this shard; 0 means unlimited. Flushes are never throttled.
   void set_compaction_rate(std::uint64_t bytes_per_second);
+
+ private:
+  explicit ShardStorage(std::unique_ptr<ShardContext> shard);
+
+  Task<Result<>> recover();
+
+  std::unique_ptr<ShardContext> shard_;
 };
 
 }  // namespace tabletdb::storage

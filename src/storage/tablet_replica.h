@@ -4,25 +4,40 @@
 #pragma once
 
 #include <memory>
+#include <ranges>
 #include <vector>
 
 #include "model/schema.h"
 #include "storage/file_ledger.h"
 #include "storage/partition_stream.h"
+#include "storage/replica_descriptor.h"
+#include "storage/staged_file.h"
 
 namespace tabletdb::storage {
 
-// Durable in the manifest.
-struct ReplicaDescriptor {
-  TableId table;
-  IncarnationId incarnation;
-  TabletRange range;
-  std::uint64_t record_version = 0;  // Of a tablet record that listed this incarnation with this range.
-  std::uint64_t fence = 0;
-};
+class CompactionGroup;
+class GroupHolder;
+struct GroupContents;
+struct PendingWrite;
 
 // A durable log record that has not been applied. Move-only; holds its log segment.
-class LoggedWrite {};
+class LoggedWrite {
+ public:
+  explicit LoggedWrite(std::unique_ptr<PendingWrite> write);
+  LoggedWrite(LoggedWrite&&) noexcept;
+  LoggedWrite& operator=(LoggedWrite&&) noexcept;
+  ~LoggedWrite();
+
+ private:
+  friend class TabletReplica;
+
+  std::unique_ptr<PendingWrite> write_;
+};
+
+struct RemovalReport {
+  Duration drain_duration{};    // From the start of the close until all cancelled work had left the groups.
+  std::vector<FileInfo> files;  // The live set that was dropped.
+};
 
 // All data of a replica at one instant. It does not delay the replica's removal.
 struct ReplicaSnapshot {
@@ -39,9 +54,9 @@ struct ReplicaActivity {
   std::uint64_t started_flush_count = 0;
 };
 
-class TabletReplica {
+class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
  public:
-  [[nodiscard]] const ReplicaDescriptor& get_descriptor() const;
+  [[nodiscard]] const ReplicaDescriptor& get_descriptor() const { return descriptor_; }
   [[nodiscard]] std::uint64_t get_live_bytes() const;  // Live files and memtables.
   [[nodiscard]] std::size_t get_file_count() const;
   [[nodiscard]] ReplicaActivity get_activity() const;
@@ -64,10 +79,12 @@ class TabletReplica {
   Task<Result<>> import_files(std::vector<std::unique_ptr<StagedFile>> files, std::stop_token stop);
 
   // The descriptor shows the new fence from the first step of the task. On success the fence is durable,
-  // and no write that was logged before and has not been applied by then can surface on replay.
+  // and no write that was logged before and has not been applied by then can surface on replay. That
+  // includes log_write() calls that have started. It waits briefly for them; then their apply() fails.
   Task<Result<>> raise_fence(std::uint64_t fence);
 
   // Durably adds the child groups; the split compaction then runs unless compaction is paused. Idempotent.
+  // The children take over the memtables, so the split does not wait for a flush.
   Task<Result<>> begin_split();
   [[nodiscard]] bool is_splitting() const;
   // The parent group is durably empty, and nothing can enter it again.
@@ -81,6 +98,63 @@ class TabletReplica {
   // Stays pending, across pauses and into the children of a split, until it has been done.
   void request_major_compaction();
   [[nodiscard]] bool is_major_compaction_pending() const;
+
+  // The rest is internal to storage.
+
+  // The replica is not open until create() or recover().
+  TabletReplica(ShardContext& shard, const ReplicaDescriptor& descriptor,
+                std::shared_ptr<CompactionGroup> group = nullptr);
+
+  Task<Result<>> create();
+  // Loads the groups from the manifest. `files` has a pin for each listed file.
+  void recover(const std::map<FileId, FilePin>& files);
+  Task<Result<>> finish_split(std::uint64_t record_version);
+  Task<Result<RemovalReport>> remove();
+  // Steps 1 and 2 of the close order. Idempotent.
+  void begin_close();
+  // Drops the memtables and the pins of the live set. REQUIRES: the groups are closed.
+  void release_contents();
+
+  [[nodiscard]] bool is_open() const { return state_ == State::open; }
+  [[nodiscard]] std::optional<GroupHolder> try_enter_write_group(Token token) const;
+
+ private:
+  enum class State : std::uint8_t { creating, open, leaving, removed, replaced };
+
+  [[nodiscard]] RangeKey get_key() const { return {descriptor_.incarnation, descriptor_.range}; }
+  [[nodiscard]] Result<> check_open() const;
+  // Keeps a removal, and the close of the shard, waiting.
+  [[nodiscard]] Result<Gate::Holder> begin_operation();
+  [[nodiscard]] GroupContents& get_main_group() const;
+  // The parent is first.
+  [[nodiscard]] auto get_groups() const {
+    return std::views::transform(groups_, [](const auto& group) -> auto& { return get_contents(*group); });
+  }
+  [[nodiscard]] static GroupContents& get_contents(CompactionGroup& group);
+  void schedule_compactions();
+
+  template <typename Predicate>
+  Task<Result<>> flush_groups(Predicate needs_flush, bool is_running_flush_enough, std::stop_token stop);
+  [[nodiscard]] Result<std::vector<FilePin>> pin_staged_files(
+      const std::vector<std::unique_ptr<StagedFile>>& files) const;
+  Task<Result<>> add_files(std::vector<FilePin> files, std::stop_token stop);
+
+  void add_child_groups();
+  void replace_by_children(std::uint64_t record_version);
+  Task<Duration> drain_groups();
+  Task<Result<>> commit_removal();
+  Task<> retry_removal();
+
+  ShardContext& shard_;
+  ReplicaDescriptor descriptor_;
+  State state_ = State::creating;
+  // The main group, followed by its two children while the replica splits. Empty once it is gone.
+  std::vector<std::shared_ptr<CompactionGroup>> groups_;
+  Gate operations_;
+  Semaphore descriptor_lock_{1};  // Orders the manifest edits that store the descriptor or add groups.
+  Semaphore removal_lock_{1};
+  bool is_removal_durable_ = false;
+  bool is_retrying_removal_ = false;
 };
 
 }  // namespace tabletdb::storage

@@ -1,0 +1,125 @@
+#include "storage/compaction/compaction_picker.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "storage/file_stream.h"
+#include "storage/timestamp_range.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+// A tier is a set of runs whose sizes are within this factor. journal/compaction.md has the measurements.
+constexpr std::uint64_t tier_size_ratio = 3;
+constexpr std::size_t min_tier_run_count = 6;
+constexpr std::size_t max_input_run_count = 32;
+// A past window is merged into one run once the other runs add up to this fraction of its largest.
+constexpr std::uint64_t past_window_divisor = 4;
+
+std::vector<Run> pick_tier(const std::vector<Run>& runs) {
+  for (auto begin = runs.begin(); begin != runs.end(); ++begin) {
+    const auto end =
+        std::ranges::upper_bound(begin, runs.end(), begin->size_bytes * tier_size_ratio, {}, &Run::size_bytes);
+    if (std::cmp_greater_equal(end - begin, min_tier_run_count)) {
+      return {begin, end};
+    }
+  }
+  return {};
+}
+
+std::map<std::int64_t, std::vector<Run>> group_by_window(const std::vector<Run>& runs,
+                                                         const CompactionOptions& options) {
+  std::map<std::int64_t, std::vector<Run>> windows;
+  for (const Run& run : runs) {
+    windows[get_time_window(run.max_timestamp, options)].push_back(run);
+  }
+  return windows;
+}
+
+}  // namespace
+
+std::vector<Run> group_into_runs(std::vector<FileInfo> files) {
+  std::ranges::sort(files, {}, get_run_order);
+  std::vector<Run> runs;
+  for (const FileInfo& file : files) {
+    if (runs.empty() || !continues_run(runs.back().files.back(), file)) {
+      runs.emplace_back();
+    }
+    Run& run = runs.back();
+    run.files.push_back(file);
+    run.size_bytes += round_up_to_blocks(file.size_bytes);
+    run.max_file_bytes = std::max(run.max_file_bytes, round_up_to_blocks(file.size_bytes));
+    run.max_timestamp = std::max(run.max_timestamp, file.max_timestamp);
+  }
+  std::ranges::stable_sort(runs, {}, &Run::size_bytes);
+  return runs;
+}
+
+std::vector<FileInfo> list_files(const std::vector<Run>& runs) {
+  return std::ranges::to<std::vector>(std::views::join(std::views::transform(runs, &Run::files)));
+}
+
+std::uint64_t sum_sizes(const std::vector<Run>& runs) {
+  return std::ranges::fold_left(std::views::transform(runs, &Run::size_bytes), std::uint64_t{0}, std::plus());
+}
+
+bool is_incremental(const std::vector<Run>& inputs, const StorageSizes& sizes) {
+  return sum_sizes(inputs) > 2 * sizes.fragment_bytes;
+}
+
+std::uint64_t estimate_working_bytes(const std::vector<Run>& inputs, const StorageSizes& sizes) {
+  if (!is_incremental(inputs, sizes)) {
+    return sum_sizes(inputs) + block_bytes;
+  }
+  // One output fragment, and one file of each run that has been copied but for its last row.
+  std::uint64_t working_bytes = sizes.fragment_bytes;
+  for (const Run& run : inputs) {
+    working_bytes += run.max_file_bytes;
+  }
+  return std::min(working_bytes, sum_sizes(inputs) + block_bytes);
+}
+
+std::vector<Run> limit_inputs(std::vector<Run> runs, const StorageSizes& sizes) {
+  runs.resize(std::min(runs.size(), max_input_run_count));
+  while (runs.size() > 2 && estimate_working_bytes(runs, sizes) > sizes.max_working_bytes) {
+    runs.pop_back();
+  }
+  return runs;
+}
+
+std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs, const CompactionOptions& options,
+                                     const StorageSizes& sizes) {
+  const auto windows = group_by_window(runs, options);
+  for (const auto& [window, window_runs] : std::views::reverse(windows)) {
+    const std::uint64_t largest_bytes = window_runs.back().size_bytes;
+    const bool is_past = window != windows.rbegin()->first;
+    if (is_past && (sum_sizes(window_runs) - largest_bytes) * past_window_divisor >= largest_bytes) {
+      return limit_inputs(window_runs, sizes);
+    }
+    if (std::vector<Run> tier = pick_tier(window_runs); !tier.empty()) {
+      return limit_inputs(std::move(tier), sizes);
+    }
+  }
+  return {};
+}
+
+MajorPass pick_major_pass(const std::vector<Run>& runs, const CompactionOptions& options,
+                          const StorageSizes& sizes) {
+  if (limit_inputs(runs, sizes).size() == runs.size()) {
+    return {runs};
+  }
+  // Merging runs of different windows would not reduce their number.
+  auto windows = group_by_window(runs, options);
+  std::erase_if(windows, [](const auto& window) { return window.second.size() < 2; });
+  if (windows.empty()) {
+    return {};
+  }
+  const std::vector<Run>& oldest_runs = windows.begin()->second;
+  std::vector<Run> inputs = limit_inputs(oldest_runs, sizes);
+  const bool is_last = windows.size() == 1 && inputs.size() == oldest_runs.size();
+  return {std::move(inputs), is_last};
+}
+
+}  // namespace tabletdb::storage

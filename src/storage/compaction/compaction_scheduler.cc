@@ -1,0 +1,275 @@
+#include "storage/compaction/compaction_scheduler.h"
+
+#include <ranges>
+
+#include "storage/backoff.h"
+#include "storage/compaction/purge_rules.h"
+#include "storage/file_stream.h"
+#include "storage/shard_context.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+constexpr std::size_t slots_per_kind = 4;
+// Jobs take turns at the rate limiter in pieces of this size.
+constexpr std::uint64_t throttle_quantum_bytes = 16 * kibibyte;
+constexpr Duration space_retry_delay = 250ms;
+// Bounds the work that dead data which cannot be purged causes for one value of the horizon.
+constexpr std::size_t max_purge_attempt_count = 16;
+
+// Above about 85%, regular compactions leave the space for pinned inputs to splits and major compactions.
+bool is_space_short(const DiskBudget& budget) {
+  return budget.get_used_bytes() > budget.get_limit_bytes(SpaceClass::pinned_compaction) / 100 * 92;
+}
+
+bool are_client_writes_at_risk(const DiskBudget& budget) {
+  return budget.get_used_bytes() > std::midpoint(budget.get_limit_bytes(SpaceClass::concurrent_compaction),
+                                                 budget.get_limit_bytes(SpaceClass::client_write));
+}
+
+bool may_have_work(const GroupContents& group, CompactionKind kind) {
+  if (group.policy.is_paused || group.compaction.is_delayed[kind] || group.compaction.has_claim(kind)) {
+    return false;
+  }
+  if (kind == CompactionKind::split) {
+    return !group.children.empty() && !group.files.empty();
+  }
+  return group.children.empty() && (kind == CompactionKind::regular || group.compaction.is_major_pending());
+}
+
+}  // namespace
+
+void CompactionScheduler::schedule(const std::weak_ptr<CompactionGroup>& group) {
+  const std::optional<GroupHolder> holder = try_enter(group);
+  for (const CompactionKind kind : compaction_kinds) {
+    if (holder && may_have_work(**holder, kind) && !std::exchange((*holder)->compaction.is_queued[kind], true)) {
+      queues_[kind].push_back(group);
+      request_dispatch();
+    }
+  }
+}
+
+void CompactionScheduler::request_dispatch() {
+  if (!is_dispatching_) {
+    is_dispatching_ = shard_.tasks.spawn(dispatch(), SchedulingClass::compaction);
+  }
+}
+
+Task<> CompactionScheduler::dispatch() {
+  const auto is_runnable = [this](CompactionKind kind) {
+    return !queues_[kind].empty() && running_counts_[kind] < slots_per_kind;
+  };
+  for (auto kind = std::ranges::find_if(compaction_kinds, is_runnable); kind != compaction_kinds.end();
+       kind = std::ranges::find_if(compaction_kinds, is_runnable)) {
+    std::optional<GroupHolder> group = try_enter(queues_[*kind].front());
+    queues_[*kind].pop_front();
+    if (group) {
+      (*group)->compaction.is_queued[*kind] = false;
+      try_start(*std::move(group), *kind);
+    }
+    co_await maybe_yield();
+  }
+  is_dispatching_ = false;
+}
+
+void CompactionScheduler::try_start(GroupHolder group, CompactionKind kind) {
+  if (!may_have_work(*group, kind)) {
+    return;
+  }
+  std::optional<CompactionPlan> plan = kind == CompactionKind::split   ? plan_split(group)
+                                       : kind == CompactionKind::major ? plan_major(group)
+                                                                       : plan_regular(group);
+  if (!plan) {
+    return;
+  }
+  Result<SpaceReservation> space = reserve_space(*plan);
+  if (!space) {
+    shard_.runtime.sync_points.mark("storage.compaction.waits_for_space");
+    return delay(group, kind, space_retry_delay);
+  }
+  const auto claim = std::make_shared<CompactionClaim>(
+      std::ranges::to<std::set>(std::views::transform(list_files(plan->inputs), &FileInfo::id)));
+  group->compaction.claims[kind] = claim;
+  ++group->compaction.running_counts[kind];
+  ++running_counts_[kind];
+  ++shard_.statistics.running_compaction_count;
+  shard_.tasks.spawn(run_job(std::move(group), *std::move(plan), claim, *std::move(space)),
+                     SchedulingClass::compaction);
+}
+
+void CompactionScheduler::delay(const GroupHolder& group, CompactionKind kind, Duration duration) {
+  if (std::exchange(group->compaction.is_delayed[kind], true)) {
+    return;
+  }
+  shard_.tasks.spawn([this, kind, duration, target = std::weak_ptr(group.get_group())]() -> Task<> {
+    co_await sleep_for(duration, shard_.tasks.get_stop_token());
+    if (const std::optional<GroupHolder> holder = try_enter(target)) {
+      (*holder)->compaction.is_delayed[kind] = false;
+      schedule(target);
+    }
+  });
+}
+
+std::optional<CompactionPlan> CompactionScheduler::plan_split(const GroupHolder& group) const {
+  // Only a cancelled job whose edit is in flight can have a claim; that edit schedules the group again.
+  if (group->compaction.has_claim(CompactionKind::major) || group->compaction.has_claim(CompactionKind::regular)) {
+    return std::nullopt;
+  }
+  const std::vector<FileInfo> files = group->list_files();
+  const TabletRange range = group->key.range;
+  auto one_sided_files = std::ranges::to<std::vector>(std::views::filter(files, [&](const FileInfo& file) {
+    return is_within(file, range.get_child(0)) || is_within(file, range.get_child(1));
+  }));
+  if (!one_sided_files.empty()) {
+    return {{CompactionKind::split, CompactionAction::reassign, group_into_runs(std::move(one_sided_files))}};
+  }
+  return {{CompactionKind::split, CompactionAction::rewrite, limit_inputs(group_into_runs(files), shard_.sizes)}};
+}
+
+std::optional<CompactionPlan> CompactionScheduler::plan_major(const GroupHolder& group) const {
+  const std::optional<GroupHolder> parent = try_enter(group->parent);
+  if (group->compaction.has_claim(CompactionKind::regular) || (parent && !(*parent)->files.empty())) {
+    return std::nullopt;
+  }
+  MajorPass pass = pick_major_pass(group_into_runs(group->list_files()), group->policy.options, shard_.sizes);
+  if (pass.inputs.empty()) {
+    group->compaction.completed_major_count = group->compaction.requested_major_count;
+    return std::nullopt;
+  }
+  return {{.kind = CompactionKind::major,
+           .inputs = std::move(pass.inputs),
+           .completed_major_count = pass.is_last ? group->compaction.requested_major_count : 0}};
+}
+
+std::optional<CompactionPlan> CompactionScheduler::plan_regular(const GroupHolder& group) {
+  std::vector<FileInfo> files = group->list_files();
+  if (group->compaction.has_claim(CompactionKind::major)) {
+    const std::set<FileId>& claimed_files = group->compaction.claims[CompactionKind::major]->files;
+    std::erase_if(files, [&](const FileInfo& file) { return claimed_files.contains(file.id); });
+  }
+  const WallSeconds horizon = group->policy.purge_horizon;
+  if (std::ranges::any_of(files, [&](const FileInfo& file) { return file.max_expiry_time < horizon; })) {
+    if (auto expired = pick_expired_files(create_purge_view(shard_, *group), files); !expired.empty()) {
+      return {{CompactionKind::regular, CompactionAction::drop, group_into_runs(std::move(expired))}};
+    }
+  }
+  std::vector<Run> runs = group_into_runs(std::move(files));
+  std::optional<CompactionPlan> plan = plan_merge(group, runs);
+  if (plan && is_space_short(shard_.budget) && get_pinned_bytes(plan->inputs) > 0) {
+    std::erase_if(runs, [&](const Run& run) { return get_pinned_bytes({run}) > 0; });
+    plan = plan_merge(group, runs);
+    if (!plan) {
+      shard_.runtime.sync_points.mark("storage.compaction.avoided_pinned_inputs");
+      delay(group, CompactionKind::regular, space_retry_delay);
+    }
+  }
+  return plan;
+}
+
+std::optional<CompactionPlan> CompactionScheduler::plan_merge(const GroupHolder& group,
+                                                              const std::vector<Run>& runs) {
+  if (auto inputs = pick_regular_inputs(runs, group->policy.options, shard_.sizes); !inputs.empty()) {
+    return {{.inputs = std::move(inputs)}};
+  }
+  const auto is_purgeable = [&](const FilePin& file) {
+    return file.get_info().min_expiry_time < group->policy.purge_horizon;
+  };
+  if (group->compaction.purge_attempt_count >= max_purge_attempt_count ||
+      std::ranges::none_of(group->files, is_purgeable)) {
+    return std::nullopt;
+  }
+  PurgePick pick =
+      pick_purge_inputs(create_purge_view(shard_, *group), runs, group->policy.options, shard_.sizes);
+  if (pick.needs_flush) {
+    ++group->compaction.purge_attempt_count;
+    shard_.flusher.request_flush(group);
+  }
+  if (pick.inputs.empty()) {
+    return std::nullopt;
+  }
+  return {{.inputs = std::move(pick.inputs), .is_for_purge = true}};
+}
+
+std::uint64_t CompactionScheduler::get_pinned_bytes(const std::vector<Run>& runs) const {
+  std::uint64_t pinned_bytes = 0;
+  for (const FileInfo& file : list_files(runs)) {
+    pinned_bytes += shard_.ledger.is_held_by_backup(file.id) ? round_up_to_blocks(file.size_bytes) : 0;
+  }
+  return pinned_bytes;
+}
+
+// Splits compete for the last space only with each other; the other kinds yield to every job.
+std::size_t CompactionScheduler::count_competing_jobs(CompactionKind kind) const {
+  return kind == CompactionKind::split ? running_counts_[kind] : shard_.statistics.running_compaction_count;
+}
+
+Result<SpaceReservation> CompactionScheduler::reserve_space(const CompactionPlan& plan) const {
+  const bool is_only_job = count_competing_jobs(plan.kind) == 0;
+  SpaceReservation space(shard_.budget, is_only_job ? SpaceClass::compaction : SpaceClass::concurrent_compaction);
+  if (plan.action != CompactionAction::rewrite) {
+    return space;
+  }
+  std::uint64_t needed_bytes = estimate_working_bytes(plan.inputs, shard_.sizes);
+  if (const std::uint64_t pinned_bytes = get_pinned_bytes(plan.inputs); pinned_bytes > 0) {
+    space.set_space_class(get_pinned_space_class(plan.kind));
+    needed_bytes = std::min(needed_bytes + pinned_bytes, sum_sizes(plan.inputs) + block_bytes);
+  }
+  RETURN_IF_ERROR(space.grow(needed_bytes));
+  return space;
+}
+
+Task<Result<>> CompactionScheduler::throttle(const CompactionPlan& plan, std::uint64_t byte_count,
+                                             std::stop_token stop) {
+  for (std::uint64_t offset = 0; offset < byte_count; offset += throttle_quantum_bytes) {
+    if (are_client_writes_at_risk(shard_.budget) &&
+        (count_competing_jobs(plan.kind) > 1 || get_pinned_bytes(plan.inputs) > 0)) {
+      shard_.runtime.sync_points.mark("storage.compaction.yielded_space");
+      co_return make_error(ErrorCode::disk_full, "client writes need the space of this compaction");
+    }
+    CO_RETURN_IF_ERROR(co_await rate_limiter_.acquire(std::min(throttle_quantum_bytes, byte_count - offset), stop));
+  }
+  co_return {};
+}
+
+Task<> CompactionScheduler::run_job(GroupHolder group, CompactionPlan plan,
+                                    std::shared_ptr<CompactionClaim> claim, SpaceReservation space) {
+  CompactionResources resources{std::move(space), [&](std::uint64_t byte_count) {
+                                  return throttle(plan, byte_count, claim->stop.get_token());
+                                }};
+  const Result<> outcome = co_await run_compaction(shard_, group, plan, *claim, std::move(resources));
+  if (group->compaction.claims[plan.kind] == claim) {
+    group->compaction.claims[plan.kind].reset();
+  }
+  --group->compaction.running_counts[plan.kind];
+  --running_counts_[plan.kind];
+  --shard_.statistics.running_compaction_count;
+  record_outcome(group, plan, outcome);
+  schedule(group.get_group());
+  request_dispatch();
+}
+
+void CompactionScheduler::record_outcome(const GroupHolder& group, const CompactionPlan& plan,
+                                         const Result<>& outcome) {
+  CompactionState& state = group->compaction;
+  if (outcome) {
+    ++shard_.statistics.compaction_count;
+    state.failure_count = 0;
+    state.purge_attempt_count += plan.is_for_purge ? 1 : 0;
+    state.completed_major_count = std::max(state.completed_major_count, plan.completed_major_count);
+    return;
+  }
+  const ErrorCode code = outcome.error().code;
+  if (code == ErrorCode::cancelled || code == ErrorCode::closed) {
+    ++shard_.statistics.cancelled_compaction_count;
+    return;
+  }
+  if (code == ErrorCode::disk_full || code == ErrorCode::conflict) {
+    shard_.runtime.logger.debug("compaction of tablet {} stopped: {}", group->key.range, outcome.error());
+  } else {
+    shard_.runtime.logger.error("compaction of tablet {} failed: {}", group->key.range, outcome.error());
+  }
+  delay(group, plan.kind, get_backoff_delay(++state.failure_count));
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,109 @@
+#include "storage/compaction/purge_rules.h"
+
+#include <ranges>
+
+#include "storage/file_stream.h"
+#include "storage/shard_context.h"
+#include "storage/timestamp_range.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+bool is_mostly_purgeable(const FileInfo& file, WallSeconds horizon, const CompactionOptions& options) {
+  const bool expires_soon = options.strategy == CompactionStrategy::time_window &&
+                            file.max_expiry_time >= horizon && file.max_expiry_time - horizon < options.window;
+  return file.median_expiry_time < horizon && !expires_soon;
+}
+
+bool may_hide(const FileInfo& hiding, const FileInfo& hidden) {
+  return hidden.min_timestamp <= hiding.max_timestamp && overlaps(hidden, hiding.first_token, hiding.last_token);
+}
+
+std::vector<Run> select_runs_hidden_by(const FileInfo& file, const std::vector<Run>& runs) {
+  return std::ranges::to<std::vector>(std::views::filter(runs, [&](const Run& run) {
+    return std::ranges::any_of(run.files, [&](const FileInfo& other) { return may_hide(file, other); });
+  }));
+}
+
+std::set<FileId> collect_ids(const std::vector<FileInfo>& files) {
+  return std::ranges::to<std::set>(std::views::transform(files, &FileInfo::id));
+}
+
+}  // namespace
+
+Timestamp PurgeView::get_min_timestamp_outside(const std::set<FileId>& inputs, Token first_token,
+                                               Token last_token) const {
+  Timestamp timestamp = min_unflushed_timestamp;
+  for (const FileInfo& file : files) {
+    if (overlaps(file, first_token, last_token) && !inputs.contains(file.id)) {
+      timestamp = std::min(timestamp, file.min_timestamp);
+    }
+  }
+  return timestamp;
+}
+
+PurgeView create_purge_view(const ShardContext& shard, const GroupContents& group) {
+  PurgeView view{
+      // Data that a reader of this node can still see is never purged.
+      .horizon = std::min(group.policy.purge_horizon, shard.runtime.executor.get_wall_seconds() + 1s),
+      .files = group.list_files(),
+      .min_unflushed_timestamp =
+          std::min(group.memtables.get_min_timestamp(), shard.writes.get_min_pending_timestamp(group.key)),
+  };
+  // A parent that cannot be entered is empty, or closes in the same step as this group.
+  if (const std::optional<GroupHolder> parent = try_enter(group.parent)) {
+    view.files.append_range((*parent)->list_files());
+  }
+  return view;
+}
+
+std::vector<FileInfo> pick_expired_files(const PurgeView& view, const std::vector<FileInfo>& candidates) {
+  const auto is_expired = [&](const FileInfo& file) { return file.max_expiry_time < view.horizon; };
+  // An expired file that stays holds nothing that could become visible.
+  const std::set<FileId> expired_ids =
+      collect_ids(std::ranges::to<std::vector>(std::views::filter(view.files, is_expired)));
+  return std::ranges::to<std::vector>(std::views::filter(candidates, [&](const FileInfo& file) {
+    return is_expired(file) &&
+           file.max_timestamp < view.get_min_timestamp_outside(expired_ids, file.first_token, file.last_token);
+  }));
+}
+
+PurgePick pick_purge_inputs(const PurgeView& view, const std::vector<Run>& runs,
+                            const CompactionOptions& options, const StorageSizes& sizes) {
+  PurgePick pick;
+  for (const FileInfo& file : list_files(runs)) {
+    if (!is_mostly_purgeable(file, view.horizon, options)) {
+      continue;
+    }
+    if (file.max_timestamp >= view.min_unflushed_timestamp) {
+      pick.needs_flush = true;
+      continue;
+    }
+    std::vector<Run> inputs = limit_inputs(select_runs_hidden_by(file, runs), sizes);
+    if (file.max_timestamp <
+        view.get_min_timestamp_outside(collect_ids(list_files(inputs)), file.first_token, file.last_token)) {
+      return {std::move(inputs)};
+    }
+  }
+  return pick;
+}
+
+Timestamp get_min_outliving_timestamp(const std::vector<FileInfo>& step_inputs,
+                                      const std::vector<Token>& step_ends, WallSeconds horizon) {
+  const auto get_release_step = [&](const FileInfo& file) {
+    return std::ranges::lower_bound(step_ends, file.last_token);
+  };
+  Timestamp timestamp = max_timestamp;
+  for (const FileInfo& hiding : step_inputs) {
+    for (const FileInfo& hidden : step_inputs) {
+      if (hiding.min_expiry_time < horizon && may_hide(hiding, hidden) &&
+          get_release_step(hiding) < get_release_step(hidden)) {
+        timestamp = std::min(timestamp, hidden.min_timestamp);
+      }
+    }
+  }
+  return timestamp;
+}
+
+}  // namespace tabletdb::storage

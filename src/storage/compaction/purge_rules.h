@@ -1,0 +1,42 @@
+// Decides which tombstones and expired data a group may drop. Dead data is purged only behind the horizon, and
+// only if nothing that it hides can outlive the manifest edit that drops it. Single shard.
+#pragma once
+
+#include "storage/compaction/compaction_picker.h"
+#include "storage/compaction_group.h"
+
+namespace tabletdb::storage {
+
+// Everything that may hold data of a group's range, in one step.
+struct PurgeView {
+  WallSeconds horizon;
+  std::vector<FileInfo> files;  // Of the group and of its parent.
+  // Of the memtables, and of the log records that are unapplied or would be replayed.
+  Timestamp min_unflushed_timestamp = 0;
+
+  // The least timestamp between the tokens, apart from the files of `inputs`.
+  [[nodiscard]] Timestamp get_min_timestamp_outside(const std::set<FileId>& inputs, Token first_token,
+                                                    Token last_token) const;
+};
+
+[[nodiscard]] PurgeView create_purge_view(const ShardContext& shard, const GroupContents& group);
+
+// Returns the candidates that hold only purgeable data, which can be dropped without rewriting anything.
+[[nodiscard]] std::vector<FileInfo> pick_expired_files(const PurgeView& view,
+                                                       const std::vector<FileInfo>& candidates);
+
+struct PurgePick {
+  std::vector<Run> inputs;
+  bool needs_flush = false;  // Unflushed data keeps a file from being purged.
+};
+// Picks a run with a file that is mostly purgeable, and the runs that may hold what that file hides.
+[[nodiscard]] PurgePick pick_purge_inputs(const PurgeView& view, const std::vector<Run>& runs,
+                                          const CompactionOptions& options, const StorageSizes& sizes);
+
+// An incremental compaction releases each input in the step that passes its last token, and can be cancelled
+// after any step. Returns the least timestamp of those inputs of one step that would outlive another
+// input whose dead data may hide theirs. `step_ends` has the last token of each step.
+[[nodiscard]] Timestamp get_min_outliving_timestamp(const std::vector<FileInfo>& step_inputs,
+                                                    const std::vector<Token>& step_ends, WallSeconds horizon);
+
+}  // namespace tabletdb::storage

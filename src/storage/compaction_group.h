@@ -1,0 +1,167 @@
+// The unit of flushing and compaction: the memtables and live files of one token range.
+//
+// A group is open, then closing, then closed. Background work reaches its contents only through try_enter(),
+// which refuses from the step in which closing begins; the group is closed when the last holder has left.
+// Single shard.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <set>
+
+#include "model/schema.h"
+#include "runtime/gate.h"
+#include "storage/file_ledger.h"
+#include "storage/memtable_list.h"
+#include "storage/replica_descriptor.h"
+
+namespace tabletdb::storage {
+
+class CompactionGroup;
+struct FlushAttempt;
+
+// In the order of scheduling priority.
+enum class CompactionKind : std::uint8_t { split, major, regular };
+inline constexpr std::array compaction_kinds = {CompactionKind::split, CompactionKind::major,
+                                                CompactionKind::regular};
+
+template <typename T>
+struct ByCompactionKind {
+  std::array<T, compaction_kinds.size()> values{};
+
+  [[nodiscard]] auto& operator[](this auto& self, CompactionKind kind) {
+    return self.values[std::to_underlying(kind)];
+  }
+};
+
+// A running compaction's exclusive right to replace some files.
+struct CompactionClaim {
+  std::set<FileId> files;  // Its inputs and published outputs.
+  std::stop_source stop;
+  bool is_publishing = false;
+
+  // A cancelled compaction publishes nothing more, so its claim ends without waiting for it.
+  [[nodiscard]] bool is_in_force() const { return is_publishing || !stop.stop_requested(); }
+};
+
+struct CompactionPolicy {
+  CompactionOptions options;
+  WallSeconds purge_horizon;
+  bool is_paused = true;
+};
+
+// Written by the CompactionScheduler.
+struct CompactionState {
+  ByCompactionKind<std::shared_ptr<CompactionClaim>> claims;
+  ByCompactionKind<bool> is_queued;
+  ByCompactionKind<bool> is_delayed;
+  ByCompactionKind<std::size_t> running_counts;  // Includes cancelled jobs that have not left.
+  std::size_t failure_count = 0;
+  std::uint64_t requested_major_count = 0;
+  std::uint64_t completed_major_count = 0;
+  // Flushes and compactions that were started only to purge, since the horizon last changed.
+  std::size_t purge_attempt_count = 0;
+
+  [[nodiscard]] bool is_major_pending() const { return completed_major_count < requested_major_count; }
+  [[nodiscard]] bool has_claim(CompactionKind kind) const { return claims[kind] && claims[kind]->is_in_force(); }
+  void cancel_jobs() const;
+};
+
+// Written by the Flusher.
+struct FlushState {
+  using QueueKey = std::pair<LogPosition, RangeKey>;
+
+  std::vector<std::shared_ptr<FlushAttempt>> attempts;  // Those that may still publish; at most two.
+  std::optional<QueueKey> queue_key;
+  bool is_requested = false;
+  bool is_in_request_queue = false;
+  bool is_publishing = false;
+  bool is_delayed = false;
+  std::size_t running_count = 0;
+  std::uint64_t started_count = 0;
+  std::size_t failure_count = 0;  // Consecutive.
+  Error last_error;
+  Condition changed;
+};
+
+struct GroupContents {
+  const RangeKey key;
+  MemtableList memtables;
+  std::vector<FilePin> files;  // The live set.
+  std::size_t pending_edit_count = 0;
+  CompactionPolicy policy;
+  CompactionState compaction;
+  FlushState flush;
+  // Set while the replica splits.
+  std::weak_ptr<CompactionGroup> parent;
+  std::vector<std::shared_ptr<CompactionGroup>> children;
+
+  [[nodiscard]] std::vector<FileInfo> list_files() const;
+  [[nodiscard]] std::vector<FilePin> pin_files(const std::vector<FileInfo>& selection, FileHolder holder) const;
+};
+
+// Keeps a group from being closed. Move-only.
+class GroupHolder {
+ public:
+  GroupContents* operator->() const { return &**this; }
+  GroupContents& operator*() const;
+  [[nodiscard]] const std::shared_ptr<CompactionGroup>& get_group() const { return group_; }
+  // Triggered when closing begins.
+  [[nodiscard]] std::stop_token get_stop_token() const;
+
+ private:
+  friend CompactionGroup;
+
+  GroupHolder(std::shared_ptr<CompactionGroup> group, Gate::Holder holder)
+      : group_(std::move(group)), holder_(std::move(holder)) {}
+
+  std::shared_ptr<CompactionGroup> group_;
+  Gate::Holder holder_;
+};
+
+// REQUIRES: owned by a shared_ptr.
+class CompactionGroup : public std::enable_shared_from_this<CompactionGroup> {
+ public:
+  CompactionGroup(RangeKey key, MemtableList memtables) : contents_{key, std::move(memtables)} {}
+
+  // Returns nothing once closing has begun. The caller skips its work.
+  [[nodiscard]] std::optional<GroupHolder> try_enter();
+  // Refuses new holders and cancels the group's work, without waiting.
+  void begin_close();
+  // Waits until the group is closed. REQUIRES: begin_close() has been called.
+  Task<> drain() { return gate_.wait_until_drained(); }
+
+ private:
+  friend GroupHolder;
+  friend class TabletReplica;  // The owner.
+
+  GroupContents contents_;
+  Gate gate_;
+  std::stop_source stop_;
+};
+
+inline GroupContents& GroupHolder::operator*() const { return group_->contents_; }
+
+// Returns nothing if the group has been destroyed or is closing.
+[[nodiscard]] std::optional<GroupHolder> try_enter(const std::weak_ptr<CompactionGroup>& group);
+
+struct GroupChange {
+  std::shared_ptr<CompactionGroup> group;
+  std::vector<FilePin> added_files;
+  std::vector<FileInfo> removed_files;
+  LogPosition flushed_position;
+};
+
+// Commits the changes as one manifest edit and applies them, if every group is open and `stop` is not
+// triggered in the first step. Otherwise fails with `closed` or `cancelled`, and drops the added files' pins.
+// REQUIRES: the added files and their names are durable.
+Task<Result<>> publish_changes(ShardContext& shard, std::vector<GroupChange> changes, std::stop_token stop,
+                               std::move_only_function<void()> on_durable = {});
+
+// Returns the changes that add each file to the child of `group` that contains it, or else to `group`.
+// The first change is for `group`.
+[[nodiscard]] std::vector<GroupChange> distribute_files(const std::shared_ptr<CompactionGroup>& group,
+                                                        const GroupContents& contents,
+                                                        std::vector<FilePin> files);
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,332 @@
+#include "storage/file_ledger.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "storage/backoff.h"
+#include "storage/file_checksum.h"
+#include "storage/log/manifest.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+constexpr std::string_view file_extension = ".sst";
+constexpr std::size_t recovery_concurrency = 32;
+
+Result<> ignore_not_found(Result<> result) {
+  return result || result.error().code == ErrorCode::not_found ? Result<>() : std::move(result);
+}
+
+std::uint64_t& select_counter(SpaceUsage& usage, const LedgerEntry& entry) {
+  const std::array<std::pair<FileHolder, std::uint64_t*>, 5> counters = {{
+      {FileHolder::live_set, &usage.live_bytes},
+      {FileHolder::backup, &usage.backup_bytes},
+      {FileHolder::stream, &usage.stream_bytes},
+      {FileHolder::compaction, &usage.compaction_bytes},
+      {FileHolder::reader, &usage.reader_bytes},
+  }};
+  for (const auto& [holder, counter] : counters) {
+    if (entry.is_held_by(holder)) {
+      return *counter;
+    }
+  }
+  return usage.deleting_bytes;
+}
+
+}  // namespace
+
+FilePin::FilePin(LedgerEntry& entry, FileHolder holder) : entry_(&entry, Release{holder}) {
+  if (entry.pin_counts[std::to_underlying(holder)]++ == 0 && holder == FileHolder::live_set) {
+    entry.ledger.notify_if_held_by_backup(entry);
+  }
+}
+
+void FilePin::Release::operator()(LedgerEntry* entry) const { entry->ledger.release_pin(*entry, holder); }
+
+std::string FilePin::get_path() const { return entry_->ledger.get_path(entry_->info.id); }
+
+Task<Result<Bytes>> FilePin::read(std::uint64_t offset, std::size_t size) const {
+  return entry_->ledger.read_file(*entry_, offset, size);
+}
+
+FileLedger::FileLedger(Runtime& runtime, DiskBudget& budget, Manifest& manifest, std::string directory,
+                       std::size_t max_descriptor_count)
+    : runtime_(runtime),
+      budget_(budget),
+      manifest_(manifest),
+      directory_(std::move(directory)),
+      max_descriptor_count_(max_descriptor_count),
+      deletions_(runtime.executor),
+      directory_syncs_(runtime.executor,
+                       [this](std::monostate&) { return runtime_.file_system.sync_directory(directory_); }) {}
+
+FileLedger::~FileLedger() = default;
+
+Task<Result<std::map<FileId, FilePin>>> FileLedger::open(bool has_manifest) {
+  std::map<FileId, FilePin> files;
+  for (const auto& [key, group] : manifest_.get_state().groups) {
+    for (const auto& [id, info] : group.files) {
+      files.emplace(id, FilePin(get_or_add_entry(info), FileHolder::reader));
+    }
+  }
+  for (const auto& [key, pin] : manifest_.get_state().backup_pins) {
+    files.emplace(pin.file.id, FilePin(get_or_add_entry(pin.file), FileHolder::reader));
+    backup_pins_.emplace(key, files.at(pin.file.id).clone(FileHolder::backup));
+  }
+  CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(directory_));
+  CO_RETURN_IF_ERROR(co_await remove_unlisted_files(has_manifest, files));
+  // A missing file fails the reads of its replica, not the node.
+  const auto charge_listed_file = [&](auto& element) -> Task<Result<>> {
+    Result<> result = co_await charge_file(element.second);
+    if (!result) {
+      runtime_.logger.error("a file that the manifest lists is unusable: {}", result.error());
+    }
+    co_return ignore_not_found(std::move(result));
+  };
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(entries_, recovery_concurrency, charge_listed_file));
+  co_return files;
+}
+
+Task<Result<>> FileLedger::remove_unlisted_files(bool has_manifest,
+                                                 const std::map<FileId, FilePin>& listed_files) {
+  CO_ASSIGN_OR_RETURN(const auto names, co_await runtime_.file_system.list_directory(directory_));
+  std::vector<std::string> unlisted_paths;
+  for (const std::string_view name : names) {
+    const auto id = FileId::parse(name.substr(0, name.find('.')));
+    if (id && name.ends_with(file_extension) && !listed_files.contains(*id)) {
+      unlisted_paths.push_back(fmt::format("{}/{}", directory_, name));
+    }
+  }
+  if (!has_manifest && !unlisted_paths.empty()) {
+    co_return make_error(ErrorCode::corruption, "{} holds {} SSTables, but the manifest is missing or damaged",
+                         directory_, unlisted_paths.size());
+  }
+  co_return co_await for_each_concurrently(unlisted_paths, recovery_concurrency, [&](const std::string& path) {
+    return runtime_.file_system.remove_file(path);
+  });
+}
+
+Task<> FileLedger::close() {
+  is_deletion_enabled_ = false;
+  co_await deletions_.close();
+  co_await directory_syncs_.close();
+  while (!open_entries_.empty()) {
+    const std::shared_ptr<File> descriptor = take_descriptor(*open_entries_.front());
+    if (descriptor.use_count() == 1) {
+      co_await descriptor->close();
+    }
+  }
+}
+
+std::string FileLedger::get_path(FileId file) const {
+  return fmt::format("{}/{}{}", directory_, file, file_extension);
+}
+
+LedgerEntry& FileLedger::get_or_add_entry(const FileInfo& info) {
+  return entries_.try_emplace(info.id, *this, info, SpaceReservation(budget_, SpaceClass::guaranteed))
+      .first->second;
+}
+
+FilePin FileLedger::allocate_file(FileHolder holder) {
+  return {get_or_add_entry({.id = FileId::generate(runtime_.random)}), holder};
+}
+
+Task<Result<>> FileLedger::charge_file(LedgerEntry& entry) {
+  CO_ASSIGN_OR_RETURN(const FileStatus status,
+                      co_await runtime_.file_system.get_file_status(get_path(entry.info.id)));
+  entry.charge = budget_.add_charge({entry.info.id, status.inode, round_up_to_blocks(status.size_bytes)});
+  entry.reservation.release();
+  entry.is_complete = true;
+  co_return {};
+}
+
+Task<Result<>> FileLedger::complete_file(const FilePin& file, FileInfo info) {
+  file.entry_->info = info;
+  return charge_file(*file.entry_);
+}
+
+Task<Result<std::optional<FilePin>>> FileLedger::find_intact_copy(FileInfo info) {
+  std::optional<FilePin> copy = try_pin(info.id, FileHolder::stream);
+  if (!copy) {
+    co_return std::nullopt;
+  }
+  if (copy->get_info() != info) {
+    co_return make_error(ErrorCode::invalid_argument, "file {} exists on this shard with other metadata",
+                         info.id);
+  }
+  FileChecksum checksum;
+  for (std::uint64_t offset = 0; offset < info.size_bytes; offset += mebibyte) {
+    CO_ASSIGN_OR_RETURN(const Bytes bytes,
+                        co_await copy->read(offset, std::min(mebibyte, info.size_bytes - offset)));
+    checksum.update(bytes);
+  }
+  if (!checksum.verify(info)) {
+    copy->entry_->is_complete = false;
+    co_return std::nullopt;
+  }
+  runtime_.sync_points.mark("storage.stage.reused_file");
+  co_return copy;
+}
+
+Task<Result<FilePin>> FileLedger::adopt_file(FilePin temporary, FileInfo info) {
+  const auto is_available = [&] {
+    const auto entry = entries_.find(info.id);
+    return entry == entries_.end() || (!entry->second.is_being_deleted && !entry->second.is_being_replaced);
+  };
+  const TimePoint deadline = runtime_.executor.get_time() + 10s;
+  if (co_await entries_changed_.wait_until(is_available, {}, deadline) != WaitStatus::ready) {
+    co_return make_error(ErrorCode::io, "the previous copy of {} cannot be deleted", get_path(info.id));
+  }
+  LedgerEntry& entry = get_or_add_entry(info);
+  FilePin file(entry, FileHolder::stream);
+  if (entry.is_complete) {
+    co_return file;
+  }
+  entry.is_being_replaced = true;
+  Result<> result = co_await runtime_.file_system.rename_file(temporary.get_path(), file.get_path());
+  if (result) {
+    take_descriptor(entry);
+    entry.reservation.merge(std::move(temporary.entry_->reservation));
+    result = co_await charge_file(entry);
+  }
+  entry.is_being_replaced = false;
+  entries_changed_.notify_all();
+  CO_RETURN_IF_ERROR(std::move(result));
+  co_return file;
+}
+
+std::optional<FilePin> FileLedger::try_pin(FileId file, FileHolder holder) {
+  const auto entry = entries_.find(file);
+  if (entry == entries_.end() || !entry->second.is_complete || entry->second.is_being_deleted) {
+    return std::nullopt;
+  }
+  return FilePin(entry->second, holder);
+}
+
+SpaceUsage FileLedger::get_space_usage() const {
+  SpaceUsage usage;
+  for (const auto& [id, entry] : entries_) {
+    select_counter(usage, entry) +=
+        entry.charge ? round_up_to_blocks(entry.info.size_bytes) : entry.reservation.get_bytes();
+  }
+  return usage;
+}
+
+Task<Result<>> FileLedger::add_backup_pins(BackupId backup, TableId table, const std::vector<FilePin>& files) {
+  const auto infos = std::ranges::to<std::vector>(std::views::transform(files, &FilePin::get_info));
+  ManifestEdit edit{.backup_pins = {{backup, table, infos}}};
+  co_return co_await manifest_.commit(std::move(edit), [&] {
+    for (const FilePin& file : files) {
+      backup_pins_.emplace(std::pair(backup, file.get_info().id), file.clone(FileHolder::backup));
+    }
+    backup_pins_changed_.notify_all();
+  });
+}
+
+Task<Result<>> FileLedger::release_backup_pins(BackupId backup, std::vector<FileId> files) {
+  ManifestEdit edit{.backup_pins = {{.backup = backup, .removed_files = files}}};
+  CO_RETURN_IF_ERROR(co_await manifest_.commit(std::move(edit), [&] {
+    for (const FileId file : files) {
+      backup_pins_.erase({backup, file});
+    }
+  }));
+  co_await wait_for_deletions();
+  co_return {};
+}
+
+std::vector<BackupPin> FileLedger::list_backup_pins() const {
+  std::vector<BackupPin> pins;
+  for (const auto& [key, pin] : manifest_.get_state().backup_pins) {
+    const LedgerEntry& entry = entries_.at(pin.file.id);
+    const FileState state = entry.is_held_by(FileHolder::live_set) ? FileState::live : entry.dropped_state;
+    pins.push_back({key.first, pin.table, pin.file, state});
+  }
+  return pins;
+}
+
+bool FileLedger::is_held_by_backup(FileId file) const {
+  const auto entry = entries_.find(file);
+  return entry != entries_.end() && entry->second.is_held_by(FileHolder::backup);
+}
+
+void FileLedger::notify_if_held_by_backup(const LedgerEntry& entry) {
+  if (entry.is_held_by(FileHolder::backup)) {
+    backup_pins_changed_.notify_all();
+  }
+}
+
+Task<Result<Bytes>> FileLedger::read_file(LedgerEntry& entry, std::uint64_t offset, std::size_t size) {
+  // This reference keeps the descriptor open if it is evicted during the read.
+  std::shared_ptr<File> descriptor = entry.descriptor;
+  if (descriptor) {
+    open_entries_.splice(open_entries_.end(), open_entries_, entry.descriptor_position);
+  } else {
+    CO_ASSIGN_OR_RETURN(descriptor,
+                        co_await runtime_.file_system.open_file(get_path(entry.info.id), OpenMode::read));
+    take_descriptor(entry);
+    entry.descriptor = descriptor;
+    entry.descriptor_position = open_entries_.insert(open_entries_.end(), &entry);
+    if (open_entries_.size() > max_descriptor_count_) {
+      take_descriptor(*open_entries_.front());
+    }
+  }
+  co_return co_await descriptor->read(offset, size);
+}
+
+std::shared_ptr<File> FileLedger::take_descriptor(LedgerEntry& entry) {
+  if (entry.descriptor) {
+    open_entries_.erase(entry.descriptor_position);
+  }
+  return std::move(entry.descriptor);
+}
+
+void FileLedger::release_pin(LedgerEntry& entry, FileHolder holder) {
+  if (--entry.pin_counts[std::to_underlying(holder)] > 0 || !is_deletion_enabled_) {
+    return;
+  }
+  if (holder == FileHolder::live_set) {
+    notify_if_held_by_backup(entry);
+  }
+  if (std::ranges::max(entry.pin_counts) == 0) {
+    entry.is_being_deleted = true;
+    pending_deletions_.insert(++deletion_count_);
+    deletions_.spawn(run_deletion(entry, deletion_count_));
+  }
+}
+
+Task<> FileLedger::run_deletion(LedgerEntry& entry, std::uint64_t deletion_number) {
+  for (std::size_t failure_count = 1;; ++failure_count) {
+    const Result<> result = co_await delete_file(entry);
+    pending_deletions_.erase(deletion_number);
+    entries_changed_.notify_all();
+    if (result) {
+      entries_.erase(FileId(entry.info.id));
+      co_return;
+    }
+    runtime_.logger.error("cannot delete file {}: {}", entry.info.id, result.error());
+    if (!co_await sleep_for(get_backoff_delay(failure_count), deletions_.get_stop_token())) {
+      co_return;
+    }
+  }
+}
+
+// The one function that deletes an SSTable of a running shard. The removal need not be durable, because
+// open() deletes what the manifest does not list.
+Task<Result<>> FileLedger::delete_file(LedgerEntry& entry) {
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await deletion_slots_.acquire());
+  // A failed edit may list the file.
+  CO_RETURN_IF_ERROR(co_await manifest_.discard_failed_edits());
+  if (const std::shared_ptr<File> descriptor = take_descriptor(entry)) {
+    co_await descriptor->close();
+  }
+  co_return ignore_not_found(co_await runtime_.file_system.remove_file(get_path(entry.info.id)));
+}
+
+Task<> FileLedger::wait_for_deletions() {
+  co_await entries_changed_.wait_until([this, last_deletion = deletion_count_] {
+    return pending_deletions_.empty() || *pending_deletions_.begin() > last_deletion;
+  });
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,32 @@
+#include "storage/file_output.h"
+
+namespace tabletdb::storage {
+
+Task<Result<>> FileOutput::create_if_missing() {
+  if (!descriptor_) {
+    CO_ASSIGN_OR_RETURN(descriptor_, co_await file_system_->open_file(file_.get_path(), OpenMode::create_new));
+  }
+  co_return {};
+}
+
+Task<Result<>> FileOutput::append(BytesView bytes, SpaceReservation& space) {
+  SpaceReservation& allocated = file_.entry_->reservation;
+  const std::uint64_t needed_bytes = round_up_to_blocks(size_bytes_ + bytes.size());
+  if (needed_bytes > allocated.get_bytes()) {
+    CO_RETURN_IF_ERROR(allocated.take_from(space, needed_bytes - allocated.get_bytes()));
+  }
+  CO_RETURN_IF_ERROR(co_await create_if_missing());
+  CO_RETURN_IF_ERROR(co_await descriptor_->write(size_bytes_, bytes));
+  size_bytes_ += bytes.size();
+  co_return {};
+}
+
+Task<Result<FilePin>> FileOutput::finish() {
+  CO_RETURN_IF_ERROR(co_await create_if_missing());
+  CO_RETURN_IF_ERROR(co_await descriptor_->sync());
+  co_await descriptor_->close();
+  descriptor_.reset();
+  co_return std::move(file_);
+}
+
+}  // namespace tabletdb::storage

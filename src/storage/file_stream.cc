@@ -1,0 +1,103 @@
+#include "storage/file_stream.h"
+
+#include <algorithm>
+
+namespace tabletdb::storage {
+
+namespace {
+
+class PinnedSource final : public ByteSource {
+ public:
+  PinnedSource(FilePin file, const FileStreamOptions& options)
+      : file_(std::move(file)), on_read_(options.on_read) {}
+
+  Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) override {
+    return on_read_ ? read_and_report(offset, size) : file_.read(offset, size);
+  }
+
+ private:
+  Task<Result<Bytes>> read_and_report(std::uint64_t offset, std::size_t size) {
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file_.read(offset, size));
+    CO_RETURN_IF_ERROR(co_await on_read_(bytes.size()));
+    co_return bytes;
+  }
+
+  FilePin file_;
+  std::function<Task<Result<>>(std::uint64_t)> on_read_;
+};
+
+std::unique_ptr<PartitionStream> create_file_stream(SSTableReader& reader, FilePin file,
+                                                    const ReadCommand& command,
+                                                    const FileStreamOptions& options) {
+  const FileInfo info = file.get_info();
+  return reader.create_stream(std::make_shared<PinnedSource>(std::move(file), options), info, command,
+                              options.cache_policy);
+}
+
+class RunStream final : public PartitionStream {
+ public:
+  RunStream(SSTableReader& reader, std::vector<FilePin> files, ReadCommand command, FileStreamOptions options)
+      : reader_(reader), files_(std::move(files)), command_(std::move(command)), options_(std::move(options)) {}
+
+  Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
+    while (current_ || next_index_ < files_.size()) {
+      if (!current_) {
+        current_ = create_file_stream(reader_, std::move(files_[next_index_++]), command_, options_);
+      }
+      if (auto chunk = co_await current_->read_chunk(); !chunk || *chunk) {
+        co_return chunk;
+      }
+      current_.reset();
+    }
+    co_return std::nullopt;
+  }
+
+ private:
+  SSTableReader& reader_;
+  std::vector<FilePin> files_;
+  ReadCommand command_;
+  FileStreamOptions options_;
+  std::size_t next_index_ = 0;
+  std::unique_ptr<PartitionStream> current_;
+};
+
+}  // namespace
+
+std::optional<ReadCommand> clip_command(ReadCommand command, TabletRange range) {
+  const Token start_token = command.get_start_token();
+  if (start_token > range.get_last_token() || command.last_token < range.get_first_token()) {
+    return std::nullopt;
+  }
+  if (start_token < range.get_first_token()) {
+    command.resume_after.reset();
+  }
+  command.first_token = std::max(command.first_token, range.get_first_token());
+  command.last_token = std::min(command.last_token, range.get_last_token());
+  return command;
+}
+
+ReadCommand create_scan_command(TabletRange range) {
+  return {.first_token = range.get_first_token(), .last_token = range.get_last_token()};
+}
+
+void add_file_streams(SSTableReader& reader, std::vector<FilePin> files, const ReadCommand& command,
+                      const FileStreamOptions& options,
+                      std::vector<std::unique_ptr<PartitionStream>>& streams) {
+  std::ranges::sort(files, {}, [](const FilePin& file) { return get_run_order(file.get_info()); });
+  for (auto begin = files.begin(); begin != files.end();) {
+    auto end = std::next(begin);
+    while (end != files.end() && continues_run(std::prev(end)->get_info(), end->get_info())) {
+      ++end;
+    }
+    // A read that uses the cache is short, so a single file need not be released early.
+    if (end == std::next(begin) && options.cache_policy == CachePolicy::use) {
+      streams.push_back(create_file_stream(reader, std::move(*begin), command, options));
+    } else {
+      std::vector<FilePin> run(std::move_iterator{begin}, std::move_iterator{end});
+      streams.push_back(std::make_unique<RunStream>(reader, std::move(run), command, options));
+    }
+    begin = end;
+  }
+}
+
+}  // namespace tabletdb::storage

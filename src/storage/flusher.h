@@ -1,0 +1,45 @@
+// Decides which groups of a shard flush, and runs the flushes.
+//
+// A group flushes when its oldest record has aged through most of the log, when memory is short, or on
+// request; the oldest goes first. A stuck flush would hold log segments that every replica needs, so one that
+// is overdue gives up its slot and may be raced by a second attempt. The first to publish wins. Single shard.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "storage/compaction_group.h"
+
+namespace tabletdb::storage {
+
+class Flusher {
+ public:
+  explicit Flusher(ShardContext& shard) : shard_(shard) {}
+
+  // No flush starts before this call, so that replay sees a constant manifest.
+  void start();
+  // Call after the group's memtables have changed.
+  void update_group(const GroupHolder& group);
+  // Flushes the group as soon as there is a slot, also if it has only replayable records.
+  void request_flush(const GroupHolder& group);
+  // Starts the flushes that are due.
+  void start_flushes();
+
+ private:
+  [[nodiscard]] bool is_oldest_group_due() const;
+  void update_queues(const GroupHolder& group);
+  void start_flush(GroupHolder group);
+  void release_slot(FlushAttempt& attempt);
+  Task<> run_flush(GroupHolder group, std::shared_ptr<FlushAttempt> attempt);
+  Task<Result<>> write_and_publish(const GroupHolder& group, const std::shared_ptr<FlushAttempt>& attempt);
+
+  ShardContext& shard_;
+  bool is_started_ = false;
+  // These hold the groups that can start a flush. Those that have closed are dropped from the front.
+  std::map<FlushState::QueueKey, std::weak_ptr<CompactionGroup>> groups_by_age_;
+  std::deque<std::weak_ptr<CompactionGroup>> requested_groups_;
+  std::size_t used_slot_count_ = 0;
+  std::uint64_t flushing_memory_bytes_ = 0;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,160 @@
+#include "storage/fragment_writer.h"
+
+#include "storage/file_stream.h"
+#include "storage/shard_context.h"
+#include "storage/timestamp_range.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+constexpr std::size_t write_size_bytes = 256 * kibibyte;
+
+double count_tokens(Token first_token, Token last_token) {
+  return static_cast<double>(static_cast<std::uint64_t>(last_token) - static_cast<std::uint64_t>(first_token)) +
+         1;
+}
+
+}  // namespace
+
+std::vector<TabletRange> plan_fragments(TabletRange range, std::span<const FileInfo> sources,
+                                        std::uint64_t fragment_bytes, bool must_halve) {
+  std::vector<FileInfo> overlapping;
+  double divisible_bytes = 0;
+  for (const FileInfo& source : sources) {
+    if (!overlaps(source, range.get_first_token(), range.get_last_token())) {
+      continue;
+    }
+    overlapping.push_back(source);
+    if (source.first_token != source.last_token) {
+      divisible_bytes += static_cast<double>(source.size_bytes) *
+                         count_tokens(std::max(source.first_token, range.get_first_token()),
+                                      std::min(source.last_token, range.get_last_token())) /
+                         count_tokens(source.first_token, source.last_token);
+    }
+  }
+  if (overlapping.empty()) {
+    return {};
+  }
+  const bool is_small = divisible_bytes <= static_cast<double>(fragment_bytes);
+  if ((is_small && !must_halve) || range.depth >= TabletRange::max_depth) {
+    return {range};
+  }
+  std::vector<TabletRange> fragments = plan_fragments(range.get_child(0), overlapping, fragment_bytes);
+  fragments.append_range(plan_fragments(range.get_child(1), overlapping, fragment_bytes));
+  return fragments;
+}
+
+FragmentWriter::FragmentWriter(ShardContext& shard, std::vector<std::unique_ptr<PartitionStream>> sources,
+                               SpaceReservation& space, FragmentOptions options)
+    : shard_(shard),
+      source_(merge_streams(std::move(sources), false)),
+      space_(space),
+      options_(std::move(options)) {}
+
+Task<Result<std::vector<FilePin>>> FragmentWriter::write_fragments(std::span<const TabletRange> fragments,
+                                                                   PurgeLimits limits) {
+  max_purged_timestamp_ = no_timestamp;
+  for (const TabletRange fragment : fragments) {
+    CO_RETURN_IF_ERROR(co_await write_fragment(fragment.get_last_token(), limits));
+  }
+  if (!finished_files_.empty()) {
+    CO_RETURN_IF_ERROR(co_await shard_.ledger.sync_directory());
+  }
+  co_return std::exchange(finished_files_, {});
+}
+
+Task<Result<>> FragmentWriter::write_fragment(Token last_token, const PurgeLimits& limits) {
+  while (!is_source_exhausted_) {
+    CO_RETURN_IF_ERROR(check_stop(options_.stop));
+    if (!next_chunk_) {
+      CO_ASSIGN_OR_RETURN(next_chunk_, co_await source_->read_chunk());
+      is_source_exhausted_ = !next_chunk_;
+    }
+    if (!next_chunk_ || next_chunk_->partition.key.token > last_token) {
+      break;
+    }
+    PartitionChunk chunk = *std::exchange(next_chunk_, std::nullopt);
+    max_purged_timestamp_ = std::max(max_purged_timestamp_, compact_partition(chunk.partition, limits));
+    for (const auto& [run, piece] : cut_by_window(std::move(chunk))) {
+      CO_RETURN_IF_ERROR(co_await add_chunk(*run, piece));
+    }
+    co_await maybe_yield();
+  }
+  for (auto& [window, run] : runs_) {
+    if (run.file) {
+      CO_RETURN_IF_ERROR(co_await finish_file(*std::exchange(run.file, std::nullopt)));
+    }
+  }
+  co_return {};
+}
+
+FragmentWriter::OutputRun& FragmentWriter::get_run(Timestamp timestamp) {
+  std::optional<std::int64_t> window = get_time_window(timestamp, options_.compaction);
+  if (!runs_.contains(window) && runs_.size() >= options_.max_window_count) {
+    window.reset();
+  }
+  const auto [entry, is_new] = runs_.try_emplace(window);
+  if (is_new) {
+    entry->second.id = FileId::generate(shard_.runtime.random);
+  }
+  return entry->second;
+}
+
+std::vector<std::pair<FragmentWriter::OutputRun*, PartitionChunk>> FragmentWriter::cut_by_window(
+    PartitionChunk chunk) {
+  std::vector<std::pair<OutputRun*, PartitionChunk>> pieces;
+  Partition& partition = chunk.partition;
+  if (partition.is_empty()) {
+    return pieces;
+  }
+  if (options_.compaction.strategy != CompactionStrategy::time_window) {
+    pieces.emplace_back(&get_run(0), std::move(chunk));
+    return pieces;
+  }
+  const auto get_piece = [&](Timestamp timestamp) -> Partition& {
+    OutputRun* run = &get_run(timestamp);
+    const auto piece = std::ranges::find(pieces, run, [](const auto& element) { return element.first; });
+    return piece != pieces.end()
+               ? piece->second.partition
+               : pieces.emplace_back(run, PartitionChunk{{.key = partition.key}, chunk.bound}).second.partition;
+  };
+  if (partition.deletion.is_present()) {
+    get_piece(partition.deletion.timestamp).deletion = partition.deletion;
+  }
+  for (Cell& cell : partition.static_cells) {
+    get_piece(cell.liveness.timestamp).static_cells.push_back(std::move(cell));
+  }
+  for (RangeTombstone& tombstone : partition.range_tombstones) {
+    get_piece(tombstone.deletion.timestamp).range_tombstones.push_back(std::move(tombstone));
+  }
+  for (Row& row : partition.rows) {
+    get_piece(get_timestamp_range(row).max).rows.push_back(std::move(row));
+  }
+  return pieces;
+}
+
+Task<Result<>> FragmentWriter::add_chunk(OutputRun& run, const PartitionChunk& chunk) {
+  if (!run.file) {
+    FileOutput output(shard_.runtime.file_system, shard_.ledger.allocate_file(options_.holder));
+    SSTableWriter writer(output.get_id(), run.id);
+    run.file.emplace(std::move(output), std::move(writer));
+  }
+  run.file->writer.add_chunk(chunk);
+  if (run.file->writer.get_output_bytes() >= write_size_bytes) {
+    const Bytes bytes = run.file->writer.take_output();
+    CO_RETURN_IF_ERROR(co_await run.file->output.append(bytes, space_));
+  }
+  co_return {};
+}
+
+Task<Result<>> FragmentWriter::finish_file(OpenFile file) {
+  const FinishedSSTable table = file.writer.finish();
+  CO_RETURN_IF_ERROR(co_await file.output.append(table.tail, space_));
+  CO_ASSIGN_OR_RETURN(FilePin pin, co_await file.output.finish());
+  CO_RETURN_IF_ERROR(co_await shard_.ledger.complete_file(pin, table.info));
+  finished_files_.push_back(std::move(pin));
+  co_return {};
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,220 @@
+#include "storage/log/commit_log.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/codec.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+// A frame is a sequence of entries: flags, the incarnation if is_first_piece, and a length-prefixed piece of
+// the payload.
+constexpr std::uint8_t is_first_piece = 1;
+constexpr std::uint8_t is_last_piece = 2;
+constexpr std::uint64_t max_entry_header_bytes = 1 + sizeof(IncarnationId) + 5;
+constexpr std::uint64_t max_overhead_bytes = RecordFile::frame_header_bytes + max_entry_header_bytes;
+
+}  // namespace
+
+LogHold& LogHold::operator=(LogHold&& other) noexcept {
+  std::swap(log_, other.log_);
+  std::swap(segments_, other.segments_);
+  return *this;
+}
+
+LogHold::~LogHold() {
+  for (auto mask = segments_.to_ulong(); mask != 0; mask &= mask - 1) {
+    log_->release_hold(std::countr_zero(mask));
+  }
+}
+
+void LogHold::merge(LogHold other) {
+  const auto common_segments = segments_ & other.segments_;
+  segments_ |= std::exchange(other.segments_, common_segments);
+}
+
+void LogHold::add_segment(std::size_t segment_index) {
+  segments_.set(segment_index);
+  log_->add_hold(segment_index);
+}
+
+struct CommitLog::PartialRecord {
+  Location location;
+  IncarnationId incarnation;
+  Bytes payload;
+  LogPosition continuation;  // Of the next piece.
+};
+
+CommitLog::CommitLog(Runtime& runtime, DiskBudget& budget, std::uint64_t segment_bytes)
+    : runtime_(runtime),
+      budget_(budget),
+      segment_bytes_(segment_bytes),
+      committer_(runtime.executor, [this](std::vector<Frame>& frames) { return write_frames(frames); }) {}
+
+Task<Result<>> CommitLog::open(std::string directory, LogPosition min_position, ReplayRecord replay_record) {
+  CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(directory));
+  std::uint64_t last_sequence = min_position.segment_sequence;
+  for (std::size_t index = 0; index < segment_count; ++index) {
+    const std::string path = fmt::format("{}/segment-{:02}", directory, index);
+    CO_ASSIGN_OR_RETURN(RecordFile file, co_await RecordFile::open(runtime_, budget_, path, segment_bytes_));
+    last_sequence = std::max(last_sequence, file.get_sequence());
+    segments_.push_back({std::move(file)});
+  }
+  CO_RETURN_IF_ERROR(co_await runtime_.file_system.sync_directory(directory));
+  next_position_ = {last_sequence + 1, 0};
+
+  std::vector<std::size_t> replay_order(segment_count);
+  std::ranges::iota(replay_order, 0);
+  std::ranges::sort(replay_order, {}, [&](std::size_t index) { return segments_[index].file.get_sequence(); });
+  std::optional<PartialRecord> partial_record;
+  for (const std::size_t index : replay_order) {
+    CO_RETURN_IF_ERROR(co_await replay_segment(index, partial_record, replay_record));
+  }
+  co_return {};
+}
+
+Task<Result<>> CommitLog::replay_segment(std::size_t segment_index,
+                                         std::optional<PartialRecord>& partial_record,
+                                         const ReplayRecord& replay_record) {
+  RecordFile& file = segments_[segment_index].file;
+  CO_ASSIGN_OR_RETURN(const std::vector<Bytes> frames, co_await file.read_frames());
+  LogPosition position{file.get_sequence(), 0};
+  for (const Bytes& frame : frames) {
+    for (ByteReader reader(frame); !reader.get_remaining().empty(); ++position.entry_index) {
+      const auto flags = reader.read_little_endian<std::uint8_t>();
+      if ((flags & is_first_piece) != 0) {
+        partial_record = {.location = {position, LogHold(*this)}, .continuation = position};
+        decode_value(reader, partial_record->incarnation);
+      }
+      const BytesView piece = reader.read_length_prefixed();
+      if (reader.has_failed()) {
+        co_return make_error(ErrorCode::corruption, "entry {} of commit log segment {} is malformed",
+                             position.entry_index, segment_index);
+      }
+      // A record with a missing piece was either never durable or has been released.
+      if (!partial_record || partial_record->continuation != position) {
+        continue;
+      }
+      partial_record->payload += piece;
+      partial_record->location.hold.add_segment(segment_index);
+      partial_record->continuation = {position.segment_sequence + 1, 0};
+      if ((flags & is_last_piece) != 0) {
+        PartialRecord record = *std::exchange(partial_record, std::nullopt);
+        CO_RETURN_IF_ERROR(replay_record(std::move(record.location), record.incarnation, record.payload));
+      }
+      co_await maybe_yield();
+    }
+  }
+  co_return {};
+}
+
+Task<> CommitLog::close() {
+  co_await committer_.close();
+  for (Segment& segment : segments_) {
+    co_await segment.file.close();
+  }
+}
+
+std::uint64_t CommitLog::get_size_bytes() const {
+  std::uint64_t size_bytes = 0;
+  for (const Segment& segment : segments_) {
+    size_bytes += segment.file.get_size_bytes();
+  }
+  return size_bytes;
+}
+
+std::uint64_t CommitLog::get_segment_payload_bytes() const {
+  return segment_bytes_ - RecordFile::header_bytes - max_overhead_bytes;
+}
+
+std::uint64_t CommitLog::get_max_payload_bytes() const {
+  // Leaves out the current segment and some that unapplied writes may hold.
+  return segment_count * 3 / 4 * get_segment_payload_bytes();
+}
+
+bool CommitLog::has_capacity(std::uint64_t payload_bytes) const {
+  const std::uint64_t current_bytes = remaining_bytes_ - std::min(remaining_bytes_, max_overhead_bytes);
+  return payload_bytes < current_bytes + (free_segment_count_ * get_segment_payload_bytes());
+}
+
+CommitLog::Frame& CommitLog::prepare_frame() {
+  std::vector<Frame>& frames = committer_.get_open_batch();
+  const bool needs_segment = remaining_bytes_ <= max_overhead_bytes;
+  if (needs_segment) {
+    const std::size_t index = std::ranges::find(segments_, 0U, &Segment::hold_count) - segments_.begin();
+    add_hold(index);
+    if (const auto previous_segment = std::exchange(current_segment_, index)) {
+      release_hold(*previous_segment);
+      next_position_ = {next_position_.segment_sequence + 1, 0};
+    }
+    remaining_bytes_ = segment_bytes_ - RecordFile::header_bytes;
+  }
+  if (needs_segment || frames.empty()) {
+    frames.push_back({*current_segment_, next_position_.segment_sequence, needs_segment});
+    remaining_bytes_ -= RecordFile::frame_header_bytes;
+  }
+  return frames.back();
+}
+
+CommitLog::Location CommitLog::append(IncarnationId incarnation, BytesView payload) {
+  Location location{{}, LogHold(*this)};
+  for (std::uint8_t flags = is_first_piece; (flags & is_last_piece) == 0;) {
+    Frame& frame = prepare_frame();
+    const std::size_t previous_size = frame.entries.size();
+    const BytesView piece = payload.substr(0, remaining_bytes_ - max_entry_header_bytes);
+    payload.remove_prefix(piece.size());
+    flags |= payload.empty() ? is_last_piece : 0;
+    ByteWriter writer(frame.entries);
+    writer.write_little_endian(flags);
+    if ((flags & is_first_piece) != 0) {
+      encode_value(writer, incarnation);
+      location.position = next_position_;
+    }
+    writer.write_length_prefixed(piece);
+    flags &= is_last_piece;
+    remaining_bytes_ -= frame.entries.size() - previous_size;
+    ++next_position_.entry_index;
+    location.hold.add_segment(frame.segment_index);
+  }
+  return location;
+}
+
+Task<Result<>> CommitLog::write_frames(std::vector<Frame>& frames) {
+  // Every frame is attempted, so that a later batch never appends to a segment that was not reset.
+  Result<> outcome;
+  for (const Frame& frame : frames) {
+    RecordFile& file = segments_[frame.segment_index].file;
+    Result<> result;
+    if (frame.is_first_in_segment) {
+      result = co_await file.reset(frame.segment_sequence);
+    }
+    if (result) {
+      result = co_await file.append(frame.entries);
+    }
+    if (!result) {
+      runtime_.logger.error("commit log write failed: {}", result.error());
+      outcome = std::move(result);
+      if (frame.segment_sequence == next_position_.segment_sequence) {
+        remaining_bytes_ = 0;
+      }
+    }
+  }
+  co_return outcome;
+}
+
+void CommitLog::add_hold(std::size_t segment_index) {
+  if (segments_[segment_index].hold_count++ == 0) {
+    --free_segment_count_;
+  }
+}
+
+void CommitLog::release_hold(std::size_t segment_index) {
+  if (--segments_[segment_index].hold_count == 0) {
+    ++free_segment_count_;
+    segment_released_.notify_all();
+  }
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,104 @@
+// The commit log of one shard: a fixed set of segments, written by group commit. A segment is reused, in any
+// order, once no LogHold refers to it. A record that does not fit the rest of a segment continues in the
+// next ones. Single shard.
+#pragma once
+
+#include <bitset>
+#include <functional>
+#include <vector>
+
+#include "storage/group_committer.h"
+#include "storage/log/log_position.h"
+#include "storage/log/record_file.h"
+
+namespace tabletdb::storage {
+
+class LogHold;
+
+class CommitLog {
+ public:
+  static constexpr std::size_t segment_count = 16;
+
+  struct Location;
+  using ReplayRecord = std::function<Result<>(Location, IncarnationId, BytesView payload)>;
+
+  CommitLog(Runtime& runtime, DiskBudget& budget, std::uint64_t segment_bytes);
+
+  // Replays the records in order, including those of released segments that have not been reused.
+  // New records get positions after `min_position`.
+  Task<Result<>> open(std::string directory, LogPosition min_position, ReplayRecord replay_record);
+  Task<> close();
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const;
+  [[nodiscard]] std::uint64_t get_max_payload_bytes() const;
+  // No later record has a lower position.
+  [[nodiscard]] LogPosition get_next_position() const { return next_position_; }
+  [[nodiscard]] bool has_capacity(std::uint64_t payload_bytes) const;
+  // Notified when a segment becomes free.
+  [[nodiscard]] Condition& get_release_condition() { return segment_released_; }
+
+  // REQUIRES: has_capacity(payload.size()); commit() is awaited in the same step, and the hold outlives it.
+  [[nodiscard]] Location append(IncarnationId incarnation, BytesView payload);
+  // After a failure the appended records may or may not be replayed.
+  Task<Result<>> commit() { return committer_.commit(); }
+
+ private:
+  friend LogHold;
+
+  struct Segment {
+    RecordFile file;
+    std::size_t hold_count = 0;
+  };
+  struct Frame {
+    std::size_t segment_index = 0;
+    std::uint64_t segment_sequence = 0;
+    bool is_first_in_segment = false;
+    Bytes entries;
+  };
+  struct PartialRecord;
+
+  [[nodiscard]] std::uint64_t get_segment_payload_bytes() const;
+  Frame& prepare_frame();
+  Task<Result<>> write_frames(std::vector<Frame>& frames);
+  Task<Result<>> replay_segment(std::size_t segment_index, std::optional<PartialRecord>& partial_record,
+                                const ReplayRecord& replay_record);
+  void add_hold(std::size_t segment_index);
+  void release_hold(std::size_t segment_index);
+
+  Runtime& runtime_;
+  DiskBudget& budget_;
+  const std::uint64_t segment_bytes_;
+  std::vector<Segment> segments_;
+  std::size_t free_segment_count_ = segment_count;
+  std::optional<std::size_t> current_segment_;  // Has one hold of its own.
+  std::uint64_t remaining_bytes_ = 0;           // In the current segment.
+  LogPosition next_position_;
+  Condition segment_released_;
+  GroupCommitter<std::vector<Frame>> committer_;
+};
+
+// Keeps segments from being reused. Move-only.
+class LogHold {
+ public:
+  explicit LogHold(CommitLog& log) : log_(&log) {}
+  LogHold(LogHold&& other) noexcept : log_(other.log_), segments_(std::exchange(other.segments_, {})) {}
+  LogHold& operator=(LogHold&& other) noexcept;
+  ~LogHold();
+
+  void merge(LogHold other);
+
+ private:
+  friend CommitLog;
+
+  void add_segment(std::size_t segment_index);
+
+  CommitLog* log_;
+  std::bitset<CommitLog::segment_count> segments_;
+};
+
+struct CommitLog::Location {
+  LogPosition position;
+  LogHold hold;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,149 @@
+#include "storage/log/manifest.h"
+
+#include <algorithm>
+
+#include <zstd.h>
+
+#include "base/codec.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+// Every frame is a list of edits. The first frame of a slot starts with a checkpoint, and is compressed.
+using EditList = std::vector<ManifestEdit>;
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::uint64_t max_checkpoint_bytes = 4 * gibibyte;
+
+Result<Bytes> compress_checkpoint(BytesView bytes) {
+  Bytes output(ZSTD_compressBound(bytes.size()), '\0');
+  const std::size_t size = ZSTD_compress(output.data(), output.size(), bytes.data(), bytes.size(), 1);
+  if (ZSTD_isError(size) != 0) {
+    return make_error(ErrorCode::internal, "cannot compress the manifest: {}", ZSTD_getErrorName(size));
+  }
+  output.resize(size);
+  return output;
+}
+
+Result<Bytes> decompress_checkpoint(BytesView bytes) {
+  if (const std::uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+      size <= max_checkpoint_bytes) {
+    if (Bytes output(size, '\0'); ZSTD_decompress(output.data(), size, bytes.data(), bytes.size()) == size) {
+      return output;
+    }
+  }
+  return make_error(ErrorCode::corruption, "the manifest checkpoint of {} bytes is malformed", bytes.size());
+}
+
+}  // namespace
+
+Manifest::Manifest(Runtime& runtime, DiskBudget& budget, std::uint64_t slot_bytes)
+    : runtime_(runtime),
+      budget_(budget),
+      slot_bytes_(slot_bytes),
+      committer_(runtime.executor, [this](Batch& batch) { return write_batch(batch); }) {}
+
+Task<Result<bool>> Manifest::open(std::string directory) {
+  for (std::size_t index = 0; index < 2; ++index) {
+    const std::string path = fmt::format("{}/manifest-{}", directory, index);
+    CO_ASSIGN_OR_RETURN(RecordFile slot, co_await RecordFile::open(runtime_, budget_, path, slot_bytes_));
+    slots_.push_back(std::move(slot));
+  }
+  CO_RETURN_IF_ERROR(co_await runtime_.file_system.sync_directory(directory));
+  const std::size_t newer_slot = slots_[1].get_sequence() > slots_[0].get_sequence() ? 1 : 0;
+  CO_ASSIGN_OR_RETURN(const bool has_checkpoint, co_await load_slot(newer_slot));
+  if (has_checkpoint) {
+    co_return true;
+  }
+  co_return co_await load_slot(1 - newer_slot);
+}
+
+Task<Result<bool>> Manifest::load_slot(std::size_t slot_index) {
+  CO_ASSIGN_OR_RETURN(std::vector<Bytes> frames, co_await slots_[slot_index].read_frames());
+  if (frames.empty()) {
+    co_return false;
+  }
+  CO_ASSIGN_OR_RETURN(frames.front(), decompress_checkpoint(frames.front()));
+  for (const Bytes& frame : frames) {
+    CO_ASSIGN_OR_RETURN(const EditList edits, decode_versioned<EditList>(format_version, frame));
+    for (const ManifestEdit& edit : edits) {
+      state_.apply(edit);
+    }
+  }
+  active_slot_ = slot_index;
+  co_return true;
+}
+
+Task<> Manifest::close() {
+  co_await committer_.close();
+  for (RecordFile& slot : slots_) {
+    co_await slot.close();
+  }
+}
+
+std::uint64_t Manifest::get_size_bytes() const {
+  return slots_[0].get_size_bytes() + slots_[1].get_size_bytes();
+}
+
+Task<Result<>> Manifest::commit(ManifestEdit edit, Callback on_durable) {
+  Batch& batch = committer_.get_open_batch();
+  batch.edits.push_back(std::move(edit));
+  batch.callbacks.push_back(std::move(on_durable));
+  co_return co_await committer_.commit();
+}
+
+Task<Result<>> Manifest::discard_failed_edits() {
+  if (!has_failed_edits_) {
+    co_return {};
+  }
+  co_return co_await commit({});
+}
+
+Task<Result<>> Manifest::write_batch(Batch& batch) {
+  const Bytes payload = encode_versioned(format_version, batch.edits);
+  Result<> result;
+  if (!has_failed_edits_ && slots_[active_slot_].can_append(payload.size())) {
+    result = co_await slots_[active_slot_].append(payload);
+  } else {
+    result = co_await write_checkpoint(batch.edits);
+  }
+  has_failed_edits_ = !result;
+  if (!result) {
+    runtime_.logger.error("manifest write failed: {}", result.error());
+    co_return result;
+  }
+  for (std::size_t index = 0; index < batch.edits.size(); ++index) {
+    state_.apply(batch.edits[index]);
+    if (batch.callbacks[index]) {
+      batch.callbacks[index]();
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> Manifest::write_checkpoint(const EditList& new_edits) {
+  EditList edits;
+  edits.push_back(state_.create_checkpoint());
+  edits.insert(edits.end(), new_edits.begin(), new_edits.end());
+  CO_ASSIGN_OR_RETURN(const Bytes payload, compress_checkpoint(encode_versioned(format_version, edits)));
+
+  // Both slots grow before they must, so that a full disk finds unused space in them.
+  const std::uint64_t min_size_bytes = payload.size() * 5 / 4;
+  for (RecordFile& slot : slots_) {
+    if (slot.get_size_bytes() >= min_size_bytes) {
+      continue;
+    }
+    if (const Result<> result = co_await slot.extend(round_up_to_blocks(payload.size() * 3 / 2)); !result) {
+      runtime_.logger.warn("cannot extend the manifest: {}", result.error());
+    }
+  }
+  RecordFile& slot = slots_[1 - active_slot_];
+  CO_RETURN_IF_ERROR(co_await slot.reset(std::max(slots_[0].get_sequence(), slots_[1].get_sequence()) + 1));
+  CO_RETURN_IF_ERROR(co_await slot.append(payload));
+  active_slot_ = 1 - active_slot_;
+  runtime_.sync_points.mark("storage.manifest.checkpoint");
+  co_return {};
+}
+
+}  // namespace tabletdb::storage

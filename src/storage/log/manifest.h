@@ -1,0 +1,56 @@
+// The durable record of a shard's replicas, live files and backup pins. It has two preallocated slots, so it
+// works on a full disk: edits are appended to one slot until it is full, and then the other slot gets a
+// checkpoint. Single shard.
+#pragma once
+
+#include <functional>
+
+#include "storage/group_committer.h"
+#include "storage/log/manifest_state.h"
+#include "storage/log/record_file.h"
+
+namespace tabletdb::storage {
+
+class Manifest {
+ public:
+  using Callback = std::move_only_function<void()>;
+
+  Manifest(Runtime& runtime, DiskBudget& budget, std::uint64_t slot_bytes);
+
+  // Returns false if no edit has ever been committed. Writes no edit.
+  Task<Result<bool>> open(std::string directory);
+  Task<> close();
+
+  [[nodiscard]] const ManifestState& get_state() const { return state_; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const;
+
+  // Edits take effect in the order in which their tasks start. `on_durable` runs in the step in which the
+  // state changes, so that memory changes in the same order.
+  //
+  // An edit that fails does not change the state, but a restart may find it until a later commit succeeds.
+  Task<Result<>> commit(ManifestEdit edit, Callback on_durable = {});
+  [[nodiscard]] bool has_failed_edits() const { return has_failed_edits_; }
+  // Succeeds only when a restart cannot find an edit that has failed.
+  Task<Result<>> discard_failed_edits();
+
+ private:
+  struct Batch {
+    std::vector<ManifestEdit> edits;
+    std::vector<Callback> callbacks;
+  };
+
+  Task<Result<bool>> load_slot(std::size_t slot_index);
+  Task<Result<>> write_batch(Batch& batch);
+  Task<Result<>> write_checkpoint(const std::vector<ManifestEdit>& new_edits);
+
+  Runtime& runtime_;
+  DiskBudget& budget_;
+  const std::uint64_t slot_bytes_;
+  std::vector<RecordFile> slots_;
+  std::size_t active_slot_ = 0;
+  bool has_failed_edits_ = false;
+  ManifestState state_;
+  GroupCommitter<Batch> committer_;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,48 @@
+#include "storage/log/manifest_state.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tabletdb::storage {
+
+void ManifestState::apply(const ManifestEdit& edit) {
+  for (const RangeKey& key : edit.removed_keys) {
+    replicas.erase(key);
+    groups.erase(key);
+  }
+  for (const ReplicaDescriptor& descriptor : edit.stored_replicas) {
+    replicas[{descriptor.incarnation, descriptor.range}] = descriptor;
+  }
+  for (const GroupEdit& group_edit : edit.groups) {
+    GroupRecord& group = groups[group_edit.key];
+    group.flushed_position = std::max(group.flushed_position, group_edit.flushed_position);
+    for (const FileInfo& file : group_edit.added_files) {
+      group.files[file.id] = file;
+    }
+    for (const FileId file : group_edit.removed_files) {
+      group.files.erase(file);
+    }
+  }
+  for (const BackupPinEdit& pin_edit : edit.backup_pins) {
+    for (const FileInfo& file : pin_edit.added_files) {
+      backup_pins[{pin_edit.backup, file.id}] = {pin_edit.table, file};
+    }
+    for (const FileId file : pin_edit.removed_files) {
+      backup_pins.erase({pin_edit.backup, file});
+    }
+  }
+}
+
+ManifestEdit ManifestState::create_checkpoint() const {
+  ManifestEdit edit{.stored_replicas = std::ranges::to<std::vector>(std::views::values(replicas))};
+  for (const auto& [key, group] : groups) {
+    edit.groups.push_back(
+        {key, group.flushed_position, std::ranges::to<std::vector>(std::views::values(group.files))});
+  }
+  for (const auto& [key, pin] : backup_pins) {
+    edit.backup_pins.push_back({key.first, pin.table, {pin.file}});
+  }
+  return edit;
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,57 @@
+// What the manifest of a shard says, and the edits that change it. Plain values.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "storage/file_info.h"
+#include "storage/log/log_position.h"
+#include "storage/replica_descriptor.h"
+
+namespace tabletdb::storage {
+
+// Creates the group if it is missing.
+struct GroupEdit {
+  RangeKey key;
+  LogPosition flushed_position;  // Has no effect unless it is greater than the group's.
+  std::vector<FileInfo> added_files;
+  std::vector<FileId> removed_files;
+};
+
+struct BackupPinEdit {
+  BackupId backup;
+  TableId table;
+  std::vector<FileInfo> added_files;
+  std::vector<FileId> removed_files;
+};
+
+// Applied atomically, in the order of the fields. Removing something that is missing has no effect.
+struct ManifestEdit {
+  std::vector<RangeKey> removed_keys;  // Removes the replica and the group with each key.
+  std::vector<ReplicaDescriptor> stored_replicas;
+  std::vector<GroupEdit> groups;
+  std::vector<BackupPinEdit> backup_pins;
+};
+
+struct GroupRecord {
+  LogPosition flushed_position;  // Replay skips the records before it.
+  std::map<FileId, FileInfo> files;
+};
+
+struct BackupPinRecord {
+  TableId table;
+  FileInfo file;
+};
+
+struct ManifestState {
+  std::map<RangeKey, ReplicaDescriptor> replicas;
+  // Each replica has the group with its own key and, while it splits, those with its children's keys.
+  std::map<RangeKey, GroupRecord> groups;
+  std::map<std::pair<BackupId, FileId>, BackupPinRecord> backup_pins;
+
+  void apply(const ManifestEdit& edit);
+  // Returns the edit that builds this state from an empty one.
+  [[nodiscard]] ManifestEdit create_checkpoint() const;
+};
+
+}  // namespace tabletdb::storage

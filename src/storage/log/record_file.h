@@ -1,0 +1,60 @@
+// A pre-written, reusable file of checksummed frames: a commit log segment or a manifest slot. Overwriting
+// allocated blocks needs no free space, and makes a sync cheap.
+//
+// Each use starts with a synced header that holds a random salt. Frames carry the salt, so those of an earlier
+// use are never read. Each frame is synced before the next is written, so an invalid frame is a torn tail
+// unless a valid one follows it. Single shard; one operation at a time.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "storage/disk_budget.h"
+
+namespace tabletdb::storage {
+
+class RecordFile {
+ public:
+  static constexpr std::uint64_t header_bytes = 32;
+  static constexpr std::uint64_t frame_header_bytes = 20;
+
+  // Creates or extends the file, and syncs it. The caller syncs the directory.
+  static Task<Result<RecordFile>> open(Runtime& runtime, DiskBudget& budget, std::string path,
+                                       std::uint64_t min_size_bytes);
+  Task<> close() { return file_->close(); }
+
+  // Of the last reset(); 0 if there has been none.
+  [[nodiscard]] std::uint64_t get_sequence() const { return sequence_; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
+  // False from open(), and from any failure, until a reset() succeeds.
+  [[nodiscard]] bool can_append(std::uint64_t payload_bytes) const;
+
+  // Returns the payloads. Fails with `corruption` if a frame before the last is damaged.
+  Task<Result<std::vector<Bytes>>> read_frames();
+  Task<Result<>> extend(std::uint64_t min_size_bytes);
+  // Durably discards all frames. REQUIRES: sequence > 0.
+  Task<Result<>> reset(std::uint64_t sequence);
+  // Writes and syncs one frame. After a failure the frame may or may not be read by a later open().
+  Task<Result<>> append(BytesView payload);
+
+ private:
+  RecordFile(Runtime& runtime, DiskBudget& budget, std::string path, std::unique_ptr<File> file)
+      : runtime_(&runtime), budget_(&budget), path_(std::move(path)), file_(std::move(file)) {}
+
+  Task<Result<>> read_header();
+  Task<Result<>> write_durably(std::uint64_t offset, BytesView bytes);
+  [[nodiscard]] std::optional<BytesView> parse_frame(BytesView contents, std::size_t offset) const;
+
+  Runtime* runtime_;
+  DiskBudget* budget_;
+  std::string path_;
+  std::unique_ptr<File> file_;
+  DiskBudget::Charge charge_;
+  std::uint64_t size_bytes_ = 0;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t salt_ = 0;
+  std::optional<std::uint64_t> append_offset_;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,123 @@
+#include "storage/memtable_list.h"
+
+#include "storage/file_stream.h"
+#include "storage/shard_context.h"
+#include "storage/timestamp_range.h"
+
+namespace tabletdb::storage {
+
+LoggedMemtable::LoggedMemtable(ShardContext& shard, TabletRange range, LogPosition position)
+    : shard(shard),
+      range(range),
+      first_position(position),
+      last_position(position),
+      log_hold(shard.log),
+      flush_space(shard.budget, SpaceClass::guaranteed) {
+  // Covers the file's footer and its last, partial block.
+  std::ignore = flush_space.grow(block_bytes);
+}
+
+LoggedMemtable::~LoggedMemtable() {
+  shard.statistics.memtable_bytes -= counted_memory_bytes;
+  shard.log.get_release_condition().notify_all();
+}
+
+void MemtableList::apply(ShardContext& shard, const Partition& partition, CommitLog::Location location,
+                         SpaceReservation flush_space) {
+  if (!std::exchange(has_unsealed_writes_, true)) {
+    memtables_.push_back(std::make_shared<LoggedMemtable>(shard, range_, location.position));
+  }
+  LoggedMemtable& active = *memtables_.back();
+  active.memtable->apply(partition);
+  active.first_position = std::min(active.first_position, location.position);
+  active.last_position = std::max(active.last_position, location.position);
+  active.log_hold.merge(std::move(location.hold));
+  active.flush_space.merge(std::move(flush_space));
+  const std::uint64_t memory_bytes = active.memtable->get_memory_bytes();
+  shard.statistics.memtable_bytes += memory_bytes - std::exchange(active.counted_memory_bytes, memory_bytes);
+}
+
+void MemtableList::add_replayable_record(LogPosition position, Timestamp min_timestamp) {
+  if (position >= flushed_position_) {
+    const ReplayableRecords previous = replayable_records_.value_or(ReplayableRecords{position, min_timestamp});
+    replayable_records_ = {std::max(previous.last_position, position),
+                           std::min(previous.min_timestamp, min_timestamp)};
+  }
+}
+
+std::vector<std::shared_ptr<Memtable>> MemtableList::seal() {
+  has_unsealed_writes_ = false;
+  std::vector<std::shared_ptr<Memtable>> sealed;
+  for (const auto& logged : memtables_) {
+    sealed.push_back(logged->memtable);
+  }
+  return sealed;
+}
+
+void MemtableList::complete_flush(const std::vector<std::shared_ptr<Memtable>>& flushed,
+                                  LogPosition flushed_position) {
+  flushed_position_ = std::max(flushed_position_, flushed_position);
+  if (replayable_records_ && replayable_records_->last_position < flushed_position_) {
+    replayable_records_.reset();
+  }
+  while (!memtables_.empty() && std::ranges::contains(flushed, memtables_.front()->memtable)) {
+    // An unapplied write can keep the flushed position before records that are now in a file.
+    add_replayable_record(memtables_.front()->last_position, memtables_.front()->memtable->get_min_timestamp());
+    memtables_.erase(memtables_.begin());
+  }
+}
+
+MemtableList MemtableList::create_child(std::size_t side) const {
+  MemtableList child(range_.get_child(side), flushed_position_);
+  child.memtables_ = memtables_;
+  child.replayable_records_ = replayable_records_;
+  return child;
+}
+
+void MemtableList::clear() { *this = MemtableList(range_, flushed_position_); }
+
+void MemtableList::add_streams(const ReadCommand& command,
+                               std::vector<std::unique_ptr<PartitionStream>>& streams) const {
+  if (memtables_.empty()) {
+    return;
+  }
+  if (const std::optional<ReadCommand> clipped = clip_command(command, range_)) {
+    for (const auto& logged : memtables_) {
+      streams.push_back(logged->memtable->create_stream(*clipped));
+    }
+  }
+}
+
+std::optional<LogPosition> MemtableList::get_first_position() const {
+  std::optional<LogPosition> position;
+  for (const auto& logged : memtables_) {
+    position = std::min(position.value_or(logged->first_position), logged->first_position);
+  }
+  return position;
+}
+
+Timestamp MemtableList::get_min_timestamp() const {
+  Timestamp timestamp = replayable_records_ ? replayable_records_->min_timestamp : max_timestamp;
+  for (const auto& logged : memtables_) {
+    timestamp = std::min(timestamp, logged->memtable->get_min_timestamp());
+  }
+  return timestamp;
+}
+
+std::uint64_t MemtableList::get_memory_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& logged : memtables_) {
+    bytes += logged->counted_memory_bytes >> (range_.depth - logged->range.depth);
+  }
+  return bytes;
+}
+
+std::uint64_t MemtableList::estimate_disk_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& logged : memtables_) {
+    bytes += logged->memtable->estimate_disk_bytes() >> (range_.depth - logged->range.depth);
+  }
+  return bytes;
+}
+
+}  // namespace tabletdb::storage

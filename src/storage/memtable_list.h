@@ -1,0 +1,75 @@
+// The data of one compaction group that exists only in memory and in the commit log. Single shard.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "storage/log/commit_log.h"
+#include "storage/table/memtable.h"
+
+namespace tabletdb::storage {
+
+struct ShardContext;
+
+// A memtable with the log segments, memory and disk space that it holds until it is flushed. A split shares
+// it between the two children, each of which sees only its own half.
+struct LoggedMemtable {
+  LoggedMemtable(ShardContext& shard, TabletRange range, LogPosition position);
+  LoggedMemtable(const LoggedMemtable&) = delete;
+  LoggedMemtable& operator=(const LoggedMemtable&) = delete;
+  ~LoggedMemtable();
+
+  ShardContext& shard;
+  const TabletRange range;
+  const std::shared_ptr<Memtable> memtable = std::make_shared<Memtable>();
+  LogPosition first_position;
+  LogPosition last_position;
+  LogHold log_hold;
+  SpaceReservation flush_space;
+  std::uint64_t counted_memory_bytes = 0;
+};
+
+class MemtableList {
+ public:
+  MemtableList(TabletRange range, LogPosition flushed_position)
+      : range_(range), flushed_position_(flushed_position) {}
+
+  void apply(ShardContext& shard, const Partition& partition, CommitLog::Location location,
+             SpaceReservation flush_space);
+  // Notes a log record that is in no memtable, but that a restart would replay.
+  void add_replayable_record(LogPosition position, Timestamp min_timestamp);
+
+  // Later writes go to a new memtable. Returns all memtables, the oldest first.
+  std::vector<std::shared_ptr<Memtable>> seal();
+  // Drops `flushed`, once the manifest has their files and says that replay starts at `flushed_position`.
+  void complete_flush(const std::vector<std::shared_ptr<Memtable>>& flushed, LogPosition flushed_position);
+  // Returns a list for one half of the range, which shares this one's memtables as sealed.
+  [[nodiscard]] MemtableList create_child(std::size_t side) const;
+  void clear();
+
+  void add_streams(const ReadCommand& command, std::vector<std::unique_ptr<PartitionStream>>& streams) const;
+
+  [[nodiscard]] bool has_unsealed_writes() const { return has_unsealed_writes_; }
+  [[nodiscard]] bool has_replayable_records() const { return replayable_records_.has_value(); }
+  [[nodiscard]] LogPosition get_flushed_position() const { return flushed_position_; }
+  // Absent if there is no memtable.
+  [[nodiscard]] std::optional<LogPosition> get_first_position() const;
+  // Of the memtables and the replayable records.
+  [[nodiscard]] Timestamp get_min_timestamp() const;
+  [[nodiscard]] std::uint64_t get_memory_bytes() const;
+  [[nodiscard]] std::uint64_t estimate_disk_bytes() const;
+
+ private:
+  struct ReplayableRecords {
+    LogPosition last_position;
+    Timestamp min_timestamp = 0;
+  };
+
+  TabletRange range_;
+  LogPosition flushed_position_;
+  std::vector<std::shared_ptr<LoggedMemtable>> memtables_;
+  bool has_unsealed_writes_ = false;
+  std::optional<ReplayableRecords> replayable_records_;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,157 @@
+#include "storage/shard_storage.h"
+
+#include "storage/shard_context.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+constexpr std::uint64_t min_disk_share_bytes = 4 * mebibyte;
+constexpr std::uint64_t min_memory_bytes = mebibyte;
+
+// The manifest does not say why a file that a backup holds left the live set. Its replica is gone unless one
+// of the same table covers it.
+void restore_dropped_states(const ManifestState& state, const std::map<FileId, FilePin>& files) {
+  std::set<std::pair<TableId, TabletRange>> tablets;
+  for (const auto& [key, descriptor] : state.replicas) {
+    tablets.emplace(descriptor.table, descriptor.range);
+  }
+  for (const auto& [key, pin] : state.backup_pins) {
+    const bool has_replica = std::ranges::any_of(std::views::iota(0, TabletRange::max_depth + 1), [&](int depth) {
+      return tablets.contains({pin.table, TabletRange::from_token(pin.file.first_token, depth)});
+    });
+    files.at(pin.file.id).set_dropped_state(has_replica ? FileState::compacted : FileState::cleaned_up);
+  }
+}
+
+}  // namespace
+
+ShardStorage::ShardStorage(std::unique_ptr<ShardContext> shard) : shard_(std::move(shard)) {}
+
+ShardStorage::~ShardStorage() = default;
+
+Task<Result<std::unique_ptr<ShardStorage>>> ShardStorage::open(Runtime& runtime, DiskBudget& budget,
+                                                               StorageOptions options) {
+  if (options.shard_count == 0 || budget.get_capacity_bytes() / options.shard_count < min_disk_share_bytes ||
+      options.memory_bytes < min_memory_bytes || options.max_open_file_count == 0) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "each shard needs {} bytes of disk, {} bytes of memory and one open file, but {} shards "
+                         "share a disk of {} bytes, memory_bytes is {} and max_open_file_count is {}",
+                         min_disk_share_bytes, min_memory_bytes, options.shard_count,
+                         budget.get_capacity_bytes(), options.memory_bytes, options.max_open_file_count);
+  }
+  std::unique_ptr<ShardStorage> storage(
+      new ShardStorage(std::make_unique<ShardContext>(runtime, budget, std::move(options))));
+  if (Result<> result = co_await storage->recover(); !result) {
+    co_await storage->close();
+    co_return std::unexpected(std::move(result).error());
+  }
+  co_return storage;
+}
+
+Task<Result<>> ShardStorage::recover() {
+  ShardContext& shard = *shard_;
+  CO_RETURN_IF_ERROR(co_await shard.runtime.file_system.create_directories(shard.options.directory));
+  CO_ASSIGN_OR_RETURN(const bool has_manifest, co_await shard.manifest.open(shard.options.directory));
+  CO_ASSIGN_OR_RETURN(const auto files, co_await shard.ledger.open(has_manifest));
+  const ManifestState& state = shard.manifest.get_state();
+  restore_dropped_states(state, files);
+  for (const auto& [key, descriptor] : state.replicas) {
+    const auto replica = std::make_shared<TabletReplica>(shard, descriptor);
+    CO_RETURN_IF_ERROR(shard.replicas.insert(replica));
+    replica->recover(files);
+  }
+  LogPosition max_flushed_position;
+  for (const auto& [key, group] : state.groups) {
+    max_flushed_position = std::max(max_flushed_position, group.flushed_position);
+  }
+  CO_RETURN_IF_ERROR(co_await shard.log.open(shard.options.directory + "/log", max_flushed_position,
+                                             std::bind_front(&WritePath::replay, &shard.writes)));
+  // The first commit writes a checkpoint, so that no SSTable ever exists without a manifest.
+  CO_RETURN_IF_ERROR(co_await shard.manifest.commit({}));
+  shard.ledger.enable_deletion();
+  shard.flusher.start();
+  co_return {};
+}
+
+Task<> ShardStorage::close() {
+  shard_->operations.begin_close();
+  shard_->tasks.begin_close();
+  for (const auto& replica : shard_->replicas.list_all()) {
+    replica->begin_close();
+  }
+  co_await shard_->operations.close();
+  co_await shard_->tasks.close();
+  co_await shard_->ledger.close();
+  co_await shard_->log.close();
+  co_await shard_->manifest.close();
+  for (const auto& replica : shard_->replicas.list_all()) {
+    replica->release_contents();
+  }
+}
+
+std::shared_ptr<TabletReplica> ShardStorage::find_replica(IncarnationId incarnation, Token token) const {
+  TabletReplica* replica = shard_->replicas.find(incarnation, token);
+  return replica != nullptr ? replica->shared_from_this() : nullptr;
+}
+
+std::vector<std::shared_ptr<TabletReplica>> ShardStorage::list_replicas() const {
+  return shard_->replicas.list_open();
+}
+
+Task<Result<std::shared_ptr<TabletReplica>>> ShardStorage::create_replica(ReplicaDescriptor descriptor) {
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_->begin_operation());
+  if (const TabletRange range = descriptor.range;
+      range.depth > TabletRange::max_depth || (range.index >> range.depth) != 0) {
+    co_return make_error(ErrorCode::invalid_argument, "{} is not a valid tablet range", range);
+  }
+  const auto replica = std::make_shared<TabletReplica>(*shard_, descriptor);
+  CO_RETURN_IF_ERROR(shard_->replicas.insert(replica));
+  if (Result<> result = co_await replica->create(); !result) {
+    shard_->replicas.erase(*replica);
+    co_return std::unexpected(std::move(result).error());
+  }
+  co_return replica;
+}
+
+Task<Result<RemovalReport>> ShardStorage::remove_replica(std::shared_ptr<TabletReplica> replica) {
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_->begin_operation());
+  co_return co_await replica->remove();
+}
+
+Task<Result<>> ShardStorage::finish_split(std::shared_ptr<TabletReplica> replica,
+                                          std::uint64_t record_version) {
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_->begin_operation());
+  co_return co_await replica->finish_split(record_version);
+}
+
+Task<Result<LoggedWrite>> ShardStorage::log_write(IncarnationId incarnation, BytesView partition,
+                                                  SpaceClass space_class, TimePoint deadline) {
+  return shard_->writes.log_write(incarnation, partition, space_class, deadline);
+}
+
+std::uint64_t ShardStorage::get_max_write_bytes() const { return shard_->log.get_max_payload_bytes(); }
+
+Task<Result<std::unique_ptr<StagedFile>>> ShardStorage::stage_file(FileInfo info) {
+  return StagedFile::create(*shard_, info, std::nullopt);
+}
+
+Task<Result<std::unique_ptr<StagedFile>>> ShardStorage::stage_link(FileInfo info, std::string path) {
+  return StagedFile::create(*shard_, info, std::move(path));
+}
+
+FileLedger& ShardStorage::get_ledger() { return shard_->ledger; }
+
+DiskBudget& ShardStorage::get_budget() { return shard_->budget; }
+
+StorageStatistics ShardStorage::get_statistics() const {
+  StorageStatistics statistics = shard_->statistics;
+  statistics.log_bytes = shard_->log.get_size_bytes() + shard_->manifest.get_size_bytes();
+  return statistics;
+}
+
+void ShardStorage::set_compaction_rate(std::uint64_t bytes_per_second) {
+  shard_->compactions.set_rate(bytes_per_second);
+}
+
+}  // namespace tabletdb::storage

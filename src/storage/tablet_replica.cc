@@ -1,0 +1,304 @@
+// The data operations of a replica. tablet_replica_lifecycle.cc has those that change its groups.
+#include "storage/tablet_replica.h"
+
+#include "storage/file_stream.h"
+#include "storage/fragment_writer.h"
+#include "storage/shard_context.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+// Far longer than a log sync, so that a fence refuses only writes that their caller is holding.
+constexpr Duration fence_settle_timeout = 100ms;
+
+}  // namespace
+
+LoggedWrite::LoggedWrite(std::unique_ptr<PendingWrite> write) : write_(std::move(write)) {}
+LoggedWrite::LoggedWrite(LoggedWrite&&) noexcept = default;
+LoggedWrite& LoggedWrite::operator=(LoggedWrite&&) noexcept = default;
+LoggedWrite::~LoggedWrite() = default;
+
+GroupContents& TabletReplica::get_contents(CompactionGroup& group) { return group.contents_; }
+
+GroupContents& TabletReplica::get_main_group() const { return get_contents(*groups_.front()); }
+
+Result<> TabletReplica::check_open() const {
+  if (!is_open()) {
+    return make_error(ErrorCode::closed, "tablet {} of incarnation {} has been removed or has split",
+                      descriptor_.range, descriptor_.incarnation);
+  }
+  return {};
+}
+
+Result<Gate::Holder> TabletReplica::begin_operation() {
+  RETURN_IF_ERROR(check_open());
+  return *operations_.try_enter();
+}
+
+std::optional<GroupHolder> TabletReplica::try_enter_write_group(Token token) const {
+  if (!is_open()) {
+    return std::nullopt;
+  }
+  const bool is_in_upper_half = !descriptor_.range.get_child(0).contains(token);
+  return groups_[is_splitting() ? 1 + static_cast<std::size_t>(is_in_upper_half) : 0]->try_enter();
+}
+
+std::uint64_t TabletReplica::get_live_bytes() const {
+  std::uint64_t live_bytes = 0;
+  for (const GroupContents& group : get_groups()) {
+    live_bytes += group.memtables.estimate_disk_bytes();
+    for (const FilePin& file : group.files) {
+      live_bytes += round_up_to_blocks(file.get_info().size_bytes);
+    }
+  }
+  return live_bytes;
+}
+
+std::size_t TabletReplica::get_file_count() const {
+  std::size_t file_count = 0;
+  for (const GroupContents& group : get_groups()) {
+    file_count += group.files.size();
+  }
+  return file_count;
+}
+
+ReplicaActivity TabletReplica::get_activity() const {
+  ReplicaActivity activity;
+  for (const GroupContents& group : get_groups()) {
+    activity.is_flushing |= group.flush.running_count > 0;
+    activity.is_split_compacting |= group.compaction.running_counts[CompactionKind::split] > 0;
+    activity.is_major_compacting |= group.compaction.running_counts[CompactionKind::major] > 0;
+    activity.is_pinned_by_backup |=
+        std::ranges::any_of(group.files, [](const FilePin& file) { return file.is_held_by(FileHolder::backup); });
+    activity.started_flush_count += group.flush.started_count;
+  }
+  return activity;
+}
+
+Result<> TabletReplica::apply(LoggedWrite write) {
+  PendingWrite& pending = *write.write_;
+  RETURN_IF_ERROR(check_open());
+  if (!pending.is_for(get_key())) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the write for token {} of incarnation {} is not for tablet {} of incarnation {}",
+                      pending.partition.key.token, pending.incarnation, descriptor_.range,
+                      descriptor_.incarnation);
+  }
+  return shard_.writes.apply(pending, *try_enter_write_group(pending.partition.key.token));
+}
+
+Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command) {
+  CO_RETURN_IF_ERROR(check_open());
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
+  const Token start_token = command.get_start_token();
+  const Token last_token = std::min(command.last_token, descriptor_.range.get_last_token());
+  if (!descriptor_.range.contains(start_token)) {
+    co_return make_error(ErrorCode::invalid_argument, "tablet {} does not cover the read's start token {}",
+                         descriptor_.range, start_token);
+  }
+  // The read copies what it needs in this step and holds no group, so it delays no removal or split.
+  std::vector<std::unique_ptr<PartitionStream>> sources;
+  std::vector<FilePin> files;
+  for (const GroupContents& group : get_groups()) {
+    group.memtables.add_streams(command, sources);
+    for (const FilePin& file : group.files) {
+      if (overlaps(file.get_info(), start_token, last_token)) {
+        files.push_back(file.clone(FileHolder::reader));
+      }
+    }
+  }
+  add_file_streams(shard_.reader, std::move(files), command, {}, sources);
+  const std::unique_ptr<PartitionStream> stream = merge_streams(std::move(sources), command.is_reversed);
+  CO_ASSIGN_OR_RETURN(ReadResult result, co_await collect_result(*stream, command));
+  if (!result.stopped_at && last_token < command.last_token) {
+    result.stopped_at = ReadPosition{last_token};
+  }
+  co_return result;
+}
+
+template <typename Predicate>
+Task<Result<>> TabletReplica::flush_groups(Predicate needs_flush, bool is_running_flush_enough,
+                                           std::stop_token stop) {
+  const auto self = shared_from_this();
+  while (true) {
+    CO_RETURN_IF_ERROR(check_open());
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    std::shared_ptr<CompactionGroup> awaited_group;
+    for (const auto& group : groups_) {
+      const std::optional<GroupHolder> holder = group->try_enter();
+      if (!holder || !needs_flush((*holder)->memtables)) {
+        continue;
+      }
+      awaited_group = group;
+      if (!is_running_flush_enough || (*holder)->flush.attempts.empty() ||
+          (*holder)->memtables.has_unsealed_writes()) {
+        shard_.flusher.request_flush(*holder);
+      }
+    }
+    if (!awaited_group) {
+      co_return {};
+    }
+    FlushState& state = get_contents(*awaited_group).flush;
+    const std::size_t failure_count = state.failure_count;
+    co_await state.changed.wait(stop);
+    if (state.failure_count > failure_count) {
+      co_return std::unexpected(state.last_error);
+    }
+  }
+}
+
+Task<Result<>> TabletReplica::flush(std::stop_token stop) {
+  CO_RETURN_IF_ERROR(check_open());
+  const auto needs_flush = [end_position = shard_.log.get_next_position()](const MemtableList& memtables) {
+    return memtables.get_first_position().value_or(end_position) < end_position;
+  };
+  co_return co_await flush_groups(needs_flush, true, stop);
+}
+
+Result<ReplicaSnapshot> TabletReplica::take_snapshot(FileHolder holder) {
+  RETURN_IF_ERROR(check_open());
+  ReadCommand command = create_scan_command(descriptor_.range);
+  // The receiver may log each chunk as one write.
+  command.byte_limit = std::min(64 * kibibyte, shard_.log.get_max_payload_bytes() / 16);
+  ReplicaSnapshot snapshot;
+  std::vector<std::unique_ptr<PartitionStream>> sources;
+  for (const GroupContents& group : get_groups()) {
+    group.memtables.add_streams(command, sources);
+    for (const FilePin& file : group.files) {
+      snapshot.files.push_back(file.clone(holder));
+    }
+  }
+  snapshot.unflushed = merge_streams(std::move(sources), false);
+  return snapshot;
+}
+
+Result<std::vector<FilePin>> TabletReplica::pin_staged_files(
+    const std::vector<std::unique_ptr<StagedFile>>& files) const {
+  std::vector<FilePin> pins;
+  for (const auto& file : files) {
+    ASSIGN_OR_RETURN(FilePin pin, file->pin_finished_file());
+    pins.push_back(std::move(pin));
+  }
+  return pins;
+}
+
+Task<Result<>> TabletReplica::add_files(std::vector<FilePin> files, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(check_open());
+  std::vector<GroupChange> changes = distribute_files(groups_.front(), get_main_group(), std::move(files));
+  for (const FilePin& file : changes.front().added_files) {
+    if (const FileInfo& info = file.get_info(); !is_within(info, descriptor_.range) || is_split_ready()) {
+      co_return make_error(ErrorCode::invalid_argument, "file {} with tokens {} to {} is not within {}tablet {}",
+                           info.id, info.first_token, info.last_token,
+                           is_split_ready() ? "one half of the split " : "", descriptor_.range);
+    }
+  }
+  std::erase_if(changes, [](const GroupChange& change) { return change.added_files.empty(); });
+  co_return co_await publish_changes(shard_, std::move(changes), stop);
+}
+
+Task<Result<>> TabletReplica::attach_files(std::vector<std::unique_ptr<StagedFile>> files) {
+  const auto self = shared_from_this();
+  CO_RETURN_IF_ERROR(check_open());
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
+  CO_ASSIGN_OR_RETURN(std::vector<FilePin> pins, pin_staged_files(files));
+  CO_RETURN_IF_ERROR(co_await shard_.ledger.sync_directory());
+  co_return co_await add_files(std::move(pins), {});
+}
+
+Task<Result<>> TabletReplica::import_files(std::vector<std::unique_ptr<StagedFile>> files,
+                                           std::stop_token stop) {
+  const auto self = shared_from_this();
+  CO_RETURN_IF_ERROR(check_open());
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
+  CO_ASSIGN_OR_RETURN(std::vector<FilePin> inputs, pin_staged_files(files));
+  files.clear();
+  // The output is cut at the midpoint, because the replica may become split-ready meanwhile.
+  const std::vector<TabletRange> fragments = plan_fragments(
+      descriptor_.range, std::ranges::to<std::vector>(std::views::transform(inputs, &FilePin::get_info)),
+      shard_.sizes.fragment_bytes, true);
+  std::vector<std::unique_ptr<PartitionStream>> sources;
+  add_file_streams(shard_.reader, std::move(inputs), create_scan_command(descriptor_.range),
+                   {CachePolicy::bypass}, sources);
+  // The inputs were admitted at the level of streams, and are deleted as the output grows.
+  SpaceReservation space(shard_.budget, SpaceClass::concurrent_compaction);
+  FragmentWriter writer(
+      shard_, std::move(sources), space,
+      {.compaction = get_main_group().policy.options, .holder = FileHolder::stream, .stop = stop});
+  const PurgeLimits limits{.now = shard_.runtime.executor.get_wall_seconds()};
+  CO_ASSIGN_OR_RETURN(std::vector<FilePin> outputs, co_await writer.write_fragments(fragments, limits));
+  co_return co_await add_files(std::move(outputs), stop);
+}
+
+Task<Result<>> TabletReplica::raise_fence(std::uint64_t fence) {
+  const auto self = shared_from_this();
+  CO_RETURN_IF_ERROR(check_open());
+  CO_ASSIGN_OR_RETURN(const auto shard_operation, shard_.begin_operation());
+  descriptor_.fence = std::max(descriptor_.fence, fence);
+  co_await shard_.writes.settle_writes(get_key(), shard_.runtime.executor.get_time() + fence_settle_timeout);
+
+  // Only a flush moves the start of replay past a record that was not applied.
+  const auto needs_flush =
+      [end_position = shard_.writes.get_min_pending_position(get_key())](const MemtableList& memtables) {
+        return memtables.has_replayable_records() && memtables.get_flushed_position() < end_position;
+      };
+  CO_RETURN_IF_ERROR(co_await flush_groups(needs_flush, false, {}));
+
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await descriptor_lock_.acquire());
+  CO_ASSIGN_OR_RETURN(const auto operation, begin_operation());
+  ManifestEdit edit{.stored_replicas = {descriptor_}};
+  co_return co_await shard_.manifest.commit(std::move(edit));
+}
+
+void TabletReplica::schedule_compactions() {
+  for (const auto& group : groups_) {
+    shard_.compactions.schedule(group);
+  }
+}
+
+void TabletReplica::set_compaction_paused(bool is_paused) {
+  for (GroupContents& group : get_groups()) {
+    if (std::exchange(group.policy.is_paused, is_paused) == is_paused) {
+      return;
+    }
+    group.compaction.cancel_jobs();
+  }
+  schedule_compactions();
+}
+
+void TabletReplica::set_compaction_options(const CompactionOptions& options) {
+  for (GroupContents& group : get_groups()) {
+    if (std::exchange(group.policy.options, options) == options) {
+      return;
+    }
+  }
+  schedule_compactions();
+}
+
+void TabletReplica::set_purge_horizon(WallSeconds purge_horizon) {
+  for (GroupContents& group : get_groups()) {
+    const WallSeconds previous_horizon = std::exchange(group.policy.purge_horizon, purge_horizon);
+    if (purge_horizon == previous_horizon) {
+      return;
+    }
+    if (purge_horizon < previous_horizon) {
+      group.compaction.cancel_jobs();
+    }
+    group.compaction.purge_attempt_count = 0;
+  }
+  schedule_compactions();
+}
+
+void TabletReplica::request_major_compaction() {
+  for (GroupContents& group : get_groups()) {
+    group.compaction.requested_major_count += group.children.empty() ? 1 : 0;
+  }
+  schedule_compactions();
+}
+
+bool TabletReplica::is_major_compaction_pending() const {
+  return std::ranges::any_of(get_groups(),
+                             [](const GroupContents& group) { return group.compaction.is_major_pending(); });
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,171 @@
+#include "storage/write_path.h"
+
+#include "base/codec.h"
+#include "storage/shard_context.h"
+#include "storage/timestamp_range.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+// The memory of a waiting write apart from its payload.
+constexpr std::uint64_t waiter_overhead_bytes = kibibyte;
+
+// Allows for the index and filter entries of a partition that does not compress.
+std::uint64_t estimate_flush_bytes(BytesView partition) { return partition.size() + 16; }
+
+}  // namespace
+
+PendingWrite::PendingWrite(ShardContext& shard, IncarnationId incarnation, Partition partition,
+                           SpaceClass space_class)
+    : shard(shard),
+      incarnation(incarnation),
+      partition(std::move(partition)),
+      flush_space(shard.budget, space_class) {}
+
+PendingWrite::~PendingWrite() {
+  if (is_linked()) {
+    shard.writes.abandon(*this);
+  }
+}
+
+Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesView partition,
+                                                                 SpaceClass space_class, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
+  if (partition.size() > shard_.log.get_max_payload_bytes()) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the mutation has {} bytes, but this shard's commit log of {} bytes takes at most {}",
+                         partition.size(), shard_.log.get_size_bytes(), shard_.log.get_max_payload_bytes());
+  }
+  Result<Partition> decoded = decode<Partition>(partition);
+  if (!decoded) {
+    co_return make_error(ErrorCode::invalid_argument, "the mutation is invalid: {}", decoded.error());
+  }
+  auto write = std::make_unique<PendingWrite>(shard_, incarnation, *std::move(decoded), space_class);
+  if (const Token token = write->partition.key.token; shard_.replicas.find(incarnation, token) == nullptr) {
+    co_return make_error(ErrorCode::closed, "no replica of incarnation {} covers token {}", incarnation, token);
+  }
+  CO_RETURN_IF_ERROR(write->flush_space.grow(estimate_flush_bytes(partition)));
+  write->arrival_number = ++arrival_count_;
+  pending_writes_.push_back(*write);
+
+  if (waiting_bytes_ > 0 || !has_capacity(partition.size())) {
+    CO_RETURN_IF_ERROR(co_await wait_for_capacity(partition.size(), deadline));
+    if (!write->is_linked()) {
+      co_return make_error(ErrorCode::closed, "the replica was fenced or removed while the write waited");
+    }
+  }
+  write->location = shard_.log.append(incarnation, partition);
+  CO_RETURN_IF_ERROR(co_await shard_.log.commit());
+  co_return LoggedWrite(std::move(write));
+}
+
+bool WritePath::has_capacity(std::uint64_t payload_bytes) const {
+  return shard_.log.has_capacity(payload_bytes) &&
+         shard_.statistics.memtable_bytes < shard_.sizes.memtable_limit_bytes;
+}
+
+// On success there is capacity in the step in which the task completes.
+Task<Result<>> WritePath::wait_for_capacity(std::uint64_t payload_bytes, TimePoint deadline) {
+  if (waiting_bytes_ > shard_.sizes.memtable_limit_bytes) {
+    co_return make_error(ErrorCode::overloaded, "writes of {} bytes are waiting for flushes", waiting_bytes_);
+  }
+  shard_.runtime.sync_points.mark("storage.write.blocked");
+  const std::stop_token stop = shard_.tasks.get_stop_token();
+  waiting_bytes_ += payload_bytes + waiter_overhead_bytes;
+  WaitStatus status = WaitStatus::timed_out;
+  if (const auto permit = co_await admission_.acquire(1, stop, deadline)) {
+    blocked_bytes_ = payload_bytes;
+    shard_.flusher.start_flushes();
+    status = co_await shard_.log.get_release_condition().wait_until(
+        [&] { return has_capacity(payload_bytes); }, stop, deadline);
+    blocked_bytes_.reset();
+  }
+  waiting_bytes_ -= payload_bytes + waiter_overhead_bytes;
+  CO_RETURN_IF_ERROR(shard_.begin_operation());
+  if (status != WaitStatus::ready) {
+    co_return make_error(ErrorCode::overloaded,
+                         "no flush freed space for a write of {} bytes before its deadline; the commit log has "
+                         "{} bytes and the memtables use {} of {} bytes",
+                         payload_bytes, shard_.log.get_size_bytes(), shard_.statistics.memtable_bytes,
+                         shard_.sizes.memtable_limit_bytes);
+  }
+  co_return {};
+}
+
+Result<> WritePath::apply(PendingWrite& write, const GroupHolder& group) {
+  if (!write.is_linked()) {
+    return make_error(ErrorCode::closed, "the replica was fenced after the write was logged");
+  }
+  unlink(write);
+  group->memtables.apply(shard_, write.partition, *std::move(write.location), std::move(write.flush_space));
+  shard_.flusher.update_group(group);
+  return {};
+}
+
+Result<> WritePath::replay(CommitLog::Location location, IncarnationId incarnation, BytesView partition) {
+  ASSIGN_OR_RETURN(const Partition decoded, decode<Partition>(partition));
+  const std::optional<GroupHolder> group = shard_.replicas.try_enter_group(incarnation, decoded.key.token);
+  if (group && location.position >= (*group)->memtables.get_flushed_position()) {
+    SpaceReservation flush_space(shard_.budget, SpaceClass::guaranteed);
+    RETURN_IF_ERROR(flush_space.grow(estimate_flush_bytes(partition)));
+    (*group)->memtables.apply(shard_, decoded, std::move(location), std::move(flush_space));
+    shard_.flusher.update_group(*group);
+  }
+  return {};
+}
+
+void WritePath::unlink(PendingWrite& write) {
+  pending_writes_.erase(pending_writes_.iterator_to(write));
+  write_settled_.notify_all();
+}
+
+void WritePath::abandon(PendingWrite& write) {
+  unlink(write);
+  const auto group = shard_.replicas.try_enter_group(write.incarnation, write.partition.key.token);
+  if (group && write.location) {
+    (*group)->memtables.add_replayable_record(write.location->position,
+                                              get_timestamp_range(write.partition).min);
+  }
+}
+
+Task<> WritePath::settle_writes(RangeKey key, TimePoint deadline) {
+  const std::uint64_t last_arrival_number = arrival_count_;
+  const auto is_settled = [&] {
+    const auto write =
+        std::ranges::find_if(pending_writes_, [&](const PendingWrite& pending) { return pending.is_for(key); });
+    return write == pending_writes_.end() || write->arrival_number > last_arrival_number;
+  };
+  co_await write_settled_.wait_until(is_settled, shard_.tasks.get_stop_token(), deadline);
+  revoke_writes(key, last_arrival_number);
+}
+
+void WritePath::revoke_writes(const RangeKey& key, std::uint64_t last_arrival_number) {
+  for (auto next = pending_writes_.begin(); next != pending_writes_.end();) {
+    if (PendingWrite& write = *next++; write.is_for(key) && write.arrival_number <= last_arrival_number) {
+      abandon(write);
+    }
+  }
+}
+
+LogPosition WritePath::get_min_pending_position(const RangeKey& key) const {
+  // Writes are admitted in the order of their arrival.
+  for (const PendingWrite& write : pending_writes_) {
+    if (write.location && write.is_for(key)) {
+      return write.location->position;
+    }
+  }
+  return shard_.log.get_next_position();
+}
+
+Timestamp WritePath::get_min_pending_timestamp(const RangeKey& key) const {
+  TimestampRange timestamps;
+  for (const PendingWrite& write : pending_writes_) {
+    if (write.is_for(key)) {
+      timestamps.add(write.partition);
+    }
+  }
+  return timestamps.min;
+}
+
+}  // namespace tabletdb::storage

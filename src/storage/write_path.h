@@ -1,0 +1,72 @@
+// Admits writes to the commit log, and tracks each one from its arrival until it is applied or abandoned, so
+// that flushes, fences and purges can allow for it. Single shard.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "runtime/semaphore.h"
+#include "storage/compaction_group.h"
+#include "storage/tablet_replica.h"
+
+namespace tabletdb::storage {
+
+// Linked until it is applied or abandoned.
+struct PendingWrite : boost::intrusive::list_base_hook<> {
+  PendingWrite(ShardContext& shard, IncarnationId incarnation, Partition partition, SpaceClass space_class);
+  PendingWrite(const PendingWrite&) = delete;
+  PendingWrite& operator=(const PendingWrite&) = delete;
+  ~PendingWrite();
+
+  [[nodiscard]] bool is_for(const RangeKey& key) const {
+    return incarnation == key.incarnation && key.range.contains(partition.key.token);
+  }
+
+  ShardContext& shard;
+  const IncarnationId incarnation;
+  const Partition partition;
+  std::uint64_t arrival_number = 0;
+  SpaceReservation flush_space;
+  std::optional<CommitLog::Location> location;  // Absent while it waits for admission.
+};
+
+class WritePath {
+ public:
+  explicit WritePath(ShardContext& shard) : shard_(shard) {}
+
+  Task<Result<LoggedWrite>> log_write(IncarnationId incarnation, BytesView partition,
+                                                        SpaceClass space_class, TimePoint deadline);
+  // Fails with `closed` if the write has been revoked. REQUIRES: the group covers the write.
+  Result<> apply(PendingWrite& write, const GroupHolder& group);
+  // Applies a record of the previous run, unless it has been flushed or its replica is gone.
+  Result<> replay(CommitLog::Location location, IncarnationId incarnation, BytesView partition);
+
+  // Waits until the writes for `key` that have arrived are applied or abandoned, and revokes those that are
+  // still pending at the deadline.
+  Task<> settle_writes(RangeKey key, TimePoint deadline);
+  // The pending writes for `key` can no longer be applied.
+  void revoke_writes(const RangeKey& key, std::uint64_t last_arrival_number = UINT64_MAX);
+
+  // No write for `key` that is applied later has a lower position.
+  [[nodiscard]] LogPosition get_min_pending_position(const RangeKey& key) const;
+  [[nodiscard]] Timestamp get_min_pending_timestamp(const RangeKey& key) const;
+  // True while a write waits for log or memory space that only a flush can free.
+  [[nodiscard]] bool is_blocked() const { return blocked_bytes_ && !has_capacity(*blocked_bytes_); }
+
+ private:
+  friend PendingWrite;
+
+  [[nodiscard]] bool has_capacity(std::uint64_t payload_bytes) const;
+  Task<Result<>> wait_for_capacity(std::uint64_t payload_bytes, TimePoint deadline);
+  void unlink(PendingWrite& write);
+  void abandon(PendingWrite& write);
+
+  ShardContext& shard_;
+  boost::intrusive::list<PendingWrite> pending_writes_;
+  std::uint64_t arrival_count_ = 0;
+  Condition write_settled_;
+  Semaphore admission_{1};
+  std::uint64_t waiting_bytes_ = 0;
+  std::optional<std::uint64_t> blocked_bytes_;  // Of the write whose turn it is.
+};
+
+}  // namespace tabletdb::storage
