@@ -24,7 +24,8 @@ void apply_change(GroupContents& group, const GroupChange& change) {
     }
   }
   for (const FileInfo& removed : change.removed_files) {
-    if (const auto file = std::ranges::find(group.files, removed.id, get_file_id); file != group.files.end()) {
+    if (const auto file = std::ranges::find(group.files, removed.id, get_file_id);
+        file != group.files.end()) {
       file->set_dropped_state(FileState::compacted);
       group.files.erase(file);
     }
@@ -59,7 +60,8 @@ std::vector<FileInfo> GroupContents::list_files() const {
   return std::ranges::to<std::vector>(std::views::transform(files, &FilePin::get_info));
 }
 
-std::vector<FilePin> GroupContents::pin_files(const std::vector<FileInfo>& selection, FileHolder holder) const {
+std::vector<FilePin> GroupContents::pin_files(const std::vector<FileInfo>& selection,
+                                              FileHolder holder) const {
   const auto ids = std::ranges::to<std::set>(std::views::transform(selection, &FileInfo::id));
   std::vector<FilePin> pins;
   for (const FilePin& file : files) {

@@ -63,7 +63,9 @@ struct CompactionState {
   std::size_t purge_attempt_count = 0;
 
   [[nodiscard]] bool is_major_pending() const { return completed_major_count < requested_major_count; }
-  [[nodiscard]] bool has_claim(CompactionKind kind) const { return claims[kind] && claims[kind]->is_in_force(); }
+  [[nodiscard]] bool has_claim(CompactionKind kind) const {
+    return claims[kind] && claims[kind]->is_in_force();
+  }
   void cancel_jobs() const;
 };
 
@@ -97,7 +99,8 @@ struct GroupContents {
   std::vector<std::shared_ptr<CompactionGroup>> children;
 
   [[nodiscard]] std::vector<FileInfo> list_files() const;
-  [[nodiscard]] std::vector<FilePin> pin_files(const std::vector<FileInfo>& selection, FileHolder holder) const;
+  [[nodiscard]] std::vector<FilePin> pin_files(const std::vector<FileInfo>& selection,
+                                               FileHolder holder) const;
 };
 
 // Keeps a group from being closed. Move-only.

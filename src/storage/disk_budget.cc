@@ -42,11 +42,12 @@ Result<> SpaceReservation::grow(std::uint64_t bytes) {
   std::uint64_t used_bytes = budget_->used_bytes_;
   do {
     if (used_bytes > limit_bytes || bytes > limit_bytes - used_bytes) {
-      return make_error(ErrorCode::disk_full,
-                        "the disk is full: {} bytes are needed, {} of {} bytes are used, and the limit for {} "
-                        "is {} bytes",
-                        bytes, used_bytes, budget_->get_capacity_bytes(),
-                        space_levels.at(std::to_underlying(space_class_)).name, limit_bytes);
+      return make_error(
+          ErrorCode::disk_full,
+          "the disk is full: {} bytes are needed, {} of {} bytes are used, and the limit for {} "
+          "is {} bytes",
+          bytes, used_bytes, budget_->get_capacity_bytes(),
+          space_levels.at(std::to_underlying(space_class_)).name, limit_bytes);
     }
   } while (!budget_->used_bytes_.compare_exchange_weak(used_bytes, used_bytes + bytes));
   bytes_ += bytes;

@@ -38,7 +38,8 @@ class DiskBudget;
 class SpaceReservation {
  public:
   // Starts with no bytes.
-  SpaceReservation(DiskBudget& budget, SpaceClass space_class) : budget_(&budget), space_class_(space_class) {}
+  SpaceReservation(DiskBudget& budget, SpaceClass space_class)
+      : budget_(&budget), space_class_(space_class) {}
   SpaceReservation(SpaceReservation&& other) noexcept;
   SpaceReservation& operator=(SpaceReservation&& other) noexcept;
   ~SpaceReservation() { release(); }

@@ -99,12 +99,13 @@ Task<Result<>> FileLedger::remove_unlisted_files(bool has_manifest,
     }
   }
   if (!has_manifest && !unlisted_paths.empty()) {
-    co_return make_error(ErrorCode::corruption, "{} holds {} SSTables, but the manifest is missing or damaged",
-                         directory_, unlisted_paths.size());
+    co_return make_error(ErrorCode::corruption,
+                         "{} holds {} SSTables, but the manifest is missing or damaged", directory_,
+                         unlisted_paths.size());
   }
-  co_return co_await for_each_concurrently(unlisted_paths, recovery_concurrency, [&](const std::string& path) {
-    return runtime_.file_system.remove_file(path);
-  });
+  co_return co_await for_each_concurrently(
+      unlisted_paths, recovery_concurrency,
+      [&](const std::string& path) { return runtime_.file_system.remove_file(path); });
 }
 
 Task<> FileLedger::close() {
@@ -213,7 +214,8 @@ SpaceUsage FileLedger::get_space_usage() const {
   return usage;
 }
 
-Task<Result<>> FileLedger::add_backup_pins(BackupId backup, TableId table, const std::vector<FilePin>& files) {
+Task<Result<>> FileLedger::add_backup_pins(BackupId backup, TableId table,
+                                           const std::vector<FilePin>& files) {
   const auto infos = std::ranges::to<std::vector>(std::views::transform(files, &FilePin::get_info));
   ManifestEdit edit{.backup_pins = {{backup, table, infos}}};
   co_return co_await manifest_.commit(std::move(edit), [&] {

@@ -44,7 +44,9 @@ struct LedgerEntry {
   std::shared_ptr<File> descriptor;
   std::list<LedgerEntry*>::iterator descriptor_position;  // Valid if `descriptor` is set.
 
-  [[nodiscard]] bool is_held_by(FileHolder holder) const { return pin_counts[std::to_underlying(holder)] > 0; }
+  [[nodiscard]] bool is_held_by(FileHolder holder) const {
+    return pin_counts[std::to_underlying(holder)] > 0;
+  }
 };
 
 // Keeps a file on disk. Move-only.

@@ -4,7 +4,8 @@ namespace tabletdb::storage {
 
 Task<Result<>> FileOutput::create_if_missing() {
   if (!descriptor_) {
-    CO_ASSIGN_OR_RETURN(descriptor_, co_await file_system_->open_file(file_.get_path(), OpenMode::create_new));
+    CO_ASSIGN_OR_RETURN(descriptor_,
+                        co_await file_system_->open_file(file_.get_path(), OpenMode::create_new));
   }
   co_return {};
 }

@@ -37,7 +37,10 @@ std::unique_ptr<PartitionStream> create_file_stream(SSTableReader& reader, FileP
 class RunStream final : public PartitionStream {
  public:
   RunStream(SSTableReader& reader, std::vector<FilePin> files, ReadCommand command, FileStreamOptions options)
-      : reader_(reader), files_(std::move(files)), command_(std::move(command)), options_(std::move(options)) {}
+      : reader_(reader),
+        files_(std::move(files)),
+        command_(std::move(command)),
+        options_(std::move(options)) {}
 
   Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
     while (current_ || next_index_ < files_.size()) {

@@ -34,6 +34,7 @@ struct FileStreamOptions {
 
 // Adds one stream for each run. It reads one file at a time, and releases each file's pin at its end.
 void add_file_streams(SSTableReader& reader, std::vector<FilePin> files, const ReadCommand& command,
-                      const FileStreamOptions& options, std::vector<std::unique_ptr<PartitionStream>>& streams);
+                      const FileStreamOptions& options,
+                      std::vector<std::unique_ptr<PartitionStream>>& streams);
 
 }  // namespace tabletdb::storage

@@ -73,8 +73,10 @@ bool Flusher::is_oldest_group_due() const {
     return false;
   }
   const LogPosition oldest_position = groups_by_age_.begin()->first.first;
-  return oldest_position.segment_sequence + max_age_segments <= shard_.log.get_next_position().segment_sequence ||
-         shard_.statistics.memtable_bytes > flushing_memory_bytes_ + (shard_.sizes.memtable_limit_bytes * 3 / 4) ||
+  return oldest_position.segment_sequence + max_age_segments <=
+             shard_.log.get_next_position().segment_sequence ||
+         shard_.statistics.memtable_bytes >
+             flushing_memory_bytes_ + (shard_.sizes.memtable_limit_bytes * 3 / 4) ||
          shard_.writes.is_blocked();
 }
 

@@ -11,7 +11,8 @@ namespace {
 constexpr std::size_t write_size_bytes = 256 * kibibyte;
 
 double count_tokens(Token first_token, Token last_token) {
-  return static_cast<double>(static_cast<std::uint64_t>(last_token) - static_cast<std::uint64_t>(first_token)) +
+  return static_cast<double>(static_cast<std::uint64_t>(last_token) -
+                             static_cast<std::uint64_t>(first_token)) +
          1;
 }
 
@@ -117,7 +118,8 @@ std::vector<std::pair<FragmentWriter::OutputRun*, PartitionChunk>> FragmentWrite
     const auto piece = std::ranges::find(pieces, run, [](const auto& element) { return element.first; });
     return piece != pieces.end()
                ? piece->second.partition
-               : pieces.emplace_back(run, PartitionChunk{{.key = partition.key}, chunk.bound}).second.partition;
+               : pieces.emplace_back(run, PartitionChunk{{.key = partition.key}, chunk.bound})
+                     .second.partition;
   };
   if (partition.deletion.is_present()) {
     get_piece(partition.deletion.timestamp).deletion = partition.deletion;

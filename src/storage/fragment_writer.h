@@ -1,6 +1,6 @@
-// Writes a stream into new SSTables, for flushes, compactions and imports. The output is cut into fragments at
-// aligned token boundaries, so that a later split can reassign most files without rewriting them, and by time
-// window. Files that are not taken are deleted. Single shard.
+// Writes a stream into new SSTables, for flushes, compactions and imports. The output is cut into fragments
+// at aligned token boundaries, so that a later split can reassign most files without rewriting them, and by
+// time window. Files that are not taken are deleted. Single shard.
 #pragma once
 
 #include <map>

@@ -39,7 +39,8 @@ void MemtableList::apply(ShardContext& shard, const Partition& partition, Commit
 
 void MemtableList::add_replayable_record(LogPosition position, Timestamp min_timestamp) {
   if (position >= flushed_position_) {
-    const ReplayableRecords previous = replayable_records_.value_or(ReplayableRecords{position, min_timestamp});
+    const ReplayableRecords previous =
+        replayable_records_.value_or(ReplayableRecords{position, min_timestamp});
     replayable_records_ = {std::max(previous.last_position, position),
                            std::min(previous.min_timestamp, min_timestamp)};
   }
@@ -62,7 +63,8 @@ void MemtableList::complete_flush(const std::vector<std::shared_ptr<Memtable>>& 
   }
   while (!memtables_.empty() && std::ranges::contains(flushed, memtables_.front()->memtable)) {
     // An unapplied write can keep the flushed position before records that are now in a file.
-    add_replayable_record(memtables_.front()->last_position, memtables_.front()->memtable->get_min_timestamp());
+    add_replayable_record(memtables_.front()->last_position,
+                          memtables_.front()->memtable->get_min_timestamp());
     memtables_.erase(memtables_.begin());
   }
 }

@@ -19,8 +19,8 @@ std::optional<GroupHolder> ReplicaMap::try_enter_group(IncarnationId incarnation
 }
 
 std::vector<std::shared_ptr<TabletReplica>> ReplicaMap::list_open() const {
-  return std::ranges::to<std::vector>(
-      std::views::filter(std::views::values(replicas_), [](const auto& replica) { return replica->is_open(); }));
+  return std::ranges::to<std::vector>(std::views::filter(
+      std::views::values(replicas_), [](const auto& replica) { return replica->is_open(); }));
 }
 
 std::vector<std::shared_ptr<TabletReplica>> ReplicaMap::list_all() const {
@@ -33,8 +33,8 @@ Result<> ReplicaMap::insert(std::shared_ptr<TabletReplica> replica) {
   if (const auto next = replicas_.lower_bound({incarnation, range.get_first_token()});
       next != replicas_.end() && next->first.first == incarnation &&
       next->second->get_descriptor().range.overlaps(range)) {
-    return make_error(ErrorCode::already_exists, "tablet {} overlaps tablet {} of the same incarnation {}", range,
-                      next->second->get_descriptor().range, incarnation);
+    return make_error(ErrorCode::already_exists, "tablet {} overlaps tablet {} of the same incarnation {}",
+                      range, next->second->get_descriptor().range, incarnation);
   }
   replicas_.emplace(std::pair(incarnation, range.get_last_token()), std::move(replica));
   return {};

@@ -1,5 +1,5 @@
-// The parts of one shard's storage engine, which refer to each other through this struct. Internal to storage.
-// Single shard.
+// The parts of one shard's storage engine, which refer to each other through this struct. Internal to
+// storage. Single shard.
 #pragma once
 
 #include "storage/compaction/compaction_scheduler.h"

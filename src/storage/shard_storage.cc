@@ -17,9 +17,10 @@ void restore_dropped_states(const ManifestState& state, const std::map<FileId, F
     tablets.emplace(descriptor.table, descriptor.range);
   }
   for (const auto& [key, pin] : state.backup_pins) {
-    const bool has_replica = std::ranges::any_of(std::views::iota(0, TabletRange::max_depth + 1), [&](int depth) {
-      return tablets.contains({pin.table, TabletRange::from_token(pin.file.first_token, depth)});
-    });
+    const bool has_replica =
+        std::ranges::any_of(std::views::iota(0, TabletRange::max_depth + 1), [&](int depth) {
+          return tablets.contains({pin.table, TabletRange::from_token(pin.file.first_token, depth)});
+        });
     files.at(pin.file.id).set_dropped_state(has_replica ? FileState::compacted : FileState::cleaned_up);
   }
 }
@@ -34,11 +35,12 @@ Task<Result<std::unique_ptr<ShardStorage>>> ShardStorage::open(Runtime& runtime,
                                                                StorageOptions options) {
   if (options.shard_count == 0 || budget.get_capacity_bytes() / options.shard_count < min_disk_share_bytes ||
       options.memory_bytes < min_memory_bytes || options.max_open_file_count == 0) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "each shard needs {} bytes of disk, {} bytes of memory and one open file, but {} shards "
-                         "share a disk of {} bytes, memory_bytes is {} and max_open_file_count is {}",
-                         min_disk_share_bytes, min_memory_bytes, options.shard_count,
-                         budget.get_capacity_bytes(), options.memory_bytes, options.max_open_file_count);
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "each shard needs {} bytes of disk, {} bytes of memory and one open file, but {} shards "
+        "share a disk of {} bytes, memory_bytes is {} and max_open_file_count is {}",
+        min_disk_share_bytes, min_memory_bytes, options.shard_count, budget.get_capacity_bytes(),
+        options.memory_bytes, options.max_open_file_count);
   }
   std::unique_ptr<ShardStorage> storage(
       new ShardStorage(std::make_unique<ShardContext>(runtime, budget, std::move(options))));

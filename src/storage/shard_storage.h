@@ -17,7 +17,7 @@ struct StorageOptions {
   std::string directory;  // Of this shard.
   std::size_t shard_count = 1;
   std::uint64_t memory_bytes = 512 * mebibyte;  // For this shard's memtables and caches.
-  std::size_t max_open_file_count = 256;  // The SSTable descriptors that stay open between reads.
+  std::size_t max_open_file_count = 256;        // The SSTable descriptors that stay open between reads.
 };
 
 // Counters are since the start of the process.

@@ -12,8 +12,9 @@ Task<Result<std::unique_ptr<StagedFile>>> StagedFile::create(ShardContext& shard
   CO_ASSIGN_OR_RETURN(const auto operation, shard.begin_operation());
   if (info.first_token > info.last_token || info.size_bytes > shard.budget.get_capacity_bytes()) {
     co_return make_error(ErrorCode::invalid_argument,
-                         "file {} has first_token {}, last_token {} and {} bytes; the disk has {} bytes", info.id,
-                         info.first_token, info.last_token, info.size_bytes, shard.budget.get_capacity_bytes());
+                         "file {} has first_token {}, last_token {} and {} bytes; the disk has {} bytes",
+                         info.id, info.first_token, info.last_token, info.size_bytes,
+                         shard.budget.get_capacity_bytes());
   }
   auto staged = std::make_unique<StagedFile>(shard, info);
   CO_ASSIGN_OR_RETURN(staged->file_, co_await shard.ledger.find_intact_copy(info));

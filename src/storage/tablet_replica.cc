@@ -69,8 +69,8 @@ ReplicaActivity TabletReplica::get_activity() const {
     activity.is_flushing |= group.flush.running_count > 0;
     activity.is_split_compacting |= group.compaction.running_counts[CompactionKind::split] > 0;
     activity.is_major_compacting |= group.compaction.running_counts[CompactionKind::major] > 0;
-    activity.is_pinned_by_backup |=
-        std::ranges::any_of(group.files, [](const FilePin& file) { return file.is_held_by(FileHolder::backup); });
+    activity.is_pinned_by_backup |= std::ranges::any_of(
+        group.files, [](const FilePin& file) { return file.is_held_by(FileHolder::backup); });
     activity.started_flush_count += group.flush.started_count;
   }
   return activity;
@@ -188,8 +188,9 @@ Task<Result<>> TabletReplica::add_files(std::vector<FilePin> files, std::stop_to
   std::vector<GroupChange> changes = distribute_files(groups_.front(), get_main_group(), std::move(files));
   for (const FilePin& file : changes.front().added_files) {
     if (const FileInfo& info = file.get_info(); !is_within(info, descriptor_.range) || is_split_ready()) {
-      co_return make_error(ErrorCode::invalid_argument, "file {} with tokens {} to {} is not within {}tablet {}",
-                           info.id, info.first_token, info.last_token,
+      co_return make_error(ErrorCode::invalid_argument,
+                           "file {} with tokens {} to {} is not within {}tablet {}", info.id,
+                           info.first_token, info.last_token,
                            is_split_ready() ? "one half of the split " : "", descriptor_.range);
     }
   }

@@ -8,7 +8,8 @@ namespace tabletdb::storage {
 namespace {
 
 constexpr std::array<std::size_t, 2> sides = {0, 1};
-// After this time, work that ignores its cancellation no longer keeps the shared commit log from being reused.
+// After this time, work that ignores its cancellation no longer keeps the shared commit log from being
+// reused.
 constexpr Duration drain_timeout = 1s;
 
 ReplicaDescriptor describe_child(ReplicaDescriptor parent, std::size_t side, std::uint64_t record_version) {

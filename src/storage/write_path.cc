@@ -30,12 +30,13 @@ PendingWrite::~PendingWrite() {
 }
 
 Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesView partition,
-                                                                 SpaceClass space_class, TimePoint deadline) {
+                                               SpaceClass space_class, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   if (partition.size() > shard_.log.get_max_payload_bytes()) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "the mutation has {} bytes, but this shard's commit log of {} bytes takes at most {}",
-                         partition.size(), shard_.log.get_size_bytes(), shard_.log.get_max_payload_bytes());
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "the mutation has {} bytes, but this shard's commit log of {} bytes takes at most {}",
+        partition.size(), shard_.log.get_size_bytes(), shard_.log.get_max_payload_bytes());
   }
   Result<Partition> decoded = decode<Partition>(partition);
   if (!decoded) {
@@ -43,7 +44,8 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
   }
   auto write = std::make_unique<PendingWrite>(shard_, incarnation, *std::move(decoded), space_class);
   if (const Token token = write->partition.key.token; shard_.replicas.find(incarnation, token) == nullptr) {
-    co_return make_error(ErrorCode::closed, "no replica of incarnation {} covers token {}", incarnation, token);
+    co_return make_error(ErrorCode::closed, "no replica of incarnation {} covers token {}", incarnation,
+                         token);
   }
   CO_RETURN_IF_ERROR(write->flush_space.grow(estimate_flush_bytes(partition)));
   write->arrival_number = ++arrival_count_;
@@ -84,11 +86,12 @@ Task<Result<>> WritePath::wait_for_capacity(std::uint64_t payload_bytes, TimePoi
   waiting_bytes_ -= payload_bytes + waiter_overhead_bytes;
   CO_RETURN_IF_ERROR(shard_.begin_operation());
   if (status != WaitStatus::ready) {
-    co_return make_error(ErrorCode::overloaded,
-                         "no flush freed space for a write of {} bytes before its deadline; the commit log has "
-                         "{} bytes and the memtables use {} of {} bytes",
-                         payload_bytes, shard_.log.get_size_bytes(), shard_.statistics.memtable_bytes,
-                         shard_.sizes.memtable_limit_bytes);
+    co_return make_error(
+        ErrorCode::overloaded,
+        "no flush freed space for a write of {} bytes before its deadline; the commit log has "
+        "{} bytes and the memtables use {} of {} bytes",
+        payload_bytes, shard_.log.get_size_bytes(), shard_.statistics.memtable_bytes,
+        shard_.sizes.memtable_limit_bytes);
   }
   co_return {};
 }
@@ -132,8 +135,8 @@ void WritePath::abandon(PendingWrite& write) {
 Task<> WritePath::settle_writes(RangeKey key, TimePoint deadline) {
   const std::uint64_t last_arrival_number = arrival_count_;
   const auto is_settled = [&] {
-    const auto write =
-        std::ranges::find_if(pending_writes_, [&](const PendingWrite& pending) { return pending.is_for(key); });
+    const auto write = std::ranges::find_if(pending_writes_,
+                                            [&](const PendingWrite& pending) { return pending.is_for(key); });
     return write == pending_writes_.end() || write->arrival_number > last_arrival_number;
   };
   co_await write_settled_.wait_until(is_settled, shard_.tasks.get_stop_token(), deadline);

@@ -33,8 +33,8 @@ class WritePath {
  public:
   explicit WritePath(ShardContext& shard) : shard_(shard) {}
 
-  Task<Result<LoggedWrite>> log_write(IncarnationId incarnation, BytesView partition,
-                                                        SpaceClass space_class, TimePoint deadline);
+  Task<Result<LoggedWrite>> log_write(IncarnationId incarnation, BytesView partition, SpaceClass space_class,
+                                      TimePoint deadline);
   // Fails with `closed` if the write has been revoked. REQUIRES: the group covers the write.
   Result<> apply(PendingWrite& write, const GroupHolder& group);
   // Applies a record of the previous run, unless it has been flushed or its replica is gone.

@@ -66,16 +66,17 @@ class CompactionJob {
   Task<Result<>> run_step(FragmentWriter& writer, std::span<const TabletRange> fragments) {
     const Token first_token = fragments.front().get_first_token();
     const Token last_token = fragments.back().get_last_token();
-    CO_ASSIGN_OR_RETURN(std::vector<FilePin> outputs,
-                        co_await writer.write_fragments(fragments, get_purge_limits(first_token, last_token)));
+    CO_ASSIGN_OR_RETURN(
+        std::vector<FilePin> outputs,
+        co_await writer.write_fragments(fragments, get_purge_limits(first_token, last_token)));
     co_await shard_.runtime.sync_points.reach(sync_point_names[plan_.kind], claim_.stop.get_token());
 
     if (const Timestamp purged_timestamp = writer.get_max_purged_timestamp();
         purged_timestamp != no_timestamp &&
         purged_timestamp >= get_purge_limits(first_token, last_token).min_overlapping_timestamp) {
       shard_.runtime.sync_points.mark("storage.compaction.purge_conflict");
-      co_return make_error(ErrorCode::conflict, "data arrived that a purged tombstone of timestamp {} may hide",
-                           purged_timestamp);
+      co_return make_error(ErrorCode::conflict,
+                           "data arrived that a purged tombstone of timestamp {} may hide", purged_timestamp);
     }
     const auto is_finished = [&](const FileInfo& file) { return file.last_token <= last_token; };
     const auto finished_inputs = std::ranges::to<std::vector>(std::views::filter(inputs_, is_finished));
@@ -128,7 +129,8 @@ class CompactionJob {
         freed_bytes += round_up_to_blocks(file.size_bytes);
       }
     }
-    std::ignore = resources_.space.grow(std::min(freed_bytes, reserved_bytes_ - resources_.space.get_bytes()));
+    std::ignore =
+        resources_.space.grow(std::min(freed_bytes, reserved_bytes_ - resources_.space.get_bytes()));
   }
 
   ShardContext& shard_;

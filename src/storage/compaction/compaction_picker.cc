@@ -20,8 +20,8 @@ constexpr std::uint64_t past_window_divisor = 4;
 
 std::vector<Run> pick_tier(const std::vector<Run>& runs) {
   for (auto begin = runs.begin(); begin != runs.end(); ++begin) {
-    const auto end =
-        std::ranges::upper_bound(begin, runs.end(), begin->size_bytes * tier_size_ratio, {}, &Run::size_bytes);
+    const auto end = std::ranges::upper_bound(begin, runs.end(), begin->size_bytes * tier_size_ratio, {},
+                                              &Run::size_bytes);
     if (std::cmp_greater_equal(end - begin, min_tier_run_count)) {
       return {begin, end};
     }

@@ -32,7 +32,8 @@ struct Run {
 
 // Returns nothing if no compaction is due.
 [[nodiscard]] std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs,
-                                                   const CompactionOptions& options, const StorageSizes& sizes);
+                                                   const CompactionOptions& options,
+                                                   const StorageSizes& sizes);
 
 struct MajorPass {
   std::vector<Run> inputs;

@@ -1,5 +1,6 @@
 #include "storage/compaction/compaction_scheduler.h"
 
+#include <numeric>
 #include <ranges>
 
 #include "storage/backoff.h"
@@ -43,7 +44,8 @@ bool may_have_work(const GroupContents& group, CompactionKind kind) {
 void CompactionScheduler::schedule(const std::weak_ptr<CompactionGroup>& group) {
   const std::optional<GroupHolder> holder = try_enter(group);
   for (const CompactionKind kind : compaction_kinds) {
-    if (holder && may_have_work(**holder, kind) && !std::exchange((*holder)->compaction.is_queued[kind], true)) {
+    if (holder && may_have_work(**holder, kind) &&
+        !std::exchange((*holder)->compaction.is_queued[kind], true)) {
       queues_[kind].push_back(group);
       request_dispatch();
     }
@@ -113,7 +115,8 @@ void CompactionScheduler::delay(const GroupHolder& group, CompactionKind kind, D
 
 std::optional<CompactionPlan> CompactionScheduler::plan_split(const GroupHolder& group) const {
   // Only a cancelled job whose edit is in flight can have a claim; that edit schedules the group again.
-  if (group->compaction.has_claim(CompactionKind::major) || group->compaction.has_claim(CompactionKind::regular)) {
+  if (group->compaction.has_claim(CompactionKind::major) ||
+      group->compaction.has_claim(CompactionKind::regular)) {
     return std::nullopt;
   }
   const std::vector<FileInfo> files = group->list_files();
@@ -124,7 +127,8 @@ std::optional<CompactionPlan> CompactionScheduler::plan_split(const GroupHolder&
   if (!one_sided_files.empty()) {
     return {{CompactionKind::split, CompactionAction::reassign, group_into_runs(std::move(one_sided_files))}};
   }
-  return {{CompactionKind::split, CompactionAction::rewrite, limit_inputs(group_into_runs(files), shard_.sizes)}};
+  return {
+      {CompactionKind::split, CompactionAction::rewrite, limit_inputs(group_into_runs(files), shard_.sizes)}};
 }
 
 std::optional<CompactionPlan> CompactionScheduler::plan_major(const GroupHolder& group) const {
@@ -206,7 +210,8 @@ std::size_t CompactionScheduler::count_competing_jobs(CompactionKind kind) const
 
 Result<SpaceReservation> CompactionScheduler::reserve_space(const CompactionPlan& plan) const {
   const bool is_only_job = count_competing_jobs(plan.kind) == 0;
-  SpaceReservation space(shard_.budget, is_only_job ? SpaceClass::compaction : SpaceClass::concurrent_compaction);
+  SpaceReservation space(shard_.budget,
+                         is_only_job ? SpaceClass::compaction : SpaceClass::concurrent_compaction);
   if (plan.action != CompactionAction::rewrite) {
     return space;
   }
@@ -227,7 +232,8 @@ Task<Result<>> CompactionScheduler::throttle(const CompactionPlan& plan, std::ui
       shard_.runtime.sync_points.mark("storage.compaction.yielded_space");
       co_return make_error(ErrorCode::disk_full, "client writes need the space of this compaction");
     }
-    CO_RETURN_IF_ERROR(co_await rate_limiter_.acquire(std::min(throttle_quantum_bytes, byte_count - offset), stop));
+    CO_RETURN_IF_ERROR(
+        co_await rate_limiter_.acquire(std::min(throttle_quantum_bytes, byte_count - offset), stop));
   }
   co_return {};
 }

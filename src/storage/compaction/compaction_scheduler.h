@@ -27,7 +27,8 @@ class CompactionScheduler {
   [[nodiscard]] std::optional<CompactionPlan> plan_split(const GroupHolder& group) const;
   [[nodiscard]] std::optional<CompactionPlan> plan_major(const GroupHolder& group) const;
   [[nodiscard]] std::optional<CompactionPlan> plan_regular(const GroupHolder& group);
-  [[nodiscard]] std::optional<CompactionPlan> plan_merge(const GroupHolder& group, const std::vector<Run>& runs);
+  [[nodiscard]] std::optional<CompactionPlan> plan_merge(const GroupHolder& group,
+                                                         const std::vector<Run>& runs);
 
   [[nodiscard]] std::uint64_t get_pinned_bytes(const std::vector<Run>& runs) const;
   [[nodiscard]] std::size_t count_competing_jobs(CompactionKind kind) const;

@@ -12,12 +12,14 @@ namespace {
 
 bool is_mostly_purgeable(const FileInfo& file, WallSeconds horizon, const CompactionOptions& options) {
   const bool expires_soon = options.strategy == CompactionStrategy::time_window &&
-                            file.max_expiry_time >= horizon && file.max_expiry_time - horizon < options.window;
+                            file.max_expiry_time >= horizon &&
+                            file.max_expiry_time - horizon < options.window;
   return file.median_expiry_time < horizon && !expires_soon;
 }
 
 bool may_hide(const FileInfo& hiding, const FileInfo& hidden) {
-  return hidden.min_timestamp <= hiding.max_timestamp && overlaps(hidden, hiding.first_token, hiding.last_token);
+  return hidden.min_timestamp <= hiding.max_timestamp &&
+         overlaps(hidden, hiding.first_token, hiding.last_token);
 }
 
 std::vector<Run> select_runs_hidden_by(const FileInfo& file, const std::vector<Run>& runs) {
@@ -64,8 +66,8 @@ std::vector<FileInfo> pick_expired_files(const PurgeView& view, const std::vecto
   const std::set<FileId> expired_ids =
       collect_ids(std::ranges::to<std::vector>(std::views::filter(view.files, is_expired)));
   return std::ranges::to<std::vector>(std::views::filter(candidates, [&](const FileInfo& file) {
-    return is_expired(file) &&
-           file.max_timestamp < view.get_min_timestamp_outside(expired_ids, file.first_token, file.last_token);
+    return is_expired(file) && file.max_timestamp < view.get_min_timestamp_outside(
+                                                        expired_ids, file.first_token, file.last_token);
   }));
 }
 

@@ -1,5 +1,5 @@
-// Decides which tombstones and expired data a group may drop. Dead data is purged only behind the horizon, and
-// only if nothing that it hides can outlive the manifest edit that drops it. Single shard.
+// Decides which tombstones and expired data a group may drop. Dead data is purged only behind the horizon,
+// and only if nothing that it hides can outlive the manifest edit that drops it. Single shard.
 #pragma once
 
 #include "storage/compaction/compaction_picker.h"

@@ -67,7 +67,8 @@ Task<Result<>> CommitLog::open(std::string directory, LogPosition min_position, 
 
   std::vector<std::size_t> replay_order(segment_count);
   std::ranges::iota(replay_order, 0);
-  std::ranges::sort(replay_order, {}, [&](std::size_t index) { return segments_[index].file.get_sequence(); });
+  std::ranges::sort(replay_order, {},
+                    [&](std::size_t index) { return segments_[index].file.get_sequence(); });
   std::optional<PartialRecord> partial_record;
   for (const std::size_t index : replay_order) {
     CO_RETURN_IF_ERROR(co_await replay_segment(index, partial_record, replay_record));

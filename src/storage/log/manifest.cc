@@ -5,6 +5,7 @@
 #include <zstd.h>
 
 #include "base/codec.h"
+#include "storage/backoff.h"
 
 namespace tabletdb::storage {
 
@@ -42,7 +43,8 @@ Manifest::Manifest(Runtime& runtime, DiskBudget& budget, std::uint64_t slot_byte
     : runtime_(runtime),
       budget_(budget),
       slot_bytes_(slot_bytes),
-      committer_(runtime.executor, [this](Batch& batch) { return write_batch(batch); }) {}
+      committer_(runtime.executor, [this](Batch& batch) { return write_batch(batch); }),
+      retries_(runtime.executor) {}
 
 Task<Result<bool>> Manifest::open(std::string directory) {
   for (std::size_t index = 0; index < 2; ++index) {
@@ -76,6 +78,7 @@ Task<Result<bool>> Manifest::load_slot(std::size_t slot_index) {
 }
 
 Task<> Manifest::close() {
+  co_await retries_.close();
   co_await committer_.close();
   for (RecordFile& slot : slots_) {
     co_await slot.close();
@@ -100,6 +103,15 @@ Task<Result<>> Manifest::discard_failed_edits() {
   co_return co_await commit({});
 }
 
+Task<> Manifest::retry_until_consistent() {
+  for (std::size_t failure_count = 1; has_failed_edits_; ++failure_count) {
+    if (!co_await sleep_for(get_backoff_delay(failure_count), retries_.get_stop_token())) {
+      co_return;
+    }
+    std::ignore = co_await discard_failed_edits();
+  }
+}
+
 Task<Result<>> Manifest::write_batch(Batch& batch) {
   const Bytes payload = encode_versioned(format_version, batch.edits);
   Result<> result;
@@ -111,6 +123,9 @@ Task<Result<>> Manifest::write_batch(Batch& batch) {
   has_failed_edits_ = !result;
   if (!result) {
     runtime_.logger.error("manifest write failed: {}", result.error());
+    if (retries_.get_task_count() == 0) {
+      retries_.spawn(retry_until_consistent());
+    }
     co_return result;
   }
   for (std::size_t index = 0; index < batch.edits.size(); ++index) {

@@ -28,6 +28,7 @@ class Manifest {
   // state changes, so that memory changes in the same order.
   //
   // An edit that fails does not change the state, but a restart may find it until a later commit succeeds.
+  // An empty one is retried in the background for that.
   Task<Result<>> commit(ManifestEdit edit, Callback on_durable = {});
   [[nodiscard]] bool has_failed_edits() const { return has_failed_edits_; }
   // Succeeds only when a restart cannot find an edit that has failed.
@@ -40,6 +41,7 @@ class Manifest {
   };
 
   Task<Result<bool>> load_slot(std::size_t slot_index);
+  Task<> retry_until_consistent();
   Task<Result<>> write_batch(Batch& batch);
   Task<Result<>> write_checkpoint(const std::vector<ManifestEdit>& new_edits);
 
@@ -51,6 +53,7 @@ class Manifest {
   bool has_failed_edits_ = false;
   ManifestState state_;
   GroupCommitter<Batch> committer_;
+  TaskGroup retries_;
 };
 
 }  // namespace tabletdb::storage

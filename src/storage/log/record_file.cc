@@ -71,8 +71,9 @@ Task<Result<>> RecordFile::read_header() {
     co_return make_error(ErrorCode::corruption, "the header of {} is damaged", path_);
   }
   if (version != format_version) {
-    co_return make_error(ErrorCode::unsupported, "{} has format version {}, but this release reads version {}",
-                         path_, version, format_version);
+    co_return make_error(ErrorCode::unsupported,
+                         "{} has format version {}, but this release reads version {}", path_, version,
+                         format_version);
   }
   co_return {};
 }
@@ -124,7 +125,8 @@ Task<Result<>> RecordFile::reset(std::uint64_t sequence) {
 
 Task<Result<>> RecordFile::append(BytesView payload) {
   if (!can_append(payload.size())) {
-    co_return make_error(ErrorCode::io, "cannot append {} bytes to {}: it is full, or an earlier write failed",
+    co_return make_error(ErrorCode::io,
+                         "cannot append {} bytes to {}: it is full, or an earlier write failed",
                          payload.size(), path_);
   }
   Bytes frame;

@@ -1,9 +1,9 @@
 // A pre-written, reusable file of checksummed frames: a commit log segment or a manifest slot. Overwriting
 // allocated blocks needs no free space, and makes a sync cheap.
 //
-// Each use starts with a synced header that holds a random salt. Frames carry the salt, so those of an earlier
-// use are never read. Each frame is synced before the next is written, so an invalid frame is a torn tail
-// unless a valid one follows it. Single shard; one operation at a time.
+// Each use starts with a synced header that holds a random salt. Frames carry the salt, so those of an
+// earlier use are never read. Each frame is synced before the next is written, so an invalid frame is a torn
+// tail unless a valid one follows it. Single shard; one operation at a time.
 #pragma once
 
 #include <memory>
