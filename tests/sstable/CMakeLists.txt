@@ -1,0 +1,1 @@
+add_module_test(sstable tabletdb_storage tabletdb_simulation tabletdb_bench)

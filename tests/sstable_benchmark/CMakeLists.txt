@@ -1,0 +1,5 @@
+find_package(benchmark CONFIG REQUIRED)
+add_executable(sstable_benchmark sstable_benchmark.cc)
+target_include_directories(sstable_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(sstable_benchmark PRIVATE
+  tabletdb_storage tabletdb_simulation tabletdb_bench benchmark::benchmark_main PkgConfig::mimalloc)
