@@ -1,5 +1,5 @@
 find_package(benchmark CONFIG REQUIRED)
-add_executable(sstable_benchmark sstable_benchmark.cc)
+add_executable(sstable_benchmark sstable_benchmark.cc ${PROJECT_SOURCE_DIR}/src/bench/workload.cc)
 target_include_directories(sstable_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(sstable_benchmark PRIVATE
-  tabletdb_storage tabletdb_simulation tabletdb_bench benchmark::benchmark_main PkgConfig::mimalloc)
+  tabletdb_storage tabletdb_simulation benchmark::benchmark_main PkgConfig::mimalloc)

@@ -105,18 +105,32 @@ Predictor choose_predictor(Values values) {
   return best;
 }
 
-// The least value that is not an outlier.
-std::uint64_t choose_base(Values values, std::uint64_t center) {
+struct Frame {
+  std::uint64_t base = 0;
+  Packing packing;
+};
+
+// The base is the least value that is not an outlier. The center is only an estimate, so the least value
+// within twice the distance is a candidate too.
+Frame choose_frame(Values values, std::uint64_t center) {
   const std::uint64_t mask = get_mask(choose_centered_width(values, center).width);
-  std::int64_t min_offset = 0;
+  std::int64_t near_offset = 0;
+  std::int64_t far_offset = 0;
   for (const std::uint64_t value : values) {
-    min_offset = std::min(min_offset, to_zigzag(value - center) <= mask ? to_signed(value - center) : 0);
+    const std::uint64_t distance = to_zigzag(value - center);
+    near_offset = std::min(near_offset, distance <= mask ? to_signed(value - center) : 0);
+    far_offset = std::min(far_offset, distance / 2 <= mask ? to_signed(value - center) : 0);
   }
-  return center + static_cast<std::uint64_t>(min_offset);
+  const auto make_frame = [&](std::int64_t offset) {
+    const std::uint64_t base = center + static_cast<std::uint64_t>(offset);
+    return Frame{base, choose_width(values, [base](std::uint64_t value) { return value - base; })};
+  };
+  const Frame near = make_frame(near_offset);
+  const Frame far = far_offset == near_offset ? near : make_frame(far_offset);
+  return far.packing.bit_count < near.packing.bit_count ? far : near;
 }
 
-void pack_values(Bytes& output, Values values, std::uint64_t base) {
-  const int width = choose_width(values, [base](std::uint64_t value) { return value - base; }).width;
+void pack_values(Bytes& output, Values values, std::uint64_t base, int width) {
   ByteWriter writer(output);
   writer.write_signed_varint(to_signed(base));
   writer.write_varint(width);
@@ -203,7 +217,8 @@ void encode_integers(Bytes& output, Values values) {
     std::adjacent_difference(residuals.begin(), residuals.end(), residuals.begin());
   }
   const Values stored = Values(residuals).subspan(1);  // The first is always 0.
-  pack_values(output, stored, choose_base(stored, predictor.center));
+  const Frame frame = choose_frame(stored, predictor.center);
+  pack_values(output, stored, frame.base, frame.packing.width);
 }
 
 bool is_constant_column(ByteReader reader) {

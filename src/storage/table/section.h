@@ -18,6 +18,7 @@ struct SectionLocation {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
 
+  [[nodiscard]] std::uint64_t get_end() const { return offset + size; }
   friend bool operator==(const SectionLocation&, const SectionLocation&) = default;
 };
 

@@ -7,6 +7,8 @@ namespace {
 constexpr std::uint64_t tail_read_bytes = 8 * kibibyte;
 constexpr std::uint64_t bulk_read_bytes = 64 * kibibyte;
 constexpr std::uint64_t max_read_ahead_bytes = 256 * kibibyte;
+// A leaf can lie between two consecutive blocks.
+constexpr std::uint64_t max_sequential_gap_bytes = 16 * kibibyte;
 // The root is cached under this offset, because its own is known only from the footer.
 constexpr std::uint64_t root_cache_offset = ~std::uint64_t{0};
 
@@ -27,11 +29,11 @@ std::shared_ptr<const T> SectionLoader::find_cached(std::uint64_t cache_offset) 
 
 template <typename T>
 Task<Result<std::shared_ptr<const T>>> SectionLoader::load_section(SectionLocation location,
-                                                                   std::uint64_t cache_offset) {
+                                                                   std::uint64_t cache_offset, std::uint64_t read_ahead_bytes) {
   if (std::shared_ptr<const T> cached = find_cached<T>(cache_offset)) {
     co_return cached;
   }
-  CO_ASSIGN_OR_RETURN(const BytesView contents, co_await read_section(location));
+  CO_ASSIGN_OR_RETURN(const BytesView contents, co_await read_section(location, read_ahead_bytes));
   std::optional<T> decoded = T::decode(contents);
   if (!decoded) {
     co_return make_corruption_error("malformed section", location.offset);
@@ -63,46 +65,42 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_leaf(SectionL
 }
 
 Task<Result<std::shared_ptr<const DataBlock>>> SectionLoader::load_block(SectionLocation location) {
-  return load_section<DataBlock>(location, location.offset);
-}
-
-bool SectionLoader::is_buffered(SectionLocation location) const {
-  return location.offset >= buffer_offset_ &&
-         location.offset + location.size <= buffer_offset_ + buffer_.size();
-}
-
-SectionLocation SectionLoader::plan_read(SectionLocation location) {
-  const std::uint64_t end = location.offset + location.size;
-  const bool is_next =
-      location.offset >= buffer_offset_ && location.offset <= buffer_offset_ + buffer_.size();
-  const bool is_previous = location.offset < buffer_offset_ && end >= buffer_offset_;
-  if (location.size > max_read_ahead_bytes / 4) {
-    read_ahead_bytes_ = 0;  // Most of it would be part of a section, and be read again.
-  } else if (buffer_.empty() || !(is_next || is_previous)) {
-    read_ahead_bytes_ = cache_ ? 0 : bulk_read_bytes;
-  } else {
-    read_ahead_bytes_ = std::min((2 * read_ahead_bytes_) + location.size, max_read_ahead_bytes);
-  }
-  const std::uint64_t extra_bytes =
-      std::min(read_ahead_bytes_, is_previous ? location.offset : file_bytes_ - end);
-  return {location.offset - (is_previous ? extra_bytes : 0), location.size + extra_bytes};
+  is_backward_ = location.offset < previous_block_.offset;
+  const std::uint64_t gap_bytes = is_backward_ ? previous_block_.offset - location.get_end() : location.offset - previous_block_.get_end();
+  const bool is_sequential = previous_block_.size > 0 && gap_bytes <= max_sequential_gap_bytes;
+  sequential_bytes_ = is_sequential ? sequential_bytes_ + previous_block_.size : 0;
+  previous_block_ = location;
+  const std::uint64_t read_ahead_bytes = std::clamp(sequential_bytes_, cache_ ? 0 : bulk_read_bytes, max_read_ahead_bytes);
+  return load_section<DataBlock>(location, location.offset, read_ahead_bytes);
 }
 
 Task<Result<>> SectionLoader::fill_buffer(SectionLocation extent) {
-  CO_ASSIGN_OR_RETURN(buffer_, co_await source_->read(extent.offset, extent.size));
-  buffer_offset_ = extent.offset;
-  if (buffer_.size() != extent.size) {
-    co_return make_corruption_error("the file is truncated", extent.offset + buffer_.size());
+  // An overlap with either end of the buffer is not read again.
+  const std::uint64_t buffer_end = buffer_offset_ + buffer_.size();
+  BytesView prefix;
+  BytesView suffix;
+  if (extent.offset >= buffer_offset_ && extent.offset < buffer_end) {
+    prefix = BytesView(buffer_).substr(extent.offset - buffer_offset_);
+  } else if (extent.get_end() > buffer_offset_ && extent.get_end() <= buffer_end) {
+    suffix = BytesView(buffer_).substr(0, extent.get_end() - buffer_offset_);
   }
+  const SectionLocation missing{extent.offset + prefix.size(), extent.size - prefix.size() - suffix.size()};
+  CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source_->read(missing.offset, missing.size));
+  if (bytes.size() != missing.size) {
+    co_return make_corruption_error("the file is truncated", missing.offset + bytes.size());
+  }
+  buffer_ = std::move(bytes.insert(0, prefix).append(suffix));
+  buffer_offset_ = extent.offset;
   co_return {};
 }
 
-Task<Result<BytesView>> SectionLoader::read_section(SectionLocation location) {
+Task<Result<BytesView>> SectionLoader::read_section(SectionLocation location, std::uint64_t read_ahead_bytes) {
   if (location.offset > file_bytes_ || location.size > file_bytes_ - location.offset) {
     co_return make_corruption_error("a section lies outside the file", location.offset);
   }
-  if (!is_buffered(location)) {
-    CO_RETURN_IF_ERROR(co_await fill_buffer(plan_read(location)));
+  if (location.offset < buffer_offset_ || location.get_end() > buffer_offset_ + buffer_.size()) {
+    const std::uint64_t extra_bytes = std::min(read_ahead_bytes, is_backward_ ? location.offset : file_bytes_ - location.get_end());
+    CO_RETURN_IF_ERROR(co_await fill_buffer({location.offset - (is_backward_ ? extra_bytes : 0), location.size + extra_bytes}));
   }
   const std::optional<BytesView> contents = verify_section(
       BytesView(buffer_).substr(location.offset - buffer_offset_, location.size), location.offset);

@@ -30,14 +30,12 @@ class SectionLoader {
   template <typename T>
   std::shared_ptr<const T> find_cached(std::uint64_t cache_offset);
   template <typename T>
-  Task<Result<std::shared_ptr<const T>>> load_section(SectionLocation location, std::uint64_t cache_offset);
+  Task<Result<std::shared_ptr<const T>>> load_section(SectionLocation location, std::uint64_t cache_offset, std::uint64_t read_ahead_bytes = 0);
 
-  [[nodiscard]] bool is_buffered(SectionLocation location) const;
-  // The bytes to read for `location`, which they include.
-  SectionLocation plan_read(SectionLocation location);
+  // REQUIRES: `extent` is not wholly in the buffer.
   Task<Result<>> fill_buffer(SectionLocation extent);
   // Returns the verified contents, valid until the next read.
-  Task<Result<BytesView>> read_section(SectionLocation location);
+  Task<Result<BytesView>> read_section(SectionLocation location, std::uint64_t read_ahead_bytes = 0);
 
   std::shared_ptr<ByteSource> source_;
   std::shared_ptr<SectionCache> cache_;
@@ -45,7 +43,9 @@ class SectionLoader {
   std::uint64_t file_bytes_;
   Bytes buffer_;
   std::uint64_t buffer_offset_ = 0;
-  std::uint64_t read_ahead_bytes_ = 0;
+  SectionLocation previous_block_;
+  std::uint64_t sequential_bytes_ = 0;  // Of the consecutive blocks before the current one.
+  bool is_backward_ = false;
 };
 
 }  // namespace tabletdb::storage
