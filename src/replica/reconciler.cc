@@ -180,7 +180,7 @@ Task<Result<>> Reconciler::reconcile(const Key& key, Entry& entry) {
   if (!has_vote(*tablet, key.incarnation)) {
     co_return {};
   }
-  co_return co_await reconcile_voter(entry, tablet, table->schema.options.gc_grace);
+  co_return co_await reconcile_voter(entry, tablet);
 }
 
 // Only the records of a new table mark a location as initial, and only the newest record counts. A replica is
@@ -212,8 +212,7 @@ Task<Result<>> Reconciler::create_if_initial(const Key& key, Entry& entry) {
   co_return {};
 }
 
-Task<Result<>> Reconciler::reconcile_voter(Entry& entry, TabletPointer tablet,
-                                           std::chrono::seconds gc_grace) {
+Task<Result<>> Reconciler::reconcile_voter(Entry& entry, TabletPointer tablet) {
   storage::TabletReplica& replica = *entry.replica;
   const ReplicaLocation* source = find_move_source(*tablet);
   const bool is_source = source != nullptr && source->incarnation == replica.get_descriptor().incarnation;
@@ -223,8 +222,7 @@ Task<Result<>> Reconciler::reconcile_voter(Entry& entry, TabletPointer tablet,
     co_return {};
   }
   if (!tablet->move) {
-    replica.set_purge_horizon(
-        std::min(tablet->purge_horizon, shard_.runtime.executor.get_wall_seconds() - gc_grace));
+    replica.set_purge_horizon(tablet->purge_horizon);
   }
   replica.set_compaction_paused(false);
   if (is_source) {

@@ -56,7 +56,7 @@ class Reconciler {
   Task<> run_entry(Key key, Entry& entry);
   Task<Result<>> reconcile(const Key& key, Entry& entry);
   Task<Result<>> create_if_initial(const Key& key, Entry& entry);
-  Task<Result<>> reconcile_voter(Entry& entry, topology::TabletPointer tablet, std::chrono::seconds gc_grace);
+  Task<Result<>> reconcile_voter(Entry& entry, topology::TabletPointer tablet);
   Task<Result<>> finish_split(Entry& entry);
   Task<> move_out(Entry& entry, topology::TabletPointer tablet);
   Task<> notify_destination(ShardAddress destination, topology::TabletPointer tablet);

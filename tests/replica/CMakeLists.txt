@@ -1,0 +1,1 @@
+add_module_test(replica tabletdb_test_support)

@@ -1,0 +1,239 @@
+// What a move carries, and at what cost.
+#include <gmock/gmock.h>
+
+#include "tests/replica/scenario.h"
+
+namespace tabletdb::test {
+namespace {
+
+using replica::MoveStage;
+using testing::HasSubstr;
+
+void write_partition_and_wait(Scenario& scenario, const Partition& partition) {
+  require(scenario.cluster.run_on_shard(scenario.get_client(), [&](server::Shard& shard) {
+    return write_partition(shard, scenario.schema, partition);
+  }));
+}
+
+void set_stream_rate(Scenario& scenario, std::uint64_t bytes_per_second) {
+  scenario.cluster.update_cluster(
+      [&](topology::ClusterRecord& cluster) { cluster.stream_bytes_per_second = bytes_per_second; });
+}
+
+TEST(Move, ReportsWhatItSentAndDropped) {
+  Scenario scenario;
+  const auto snapshot = [&] { return require(scenario.find_replica(scenario.origin)->take_snapshot({})); };
+  std::vector<FileId> file_ids;
+  std::uint64_t file_bytes = 0;
+  for (const storage::FilePin& file : snapshot().files) {
+    file_ids.push_back(file.get_info().id);
+    file_bytes += file.get_info().size_bytes;
+  }
+  const MovePoint point{"replica.move.before_attach"};
+  const MoveId move = scenario.hold_move(point);
+  EXPECT_EQ(scenario.get_destination().replicas->get_status().incoming_move_count, 1);
+  scenario.workload.write_rows(7);
+  scenario.get_source().runtime.sync_points.hold("replica.cleanup.before_remove");
+  scenario.release_move(point);
+  ASSERT_TRUE(run_until_held(scenario.cluster, scenario.get_source(), "replica.cleanup.before_remove"));
+  EXPECT_EQ(find_move_report(scenario.get_source(), move)->stage, MoveStage::cleanup);
+  EXPECT_EQ(scenario.get_source().replicas->get_status().pending_cleanup_count, 1);
+  scenario.get_source().runtime.sync_points.release_all();
+
+  const replica::MoveReport report = scenario.finish_move(move);
+  EXPECT_EQ(report.destination_shard, Scenario::destination_shard);
+  EXPECT_GT(report.total_bytes, file_bytes + (50 * 64));
+  EXPECT_EQ(report.sent_bytes, report.total_bytes);
+  EXPECT_EQ(report.forwarded_write_count, 7);
+  EXPECT_THAT(report.dropped_files, testing::UnorderedElementsAreArray(file_ids));
+  EXPECT_TRUE(report.start_time < report.commit_time && report.commit_time < report.end_time);
+  EXPECT_TRUE(report.handoff_duration > 0ms && report.handoff_duration < 50ms);
+  EXPECT_FALSE(report.overlapped_flush || report.overlapped_backup_pin ||
+               report.overlapped_major_compaction || report.overlapped_split_compaction);
+  EXPECT_EQ(scenario.get_source().replicas->get_status().pending_cleanup_count, 0);
+  scenario.verify();
+}
+
+TEST(Move, StreamsLargeAndSmallFilesAtTheShardsShareOfTheLimit) {
+  Scenario scenario({.disk_capacity_bytes = 4 * gibibyte});
+  scenario.find_replica(scenario.origin)->set_compaction_paused(true);
+  scenario.workload.write_rows(1500, 4 * kibibyte);
+  for (int file = 0; file < 40; ++file) {
+    flush_table(scenario.cluster, scenario.schema.id);
+    scenario.workload.write_rows(2);
+  }
+  ASSERT_GT(scenario.find_replica(scenario.origin)->get_file_count(), 40);
+  set_stream_rate(scenario, 4 * mebibyte);
+  const replica::MoveReport report = scenario.finish_move(scenario.begin_move());
+  ASSERT_EQ(report.stage, MoveStage::done) << report.abort_reason;
+  const double seconds = std::chrono::duration<double>(report.commit_time - report.start_time).count();
+  EXPECT_NEAR(seconds, static_cast<double>(report.total_bytes) / (2 * mebibyte), 0.3);
+  EXPECT_LT(scenario.get_source().runtime.sync_points.get_hit_count("replica.move.before_send_chunks"), 25);
+  scenario.verify();
+}
+
+TEST(Move, LinksFilesBetweenShardsOfOneNode) {
+  Scenario scenario;
+  scenario.workload.write_rows(500, 4 * kibibyte);
+  flush_table(scenario.cluster, scenario.schema.id);
+  set_stream_rate(scenario, 1);
+  scenario.run_for(5s);
+  scenario.workload.start();
+  simulation::SimulatedDisk& disk = scenario.cluster.get_disk(scenario.source_node);
+  const std::uint64_t used_bytes = disk.get_used_bytes();
+  scenario.get_source().runtime.sync_points.hold("replica.move.before_handoff");
+  const ShardIndex other_shard = 1 - scenario.origin.shard;
+  const MoveId move =
+      scenario.cluster.begin_move(scenario.schema.id, {}, 0, scenario.source_node, other_shard);
+  ASSERT_TRUE(run_until_held(scenario.cluster, scenario.get_source(), "replica.move.before_handoff"));
+  scenario.run_for(100ms);
+  EXPECT_LT(disk.get_used_bytes(), used_bytes + (200 * kibibyte));
+  scenario.get_source().runtime.sync_points.release_all();
+  EXPECT_EQ(scenario.finish_move(move).stage, MoveStage::done);
+  EXPECT_EQ(scenario.read_tablet().replicas[0].shard, other_shard);
+  scenario.verify();
+  EXPECT_EQ(scenario.workload.get_failure_count(), 0);
+}
+
+// R26: the origin's log still has the row, and its ledger the old files, when the tablet returns.
+TEST(Move, ReturnsToItsOriginWithoutRevivingDeletedRows) {
+  Scenario scenario;
+  const TableId table = scenario.schema.id;
+  write_partition_and_wait(scenario, make_row_write(scenario.schema, -1, 0, "deleted", 1));
+  auto pins =
+      require(scenario.find_replica(scenario.origin)->take_snapshot(storage::FileHolder::reader)).files;
+  scenario.workload.start();
+  ASSERT_EQ(scenario.finish_move(scenario.begin_move()).stage, MoveStage::done);
+  write_partition_and_wait(scenario, make_row_deletion(scenario.schema, -1, 0, {.timestamp = 2}));
+
+  const MoveId move = scenario.cluster.begin_move(table, {}, 0, scenario.source_node, scenario.origin.shard);
+  const replica::MoveReport report = run_until_ended(scenario.cluster, scenario.get_destination(), move);
+  EXPECT_EQ(report.stage, MoveStage::done) << report.abort_reason;
+  EXPECT_NE(scenario.read_tablet().replicas[0].incarnation, scenario.origin.incarnation);
+  pins.clear();
+  scenario.verify();
+  EXPECT_EQ(scenario.workload.get_failure_count(), 0);
+}
+
+TEST(Move, CarriesAnUnflushedRowThatIsLargerThanOneWrite) {
+  Scenario scenario;
+  const std::size_t value_bytes = scenario.get_source().storage->get_max_write_bytes() / 2;
+  Partition partition = make_row_write(scenario.schema, -1, 0, make_value(0, 0, value_bytes), 1);
+  for (std::uint32_t column = 100; column < 104; ++column) {
+    partition.rows[0].cells[0].column = ColumnId{column};
+    write_partition_and_wait(scenario, partition);
+  }
+  const auto read_partitions = [&] {
+    const topology::TabletRecord tablet = scenario.read_tablet();
+    return require(scenario.read_replica(tablet.replicas[0], tablet.version)).result.partitions;
+  };
+  const std::vector<Partition> expected = read_partitions();
+  const replica::MoveReport report = scenario.finish_move(scenario.begin_move());
+  ASSERT_EQ(report.stage, MoveStage::done) << report.abort_reason;
+  EXPECT_GT(report.total_bytes, 4 * value_bytes);
+  EXPECT_TRUE(read_partitions() == expected);
+}
+
+TEST(Move, CarriesAFenceThatIsRaisedBeforeOrDuringIt) {
+  for (const bool is_raised_before : {true, false}) {
+    Scenario scenario;
+    topology::TabletRecord fenced = scenario.read_tablet();
+    ASSERT_FALSE(require(scenario.raise_fence(fenced)).redirect);
+    const MovePoint point{"replica.move.before_handoff"};
+    const MoveId move = scenario.hold_move(point);
+    if (!is_raised_before) {
+      fenced = scenario.read_tablet();
+      ASSERT_FALSE(require(scenario.raise_fence(fenced)).redirect);
+    }
+    scenario.release_move(point);
+    ASSERT_EQ(scenario.finish_move(move).stage, MoveStage::done);
+    scenario.cluster.restart_node(scenario.destination_node);
+    EXPECT_EQ(scenario.find_replica(scenario.read_tablet().replicas[0])->get_descriptor().fence,
+              fenced.version);
+  }
+}
+
+TEST(Move, NeedsNoFreeSpaceAtTheSource) {
+  Scenario scenario;
+  simulation::SimulatedDisk& disk = scenario.cluster.get_disk(scenario.source_node);
+  disk.set_capacity(disk.get_used_bytes());
+  scenario.get_source().storage->get_budget().set_available_bytes(0);
+  EXPECT_EQ(scenario.finish_move(scenario.begin_move()).stage, MoveStage::done);
+  EXPECT_TRUE(list_sstables(scenario.cluster, scenario.source_node).empty());
+  scenario.workload.verify_table();
+}
+
+void expect_abort(Scenario& scenario, MoveId move, const std::string& reason) {
+  const replica::MoveReport report = scenario.finish_move(move);
+  EXPECT_EQ(report.stage, MoveStage::aborted);
+  EXPECT_THAT(report.abort_reason, HasSubstr(reason));
+  scenario.get_destination().runtime.sync_points.release_all();
+  ASSERT_TRUE(run_until_clean(scenario.cluster));
+  EXPECT_EQ(scenario.read_tablet().replicas[0], scenario.origin);
+}
+
+TEST(Move, IsAbortedByAFullDestination) {
+  Scenario scenario;
+  simulation::SimulatedDisk& disk = scenario.cluster.get_disk(scenario.destination_node);
+  disk.set_capacity(disk.get_used_bytes());
+  scenario.get_destination().storage->get_budget().set_available_bytes(0);
+  expect_abort(scenario, scenario.begin_move(), "the disk is full");
+  scenario.workload.verify_table();
+}
+
+TEST(Move, IsAbortedByACorruptFile) {
+  Scenario scenario;
+  scenario.cluster.get_disk(scenario.source_node)
+      .flip_bit(list_sstables(scenario.cluster, scenario.source_node).at(0), 100);
+  expect_abort(scenario, scenario.begin_move(), "checksum");
+}
+
+TEST(Move, IsAbortedWhenTheForwardQueueOverflows) {
+  Scenario scenario({.disk_capacity_bytes = gibibyte});
+  const MoveId move = scenario.hold_move({"replica.incoming.before_forward"});
+  scenario.workload.write_rows(2200, 16 * kibibyte);
+  expect_abort(scenario, move, "bytes of writes behind");
+  scenario.workload.verify_table();
+}
+
+TEST(Move, ForwardsMoreThanItsQueueHolds) {
+  Scenario scenario({.disk_capacity_bytes = gibibyte});
+  const MovePoint point{"replica.move.before_attach"};
+  const MoveId move = scenario.hold_move(point);
+  for (int burst = 0; burst < 22; ++burst) {
+    scenario.workload.write_rows(100, 16 * kibibyte);
+  }
+  scenario.release_move(point);
+  const replica::MoveReport report = scenario.finish_move(move);
+  EXPECT_EQ(report.stage, MoveStage::done) << report.abort_reason;
+  EXPECT_EQ(report.forwarded_write_count, 2200);
+  EXPECT_TRUE(report.overlapped_flush);
+  scenario.workload.verify_table();
+}
+
+// R38
+TEST(Move, PausesCompactionOnBothSidesUntilItEnds) {
+  for (const bool is_committed : {true, false}) {
+    Scenario scenario;
+    const MovePoint point{"replica.move.before_handoff"};
+    const MoveId move = scenario.hold_move(point);
+    const topology::ReplicaLocation destination = scenario.read_tablet().move->destination;
+    for (const topology::ReplicaLocation& location : {scenario.origin, destination}) {
+      scenario.find_replica(location)->request_major_compaction();
+      scenario.run_for(500ms);
+      EXPECT_TRUE(scenario.find_replica(location)->is_major_compaction_pending());
+    }
+    if (is_committed) {
+      scenario.release_move(point);
+    } else {
+      scenario.update_tablet([](topology::TabletRecord& tablet) { tablet.move.reset(); });
+    }
+    scenario.finish_move(move);
+    scenario.run_for(1s);
+    EXPECT_FALSE(
+        scenario.find_replica(is_committed ? destination : scenario.origin)->is_major_compaction_pending());
+  }
+}
+
+}  // namespace
+}  // namespace tabletdb::test
