@@ -35,7 +35,9 @@ def load_mutant(patch: Path) -> Mutant:
 def run_in_copy(*command: object) -> None:
     # The ceiling keeps `git apply` from resolving paths against the enclosing repository.
     environment = {**os.environ, "CCACHE_BASEDIR": str(COPY), "GIT_CEILING_DIRECTORIES": str(COPY.parent)}
-    process = subprocess.run(list(map(str, command)), cwd=COPY, env=environment, capture_output=True, text=True)
+    process = subprocess.run(
+        list(map(str, command)), cwd=COPY, env=environment, capture_output=True, text=True
+    )
     if process.returncode != 0:
         sys.exit(f"{process.args} failed:\n{process.stdout}{process.stderr}")
 
@@ -49,7 +51,9 @@ def copy_tree() -> None:
 
 
 def is_test_passing(mutant: Mutant, job_count: int) -> bool:
-    run_in_copy("cmake", "--build", "--preset", "release", "--parallel", job_count, "--target", mutant.program)
+    run_in_copy(
+        "cmake", "--build", "--preset", "release", "--parallel", job_count, "--target", mutant.program
+    )
     command = [str(COPY / "build/release/bin" / mutant.program), f"--gtest_filter={mutant.test_filter}"]
     process = subprocess.run(command, capture_output=True, timeout=TEST_TIMEOUT_SECONDS)
     if b"[ RUN      ]" not in process.stdout:

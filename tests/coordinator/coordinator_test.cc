@@ -21,7 +21,8 @@ class CoordinatorTest : public testing::Test {
   void write_to_replica(std::size_t slot, const Partition& partition) {
     const topology::TabletRecord tablet =
         *cluster.get_shard(0).view.get_snapshot()->find_tablet(schema.id, partition.key.token);
-    topology::WriteRequest request{.table = schema.id, .token = partition.key.token, .partition = encode(partition)};
+    topology::WriteRequest request{
+        .table = schema.id, .token = partition.key.token, .partition = encode(partition)};
     const auto response = require(cluster.run([&](Shard& shard) {
       return shard.coordinator->get_context().call_replica(tablet, slot, request, get_deadline(shard));
     }));
@@ -34,16 +35,21 @@ class CoordinatorTest : public testing::Test {
     topology::ReadRequest request{.command = {.table = schema.id}};
     return require(cluster.run([&](Shard& shard) {
              return shard.coordinator->get_context().call_replica(tablet, slot, request, get_deadline(shard));
-           })).result;
+           }))
+        .result;
   }
 
   RequestResult<> write(std::int64_t key, Consistency consistency) {
     const Partition partition = make_row_write(schema, key, 0, "value", 1);
-    return cluster.run([&](Shard& shard) { return shard.coordinator->write(schema, partition, consistency, get_deadline(shard)); });
+    return cluster.run([&](Shard& shard) {
+      return shard.coordinator->write(schema, partition, consistency, get_deadline(shard));
+    });
   }
 
   Result<std::uint64_t> repair() {
-    return cluster.run([&](Shard& shard) { return coordinator::repair_range(*shard.coordinator, *shard.catalog, schema.id, {}, {}); });
+    return cluster.run([&](Shard& shard) {
+      return coordinator::repair_range(*shard.coordinator, *shard.catalog, schema.id, {}, {});
+    });
   }
 
   void compact_all_replicas() {
@@ -52,7 +58,8 @@ class CoordinatorTest : public testing::Test {
       const auto replica = cluster.get_shard(location).storage->find_replica(location.incarnation, 0);
       require(cluster.run_on_shard(cluster.get_shard(location), [&](Shard&) { return replica->flush({}); }));
       replica->request_major_compaction();
-      ASSERT_TRUE(cluster.get_simulation().run_until([&] { return !replica->is_major_compaction_pending(); }));
+      ASSERT_TRUE(
+          cluster.get_simulation().run_until([&] { return !replica->is_major_compaction_pending(); }));
     }
   }
 
@@ -72,7 +79,9 @@ TEST_F(CoordinatorTest, ServesWithOneReplicaDown) {
 }
 
 TEST_F(CoordinatorTest, RaisesWeakLevelsToTheFloorAndNamesTheOption) {
-  const TableSchema available = cluster.create_table("available", 3, 1, {.consistency_floor = Consistency::one});
+  const TableSchema available =
+      cluster.create_table("available", 3, 1, {.consistency_floor = Consistency::one});
+  ASSERT_TRUE(write(0, Consistency::all));  // A shard monitors only the nodes that it has called.
   cluster.crash_node(1);
   cluster.crash_node(2);
   cluster.get_simulation().run_for(2s);
@@ -109,8 +118,9 @@ TEST_F(CoordinatorTest, AReadRepairsWhatItReturns) {
   write_to_replica(0, make_row_write(schema, 1, 0, "new", 2));
   write_to_replica(1, make_row_write(schema, 1, 0, "old", 1));
   const ReadCommand command{.table = schema.id};
-  const ReadResult result = require(
-      cluster.run([&](Shard& shard) { return shard.coordinator->read(schema, command, Consistency::all, get_deadline(shard)); }));
+  const ReadResult result = require(cluster.run([&](Shard& shard) {
+    return shard.coordinator->read(schema, command, Consistency::all, get_deadline(shard));
+  }));
   EXPECT_EQ(result.partitions.at(0).rows.at(0).cells.at(0).value, "new");
   for (std::size_t slot = 0; slot < 3; ++slot) {
     EXPECT_EQ(read_from_replica(slot).partitions, result.partitions) << slot;
@@ -161,8 +171,9 @@ TEST_P(DivergentReplicaTest, SmallPagesReturnExactlyTheQuorumWritesInBothDirecti
     const std::pair<std::int64_t, std::int64_t> key(random() % 6, random() % 30);
     const bool is_deletion = random() % 2 == 0;
     expected[key] = std::to_string(timestamp);
-    const Partition partition = is_deletion ? make_row_deletion(schema, key.first, key.second, {timestamp, get_wall_seconds()})
-                                            : make_row_write(schema, key.first, key.second, expected[key], timestamp);
+    const Partition partition =
+        is_deletion ? make_row_deletion(schema, key.first, key.second, {timestamp, get_wall_seconds()})
+                    : make_row_write(schema, key.first, key.second, expected[key], timestamp);
     if (is_deletion) {
       expected.erase(key);
     }
