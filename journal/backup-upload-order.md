@@ -25,3 +25,9 @@ therefore cannot delay the release of a dropped pin.
 **Pins are dropped whatever the reason for the delay.** The design asks for it when the store is down. A stalled store
 cannot be told from a slow one in time, and a low upload limit refuses client writes just as well, so the only condition
 is the disk level. Only as many bytes are dropped as are needed, because each dropped file costs a new capture.
+
+The first version checked the disk level every 20 ms with a margin of 0.5% of the capacity. On a simulated 32 MiB disk
+a burst of 200 KB crossed that margin between two checks, and a client write was refused. The check now runs every 5 ms,
+only while dropped files are pinned, with a margin of 1%. It is still a race that a burst of 1% of the disk within 5 ms
+and one manifest sync would win; for a 512 MiB disk that is about 1 GB/s. Making the write path wait for the backup
+would close it, at the price of a dependency from storage to backup.

@@ -5,21 +5,16 @@
 #include <optional>
 #include <stop_token>
 
-#include "runtime/executor.h"
+#include "runtime/scoped_timer.h"
 
 namespace tabletdb::backup {
 
 class StopScope {
  public:
   StopScope(Executor& executor, const std::stop_token& parent, TimePoint deadline = no_deadline)
-      : executor_(executor), parent_callback_(parent, [this] { request_stop(); }) {
+      : parent_callback_(parent, [this] { request_stop(); }) {
     if (deadline != no_deadline) {
-      timer_ = executor.add_timer(deadline, [this] { request_stop(); });
-    }
-  }
-  ~StopScope() {
-    if (timer_) {
-      executor_.cancel_timer(*timer_);
+      timer_.emplace(executor, deadline, [this] { request_stop(); });
     }
   }
 
@@ -27,10 +22,9 @@ class StopScope {
   void request_stop() { source_.request_stop(); }
 
  private:
-  Executor& executor_;
   std::stop_source source_;
   std::stop_callback<std::function<void()>> parent_callback_;
-  std::optional<TimerId> timer_;
+  std::optional<ScopedTimer> timer_;
 };
 
 }  // namespace tabletdb::backup

@@ -12,9 +12,9 @@ constexpr Duration ranking_pause_for_each_pin = 10us;
 constexpr Duration max_ranking_interval = 1s;
 constexpr Duration job_check_interval = 5s;
 constexpr Duration retry_delay = 250ms;
-constexpr Duration space_check_interval = 20ms;
+constexpr Duration space_check_interval = 5ms;
 // Pins are dropped this far below the level at which client writes are refused.
-constexpr double space_margin_fraction = 0.005;
+constexpr double space_margin_fraction = 0.01;
 
 }  // namespace
 

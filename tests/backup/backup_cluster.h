@@ -58,6 +58,7 @@ class BackupCluster : public test::SimulatedCluster {
   void set_upload_rate(std::uint64_t bytes_per_second);
   [[nodiscard]] simulation::SimulatedDisk& get_store_disk();
   void set_store_down(bool is_down);
+  // REQUIRES: the seeds differ, or the two clusters generate the same file ids.
   void copy_store_from(BackupCluster& other);
   [[nodiscard]] static std::string get_object_path(FileId file);
   [[nodiscard]] BackupManifest read_newest_manifest();

@@ -159,7 +159,7 @@ TEST(BackupDiskSpace, DropsPinsBeforeClientWritesAreRefused) {
   EXPECT_THAT(cluster.expect_complete(backup).message,
               testing::AllOf(HasSubstr("dropped pins because its disk was nearly full"),
                              HasSubstr("captured again")));
-  BackupCluster target({.node_count = 1});
+  BackupCluster target({.seed = 2, .node_count = 1});
   target.copy_store_from(cluster);
   EXPECT_EQ(target.restore_rows("leaving"), rows);
 }

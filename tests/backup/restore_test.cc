@@ -93,7 +93,7 @@ TEST_F(Restore, OntoALargerClusterKeepsNamesSchemaAndRanges) {
 }
 
 TEST_F(Restore, OntoASingleNodeNeedsAKeyspaceWithALowerReplicationFactor) {
-  BackupCluster target({.node_count = 1, .shard_count = 1});
+  BackupCluster target({.seed = 2, .node_count = 1, .shard_count = 1});
   target.copy_store_from(cluster);
   EXPECT_THAT(get_start_error(target, ""), HasSubstr("replication factor 3, but the cluster has 1 nodes"));
   target.create_table("other", 1, 1);
@@ -128,7 +128,7 @@ TEST_F(Restore, RefusesBadRequests) {
 }
 
 TEST_F(Restore, RefusesWithTheNumbersIfTheDataCannotFit) {
-  BackupCluster target({.shard_count = 1, .disk_capacity_bytes = 32 * mebibyte});
+  BackupCluster target({.seed = 2, .shard_count = 1, .disk_capacity_bytes = 32 * mebibyte});
   target.copy_store_from(cluster);
   target.write_rows(target.create_table("filler", 3, 64, make_unsplit_options()),
                     generate_rows(0, 6300, 4096));
