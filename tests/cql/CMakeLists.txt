@@ -1,1 +1,1 @@
-add_module_test(cql tabletdb_cql)
+add_module_test(cql tabletdb_cql tabletdb_test_support)

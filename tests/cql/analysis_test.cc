@@ -31,27 +31,33 @@ TEST_F(Analysis, DescribesVariablesAndRoutingIndexes) {
            }) |
            std::ranges::to<std::vector>();
   };
-  const auto update =
-      compile_text("UPDATE t USING TTL ? AND TIMESTAMP ? SET v = :x WHERE q = ? AND p = ? AND c = 1 AND d IN ?");
+  const auto update = compile_text(
+      "UPDATE t USING TTL ? AND TIMESTAMP ? SET v = :x WHERE q = ? AND p = ? AND c = 1 AND d IN ?");
   EXPECT_THAT(list_variables(update.value()),
               ElementsAre("[ttl] int", "[timestamp] bigint", "x blob", "q int", "p int", "in(d) list<int>"));
   EXPECT_THAT(update.value()->metadata.partition_key_indexes, ElementsAre(4, 3));
-  const auto select = compile_text("SELECT * FROM t WHERE token(p, q) > ? AND token(p, q) < token(1, ?) LIMIT ?");
-  EXPECT_THAT(list_variables(select.value()), ElementsAre("partition key token bigint", "q int", "[limit] int"));
+  const auto select =
+      compile_text("SELECT * FROM t WHERE token(p, q) > ? AND token(p, q) < token(1, ?) LIMIT ?");
+  EXPECT_THAT(list_variables(select.value()),
+              ElementsAre("partition key token bigint", "q int", "[limit] int"));
   EXPECT_THAT(select.value()->metadata.partition_key_indexes, ElementsAre());
 }
 
 TEST_F(Analysis, InsertWritesAMarkerAndDistinguishesNullFromUnset) {
   const Liveness expiring{default_timestamp, 60, now + 60s};
-  const Partition partition = build_partition("INSERT INTO t (w, v, s, p, q, c, d) VALUES (?, null, 5, 1, 2, 3, 4)",
-                                              {ValueView(ValueView::State::unset)});
+  const Partition partition =
+      build_partition("INSERT INTO t (w, v, s, p, q, c, d) VALUES (?, null, 5, 1, 2, 3, 4)",
+                      {ValueView(ValueView::State::unset)});
   EXPECT_EQ(partition.key, encode_partition_key(std::array{serialize_integer(1), serialize_integer(2)}));
-  EXPECT_THAT(partition.static_cells,
-              ElementsAre(Cell{table.find_column("s")->id, CellKind::value, expiring, "", serialize_integer(5)}));
+  EXPECT_THAT(partition.static_cells, ElementsAre(Cell{table.find_column("s")->id, CellKind::value, expiring,
+                                                       "", serialize_integer(5)}));
   const Cell deleted_cell{table.find_column("v")->id, CellKind::deleted, {default_timestamp, 0, now}};
-  EXPECT_THAT(partition.rows,
-              ElementsAre(Row{encode_clustering_key(table, std::array{serialize_integer(3), serialize_integer(4)}),
-                              expiring, {}, {deleted_cell}}));
+  EXPECT_THAT(
+      partition.rows,
+      ElementsAre(Row{encode_clustering_key(table, std::array{serialize_integer(3), serialize_integer(4)}),
+                      expiring,
+                      {},
+                      {deleted_cell}}));
 }
 
 TEST_F(Analysis, RangeDeletionFollowsTheDescendingOrder) {

@@ -65,9 +65,10 @@ class Paging : public SchemaFixture {
     const int value = draw_number(3) == 0 ? draw_number(3) : -1;
     const std::size_t limit = 1 + draw_number(40);
     ModelQuery query{"SELECT p, c, s, v FROM t WHERE "};
-    query.text += is_scan ? "token(p) <= 9223372036854775807"
-                          : (is_reversed ? fmt::format("p = {}", first_key)
-                                         : fmt::format("p IN ({}, {}, {})", last_key, first_key, first_key + 1));
+    query.text += is_scan
+                      ? "token(p) <= 9223372036854775807"
+                      : (is_reversed ? fmt::format("p = {}", first_key)
+                                     : fmt::format("p IN ({}, {}, {})", last_key, first_key, first_key + 1));
     query.text += min_position >= 0 ? fmt::format(" AND c >= {}", min_position) : "";
     query.text += value >= 0 ? fmt::format(" AND v = {}", value) : "";
     query.text += fmt::format("{} LIMIT {} ALLOW FILTERING", is_reversed ? " ORDER BY c ASC" : "", limit);
@@ -84,8 +85,9 @@ class Paging : public SchemaFixture {
              (value >= 0 && row[3] != value);
     });
     if (!is_scan) {
-      std::ranges::stable_sort(query.expected, {},
-                               [&](const ResultRow& row) { return std::pair(row[0], is_reversed ? row[1] : 0); });
+      std::ranges::stable_sort(query.expected, {}, [&](const ResultRow& row) {
+        return std::pair(row[0], is_reversed ? row[1] : 0);
+      });
     }
     query.expected.resize(std::min(query.expected.size(), limit));
     return query;
@@ -156,7 +158,8 @@ class Paging : public SchemaFixture {
   }
 
   const TableSchema& table = create_table(
-      "CREATE TABLE t (p int, c int, s int STATIC, v int, PRIMARY KEY (p, c)) WITH CLUSTERING ORDER BY (c DESC)");
+      "CREATE TABLE t (p int, c int, s int STATIC, v int, PRIMARY KEY (p, c)) WITH CLUSTERING ORDER BY (c "
+      "DESC)");
   Random random{1};
   std::map<PartitionKey, Partition> stored;
   std::map<Token, ModelPartition> model;
@@ -169,7 +172,8 @@ TEST_F(Paging, MatchesTheModelWhereverReadsAndPagesEnd) {
       generate_data();
     }
     const ModelQuery query = generate_query();
-    const auto page_size = draw_number(5) == 0 ? std::nullopt : std::optional<std::uint32_t>(1 + draw_number(6));
+    const auto page_size =
+        draw_number(5) == 0 ? std::nullopt : std::optional<std::uint32_t>(1 + draw_number(6));
     ASSERT_EQ(read_all_pages(plan_select(query.text), page_size), query.expected) << query.text;
     static_only_count += std::ranges::count(query.expected, -1, [](const ResultRow& row) { return row[1]; });
   }

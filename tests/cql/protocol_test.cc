@@ -58,7 +58,8 @@ TEST(Protocol, RejectsEveryTruncationAndSurvivesMutations) {
     ASSERT_TRUE(decode_request(header, body));
     EXPECT_THAT(decode_request(header, body + "x"), FailsWithCql(CqlErrorCode::protocol, "follow the last"));
     for (std::size_t size = 0; size < body.size(); ++size) {
-      EXPECT_THAT(decode_request(header, Bytes(body, 0, size)), FailsWithCql(CqlErrorCode::protocol, "truncated"));
+      EXPECT_THAT(decode_request(header, Bytes(body, 0, size)),
+                  FailsWithCql(CqlErrorCode::protocol, "truncated"));
     }
     for (int iteration = 0; iteration < 10'000; ++iteration) {
       const Bytes mutated = mutate_bytes(body, random);
@@ -96,7 +97,8 @@ TEST(Protocol, MapsRequestErrors) {
       {ErrorCode::overloaded, overloaded, "", overloaded, ""},
       {ErrorCode::disk_full, overloaded, "", overloaded, ""},
       {ErrorCode::not_found, invalid, "", invalid, ""},
-      {ErrorCode::timeout, read_timeout, quorum + one + two + "\x01", write_timeout, quorum + one + two + simple},
+      {ErrorCode::timeout, read_timeout, quorum + one + two + "\x01", write_timeout,
+       quorum + one + two + simple},
       {ErrorCode::corruption, read_failure, quorum + one + two + one + "\x01", write_failure,
        quorum + one + two + one + simple}};
   for (const auto& [cause, read_code, read_details, write_code, write_details] : cases) {

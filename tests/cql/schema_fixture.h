@@ -14,7 +14,8 @@ namespace tabletdb::cql {
 class SchemaFixture : public testing::Test {
  protected:
   SchemaFixture() {
-    view.apply(topology::TopologyUpdate{.keyspaces = {{.version = 1, .name = "fleet", .replication_factor = 1}}});
+    view.apply(
+        topology::TopologyUpdate{.keyspaces = {{.version = 1, .name = "fleet", .replication_factor = 1}}});
   }
 
   template <typename Syntax>

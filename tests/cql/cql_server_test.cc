@@ -1,0 +1,286 @@
+// The server on a simulated cluster: the behavior that depends on timing and faults.
+#include "cql/limits.h"
+#include "cql/protocol/response.h"
+#include "tests/cql/cql_test_support.h"
+#include "tests/support/simulated_cluster.h"
+#include "tests/support/test_table.h"
+
+namespace tabletdb::cql {
+namespace {
+
+using namespace std::string_literals;
+
+// Its methods run the simulation.
+class SimulatedClient {
+ public:
+  SimulatedClient(test::SimulatedCluster& cluster, std::size_t node_index)
+      : simulation_(cluster.get_simulation()),
+        runtime_(simulation_.start_process("10.99.0.1").get_runtime()),
+        endpoint_{test::SimulatedCluster::get_host(node_index), server::NodeOptions().cql_port},
+        socket_(test::require(simulation_.run(
+            runtime_.executor, [&] { return runtime_.transport.connect(endpoint_, no_deadline, {}); }))),
+        writes_(runtime_.executor) {
+    send_frames(Opcode::startup,
+                "\x00\x01"s + encode_short_string("CQL_VERSION") + encode_short_string("3.0.0"));
+    EXPECT_TRUE(receive_response());
+  }
+
+  ~SimulatedClient() {
+    socket_->shut_down();
+    simulation_.run(runtime_.executor, [&] { return writes_.close(); });
+  }
+
+  // Does not wait for the write. REQUIRES: the previous one has ended.
+  void send_frames(Opcode opcode, const Bytes& body, StreamId count = 1) {
+    Bytes frames;
+    for (StreamId stream = 0; stream < count; ++stream) {
+      frames += "\x04\x00"s + serialize_integer(stream) + serialize_integer(std::to_underlying(opcode)) +
+                encode_long_string(body);
+    }
+    writes_.spawn([this, frames]() -> Task<> { std::ignore = co_await socket_->write(frames); });
+  }
+
+  void send_query(std::string_view text, const std::vector<Bytes>& values = {}, StreamId count = 1) {
+    send_frames(Opcode::query, encode_long_string(text) + encode_parameters(values), count);
+  }
+
+  // Returns the body of the next frame, or the error that it holds.
+  CqlResult<Bytes> receive_response() {
+    std::optional<FrameHeader> header;
+    while (!(header = decode_frame_header(input_)) ||
+           input_.size() < frame_header_bytes + header->body_bytes) {
+      Bytes buffer(64 * kibibyte, '\0');
+      const auto size = simulation_.run(runtime_.executor, [&] { return socket_->read_some(buffer); }, 60s);
+      if (!size) {
+        return make_cql_error(CqlErrorCode::server, "the connection is closed");
+      }
+      input_.append(buffer, 0, *size);
+    }
+    const Bytes body = input_.substr(frame_header_bytes, header->body_bytes);
+    input_.erase(0, frame_header_bytes + body.size());
+    if (header->opcode != Opcode::error) {
+      return body;
+    }
+    ByteReader reader(body);
+    return std::unexpected(CqlError{CqlErrorCode{reader.read_big_endian<std::int32_t>()},
+                                    std::string(read_string(reader)), Bytes(reader.get_remaining())});
+  }
+
+  CqlResult<Bytes> run_query(std::string_view text, const std::vector<Bytes>& values = {}) {
+    send_query(text, values);
+    return receive_response();
+  }
+
+ private:
+  simulation::Simulation& simulation_;
+  Runtime& runtime_;
+  Endpoint endpoint_;
+  std::unique_ptr<Connection> socket_;
+  TaskGroup writes_;
+  Bytes input_;
+};
+
+// NOLINTNEXTLINE(readability-identifier-naming): matchers follow GoogleTest's convention.
+MATCHER_P(SucceedsWithSuffix, suffix, "") {
+  *result_listener << (arg ? "" : arg.error().message);
+  return arg && arg->ends_with(suffix);
+}
+
+class Server : public testing::Test {
+ protected:
+  Server() {
+    run_statement(
+        "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
+    run_statement("CREATE TABLE k.t (p int PRIMARY KEY, v blob) WITH tablets = {'initial_count': 2}");
+  }
+
+  void run_statement(std::string_view text, const std::vector<Bytes>& values = {}) {
+    ASSERT_THAT(client.run_query(text, values), SucceedsWithSuffix("")) << text;
+  }
+
+  void set_node_isolated(std::size_t node_index, std::size_t from_index, bool is_isolated) {
+    simulation.set_link_blocked(cluster.get_host(node_index), cluster.get_host(from_index), is_isolated);
+    simulation.set_link_blocked(cluster.get_host(from_index), cluster.get_host(node_index), is_isolated);
+  }
+
+  std::size_t count_hits(std::size_t node_index, const std::string& name) {
+    return cluster.get_shard(node_index).runtime.sync_points.get_hit_count(name);
+  }
+
+  test::SimulatedCluster cluster{{.shard_count = 1, .disk_capacity_bytes = gibibyte}};
+  simulation::Simulation& simulation = cluster.get_simulation();
+  SimulatedClient client{cluster, 0};
+};
+
+TEST_F(Server, SchemaChangesApplyEverywhereBeforeTheyAreAcknowledged) {
+  cluster.get_metadata_server().set_max_watch_delay(1h);
+  SimulatedClient other(cluster, 1);
+  run_statement("DROP TABLE k.t");
+  run_statement("CREATE TABLE k.t (p int PRIMARY KEY, v blob) WITH tablets = {'initial_count': 2}");
+  run_statement("ALTER TABLE k.t WITH default_time_to_live = 1");
+  EXPECT_THAT(other.run_query("INSERT INTO k.t (p, v) VALUES (1, 0x01)"), SucceedsWithSuffix(""));
+  EXPECT_THAT(client.run_query("SELECT ttl(v) FROM k.t WHERE p = 1"),
+              SucceedsWithSuffix(encode_long_string(serialize_integer(1))));
+}
+
+TEST_F(Server, UnknownNamesShareSchemaRefreshes) {
+  cluster.get_metadata_server().set_max_watch_delay(1h);
+  SimulatedClient other(cluster, 2);
+  set_node_isolated(2, 0, true);
+  run_statement("CREATE TABLE k.u (p int PRIMARY KEY) WITH tablets = {'initial_count': 2}");
+  ASSERT_FALSE(cluster.get_shard(2).view.get_snapshot()->find_table("k", "u"));
+  const std::size_t earlier_count = count_hits(2, "cql.schema_refresh");
+  other.send_query("INSERT INTO k.u (p) VALUES (1)", {}, 100);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_THAT(other.receive_response(), SucceedsWithSuffix(""));
+  }
+  EXPECT_THAT(count_hits(2, "cql.schema_refresh") - earlier_count, testing::AnyOf(1, 2));
+}
+
+TEST_F(Server, WithoutTheMetadataStoreOnlySchemaStatementsFail) {
+  cluster.get_metadata_server().set_available(false);
+  const TimePoint start_time = simulation.get_executor().get_time();
+  EXPECT_THAT(client.run_query("SELECT * FROM k.other"),
+              FailsWithCql(CqlErrorCode::invalid, "k.other does not exist (this node could not refresh"));
+  EXPECT_LT(simulation.get_executor().get_time() - start_time, 1100ms);
+  EXPECT_THAT(client.run_query("DROP TABLE IF EXISTS k.other"), FailsWithCql(CqlErrorCode::unavailable, ""));
+  run_statement("INSERT INTO k.t (p) VALUES (1)");
+  cluster.get_metadata_server().set_available(true);
+}
+
+TEST_F(Server, DropReportsReplicasThatMayStillAcceptWrites) {
+  set_node_isolated(0, 1, true);
+  set_node_isolated(0, 2, true);
+  EXPECT_THAT(client.run_query("DROP TABLE k.t"),
+              FailsWithCql(CqlErrorCode::write_timeout, "is dropped, but 2 of the 3 replicas"));
+}
+
+TEST_F(Server, SilentReplicasGiveTimeoutsAndThenUnavailable) {
+  run_statement("INSERT INTO k.t (p) VALUES (1)");
+  set_node_isolated(0, 1, true);
+  set_node_isolated(0, 2, true);
+  const TimePoint start_time = simulation.get_executor().get_time();
+  const auto write = client.run_query("INSERT INTO k.t (p) VALUES (1) USING TIMEOUT 50ms");
+  ASSERT_THAT(write, FailsWithCql(CqlErrorCode::write_timeout, ""));
+  EXPECT_THAT(write.error().details, testing::EndsWith(serialize_integer(2) + encode_short_string("SIMPLE")));
+  EXPECT_THAT(client.run_query("SELECT * FROM k.t WHERE p = 1 USING TIMEOUT 50ms"),
+              FailsWithCql(CqlErrorCode::read_timeout, ""));
+  EXPECT_LT(simulation.get_executor().get_time() - start_time, 200ms);
+  simulation.run_for(20s);
+  EXPECT_THAT(client.run_query("UPDATE k.t SET v = 0x WHERE p IN (1, 2)"),
+              FailsWithCql(CqlErrorCode::unavailable, "consistency_floor"));
+}
+
+TEST_F(Server, PartlyWrittenBatchIsNotReportedAsRejected) {
+  run_statement("CREATE TABLE k.u (p int PRIMARY KEY) WITH consistency_floor = 'ONE'");
+  cluster.crash_node(1);
+  cluster.crash_node(2);
+  simulation.run_for(20s);
+  EXPECT_THAT(client.run_query("BEGIN UNLOGGED BATCH INSERT INTO k.t (p) VALUES (1) "
+                               "INSERT INTO k.u (p) VALUES (1) APPLY BATCH"),
+              FailsWithCql(CqlErrorCode::write_timeout, "some partitions were not written"));
+}
+
+TEST_F(Server, FloodIsAnsweredUnderBackpressure) {
+  constexpr StreamId request_count = 3 * max_connection_request_count;
+  client.send_query("INSERT INTO k.t (p) VALUES (1)", {}, request_count);
+  for (StreamId index = 0; index < request_count; ++index) {
+    ASSERT_THAT(client.receive_response(), SucceedsWithSuffix("")) << index;
+  }
+  EXPECT_GT(count_hits(0, "cql.connection_backpressure"), 0);
+}
+
+TEST_F(Server, ClientThatDoesNotReadHoldsUpNeitherOthersNorShutdown) {
+  constexpr StreamId request_count = 1500;
+  run_statement("INSERT INTO k.t (p, v) VALUES (1, ?)", {Bytes(64 * kibibyte, 'x')});
+  SimulatedClient stalled(cluster, 0);
+  SimulatedClient abandoned(cluster, 0);
+  stalled.send_query("SELECT v FROM k.t WHERE p = 1", {}, request_count);
+  simulation.run_for(1s);
+  abandoned.send_query("SELECT v FROM k.t WHERE p = 1", {}, request_count);
+  simulation.run_for(1s);
+  run_statement("SELECT v FROM k.t WHERE p = 1");
+  simulation.run_for(10s);
+  std::map<bool, int> outcome_counts;
+  for (StreamId index = 0; index < request_count; ++index) {
+    const auto response = stalled.receive_response();
+    ASSERT_TRUE(response || response.error().code == CqlErrorCode::overloaded);
+    ++outcome_counts[response.has_value()];
+  }
+  EXPECT_GT(outcome_counts[true], 0);
+  EXPECT_GT(outcome_counts[false], 0);
+  const TimePoint start_time = simulation.get_executor().get_time();
+  cluster.run([](server::Shard& shard) { return shard.cql->close(); });
+  EXPECT_LT(simulation.get_executor().get_time() - start_time, 2s);
+}
+
+TEST_F(Server, CloseAnswersTheRequestsInFlight) {
+  cluster.get_process(1).set_paused(true);
+  cluster.get_process(2).set_paused(true);
+  client.send_query("INSERT INTO k.t (p) VALUES (1)");
+  simulation.run_for(50ms);
+  TaskGroup closer(cluster.get_shard(0).runtime.executor);
+  closer.spawn(cluster.get_shard(0).cql->close());
+  simulation.run_for(50ms);
+  EXPECT_THAT(client.run_query("SELECT * FROM k.t"), FailsWithCql(CqlErrorCode::overloaded, "shutting down"));
+  cluster.get_process(1).set_paused(false);
+  cluster.get_process(2).set_paused(false);
+  EXPECT_THAT(client.receive_response(), SucceedsWithSuffix(""));
+  EXPECT_THAT(client.receive_response(), FailsWithCql(CqlErrorCode::server, "closed"));
+  EXPECT_TRUE(simulation.run_until([&] { return closer.get_task_count() == 0; }));
+}
+
+TEST_F(Server, LongScanEndsWithAShortPage) {
+  run_statement("CREATE TABLE k.u (p int PRIMARY KEY) WITH tablets = {'initial_count': 64}");
+  run_statement(
+      "BEGIN UNLOGGED BATCH INSERT INTO k.u (p) VALUES (1) INSERT INTO k.u (p) VALUES (3) APPLY BATCH");
+  // At ALL, node 1 is needed for every tablet, and it runs for only 0.2 ms in every 100 ms.
+  client.send_frames(Opcode::query, encode_long_string("SELECT * FROM k.u WHERE token(p) >= token(1)") +
+                                        "\x00\x05\x04"s + serialize_integer(100));
+  for (int step = 0; step < 15; ++step) {
+    cluster.get_process(1).set_paused(true);
+    simulation.run_for(100ms);
+    cluster.get_process(1).set_paused(false);
+    simulation.run_for(200us);
+  }
+  const auto page = client.receive_response();
+  ASSERT_THAT(page, SucceedsWithSuffix(serialize_integer(1) + encode_long_string(serialize_integer(1))));
+  EXPECT_EQ(page->substr(4, 4), serialize_integer(0x03));  // The flags, with Has_more_pages.
+}
+
+TEST_F(Server, AnnouncesNodesWhenTheyServe) {
+  client.send_frames(Opcode::register_events, "\x00\x02"s + encode_short_string("TOPOLOGY_CHANGE") +
+                                                  encode_short_string("STATUS_CHANGE"));
+  ASSERT_TRUE(client.receive_response());
+  const auto encode_event = [&](EventType type, std::string_view change, std::size_t node_index) {
+    return encode_node_event(type, change, {cluster.get_host(node_index), server::NodeOptions().cql_port})
+        .body;
+  };
+  const std::size_t new_index = cluster.begin_add_node();
+  EXPECT_EQ(client.receive_response(), encode_event(EventType::topology_change, "NEW_NODE", new_index));
+  EXPECT_TRUE(cluster.is_serving(new_index));
+  EXPECT_EQ(client.receive_response(), encode_event(EventType::status_change, "UP", new_index));
+  cluster.crash_node(1);
+  simulation.run_for(20s);
+  cluster.begin_restart_node(1);
+  EXPECT_EQ(client.receive_response(), encode_event(EventType::status_change, "UP", 1));
+  EXPECT_TRUE(cluster.is_serving(1));
+}
+
+TEST_F(Server, RejectsConnectionsPastTheLimit) {
+  Runtime& runtime = simulation.start_process("10.99.0.2").get_runtime();
+  std::vector<std::unique_ptr<Connection>> sockets;
+  while (sockets.size() < max_shard_connection_count) {  // `client` is one more.
+    sockets.push_back(test::require(simulation.run(runtime.executor, [&] {
+      return runtime.transport.connect({cluster.get_host(0), server::NodeOptions().cql_port}, no_deadline,
+                                       {});
+    })));
+  }
+  Bytes frame(256, '\0');
+  ASSERT_TRUE(simulation.run(runtime.executor, [&] { return sockets.back()->read_some(frame); }, 5s));
+  EXPECT_THAT(frame, testing::HasSubstr("already has 2048 client connections"));
+  run_statement("SELECT * FROM k.t");
+}
+
+}  // namespace
+}  // namespace tabletdb::cql

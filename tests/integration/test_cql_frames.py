@@ -1,0 +1,183 @@
+"""Raw frames: the parts of the protocol that the Python driver does not use, and malformed input."""
+
+import contextlib
+import random
+import socket
+import struct
+import time
+
+import pytest
+
+ERROR, STARTUP, READY, OPTIONS, SUPPORTED, QUERY, RESULT, PREPARE, EXECUTE = 0, 1, 2, 5, 6, 7, 8, 9, 10
+REGISTER, EVENT, BATCH = 11, 12, 13
+PROTOCOL_ERROR, INVALID, UNPREPARED = 0x000A, 0x2200, 0x2500
+HEADER = struct.Struct(">BBhBi")
+
+
+def encode_string(data):
+    return struct.pack(">H", len(data)) + data
+
+
+def encode_bytes(data):
+    return struct.pack(">i", len(data)) + data
+
+
+def encode_frame(opcode, body=b"", version=4, flags=0, stream=1):
+    return HEADER.pack(version, flags, stream, opcode, len(body)) + body
+
+
+def encode_query(text, parameters=b"\x00\x01\x00", **header):
+    return encode_frame(QUERY, encode_bytes(text.encode()) + parameters, **header)
+
+
+def encode_startup(**options):
+    pairs = b"".join(encode_string(text.encode()) for pair in options.items() for text in pair)
+    return encode_frame(STARTUP, struct.pack(">H", len(options)) + pairs)
+
+
+class RawClient:
+    def __init__(self, connection, reader):
+        self.connection = connection
+        self.reader = reader
+
+    def receive_frame(self):
+        version, flags, stream, opcode, size = HEADER.unpack(self.reader.read(HEADER.size))
+        assert (version, flags) == (0x84, 0)
+        return stream, opcode, self.reader.read(size)
+
+    def exchange_frame(self, frame, expected_opcode=RESULT):
+        self.connection.sendall(frame)
+        _, opcode, body = self.receive_frame()
+        assert opcode == expected_opcode, body
+        return body
+
+    def expect_error(self, frame, expected_code, message):
+        body = self.exchange_frame(frame, ERROR)
+        code, size = struct.unpack_from(">iH", body)
+        assert code == expected_code
+        assert message in body[6 : 6 + size].decode()
+        return body[6 + size :]
+
+
+@pytest.fixture
+def open_client(cluster):
+    node = cluster.get_nodes()[0]
+    with contextlib.ExitStack() as stack:
+
+        def open_connection(is_started=True):
+            connection = stack.enter_context(socket.create_connection((node.host, node.cql_port), timeout=30))
+            client = RawClient(connection, stack.enter_context(connection.makefile("rb")))
+            if is_started:
+                client.exchange_frame(encode_startup(CQL_VERSION="4.0.0", OTHER="ignored"), READY)
+            return client
+
+        yield open_connection
+
+
+@pytest.mark.parametrize(
+    ("frame", "message"),
+    [
+        (encode_frame(OPTIONS, version=5), "protocol version (5); the lowest supported version is 4 and"),
+        (encode_frame(OPTIONS, version=0x42), "unsupported protocol version (66)"),
+        (b"\x02\x00\x01\x05\x00\x00\x00\x00", "unsupported protocol version (2)"),
+        (b"GET / HTTP/1.1\r\n\r\n", "unsupported protocol version (71)"),
+        (encode_frame(OPTIONS, version=0x84), "marked as a response"),
+        (HEADER.pack(4, 0, 1, QUERY, -1), "negative"),
+    ],
+)
+def test_invalid_header_gets_an_error_and_ends_the_connection(open_client, frame, message):
+    client = open_client(is_started=False)
+    client.expect_error(frame, PROTOCOL_ERROR, message)
+    assert client.reader.read() == b""
+
+
+def test_invalid_requests_leave_the_connection_usable(open_client):
+    client = open_client(is_started=False)
+    select = "SELECT key FROM system.local"
+    client.expect_error(encode_query(select), PROTOCOL_ERROR, "Expected STARTUP")
+    client.expect_error(encode_startup(), PROTOCOL_ERROR, "CQL_VERSION")
+    client.expect_error(encode_startup(CQL_VERSION="3.0.0", COMPRESSION="lz4"), PROTOCOL_ERROR, "lz4")
+    client.exchange_frame(encode_startup(CQL_VERSION="3.0.0"), READY)
+    for frame, message in [
+        (encode_startup(CQL_VERSION="3.0.0"), "already started"),
+        (encode_frame(0x7F), "opcode 0x7f"),
+        (encode_frame(QUERY, b"\x7f\xff\xff\xff"), "truncated"),
+        (encode_query(select, b"\x00\x63\x00"), "consistency level 0x0063"),
+        (encode_query(select, b"\x00\x01\x80"), "flags 0x80"),
+        (encode_query(select, b"\x00\x01\x01\x00\x01\xff\xff\xff\xfd"), "invalid length"),
+        (encode_query(select, b"\x00\x01\x20\x80" + bytes(7)), "timestamp"),
+        (encode_query(select, flags=1), "compressed"),
+        (encode_query(select, stream=-1), "negative"),
+        (encode_frame(BATCH, b"\x09\x00\x00\x00\x01\x00"), "batch type 9"),
+        (encode_frame(REGISTER, b"\x00\x01" + encode_string(b"\xffOTHER")), "event type '?OTHER'"),
+    ]:
+        client.expect_error(frame, PROTOCOL_ERROR, message)
+    client.expect_error(encode_query("SELECT * FROM local"), INVALID, "No keyspace")
+    unknown_id = encode_string(bytes(16))
+    execute = encode_frame(EXECUTE, unknown_id + b"\x00\x01\x00")
+    assert client.expect_error(execute, UNPREPARED, "is unknown") == unknown_id
+    assert client.exchange_frame(encode_query(select)).endswith(encode_bytes(b"local"))
+
+
+def test_named_values_server_timestamps_and_skip_metadata(open_client, session, keyspace):
+    session.execute("CREATE TABLE t (p int PRIMARY KEY, v text)")
+    client = open_client()
+    insert = f"INSERT INTO {keyspace}.t (p, v) VALUES (?, :value)"
+
+    def encode_named(*pairs):
+        values = b"".join(encode_string(name) + encode_bytes(value) for name, value in pairs)
+        return encode_query(insert, b"\x00\x01\x41" + struct.pack(">H", len(pairs)) + values)
+
+    client.expect_error(encode_named((b"p", bytes(4))), INVALID, "bind variable value")
+    client.expect_error(encode_named((b"p", bytes(3)), (b"value", b"")), INVALID, "expected 4 bytes, got 3")
+    client.expect_error(encode_named((b"p", bytes(4)), (b"value", b"\xff")), INVALID, "UTF-8")
+    client.exchange_frame(encode_named((b"value", b"text"), (b"p", bytes(4))))
+    [row] = session.execute("SELECT p, v, writetime(v) FROM t")
+    assert row == (0, "text", pytest.approx(time.time() * 1e6, abs=60e6))
+
+    prepared = client.exchange_frame(
+        encode_frame(PREPARE, encode_bytes(f"SELECT v FROM {keyspace}.t".encode()))
+    )
+    expected = struct.pack(">iiii", 2, 0x04, 1, 1) + encode_bytes(b"text")
+    for _ in range(12):  # The connections are spread over the shards.
+        assert (
+            open_client().exchange_frame(encode_frame(EXECUTE, prepared[4:22] + b"\x00\x01\x02")) == expected
+        )
+
+
+def test_schema_events(open_client, session, keyspace):
+    client = open_client()
+    client.exchange_frame(encode_frame(REGISTER, b"\x00\x01" + encode_string(b"SCHEMA_CHANGE")), READY)
+    for text, fields in [
+        ("CREATE TABLE t (p int PRIMARY KEY)", ["CREATED", "TABLE", keyspace, "t"]),
+        ("ALTER TABLE t WITH comment = 'new'", ["UPDATED", "TABLE", keyspace, "t"]),
+        ("DROP TABLE t", ["DROPPED", "TABLE", keyspace, "t"]),
+        (f"DROP KEYSPACE {keyspace}", ["DROPPED", "KEYSPACE", keyspace]),
+    ]:
+        session.execute(text)
+        body = b"".join(encode_string(field.encode()) for field in ["SCHEMA_CHANGE", *fields])
+        assert client.receive_frame() == (-1, EVENT, body)
+
+
+def test_pipelined_fragmented_and_mutated_frames_each_get_one_response(open_client):
+    generator = random.Random(1)
+    value = b"\x00\x01\x05\x00\x01" + encode_bytes(b"local") + struct.pack(">i", 10)
+    body = encode_bytes(b"SELECT key, rack FROM system.local WHERE key = ? LIMIT 5") + value
+    frames = []
+    for stream in range(3000):
+        mutated = bytearray(body[: generator.choice([len(body), generator.randrange(1, len(body))])])
+        if stream % 2:
+            mutated[generator.randrange(len(mutated))] = generator.randrange(256)
+        opcode = generator.choice([QUERY] * 8 + [PREPARE, EXECUTE, BATCH, generator.randrange(256)])
+        frames.append(encode_frame(opcode, bytes(mutated), stream=stream))
+    client = open_client()
+    client.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    data, offset = b"".join(frames), 0
+    while offset < len(data):
+        size = generator.choice([1, 5, 100, 3000])
+        client.connection.sendall(data[offset : offset + size])
+        offset += size
+    opcodes = dict(client.receive_frame()[:2] for _ in frames)
+    assert sorted(opcodes) == list(range(3000))
+    assert set(opcodes.values()) == {ERROR, RESULT}
+    client.exchange_frame(encode_frame(OPTIONS), SUPPORTED)
