@@ -40,7 +40,7 @@ class HttpClient {
   virtual ~HttpClient() = default;
 
   // Any HTTP status is a success. Fails with `unavailable` (no connection was made), `connection_lost`,
-  // `timeout` or, without delay, `cancelled`.
+  // `timeout` or, without delay, `cancelled`. A POST is sent at most once.
   virtual Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) = 0;
 };
 

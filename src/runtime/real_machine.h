@@ -17,7 +17,8 @@ struct RealMachineOptions {
 
 class RealMachine {
  public:
-  // Starts the threads. Fails with a message that names io_uring if the kernel forbids it.
+  // Starts the threads, which block SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGUSR1 and SIGUSR2. Fails with a
+  // message that names io_uring if the kernel forbids it.
   static Result<std::unique_ptr<RealMachine>> create(const RealMachineOptions& options, const Logger& logger);
   // Stops and joins the threads. REQUIRES: every task has ended.
   ~RealMachine();
@@ -26,6 +27,13 @@ class RealMachine {
   [[nodiscard]] HttpClient& get_http_client();
   // Runs the task on a shard and blocks until it ends. REQUIRES: not called from a shard's thread.
   void run_blocking(std::size_t shard_index, std::function<Task<>()> function);
+
+ private:
+  struct State;
+
+  RealMachine();
+
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace tabletdb

@@ -27,7 +27,7 @@ class RemoteCall : public std::suspend_always {
  private:
   Task<> run() {
     co_await store_result(function_, result_);
-    caller_.get_executor().post([caller = caller_] { caller.schedule(); });
+    caller_.post();
   }
 
   Executor& target_;

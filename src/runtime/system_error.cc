@@ -24,4 +24,9 @@ std::unexpected<Error> make_file_error(int error_number, std::string_view action
   }
 }
 
+std::unexpected<Error> make_listen_error(int error_number, const Endpoint& endpoint) {
+  return make_system_error(error_number == EADDRINUSE ? ErrorCode::already_exists : ErrorCode::io,
+                           error_number, "listen on", fmt::to_string(endpoint));
+}
+
 }  // namespace tabletdb

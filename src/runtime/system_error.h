@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "base/endpoint.h"
 #include "base/result.h"
 
 namespace tabletdb {
@@ -13,5 +14,7 @@ namespace tabletdb {
 // Chooses the code as FileSystem documents.
 [[nodiscard]] std::unexpected<Error> make_file_error(int error_number, std::string_view action,
                                                      std::string_view path);
+// The code is `already_exists` for EADDRINUSE, otherwise `io`.
+[[nodiscard]] std::unexpected<Error> make_listen_error(int error_number, const Endpoint& endpoint);
 
 }  // namespace tabletdb

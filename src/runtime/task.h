@@ -31,6 +31,10 @@ class Continuation {
 
   // REQUIRES: called once, on the coroutine's shard.
   void schedule() const { context_.executor->schedule(coroutine_, context_.scheduling_class); }
+  // The same from any thread.
+  void post() const {
+    context_.executor->post([continuation = *this] { continuation.schedule(); });
+  }
   [[nodiscard]] Executor& get_executor() const { return *context_.executor; }
 
  private:

@@ -1,5 +1,8 @@
 #include "simulation/simulated_transport.h"
 
+#include <cerrno>
+
+#include "runtime/system_error.h"
 #include "simulation/random_choice.h"
 
 namespace tabletdb::simulation {
@@ -44,7 +47,7 @@ Result<std::unique_ptr<Listener>> SimulatedTransport::listen(const Endpoint& end
                           endpoint.port == 0 ? network_.allocate_port() : endpoint.port};
   const auto& listeners = network_.get_listeners(bound_endpoint);
   if (!listeners.empty() && &listeners.front()->transport_ != this) {
-    return make_error(ErrorCode::already_exists, "cannot listen on {}: Address already in use", endpoint);
+    return make_listen_error(EADDRINUSE, endpoint);
   }
   return std::make_unique<SimulatedListener>(*this, std::move(bound_endpoint));
 }

@@ -1,0 +1,115 @@
+#include "runtime/real/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include "runtime/system_error.h"
+
+namespace tabletdb::real {
+
+namespace {
+
+constexpr Duration time_slice = 250us;
+// A request waits for the loop several times, so a background class is preempted after this much of its slice
+// if an event is pending.
+constexpr Duration min_background_slice = 25us;
+
+}  // namespace
+
+Result<> EventLoop::open() {
+  RETURN_IF_ERROR(ring_.open());
+  wake_up_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wake_up_event_.is_open()) {
+    return make_system_error(ErrorCode::io, errno, "create", "an eventfd");
+  }
+  ring_.watch_event_descriptor(wake_up_event_.get_number());
+  update_time();
+  return {};
+}
+
+void EventLoop::run() {
+  while (!is_stop_requested_ || run_queues_.has_tasks()) {
+    if (!run_queues_.has_tasks() && posted_callbacks_.begin_sleep()) {
+      wait_for_events();
+      posted_callbacks_.end_sleep();
+    } else {
+      ring_.poll();
+    }
+    update_time();
+    posted_callbacks_.run_callbacks();
+    run_expired_timers();
+    if (run_queues_.has_tasks()) {
+      run_time_slice();
+    }
+  }
+}
+
+WallTime EventLoop::get_wall_time() const {
+  return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+}
+
+void EventLoop::schedule(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) {
+  run_queues_.push_task(coroutine, scheduling_class);
+}
+
+void EventLoop::post(Callback callback) {
+  if (posted_callbacks_.push(std::move(callback))) {
+    eventfd_write(wake_up_event_.get_number(), 1);
+  }
+}
+
+TimerId EventLoop::add_timer(TimePoint deadline, Callback callback) {
+  const TimerId timer{deadline, next_timer_sequence_++};
+  // Most timers are timeouts of one duration, so they arrive in order.
+  timers_.emplace_hint(timers_.end(), timer, std::move(callback));
+  return timer;
+}
+
+bool EventLoop::should_yield() {
+  const TimePoint now = update_time();
+  const Duration elapsed = now - slice_start_time_;
+  return elapsed >= time_slice || (running_class_ != SchedulingClass::foreground &&
+                                   elapsed >= min_background_slice && has_pending_events(now));
+}
+
+TimePoint EventLoop::update_time() {
+  const TimePoint now = std::chrono::steady_clock::now();
+  time_.store(now, std::memory_order_relaxed);
+  return now;
+}
+
+void EventLoop::wait_for_events() {
+  if (timers_.empty()) {
+    ring_.wait(std::nullopt);
+  } else {
+    const TimePoint now = get_time();
+    ring_.wait(std::clamp(timers_.begin()->first.deadline, now, now + 1h) - now);
+  }
+}
+
+void EventLoop::run_expired_timers() {
+  // A timer that a callback adds waits for the next iteration, even if it has expired.
+  const std::uint64_t end_sequence = next_timer_sequence_;
+  while (!timers_.empty() && timers_.begin()->first.deadline <= get_time() &&
+         timers_.begin()->first.sequence < end_sequence) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+void EventLoop::run_time_slice() {
+  running_class_ = run_queues_.choose_class();
+  slice_start_time_ = update_time();
+  while (const std::coroutine_handle<> coroutine = run_queues_.pop_task(running_class_)) {
+    coroutine.resume();
+    if (should_yield()) {
+      break;
+    }
+  }
+  run_queues_.charge_time(running_class_, get_time() - slice_start_time_);
+}
+
+bool EventLoop::has_pending_events(TimePoint now) const {
+  return run_queues_.has_tasks(SchedulingClass::foreground) || !posted_callbacks_.is_empty() ||
+         ring_.has_completions() || (!timers_.empty() && timers_.begin()->first.deadline <= now);
+}
+
+}  // namespace tabletdb::real

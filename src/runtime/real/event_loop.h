@@ -1,0 +1,53 @@
+// The Executor of a real shard. Each iteration submits and completes I/O, runs posted callbacks and expired
+// timers, and then gives one scheduling class a time slice. With nothing runnable it sleeps in the kernel.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "runtime/real/file_descriptor.h"
+#include "runtime/real/io_ring.h"
+#include "runtime/real/post_queue.h"
+#include "runtime/real/run_queues.h"
+
+namespace tabletdb::real {
+
+class EventLoop final : public Executor {
+ public:
+  // These three are called on the loop's thread.
+  Result<> open();
+  void run();
+  // Makes run() return once no task is runnable.
+  void request_stop() { is_stop_requested_ = true; }
+
+  [[nodiscard]] IoRing& get_ring() { return ring_; }
+
+  // Cached: updated before each task resumes, and by should_yield().
+  [[nodiscard]] TimePoint get_time() const override { return time_.load(std::memory_order_relaxed); }
+  [[nodiscard]] WallTime get_wall_time() const override;
+  void schedule(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) override;
+  void post(Callback callback) override;
+  TimerId add_timer(TimePoint deadline, Callback callback) override;
+  void cancel_timer(TimerId timer) override { timers_.erase(timer); }
+  [[nodiscard]] bool should_yield() override;
+
+ private:
+  TimePoint update_time();
+  void wait_for_events();
+  void run_expired_timers();
+  void run_time_slice();
+  [[nodiscard]] bool has_pending_events(TimePoint now) const;
+
+  IoRing ring_;
+  RunQueues run_queues_;
+  std::map<TimerId, Callback> timers_;
+  std::uint64_t next_timer_sequence_ = 1;
+  std::atomic<TimePoint> time_;
+  TimePoint slice_start_time_;
+  SchedulingClass running_class_ = SchedulingClass::foreground;
+  bool is_stop_requested_ = false;
+  PostQueue posted_callbacks_;
+  FileDescriptor wake_up_event_;
+};
+
+}  // namespace tabletdb::real

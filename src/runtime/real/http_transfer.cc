@@ -1,0 +1,172 @@
+#include "runtime/real/http_transfer.h"
+
+#include <algorithm>
+#include <cctype>
+
+namespace tabletdb::real {
+
+namespace {
+
+constexpr std::size_t max_body_bytes = gibibyte;
+// A streaming transfer pauses while its caller is this far behind.
+constexpr std::size_t max_unacknowledged_bytes = mebibyte;
+constexpr long socket_buffer_bytes = 256 * kibibyte;
+constexpr long keepalive_seconds = 5;
+constexpr long connect_timeout_ms = 10'000;
+
+bool is_loopback_url(const std::string& url) {
+  const std::unique_ptr<CURLU, void (*)(CURLU*)> parsed(curl_url(), curl_url_cleanup);
+  std::unique_ptr<char, void (*)(void*)> host_text(nullptr, curl_free);
+  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_GUESS_SCHEME) != CURLUE_OK ||
+      curl_url_get(parsed.get(), CURLUPART_HOST, std::out_ptr(host_text), 0) != CURLUE_OK) {
+    return false;
+  }
+  const std::string_view host = host_text.get();
+  return host == "localhost" || host == "[::1]" ||
+         (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string_view::npos);
+}
+
+std::map<std::string, std::string> read_response_headers(CURL* handle) {
+  std::map<std::string, std::string> headers;
+  curl_header* header = nullptr;
+  while ((header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr) {
+    std::string name = header->name;
+    std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+    headers[std::move(name)] = header->value;
+  }
+  return headers;
+}
+
+}  // namespace
+
+HttpTransfer::HttpTransfer(HttpRequest request, bool is_streaming, Executor& caller)
+    : request_(std::move(request)), is_streaming_(is_streaming), caller_(caller) {}
+
+bool HttpTransfer::acknowledge_streamed_bytes(std::size_t byte_count) {
+  return unacknowledged_bytes_.fetch_sub(byte_count) >= max_unacknowledged_bytes;
+}
+
+CURL* HttpTransfer::create_handle() {
+  handle_.reset(curl_easy_init());
+  CURL* handle = get_handle();
+  curl_easy_setopt(handle, CURLOPT_URL, request_.url.c_str());
+  curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text_.data());
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS,
+                   static_cast<long>(std::chrono::ceil<std::chrono::milliseconds>(request_.timeout).count()));
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, connect_timeout_ms);
+  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, socket_buffer_bytes);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, keepalive_seconds);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, keepalive_seconds);
+  if (is_loopback_url(request_.url)) {
+    curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  }
+  if (const auto& credentials = request_.s3_credentials) {
+    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", credentials->region).c_str());
+    curl_easy_setopt(handle, CURLOPT_USERNAME, credentials->access_key_id.c_str());
+    curl_easy_setopt(handle, CURLOPT_PASSWORD, credentials->secret_access_key.c_str());
+  }
+  set_method_and_body();
+  set_headers();
+  set_callbacks();
+  return handle;
+}
+
+void HttpTransfer::set_method_and_body() {
+  CURL* handle = get_handle();
+  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request_.method.c_str());
+  if (request_.method == "HEAD") {
+    curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
+  } else if (request_.method == "POST" || request_.method == "PUT" || !request_.body.empty()) {
+    // Unlike with CURLOPT_UPLOAD, libcurl includes the hash of this body in the signature.
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request_.body.data());
+  }
+}
+
+void HttpTransfer::set_headers() {
+  const auto add_line = [this](const std::string& line) {
+    headers_.reset(curl_slist_append(headers_.release(), line.c_str()));
+  };
+  bool has_content_type = false;
+  for (const auto& [name, value] : request_.headers) {
+    add_line(value.empty() ? name + ";" : fmt::format("{}: {}", name, value));
+    has_content_type = has_content_type || curl_strequal(name.c_str(), "content-type") != 0;
+  }
+  // A name with a colon and no value removes libcurl's default.
+  add_line("Expect:");
+  if (!has_content_type) {
+    add_line("Content-Type:");
+  }
+  curl_easy_setopt(get_handle(), CURLOPT_HTTPHEADER, headers_.get());
+}
+
+void HttpTransfer::set_callbacks() {
+  const curl_prereq_callback on_request_start = [](void* self, char*, char*, int, int) {
+    return static_cast<HttpTransfer*>(self)->handle_request_start();
+  };
+  const curl_write_callback on_body = [](char* data, std::size_t, std::size_t size, void* self) {
+    return static_cast<HttpTransfer*>(self)->handle_body({data, size});
+  };
+  curl_easy_setopt(get_handle(), CURLOPT_PREREQFUNCTION, on_request_start);
+  curl_easy_setopt(get_handle(), CURLOPT_PREREQDATA, this);
+  curl_easy_setopt(get_handle(), CURLOPT_WRITEFUNCTION, on_body);
+  curl_easy_setopt(get_handle(), CURLOPT_WRITEDATA, this);
+}
+
+// libcurl repeats a request if a reused connection ends before the response starts. The server may have
+// executed the first one, so that is safe only for an idempotent method.
+int HttpTransfer::handle_request_start() {
+  const bool is_repeated = std::exchange(may_have_been_sent_, true);
+  return is_repeated && request_.method == "POST" ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
+}
+
+std::size_t HttpTransfer::handle_body(BytesView bytes) {
+  if (!is_streaming_) {
+    body_.append(bytes);
+    return body_.size() > max_body_bytes ? CURL_WRITEFUNC_ERROR : bytes.size();
+  }
+  if (unacknowledged_bytes_ >= max_unacknowledged_bytes) {
+    return CURL_WRITEFUNC_PAUSE;
+  }
+  unacknowledged_bytes_ += bytes.size();
+  caller_.post([self = shared_from_this(), piece = Bytes(bytes)] {
+    self->output_.streamed_body += piece;
+    self->output_.changed.notify_one();
+  });
+  return bytes.size();
+}
+
+void HttpTransfer::resume() { curl_easy_pause(get_handle(), CURLPAUSE_CONT); }
+
+void HttpTransfer::finish(CURLcode code) {
+  Result<HttpResponse> result = build_result(code);
+  handle_.reset();
+  caller_.post([self = shared_from_this(), result = std::move(result)]() mutable {
+    self->output_.result = std::move(result);
+    self->output_.changed.notify_one();
+  });
+}
+
+Result<HttpResponse> HttpTransfer::build_result(CURLcode code) {
+  if (code == CURLE_OK) {
+    long status = 0;
+    curl_easy_getinfo(get_handle(), CURLINFO_RESPONSE_CODE, &status);
+    return HttpResponse{static_cast<int>(status), read_response_headers(get_handle()), std::move(body_)};
+  }
+  ErrorCode error_code = code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::timeout : ErrorCode::connection_lost;
+  if (!may_have_been_sent_) {
+    error_code = ErrorCode::unavailable;
+  }
+  std::string cause = error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code);
+  if (code == CURLE_ABORTED_BY_CALLBACK) {
+    cause = "the connection was closed before the response";
+  } else if (body_.size() > max_body_bytes) {
+    cause = fmt::format("the response body exceeds the limit of {} bytes", max_body_bytes);
+  }
+  return make_error(error_code, "{} {} failed: {}", request_.method, request_.url, cause);
+}
+
+}  // namespace tabletdb::real

@@ -1,0 +1,199 @@
+#include "runtime/real/real_file_system.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "runtime/path.h"
+#include "runtime/real/file_descriptor.h"
+#include "runtime/system_error.h"
+
+namespace tabletdb::real {
+
+namespace {
+
+// The kernel copies cached pages during submission, which would stall the event loop for a larger request.
+constexpr std::size_t max_transfer_bytes = mebibyte;
+// A read allocates at most this much before the file has proven to be longer.
+constexpr std::size_t max_speculative_read_bytes = 16 * mebibyte;
+
+// `status` is the result of an IoOperation.
+Result<> check_status(int status, std::string_view action, std::string_view path) {
+  if (status < 0) {
+    return make_file_error(-status, action, path);
+  }
+  return {};
+}
+
+class RealFile final : public File {
+ public:
+  RealFile(IoRing& ring, BlockingThread& blocking_thread, FileDescriptor descriptor, std::string path)
+      : ring_(ring),
+        blocking_thread_(blocking_thread),
+        descriptor_(std::move(descriptor)),
+        path_(std::move(path)) {}
+  ~RealFile() override {
+    if (descriptor_.is_open()) {
+      blocking_thread_.submit([descriptor = std::move(descriptor_)] {});
+    }
+  }
+
+  Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) override {
+    Bytes bytes;
+    std::size_t read_bytes = 0;
+    while (read_bytes < size) {
+      if (read_bytes == bytes.size()) {
+        const std::size_t buffer_bytes = std::min(size, std::max(max_speculative_read_bytes, 2 * read_bytes));
+        bytes.resize_and_overwrite(buffer_bytes, [&](char*, std::size_t) { return buffer_bytes; });
+      }
+      const int status = co_await ring_.execute(
+          io_uring_prep_read, descriptor_.get_number(), bytes.data() + read_bytes,
+          std::min(bytes.size() - read_bytes, max_transfer_bytes), clamp_offset(offset) + read_bytes);
+      CO_RETURN_IF_ERROR(check_status(status, "read", path_));
+      if (status == 0) {
+        break;
+      }
+      read_bytes += status;
+    }
+    bytes.resize(read_bytes);
+    co_return bytes;
+  }
+
+  Task<Result<>> write(std::uint64_t offset, BytesView bytes) override {
+    while (!bytes.empty()) {
+      const int status =
+          co_await ring_.execute(io_uring_prep_write, descriptor_.get_number(), bytes.data(),
+                                 std::min(bytes.size(), max_transfer_bytes), clamp_offset(offset));
+      CO_RETURN_IF_ERROR(check_status(status == 0 ? -EIO : status, "write", path_));
+      offset += status;
+      bytes.remove_prefix(status);
+    }
+    co_return {};
+  }
+
+  Task<Result<>> sync() override {
+    const int status =
+        co_await ring_.execute(io_uring_prep_fsync, descriptor_.get_number(), IORING_FSYNC_DATASYNC);
+    co_return check_status(status, "sync", path_);
+  }
+
+  // Not IORING_OP_CLOSE, which frees the blocks of an unlinked file on the submitting thread.
+  Task<> close() override {
+    co_await blocking_thread_.run([this] { return std::exchange(descriptor_, FileDescriptor()).is_open(); });
+  }
+
+ private:
+  // io_uring takes the offset 2^64 - 1 to mean the current position. This one is past the end of any file.
+  static std::uint64_t clamp_offset(std::uint64_t offset) { return std::min(offset, std::uint64_t{1} << 62); }
+
+  IoRing& ring_;
+  BlockingThread& blocking_thread_;
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+int get_open_flags(OpenMode mode) {
+  return O_CLOEXEC | (mode == OpenMode::read ? O_RDONLY : O_RDWR) |
+         (mode == OpenMode::create_new ? O_CREAT | O_EXCL : 0);
+}
+
+Result<std::vector<std::string>> read_directory(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error); !error && entry != std::default_sentinel;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  RETURN_IF_ERROR(check_status(-error.value(), "list directory", path));
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<File>>> RealFileSystem::open_file(std::string path, OpenMode mode) {
+  const int status =
+      co_await ring_.execute(io_uring_prep_openat, AT_FDCWD, path.c_str(), get_open_flags(mode), 0666);
+  CO_RETURN_IF_ERROR(check_status(status, "open", path));
+  co_return std::make_unique<RealFile>(ring_, blocking_thread_, FileDescriptor(status), std::move(path));
+}
+
+Task<Result<struct statx>> RealFileSystem::read_metadata(const std::string& path) {
+  struct statx metadata{};
+  const int status =
+      co_await ring_.execute(io_uring_prep_statx, AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS, &metadata);
+  CO_RETURN_IF_ERROR(check_status(status, "get the status of", path));
+  co_return metadata;
+}
+
+Task<Result<FileStatus>> RealFileSystem::get_file_status(std::string path) {
+  CO_ASSIGN_OR_RETURN(const struct statx metadata, co_await read_metadata(path));
+  co_return FileStatus{metadata.stx_size, metadata.stx_ino, metadata.stx_nlink};
+}
+
+Task<Result<>> RealFileSystem::remove_file(std::string path) {
+  const int status = co_await ring_.execute(io_uring_prep_unlinkat, AT_FDCWD, path.c_str(), 0);
+  co_return check_status(status, "remove", path);
+}
+
+Task<Result<>> RealFileSystem::rename_file(std::string old_path, std::string new_path) {
+  const int status = co_await ring_.execute(io_uring_prep_renameat, AT_FDCWD, old_path.c_str(), AT_FDCWD,
+                                            new_path.c_str(), 0);
+  co_return check_status(status, "rename", old_path + " to " + new_path);
+}
+
+Task<Result<>> RealFileSystem::link_file(std::string existing_path, std::string new_path) {
+  const int status = co_await ring_.execute(io_uring_prep_linkat, AT_FDCWD, existing_path.c_str(), AT_FDCWD,
+                                            new_path.c_str(), 0);
+  co_return check_status(status, "link", existing_path + " as " + new_path);
+}
+
+Task<Result<>> RealFileSystem::create_directories(std::string path) {
+  const PathParts parts = split_path(path);
+  if (parts.name.empty() || parts.name == ".") {
+    co_return {};
+  }
+  int status = co_await ring_.execute(io_uring_prep_mkdirat, AT_FDCWD, path.c_str(), 0777);
+  if (status == -ENOENT) {
+    CO_RETURN_IF_ERROR(co_await create_directories(parts.directory));
+    status = co_await ring_.execute(io_uring_prep_mkdirat, AT_FDCWD, path.c_str(), 0777);
+  }
+  if (status == -EEXIST) {
+    CO_ASSIGN_OR_RETURN(const struct statx metadata, co_await read_metadata(path));
+    if (S_ISDIR(metadata.stx_mode)) {
+      // Its creator may have been killed before the sync. The parent need not be readable, so this may fail.
+      std::ignore = co_await sync_directory(parts.directory);
+      co_return {};
+    }
+  }
+  CO_RETURN_IF_ERROR(check_status(status, "create directory", path));
+  co_return co_await sync_directory(parts.directory);
+}
+
+Task<Result<std::vector<std::string>>> RealFileSystem::list_directory(std::string path) {
+  return blocking_thread_.run([path = std::move(path)] { return read_directory(path); });
+}
+
+Task<Result<>> RealFileSystem::sync_directory(std::string path) {
+  const int open_status = co_await ring_.execute(io_uring_prep_openat, AT_FDCWD, path.c_str(),
+                                                 O_RDONLY | O_DIRECTORY | O_CLOEXEC, 0);
+  CO_RETURN_IF_ERROR(check_status(open_status, "open directory", path));
+  const FileDescriptor directory(open_status);
+  const int status = co_await ring_.execute(io_uring_prep_fsync, directory.get_number(), 0);
+  co_return check_status(status, "sync directory", path);
+}
+
+Task<Result<FileSystemSpace>> RealFileSystem::get_space(std::string path) {
+  return blocking_thread_.run([path = std::move(path)]() -> Result<FileSystemSpace> {
+    struct statvfs space{};
+    if (statvfs(path.c_str(), &space) != 0) {
+      return make_file_error(errno, "get the free space of", path);
+    }
+    return FileSystemSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+  });
+}
+
+}  // namespace tabletdb::real

@@ -1,0 +1,31 @@
+// Buffered file I/O through one shard's io_uring.
+#pragma once
+
+#include "runtime/file_system.h"
+#include "runtime/real/blocking_thread.h"
+#include "runtime/real/io_ring.h"
+
+namespace tabletdb::real {
+
+class RealFileSystem final : public FileSystem {
+ public:
+  explicit RealFileSystem(IoRing& ring) : ring_(ring) {}
+
+  Task<Result<std::unique_ptr<File>>> open_file(std::string path, OpenMode mode) override;
+  Task<Result<FileStatus>> get_file_status(std::string path) override;
+  Task<Result<>> remove_file(std::string path) override;
+  Task<Result<>> rename_file(std::string old_path, std::string new_path) override;
+  Task<Result<>> link_file(std::string existing_path, std::string new_path) override;
+  Task<Result<>> create_directories(std::string path) override;
+  Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
+  Task<Result<>> sync_directory(std::string path) override;
+  Task<Result<FileSystemSpace>> get_space(std::string path) override;
+
+ private:
+  Task<Result<struct statx>> read_metadata(const std::string& path);
+
+  IoRing& ring_;
+  BlockingThread blocking_thread_;
+};
+
+}  // namespace tabletdb::real

@@ -1,0 +1,24 @@
+// TCP sockets through one shard's io_uring.
+#pragma once
+
+#include "runtime/real/endpoint_locks.h"
+#include "runtime/real/event_loop.h"
+#include "runtime/transport.h"
+
+namespace tabletdb::real {
+
+class RealTransport final : public Transport {
+ public:
+  RealTransport(EventLoop& loop, EndpointLocks& endpoint_locks)
+      : loop_(loop), endpoint_locks_(endpoint_locks) {}
+
+  Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) override;
+  Task<Result<std::unique_ptr<Connection>>> connect(Endpoint endpoint, TimePoint deadline,
+                                                    std::stop_token stop) override;
+
+ private:
+  EventLoop& loop_;
+  EndpointLocks& endpoint_locks_;
+};
+
+}  // namespace tabletdb::real

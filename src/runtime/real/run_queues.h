@@ -1,0 +1,39 @@
+// The runnable tasks of one shard, and weighted fair sharing between their scheduling classes.
+//
+// Each class accumulates virtual time: its CPU time divided by its weight. The runnable class with the least
+// runs next. A class earns no credit while it is idle. Single thread.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "runtime/executor.h"
+
+namespace tabletdb::real {
+
+// Indexed by SchedulingClass. Flushes free memory and log space, on which foreground writes wait.
+inline constexpr std::array<std::uint64_t, scheduling_class_count> scheduling_weights{20, 10, 5, 4, 2};
+
+class RunQueues {
+ public:
+  void push_task(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class);
+  // Returns a null handle if the class has no runnable task.
+  [[nodiscard]] std::coroutine_handle<> pop_task(SchedulingClass scheduling_class);
+  [[nodiscard]] bool has_tasks() const;
+  [[nodiscard]] bool has_tasks(SchedulingClass scheduling_class) const;
+
+  // REQUIRES: has_tasks().
+  [[nodiscard]] SchedulingClass choose_class();
+  void charge_time(SchedulingClass scheduling_class, Duration cpu_time);
+
+ private:
+  struct Queue {
+    std::deque<std::coroutine_handle<>> tasks;
+    // Relative to the class that was chosen last, so it is never negative and cannot overflow.
+    std::uint64_t virtual_time = 0;
+  };
+
+  std::array<Queue, scheduling_class_count> queues_;
+};
+
+}  // namespace tabletdb::real

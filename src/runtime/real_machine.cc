@@ -1,0 +1,153 @@
+#include "runtime/real_machine.h"
+
+#include <csignal>
+#include <future>
+#include <random>
+
+#include <pthread.h>
+
+#include "runtime/real/curl_http_client.h"
+#include "runtime/real/real_file_system.h"
+#include "runtime/real/real_transport.h"
+#include "runtime/system_error.h"
+
+namespace tabletdb {
+
+namespace {
+
+Random create_seeded_random() {
+  std::random_device device("/dev/urandom");
+  std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
+  return Random(seed);
+}
+
+Result<> pin_current_thread(int cpu) {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu, &cpus);
+  if (const int error_number = pthread_setaffinity_np(pthread_self(), sizeof cpus, &cpus);
+      error_number != 0) {
+    return make_system_error(ErrorCode::invalid_argument, error_number, "pin a shard to",
+                             fmt::format("CPU {}", cpu));
+  }
+  return {};
+}
+
+// Threads inherit the signal mask. Those created in this scope never run a handler or take a signal that the
+// program waits for, and a SIGPIPE from a library cannot kill the process.
+class ScopedSignalBlock {
+ public:
+  ScopedSignalBlock() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGUSR1, SIGUSR2}) {
+      sigaddset(&signals, signal_number);
+    }
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
+  }
+  ~ScopedSignalBlock() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+class Shard {
+ public:
+  Shard(real::EndpointLocks& endpoint_locks, Logger logger)
+      : transport_(loop_, endpoint_locks),
+        runtime_{loop_, file_system_, transport_, create_seeded_random(), std::move(logger)} {}
+
+  [[nodiscard]] Runtime& get_runtime() { return runtime_; }
+
+  Result<> start(std::string name, std::optional<int> cpu) {
+    std::promise<Result<>> promise;
+    std::future<Result<>> is_started = promise.get_future();
+    thread_ = std::thread([this, name = std::move(name), cpu, promise = std::move(promise)]() mutable {
+      pthread_setname_np(pthread_self(), name.c_str());
+      const Result<> result =
+          loop_.open().and_then([&] { return cpu ? pin_current_thread(*cpu) : Result<>(); });
+      promise.set_value(result);
+      if (result) {
+        loop_.run();
+      }
+    });
+    return is_started.get();
+  }
+
+  // REQUIRES: start() was called.
+  void stop() {
+    loop_.post([this] { loop_.request_stop(); });
+    thread_.join();
+  }
+
+ private:
+  real::EventLoop loop_;
+  real::RealFileSystem file_system_{loop_.get_ring()};
+  real::RealTransport transport_;
+  Runtime runtime_;
+  std::thread thread_;
+};
+
+Task<> run_and_signal(std::function<Task<>()>& function, std::promise<void> has_ended) {
+  co_await function();
+  has_ended.set_value();
+}
+
+}  // namespace
+
+struct RealMachine::State {
+  real::EndpointLocks endpoint_locks;
+  std::vector<std::unique_ptr<Shard>> shards;
+  real::CurlHttpClient http_client;  // Destroyed first, because it posts to the shards.
+};
+
+RealMachine::RealMachine() : state_(std::make_unique<State>()) {}
+
+Result<std::unique_ptr<RealMachine>> RealMachine::create(const RealMachineOptions& options,
+                                                         const Logger& logger) {
+  const bool is_pinned = !options.pinned_cpus.empty();
+  if (options.shard_count == 0) {
+    return make_error(ErrorCode::invalid_argument, "shard_count must be at least 1");
+  }
+  if (is_pinned && options.pinned_cpus.size() != options.shard_count) {
+    return make_error(ErrorCode::invalid_argument, "pinned_cpus has {} entries, but shard_count is {}",
+                      options.pinned_cpus.size(), options.shard_count);
+  }
+  const ScopedSignalBlock signal_block;
+  std::unique_ptr<RealMachine> machine(new RealMachine());
+  State& state = *machine->state_;
+  for (std::size_t index = 0; index < options.shard_count; ++index) {
+    const std::string name = fmt::format("shard-{}", index);
+    state.shards.push_back(std::make_unique<Shard>(state.endpoint_locks, logger.create_child(name)));
+    RETURN_IF_ERROR(state.shards.back()->start(
+        name, is_pinned ? std::optional(options.pinned_cpus[index]) : std::nullopt));
+  }
+  return machine;
+}
+
+RealMachine::~RealMachine() {
+  // A shard can still be inside post() to another one, so all threads end before any shard is destroyed.
+  for (const auto& shard : state_->shards) {
+    shard->stop();
+  }
+}
+
+std::vector<Runtime*> RealMachine::get_runtimes() {
+  std::vector<Runtime*> runtimes;
+  for (const auto& shard : state_->shards) {
+    runtimes.push_back(&shard->get_runtime());
+  }
+  return runtimes;
+}
+
+HttpClient& RealMachine::get_http_client() { return state_->http_client; }
+
+void RealMachine::run_blocking(std::size_t shard_index, std::function<Task<>()> function) {
+  Executor& executor = state_->shards.at(shard_index)->get_runtime().executor;
+  std::promise<void> has_ended;
+  const std::future<void> future = has_ended.get_future();
+  executor.post([&] { spawn_detached({&executor}, run_and_signal(function, std::move(has_ended))); });
+  future.wait();
+}
+
+}  // namespace tabletdb

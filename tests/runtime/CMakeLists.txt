@@ -1,0 +1,1 @@
+add_module_test(runtime tabletdb_simulation)

@@ -1,0 +1,168 @@
+#include <filesystem>
+#include <ranges>
+
+#include "runtime/path.h"
+#include "runtime/task_group.h"
+#include "tests/runtime/environment.h"
+#include "tests/runtime/result_matchers.h"
+
+namespace tabletdb {
+namespace {
+
+using test::FailsWith;
+using testing::ElementsAre;
+
+class FileSystemContractTest : public test::EnvironmentTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(root.data()), nullptr);
+    run([&]() -> Task<> { EXPECT_TRUE(co_await file_system.create_directories(root)); });
+  }
+  void TearDown() override { std::filesystem::remove_all(root); }
+
+  Task<std::unique_ptr<File>> open_file(std::string name, OpenMode mode) {
+    co_return (co_await file_system.open_file(root + name, mode)).value();
+  }
+
+  FileSystem& file_system = runtime.file_system;
+  std::string root = testing::TempDir() + "tabletdb-file-system-XXXXXX";
+};
+
+TEST_P(FileSystemContractTest, RandomReadsAndWritesMatchModel) {
+  run([&]() -> Task<> {
+    const auto file = co_await open_file("/file", OpenMode::create_new);
+    Random random(1);
+    Bytes model;
+    for (int round = 0; round < 100; ++round) {
+      const std::size_t max_size = round % 10 == 0 ? 3 * mebibyte : 5000;
+      const std::size_t write_offset = random() % (model.size() + 1000);
+      const Bytes bytes(1 + random() % max_size, static_cast<char>(round));
+      EXPECT_TRUE(co_await file->write(write_offset, bytes));
+      model.resize(std::max(model.size(), write_offset));
+      model.replace(write_offset, bytes.size(), bytes);
+
+      const std::size_t read_offset = random() % (model.size() + 1000);
+      const std::size_t read_size = random() % max_size;
+      const Result<Bytes> actual = co_await file->read(read_offset, read_size);
+      EXPECT_TRUE(actual == model.substr(std::min(read_offset, model.size()), read_size)) << round;
+    }
+    EXPECT_TRUE(co_await file->sync());
+    const Result<Bytes> whole_file = co_await read_whole_file(file_system, root + "/file");
+    EXPECT_TRUE(whole_file == model);
+  });
+}
+
+TEST_P(FileSystemContractTest, ReadAcceptsAnyOffsetAndSize) {
+  run([&]() -> Task<> {
+    const Bytes contents(20 * mebibyte, 'x');
+    const auto file = co_await open_file("/file", OpenMode::create_new);
+    EXPECT_TRUE(co_await file->write(0, contents));
+    const Result<Bytes> actual = co_await file->read(0, SIZE_MAX);
+    EXPECT_TRUE(actual == contents);
+    EXPECT_EQ(co_await file->read(UINT64_MAX, 10), "");
+    EXPECT_EQ(co_await file->read(0, 0), "");
+  });
+}
+
+TEST_P(FileSystemContractTest, ErrorsHaveCodeAndPath) {
+  run([&]() -> Task<> {
+    const std::string missing = root + "/missing";
+    const std::string existing = root + "/existing";
+    const auto is_not_found = FailsWith(ErrorCode::not_found, missing);
+    EXPECT_TRUE(co_await write_file_atomically(file_system, existing, "x"));
+    EXPECT_THAT(co_await file_system.open_file(missing, OpenMode::read), is_not_found);
+    EXPECT_THAT(co_await file_system.open_file(missing, OpenMode::read_write), is_not_found);
+    EXPECT_THAT(co_await file_system.open_file(missing + "/file", OpenMode::create_new), is_not_found);
+    EXPECT_THAT(co_await file_system.get_file_status(missing), is_not_found);
+    EXPECT_THAT(co_await file_system.remove_file(missing), is_not_found);
+    EXPECT_THAT(co_await file_system.rename_file(missing, existing), is_not_found);
+    EXPECT_THAT(co_await file_system.link_file(missing, root + "/link"), is_not_found);
+    EXPECT_THAT(co_await file_system.list_directory(missing), is_not_found);
+    EXPECT_THAT(co_await file_system.sync_directory(missing), is_not_found);
+    EXPECT_THAT(co_await file_system.get_space(missing), is_not_found);
+
+    const auto is_existing = FailsWith(ErrorCode::already_exists, existing);
+    EXPECT_THAT(co_await file_system.open_file(existing, OpenMode::create_new), is_existing);
+    EXPECT_THAT(co_await file_system.link_file(existing, existing), is_existing);
+    EXPECT_THAT(co_await file_system.create_directories(existing), is_existing);
+
+    const auto file = co_await open_file("/existing", OpenMode::read);
+    EXPECT_THAT(co_await file->write(0, "y"), FailsWith(ErrorCode::io, existing));
+    co_await file->close();
+    EXPECT_THAT(co_await file->read(0, 1), FailsWith(ErrorCode::io, existing));
+  });
+}
+
+TEST_P(FileSystemContractTest, LinksShareAnInodeThatOutlivesItsNames) {
+  run([&]() -> Task<> {
+    const auto file = co_await open_file("/a", OpenMode::create_new);
+    EXPECT_TRUE(co_await file_system.link_file(root + "/a", root + "/b"));
+    EXPECT_TRUE(co_await file->write(0, "data"));
+    const FileStatus original = (co_await file_system.get_file_status(root + "/a")).value();
+    const FileStatus link = (co_await file_system.get_file_status(root + "/b")).value();
+    EXPECT_EQ(link.inode, original.inode);
+    EXPECT_EQ(link.link_count, 2);
+    EXPECT_EQ(link.size_bytes, 4);
+    EXPECT_TRUE(co_await file_system.remove_file(root + "/a"));
+    EXPECT_TRUE(co_await file_system.remove_file(root + "/b"));
+    EXPECT_EQ(co_await file->read(0, 10), "data");
+  });
+}
+
+TEST_P(FileSystemContractTest, ListsSortedNamesOfFilesAndDirectories) {
+  run([&]() -> Task<> {
+    EXPECT_TRUE(co_await file_system.create_directories(root + "/b/nested/"));
+    EXPECT_TRUE(co_await file_system.create_directories(root + "//b/./nested"));
+    EXPECT_TRUE(co_await write_file_atomically(file_system, root + "/c", ""));
+    EXPECT_TRUE(co_await write_file_atomically(file_system, root + "/b/nested/a", ""));
+    EXPECT_TRUE(co_await file_system.rename_file(root + "/b/nested/a", root + "/a"));
+    EXPECT_THAT((co_await file_system.list_directory(root)).value(), ElementsAre("a", "b", "c"));
+    EXPECT_THAT((co_await file_system.list_directory(root + "/b/nested")).value(), ElementsAre());
+    const FileSystemSpace space = (co_await file_system.get_space(root)).value();
+    EXPECT_GT(space.available_bytes, 0);
+    EXPECT_GE(space.capacity_bytes, space.available_bytes);
+  });
+}
+
+TEST_P(FileSystemContractTest, AtomicWriteReplacesFileAndStaleTemporaryFile) {
+  run([&]() -> Task<> {
+    EXPECT_TRUE(co_await write_file_atomically(file_system, root + "/file", "first"));
+    EXPECT_TRUE(co_await write_file_atomically(file_system, root + "/file.tmp", "stale contents"));
+    const auto old_file = co_await open_file("/file", OpenMode::read);
+    EXPECT_TRUE(co_await write_file_atomically(file_system, root + "/file", "second"));
+    EXPECT_EQ(co_await read_whole_file(file_system, root + "/file"), "second");
+    EXPECT_EQ(co_await old_file->read(0, 10), "first");
+    EXPECT_THAT((co_await file_system.list_directory(root)).value(), ElementsAre("file"));
+  });
+}
+
+TEST_P(FileSystemContractTest, ConcurrentOperationsCanExceedTheRingSize) {
+  run([&]() -> Task<> {
+    const auto file = co_await open_file("/file", OpenMode::create_new);
+    const auto offsets = std::views::iota(0, 5000);
+    EXPECT_TRUE(co_await for_each_concurrently(offsets, offsets.size(), [&](int offset) -> Task<Result<>> {
+      const Bytes byte(1, static_cast<char>(offset));
+      CO_RETURN_IF_ERROR(co_await file->write(offset, byte));
+      EXPECT_EQ(co_await file->read(offset, 1), byte);
+      co_return (co_await file_system.get_space(root)).transform([](auto) {});
+    }));
+  });
+}
+
+INSTANTIATE_FOR_ALL_ENVIRONMENTS(FileSystemContractTest);
+
+TEST(PathTest, SplitsNormalizedPath) {
+  const auto describe_parts = [](std::string_view path) {
+    const PathParts parts = split_path(path);
+    return parts.directory + "|" + parts.name;
+  };
+  EXPECT_EQ(describe_parts("/a//b/./c/"), "/a/b|c");
+  EXPECT_EQ(describe_parts("/a"), "/|a");
+  EXPECT_EQ(describe_parts("/"), "/|");
+  EXPECT_EQ(describe_parts("./a"), ".|a");
+  EXPECT_EQ(describe_parts("../a"), "..|a");
+  EXPECT_EQ(describe_parts(""), ".|.");
+}
+
+}  // namespace
+}  // namespace tabletdb
