@@ -1,6 +1,7 @@
 // The CPU cost of memtables, SSTables and merging on one core, with files in memory.
 
 #include <benchmark/benchmark.h>
+#include <mimalloc-new-delete.h>
 
 #include "simulation/simulation.h"
 #include "storage/table/memtable.h"

@@ -52,24 +52,31 @@ struct Packing {
   std::size_t bit_count = std::numeric_limits<std::size_t>::max();
 };
 
-// Finds the width at which transform(value) is smallest, counting wider values as exceptions.
+// An index byte and a varint.
+std::size_t estimate_exception_bits(int width) { return 8 * (2 + (width / 7)); }
+
+// Finds the width at which transform(value) is smallest, counting wider and negative values as exceptions.
 template <typename Transform>
 Packing choose_width(Values values, Transform transform) {
   std::array<std::uint32_t, 65> histogram{};
   std::uint64_t all_bits = 0;
+  std::size_t exception_bits = 0;
   for (const std::uint64_t value : values) {
     const std::uint64_t transformed = transform(value);
-    ++histogram[std::bit_width(transformed)];
-    all_bits |= transformed;
+    if (to_signed(transformed) < 0) [[unlikely]] {
+      exception_bits += estimate_exception_bits(std::bit_width(~transformed));
+    } else {
+      ++histogram[std::bit_width(transformed)];
+      all_bits |= transformed;
+    }
   }
   Packing best{64, 64 * values.size()};
-  std::size_t exception_bits = 0;
   for (int width = std::bit_width(all_bits); width >= 0; --width) {
     if (const std::size_t bits = (width * values.size()) + exception_bits;
         width <= max_packed_width && bits <= best.bit_count) {
       best = {width, bits};
     }
-    exception_bits += std::size_t{histogram[width]} * 8 * (2 + (width / 7));
+    exception_bits += histogram[width] * estimate_exception_bits(width);
   }
   return best;
 }

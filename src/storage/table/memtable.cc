@@ -1,5 +1,6 @@
 #include "storage/table/memtable.h"
 
+#include <array>
 #include <map>
 #include <ranges>
 
@@ -22,8 +23,20 @@ struct PartitionHeader {
   std::map<Bytes, RangeTombstone> range_tombstones;  // Disjoint, by the end of the range.
 };
 
+// The first 16 bytes of a key, padded with zeros. A lesser prefix implies a lesser key.
+using KeyPrefix = std::pair<std::uint64_t, std::uint64_t>;
+
+KeyPrefix get_key_prefix(BytesView key) {
+  std::array<std::uint64_t, 2> words{};
+  std::copy_n(key.begin(), std::min(key.size(), sizeof words), reinterpret_cast<char*>(words.data()));
+  return {std::byteswap(words[0]), std::byteswap(words[1])};
+}
+
 struct StoredPartition {
   Bytes key;
+  // Of the rows. They let an append in either direction skip the cache misses of reading its neighbor.
+  KeyPrefix min_prefix{UINT64_MAX, UINT64_MAX};
+  KeyPrefix max_prefix;
   SortedSequence<StoredRow> rows;
   std::unique_ptr<PartitionHeader> header;
 
@@ -177,8 +190,16 @@ struct Memtable::Contents {
 
   void apply_row(StoredPartition& stored, const Row& row) {
     time_bounds.add(compute_time_bounds(row));
-    const auto position = stored.find_row(row.clustering_key);
-    if (position != stored.rows.get_end() && stored.rows[position].get_key() == row.clustering_key) {
+    const KeyPrefix prefix = get_key_prefix(row.clustering_key);
+    const bool is_first = prefix < stored.min_prefix;
+    const bool is_last = prefix > stored.max_prefix;
+    stored.min_prefix = std::min(stored.min_prefix, prefix);
+    stored.max_prefix = std::max(stored.max_prefix, prefix);
+    SortedSequence<StoredRow>::Position position;
+    if (!is_first) {
+      position = is_last ? stored.rows.get_end() : stored.find_row(row.clustering_key);
+    }
+    if (!is_first && position != stored.rows.get_end() && stored.rows[position].get_key() == row.clustering_key) {
       stored.rows[position] = arena.add_version(stored.rows[position], row);
     } else {
       stored.rows.insert(position, arena.add_version({}, row));
