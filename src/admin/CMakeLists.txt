@@ -1,1 +1,1 @@
-add_module(admin tabletdb_backup tabletdb_balancer tabletdb_coordinator Boost::json)
+add_module(admin tabletdb_backup tabletdb_balancer tabletdb_repair Boost::json)

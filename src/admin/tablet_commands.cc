@@ -1,7 +1,7 @@
 // Commands on single tablets.
 #include "admin/command.h"
 #include "admin/json_conversion.h"
-#include "coordinator/range_repair.h"
+#include "repair/range_repair.h"
 #include "topology/placement.h"
 
 namespace tabletdb::admin {
@@ -132,8 +132,8 @@ CommandResult split_tablet(const Command& command) {
 CommandResult repair_tablet(const Command& command) {
   CO_ASSIGN_OR_RETURN(const TabletKey key, co_await parse_tablet_key(command));
   CO_ASSIGN_OR_RETURN(const std::uint64_t partition_count,
-                      co_await coordinator::repair_range(command.context.coordinator, command.context.catalog,
-                                                         key.table, key.range, command.stop));
+                      co_await repair::repair_range(command.context.coordinator, command.context.catalog,
+                                                    key.table, key.range, command.stop));
   json::object result;
   result["repaired_partition_count"] = partition_count;
   co_return result;

@@ -30,6 +30,7 @@ class Coordinator {
 
   [[nodiscard]] const RequestContext& get_context() const { return context_; }
   [[nodiscard]] ReadCoordinator& get_read_coordinator() { return reads_; }
+  [[nodiscard]] MissedWrites& get_missed_writes() { return writes_.get_missed_writes(); }
 
  private:
   RequestContext context_;

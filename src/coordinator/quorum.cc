@@ -27,7 +27,7 @@ std::uint32_t get_required_count(Consistency consistency, std::uint32_t replica_
 }
 
 Quorum apply_floor(topology::TabletPointer tablet, Consistency requested, Consistency floor) {
-  const auto replica_count = static_cast<std::uint32_t>(tablet->replicas.size());
+  const auto replica_count = static_cast<std::uint32_t>(tablet->get_counted_slot_count());
   const Consistency consistency =
       get_required_count(requested, replica_count) < get_required_count(floor, replica_count) ? floor
                                                                                               : requested;
@@ -54,6 +54,13 @@ Error describe_unavailability(const TableSchema& schema, const Quorum& quorum, C
 
 }  // namespace
 
+Result<ShardAddress> RequestContext::find_address(const topology::ReplicaLocation& replica) const {
+  if (auto address = view.get_snapshot()->find_address(replica)) {
+    return *std::move(address);
+  }
+  return make_error(ErrorCode::unavailable, "the address of node {} is not known yet", replica.node);
+}
+
 Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const TableSchema& schema, Token token,
                                         Consistency consistency, TimePoint deadline) {
   if (consistency == Consistency::serial || consistency == Consistency::local_serial) {
@@ -74,12 +81,15 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
           consistency);
     }
     Quorum quorum = apply_floor(std::move(tablet), consistency, table->schema.options.consistency_floor);
-    const auto live_count = static_cast<std::uint32_t>(std::ranges::count_if(
-        quorum.tablet->replicas, [&](const auto& replica) { return context.is_responsive(replica); }));
+    const auto live_count =
+        static_cast<std::uint32_t>(std::ranges::count_if(quorum.tablet->replicas, [&](const auto& replica) {
+          return replica.is_voter() && context.is_responsive(replica);
+        }));
     if (live_count >= quorum.required_count) {
       co_return quorum;
     }
-    if (clock.get_time() >= wait_deadline || quorum.required_count > quorum.tablet->replicas.size()) {
+    if (clock.get_time() >= wait_deadline ||
+        quorum.required_count > quorum.tablet->get_counted_slot_count()) {
       co_return quorum.make_failure(describe_unavailability(schema, quorum, consistency, live_count),
                                     live_count);
     }

@@ -30,6 +30,8 @@ struct RequestContext {
     return rpc.is_responsive(replica.node);
   }
 
+  [[nodiscard]] Result<ShardAddress> find_address(const topology::ReplicaLocation& replica) const;
+
   // Sends `request` to the replica in `slot` of `tablet`. The record of a redirect is applied to the view.
   // REQUIRES: `request` is not changed by another task before this one has started.
   template <typename Request>
@@ -37,13 +39,10 @@ struct RequestContext {
                                                         std::size_t slot, Request& request,
                                                         TimePoint deadline) const {
     const topology::ReplicaLocation& replica = tablet.replicas[slot];
-    auto address = view.get_snapshot()->find_address(replica);
-    if (!address) {
-      co_return make_error(ErrorCode::unavailable, "the address of node {} is not known yet", replica.node);
-    }
+    CO_ASSIGN_OR_RETURN(ShardAddress address, find_address(replica));
     request.target = {replica.incarnation, tablet.version};
     const Duration timeout = deadline - runtime.executor.get_time();
-    auto response = co_await rpc.call(*std::move(address), request, {.timeout = timeout});
+    auto response = co_await rpc.call(std::move(address), request, {.timeout = timeout});
     if (response && response->redirect && response->redirect->tablet) {
       view.apply(*response->redirect->tablet);
     }

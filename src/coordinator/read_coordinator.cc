@@ -136,10 +136,11 @@ Task<Result<>> ReadCoordinator::collect_answers(const std::shared_ptr<Round>& ro
   co_return {};
 }
 
-// Responsive replicas first, of those the local one first, and the others in random order.
+// The voters: responsive ones first, of those the local one first, and the others in random order.
 std::vector<std::size_t> ReadCoordinator::rank_slots(const topology::TabletRecord& tablet) const {
   std::vector<std::size_t> slots(tablet.replicas.size());
   std::ranges::iota(slots, 0);
+  std::erase_if(slots, [&](std::size_t slot) { return !tablet.replicas[slot].is_voter(); });
   std::ranges::shuffle(slots, context_.runtime.random);
   const NodeId local_node = context_.rpc.get_local_address().node;
   std::ranges::sort(slots, {}, [&](std::size_t slot) {

@@ -59,10 +59,11 @@ struct WriteCoordinator::Round {
   topology::WriteRequest request;
   TimePoint deadline;
   std::bitset<topology::max_replication_factor> pending_slots;
+  std::bitset<topology::max_replication_factor> voting_slots;
   std::uint32_t acknowledged_count = 0;
   bool is_redirected = false;
   bool may_be_written = false;  // By a replica that has answered.
-  bool is_superseded = false;   // A later round carries this write.
+  bool has_missed_slot = false;
   std::size_t background_bytes = 0;
   std::optional<Error> error;  // A permanent one in preference to a transient one.
   Condition changed;
@@ -70,10 +71,14 @@ struct WriteCoordinator::Round {
   [[nodiscard]] bool has_quorum() const { return acknowledged_count >= quorum.required_count; }
   [[nodiscard]] bool is_decided() const {
     return has_quorum() || is_redirected ||
-           acknowledged_count + pending_slots.count() < quorum.required_count;
+           acknowledged_count + (pending_slots & voting_slots).count() < quorum.required_count;
   }
 
-  void record_response(const Result<topology::WriteResponse>& response) {
+  void record_response(std::size_t slot, const Result<topology::WriteResponse>& response) {
+    if (!voting_slots[slot]) {
+      may_be_written |= response.has_value();
+      return;
+    }
     if (response) {
       may_be_written = true;
       is_redirected |= response->redirect.has_value();
@@ -122,8 +127,6 @@ Task<RequestResult<>> WriteCoordinator::write(const TableSchema& schema, const P
       }
       co_return {};
     }
-    round->is_superseded = true;
-    round->changed.notify_all();
     may_be_written |= round->may_be_written || round->pending_slots.any();
     bool is_retryable = round->is_redirected || is_transient(round->error->code);
     if (is_retryable) {
@@ -148,6 +151,7 @@ std::shared_ptr<WriteCoordinator::Round> WriteCoordinator::start_round(Quorum qu
   round->quorum = std::move(quorum);
   round->deadline = deadline;
   for (std::size_t slot = 0; slot < round->quorum.tablet->replicas.size(); ++slot) {
+    round->voting_slots[slot] = round->quorum.tablet->replicas[slot].is_voter();
     round->pending_slots[slot] = senders_.spawn(send_to_replica(round, slot));
   }
   if (round->pending_slots.none()) {
@@ -159,40 +163,16 @@ std::shared_ptr<WriteCoordinator::Round> WriteCoordinator::start_round(Quorum qu
 Task<> WriteCoordinator::send_to_replica(std::shared_ptr<Round> round, std::size_t slot) {
   const auto response =
       co_await context_.call_replica(*round->quorum.tablet, slot, round->request, round->deadline);
-  round->record_response(response);
-  if (response && response->redirect) {
-    round->changed.notify_all();
-    co_await follow_redirects(*round, slot);
-  }
+  round->record_response(slot, response);
+  round->has_missed_slot |= !response || response->redirect;
   round->pending_slots.reset(slot);
   if (round->pending_slots.none()) {
     background_bytes_ -= round->background_bytes;
+    if (round->has_missed_slot && round->may_be_written) {
+      missed_writes_.add(*round->quorum.tablet, *decode<Partition>(round->request.partition));
+    }
   }
   round->changed.notify_all();
-}
-
-// If the other replicas form the quorum, no further round follows; the successor in this slot still needs
-// the write.
-Task<> WriteCoordinator::follow_redirects(Round& round, std::size_t slot) {
-  co_await round.changed.wait_until([&] { return round.has_quorum() || round.is_superseded; });
-  topology::TabletPointer tablet = round.quorum.tablet;
-  const Token token = round.request.token;
-  if (round.is_superseded) {
-    co_return;
-  }
-  while (co_await wait_for_retry(context_, *tablet, token, round.deadline, senders_.get_stop_token())) {
-    tablet = context_.view.get_snapshot()->find_tablet(tablet->table, token);
-    if (!tablet || slot >= tablet->replicas.size()) {
-      co_return;
-    }
-    topology::WriteRequest request = round.request;
-    const auto partition = decode<Partition>(request.partition);
-    request.partition = encode_after_horizon(*partition, tablet->next_purge_horizon);
-    const auto response = co_await context_.call_replica(*tablet, slot, request, round.deadline);
-    if (!response || !response->redirect) {
-      co_return;
-    }
-  }
 }
 
 Task<> WriteCoordinator::wait_for_responsive_replicas(Round& round) {

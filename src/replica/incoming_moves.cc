@@ -197,10 +197,11 @@ Task<Result<>> IncomingMoves::run_step(Session& session, const ForwardRequest& r
                                        const rpc::CallContext& context) {
   co_await shard_.runtime.sync_points.reach("replica.incoming.before_forward", context.stop);
   storage::TabletReplica& replica = *session.replica;
-  CO_RETURN_IF_ERROR(co_await write_mutations(session, request.mutations, context.deadline));
+  // The fence comes first, so that the mutations get an epoch no lower than at the source.
   if (request.fence > replica.get_descriptor().fence) {
     CO_RETURN_IF_ERROR(co_await replica.raise_fence(request.fence));
   }
+  CO_RETURN_IF_ERROR(co_await write_mutations(session, request.mutations, context.deadline));
   if (request.is_major_compaction_pending) {
     replica.request_major_compaction();
   }

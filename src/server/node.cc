@@ -70,6 +70,7 @@ Task<> Node::close() {
   co_await close_if_created(election_);
   co_await background_tasks_.close();
   co_await close_if_created(rpc_);
+  co_await close_on_all_shards(&Shard::repair);
   co_await close_on_all_shards(&Shard::coordinator);
   co_await close_on_all_shards(&Shard::backup);
   co_await close_on_all_shards(&Shard::replicas);
@@ -188,6 +189,8 @@ Task<Result<>> Node::create_services() {
     shard.replicas =
         std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog, *shard.rpc);
     shard.coordinator = std::make_unique<coordinator::Coordinator>(runtime, shard.view, *shard.rpc);
+    shard.repair =
+        std::make_unique<repair::RepairService>(*shard.coordinator, *shard.catalog, *shard.replicas);
     shard.backup = std::make_unique<backup::BackupService>(
         runtime, *shard.storage, *shard.replicas, *shard.catalog, *shard.rpc,
         environment_.get_store_access(runtime), shard.index == 0 ? election_.get() : nullptr);
@@ -235,6 +238,7 @@ Task<Result<>> Node::start_services(std::stop_token stop) {
   }));
   CO_RETURN_IF_ERROR(co_await rpc_->start());
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
+    shard.repair->start();
     shard.backup->start();
     co_return shard.cql->start({options_.host, options_.cql_port});
   }));

@@ -12,6 +12,7 @@
 #include "balancer/balancer_service.h"
 #include "coordinator/coordinator.h"
 #include "cql/cql_server.h"
+#include "repair/repair_service.h"
 #include "replica/replica_service.h"
 #include "runtime/task_group.h"
 #include "server/node_options.h"
@@ -37,6 +38,7 @@ struct Shard {
   rpc::RpcService* rpc = nullptr;
   std::unique_ptr<replica::ReplicaService> replicas;
   std::unique_ptr<coordinator::Coordinator> coordinator;
+  std::unique_ptr<repair::RepairService> repair;
   std::unique_ptr<backup::BackupService> backup;
   std::unique_ptr<admin::ShardService> admin;
   std::unique_ptr<cql::CqlServer> cql;

@@ -48,6 +48,7 @@ struct CompactionPolicy {
   CompactionOptions options;
   WallSeconds purge_horizon;
   bool is_paused = true;
+  std::uint64_t fence = 0;  // The epoch of flushed files.
 };
 
 // Written by the CompactionScheduler.

@@ -21,6 +21,8 @@ struct FileInfo {
   WallSeconds max_expiry_time;
   // By this time about half of the rows and tombstones are wholly expired or deleted. From a sample.
   WallSeconds median_expiry_time;
+  // At least the fence that the replica had when it applied any of the data. Not stored in the file.
+  std::uint64_t epoch = 0;
 
   friend bool operator==(const FileInfo&, const FileInfo&) = default;
 };

@@ -151,7 +151,8 @@ Task<Result<>> FragmentWriter::add_chunk(OutputRun& run, const PartitionChunk& c
 }
 
 Task<Result<>> FragmentWriter::finish_file(OpenFile file) {
-  const FinishedSSTable table = file.writer.finish();
+  FinishedSSTable table = file.writer.finish();
+  table.info.epoch = options_.epoch;
   CO_RETURN_IF_ERROR(co_await file.output.append(table.tail, space_));
   CO_ASSIGN_OR_RETURN(FilePin pin, co_await file.output.finish());
   CO_RETURN_IF_ERROR(co_await shard_.ledger.complete_file(pin, table.info));

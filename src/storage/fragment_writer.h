@@ -26,6 +26,7 @@ struct FragmentOptions {
   std::size_t max_window_count = 64;
   FileHolder holder = FileHolder::compaction;
   std::stop_token stop;
+  std::uint64_t epoch = 0;
 };
 
 class FragmentWriter {

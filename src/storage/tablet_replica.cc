@@ -88,7 +88,7 @@ Result<> TabletReplica::apply(LoggedWrite write) {
   return shard_.writes.apply(pending, *try_enter_write_group(pending.partition.key.token));
 }
 
-Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command) {
+Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command, std::uint64_t min_epoch) {
   CO_RETURN_IF_ERROR(check_open());
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   const Token start_token = command.get_start_token();
@@ -103,7 +103,7 @@ Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command) {
   for (const GroupContents& group : get_groups()) {
     group.memtables.add_streams(command, sources);
     for (const FilePin& file : group.files) {
-      if (overlaps(file.get_info(), start_token, last_token)) {
+      if (overlaps(file.get_info(), start_token, last_token) && file.get_info().epoch >= min_epoch) {
         files.push_back(file.clone(FileHolder::reader));
       }
     }
@@ -223,9 +223,11 @@ Task<Result<>> TabletReplica::import_files(std::vector<std::unique_ptr<StagedFil
                    {CachePolicy::bypass}, sources);
   // The inputs were admitted at the level of streams, and are deleted as the output grows.
   SpaceReservation space(shard_.budget, SpaceClass::concurrent_compaction);
-  FragmentWriter writer(
-      shard_, std::move(sources), space,
-      {.compaction = get_main_group().policy.options, .holder = FileHolder::stream, .stop = stop});
+  FragmentWriter writer(shard_, std::move(sources), space,
+                        {.compaction = get_main_group().policy.options,
+                         .holder = FileHolder::stream,
+                         .stop = stop,
+                         .epoch = descriptor_.fence});
   const PurgeLimits limits{.now = shard_.runtime.executor.get_wall_seconds()};
   CO_ASSIGN_OR_RETURN(std::vector<FilePin> outputs, co_await writer.write_fragments(fragments, limits));
   co_return co_await add_files(std::move(outputs), stop);
@@ -236,6 +238,9 @@ Task<Result<>> TabletReplica::raise_fence(std::uint64_t fence) {
   CO_RETURN_IF_ERROR(check_open());
   CO_ASSIGN_OR_RETURN(const auto shard_operation, shard_.begin_operation());
   descriptor_.fence = std::max(descriptor_.fence, fence);
+  for (GroupContents& group : get_groups()) {
+    group.policy.fence = descriptor_.fence;
+  }
   co_await shard_.writes.settle_writes(get_key(), shard_.runtime.executor.get_time() + fence_settle_timeout);
 
   // Only a flush moves the start of replay past a record that was not applied.

@@ -36,6 +36,7 @@ Task<Result<>> TabletReplica::create() {
   co_return co_await shard_.manifest.commit(std::move(edit), [&] {
     if (state_ == State::creating) {
       groups_ = {std::make_shared<CompactionGroup>(get_key(), MemtableList(descriptor_.range, position))};
+      get_main_group().policy.fence = descriptor_.fence;
       state_ = State::open;
     }
   });
@@ -45,6 +46,7 @@ void TabletReplica::recover(const std::map<FileId, FilePin>& files) {
   const std::map<RangeKey, GroupRecord>& records = shard_.manifest.get_state().groups;
   groups_ = {std::make_shared<CompactionGroup>(
       get_key(), MemtableList(descriptor_.range, records.at(get_key()).flushed_position))};
+  get_main_group().policy.fence = descriptor_.fence;
   state_ = State::open;
   if (records.contains(get_key().get_child(0))) {
     add_child_groups();

@@ -2,6 +2,7 @@
 // a strictly newer record, never on the absence of one.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -29,6 +30,12 @@ struct ClusterRecord {
   friend bool operator==(const ClusterRecord&, const ClusterRecord&) = default;
 };
 
+enum class NodeState : std::uint8_t {
+  active,
+  decommissioning,  // Serves, but gets no new replicas, and its replicas move away.
+  removed,          // Gone for good. Its replicas are rebuilt elsewhere, and its id never serves again.
+};
+
 struct NodeRecord {
   RecordVersion version = 0;
   NodeId id;
@@ -40,6 +47,7 @@ struct NodeRecord {
   std::string rack;
   ShardIndex shard_count = 0;
   std::uint64_t capacity_bytes = 0;
+  NodeState state = NodeState::active;
 
   [[nodiscard]] ShardAddress get_address(ShardIndex shard) const { return {id, {host, rpc_port}, shard}; }
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
@@ -74,12 +82,25 @@ struct TableRecord {
   friend bool operator==(const TableRecord&, const TableRecord&) = default;
 };
 
+// A replica without a vote is sent writes but no reads. Its own shard fills it from the voters, and then
+// makes it a voter by a compare-and-swap. Anyone may replace it by another before that.
+enum class ReplicaRole : std::uint8_t {
+  voter,
+  rebuilding,  // Its slot has lost its data. The slot counts in the size of a quorum.
+  joining,     // A new last slot, for a higher replication factor. It does not count in the size of a quorum.
+};
+
 struct ReplicaLocation {
   NodeId node;
   ShardIndex shard = 0;
   IncarnationId incarnation;
   // The replica starts empty, so its shard may create it. Set by create_table, and cleared by a split.
   bool is_initial = false;
+  ReplicaRole role = ReplicaRole::voter;
+  // Set by a merge: the incarnation of the upper half on this shard; `incarnation` is that of the lower half.
+  std::optional<IncarnationId> merged_incarnation;
+
+  [[nodiscard]] bool is_voter() const { return role == ReplicaRole::voter; }
 
   friend bool operator==(const ReplicaLocation&, const ReplicaLocation&) = default;
 };
@@ -107,6 +128,22 @@ struct TabletRecord {
   WallSeconds purge_horizon;
   // The horizon of the newest repair that has begun. Coordinators write no earlier deletion or expiry time.
   WallSeconds next_purge_horizon;
+  // Every replica has all data that any replica applied while its fence was below this version.
+  // A merge takes the lower of the two, and the lower purge_horizon.
+  RecordVersion repaired_version = 0;
+  // A repair is due while repaired_version is below this. A change of the number of counted slots sets it to
+  // the version of the changed record, and the next such change waits until no repair is due.
+  RecordVersion required_repair_version = 0;
+  WallSeconds repair_time;  // The start of the last complete repair.
+
+  [[nodiscard]] bool is_repair_required() const { return repaired_version < required_repair_version; }
+  // The number of slots of which a quorum is the majority.
+  [[nodiscard]] std::size_t get_counted_slot_count() const {
+    return replicas.size() - std::ranges::count(replicas, ReplicaRole::joining, &ReplicaLocation::role);
+  }
+  [[nodiscard]] bool has_only_voters() const {
+    return std::ranges::all_of(replicas, &ReplicaLocation::is_voter);
+  }
 
   // False if `range` or `move->slot` is out of bounds, or there is no replica.
   [[nodiscard]] bool is_well_formed() const {

@@ -67,8 +67,9 @@ struct ReplicaLoad {
   TableId table;
   TabletRange range;
   IncarnationId incarnation;
-  std::uint64_t live_bytes = 0;  // Files in the live set, and memtables.
-  bool is_split_ready = false;   // Durably, and with the split decision of this range.
+  std::uint64_t live_bytes = 0;     // Files in the live set, and memtables.
+  bool is_split_ready = false;      // Durably, and with the split decision of this range.
+  std::uint64_t request_count = 0;  // Reads and writes served since this replica was opened.
 };
 
 struct ShardLoad {
@@ -77,6 +78,8 @@ struct ShardLoad {
   std::uint64_t node_used_bytes = 0;
   std::uint64_t node_stream_limit_bytes = 0;
   std::vector<ReplicaLoad> replicas;  // Also incoming and leaving ones.
+  // Replicas that the records place on this shard, but whose data is missing or corrupt. They need a rebuild.
+  std::vector<ReplicaLoad> lost_replicas;
 };
 
 struct LoadRequest {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "coordinator/range_repair.h"
 #include "model/reconcile.h"
+#include "repair/range_repair.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::test {
@@ -48,7 +48,7 @@ class CoordinatorTest : public testing::Test {
 
   Result<std::uint64_t> repair() {
     return cluster.run([&](Shard& shard) {
-      return coordinator::repair_range(*shard.coordinator, *shard.catalog, schema.id, {}, {});
+      return repair::repair_range(*shard.coordinator, *shard.catalog, schema.id, {}, {});
     });
   }
 

@@ -56,7 +56,9 @@ class CompactionJob {
     add_file_streams(shard_.reader, group_->pin_files(inputs_, FileHolder::compaction),
                      create_scan_command(range), {CachePolicy::bypass, resources_.throttle}, sources);
     FragmentWriter writer(shard_, std::move(sources), resources_.space,
-                          {.compaction = group_->policy.options, .stop = claim_.stop.get_token()});
+                          {.compaction = group_->policy.options,
+                           .stop = claim_.stop.get_token(),
+                           .epoch = std::ranges::max(inputs_, {}, &FileInfo::epoch).epoch});
     for (const std::span<const TabletRange> step : steps) {
       CO_RETURN_IF_ERROR(co_await run_step(writer, step));
     }

@@ -1,0 +1,1 @@
+add_module(repair tabletdb_coordinator tabletdb_replica)

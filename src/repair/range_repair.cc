@@ -1,0 +1,168 @@
+#include "repair/range_repair.h"
+
+#include <ranges>
+
+#include "repair/region_repair.h"
+
+namespace tabletdb::repair {
+
+namespace {
+
+using topology::TabletRecord;
+
+constexpr Duration step_timeout = 30s;
+
+class RangeRepair {
+ public:
+  RangeRepair(coordinator::Coordinator& coordinator, topology::Catalog& catalog, topology::TablePointer table,
+              TabletRange range, std::stop_token stop)
+      : coordinator_(coordinator),
+        context_(coordinator.get_context()),
+        catalog_(catalog),
+        table_(std::move(table)),
+        range_(range),
+        stop_(std::move(stop)) {}
+
+  Task<Result<std::uint64_t>> run() {
+    const WallSeconds start_time = context_.runtime.executor.get_wall_seconds();
+    const WallSeconds horizon = start_time - table_->schema.options.gc_grace;
+    // After this fence, no tombstone from before the horizon can reach a replica except by repair.
+    CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
+      tablet.next_purge_horizon = std::max(tablet.next_purge_horizon, horizon);
+    }));
+    CO_ASSIGN_OR_RETURN(const topology::RecordVersion fence, co_await raise_fences());
+    CO_ASSIGN_OR_RETURN(const std::uint64_t write_count, co_await repair_changes());
+    // After this fence, no read repair can deliver data that it read before the tombstones had spread.
+    CO_RETURN_IF_ERROR(co_await update_tablets([](TabletRecord& /*tablet*/) {}));
+    CO_RETURN_IF_ERROR(co_await raise_fences());
+    CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
+      tablet.purge_horizon = std::max(tablet.purge_horizon, horizon);
+      tablet.repaired_version = std::max(tablet.repaired_version, fence);
+      tablet.repair_time = start_time;
+    }));
+    co_return write_count;
+  }
+
+ private:
+  [[nodiscard]] TimePoint get_step_deadline() const {
+    return context_.runtime.executor.get_time() + step_timeout;
+  }
+
+  // Calls `step` with the newest record for `token`, again after a transient failure. Returns the last token
+  // of the record with which it succeeded.
+  template <typename Step>
+  Task<Result<Token>> run_step(Token token, Step& step) {
+    const TimePoint deadline = get_step_deadline();
+    while (true) {
+      CO_RETURN_IF_ERROR(check_stop(stop_));
+      const auto tablet = context_.view.get_snapshot()->find_tablet(table_->schema.id, token);
+      if (!tablet || !range_.contains(tablet->range)) {
+        co_return make_error(ErrorCode::not_found, "table {}.{} has no tablet {}", table_->schema.keyspace,
+                             table_->schema.name, range_);
+      }
+      if (!can_repair(context_, *tablet)) {
+        co_return make_error(
+            ErrorCode::unavailable,
+            "repair needs every replica, but one of tablet {} of {}.{} is down or being rebuilt",
+            tablet->range, table_->schema.keyspace, table_->schema.name);
+      }
+      const Result<> result = co_await step(*tablet);
+      if (result) {
+        co_return tablet->range.get_last_token();
+      }
+      if (result.error().code != ErrorCode::conflict && !coordinator::is_transient(result.error().code)) {
+        co_return std::unexpected(result.error());
+      }
+      if (!co_await wait_for_retry(context_, *tablet, token, deadline, stop_)) {
+        co_return std::unexpected(result.error());
+      }
+      CO_RETURN_IF_ERROR(co_await catalog_.refresh_tablets(tablet->table, tablet->range, stop_));
+    }
+  }
+
+  template <typename Step>
+  Task<Result<>> for_each_tablet(Step step) {
+    for (Token token = range_.get_first_token();; ++token) {
+      CO_ASSIGN_OR_RETURN(token, co_await run_step(token, step));
+      if (token == range_.get_last_token()) {
+        co_return {};
+      }
+    }
+  }
+
+  // Every update raises the record's version.
+  Task<Result<>> update_tablets(std::function<void(TabletRecord&)> update) {
+    co_return co_await for_each_tablet([&](const TabletRecord& tablet) {
+      TabletRecord replacement = tablet;
+      update(replacement);
+      return catalog_.change_tablets({{tablet, {std::move(replacement)}}}, stop_);
+    });
+  }
+
+  // Returns the lowest of the new fences.
+  Task<Result<topology::RecordVersion>> raise_fences() {
+    topology::RecordVersion fence = UINT64_MAX;
+    CO_RETURN_IF_ERROR(co_await for_each_tablet([&](const TabletRecord& tablet) {
+      fence = std::min(fence, tablet.version);
+      return raise_fence(tablet);
+    }));
+    co_return fence;
+  }
+
+  Task<Result<>> raise_fence(const TabletRecord& tablet) {
+    co_return co_await for_each_concurrently(
+        std::views::iota(0UZ, tablet.replicas.size()), tablet.replicas.size(),
+        [&](std::size_t slot) -> Task<Result<>> {
+          topology::FenceRequest request{.table = tablet.table, .range = tablet.range};
+          CO_ASSIGN_OR_RETURN(const auto response,
+                              co_await context_.call_replica(tablet, slot, request, get_step_deadline()));
+          if (response.redirect) {
+            co_return make_error(ErrorCode::closed, "tablet {} changed during its repair", tablet.range);
+          }
+          co_return {};
+        });
+  }
+
+  Task<Result<std::uint64_t>> repair_changes() {
+    ReadCommand progress{.first_token = range_.get_first_token(), .last_token = range_.get_last_token()};
+    std::uint64_t write_count = 0;
+    auto repair_page = [&](const TabletRecord& tablet) -> Task<Result<>> {
+      CO_ASSIGN_OR_RETURN(
+          RepairedPage page,
+          co_await repair_changed_page(coordinator_, table_->schema, tablet, progress.resume_after, stop_));
+      write_count += page.write_count;
+      progress.resume_after = page.stopped_at.value_or(ReadPosition{tablet.range.get_last_token()});
+      co_return {};
+    };
+    while (progress.resume_after != ReadPosition{range_.get_last_token()}) {
+      CO_RETURN_IF_ERROR(co_await run_step(progress.get_start_token(), repair_page));
+    }
+    co_return write_count;
+  }
+
+  coordinator::Coordinator& coordinator_;
+  const coordinator::RequestContext& context_;
+  topology::Catalog& catalog_;
+  topology::TablePointer table_;
+  TabletRange range_;
+  std::stop_token stop_;
+};
+
+}  // namespace
+
+bool can_repair(const coordinator::RequestContext& context, const TabletRecord& tablet) {
+  return tablet.has_only_voters() && std::ranges::all_of(tablet.replicas, [&](const auto& replica) {
+           return context.is_responsive(replica);
+         });
+}
+
+Task<Result<std::uint64_t>> repair_range(coordinator::Coordinator& coordinator, topology::Catalog& catalog,
+                                         TableId table, TabletRange range, std::stop_token stop) {
+  topology::TablePointer record = catalog.get_view().get_snapshot()->find_table(table);
+  if (!record || record->state != topology::TableState::serving) {
+    co_return make_error(ErrorCode::not_found, "table {} does not exist", table);
+  }
+  co_return co_await RangeRepair(coordinator, catalog, std::move(record), range, std::move(stop)).run();
+}
+
+}  // namespace tabletdb::repair

@@ -1,0 +1,124 @@
+#include "repair/repair_service.h"
+
+#include "repair/range_repair.h"
+#include "repair/region_repair.h"
+#include "repair/repair_handlers.h"
+
+namespace tabletdb::repair {
+
+namespace {
+
+constexpr Duration catch_up_poll_interval = 200ms;
+constexpr std::size_t catch_up_batch_size = 256;
+constexpr std::size_t catch_up_concurrency = 32;
+constexpr Duration schedule_poll_interval = 2s;
+constexpr std::chrono::seconds min_repair_interval = 20s;
+constexpr std::chrono::seconds max_repair_interval = 1h;
+
+}  // namespace
+
+RepairService::RepairService(coordinator::Coordinator& coordinator, topology::Catalog& catalog,
+                             replica::ReplicaService& replicas)
+    : coordinator_(coordinator),
+      context_(coordinator.get_context()),
+      catalog_(catalog),
+      start_time_(context_.runtime.executor.get_wall_seconds()),
+      tasks_(context_.runtime.executor, SchedulingClass::compaction) {
+  register_repair_handlers(context_.rpc, replicas);
+}
+
+void RepairService::start() {
+  tasks_.spawn(run_catch_up());
+  tasks_.spawn(run_schedule());
+}
+
+Task<> RepairService::run_catch_up() {
+  while (co_await sleep_for(catch_up_poll_interval, tasks_.get_stop_token())) {
+    while (co_await catch_up_batch()) {
+    }
+  }
+}
+
+Task<bool> RepairService::catch_up_batch() {
+  const auto topology = context_.view.get_snapshot();
+  coordinator::MissedWrites& missed_writes = coordinator_.get_missed_writes();
+  auto entries = missed_writes.take_entries(*topology, catch_up_batch_size,
+                                            std::bind_front(can_repair, std::cref(context_)));
+  bool has_failed = false;
+  std::ignore =
+      co_await for_each_concurrently(entries, catch_up_concurrency, [&](auto& entry) -> Task<Result<>> {
+        if (!has_failed) {
+          const topology::TablePointer table = topology->find_table(entry.table);
+          if (co_await repair_region(coordinator_, table->schema, entry.region, tasks_.get_stop_token())) {
+            context_.runtime.sync_points.mark("repair.caught_up");
+            co_return {};
+          }
+        }
+        has_failed = true;
+        const topology::TabletPointer tablet = topology->find_tablet(entry.table, entry.region.key.token);
+        missed_writes.add(*tablet, std::move(entry.region));
+        co_return {};
+      });
+  co_return entries.size() == catch_up_batch_size && !has_failed;
+}
+
+Task<> RepairService::run_schedule() {
+  while (co_await sleep_for(schedule_poll_interval, tasks_.get_stop_token())) {
+    for (const TabletKey& key : co_await list_due_tablets()) {
+      const bool had_overflowed = coordinator_.get_missed_writes().get_overflowed_tablets().erase(key) > 0;
+      const Result<> result = co_await repair_tablet(key);
+      if (!result && had_overflowed && result.error().code != ErrorCode::not_found) {
+        coordinator_.get_missed_writes().get_overflowed_tablets().insert(key);
+      }
+    }
+  }
+}
+
+Task<std::vector<RepairService::TabletKey>> RepairService::list_due_tablets() {
+  const auto topology = context_.view.get_snapshot();
+  const ShardAddress& local = context_.rpc.get_local_address();
+  std::set<TabletKey> due = coordinator_.get_missed_writes().get_overflowed_tablets();
+  for (const auto& [id, table] : topology->get_tables()) {
+    if (table->state != topology::TableState::serving) {
+      continue;
+    }
+    for (const auto& tablet : topology->list_tablets(id)) {
+      const topology::ReplicaLocation& first = tablet->replicas.front();
+      if (first.node == local.node && first.shard == local.shard && is_due(*tablet, table->schema.options)) {
+        due.emplace(id, tablet->range);
+      }
+      co_await maybe_yield();
+    }
+  }
+  co_return std::vector(std::from_range, due);
+}
+
+bool RepairService::is_due(const topology::TabletRecord& tablet, const TableOptions& options) const {
+  const std::chrono::seconds interval =
+      std::clamp(options.gc_grace / 3, min_repair_interval, max_repair_interval);
+  // Spreads the first repairs of a table over one interval. A time from a fast clock counts as long ago.
+  const std::chrono::seconds offset(tablet.replicas.front().incarnation.low % interval.count());
+  const WallSeconds last_time =
+      tablet.repair_time == WallSeconds() ? start_time_ + offset : tablet.repair_time;
+  const auto age = context_.runtime.executor.get_wall_seconds() - last_time;
+  return tablet.is_repair_required() || std::chrono::abs(age) >= interval;
+}
+
+Task<Result<>> RepairService::repair_tablet(TabletKey key) {
+  const auto& [table, range] = key;
+  const Result<std::uint64_t> write_count =
+      co_await repair_range(coordinator_, catalog_, table, range, tasks_.get_stop_token());
+  if (!write_count) {
+    context_.runtime.logger.debug("repair of tablet {} of table {} is postponed: {}", range, table,
+                                  write_count.error());
+    co_return std::unexpected(write_count.error());
+  }
+  context_.runtime.sync_points.mark("repair.scheduled");
+  if (*write_count > 0) {
+    context_.runtime.logger.info("repair of tablet {} of table {} sent {} partitions", range, table,
+                                 *write_count);
+  }
+  co_return {};
+}
+
+}  // namespace tabletdb::repair
