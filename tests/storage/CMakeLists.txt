@@ -1,0 +1,1 @@
+add_module_test(storage tabletdb_storage tabletdb_simulation)

@@ -1,0 +1,188 @@
+#include "storage/compaction/compaction_picker.h"
+#include "storage/timestamp_range.h"
+#include "tests/storage/test_node.h"
+
+namespace tabletdb::storage {
+namespace {
+
+const std::string major_point = "storage.compaction.major.before_publish";
+const CompactionOptions time_window_options{CompactionStrategy::time_window, 10s};
+
+std::size_t count_runs(TestNode& node, const ReplicaPointer& replica) {
+  return group_into_runs(node.list_live_files(replica)).size();
+}
+
+void write_in_window(TestNode& node, const ReplicaPointer& replica, std::int64_t window, std::uint32_t ttl_seconds = 0) {
+  for (int index = 0; index < 5; ++index) {
+    Partition partition = node.create_random_insert({}, 100, ttl_seconds);
+    Row& row = partition.rows[0];
+    row.cells[0].liveness.timestamp = row.marker.timestamp += window * 10'000'000;
+    node.write(replica, partition);
+  }
+}
+
+bool is_in_one_window(const FileInfo& file) {
+  return get_time_window(file.min_timestamp, time_window_options) ==
+         get_time_window(file.max_timestamp, time_window_options);
+}
+
+TEST(Compaction, SizeTieredBoundsRunsAndWriteAmplification) {
+  TestNode node({.capacity_bytes = 128 * mebibyte});
+  const ReplicaPointer replica = node.create_replica();
+  replica->set_compaction_paused(false);
+  for (int index = 0; index < 200; ++index) {
+    node.write_and_flush(replica, 1, 10, 1000);
+    ASSERT_LE(count_runs(node, replica), 24);
+  }
+  EXPECT_TRUE(node.has_consistent_space());
+  const StorageStatistics statistics = node.get_storage().get_statistics();
+  EXPECT_LE(statistics.compacted_bytes, 3 * statistics.flushed_bytes);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+TEST(Compaction, MajorCompactionOfMostOfTheDiskNeedsAtMostTwoPercent) {
+  constexpr std::uint64_t capacity_bytes = 32 * mebibyte;
+  TestNode node({.capacity_bytes = capacity_bytes});
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 100, 25, 10000);
+  const std::uint64_t initial_bytes = node.get_disk().get_used_bytes();
+  ASSERT_GT(initial_bytes, capacity_bytes * 3 / 4);
+
+  std::uint64_t peak_bytes = 0;
+  replica->set_compaction_paused(false);
+  replica->request_major_compaction();
+  ASSERT_TRUE(node.run_until([&] {
+    peak_bytes = std::max(peak_bytes, node.get_disk().get_used_bytes());
+    return !replica->is_major_compaction_pending();
+  }));
+  EXPECT_LE(peak_bytes - initial_bytes, capacity_bytes / 50);
+  EXPECT_EQ(count_runs(node, replica), 1);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+// R38
+TEST(Compaction, PauseCancelsAtOnceAndResumingRedoesTheWork) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 4, 100, 1000);
+  node.get_storage().set_compaction_rate(100 * kibibyte);
+  replica->set_compaction_paused(false);
+  replica->request_major_compaction();
+  ASSERT_TRUE(node.run_until([&] { return node.get_storage().get_statistics().compacted_bytes > 0; }));
+  replica->set_compaction_paused(true);
+  EXPECT_TRUE(node.run_until([&] { return !replica->get_activity().is_major_compacting; }, 20ms));
+  EXPECT_TRUE(node.has_consistent_space());
+  EXPECT_TRUE(replica->is_major_compaction_pending());
+  EXPECT_TRUE(node.matches_model(replica));
+
+  replica->set_compaction_paused(false);
+  EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }));
+  EXPECT_EQ(count_runs(node, replica), 1);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+TEST(Compaction, ObeysTheRateLimit) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 4, 100, 1000);
+  const double expected_seconds = static_cast<double>(replica->get_live_bytes()) / 50'000;
+  node.get_storage().set_compaction_rate(50'000);
+  const TimePoint start_time = node.get_time();
+  node.run_major_compaction(replica);
+  EXPECT_NEAR(std::chrono::duration<double>(node.get_time() - start_time).count(), expected_seconds,
+              expected_seconds / 5);
+}
+
+TEST(Compaction, NewFilesAreMergedWhileAMajorCompactionIsHeld) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 2);
+  node.get_sync_points().hold(major_point);
+  replica->set_compaction_paused(false);
+  replica->request_major_compaction();
+  node.wait_until_held(major_point);
+  node.write_and_flush(replica, 30);
+  EXPECT_LT(replica->get_file_count(), 16);
+  node.get_sync_points().release_all();
+  EXPECT_TRUE(node.has_consistent_space());
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+// R37
+TEST(Compaction, CorruptInputBacksOffAndLeavesNoOutput) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 2);
+  const std::string path = node.list_data_files().at(0);
+  node.get_disk().flip_bit(path, 100);
+  std::size_t read_count = 0;
+  node.get_disk().set_fault_hook([&](std::string_view operation, const std::string&) -> Result<> {
+    read_count += operation == "read" ? 1 : 0;
+    return {};
+  });
+  replica->set_compaction_paused(false);
+  replica->request_major_compaction();
+  node.run_for(60s);
+  node.clear_faults();
+  EXPECT_LT(read_count, 100);
+  EXPECT_EQ(node.list_data_files().size(), 2);
+
+  node.get_disk().flip_bit(path, 100);
+  EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }));
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+// R32
+TEST(TimeWindow, FlushIsCutIntoBoundedOutputsAndMajorCompactionSeparatesAllWindows) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  replica->set_compaction_options(time_window_options);
+  for (std::int64_t window = 0; window < 12; ++window) {
+    write_in_window(node, replica, window);
+  }
+  node.flush(replica);
+  EXPECT_EQ(replica->get_file_count(), 5);
+  EXPECT_EQ(std::ranges::count_if(node.list_live_files(replica), is_in_one_window), 4);
+  node.run_major_compaction(replica);
+  EXPECT_EQ(replica->get_file_count(), 12);
+  EXPECT_TRUE(std::ranges::all_of(node.list_live_files(replica), is_in_one_window));
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+TEST(TimeWindow, PastWindowsBecomeOneRunEachAndAMajorCompactionOfManyEnds) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  replica->set_compaction_options(time_window_options);
+  replica->set_compaction_paused(false);
+  for (std::int64_t index = 0; index < 40 * 3; ++index) {
+    write_in_window(node, replica, index / 3);
+    node.flush(replica);
+  }
+  EXPECT_TRUE(node.has_consistent_space());
+  EXPECT_EQ(replica->get_file_count(), 39 + 3);
+  node.run_major_compaction(replica);
+  EXPECT_EQ(replica->get_file_count(), 40);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+TEST(TimeWindow, ExpiredWindowsAreDroppedWithoutRewritingOnceTheHorizonPasses) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  replica->set_compaction_options(time_window_options);
+  replica->set_compaction_paused(false);
+  for (std::int64_t window = 0; window < 3; ++window) {
+    write_in_window(node, replica, window, 25);
+    node.flush(replica);
+    node.run_for(10s);
+  }
+  node.run_for(8s);
+  EXPECT_EQ(replica->get_file_count(), 3);
+  replica->set_purge_horizon(node.get_wall_seconds());
+  node.run_for(1s);
+  EXPECT_EQ(node.list_data_files().size(), 1);
+  EXPECT_EQ(node.get_storage().get_statistics().compacted_bytes, 0);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+}  // namespace
+}  // namespace tabletdb::storage

@@ -1,0 +1,166 @@
+#include <thread>
+
+#include "tests/storage/test_node.h"
+
+namespace tabletdb::storage {
+namespace {
+
+const BackupId backup{1, 1};
+
+double get_disk_percent(TestNode& node) {
+  return 100.0 * static_cast<double>(node.get_disk().get_used_bytes()) /
+         static_cast<double>(node.get_budget().get_capacity_bytes());
+}
+
+// Takes the budget to a level without writing that much.
+SpaceReservation occupy_until(DiskBudget& budget, std::uint64_t permille) {
+  SpaceReservation space(budget, SpaceClass::guaranteed);
+  get_value(space.grow((budget.get_capacity_bytes() / 1000 * permille) - budget.get_used_bytes()));
+  return space;
+}
+
+TEST(DiskBudget, ThreadsTogetherFillExactlyToTheLevel) {
+  DiskBudget budget(100'000);
+  std::vector<SpaceReservation> reservations;
+  std::generate_n(std::back_inserter(reservations), 4, [&] { return SpaceReservation(budget, SpaceClass::client_write); });
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(reservations.size());
+    for (SpaceReservation& space : reservations) {
+      threads.emplace_back([&] {
+        while (space.grow(1)) {
+        }
+      });
+    }
+  }
+  EXPECT_EQ(budget.get_used_bytes(), 96'000);
+  EXPECT_THAT(SpaceReservation(budget, SpaceClass::stream).grow(1), FailsWith(ErrorCode::disk_full));
+  EXPECT_THAT(SpaceReservation(budget, SpaceClass::internal).grow(1500), IsOk());
+  EXPECT_THAT(SpaceReservation(budget, SpaceClass::internal).grow(1501), FailsWith(ErrorCode::disk_full));
+  reservations.clear();
+  EXPECT_EQ(budget.get_used_bytes(), 0);
+}
+
+TEST(DiskBudget, LimitsFollowTheAvailableSpace) {
+  DiskBudget budget(100'000);
+  const DiskBudget::Charge charge = budget.add_charge({.allocated_bytes = 20'000});
+  budget.set_available_bytes(30'000);
+  EXPECT_EQ(budget.get_limit_bytes(SpaceClass::client_write), 48'000);
+  budget.set_available_bytes(UINT64_MAX);
+  EXPECT_EQ(budget.get_limit_bytes(SpaceClass::client_write), 96'000);
+}
+
+// R37
+TEST(DiskSpace, FullDiskRefusesClientWritesAndServesEverythingElse) {
+  TestNode node({.capacity_bytes = 16 * mebibyte});
+  const ReplicaPointer replica = node.create_replica();
+  const ReplicaPointer other_replica = node.create_replica();
+  node.write_and_flush(other_replica, 5, 100, 1000);
+  replica->set_compaction_paused(false);
+  const auto write = [&](SpaceClass space_class) {
+    const auto incarnation = node.find_successor(replica)->get_descriptor().incarnation;
+    return node.run(node.write_partition(incarnation, node.create_random_insert({}, 4000), space_class));
+  };
+  for (int round = 0; round < 10; ++round) {
+    while (write(SpaceClass::client_write)) {
+      ASSERT_LT(get_disk_percent(node), 98);
+    }
+    ASSERT_TRUE(node.has_consistent_space());
+  }
+  EXPECT_GT(get_disk_percent(node), 95.5);
+  EXPECT_THAT(write(SpaceClass::client_write), FailsWith(ErrorCode::disk_full));
+  EXPECT_THAT(node.run(node.get_storage().stage_file({.size_bytes = 1})), FailsWith(ErrorCode::disk_full));
+  while (write(SpaceClass::internal)) {
+  }
+  node.crash_and_restart();
+  EXPECT_TRUE(node.has_consistent_space());
+  EXPECT_LT(get_disk_percent(node), 98);
+  EXPECT_TRUE(node.matches_model(replica));
+  get_value(node.run(node.get_storage().remove_replica(node.find_successor(other_replica))));
+  EXPECT_THAT(write(SpaceClass::client_write), IsOk());
+}
+
+// R35
+TEST(DiskSpace, CompactionAvoidsPinnedInputsWhenSpaceIsShort) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 8);
+  node.add_backup_pins(backup, replica);
+  node.write_and_flush(replica, 8);
+  const SpaceReservation other_data = occupy_until(node.get_budget(), 930);
+  replica->set_compaction_paused(false);
+  replica->request_major_compaction();
+  node.run_for(5s);
+  EXPECT_EQ(replica->get_file_count(), 8 + 1);
+  EXPECT_EQ(node.get_ledger().get_space_usage().backup_bytes, 0);
+  EXPECT_TRUE(replica->is_major_compaction_pending());
+
+  for (const BackupPin& pin : node.get_ledger().list_backup_pins()) {
+    get_value(node.run(node.get_ledger().release_backup_pins(backup, {pin.file.id})));
+  }
+  EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s));
+  EXPECT_EQ(replica->get_file_count(), 1);
+}
+
+TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
+  TestNode node;
+  node.get_storage().set_compaction_rate(100 * kibibyte);
+  for (int index = 0; index < 4; ++index) {
+    node.write_and_flush(node.create_replica(), 3, 100, 1000);
+  }
+  for (const ReplicaPointer& replica : node.get_storage().list_replicas()) {
+    replica->set_compaction_paused(false);
+    replica->request_major_compaction();
+  }
+  ASSERT_TRUE(node.run_until([&] { return node.get_storage().get_statistics().running_compaction_count == 4; }));
+  const SpaceReservation other_data = occupy_until(node.get_budget(), 958);
+  node.run_for(1s);
+  EXPECT_GE(node.get_sync_points().get_hit_count("storage.compaction.yielded_space"), 1);
+  EXPECT_LT(node.get_budget().get_used_bytes(), node.get_budget().get_capacity_bytes() / 1000 * 953);
+}
+
+// One shard of the demo: 90% full, two thirds pinned, and throttled major and split compactions under load.
+TEST(DiskSpace, BackupMajorCompactionAndSplitsAtNinetyPercentRefuseNoWrite) {
+  TestNode node({.capacity_bytes = 64 * mebibyte});
+  std::vector<ReplicaPointer> replicas(100);
+  for (ReplicaPointer& replica : replicas) {
+    replica = node.create_replica();
+    replica->set_compaction_paused(false);
+  }
+  const auto write_to_every_replica = [&](std::size_t value_bytes) {
+    return node.run(for_each_concurrently(replicas, 16, [&](const ReplicaPointer& replica) {
+      return node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, value_bytes));
+    }));
+  };
+  while (get_disk_percent(node) < 90) {
+    ASSERT_THAT(write_to_every_replica(2000), IsOk());
+    node.run_for(20ms);
+  }
+  node.get_storage().set_compaction_rate(200 * kibibyte);
+  for (const auto& [index, replica] : std::views::enumerate(replicas)) {
+    if (index % 3 != 0) {
+      node.add_backup_pins(backup, replica);
+    }
+    replica->request_major_compaction();
+  }
+
+  std::size_t major_sample_count = 0;
+  std::size_t split_sample_count = 0;
+  for (std::size_t sample = 0; sample < 300; ++sample) {
+    if (sample % 10 == 0) {
+      get_value(node.run(replicas[sample / 10]->begin_split()));
+    }
+    ASSERT_THAT(write_to_every_replica(1), IsOk());
+    ASSERT_FALSE(node.run_until([&] { return get_disk_percent(node) > 96; }, 200ms));
+    const auto activities = std::views::transform(replicas, &TabletReplica::get_activity);
+    major_sample_count += std::ranges::any_of(activities, &ReplicaActivity::is_major_compacting) ? 1 : 0;
+    split_sample_count += std::ranges::any_of(activities, &ReplicaActivity::is_split_compacting) ? 1 : 0;
+  }
+  std::cout << "TEMP " << major_sample_count << " " << split_sample_count << " " << get_disk_percent(node) << " " << std::ranges::count_if(replicas, &TabletReplica::is_split_ready) << " log " << node.get_storage().get_statistics().log_bytes << " files " << node.list_data_files().size() << "\n";
+  EXPECT_GE(major_sample_count, 100);
+  EXPECT_GE(split_sample_count, 50);
+  EXPECT_LE(node.get_storage().get_statistics().log_bytes, 64 * mebibyte / 50);
+}
+
+}  // namespace
+}  // namespace tabletdb::storage

@@ -1,0 +1,104 @@
+#include "tests/storage/test_node.h"
+
+namespace tabletdb::storage {
+namespace {
+
+TEST(Manifest, SurvivesCheckpointsAndPowerLoss) {
+  TestNode node({.capacity_bytes = 4 * mebibyte});
+  const ReplicaPointer replica = node.create_replica();
+  replica->set_compaction_paused(false);
+  node.write_and_flush(replica, 400, 1);
+  EXPECT_GE(node.get_sync_points().get_hit_count("storage.manifest.checkpoint"), 3);
+  node.crash_and_restart();
+  EXPECT_TRUE(node.matches_model(replica));
+  EXPECT_TRUE(node.has_consistent_space());
+}
+
+TEST(Manifest, ConcurrentEditsShareSyncsAndTheSlotsGrow) {
+  TestNode node({.capacity_bytes = 4 * mebibyte});
+  const std::uint64_t initial_bytes = node.get_storage().get_statistics().log_bytes;
+  std::vector<Task<Result<ReplicaPointer>>> creations;
+  creations.reserve(1600);
+  while (creations.size() < 1600) {
+    creations.push_back(node.get_storage().create_replica({.incarnation = IncarnationId::generate(node.get_random())}));
+  }
+  const TimePoint start_time = node.get_time();
+  EXPECT_THAT(node.run(wait_for_all(std::move(creations))), testing::Each(IsOk()));
+  EXPECT_LT(node.get_time() - start_time, 50ms);
+  EXPECT_GT(node.get_storage().get_statistics().log_bytes, initial_bytes);
+  node.crash_and_restart();
+  EXPECT_EQ(node.get_storage().list_replicas().size(), 1600);
+  EXPECT_TRUE(node.has_consistent_space());
+}
+
+// R37
+TEST(Manifest, RestartAndRemovalWorkWithNoFreeBlock) {
+  TestNode node({.capacity_bytes = 4 * mebibyte});
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 3);
+  node.write_rows(replica, 10);
+  node.get_disk().set_capacity(node.get_disk().get_used_bytes());
+  node.crash_and_restart();
+  EXPECT_TRUE(node.matches_model(replica));
+  for (std::uint64_t fence = 1; fence < 1000; ++fence) {
+    ASSERT_THAT(node.run(node.find_successor(replica)->raise_fence(fence)), IsOk());
+  }
+  EXPECT_THAT(node.run(node.get_storage().remove_replica(node.find_successor(replica))), IsOk());
+  EXPECT_THAT(node.list_data_files(), testing::IsEmpty());
+}
+
+TEST(Manifest, OutputOfAFailedEditStaysUntilThatEditCannotSurface) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestNode node({.seed = seed});
+    const ReplicaPointer replica = node.create_replica();
+    node.write_rows(replica, 10);
+    node.fail_operations("sync", "manifest");
+    ASSERT_THAT(node.run(replica->flush({})), FailsWith(ErrorCode::io));
+    node.run_for(10ms);
+    EXPECT_EQ(node.list_data_files().size(), 1);
+    node.stop();
+    node.clear_faults();
+    ASSERT_THAT(node.start(), IsOk());
+    EXPECT_TRUE(node.matches_model(replica));
+    EXPECT_TRUE(node.has_consistent_space());
+  }
+}
+
+TEST(Manifest, DamageFailsRecoveryAndDeletesNothing) {
+  for (const std::uint64_t offset : {10, 60}) {
+    TestNode node;
+    node.write_and_flush(node.create_replica(), 2);
+    node.stop();
+    node.get_disk().flip_bit("/node/shard-0/manifest-1", offset);
+    EXPECT_THAT(node.start(), FailsWith(ErrorCode::corruption));
+    EXPECT_EQ(node.list_data_files().size(), 2);
+  }
+}
+
+TEST(Manifest, LossFailsRecoveryAndDeletesNothing) {
+  TestNode node;
+  node.write_and_flush(node.create_replica(), 2);
+  get_value(node.run(node.get_runtime().file_system.remove_file("/node/shard-0/manifest-1")));
+  node.stop();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(node.start(), FailsWith(ErrorCode::corruption));
+    node.stop();
+  }
+  EXPECT_EQ(node.list_data_files().size(), 2);
+}
+
+TEST(Manifest, RefusesInvalidAndOverlappingReplicas) {
+  TestNode node;
+  ReplicaDescriptor descriptor = node.create_replica({2, 1})->get_descriptor();
+  const auto create = [&](TabletRange range) {
+    descriptor.range = range;
+    return node.run(node.get_storage().create_replica(descriptor));
+  };
+  EXPECT_THAT(create({1, 0}), FailsWith(ErrorCode::already_exists));
+  EXPECT_THAT(create({3, 3}), FailsWith(ErrorCode::already_exists));
+  EXPECT_THAT(create({2, 4}), FailsWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(create({2, 0}), IsOk());
+}
+
+}  // namespace
+}  // namespace tabletdb::storage

@@ -1,0 +1,395 @@
+// Random operations, I/O errors and power losses on two shards, checked against the reference model.
+#include <deque>
+
+#include "model/reconcile.h"
+#include "simulation/random_choice.h"
+#include "tests/storage/test_node.h"
+
+namespace tabletdb::storage {
+namespace {
+
+constexpr std::size_t partition_count = 48;
+const BackupId backup{1, 1};
+
+struct Table {
+  IncarnationId incarnation;
+  std::size_t shard_index = 0;
+  CompactionOptions options;
+  std::map<std::uint64_t, Partition> uncertain_writes;  // Started but not applied; a restart may apply them.
+};
+
+class RandomHistory {
+ public:
+  explicit RandomHistory(std::uint64_t seed)
+      : node_({.seed = seed, .capacity_bytes = 16 * mebibyte, .shard_count = 2, .max_open_file_count = 8}) {
+    for (const CompactionStrategy strategy : {CompactionStrategy::size_tiered, CompactionStrategy::time_window}) {
+      tables_.push_back({node_.create_replica()->get_descriptor().incarnation, 0, {strategy, 30s}});
+    }
+    std::ranges::generate(tokens_, [&] { return static_cast<Token>(node_.get_random()()); });
+    resume();
+  }
+  ~RandomHistory() {
+    node_.clear_faults();
+    held_writes_.clear();
+    node_.get_sync_points().release_all();
+    wait_for_operations();
+  }
+
+  void run(std::size_t step_count, std::map<std::string, std::size_t>& hit_counts) {
+    for (std::size_t step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
+      run_step(tables_[choose(tables_.size())]);
+      node_.run_for(std::chrono::microseconds(choose(choose(10) == 0 ? 200'000 : 2000)));
+      if (step + 1 == step_count) {
+        node_.get_process().crash();
+      }
+      if (node_.get_process().has_crashed()) {
+        for (auto& [name, count] : hit_counts) {
+          count += node_.get_sync_points().get_hit_count(name);
+        }
+        recover();
+      }
+    }
+    node_.clear_faults();
+    EXPECT_TRUE(node_.has_consistent_space());
+  }
+
+ private:
+  std::uint64_t choose(std::uint64_t count) { return simulation::choose_below(node_.get_random(), count); }
+  ShardStorage& get_storage(const Table& table) { return node_.get_storage(table.shard_index); }
+  void start_operation(Task<Result<>> task) { operations_.push_back(node_.run_in_background(std::move(task))); }
+  void wait_for_operations() {
+    for (const auto& operation : std::exchange(operations_, {})) {
+      std::ignore = node_.wait_for(operation);
+    }
+  }
+
+  void run_step(Table& table) {
+    const std::vector<ReplicaPointer> replicas = node_.list_replicas(table.incarnation);
+    ASSERT_FALSE(replicas.empty());
+    const ReplicaPointer& replica = replicas[choose(replicas.size())];
+    const std::uint64_t choice = choose(100);
+    if (choice < 55) {
+      for (std::uint64_t count = 1 + choose(8); count > 0; --count) {
+        start_operation(write(table));
+      }
+    } else if (choice < 63) {
+      start_operation(flush(replica));
+    } else if (choice < 68) {
+      replica->request_major_compaction();
+    } else if (choice < 73) {
+      replica->set_compaction_paused(choose(3) == 0);
+    } else if (choice < 76) {
+      get_storage(table).set_compaction_rate(choose(2) * 300 * kibibyte);
+    } else if (choice < 82) {
+      advance_horizon(replicas);
+    } else if (choice < 86) {
+      start_operation(split(get_storage(table), replica));
+    } else if (choice < 88) {
+      start_operation(raise_fence(table, replica));
+    } else if (choice < 90) {
+      start_operation(toggle_backup_pins(get_storage(table).get_ledger(), replica));
+    } else if (choice < 93) {
+      resolve_held_write();
+    } else if (choice < 94) {
+      move_table(table);
+    } else {
+      verify(table);
+    }
+  }
+
+  // Timestamps are unique and out of order, but newer than every tombstone behind the horizon.
+  Timestamp choose_timestamp() {
+    max_timestamp_ += 100'000;
+    const Timestamp lag = choose(3) == 0 ? choose((max_timestamp_ - min_timestamp_) / 100'000) * 100'000 : 0;
+    return max_timestamp_ - lag + static_cast<Timestamp>(++write_count_);
+  }
+
+  Partition create_mutation() {
+    const Token token = tokens_[choose(partition_count)];
+    const Bytes key(1, static_cast<char>('a' + choose(12)));
+    const Tombstone deletion{choose_timestamp(), node_.get_wall_seconds()};
+    Partition partition = create_partition_deletion(token, {});
+    if (const std::uint64_t choice = choose(40); choice == 0) {
+      partition.deletion = deletion;
+    } else if (choice == 1) {
+      partition.range_tombstones = {{{key, "m"}, deletion}};
+    } else if (choice < 7) {
+      partition.rows = {{.clustering_key = key, .deletion = deletion}};
+    } else {
+      const std::uint32_t ttl_seconds = choose(4) == 0 ? 1 + choose(5) : 0;
+      const WallSeconds expiry_time = deletion.deletion_time + std::chrono::seconds(ttl_seconds);
+      partition = create_insert(token, key, node_.create_random_bytes(choose(choose(30) == 0 ? 12000 : 1500)),
+                                {deletion.timestamp, ttl_seconds, ttl_seconds > 0 ? expiry_time : WallSeconds()});
+      if (choice == 7) {
+        partition.static_cells = std::exchange(partition.rows, {}).front().cells;
+      }
+    }
+    return partition;
+  }
+
+  Task<Result<>> write(Table& table) {
+    const Partition partition = create_mutation();
+    const std::uint64_t number = write_count_;
+    table.uncertain_writes[number] = partition;
+    CO_ASSIGN_OR_RETURN(LoggedWrite logged, co_await node_.log_write(table.incarnation, partition));
+    if (choose(40) == 0 && held_writes_.size() < 2) {
+      held_writes_.push_back({&table, number, partition, std::move(logged)});
+      co_return {};
+    }
+    co_return apply({&table, number, partition, std::move(logged)});
+  }
+
+  struct HeldWrite {
+    Table* table;
+    std::uint64_t number;
+    Partition partition;
+    LoggedWrite logged;
+  };
+
+  Result<> apply(HeldWrite write) {
+    const IncarnationId incarnation = write.table->incarnation;
+    const ReplicaPointer replica = get_storage(*write.table).find_replica(incarnation, write.partition.key.token);
+    RETURN_IF_ERROR(replica->apply(std::move(write.logged)));
+    write.table->uncertain_writes.erase(write.number);
+    merge_into(node_.get_model(incarnation), write.partition);
+    return {};
+  }
+
+  void resolve_held_write() {
+    if (!held_writes_.empty()) {
+      if (choose(2) == 0) {
+        std::ignore = apply(std::move(held_writes_.front()));
+      }
+      held_writes_.pop_front();
+    }
+  }
+
+  void advance_horizon(const std::vector<ReplicaPointer>& replicas) {
+    // Writes that have a timestamp must have reached the storage.
+    node_.run_for(std::chrono::milliseconds(1 + choose(1500)));
+    min_timestamp_ = max_timestamp_;
+    for (const ReplicaPointer& replica : replicas) {
+      replica->set_purge_horizon(node_.get_wall_seconds());
+    }
+  }
+
+  static Task<Result<>> flush(ReplicaPointer replica) { co_return co_await replica->flush({}); }
+
+  static Task<Result<>> split(ShardStorage& storage, ReplicaPointer replica) {
+    if (replica->is_split_ready()) {
+      co_return co_await storage.finish_split(replica, 1);
+    }
+    co_return replica->get_descriptor().range.depth < 2 ? co_await replica->begin_split() : Result<>();
+  }
+
+  Task<Result<>> raise_fence(Table& table, ReplicaPointer replica) const {
+    const std::uint64_t last_number = write_count_;
+    CO_RETURN_IF_ERROR(co_await replica->raise_fence(last_number));
+    std::erase_if(table.uncertain_writes, [&](const auto& write) {
+      return write.first <= last_number && replica->get_descriptor().range.contains(write.second.key.token);
+    });
+    co_return {};
+  }
+
+  static Task<Result<>> toggle_backup_pins(FileLedger& ledger, ReplicaPointer replica) {
+    std::vector<FileId> pinned_files;
+    for (const BackupPin& pin : ledger.list_backup_pins()) {
+      pinned_files.push_back(pin.file.id);
+    }
+    if (!pinned_files.empty()) {
+      co_return co_await ledger.release_backup_pins(backup, pinned_files);
+    }
+    CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, replica->take_snapshot(FileHolder::backup));
+    co_return co_await ledger.add_backup_pins(backup, replica->get_descriptor().table, snapshot.files);
+  }
+
+  // Copies a snapshot as a move does, into the single replica of a new incarnation.
+  Task<Result<>> copy_replica(ReplicaPointer source, ReplicaPointer destination, std::size_t shard_index) {
+    CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, source->take_snapshot(FileHolder::stream));
+    std::vector<std::unique_ptr<StagedFile>> files;
+    for (const FilePin& file : snapshot.files) {
+      auto stage = choose(2) == 0 ? node_.stage_copy(file, shard_index)
+                                  : node_.get_storage(shard_index).stage_link(file.get_info(), file.get_path());
+      CO_ASSIGN_OR_RETURN(files.emplace_back(), co_await stage);
+    }
+    auto attach = choose(4) == 0 ? destination->import_files(std::move(files), {})
+                                 : destination->attach_files(std::move(files));
+    CO_RETURN_IF_ERROR(co_await attach);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const auto chunk, co_await snapshot.unflushed->read_chunk());
+      if (!chunk) {
+        co_return {};
+      }
+      CO_RETURN_IF_ERROR(co_await node_.write_partition(destination->get_descriptor().incarnation, chunk->partition));
+    }
+  }
+
+  void move_table(Table& table) {
+    wait_for_operations();
+    held_writes_.clear();
+    const std::size_t shard_index = choose(2);
+    const IncarnationId incarnation = IncarnationId::generate(node_.get_random());
+    const auto destination = node_.run(node_.get_storage(shard_index).create_replica({.incarnation = incarnation}));
+    const auto is_copied = [&](const ReplicaPointer& source) {
+      return node_.run(copy_replica(source, *destination, shard_index)).has_value();
+    };
+    if (destination && std::ranges::all_of(node_.list_replicas(table.incarnation), is_copied)) {
+      node_.get_model(incarnation) = node_.get_model(table.incarnation);
+      table = {incarnation, shard_index, table.options};
+      (*destination)->set_compaction_options(table.options);
+    }
+    remove_unused_replicas();
+  }
+
+  void remove_unused_replicas() {
+    for (const std::size_t shard_index : {0, 1}) {
+      for (const ReplicaPointer& replica : node_.get_storage(shard_index).list_replicas()) {
+        const ReplicaDescriptor& descriptor = replica->get_descriptor();
+        const std::pair key(descriptor.incarnation, descriptor.range);
+        EXPECT_FALSE(removed_replicas_.contains(key));
+        if (!std::ranges::contains(tables_, descriptor.incarnation, &Table::incarnation) &&
+            node_.run(node_.get_storage(shard_index).remove_replica(replica))) {
+          removed_replicas_.insert(key);
+        }
+      }
+    }
+  }
+
+  // Flushes, compactions and splits go on during the read.
+  void verify(Table& table) {
+    wait_for_operations();
+    start_operation(split(get_storage(table), node_.list_replicas(table.incarnation).front()));
+    if (Result<Dataset> stored = node_.run(node_.read_dataset(table.incarnation))) {
+      const WallSeconds now = node_.get_wall_seconds();
+      EXPECT_TRUE(get_visible_data(*stored, now) == get_visible_data(node_.get_model(table.incarnation), now));
+    } else {
+      EXPECT_THAT(stored, FailsWith(ErrorCode::io));
+    }
+  }
+
+  // Adds to the model a subset of the uncertain writes that explains the stored partition.
+  bool explain_partition(Table& table, const PartitionKey& key, Partition stored, WallSeconds now) {
+    std::vector<Partition> candidates;
+    std::ranges::copy_if(std::views::values(table.uncertain_writes), std::back_inserter(candidates),
+                         [&](const Partition& write) { return write.key == key; });
+    Partition& modelled = node_.get_model(table.incarnation).try_emplace(key, key).first->second;
+    remove_dead_data(stored, now);
+    for (std::uint64_t subset = 0; subset < (std::uint64_t{1} << candidates.size()); ++subset) {
+      Partition merged = modelled;
+      for (const auto& [index, write] : std::views::enumerate(candidates)) {
+        if (((subset >> index) & 1) != 0) {
+          merge_partition(merged, write);
+        }
+      }
+      Partition visible = merged;
+      remove_dead_data(visible, now);
+      if (visible == stored) {
+        modelled = merged;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void verify_after_restart(Table& table) {
+    Dataset stored = get_value(node_.run(node_.read_dataset(table.incarnation)));
+    const WallSeconds now = node_.get_wall_seconds();
+    for (const Token token : tokens_) {
+      const PartitionKey key = create_partition_deletion(token, {}).key;
+      EXPECT_TRUE(explain_partition(table, key, stored.try_emplace(key, key).first->second, now)) << token;
+    }
+    // A read does not show whether dead data has surfaced, so it is written again.
+    for (const auto& [number, write] : std::exchange(table.uncertain_writes, {})) {
+      if (get_visible_data({{write.key, write}}, now).empty()) {
+        get_value(node_.run(node_.write_partition(table.incarnation, write)));
+      }
+    }
+  }
+
+  void recover() {
+    do {
+      wait_for_operations();
+      held_writes_.clear();
+      node_.stop();
+      inject_faults(choose(2) == 0 ? choose(200) : UINT64_MAX, 0);
+    } while (!node_.start() && node_.get_process().has_crashed());
+    node_.clear_faults();
+    if (node_.get_process().has_crashed()) {
+      return recover();
+    }
+    for (Table& table : tables_) {
+      verify_after_restart(table);
+    }
+    remove_unused_replicas();
+    if (choose(3) == 0) {
+      EXPECT_TRUE(node_.has_consistent_space());
+    }
+    resume();
+  }
+
+  void resume() {
+    for (const Table& table : tables_) {
+      for (const ReplicaPointer& replica : node_.list_replicas(table.incarnation)) {
+        replica->set_compaction_options(table.options);
+        replica->set_compaction_paused(false);
+      }
+    }
+    if (choose(4) == 0) {
+      node_.get_sync_points().hold("storage.flush.before_publish", SyncPoints::HoldMode::cancellable, 1);
+      start_operation(release_sync_points_after(std::chrono::milliseconds(choose(5000))));
+    }
+    inject_faults(choose(3000), choose(3) == 0 ? 300 : 0);
+  }
+
+  Task<Result<>> release_sync_points_after(Duration delay) {
+    co_await sleep_for(delay);
+    node_.get_sync_points().release_all();
+    co_return {};
+  }
+
+  // Ends the process after `operation_count` disk operations. Fails one in `error_interval` before that.
+  void inject_faults(std::uint64_t operation_count, std::uint64_t error_interval) {
+    node_.get_disk().set_fault_hook([=, this](std::string_view operation, const std::string& path) mutable -> Result<> {
+      if (operation_count-- == 0) {
+        choose(3) == 0 ? node_.get_process().kill() : node_.get_process().crash();
+      } else if (error_interval > 0 && choose(error_interval) == 0) {
+        return make_error(ErrorCode::io, "injected failure of {} {}", operation, path);
+      }
+      return {};
+    });
+  }
+
+  TestNode node_;
+  std::deque<Table> tables_;
+  std::array<Token, partition_count> tokens_{};
+  std::deque<HeldWrite> held_writes_;
+  std::vector<Outcome<Result<>>> operations_;
+  std::set<std::pair<IncarnationId, TabletRange>> removed_replicas_;
+  Timestamp min_timestamp_ = 0;
+  Timestamp max_timestamp_ = 0;
+  std::uint64_t write_count_ = 0;
+};
+
+// TABLETDB_FIRST_SEED selects other seeds.
+TEST(RandomHistory, LosesNothingRevivesNothingAndLeaksNothing) {
+  const char* first_seed_text = std::getenv("TABLETDB_FIRST_SEED");
+  const std::uint64_t first_seed = first_seed_text != nullptr ? std::stoull(first_seed_text) : 1;
+  std::map<std::string, std::size_t> hit_counts = {
+      {"storage.compaction.major.before_publish", 0},
+      {"storage.compaction.regular.before_publish", 0},
+      {"storage.compaction.split.before_publish", 0},
+      {"storage.flush.second_attempt", 0},
+      {"storage.output_discarded", 0},
+      {"storage.remove.begin", 0},
+      {"storage.stage.reused_file", 0},
+      {"storage.write.blocked", 0},
+  };
+  for (std::uint64_t seed = first_seed; seed < first_seed + 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomHistory(seed).run(800, hit_counts);
+  }
+  EXPECT_THAT(hit_counts, testing::Each(testing::Pair(testing::_, testing::Gt(0))));
+}
+
+}  // namespace
+}  // namespace tabletdb::storage
