@@ -62,7 +62,7 @@ std::vector<FileInfo> GroupContents::list_files() const {
 
 std::vector<FilePin> GroupContents::pin_files(const std::vector<FileInfo>& selection,
                                               FileHolder holder) const {
-  const auto ids = std::ranges::to<std::set>(std::views::transform(selection, &FileInfo::id));
+  const auto ids = collect_ids(selection);
   std::vector<FilePin> pins;
   for (const FilePin& file : files) {
     if (ids.contains(get_file_id(file))) {

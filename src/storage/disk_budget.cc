@@ -21,9 +21,10 @@ constexpr std::array<SpaceLevel, 7> space_levels = {{
     {"compaction", 965},
     {"internal writes", 975},
     {"concurrent compactions", 945},
-    {"compaction of files that a backup holds", 925},
-    {"splitting files that a backup holds", 935},
+    {"compaction of files that a backup holds", 920},
+    {"splitting files that a backup holds", 930},
 }};
+constexpr std::uint64_t max_pinned_permille = 950;
 
 }  // namespace
 
@@ -73,7 +74,12 @@ std::uint64_t DiskBudget::get_limit_bytes(SpaceClass space_class) const {
   if (space_class == SpaceClass::guaranteed) {
     return std::numeric_limits<std::uint64_t>::max();
   }
-  return effective_capacity_bytes_ / 1000 * space_levels.at(std::to_underlying(space_class)).permille;
+  const std::uint64_t permille_bytes = effective_capacity_bytes_ / 1000;
+const std::uint64_t limit_bytes = permille_bytes * space_levels.at(std::to_underlying(space_class)).permille;
+if (space_class == SpaceClass::pinned_compaction || space_class == SpaceClass::pinned_split) {
+  return std::min(limit_bytes + temporary_bytes_, permille_bytes * max_pinned_permille);
+}
+return limit_bytes;
 }
 
 void DiskBudget::set_available_bytes(std::uint64_t available_bytes) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <ranges>
 
 #include "storage/file_ledger.h"
 #include "storage/table/sstable_reader.h"
@@ -18,6 +19,9 @@ namespace tabletdb::storage {
 [[nodiscard]] inline bool is_within(const FileInfo& file, TabletRange range) {
   return range.contains(file.first_token) && range.contains(file.last_token);
 }
+[[nodiscard]] inline std::set<FileId> collect_ids(const std::vector<FileInfo>& files) {
+  return std::ranges::to<std::set>(std::views::transform(files, &FileInfo::id));
+}
 // Sorting by this key puts the files of each run next to each other, in token order.
 [[nodiscard]] inline auto get_run_order(const FileInfo& file) {
   return std::tuple(file.run, file.first_token, file.id);
@@ -28,7 +32,7 @@ namespace tabletdb::storage {
 
 struct FileStreamOptions {
   CachePolicy cache_policy = CachePolicy::use;
-  // If set, awaited after each read with its size. An error fails the stream.
+  // If set, awaited after each read with its size, up to the size of the file in total. An error fails the stream.
   std::function<Task<Result<>>(std::uint64_t)> on_read;
 };
 

@@ -95,11 +95,7 @@ FragmentWriter::OutputRun& FragmentWriter::get_run(Timestamp timestamp) {
   if (!runs_.contains(window) && runs_.size() >= options_.max_window_count) {
     window.reset();
   }
-  const auto [entry, is_new] = runs_.try_emplace(window);
-  if (is_new) {
-    entry->second.id = FileId::generate(shard_.runtime.random);
-  }
-  return entry->second;
+  return runs_[window];
 }
 
 std::vector<std::pair<FragmentWriter::OutputRun*, PartitionChunk>> FragmentWriter::cut_by_window(
@@ -139,7 +135,8 @@ std::vector<std::pair<FragmentWriter::OutputRun*, PartitionChunk>> FragmentWrite
 Task<Result<>> FragmentWriter::add_chunk(OutputRun& run, const PartitionChunk& chunk) {
   if (!run.file) {
     FileOutput output(shard_.runtime.file_system, shard_.ledger.allocate_file(options_.holder));
-    SSTableWriter writer(output.get_id(), run.id);
+    run.id = run.id.value_or(output.get_id());
+SSTableWriter writer(output.get_id(), *run.id);
     run.file.emplace(std::move(output), std::move(writer));
   }
   run.file->writer.add_chunk(chunk);

@@ -46,8 +46,8 @@ class FragmentWriter {
     SSTableWriter writer;
   };
   struct OutputRun {
-    FileId id;
-    std::optional<OpenFile> file;
+    std::optional<FileId> id;  // That of its first file, which makes the manifest compress better.
+std::optional<OpenFile> file;
   };
 
   Task<Result<>> write_fragment(Token last_token, const PurgeLimits& limits);

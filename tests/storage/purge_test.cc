@@ -167,7 +167,7 @@ TEST_F(Purge, CancelledIncrementalCompactionRevivesNothing) {
   row = node.create_random_insert({8, 0}, 100);
   const Partition last_row = node.create_random_insert({8, 255}, 100);
   node.write(replica, node.create_deletion(row));
-  node.write_and_flush(replica, 4, 100, 1000);
+  node.write_and_flush(replica, 4, 200, 1000);
   node.run_major_compaction(replica);
   replica->set_compaction_paused(true);
   node.write(replica, row);

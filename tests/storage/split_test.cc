@@ -43,7 +43,7 @@ TEST(Split, ChildrenOwnTheirHalvesAndInheritTheState) {
 TEST(Split, FilesInOneHalfAreReassignedWithoutRewriting) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
-  node.write_and_flush(replica, 4, 80, 1000);
+  node.write_and_flush(replica, 4, 200, 1000);
   node.run_major_compaction(replica);
   const std::vector<std::string> paths = node.list_data_files();
   ASSERT_GE(paths.size(), 4);

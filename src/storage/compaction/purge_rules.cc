@@ -28,9 +28,7 @@ std::vector<Run> select_runs_hidden_by(const FileInfo& file, const std::vector<R
   }));
 }
 
-std::set<FileId> collect_ids(const std::vector<FileInfo>& files) {
-  return std::ranges::to<std::set>(std::views::transform(files, &FileInfo::id));
-}
+
 
 }  // namespace
 
