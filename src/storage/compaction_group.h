@@ -37,7 +37,8 @@ struct ByCompactionKind {
 // A running compaction's exclusive right to replace some files.
 struct CompactionClaim {
   std::set<FileId> files;  // Its inputs and published outputs.
-  std::set<FileId> initial_files;  // The live set at its start, which the later passes of a major compaction take.
+  std::set<FileId>
+      initial_files;  // The live set at its start, which the later passes of a major compaction take.
   std::stop_source stop;
   bool is_publishing = false;
 

@@ -75,11 +75,12 @@ std::uint64_t DiskBudget::get_limit_bytes(SpaceClass space_class) const {
     return std::numeric_limits<std::uint64_t>::max();
   }
   const std::uint64_t permille_bytes = effective_capacity_bytes_ / 1000;
-const std::uint64_t limit_bytes = permille_bytes * space_levels.at(std::to_underlying(space_class)).permille;
-if (space_class == SpaceClass::pinned_compaction || space_class == SpaceClass::pinned_split) {
-  return std::min(limit_bytes + temporary_bytes_, permille_bytes * max_pinned_permille);
-}
-return limit_bytes;
+  const std::uint64_t limit_bytes =
+      permille_bytes * space_levels.at(std::to_underlying(space_class)).permille;
+  if (space_class == SpaceClass::pinned_compaction || space_class == SpaceClass::pinned_split) {
+    return std::min(limit_bytes + temporary_bytes_, permille_bytes * max_pinned_permille);
+  }
+  return limit_bytes;
 }
 
 void DiskBudget::set_available_bytes(std::uint64_t available_bytes) {

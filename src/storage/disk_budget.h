@@ -90,8 +90,8 @@ class DiskBudget {
   // when it is less than the unused capacity.
   void set_available_bytes(std::uint64_t available_bytes);
 
-  // Declares that running compactions will return `bytes` of their space; undone by a negative value. The levels
-  // of the pinned classes limit lasting growth, so they rise by that amount, up to 95%.
+  // Declares that running compactions will return `bytes` of their space; undone by a negative value. The
+  // levels of the pinned classes limit lasting growth, so they rise by that amount, up to 95%.
   void add_temporary_bytes(std::int64_t bytes) { temporary_bytes_ += bytes; }
 
   // Never fails. Charges with equal keys are hard links, and count once.
@@ -106,7 +106,7 @@ class DiskBudget {
   std::atomic<std::uint64_t> effective_capacity_bytes_;
   std::atomic<std::uint64_t> used_bytes_ = 0;
   std::atomic<std::uint64_t> temporary_bytes_ = 0;
-std::mutex mutex_;  // Guards the members below.
+  std::mutex mutex_;  // Guards the members below.
   std::uint64_t charged_bytes_ = 0;
   std::map<ChargeKey, std::size_t> link_counts_;
 };

@@ -265,10 +265,10 @@ Task<Result<Bytes>> FileLedger::read_file(LedgerEntry& entry, std::uint64_t offs
     open_entries_.splice(open_entries_.end(), open_entries_, entry.descriptor_position);
   } else {
     auto file = co_await runtime_.file_system.open_file(get_path(entry.info.id), OpenMode::read);
-if (!file && file.error().code == ErrorCode::not_found) {
-  file.error().code = ErrorCode::corruption;
-}
-CO_ASSIGN_OR_RETURN(descriptor, std::move(file));
+    if (!file && file.error().code == ErrorCode::not_found) {
+      file.error().code = ErrorCode::corruption;
+    }
+    CO_ASSIGN_OR_RETURN(descriptor, std::move(file));
     take_descriptor(entry);
     entry.descriptor = descriptor;
     entry.descriptor_position = open_entries_.insert(open_entries_.end(), &entry);

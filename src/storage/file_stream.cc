@@ -19,15 +19,16 @@ class PinnedSource final : public ByteSource {
   Task<Result<Bytes>> read_and_report(std::uint64_t offset, std::size_t size) {
     CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file_.read(offset, size));
     // The reader reads the end of a file twice.
-const std::uint64_t new_bytes = std::min<std::uint64_t>(bytes.size(), file_.get_info().size_bytes - reported_bytes_);
-reported_bytes_ += new_bytes;
-CO_RETURN_IF_ERROR(co_await on_read_(new_bytes));
+    const std::uint64_t new_bytes =
+        std::min<std::uint64_t>(bytes.size(), file_.get_info().size_bytes - reported_bytes_);
+    reported_bytes_ += new_bytes;
+    CO_RETURN_IF_ERROR(co_await on_read_(new_bytes));
     co_return bytes;
   }
 
   FilePin file_;
   std::function<Task<Result<>>(std::uint64_t)> on_read_;
-std::uint64_t reported_bytes_ = 0;
+  std::uint64_t reported_bytes_ = 0;
 };
 
 std::unique_ptr<PartitionStream> create_file_stream(SSTableReader& reader, FilePin file,

@@ -32,7 +32,8 @@ namespace tabletdb::storage {
 
 struct FileStreamOptions {
   CachePolicy cache_policy = CachePolicy::use;
-  // If set, awaited after each read with its size, up to the size of the file in total. An error fails the stream.
+  // If set, awaited after each read with its size, up to the size of the file in total. An error fails the
+  // stream.
   std::function<Task<Result<>>(std::uint64_t)> on_read;
 };
 

@@ -136,7 +136,7 @@ Task<Result<>> FragmentWriter::add_chunk(OutputRun& run, const PartitionChunk& c
   if (!run.file) {
     FileOutput output(shard_.runtime.file_system, shard_.ledger.allocate_file(options_.holder));
     run.id = run.id.value_or(output.get_id());
-SSTableWriter writer(output.get_id(), *run.id);
+    SSTableWriter writer(output.get_id(), *run.id);
     run.file.emplace(std::move(output), std::move(writer));
   }
   run.file->writer.add_chunk(chunk);

@@ -47,7 +47,7 @@ class FragmentWriter {
   };
   struct OutputRun {
     std::optional<FileId> id;  // That of its first file, which makes the manifest compress better.
-std::optional<OpenFile> file;
+    std::optional<OpenFile> file;
   };
 
   Task<Result<>> write_fragment(Token last_token, const PurgeLimits& limits);

@@ -21,12 +21,12 @@ StorageSizes derive_storage_sizes(std::uint64_t disk_share_bytes, std::uint64_t 
   const std::uint64_t log_bytes =
       std::min({(disk_share_bytes / 50) - (2 * slot_bytes), memory_bytes / 2, gibibyte});
   // Each file wastes half a block, so a small disk has larger fragments in proportion.
-const std::uint64_t min_fragment_bytes = std::min(256 * kibibyte, disk_share_bytes / 200);
-return {
-.log_segment_bytes = round_down_to_blocks(log_bytes / CommitLog::segment_count),
+  const std::uint64_t min_fragment_bytes = std::min(256 * kibibyte, disk_share_bytes / 200);
+  return {
+      .log_segment_bytes = round_down_to_blocks(log_bytes / CommitLog::segment_count),
       .manifest_slot_bytes = round_down_to_blocks(slot_bytes),
       .fragment_bytes = std::clamp(disk_share_bytes / 512, min_fragment_bytes, 256 * mebibyte),
-      .max_working_bytes = disk_share_bytes / 60,
+      .max_working_bytes = disk_share_bytes / 70,
       .memtable_limit_bytes = memory_bytes / 2,
       .cache_bytes = memory_bytes / 4,
   };

@@ -124,7 +124,9 @@ TEST(CloseOrder, HeldMajorCompactionAndFlushBlockNoOtherOperation) {
   ASSERT_TRUE(node.run_until([&] { return replica->is_split_ready(); }));
   EXPECT_THAT(node.run(node.get_storage().finish_split(replica, 2)), IsOk());
   EXPECT_LT(node.get_time() - start_time, 250ms);
-  EXPECT_EQ(node.get_sync_points().get_held_count(major_point) + node.get_sync_points().get_held_count(flush_point), 2);
+  EXPECT_EQ(
+      node.get_sync_points().get_held_count(major_point) + node.get_sync_points().get_held_count(flush_point),
+      2);
 
   node.get_sync_points().release_all();
   EXPECT_TRUE(node.has_consistent_space());

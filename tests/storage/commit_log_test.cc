@@ -9,7 +9,8 @@ using testing::HasSubstr;
 // Returns the path of the log segment that contains `bytes`, and their offset.
 std::pair<std::string, std::size_t> find_in_log(TestNode& node, BytesView bytes) {
   for (const std::string& path : node.get_disk().list_files("/node/shard-0/log")) {
-    if (const std::size_t offset = node.get_disk().get_file_contents(path)->find(bytes); offset != Bytes::npos) {
+    if (const std::size_t offset = node.get_disk().get_file_contents(path)->find(bytes);
+        offset != Bytes::npos) {
       return {path, offset};
     }
   }
@@ -88,7 +89,8 @@ TEST(CommitLog, ReplayDoesNotUndoARemoval) {
   node.write_rows(replica, 10);
   get_value(node.run(node.get_storage().remove_replica(replica)));
   const ReplicaPointer returned = node.create_replica();
-  const ReplicaPointer recreated = get_value(node.run(node.get_storage().create_replica(replica->get_descriptor())));
+  const ReplicaPointer recreated =
+      get_value(node.run(node.get_storage().create_replica(replica->get_descriptor())));
   node.crash_and_restart();
   EXPECT_EQ(node.read_stored_data(returned).size(), 0);
   EXPECT_EQ(node.read_stored_data(recreated).size(), 0);
@@ -109,11 +111,13 @@ TEST(CommitLog, RefusesInvalidWrites) {
   TestNode node;
   const IncarnationId incarnation = node.create_replica({1, 0})->get_descriptor().incarnation;
   const std::uint64_t max_bytes = node.get_storage().get_max_write_bytes();
-  const Result<> too_large = node.run(node.write_partition(incarnation, node.create_random_insert({1, 0}, max_bytes)));
+  const Result<> too_large =
+      node.run(node.write_partition(incarnation, node.create_random_insert({1, 0}, max_bytes)));
   ASSERT_THAT(too_large, FailsWith(ErrorCode::invalid_argument));
   EXPECT_THAT(too_large.error().message, HasSubstr(std::to_string(max_bytes)));
-  EXPECT_THAT(node.run(node.get_storage().log_write(incarnation, "garbage", SpaceClass::internal, no_deadline)),
-              FailsWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(
+      node.run(node.get_storage().log_write(incarnation, "garbage", SpaceClass::internal, no_deadline)),
+      FailsWith(ErrorCode::invalid_argument));
   EXPECT_THAT(node.run(node.write_partition(incarnation, node.create_random_insert({1, 1}, 10))),
               FailsWith(ErrorCode::closed));
 }
@@ -172,8 +176,10 @@ TEST(Fence, IsDurableAndKeepsUnappliedWritesFromSurfacing) {
   const IncarnationId incarnation = replica->get_descriptor().incarnation;
   node.write_rows(replica, 3);
   get_value(node.run(node.log_write(incarnation, node.create_random_insert({}, 10))));
-  LoggedWrite held_write = get_value(node.run(node.log_write(incarnation, node.create_random_insert({}, 10))));
-  const auto write_in_flight = node.run_in_background(node.write_partition(incarnation, node.create_random_insert({}, 10)));
+  LoggedWrite held_write =
+      get_value(node.run(node.log_write(incarnation, node.create_random_insert({}, 10))));
+  const auto write_in_flight =
+      node.run_in_background(node.write_partition(incarnation, node.create_random_insert({}, 10)));
 
   ASSERT_THAT(node.run(replica->raise_fence(7)), IsOk());
   EXPECT_THAT(node.wait_for(write_in_flight), IsOk());
@@ -191,8 +197,8 @@ TEST(Fence, RevokesAWriteThatWaitsForLogSpace) {
   node.get_sync_points().hold("storage.flush.before_publish");
   const std::size_t value_bytes = node.get_storage().get_max_write_bytes() - 100;
   node.write_rows(busy_replica, 1, value_bytes);
-  const auto waiting_write = node.run_in_background(
-      node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, value_bytes)));
+  const auto waiting_write = node.run_in_background(node.write_partition(
+      replica->get_descriptor().incarnation, node.create_random_insert({}, value_bytes)));
   node.wait_until_held("storage.flush.before_publish");
 
   ASSERT_THAT(node.run(replica->raise_fence(1)), IsOk());

@@ -12,7 +12,8 @@ std::size_t count_runs(TestNode& node, const ReplicaPointer& replica) {
   return group_into_runs(node.list_live_files(replica)).size();
 }
 
-void write_in_window(TestNode& node, const ReplicaPointer& replica, std::int64_t window, std::uint32_t ttl_seconds = 0) {
+void write_in_window(TestNode& node, const ReplicaPointer& replica, std::int64_t window,
+                     std::uint32_t ttl_seconds = 0) {
   for (int index = 0; index < 5; ++index) {
     Partition partition = node.create_random_insert({}, 100, ttl_seconds);
     Row& row = partition.rows[0];

@@ -22,7 +22,8 @@ SpaceReservation occupy_until(DiskBudget& budget, std::uint64_t permille) {
 TEST(DiskBudget, ThreadsTogetherFillExactlyToTheLevel) {
   DiskBudget budget(100'000);
   std::vector<SpaceReservation> reservations;
-  std::generate_n(std::back_inserter(reservations), 4, [&] { return SpaceReservation(budget, SpaceClass::client_write); });
+  std::generate_n(std::back_inserter(reservations), 4,
+                  [&] { return SpaceReservation(budget, SpaceClass::client_write); });
   {
     std::vector<std::jthread> threads;
     threads.reserve(reservations.size());
@@ -112,7 +113,8 @@ TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
     replica->set_compaction_paused(false);
     replica->request_major_compaction();
   }
-  ASSERT_TRUE(node.run_until([&] { return node.get_storage().get_statistics().running_compaction_count == 4; }));
+  ASSERT_TRUE(
+      node.run_until([&] { return node.get_storage().get_statistics().running_compaction_count == 4; }));
   const SpaceReservation other_data = occupy_until(node.get_budget(), 958);
   node.run_for(1s);
   EXPECT_GE(node.get_sync_points().get_hit_count("storage.compaction.yielded_space"), 1);
@@ -129,7 +131,8 @@ TEST(DiskSpace, BackupMajorCompactionAndSplitsAtNinetyPercentRefuseNoWrite) {
   }
   const auto write_to_every_replica = [&](std::size_t value_bytes) {
     return node.run(for_each_concurrently(replicas, 16, [&](const ReplicaPointer& replica) {
-      return node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, value_bytes));
+      return node.write_partition(replica->get_descriptor().incarnation,
+                                  node.create_random_insert({}, value_bytes));
     }));
   };
   while (get_disk_percent(node) < 90) {
@@ -156,7 +159,6 @@ TEST(DiskSpace, BackupMajorCompactionAndSplitsAtNinetyPercentRefuseNoWrite) {
     major_sample_count += std::ranges::any_of(activities, &ReplicaActivity::is_major_compacting) ? 1 : 0;
     split_sample_count += std::ranges::any_of(activities, &ReplicaActivity::is_split_compacting) ? 1 : 0;
   }
-  std::cout << "TEMP " << major_sample_count << " " << split_sample_count << " " << get_disk_percent(node) << " " << std::ranges::count_if(replicas, &TabletReplica::is_split_ready) << " log " << node.get_storage().get_statistics().log_bytes << " files " << node.list_data_files().size() << "\n";
   EXPECT_GE(major_sample_count, 100);
   EXPECT_GE(split_sample_count, 50);
   EXPECT_LE(node.get_storage().get_statistics().log_bytes, 64 * mebibyte / 50);

@@ -28,7 +28,8 @@ class FileTransfer : public testing::Test {
 
   ReplicaPointer create_destination(std::size_t shard_index, TabletRange range = {}) {
     ReplicaPointer destination = node.create_replica(range, shard_index);
-    node.get_model(destination->get_descriptor().incarnation) = node.get_model(source->get_descriptor().incarnation);
+    node.get_model(destination->get_descriptor().incarnation) =
+        node.get_model(source->get_descriptor().incarnation);
     return destination;
   }
   std::unique_ptr<StagedFile> stage_copy(std::size_t shard_index) {
@@ -163,8 +164,11 @@ TEST(BackupPins, OutliveCompactionRemovalAndRestartAndAreReleasedOneByOne) {
     EXPECT_TRUE(replica->get_activity().is_pinned_by_backup);
   }
   node.run_major_compaction(replicas[0]);
-  const auto notification = node.run_in_background(node.get_ledger().get_backup_pin_condition().wait_until(
-      [&] { return std::ranges::contains(node.get_ledger().list_backup_pins(), FileState::cleaned_up, &BackupPin::state); }));
+  const auto notification =
+      node.run_in_background(node.get_ledger().get_backup_pin_condition().wait_until([&] {
+        return std::ranges::contains(node.get_ledger().list_backup_pins(), FileState::cleaned_up,
+                                     &BackupPin::state);
+      }));
   get_value(node.run(node.get_storage().remove_replica(replicas[1])));
   EXPECT_EQ(node.wait_for(notification), WaitStatus::ready);
 

@@ -14,17 +14,19 @@ std::vector<ReplicaPointer> create_replicas(TestNode& node, std::size_t replica_
 // Writes `log_count` times the size of the log, spread evenly.
 void cycle_log(TestNode& node, const std::vector<ReplicaPointer>& replicas, std::size_t log_count) {
   const std::size_t row_count = log_count * node.get_storage().get_statistics().log_bytes / 200;
-  get_value(node.run(for_each_concurrently(std::views::iota(std::size_t{0}, row_count), 32, [&](std::size_t index) {
-    return node.write_partition(replicas[index % replicas.size()]->get_descriptor().incarnation,
-                                node.create_random_insert({}, 150));
-  })));
+  get_value(
+      node.run(for_each_concurrently(std::views::iota(std::size_t{0}, row_count), 32, [&](std::size_t index) {
+        return node.write_partition(replicas[index % replicas.size()]->get_descriptor().incarnation,
+                                    node.create_random_insert({}, 150));
+      })));
 }
 
 // R28
 TEST(Flush, LogPressureFlushesEachReplicaAboutOncePerLogCycle) {
   TestNode node({.capacity_bytes = 128 * mebibyte});
   cycle_log(node, create_replicas(node, 100), 5);
-  EXPECT_THAT(node.get_storage().get_statistics().flush_count, testing::AllOf(testing::Ge(400), testing::Le(900)));
+  EXPECT_THAT(node.get_storage().get_statistics().flush_count,
+              testing::AllOf(testing::Ge(400), testing::Le(900)));
 }
 
 TEST(Flush, IdleReplicaIsFlushedOnceWhenItsRecordAges) {
@@ -67,7 +69,8 @@ TEST(Flush, WriteIsRefusedAtItsDeadlineWhenNoFlushCompletes) {
   node.get_sync_points().hold(flush_point);
   Result<> result;
   while (result) {
-    result = node.run(node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, 10000)));
+    result = node.run(
+        node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, 10000)));
   }
   EXPECT_THAT(result, FailsWith(ErrorCode::overloaded));
   node.crash_and_restart();

@@ -20,7 +20,8 @@ TEST(Manifest, ConcurrentEditsShareSyncsAndTheSlotsGrow) {
   std::vector<Task<Result<ReplicaPointer>>> creations;
   creations.reserve(1600);
   while (creations.size() < 1600) {
-    creations.push_back(node.get_storage().create_replica({.incarnation = IncarnationId::generate(node.get_random())}));
+    creations.push_back(
+        node.get_storage().create_replica({.incarnation = IncarnationId::generate(node.get_random())}));
   }
   const TimePoint start_time = node.get_time();
   EXPECT_THAT(node.run(wait_for_all(std::move(creations))), testing::Each(IsOk()));

@@ -178,8 +178,9 @@ TEST_F(Purge, CancelledIncrementalCompactionRevivesNothing) {
   const std::uint64_t compacted_bytes = node.get_storage().get_statistics().compacted_bytes;
   replica->request_major_compaction();
   replica->set_compaction_paused(false);
-  ASSERT_TRUE(node.run_until(
-      [&] { return node.get_storage().get_statistics().compacted_bytes > compacted_bytes + (150 * kibibyte); }));
+  ASSERT_TRUE(node.run_until([&] {
+    return node.get_storage().get_statistics().compacted_bytes > compacted_bytes + (150 * kibibyte);
+  }));
   replica->set_compaction_paused(true);
   EXPECT_TRUE(replica->is_major_compaction_pending());
   expect_row_stays_deleted();

@@ -22,7 +22,8 @@ class RandomHistory {
  public:
   explicit RandomHistory(std::uint64_t seed)
       : node_({.seed = seed, .capacity_bytes = 16 * mebibyte, .shard_count = 2, .max_open_file_count = 8}) {
-    for (const CompactionStrategy strategy : {CompactionStrategy::size_tiered, CompactionStrategy::time_window}) {
+    for (const CompactionStrategy strategy :
+         {CompactionStrategy::size_tiered, CompactionStrategy::time_window}) {
       tables_.push_back({node_.create_replica()->get_descriptor().incarnation, 0, {strategy, 30s}});
     }
     std::ranges::generate(tokens_, [&] { return static_cast<Token>(node_.get_random()()); });
@@ -56,7 +57,9 @@ class RandomHistory {
  private:
   std::uint64_t choose(std::uint64_t count) { return simulation::choose_below(node_.get_random(), count); }
   ShardStorage& get_storage(const Table& table) { return node_.get_storage(table.shard_index); }
-  void start_operation(Task<Result<>> task) { operations_.push_back(node_.run_in_background(std::move(task))); }
+  void start_operation(Task<Result<>> task) {
+    operations_.push_back(node_.run_in_background(std::move(task)));
+  }
   void wait_for_operations() {
     for (const auto& operation : std::exchange(operations_, {})) {
       std::ignore = node_.wait_for(operation);
@@ -118,8 +121,9 @@ class RandomHistory {
     } else {
       const std::uint32_t ttl_seconds = choose(4) == 0 ? 1 + choose(5) : 0;
       const WallSeconds expiry_time = deletion.deletion_time + std::chrono::seconds(ttl_seconds);
-      partition = create_insert(token, key, node_.create_random_bytes(choose(choose(30) == 0 ? 12000 : 1500)),
-                                {deletion.timestamp, ttl_seconds, ttl_seconds > 0 ? expiry_time : WallSeconds()});
+      partition =
+          create_insert(token, key, node_.create_random_bytes(choose(choose(30) == 0 ? 12000 : 1500)),
+                        {deletion.timestamp, ttl_seconds, ttl_seconds > 0 ? expiry_time : WallSeconds()});
       if (choice == 7) {
         partition.static_cells = std::exchange(partition.rows, {}).front().cells;
       }
@@ -148,7 +152,8 @@ class RandomHistory {
 
   Result<> apply(HeldWrite write) {
     const IncarnationId incarnation = write.table->incarnation;
-    const ReplicaPointer replica = get_storage(*write.table).find_replica(incarnation, write.partition.key.token);
+    const ReplicaPointer replica =
+        get_storage(*write.table).find_replica(incarnation, write.partition.key.token);
     RETURN_IF_ERROR(replica->apply(std::move(write.logged)));
     write.table->uncertain_writes.erase(write.number);
     merge_into(node_.get_model(incarnation), write.partition);
@@ -208,8 +213,9 @@ class RandomHistory {
     CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, source->take_snapshot(FileHolder::stream));
     std::vector<std::unique_ptr<StagedFile>> files;
     for (const FilePin& file : snapshot.files) {
-      auto stage = choose(2) == 0 ? node_.stage_copy(file, shard_index)
-                                  : node_.get_storage(shard_index).stage_link(file.get_info(), file.get_path());
+      auto stage = choose(2) == 0
+                       ? node_.stage_copy(file, shard_index)
+                       : node_.get_storage(shard_index).stage_link(file.get_info(), file.get_path());
       CO_ASSIGN_OR_RETURN(files.emplace_back(), co_await stage);
     }
     auto attach = choose(4) == 0 ? destination->import_files(std::move(files), {})
@@ -220,7 +226,8 @@ class RandomHistory {
       if (!chunk) {
         co_return {};
       }
-      CO_RETURN_IF_ERROR(co_await node_.write_partition(destination->get_descriptor().incarnation, chunk->partition));
+      CO_RETURN_IF_ERROR(
+          co_await node_.write_partition(destination->get_descriptor().incarnation, chunk->partition));
     }
   }
 
@@ -229,7 +236,8 @@ class RandomHistory {
     held_writes_.clear();
     const std::size_t shard_index = choose(2);
     const IncarnationId incarnation = IncarnationId::generate(node_.get_random());
-    const auto destination = node_.run(node_.get_storage(shard_index).create_replica({.incarnation = incarnation}));
+    const auto destination =
+        node_.run(node_.get_storage(shard_index).create_replica({.incarnation = incarnation}));
     const auto is_copied = [&](const ReplicaPointer& source) {
       return node_.run(copy_replica(source, *destination, shard_index)).has_value();
     };
@@ -261,7 +269,8 @@ class RandomHistory {
     start_operation(split(get_storage(table), node_.list_replicas(table.incarnation).front()));
     if (Result<Dataset> stored = node_.run(node_.read_dataset(table.incarnation))) {
       const WallSeconds now = node_.get_wall_seconds();
-      EXPECT_TRUE(get_visible_data(*stored, now) == get_visible_data(node_.get_model(table.incarnation), now));
+      EXPECT_TRUE(get_visible_data(*stored, now) ==
+                  get_visible_data(node_.get_model(table.incarnation), now));
     } else {
       EXPECT_THAT(stored, FailsWith(ErrorCode::io));
     }
@@ -349,14 +358,15 @@ class RandomHistory {
 
   // Ends the process after `operation_count` disk operations. Fails one in `error_interval` before that.
   void inject_faults(std::uint64_t operation_count, std::uint64_t error_interval) {
-    node_.get_disk().set_fault_hook([=, this](std::string_view operation, const std::string& path) mutable -> Result<> {
-      if (operation_count-- == 0) {
-        choose(3) == 0 ? node_.get_process().kill() : node_.get_process().crash();
-      } else if (error_interval > 0 && choose(error_interval) == 0) {
-        return make_error(ErrorCode::io, "injected failure of {} {}", operation, path);
-      }
-      return {};
-    });
+    node_.get_disk().set_fault_hook(
+        [=, this](std::string_view operation, const std::string& path) mutable -> Result<> {
+          if (operation_count-- == 0) {
+            choose(3) == 0 ? node_.get_process().kill() : node_.get_process().crash();
+          } else if (error_interval > 0 && choose(error_interval) == 0) {
+            return make_error(ErrorCode::io, "injected failure of {} {}", operation, path);
+          }
+          return {};
+        });
   }
 
   TestNode node_;

@@ -28,7 +28,8 @@ TEST(Split, ChildrenOwnTheirHalvesAndInheritTheState) {
       EXPECT_EQ(descriptor.range, replica->get_descriptor().range.get_child(side));
       EXPECT_EQ(descriptor.fence, 4);
       EXPECT_EQ(descriptor.record_version, 9);
-      const ReadResult result = get_value(node.run(child->read({.first_token = descriptor.range.get_first_token()})));
+      const ReadResult result =
+          get_value(node.run(child->read({.first_token = descriptor.range.get_first_token()})));
       EXPECT_EQ(result.stopped_at, ReadPosition{descriptor.range.get_last_token()});
       for (const Partition& partition : result.partitions) {
         EXPECT_TRUE(descriptor.range.contains(partition.key.token));

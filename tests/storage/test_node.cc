@@ -88,8 +88,9 @@ void TestNode::fail_operations(std::string operation, std::string path_part, std
 void TestNode::clear_faults() { fail_operations("", "", 0); }
 
 ReplicaPointer TestNode::create_replica(TabletRange range, std::size_t shard_index) {
-  return get_value(run(get_storage(shard_index).create_replica(
-      {TableId::generate(get_random()), IncarnationId::generate(get_random()), range})));
+  return get_value(run(
+      get_storage(shard_index)
+          .create_replica({TableId::generate(get_random()), IncarnationId::generate(get_random()), range})));
 }
 
 ReplicaPointer TestNode::find_successor(const ReplicaPointer& replica) {
@@ -100,7 +101,8 @@ ReplicaPointer TestNode::find_successor(const ReplicaPointer& replica) {
 
 std::vector<ReplicaPointer> TestNode::list_replicas(IncarnationId incarnation) {
   std::vector<ReplicaPointer> replicas = find_shard(incarnation).list_replicas();
-  std::erase_if(replicas, [&](const auto& replica) { return replica->get_descriptor().incarnation != incarnation; });
+  std::erase_if(replicas,
+                [&](const auto& replica) { return replica->get_descriptor().incarnation != incarnation; });
   return replicas;
 }
 
@@ -124,12 +126,14 @@ Bytes TestNode::create_random_bytes(std::size_t size) {
   return bytes;
 }
 
-Partition TestNode::create_random_insert(TabletRange range, std::size_t value_bytes, std::uint32_t ttl_seconds) {
+Partition TestNode::create_random_insert(TabletRange range, std::size_t value_bytes,
+                                         std::uint32_t ttl_seconds) {
   const std::uint64_t offset = get_random()() >> range.depth;
-  const Liveness liveness{get_next_timestamp(), ttl_seconds,
-                          ttl_seconds > 0 ? get_wall_seconds() + std::chrono::seconds(ttl_seconds) : WallSeconds()};
-  return create_insert(static_cast<Token>(static_cast<std::uint64_t>(range.get_first_token()) + offset), "row",
-                       create_random_bytes(value_bytes), liveness);
+  const Liveness liveness{
+      get_next_timestamp(), ttl_seconds,
+      ttl_seconds > 0 ? get_wall_seconds() + std::chrono::seconds(ttl_seconds) : WallSeconds()};
+  return create_insert(static_cast<Token>(static_cast<std::uint64_t>(range.get_first_token()) + offset),
+                       "row", create_random_bytes(value_bytes), liveness);
 }
 
 Partition TestNode::create_deletion(const Partition& partition) {
@@ -210,7 +214,8 @@ Task<Result<Dataset>> TestNode::read_dataset(IncarnationId incarnation) {
                       .last_token = replicas.back()->get_descriptor().range.get_last_token(),
                       .row_limit = 200};
   do {
-    const ReplicaPointer replica = find_shard(incarnation).find_replica(incarnation, command.get_start_token());
+    const ReplicaPointer replica =
+        find_shard(incarnation).find_replica(incarnation, command.get_start_token());
     if (!replica) {
       co_return make_error(ErrorCode::not_found, "no replica covers token {}", command.get_start_token());
     }
@@ -230,7 +235,8 @@ Dataset TestNode::read_stored_data(const ReplicaPointer& replica) {
 testing::AssertionResult TestNode::matches_model(const ReplicaPointer& replica) {
   Dataset stored = read_stored_data(replica);
   const Dataset actual = get_visible_data(std::move(stored), get_wall_seconds());
-  const Dataset expected = get_visible_data(models_[replica->get_descriptor().incarnation], get_wall_seconds());
+  const Dataset expected =
+      get_visible_data(models_[replica->get_descriptor().incarnation], get_wall_seconds());
   if (actual != expected) {
     return testing::AssertionFailure() << "read " << actual.size() << " partitions, which differ from the "
                                        << expected.size() << " of the model";
@@ -255,7 +261,9 @@ testing::AssertionResult TestNode::has_consistent_space() {
       flush(replica);
     }
   }
-  const auto is_compacting = [](const auto& shard) { return shard->get_statistics().running_compaction_count > 0; };
+  const auto is_compacting = [](const auto& shard) {
+    return shard->get_statistics().running_compaction_count > 0;
+  };
   do {
     run_for(100ms);
   } while (std::ranges::any_of(shards_, is_compacting));
@@ -272,8 +280,8 @@ testing::AssertionResult TestNode::has_consistent_space() {
     }
   }
   if (const auto paths = list_data_files(); !std::ranges::equal(paths, expected_paths)) {
-    return testing::AssertionFailure() << "the disk has " << paths.size() << " SSTables; expected "
-                                       << expected_paths.size();
+    return testing::AssertionFailure()
+           << "the disk has " << paths.size() << " SSTables; expected " << expected_paths.size();
   }
   if (budget_->get_used_bytes() != get_disk().get_used_bytes()) {
     return testing::AssertionFailure() << "the budget counts " << budget_->get_used_bytes()

@@ -65,7 +65,9 @@ class TestNode {
   void crash_and_restart();
 
   [[nodiscard]] ShardStorage& get_storage(std::size_t shard_index = 0) { return *shards_.at(shard_index); }
-  [[nodiscard]] FileLedger& get_ledger(std::size_t shard_index = 0) { return get_storage(shard_index).get_ledger(); }
+  [[nodiscard]] FileLedger& get_ledger(std::size_t shard_index = 0) {
+    return get_storage(shard_index).get_ledger();
+  }
   [[nodiscard]] DiskBudget& get_budget() { return *budget_; }
   [[nodiscard]] simulation::Simulation& get_simulation() { return simulation_; }
   [[nodiscard]] simulation::SimulatedProcess& get_process() { return *process_; }

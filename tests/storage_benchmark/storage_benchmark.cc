@@ -1,5 +1,5 @@
-// Fills the storage engines of several nodes on a real disk with incompressible rows, and prints the speed and
-// the write amplification.
+// Fills the storage engines of several nodes on a real disk with incompressible rows, and prints the speed
+// and the write amplification.
 
 #include <filesystem>
 #include <thread>
@@ -25,7 +25,9 @@ struct Options {
 Partition create_row(Runtime& runtime, std::size_t value_bytes) {
   const std::uint64_t device = runtime.random() % 10'000;
   const Liveness liveness{runtime.executor.get_wall_time().time_since_epoch().count()};
-  Row row{.clustering_key = "r" + encode(liveness.timestamp), .marker = liveness, .cells = {{.liveness = liveness}}};
+  Row row{.clustering_key = "r" + encode(liveness.timestamp),
+          .marker = liveness,
+          .cells = {{.liveness = liveness}}};
   while (row.cells[0].value.size() < value_bytes) {
     ByteWriter(row.cells[0].value).write_little_endian(runtime.random());
   }
@@ -36,26 +38,31 @@ Partition create_row(Runtime& runtime, std::size_t value_bytes) {
 Task<Result<>> fill_storage(Runtime& runtime, ShardStorage& storage, const Options& options) {
   std::vector<std::shared_ptr<TabletReplica>> replicas(options.replica_count);
   for (auto& replica : replicas) {
-    CO_ASSIGN_OR_RETURN(replica, co_await storage.create_replica({.incarnation = IncarnationId::generate(runtime.random)}));
+    CO_ASSIGN_OR_RETURN(
+        replica, co_await storage.create_replica({.incarnation = IncarnationId::generate(runtime.random)}));
     replica->set_compaction_paused(false);
   }
   const std::uint64_t row_count = options.shard_mebibytes * mebibyte * 80 / 100 / (options.value_bytes + 20);
   const auto write_row = [&](std::uint64_t /*index*/) -> Task<Result<>> {
     TabletReplica& replica = *replicas[runtime.random() % replicas.size()];
     const Bytes row = encode(create_row(runtime, options.value_bytes));
-    CO_ASSIGN_OR_RETURN(LoggedWrite write, co_await storage.log_write(replica.get_descriptor().incarnation, row,
-                                                                      SpaceClass::client_write, no_deadline));
+    CO_ASSIGN_OR_RETURN(LoggedWrite write,
+                        co_await storage.log_write(replica.get_descriptor().incarnation, row,
+                                                   SpaceClass::client_write, no_deadline));
     co_return replica.apply(std::move(write));
   };
   const TimePoint start_time = runtime.executor.get_time();
-  CO_RETURN_IF_ERROR(
-      co_await for_each_concurrently(std::views::iota(std::uint64_t{0}, row_count), options.concurrency, write_row));
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(std::views::iota(std::uint64_t{0}, row_count),
+                                                    options.concurrency, write_row));
   const std::chrono::duration<double> duration = runtime.executor.get_time() - start_time;
   const StorageStatistics statistics = storage.get_statistics();
-  fmt::println("{:.1f} s, {:.0f} writes/s, {} flushes, {} compactions, {:.2f} bytes compacted per byte flushed, {} files",
-               duration.count(), row_count / duration.count(), statistics.flush_count, statistics.compaction_count,
-               static_cast<double>(statistics.compacted_bytes) / static_cast<double>(statistics.flushed_bytes),
-               std::ranges::fold_left(std::views::transform(replicas, &TabletReplica::get_file_count), 0UZ, std::plus()));
+  fmt::println(
+      "{:.1f} s, {:.0f} writes/s, {} flushes, {} compactions, {:.2f} bytes compacted per byte flushed, {} "
+      "files",
+      duration.count(), row_count / duration.count(), statistics.flush_count, statistics.compaction_count,
+      static_cast<double>(statistics.compacted_bytes) / static_cast<double>(statistics.flushed_bytes),
+      std::ranges::fold_left(std::views::transform(replicas, &TabletReplica::get_file_count), 0UZ,
+                             std::plus()));
   co_return {};
 }
 
@@ -69,8 +76,8 @@ Task<Result<>> run_shard(Runtime& runtime, std::string directory, const Options&
 }
 
 Result<> run_benchmark(const Options& options) {
-  ASSIGN_OR_RETURN(const auto machine,
-                   RealMachine::create({options.shard_count}, Logger::create_asynchronous(LogLevel::warning)));
+  ASSIGN_OR_RETURN(const auto machine, RealMachine::create({options.shard_count},
+                                                           Logger::create_asynchronous(LogLevel::warning)));
   std::vector<Result<>> results(options.shard_count);
   std::vector<std::jthread> threads;
   threads.reserve(options.shard_count);

@@ -90,7 +90,8 @@ void CompactionScheduler::try_start(GroupHolder group, CompactionKind kind) {
     shard_.runtime.sync_points.mark("storage.compaction.waits_for_space");
     return delay(group, kind, space_retry_delay);
   }
-  const auto claim = std::make_shared<CompactionClaim>(collect_ids(list_files(plan->inputs)), collect_ids(group->list_files()));
+  const auto claim = std::make_shared<CompactionClaim>(collect_ids(list_files(plan->inputs)),
+                                                       collect_ids(group->list_files()));
   group->compaction.claims[kind] = claim;
   ++group->compaction.running_counts[kind];
   ++running_counts_[kind];
@@ -149,7 +150,9 @@ std::optional<CompactionPlan> CompactionScheduler::plan_regular(const GroupHolde
   std::vector<FileInfo> files = group->list_files();
   if (group->compaction.has_claim(CompactionKind::major)) {
     const CompactionClaim& major = *group->compaction.claims[CompactionKind::major];
-    std::erase_if(files, [&](const FileInfo& file) { return major.files.contains(file.id) || major.initial_files.contains(file.id); });
+    std::erase_if(files, [&](const FileInfo& file) {
+      return major.files.contains(file.id) || major.initial_files.contains(file.id);
+    });
   }
   const WallSeconds horizon = group->policy.purge_horizon;
   if (std::ranges::any_of(files, [&](const FileInfo& file) { return file.max_expiry_time < horizon; })) {
@@ -239,14 +242,15 @@ Task<Result<>> CompactionScheduler::throttle(const CompactionPlan& plan, std::ui
 
 Task<> CompactionScheduler::run_job(GroupHolder group, CompactionPlan plan,
                                     std::shared_ptr<CompactionClaim> claim, SpaceReservation space) {
-const std::int64_t temporary_bytes = space.get_bytes() - std::min(space.get_bytes(), get_pinned_bytes(plan.inputs));
-shard_.budget.add_temporary_bytes(temporary_bytes);
-CompactionResources resources{std::move(space), [&](std::uint64_t byte_count) {
+  const std::int64_t temporary_bytes =
+      space.get_bytes() - std::min(space.get_bytes(), get_pinned_bytes(plan.inputs));
+  shard_.budget.add_temporary_bytes(temporary_bytes);
+  CompactionResources resources{std::move(space), [&](std::uint64_t byte_count) {
                                   return throttle(plan, byte_count, claim->stop.get_token());
                                 }};
   const Result<> outcome = co_await run_compaction(shard_, group, plan, *claim, std::move(resources));
-shard_.budget.add_temporary_bytes(-temporary_bytes);
-if (group->compaction.claims[plan.kind] == claim) {
+  shard_.budget.add_temporary_bytes(-temporary_bytes);
+  if (group->compaction.claims[plan.kind] == claim) {
     group->compaction.claims[plan.kind].reset();
   }
   --group->compaction.running_counts[plan.kind];

@@ -28,8 +28,6 @@ std::vector<Run> select_runs_hidden_by(const FileInfo& file, const std::vector<R
   }));
 }
 
-
-
 }  // namespace
 
 Timestamp PurgeView::get_min_timestamp_outside(const std::set<FileId>& inputs, Token first_token,
