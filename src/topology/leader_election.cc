@@ -1,5 +1,6 @@
 #include "topology/leader_election.h"
 
+#include "runtime/scoped_timer.h"
 #include "topology/garbage_collector.h"
 
 namespace tabletdb::topology {
@@ -35,13 +36,12 @@ Task<> LeaderElection::close() {
   }
   leadership_end_time_ = TimePoint::min();
   std::stop_source timeout;
-  const TimerId timer = runtime_.executor.add_timer(runtime_.executor.get_time() + resignation_timeout,
-                                                    [timeout]() mutable { timeout.request_stop(); });
+  const ScopedTimer timer(runtime_.executor, runtime_.executor.get_deadline(resignation_timeout),
+                          [&] { timeout.request_stop(); });
   Transaction resignation{{{std::string(leader_key), heartbeat_}}, {{.key = std::string(leader_key)}}};
   if (const auto result = co_await store_.commit(std::move(resignation), timeout.get_token()); !result) {
     runtime_.logger.debug("could not resign the leadership: {}", result.error());
   }
-  runtime_.executor.cancel_timer(timer);
 }
 
 bool LeaderElection::is_leader() const { return runtime_.executor.get_time() < leadership_end_time_; }

@@ -1,0 +1,115 @@
+// Failures of real etcd members.
+#include "runtime/scoped_timer.h"
+#include "tests/topology/store_fixture.h"
+#include "topology/etcd_protocol.h"
+
+namespace tabletdb::topology {
+namespace {
+
+using test::FailsWith;
+
+class EtcdFailoverTest : public StoreFixture {
+ protected:
+  void SetUp() override { use_etcd(3); }
+
+  // Writes the next key once, through any failover.
+  void append_key() {
+    const KeyValue& entry =
+        expected_entries.emplace_back(fmt::format("key/{}", expected_entries.size()), "value");
+    ASSERT_TRUE(wait_until([&]() -> Task<bool> {
+      Transaction transaction{{{entry.key, std::nullopt}}, {entry}};
+      const Result<Revision> result = co_await store->commit(std::move(transaction), {});
+      co_return result || result.error().code == ErrorCode::conflict;
+    }));
+  }
+
+  // Each member is the one that the store uses in at least one round.
+  void expect_progress_without_each_member(const std::function<void(std::size_t, bool)>& set_failed) {
+    start_watch(*store, "key/", 1);
+    for (std::size_t index = 0; index < 3; ++index) {
+      append_key();
+      set_failed(index, true);
+      append_key();
+      EXPECT_EQ(wait_for_watch(expected_entries.size()).entries, expected_entries);
+      set_failed(index, false);
+      ASSERT_TRUE(wait_until_serving(*connect({etcd->get_client_urls()[index]})));
+    }
+  }
+
+  std::vector<KeyValue> expected_entries;
+};
+
+TEST_F(EtcdFailoverTest, SurvivesTheCrashOfEachMember) {
+  expect_progress_without_each_member([&](std::size_t index, bool is_failed) {
+    is_failed ? etcd->kill_member(index) : etcd->start_member(index);
+  });
+}
+
+TEST_F(EtcdFailoverTest, SurvivesThePauseOfEachMember) {
+  expect_progress_without_each_member(
+      [&](std::size_t index, bool is_failed) { etcd->set_member_paused(index, is_failed); });
+}
+
+TEST_F(EtcdFailoverTest, AMemberWithoutALeaderEndsWatchesAndRefusesWrites) {
+  store = connect({etcd->get_client_urls()[0]});
+  append_key();
+  start_watch(*store, "key/", 1);
+  wait_for_watch(1);
+  etcd->kill_member(1);
+  etcd->kill_member(2);
+  EXPECT_THAT(wait_for_watch().error->message, testing::HasSubstr("no leader"));
+  EXPECT_THAT(commit({{"key", "value"}}), FailsWith(ErrorCode::unavailable, "no leader"));
+}
+
+class EtcdStoreTest : public StoreFixture {
+ protected:
+  void SetUp() override { use_etcd(1); }
+};
+
+// The source of a move resumes serving after `conflict` or `unavailable`.
+TEST_F(EtcdStoreTest, AWriteThatMayHaveArrivedIsNeverReportedAsNotApplied) {
+  const std::string url = etcd->get_client_urls()[0];
+  store = connect({url, url});
+  ASSERT_TRUE(commit({{"key", "first"}}));
+  etcd->set_member_paused(0, true);
+  EXPECT_THAT(commit({{"key", "second"}}), FailsWith(ErrorCode::timeout, url));
+  etcd->set_member_paused(0, false);
+  ASSERT_TRUE(wait_until_serving(*store));
+
+  // The member dies while the request waits on a reused connection.
+  etcd->set_member_paused(0, true);
+  const auto commit_and_kill = [&]() -> Task<Result<Revision>> {
+    const ScopedTimer timer(runtime->executor, runtime->executor.get_deadline(500ms),
+                            [&] { etcd->kill_member(0); });
+    Transaction transaction{.changes = {{"key", "third"}}};
+    co_return co_await store->commit(std::move(transaction), {});
+  };
+  EXPECT_THAT(run(commit_and_kill()), FailsWith(ErrorCode::connection_lost));
+  EXPECT_THAT(commit({{"key", "fourth"}}), FailsWith(ErrorCode::unavailable, url));
+}
+
+TEST_F(EtcdStoreTest, AWatchAheadOfEtcdAsksForANewListing) {
+  start_watch(*store, "key", 1000);
+  EXPECT_EQ(wait_for_watch().error->code, ErrorCode::not_found);
+}
+
+TEST_F(EtcdStoreTest, RejectsMalformedUrls) {
+  const auto create_store = [&](std::vector<std::string> urls) {
+    return create_etcd_store(*runtime, machine->get_http_client(), std::move(urls));
+  };
+  EXPECT_THAT(create_store({}), FailsWith(ErrorCode::invalid_argument, "empty"));
+  for (const std::string url : {"", "127.0.0.1:2379", "ftp://127.0.0.1", "http://"}) {
+    EXPECT_THAT(create_store({url}), FailsWith(ErrorCode::invalid_argument, "'" + url + "'"));
+  }
+}
+
+TEST(EtcdProtocolTest, AMalformedResponseHasAnUnknownOutcome) {
+  for (const char* body :
+       {"", "<html>", "[]", "{}", R"({"error":7})", R"({"header":{"revision":5}})",
+        R"({"header":{"revision":"5"},"more":true})", R"({"header":{"revision":"5"},"kvs":[{"key":"!"}]})"}) {
+    EXPECT_THAT(etcd::parse_response(body), FailsWith(ErrorCode::connection_lost)) << body;
+  }
+}
+
+}  // namespace
+}  // namespace tabletdb::topology
