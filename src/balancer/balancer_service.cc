@@ -105,7 +105,9 @@ class BalancerService::Term {
     completed_plan_count_ = started_plan_count_;
     plan_completed_.notify_all();
 
-    co_await runtime_.sync_points.reach("balancer.before_commit", stop);
+    if (!plan.changes.empty()) {
+      co_await runtime_.sync_points.reach("balancer.before_commit", stop);
+    }
     const Result<> committed = co_await for_each_concurrently(
         std::span(plan.changes) | std::views::chunk(topology::Catalog::max_tablet_change_count),
         commit_concurrency, [&](std::span<const TabletChange> batch) { return commit_changes(batch, stop); });
