@@ -54,6 +54,23 @@ TEST(Move, ReportsWhatItSentAndDropped) {
   scenario.verify();
 }
 
+TEST(Move, ReportsABackupPinThatComesAndGoesDuringIt) {
+  Scenario scenario;
+  const MovePoint point{"replica.move.before_handoff"};
+  const MoveId move = scenario.hold_move(point);
+  require(scenario.cluster.run_on_shard(scenario.get_source(), [&](server::Shard& shard) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(auto snapshot,
+                        scenario.find_replica(scenario.origin)->take_snapshot(storage::FileHolder::reader));
+    snapshot.files.erase(snapshot.files.begin() + 1, snapshot.files.end());
+    storage::FileLedger& ledger = shard.storage->get_ledger();
+    CO_RETURN_IF_ERROR(co_await ledger.add_backup_pins({}, scenario.schema.id, snapshot.files));
+    std::vector file_ids = {snapshot.files[0].get_info().id};
+    co_return co_await ledger.release_backup_pins({}, std::move(file_ids));
+  }));
+  scenario.release_move(point);
+  EXPECT_TRUE(scenario.finish_move(move).overlapped_backup_pin);
+}
+
 TEST(Move, StreamsLargeAndSmallFilesAtTheShardsShareOfTheLimit) {
   Scenario scenario({.disk_capacity_bytes = 4 * gibibyte});
   scenario.find_replica(scenario.origin)->set_compaction_paused(true);
