@@ -1,10 +1,8 @@
 #include "replica/incoming_moves.h"
 
 #include <algorithm>
-#include <deque>
 #include <ranges>
 
-#include "replica/split_mutation.h"
 #include "replica/tablet_records.h"
 
 namespace tabletdb::replica {
@@ -197,7 +195,15 @@ Task<Result<>> IncomingMoves::run_step(Session& session, const ForwardRequest& r
                                        const rpc::CallContext& context) {
   co_await shard_.runtime.sync_points.reach("replica.incoming.before_forward", context.stop);
   storage::TabletReplica& replica = *session.replica;
-  CO_RETURN_IF_ERROR(co_await write_mutations(session, request.mutations, context.deadline));
+  const IncarnationId incarnation = replica.get_descriptor().incarnation;
+  const auto write_mutation = [&](const Bytes& mutation) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(session.check_active());
+    auto logging =
+        shard_.storage.log_write(incarnation, mutation, storage::SpaceClass::internal, context.deadline);
+    CO_ASSIGN_OR_RETURN(auto logged, co_await logging);
+    co_return replica.apply(std::move(logged));
+  };
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(request.mutations, log_concurrency, write_mutation));
   if (request.fence > replica.get_descriptor().fence) {
     CO_RETURN_IF_ERROR(co_await replica.raise_fence(request.fence));
   }
@@ -205,31 +211,6 @@ Task<Result<>> IncomingMoves::run_step(Session& session, const ForwardRequest& r
     replica.request_major_compaction();
   }
   co_return session.check_active();
-}
-
-Task<Result<>> IncomingMoves::write_mutations(Session& session, const std::vector<Bytes>& mutations,
-                                              TimePoint deadline) {
-  const std::size_t max_bytes = shard_.storage.get_max_write_bytes();
-  std::deque<Bytes> pieces;
-  std::vector<BytesView> records;
-  for (const Bytes& mutation : mutations) {
-    if (mutation.size() <= max_bytes) {
-      records.emplace_back(mutation);
-      continue;
-    }
-    CO_ASSIGN_OR_RETURN(std::vector<Bytes> split, split_mutation(mutation, max_bytes));
-    for (Bytes& piece : split) {
-      records.emplace_back(pieces.emplace_back(std::move(piece)));
-    }
-    co_await maybe_yield();
-  }
-  const IncarnationId incarnation = session.replica->get_descriptor().incarnation;
-  co_return co_await for_each_concurrently(records, log_concurrency, [&](BytesView record) -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(session.check_active());
-    CO_ASSIGN_OR_RETURN(auto logged, co_await shard_.storage.log_write(
-                                         incarnation, record, storage::SpaceClass::internal, deadline));
-    co_return session.replica->apply(std::move(logged));
-  });
 }
 
 void IncomingMoves::end_decided_sessions() {

@@ -38,7 +38,6 @@ class IncomingMoves {
   Task<Result<>> run_step(Session& session, const AttachFilesRequest& request,
                           const rpc::CallContext& context);
   Task<Result<>> run_step(Session& session, const ForwardRequest& request, const rpc::CallContext& context);
-  Task<Result<>> write_mutations(Session& session, const std::vector<Bytes>& mutations, TimePoint deadline);
   static Task<Result<>> write_chunk(Session& session, const FileChunk& chunk,
                                     const rpc::CallContext& context);
 

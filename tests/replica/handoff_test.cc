@@ -199,6 +199,7 @@ TEST(Handoff, GoesOnForTheHalfWhoseOutcomeIsUnknown) {
   EXPECT_TRUE(require(scenario.call(scenario.origin, request)).redirect);
   request.command.first_token = 0;
   EXPECT_FALSE(scenario.call(scenario.origin, request, 500ms));
+  EXPECT_EQ(find_move_report(scenario.get_source(), moving.move->id)->stage, MoveStage::handoff);
   scenario.cluster.set_metadata_reachable(scenario.source_node, true);
   scenario.verify();
 }

@@ -132,22 +132,25 @@ TEST(Move, ReturnsToItsOriginWithoutRevivingDeletedRows) {
   EXPECT_EQ(scenario.workload.get_failure_count(), 0);
 }
 
-TEST(Move, CarriesAnUnflushedRowThatIsLargerThanOneWrite) {
+TEST(Move, CarriesEveryKindOfUnflushedData) {
   Scenario scenario;
-  const std::size_t value_bytes = scenario.get_source().storage->get_max_write_bytes() / 2;
-  Partition partition = make_row_write(scenario.schema, -1, 0, make_value(0, 0, value_bytes), 1);
-  for (std::uint32_t column = 100; column < 104; ++column) {
-    partition.rows[0].cells[0].column = ColumnId{column};
+  scenario.get_source().runtime.sync_points.hold("storage.flush.before_publish");
+  for (std::int64_t position = 0; position < 200; ++position) {
+    Partition partition = make_row_write(scenario.schema, -1, position, make_value(0, position, kibibyte), 9);
+    partition.deletion = {.timestamp = 1};
+    partition.static_cells = partition.rows[0].cells;
+    partition.range_tombstones = {{{partition.rows[0].clustering_key}, {.timestamp = 2 + (position / 50)}}};
     write_partition_and_wait(scenario, partition);
   }
+  write_partition_and_wait(scenario, {.key = make_partition_key(-2), .deletion = {.timestamp = 1}});
   const auto read_partitions = [&] {
     const topology::TabletRecord tablet = scenario.read_tablet();
     return require(scenario.read_replica(tablet.replicas[0], tablet.version)).result.partitions;
   };
   const std::vector<Partition> expected = read_partitions();
+  ASSERT_EQ(expected.size(), Workload::key_count + 2);
   const replica::MoveReport report = scenario.finish_move(scenario.begin_move());
   ASSERT_EQ(report.stage, MoveStage::done) << report.abort_reason;
-  EXPECT_GT(report.total_bytes, 4 * value_bytes);
   EXPECT_TRUE(read_partitions() == expected);
 }
 
