@@ -47,7 +47,7 @@ class FragmentWriter {
     SSTableWriter writer;
   };
   struct OutputRun {
-    FileId id;
+    std::optional<FileId> id;  // That of its first file, which makes the manifest compress better.
     std::optional<OpenFile> file;
   };
 

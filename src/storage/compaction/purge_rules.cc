@@ -28,10 +28,6 @@ std::vector<Run> select_runs_hidden_by(const FileInfo& file, const std::vector<R
   }));
 }
 
-std::set<FileId> collect_ids(const std::vector<FileInfo>& files) {
-  return std::ranges::to<std::set>(std::views::transform(files, &FileInfo::id));
-}
-
 }  // namespace
 
 Timestamp PurgeView::get_min_timestamp_outside(const std::set<FileId>& inputs, Token first_token,
