@@ -77,20 +77,17 @@ TEST_F(Parser, EnforcesItsLimits) {
 // Every input ends in a statement or a client error; the sanitizers check the rest.
 TEST_F(Parser, AnalyzesTruncatedAndMutatedStatements) {
   const std::vector<std::string> statements{
-      "CREATE TABLE t (a int, b text, c timestamp, d decimal, s varint STATIC, v duration, w time, PRIMARY "
-      "KEY "
-      "((a, b), c, d)) WITH CLUSTERING ORDER BY (c DESC) AND compaction = {'class': "
-      "'TimeWindowCompactionStrategy', 'compaction_window_size': 6} AND crc_check_chance = 0.5",
-      "CREATE KEYSPACE IF NOT EXISTS k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': "
-      "3}",
-      "ALTER TABLE t WITH tablets = {'target_size_bytes': 4096} AND consistency_floor = 'ONE'",
-      "SELECT a, ttl(v), token(a, b) AS x FROM fleet.t WHERE a IN (1, 2) AND b = 'x' AND c > '2024-01-01 "
-      "10:00:00.5+0100' ORDER BY c LIMIT 5 ALLOW FILTERING",
+      R"(CREATE TABLE t (a int, b text, c timestamp, d decimal, s varint STATIC, v duration, w time,
+         PRIMARY KEY ((a, b), c, d)) WITH CLUSTERING ORDER BY (c DESC) AND crc_check_chance = 0.5
+         AND compaction = {'class': 'TimeWindowCompactionStrategy', 'compaction_window_size': 6})",
+      "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
+      "ALTER TABLE IF EXISTS t WITH tablets = {'target_size_bytes': 4096} AND consistency_floor = 'ONE'",
+      R"(SELECT a, ttl(v), token(a, b) AS x FROM fleet.t WHERE a IN (1, 2) AND b = 'x'
+         AND c > '2024-01-01 10:00:00.5+0100' ORDER BY c LIMIT 5 ALLOW FILTERING)",
       "SELECT count(*) FROM t WHERE token(a, b) > token(?, 'y') USING TIMEOUT 1s",
       "INSERT INTO t (a, b, c, d, v, w) VALUES (1, $$x$$, ?, -1.5e10, P1DT2H, '10:00:00') USING TTL :ttl",
-      "BEGIN UNLOGGED BATCH UPDATE t SET s = 123456789012345678901 WHERE a = 1 AND b IN ?; DELETE FROM t "
-      "WHERE "
-      "a = 1 AND b = '' AND c = 0 AND d <= 1 APPLY BATCH"};
+      R"(BEGIN UNLOGGED BATCH UPDATE t SET s = 123456789012345678901 WHERE a = 1 AND b IN ?;
+         DELETE FROM t WHERE a = 1 AND b = '' AND c = 0 AND d <= 1 APPLY BATCH)"};
   create_table(statements.front());
   std::map<CqlErrorCode, int> error_counts;
   int success_count = 0;

@@ -100,7 +100,7 @@ KeyList<KeyValues> expand_restrictions(std::span<const Restriction> restrictions
       extended.push_back(prefix);
       extended.back().push_back(value);
       for (const Bytes& component : extended.back()) {
-        budget.consume_bytes(sizeof component + component.size());
+        budget.consume_bytes(sizeof(Bytes) + component.size());
       }
     }
     combinations = std::move(extended);

@@ -66,7 +66,7 @@ bool analyze_orderings(const SelectPlan& plan, std::span<const ast::Ordering> or
            prefix[position].comparison == ast::Operator::equal) {
       ++position;
     }
-    if (position == columns.size() || &columns[position++] != &column) {
+    if (position == columns.size() || &columns[position] != &column) {
       throw_invalid("ORDER BY must list clustering columns in their declared order, but lists {}",
                     column.name);
     }
@@ -74,6 +74,7 @@ bool analyze_orderings(const SelectPlan& plan, std::span<const ast::Ordering> or
       throw_invalid("ORDER BY must keep or reverse the clustering order of all its columns");
     }
     is_reversed = ordering.is_descending != column.is_descending;
+    ++position;
   }
   return *is_reversed;
 }

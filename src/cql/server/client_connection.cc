@@ -1,6 +1,6 @@
 #include "cql/server/client_connection.h"
 
-#include <cstring>
+#include <algorithm>
 
 #include "runtime/scoped_timer.h"
 
@@ -21,8 +21,7 @@ ClientConnection::ClientConnection(ShardContext& shard, std::unique_ptr<Connecti
       request_tasks_(shard.services.runtime.executor),
       writer_(*socket_),
       handler_(shard, writer_, request_tasks_.get_stop_token()),
-      buffer_(read_buffer_bytes, '\0'),
-      unread_(buffer_.data(), 0) {}
+      buffer_(read_buffer_bytes, '\0') {}
 
 Task<> ClientConnection::run(std::stop_token stop) {
   socket_tasks_.spawn(run_reader());
@@ -77,7 +76,9 @@ Task<Result<>> ClientConnection::read_frames() {
 Task<Result<>> ClientConnection::fill_buffer() {
   co_await maybe_yield();
   const std::size_t kept_bytes = unread_.size();
-  std::memmove(buffer_.data(), std::to_address(unread_.begin()), kept_bytes);
+  if (unread_.begin() != buffer_.data()) {
+    std::ranges::copy(unread_, buffer_.begin());
+  }
   CO_ASSIGN_OR_RETURN(const std::size_t read_bytes,
                       co_await socket_->read_some(std::span(buffer_).subspan(kept_bytes)));
   unread_ = BytesView(buffer_).substr(0, kept_bytes + read_bytes);
