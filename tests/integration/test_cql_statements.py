@@ -55,7 +55,7 @@ def compute_token(key):
 
 
 @pytest.fixture
-def table(session):
+def table(session, keyspace):
     session.execute("CREATE TABLE t (p int, c int, s int STATIC, v int, w text, PRIMARY KEY (p, c))")
 
 
