@@ -135,9 +135,9 @@ def test_timestamps_decide_between_writes(session):
     assert fetch_rows(session, select) == [(3, 20)]
     session.execute("DELETE v FROM t USING TIMESTAMP 20 WHERE p = 1 AND c = 1")
     assert fetch_rows(session, select) == []
-    earlier_timestamp = session.timestamp_generator()
+    earlier_timestamp = session.cluster.timestamp_generator()
     session.execute(update, (UNSET_VALUE, 4))
-    assert earlier_timestamp < fetch_rows(session, select)[0][1] < session.timestamp_generator()
+    assert earlier_timestamp < fetch_rows(session, select)[0][1] < session.cluster.timestamp_generator()
 
 
 def test_ttl_and_its_table_default(session):
