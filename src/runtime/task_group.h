@@ -62,14 +62,15 @@ class TaskGroup {
   std::stop_source stop_source_;
 };
 
-// Awaits `function(element)`, a Task<Result<>>, for each element with at most `concurrency` in flight.
+// Awaits `function(element)`, a Task<Result<>>, for each element with at most `concurrency` (0 means 1)
+// in flight.
 // After an error it starts no more, waits for those in flight, and returns the first error.
 template <typename Range, typename Function>
 Task<Result<>> for_each_concurrently(Range&& elements, std::size_t concurrency, Function function) {
   Result<> outcome;
   auto next = std::ranges::begin(elements);
   TaskGroup workers(co_await get_task_context());
-  for (std::size_t count = std::min<std::size_t>(concurrency, std::ranges::size(elements)); count > 0;
+  for (std::size_t count = std::min<std::size_t>(std::max(concurrency, 1UZ), std::ranges::size(elements)); count > 0;
        --count) {
     workers.spawn([&]() -> Task<> {
       while (outcome && next != std::ranges::end(elements)) {
