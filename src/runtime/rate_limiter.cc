@@ -31,7 +31,8 @@ Task<Result<>> RateLimiter::acquire(std::uint64_t byte_count, std::stop_token st
   while (bytes_per_second_ != 0 && credit_bytes_ < static_cast<double>(byte_count)) {
     const FractionalSeconds delay((static_cast<double>(byte_count) - credit_bytes_) /
                                   static_cast<double>(bytes_per_second_));
-    co_await rate_changed_.wait(stop, refill_time_ + std::chrono::ceil<Duration>(std::min(delay, max_single_wait)));
+    co_await rate_changed_.wait(stop,
+                                refill_time_ + std::chrono::ceil<Duration>(std::min(delay, max_single_wait)));
     CO_RETURN_IF_ERROR(check_stop(stop));
     refill();
   }

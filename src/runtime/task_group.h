@@ -70,8 +70,8 @@ Task<Result<>> for_each_concurrently(Range&& elements, std::size_t concurrency, 
   Result<> outcome;
   auto next = std::ranges::begin(elements);
   TaskGroup workers(co_await get_task_context());
-  for (std::size_t count = std::min<std::size_t>(std::max(concurrency, 1UZ), std::ranges::size(elements)); count > 0;
-       --count) {
+  for (std::size_t count = std::min<std::size_t>(std::max(concurrency, 1UZ), std::ranges::size(elements));
+       count > 0; --count) {
     workers.spawn([&]() -> Task<> {
       while (outcome && next != std::ranges::end(elements)) {
         auto&& element = *next;

@@ -78,14 +78,17 @@ TEST_P(CallTest, HandlerRunsOnTargetShardWithContext) {
 TEST_P(CallTest, ConcurrentCallsOfAllSizesGetTheirOwnResponses) {
   run([&]() -> Task<> {
     const auto targets = list_targets();
-    EXPECT_TRUE(co_await for_each_concurrently(std::views::iota(0, 4000), 500, [&](int index) -> Task<Result<>> {
-      const std::size_t size = runtime.random() % (index % 97 == 0 ? 3 * mebibyte : 2000);
-      const EchoRequest request{Bytes(size, static_cast<char>(index)), index % 3 * 1ms, std::nullopt, index};
-      const CallOptions options{long_timeout, static_cast<Channel>(runtime.random() % 2)};
-      CO_ASSIGN_OR_RETURN(const auto response, co_await service.call(targets[index % 4], request, options));
-      EXPECT_TRUE(response.payload == request.payload) << index;
-      co_return {};
-    }));
+    EXPECT_TRUE(
+        co_await for_each_concurrently(std::views::iota(0, 4000), 500, [&](int index) -> Task<Result<>> {
+          const std::size_t size = runtime.random() % (index % 97 == 0 ? 3 * mebibyte : 2000);
+          const EchoRequest request{Bytes(size, static_cast<char>(index)), index % 3 * 1ms, std::nullopt,
+                                    index};
+          const CallOptions options{long_timeout, static_cast<Channel>(runtime.random() % 2)};
+          CO_ASSIGN_OR_RETURN(const auto response,
+                              co_await service.call(targets[index % 4], request, options));
+          EXPECT_TRUE(response.payload == request.payload) << index;
+          co_return {};
+        }));
   });
 }
 
@@ -93,13 +96,18 @@ TEST_P(CallTest, ErrorsReachTheCaller) {
   run([&]() -> Task<> {
     const EchoRequest failing_request{.error = Error{ErrorCode::disk_full, "the cause"}};
     for (ShardAddress target : list_targets()) {
-      EXPECT_THAT(co_await service.call(target, failing_request), FailsWith(ErrorCode::disk_full, "the cause"));
-      EXPECT_THAT(co_await service.call(target, UnregisteredRequest{}), FailsWith(ErrorCode::unavailable, "no handler"));
-      EXPECT_THAT(co_await service.call_raw(target, EchoRequest::verb, "\xff", {}), FailsWith(ErrorCode::corruption));
+      EXPECT_THAT(co_await service.call(target, failing_request),
+                  FailsWith(ErrorCode::disk_full, "the cause"));
+      EXPECT_THAT(co_await service.call(target, UnregisteredRequest{}),
+                  FailsWith(ErrorCode::unavailable, "no handler"));
+      EXPECT_THAT(co_await service.call_raw(target, EchoRequest::verb, "\xff", {}),
+                  FailsWith(ErrorCode::corruption));
       target.shard = 7;
-      EXPECT_THAT(co_await service.call(target, EchoRequest{}), FailsWith(ErrorCode::unavailable, "shard is 7"));
+      EXPECT_THAT(co_await service.call(target, EchoRequest{}),
+                  FailsWith(ErrorCode::unavailable, "shard is 7"));
     }
-    EXPECT_THAT(co_await service.call_raw(server.get_address(), EchoRequest::verb, Bytes(max_message_bytes + 1, 'x'), {}),
+    EXPECT_THAT(co_await service.call_raw(server.get_address(), EchoRequest::verb,
+                                          Bytes(max_message_bytes + 1, 'x'), {}),
                 FailsWith(ErrorCode::invalid_argument, "exceeds the limit"));
   });
 }
@@ -107,7 +115,8 @@ TEST_P(CallTest, ErrorsReachTheCaller) {
 TEST_P(CallTest, TimeoutAndStopEndTheCallButNotTheConnection) {
   run([&]() -> Task<> {
     for (const ShardAddress& target : list_targets()) {
-      EXPECT_THAT(co_await service.call(target, BlockRequest{}, {10ms}), FailsWith(ErrorCode::timeout, "test.block"));
+      EXPECT_THAT(co_await service.call(target, BlockRequest{}, {10ms}),
+                  FailsWith(ErrorCode::timeout, "test.block"));
       std::stop_source source;
       runtime.executor.add_timer(runtime.executor.get_deadline(5ms), [&] { source.request_stop(); });
       EXPECT_THAT(co_await service.call(target, BlockRequest{}, {.stop = source.get_token()}),
@@ -137,13 +146,15 @@ TEST_P(CallTest, CloseFailsCallsAndWaitsForHandlers) {
     TaskGroup calls(runtime.executor);
     for (TestNode* node : {&server, &client}) {
       calls.spawn([&]() -> Task<> {
-        EXPECT_THAT(co_await service.call(node->get_address(1), BlockRequest{}), FailsWith(ErrorCode::connection_lost));
+        EXPECT_THAT(co_await service.call(node->get_address(1), BlockRequest{}),
+                    FailsWith(ErrorCode::connection_lost));
       });
       co_await wait_until_blocked(*node, 1);
       co_await close_node(*node);
       EXPECT_EQ(node->shards[1].blocked_count, 0);
       co_await calls.join();
-      EXPECT_THAT(co_await service.call(node->get_address(1), EchoRequest{}), FailsWith(ErrorCode::unavailable));
+      EXPECT_THAT(co_await service.call(node->get_address(1), EchoRequest{}),
+                  FailsWith(ErrorCode::unavailable));
     }
   });
 }

@@ -36,7 +36,8 @@ TEST(FrameTest, DetectsEveryFlippedBit) {
   for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {
     Bytes corrupt = frame;
     corrupt[bit / 8] ^= 1 << bit % 8;
-    EXPECT_THAT(decode_frame(corrupt, max_message_bytes), FailsWith(ErrorCode::corruption, "checksum")) << bit;
+    EXPECT_THAT(decode_frame(corrupt, max_message_bytes), FailsWith(ErrorCode::corruption, "checksum"))
+        << bit;
   }
 }
 

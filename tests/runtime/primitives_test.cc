@@ -62,8 +62,9 @@ TEST_F(PrimitivesTest, ConditionReportsFirstCauseOfWakeUp) {
     co_await sleep_for(10s);
     co_await wait(stop, no_deadline);
   });
-  EXPECT_THAT(wake_ups, ElementsAre(std::pair(WaitStatus::timed_out, 1s), std::pair(WaitStatus::ready, 2s),
-                                    std::pair(WaitStatus::cancelled, 2s), std::pair(WaitStatus::cancelled, 12s)));
+  EXPECT_THAT(wake_ups,
+              ElementsAre(std::pair(WaitStatus::timed_out, 1s), std::pair(WaitStatus::ready, 2s),
+                          std::pair(WaitStatus::cancelled, 2s), std::pair(WaitStatus::cancelled, 12s)));
 }
 
 TEST_F(PrimitivesTest, WaitUntilReachesDeadlineDespiteNotifications) {
@@ -74,7 +75,8 @@ TEST_F(PrimitivesTest, WaitUntilReachesDeadlineDespiteNotifications) {
         condition.notify_all();
       }
     });
-    EXPECT_EQ(co_await condition.wait_until([] { return false; }, {}, start_time + 1s), WaitStatus::timed_out);
+    EXPECT_EQ(co_await condition.wait_until([] { return false; }, {}, start_time + 1s),
+              WaitStatus::timed_out);
     EXPECT_EQ(get_elapsed_time(), 1s);
     stop_source.request_stop();
   });
@@ -116,11 +118,12 @@ TEST_F(PrimitivesTest, ForEachConcurrentlyStopsAtFirstErrorAndWaitsForRunningTas
   const std::vector<int> delays_in_seconds{1, 5, 2, 1, 1};
   int start_count = 0;
   run([&]() -> Task<> {
-    const Result<> result = co_await for_each_concurrently(delays_in_seconds, 2, [&](int delay) -> Task<Result<>> {
-      ++start_count;
-      co_await sleep_for(delay * 1s);
-      co_return delay == 1 ? Result<>() : make_error(ErrorCode::io, "delay {}", delay);
-    });
+    const Result<> result =
+        co_await for_each_concurrently(delays_in_seconds, 2, [&](int delay) -> Task<Result<>> {
+          ++start_count;
+          co_await sleep_for(delay * 1s);
+          co_return delay == 1 ? Result<>() : make_error(ErrorCode::io, "delay {}", delay);
+        });
     EXPECT_THAT(result, FailsWith(ErrorCode::io, "delay 2"));
   });
   EXPECT_EQ(start_count, 3);
@@ -159,8 +162,10 @@ TEST_F(PrimitivesTest, SemaphoreKeepsFifoOrderAndCapacityUnderTimeoutsAndCancell
   const auto use_semaphore = [&](int index) -> Task<> {
     const std::size_t unit_count = 1 + random() % (capacity + 2);
     std::stop_source source;
-    executor.add_timer(executor.get_time() + random() % 40 * 1ms, [source]() mutable { source.request_stop(); });
-    const auto permit = co_await semaphore.acquire(unit_count, source.get_token(), executor.get_time() + 10ms);
+    executor.add_timer(executor.get_time() + random() % 40 * 1ms,
+                       [source]() mutable { source.request_stop(); });
+    const auto permit =
+        co_await semaphore.acquire(unit_count, source.get_token(), executor.get_time() + 10ms);
     if (!permit) {
       ++error_counts[permit.error().code];
       co_return;

@@ -1,7 +1,7 @@
+#include <set>
+
 #include <fcntl.h>
 #include <sched.h>
-
-#include <set>
 
 #include "runtime/run_on.h"
 #include "runtime/task_group.h"
@@ -49,7 +49,8 @@ class RealMachineTest : public testing::Test {
 TEST_F(RealMachineTest, RejectsInvalidOptions) {
   EXPECT_THAT(create_machine({0}), FailsWith(ErrorCode::invalid_argument, "shard_count"));
   EXPECT_THAT(create_machine({2, {0}}), FailsWith(ErrorCode::invalid_argument, "pinned_cpus has 1"));
-  EXPECT_THAT(create_machine({2, {sched_getcpu(), 100'000}}), FailsWith(ErrorCode::invalid_argument, "CPU 100000"));
+  EXPECT_THAT(create_machine({2, {sched_getcpu(), 100'000}}),
+              FailsWith(ErrorCode::invalid_argument, "CPU 100000"));
   EXPECT_THAT(runtime.transport.listen({"node-1", 0}), FailsWith(ErrorCode::invalid_argument, "'node-1'"));
 }
 
@@ -83,7 +84,8 @@ TEST_F(RealMachineTest, EveryClassAndEventProgressesOnSaturatedShard) {
       co_await run_on(machine->get_runtimes()[1]->executor, [] { return sleep_for(1ms); });
     };
     for (std::size_t index = 0; index < scheduling_class_count; ++index) {
-      spinning_tasks.spawn(spin_until_stopped(spinning_tasks.get_stop_token()), static_cast<SchedulingClass>(index));
+      spinning_tasks.spawn(spin_until_stopped(spinning_tasks.get_stop_token()),
+                           static_cast<SchedulingClass>(index));
       waiting_tasks.spawn(wait_for_events(), static_cast<SchedulingClass>(index));
     }
     co_await waiting_tasks.join();
@@ -134,7 +136,8 @@ TEST_F(RealMachineTest, ConnectsOverIpv6) {
     GTEST_SKIP() << listener.error().message;
   }
   machine->run_blocking(0, [&]() -> Task<> {
-    const auto client = co_await runtime.transport.connect((*listener)->get_local_endpoint(), no_deadline, {});
+    const auto client =
+        co_await runtime.transport.connect((*listener)->get_local_endpoint(), no_deadline, {});
     EXPECT_EQ((co_await (*listener)->accept()).value()->get_peer().host, "::1");
   });
 }

@@ -1,0 +1,7 @@
+find_package(benchmark CONFIG REQUIRED)
+add_executable(runtime_benchmark executor_benchmark.cc rpc_benchmark.cc)
+target_include_directories(runtime_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+if(NOT TABLETDB_SANITIZERS)
+  target_link_libraries(runtime_benchmark PRIVATE -Wl,--no-as-needed PkgConfig::mimalloc)
+endif()
+target_link_libraries(runtime_benchmark PRIVATE tabletdb_rpc tabletdb_simulation benchmark::benchmark_main)
