@@ -3,8 +3,8 @@ add_module(cli tabletdb_server tabletdb_bench CLI11::CLI11 CURL::libcurl yaml-cp
 add_executable(tabletdb main.cc)
 target_compile_definitions(tabletdb PRIVATE TABLETDB_VERSION="${PROJECT_VERSION}")
 if(NOT TABLETDB_SANITIZERS)
-  # First in link order, so that its malloc replaces that of libc.
-  target_link_libraries(tabletdb PRIVATE -Wl,--no-as-needed PkgConfig::mimalloc)
+  target_compile_definitions(tabletdb PRIVATE TABLETDB_USE_MIMALLOC)
+  target_link_libraries(tabletdb PRIVATE PkgConfig::mimalloc)
 endif()
 target_link_libraries(tabletdb PRIVATE tabletdb_cli)
 

@@ -1,5 +1,9 @@
 #include <exception>
 
+#ifdef TABLETDB_USE_MIMALLOC
+#include <mimalloc-new-delete.h>
+#endif
+
 #include "bench/bench_command.h"
 #include "cli/commands.h"
 

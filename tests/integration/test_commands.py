@@ -61,7 +61,8 @@ def test_move_and_split_by_command(start_cluster, connect):
     destination = {"node1": "node2", "node2": "node1"}[source]
     move = cluster.run("tablet", "move", "fleet.trucks", "1-0", "--from", source, "--to", destination)
     cluster.run("tablet", "split", "fleet.trucks", "1-1")
-    cluster.run("wait", "--timeout", 60)
+    wait_until(lambda: cluster.run("status")["tablet_count"] == 3, "the split has ended")
+    wait_until(lambda: cluster.run("tablet", "moves")["moves"][0]["end_time"], "the move has ended")
     tablets = cluster.run("tablet", "list", "fleet")["tablets"]
     assert [tablet["range"] for tablet in tablets] == ["1-0", "2-2", "2-3"]
     assert tablets[0]["replicas"][0]["node"] == destination
