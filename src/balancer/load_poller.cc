@@ -70,7 +70,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
       status.failure_time = now;
     }
     if (demand_time_ <= request_time) {
-      co_await poll_demanded_.wait(stop, now + (load ? get_interval() : min_interval));
+      co_await poll_demanded_.wait(stop, now + (status.failure_time ? min_interval : get_interval()));
     }
   }
 }

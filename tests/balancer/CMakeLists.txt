@@ -1,1 +1,1 @@
-add_module_test(balancer tabletdb_balancer tabletdb_simulation)
+add_module_test(balancer tabletdb_test_support)
