@@ -18,6 +18,7 @@ std::size_t Pipe::write_some(BytesView bytes) {
   }
   bytes = bytes.substr(0, capacity_bytes_ - (buffer_.size() - read_offset_));
   buffer_.append(bytes);
+  link_.sent_bytes += bytes.size();
   start_delivery();
   return bytes.size();
 }

@@ -22,6 +22,8 @@ class SimulatedDisk {
 
   SimulatedDisk();
 
+  [[nodiscard]] std::uint64_t get_read_bytes() const { return read_bytes_; }
+  void count_read_bytes(std::uint64_t byte_count) { read_bytes_ += byte_count; }
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] bool has_file(const std::string& path) const;
   // Full paths of all files below `directory`, sorted.
@@ -92,6 +94,7 @@ class SimulatedDisk {
   std::map<std::string, std::unique_ptr<Directory>> directories_;
   std::uint64_t capacity_bytes_ = 1024 * gibibyte;
   std::uint64_t used_bytes_ = 0;
+  std::uint64_t read_bytes_ = 0;
   std::uint64_t next_inode_number_ = 1;
   std::shared_ptr<FaultHook> fault_hook_;
 };

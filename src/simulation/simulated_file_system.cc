@@ -42,7 +42,9 @@ Task<Result<Bytes>> SimulatedFile::read(std::uint64_t offset, std::size_t size) 
   return file_system_.execute(path_, minimum_access_latency, [=, this](const auto&) -> Result<Bytes> {
     RETURN_IF_ERROR(check_operation("read"));
     const Bytes& contents = inode_->get_contents();
-    return contents.substr(std::min(offset, contents.size()), size);
+    Bytes bytes = contents.substr(std::min(offset, contents.size()), size);
+    file_system_.disk_.count_read_bytes(bytes.size());
+    return bytes;
   });
 }
 

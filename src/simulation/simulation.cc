@@ -63,6 +63,10 @@ void Simulation::set_link_blocked(const std::string& source_host, const std::str
 
 void Simulation::unblock_all_links() { world_->network.unblock_all_links(); }
 
+std::uint64_t Simulation::get_sent_bytes(const std::string& source_host, const std::string& target_host) {
+  return world_->network.get_link(source_host, target_host).sent_bytes;
+}
+
 void Simulation::reset_connections(const std::string& host) {
   for (const auto& process : world_->processes) {
     if (process->get_host() == host) {

@@ -1,0 +1,1 @@
+add_module_test(repair tabletdb_test_support)
