@@ -65,7 +65,9 @@ class Figures:
     overlap_counts: dict[str, int]
     max_compaction_wait_seconds: float
     releases: FileReleases
+    disk_sample_interval_seconds: float  # The mean during the scale-out; the resolution of P5 and P6.
     relief_seconds: float
+    copy_seconds: float  # Until the new nodes alone are within the tolerance.
     floor_bytes: int
     copy_bytes_per_second: float
     floor_seconds: float
@@ -105,6 +107,9 @@ def compute_figures(observed: Observations) -> Figures:
         ),
         releases=_measure_releases(observed),
         relief_seconds=relief_time - observed.scale_out_time,
+        copy_seconds=(find_relief_time(observed, settings.INITIAL_NODE_COUNT) or math.inf)
+        - observed.scale_out_time,
+        disk_sample_interval_seconds=_compute_sample_interval(observed, relief_time),
         floor_bytes=floor_bytes,
         copy_bytes_per_second=observed.copy_bandwidth,
         floor_seconds=floor_bytes / observed.copy_bandwidth,
@@ -115,15 +120,25 @@ def compute_figures(observed: Observations) -> Figures:
     )
 
 
-def find_relief_time(observed: Observations) -> float | None:
-    """The first sample in which every old and new node is within the tolerance of live bytes / capacity."""
+def find_relief_time(observed: Observations, first_node_index: int = 0) -> float | None:
+    """The first sample in which every node from that index on is near live bytes / total capacity."""
     tolerance_bytes = RELIEF_TOLERANCE_POINTS / 100 * observed.capacity_bytes
     for sample in observed.disk.samples:
         if sample.time > observed.scale_out_time and len(sample.used_bytes) == FINAL_NODE_COUNT:
             mean_live_bytes = _get_live_bytes(observed, sample.time) / FINAL_NODE_COUNT
-            if all(abs(size - mean_live_bytes) <= tolerance_bytes for size in sample.used_bytes.values()):
+            sizes = list(sample.used_bytes.values())[first_node_index:]
+            if all(abs(size - mean_live_bytes) <= tolerance_bytes for size in sizes):
                 return sample.time
     return None
+
+
+def _compute_sample_interval(observed: Observations, relief_time: float) -> float:
+    times = [
+        sample.time
+        for sample in observed.disk.samples
+        if observed.scale_out_time < sample.time <= relief_time
+    ]
+    return (times[-1] - observed.scale_out_time) / len(times)
 
 
 def _get_live_bytes(observed: Observations, time: float) -> int:

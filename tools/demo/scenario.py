@@ -21,10 +21,10 @@ from tools.minio_server import MinioServer
 
 DISK_SAMPLE_INTERVAL_SECONDS = 0.2
 STATUS_INTERVAL_SECONDS = 0.5
-FLUSH_INTERVAL_SECONDS = 2
+FLUSH_INTERVAL_SECONDS = 0.25
 BASELINE_SECONDS = 5
 PHASE_TIMEOUT_SECONDS = 120
-LOAD_PAYLOAD_FRACTION = 0.01
+LOAD_PAYLOAD_FRACTION = 0.02
 RESTORE_NODE_COUNT = 4
 
 
@@ -51,7 +51,7 @@ class Scenario:
         load = self._start_load()
         backup_id = self._start_background_work(load)
         self._scale_out()
-        self._finish_backup(backup_id)
+        self._finish_background_work(backup_id)
         self._verify_cluster(load)
         self._verify_backup()
         return self._observed
@@ -162,11 +162,16 @@ class Scenario:
         self._progress.print_step(
             f"Adding {settings.ADDED_NODE_COUNT} nodes while {splitting_count} tablets split"
         )
-        flush_thread = self._start_thread(lambda: self._cluster.run("flush"), FLUSH_INTERVAL_SECONDS)
+        flush_thread = self._start_thread(self._flush_during_moves, FLUSH_INTERVAL_SECONDS)
         self._observed.scale_out_time = time.time()
         self._cluster.add_nodes(settings.ADDED_NODE_COUNT)
         self._wait_until(lambda: find_relief_time(self._observed), "every disk is near the average")
         flush_thread.stop()
+
+    def _flush_during_moves(self) -> None:
+        """The load alone would flush a replica only every few seconds, and a move takes far less."""
+        if self._cluster.run("status")["moving_tablet_count"] > 0:
+            self._cluster.run("flush")
 
     def _get_backup_state(self, backup_id: str) -> str:
         job = self._cluster.run("backup", "status", backup_id)
@@ -174,11 +179,10 @@ class Scenario:
             raise CommandError(f"the backup failed: {job['message']}")
         return str(job["state"])
 
-    def _finish_backup(self, backup_id: str) -> None:
-        self._progress.print_step("The disks are level. Finishing the backup")
-        self._wait_until(lambda: self._get_backup_state(backup_id) == "complete", "the backup is complete")
-        self._progress.print_step("Finishing the splits and the major compaction without a throttle")
+    def _finish_background_work(self, backup_id: str) -> None:
+        self._progress.print_step("The disks are level. Finishing the background work without throttles")
         self._cluster.run("throttle", "--compaction", 0, "--upload", 0)
+        self._wait_until(lambda: self._get_backup_state(backup_id) == "complete", "the backup is complete")
         self._wait_until(
             lambda: not any(node.get("pending_major_compaction_count") for node in self._status["nodes"]),
             "the major compaction is complete",
@@ -204,6 +208,7 @@ class Scenario:
         observed.verification = self._run_verification(self._cluster)
         for thread in self._threads:
             thread.stop()
+        self._progress.print_step("Stopping the cluster and deleting its data")
         self._stop_cluster(self._cluster)
         observed.uploads = list_uploads(self._cluster.get_nodes(), self._store.list_objects())
 

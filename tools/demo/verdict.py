@@ -114,6 +114,8 @@ def _list_speed_checks(figures: Figures) -> list[Check]:
     return [
         Check("Time to relief", figures.relief_seconds, "s", uploads),
         Check("  over the floor", figures.relief_seconds / figures.floor_seconds, "x", floor, target=1.25),
+        Check("  until the new nodes are filled", figures.copy_seconds, "s"),
+        Check("  interval of the disk samples", figures.disk_sample_interval_seconds, "s"),
         *_list_latency_checks("Write", figures.write_latency),
         *_list_latency_checks("Read", figures.read_latency),
     ]
