@@ -64,6 +64,19 @@ replica that has never moved or split, but costs one contended compare-and-swap 
 two cases remain open, both with a restart: such a replica is lost from the manifest, or etcd is restored to a
 record from before its move. Both need the node's disk and etcd to be recognised as rolled back.
 
+## One run on real processes
+
+Three nodes of two shards on one busy 32-core machine, with `tabletdb bench --rate 40000 --payload-fraction 0.4`,
+and a fourth node added after 30 s. A single run, so only the orders of magnitude count.
+
+| | |
+|---|---|
+| Moves | 26, of 367 MB in all, within 1.1 s; none aborted |
+| Handoff | median 2.4 ms, longest 8.8 ms |
+| Longest wait for cancelled work | 1.7 ms |
+| Write p99 in one-second windows | 5 ms just before; 17 and 9 ms during the moves |
+| `Admission::evaluate` and its lookups, before the moves | under 1% of a node's samples in `perf` |
+
 ## What the tests detect
 
 Twelve single-rule mutants were run; three are kept in `tests/mutants`. Two survived at first. One showed that the
