@@ -41,3 +41,9 @@ and the frame decoder must be safe on any input.
   row, and `count(*)` never returns a partial page.
 - A bad paging state gets `Invalid`. Cassandra's `ProtocolError` makes the Python driver close the connection,
   with every other request on it.
+
+## Cost
+
+In one 5 s profile of a single-shard node that coordinated about 70,000 prepared INSERTs per second at RF 3 (a
+loaded 32-core machine, glibc's allocator), `handle_request` with its callees had 4.7% of the samples, of which
+building the mutation had 1.2%. The allocator had 27% over all modules. So the CQL layer was left as it is.
