@@ -165,9 +165,9 @@ Task<Result<>> Flusher::write_and_publish(const GroupHolder& group,
   const TabletRange range = group->key.range;
   const std::stop_token stop = group.get_stop_token();
   std::vector<std::unique_ptr<PartitionStream>> sources;
-  FileInfo extent{.size_bytes = group->memtables.estimate_disk_bytes(),
-                  .first_token = range.get_first_token(),
-                  .last_token = range.get_last_token()};
+  const FileInfo extent{.size_bytes = group->memtables.estimate_disk_bytes(),
+                        .first_token = range.get_first_token(),
+                        .last_token = range.get_last_token()};
   for (const auto& memtable : attempt->memtables) {
     sources.push_back(memtable->create_stream(create_scan_command(range)));
   }
@@ -175,8 +175,8 @@ Task<Result<>> Flusher::write_and_publish(const GroupHolder& group,
   SpaceReservation space(shard_.budget, SpaceClass::guaranteed);
   FragmentWriter writer(shard_, std::move(sources), space,
                         {group->policy.options, max_window_count, FileHolder::compaction, stop});
-  // The estimate is before compression.
-  const auto fragments = plan_fragments(range, {&extent, 1}, 2 * shard_.sizes.fragment_bytes);
+
+  const auto fragments = plan_fragments(range, {&extent, 1}, shard_.sizes.fragment_bytes);
   const PurgeLimits limits{.now = shard_.runtime.executor.get_wall_seconds()};
   std::vector<GroupChange> changes(1);
   changes[0] = {.group = group.get_group(), .flushed_position = attempt->flushed_position};

@@ -138,6 +138,21 @@ TEST(CommitLog, FailedSyncIsNotAcknowledgedAndLosesNoLaterWrite) {
   }
 }
 
+TEST(CommitLog, WriteThatSurfacedAfterAFailedSyncSurvivesALaterPowerLoss) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_rows(replica, 1);
+  node.fail_operations("sync", "/log/", 1);
+  ASSERT_THAT(node.run(node.write_partition(replica->get_descriptor().incarnation,
+                                            node.create_random_insert({}, 8000))),
+              FailsWith(ErrorCode::io));
+  node.stop();
+  ASSERT_THAT(node.start(), IsOk());
+  ASSERT_EQ(node.read_stored_data(replica).size(), 2);
+  node.crash_and_restart();
+  EXPECT_EQ(node.read_stored_data(replica).size(), 2);
+}
+
 TEST(CommitLog, DamagedLastFrameIsATornTail) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();

@@ -100,8 +100,8 @@ TEST_F(Purge, OlderRowInAMemtableIsFlushedAndPurgedWithItsTombstone) {
 
 // R31
 TEST_F(Purge, WaitsForAnUnappliedWrite) {
-  LoggedWrite write = get_value(node.run(node.log_write(incarnation, row)));
   flush_deletion();
+  LoggedWrite write = get_value(node.run(node.log_write(incarnation, row)));
   advance_horizon();
   node.run_major_compaction(replica);
   ASSERT_THAT(replica->apply(std::move(write)), IsOk());

@@ -51,6 +51,7 @@ class RandomHistory {
       }
     }
     node_.clear_faults();
+    node_.get_sync_points().release_all();
     EXPECT_TRUE(node_.has_consistent_space());
   }
 
@@ -184,7 +185,10 @@ class RandomHistory {
     if (replica->is_split_ready()) {
       co_return co_await storage.finish_split(replica, 1);
     }
-    co_return replica->get_descriptor().range.depth < 2 ? co_await replica->begin_split() : Result<>();
+    if (replica->get_descriptor().range.depth >= 3) {
+      co_return {};
+    }
+    co_return co_await replica->begin_split();
   }
 
   Task<Result<>> raise_fence(Table& table, ReplicaPointer replica) const {

@@ -80,7 +80,7 @@ Task<Result<>> CommitLog::replay_segment(std::size_t segment_index,
                                          std::optional<PartialRecord>& partial_record,
                                          const ReplayRecord& replay_record) {
   RecordFile& file = segments_[segment_index].file;
-  CO_ASSIGN_OR_RETURN(const std::vector<Bytes> frames, co_await file.read_frames());
+  CO_ASSIGN_OR_RETURN(const std::vector<Bytes> frames, co_await file.recover_frames());
   LogPosition position{file.get_sequence(), 0};
   for (const Bytes& frame : frames) {
     for (ByteReader reader(frame); !reader.get_remaining().empty(); ++position.entry_index) {

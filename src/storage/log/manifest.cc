@@ -62,7 +62,7 @@ Task<Result<bool>> Manifest::open(std::string directory) {
 }
 
 Task<Result<bool>> Manifest::load_slot(std::size_t slot_index) {
-  CO_ASSIGN_OR_RETURN(std::vector<Bytes> frames, co_await slots_[slot_index].read_frames());
+  CO_ASSIGN_OR_RETURN(std::vector<Bytes> frames, co_await slots_[slot_index].recover_frames());
   if (frames.empty()) {
     co_return false;
   }

@@ -38,7 +38,7 @@ Task<Result<RecordFile>> RecordFile::open(Runtime& runtime, DiskBudget& budget, 
   CO_ASSIGN_OR_RETURN(const FileStatus status, co_await runtime.file_system.get_file_status(path));
   RecordFile record_file(runtime, budget, std::move(path), std::move(descriptor));
   record_file.size_bytes_ = status.size_bytes;
-  // The sync also covers what a killed process left in the page cache, before recovery relies on it.
+
   CO_RETURN_IF_ERROR(co_await record_file.extend(min_size_bytes));
   CO_RETURN_IF_ERROR(co_await record_file.read_header());
   co_return record_file;
@@ -48,6 +48,9 @@ Task<Result<>> RecordFile::extend(std::uint64_t min_size_bytes) {
   const std::uint64_t target_bytes = std::max(size_bytes_, min_size_bytes);
   charge_ = budget_->add_charge(
       {.file = FileId::generate(runtime_->random), .allocated_bytes = round_up_to_blocks(target_bytes)});
+  if (target_bytes == size_bytes_) {
+    co_return {};
+  }
   const Bytes zeros(std::min(target_bytes - size_bytes_, mebibyte), '\0');
   for (std::uint64_t offset = size_bytes_; offset < target_bytes; offset += zeros.size()) {
     CO_RETURN_IF_ERROR(co_await file_->write(offset, BytesView(zeros).substr(0, target_bytes - offset)));
@@ -89,14 +92,16 @@ std::optional<BytesView> RecordFile::parse_frame(BytesView contents, std::size_t
   return payload;
 }
 
-Task<Result<std::vector<Bytes>>> RecordFile::read_frames() {
+Task<Result<std::vector<Bytes>>> RecordFile::recover_frames() {
   std::vector<Bytes> payloads;
   if (sequence_ == 0) {
     co_return payloads;
   }
   CO_ASSIGN_OR_RETURN(const Bytes contents, co_await file_->read(0, size_bytes_));
   std::size_t end_offset = std::min(header_bytes, contents.size());
+  std::size_t last_frame_offset = end_offset;
   while (const auto payload = parse_frame(contents, end_offset)) {
+    last_frame_offset = end_offset;
     payloads.emplace_back(*payload);
     end_offset += frame_header_bytes + payload->size();
   }
@@ -110,6 +115,13 @@ Task<Result<std::vector<Bytes>>> RecordFile::read_frames() {
                            end_offset, path_, offset);
     }
   }
+  // The last write of a killed process may be only in the page cache. If its sync failed, the pages count as
+  // clean, and another sync alone would not store them.
+  const BytesView view = contents;
+  CO_RETURN_IF_ERROR(co_await file_->write(0, view.substr(0, header_bytes)));
+  CO_RETURN_IF_ERROR(co_await file_->write(last_frame_offset,
+                                           view.substr(last_frame_offset, end_offset - last_frame_offset)));
+  CO_RETURN_IF_ERROR(co_await file_->sync());
   co_return payloads;
 }
 

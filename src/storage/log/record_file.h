@@ -19,7 +19,7 @@ class RecordFile {
   static constexpr std::uint64_t header_bytes = 32;
   static constexpr std::uint64_t frame_header_bytes = 20;
 
-  // Creates or extends the file, and syncs it. The caller syncs the directory.
+  // Creates or extends the file. The caller syncs the directory.
   static Task<Result<RecordFile>> open(Runtime& runtime, DiskBudget& budget, std::string path,
                                        std::uint64_t min_size_bytes);
   Task<> close() { return file_->close(); }
@@ -30,8 +30,9 @@ class RecordFile {
   // False from open(), and from any failure, until a reset() succeeds.
   [[nodiscard]] bool can_append(std::uint64_t payload_bytes) const;
 
-  // Returns the payloads. Fails with `corruption` if a frame before the last is damaged.
-  Task<Result<std::vector<Bytes>>> read_frames();
+  // Returns the payloads, and makes them durable. Fails with `corruption` if a frame before the last is
+  // damaged.
+  Task<Result<std::vector<Bytes>>> recover_frames();
   Task<Result<>> extend(std::uint64_t min_size_bytes);
   // Durably discards all frames. REQUIRES: sequence > 0.
   Task<Result<>> reset(std::uint64_t sequence);
