@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/timestamp_range.h"
+
 namespace tabletdb::coordinator {
 
 namespace {
@@ -52,7 +54,7 @@ ClusteringRange compute_hull(const std::vector<ClusteringRange>& ranges) {
 }
 
 void MissedWrites::add(const topology::TabletRecord& tablet, const Partition& partition) {
-  add(tablet, Region{partition.key, list_written_ranges(partition)});
+  add(tablet, Region{partition.key, list_written_ranges(partition), get_timestamp_range(partition).min});
 }
 
 void MissedWrites::add(const topology::TabletRecord& tablet, Region region) {
@@ -64,7 +66,8 @@ void MissedWrites::add(const topology::TabletRecord& tablet, Region region) {
   const auto [entry, is_new] = partitions_.try_emplace(std::move(key));
   used_bytes_ += estimate_bytes(region.ranges) +
                  (is_new ? partition_overhead_bytes + entry->first.second.bytes.size() : 0);
-  std::vector<ClusteringRange>& ranges = entry->second;
+  entry->second.min_timestamp = std::min(entry->second.min_timestamp, region.min_timestamp);
+  std::vector<ClusteringRange>& ranges = entry->second.ranges;
   ranges.append_range(std::move(region.ranges));
   if (used_bytes_ > max_bytes / 2) {
     used_bytes_ -= estimate_bytes(ranges);
@@ -86,10 +89,10 @@ std::vector<MissedWrites::Entry> MissedWrites::take_entries(
       next = key.token == tablet->range.get_last_token() ? std::next(next) : last;
       continue;
     }
-    used_bytes_ -= estimate_bytes(next->second) + partition_overhead_bytes + key.bytes.size();
+    used_bytes_ -= estimate_bytes(next->second.ranges) + partition_overhead_bytes + key.bytes.size();
     if (tablet) {
-      normalize_ranges(next->second);
-      entries.push_back({table, {key, std::move(next->second)}});
+      normalize_ranges(next->second.ranges);
+      entries.push_back({table, {key, std::move(next->second.ranges), next->second.min_timestamp}});
     }
     next = partitions_.erase(next);
   }

@@ -17,6 +17,7 @@ namespace tabletdb::coordinator {
 struct Region {
   PartitionKey key;
   std::vector<ClusteringRange> ranges;
+  Timestamp min_timestamp = no_timestamp;  // Older data is not selected.
 };
 
 // The ranges of the rows and range tombstones, unsorted. Never empty.
@@ -50,7 +51,12 @@ class MissedWrites {
   [[nodiscard]] std::size_t get_partition_count() const { return partitions_.size(); }
 
  private:
-  std::map<std::pair<TableId, PartitionKey>, std::vector<ClusteringRange>> partitions_;
+  struct Rows {
+    std::vector<ClusteringRange> ranges;
+    Timestamp min_timestamp = std::numeric_limits<Timestamp>::max();
+  };
+
+  std::map<std::pair<TableId, PartitionKey>, Rows> partitions_;
   std::size_t used_bytes_ = 0;
   std::set<TabletKey> overflowed_tablets_;
 };

@@ -45,6 +45,8 @@ struct ReadCommand {
   // counts as one row, and dead rows count, so a result can hold fewer live rows and still have a successor.
   std::uint32_t row_limit = 5000;
   std::uint32_t byte_limit = mebibyte;
+  // Leaves out the data and tombstones with a lower timestamp, and so the files that hold nothing else.
+  Timestamp min_timestamp = no_timestamp;
 
   // The token at which the read starts or resumes. REQUIRES: resume_after is not past last_token.
   [[nodiscard]] Token get_start_token() const;

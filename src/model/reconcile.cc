@@ -311,6 +311,25 @@ Timestamp compact_partition(Partition& partition, const PurgeLimits& limits) {
   return purger.max_purged_timestamp;
 }
 
+void remove_older_data(Partition& partition, Timestamp min_timestamp) {
+  const auto clear_if_older = [&](auto& stamped) {
+    if (stamped.timestamp < min_timestamp) {
+      stamped = {};
+    }
+  };
+  const auto is_older = [&](const Cell& cell) { return cell.liveness.timestamp < min_timestamp; };
+  clear_if_older(partition.deletion);
+  std::erase_if(partition.static_cells, is_older);
+  std::erase_if(partition.range_tombstones,
+                [&](const RangeTombstone& tombstone) { return tombstone.deletion.timestamp < min_timestamp; });
+  for (Row& row : partition.rows) {
+    clear_if_older(row.marker);
+    clear_if_older(row.deletion);
+    std::erase_if(row.cells, is_older);
+  }
+  std::erase_if(partition.rows, [](const Row& row) { return row.is_empty(); });
+}
+
 void clip_partition(Partition& partition, const ClusteringRange& range) {
   std::vector<Row>& rows = partition.rows;
   rows.erase(std::ranges::lower_bound(rows, range.end, {}, &Row::clustering_key), rows.end());

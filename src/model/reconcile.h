@@ -26,6 +26,9 @@ void normalize_row(Row& row);
 // Keeps only what a client sees at `now`: no tombstones, hidden or expired data, or rows without live data.
 void remove_dead_data(Partition& partition, WallSeconds now);
 
+// Removes the cells, row markers and tombstones whose timestamp is below `min_timestamp`.
+void remove_older_data(Partition& partition, Timestamp min_timestamp);
+
 struct PurgeLimits {
   WallSeconds now;
   WallSeconds purge_horizon;  // The default purges nothing.

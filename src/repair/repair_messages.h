@@ -46,7 +46,7 @@ struct DigestRequest {
           .first_token = region.key.token,
           .last_token = region.key.token,
           .partition_key = region.key.bytes,
-          .clustering_ranges = region.ranges};
+          .clustering_ranges = region.ranges, .min_timestamp = region.min_timestamp};
 }
 
 }  // namespace tabletdb::repair

@@ -2,7 +2,7 @@
 
 #include "storage/file_stream.h"
 #include "storage/shard_context.h"
-#include "storage/timestamp_range.h"
+#include "model/timestamp_range.h"
 
 namespace tabletdb::storage {
 

@@ -103,7 +103,7 @@ Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command, std::ui
   for (const GroupContents& group : get_groups()) {
     group.memtables.add_streams(command, sources);
     for (const FilePin& file : group.files) {
-      if (overlaps(file.get_info(), start_token, last_token) && file.get_info().epoch >= min_epoch) {
+      if (overlaps(file.get_info(), start_token, last_token) && file.get_info().epoch >= min_epoch && file.get_info().max_timestamp >= command.min_timestamp) {
         files.push_back(file.clone(FileHolder::reader));
       }
     }
@@ -111,6 +111,12 @@ Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command, std::ui
   add_file_streams(shard_.reader, std::move(files), command, {}, sources);
   const std::unique_ptr<PartitionStream> stream = merge_streams(std::move(sources), command.is_reversed);
   CO_ASSIGN_OR_RETURN(ReadResult result, co_await collect_result(*stream, command));
+  if (command.min_timestamp != no_timestamp) {
+    for (Partition& partition : result.partitions) {
+      remove_older_data(partition, command.min_timestamp);
+    }
+    std::erase_if(result.partitions, [](const Partition& partition) { return partition.is_empty(); });
+  }
   if (!result.stopped_at && last_token < command.last_token) {
     result.stopped_at = ReadPosition{last_token};
   }

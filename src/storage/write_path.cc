@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "storage/shard_context.h"
-#include "storage/timestamp_range.h"
+#include "model/timestamp_range.h"
 
 namespace tabletdb::storage {
 

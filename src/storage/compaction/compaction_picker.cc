@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "storage/file_stream.h"
-#include "storage/timestamp_range.h"
+#include "model/timestamp_range.h"
 
 namespace tabletdb::storage {
 

@@ -6,7 +6,7 @@
 #include "model/partition.h"
 #include "model/schema.h"
 
-namespace tabletdb::storage {
+namespace tabletdb {
 
 inline constexpr Timestamp max_timestamp = std::numeric_limits<Timestamp>::max();
 
@@ -57,4 +57,4 @@ template <typename Data>
   return timestamp / 1'000'000 / std::max<std::int64_t>(options.window.count(), 1);
 }
 
-}  // namespace tabletdb::storage
+}  // namespace tabletdb
