@@ -320,8 +320,9 @@ void remove_older_data(Partition& partition, Timestamp min_timestamp) {
   const auto is_older = [&](const Cell& cell) { return cell.liveness.timestamp < min_timestamp; };
   clear_if_older(partition.deletion);
   std::erase_if(partition.static_cells, is_older);
-  std::erase_if(partition.range_tombstones,
-                [&](const RangeTombstone& tombstone) { return tombstone.deletion.timestamp < min_timestamp; });
+  std::erase_if(partition.range_tombstones, [&](const RangeTombstone& tombstone) {
+    return tombstone.deletion.timestamp < min_timestamp;
+  });
   for (Row& row : partition.rows) {
     clear_if_older(row.marker);
     clear_if_older(row.deletion);

@@ -46,7 +46,8 @@ struct DigestRequest {
           .first_token = region.key.token,
           .last_token = region.key.token,
           .partition_key = region.key.bytes,
-          .clustering_ranges = region.ranges, .min_timestamp = region.min_timestamp};
+          .clustering_ranges = region.ranges,
+          .min_timestamp = region.min_timestamp};
 }
 
 }  // namespace tabletdb::repair

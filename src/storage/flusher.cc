@@ -173,8 +173,9 @@ Task<Result<>> Flusher::write_and_publish(const GroupHolder& group,
   }
   // The memtables keep their reservations until they are dropped, for the case that this attempt fails.
   SpaceReservation space(shard_.budget, SpaceClass::guaranteed);
-  FragmentWriter writer(shard_, std::move(sources), space,
-                        {group->policy.options, max_window_count, FileHolder::compaction, stop, group->policy.fence});
+  FragmentWriter writer(
+      shard_, std::move(sources), space,
+      {group->policy.options, max_window_count, FileHolder::compaction, stop, group->policy.fence});
 
   const auto fragments = plan_fragments(range, {&extent, 1}, shard_.sizes.fragment_bytes);
   const PurgeLimits limits{.now = shard_.runtime.executor.get_wall_seconds()};

@@ -1,8 +1,8 @@
 #include "storage/memtable_list.h"
 
+#include "model/timestamp_range.h"
 #include "storage/file_stream.h"
 #include "storage/shard_context.h"
-#include "model/timestamp_range.h"
 
 namespace tabletdb::storage {
 

@@ -103,7 +103,8 @@ Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command, std::ui
   for (const GroupContents& group : get_groups()) {
     group.memtables.add_streams(command, sources);
     for (const FilePin& file : group.files) {
-      if (overlaps(file.get_info(), start_token, last_token) && file.get_info().epoch >= min_epoch && file.get_info().max_timestamp >= command.min_timestamp) {
+      if (overlaps(file.get_info(), start_token, last_token) && file.get_info().epoch >= min_epoch &&
+          file.get_info().max_timestamp >= command.min_timestamp) {
         files.push_back(file.clone(FileHolder::reader));
       }
     }

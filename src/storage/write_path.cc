@@ -1,8 +1,8 @@
 #include "storage/write_path.h"
 
 #include "base/codec.h"
-#include "storage/shard_context.h"
 #include "model/timestamp_range.h"
+#include "storage/shard_context.h"
 
 namespace tabletdb::storage {
 

@@ -122,7 +122,8 @@ class ReplicatedTable {
 };
 
 Traffic measure_catch_up(std::int64_t stored_row_count) {
-  ReplicatedTable table;
+  // No tablet splits, because the totals would count split compactions and longer load reports.
+  ReplicatedTable table({.target_tablet_bytes = gibibyte});
   table.append_rows(stored_row_count);
   table.compact_all_replicas();
   table.cluster.crash_node(2);

@@ -1,5 +1,5 @@
-#include "storage/compaction/compaction_picker.h"
 #include "model/timestamp_range.h"
+#include "storage/compaction/compaction_picker.h"
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {

@@ -4,8 +4,8 @@
 #include <map>
 #include <ranges>
 
-#include "storage/file_stream.h"
 #include "model/timestamp_range.h"
+#include "storage/file_stream.h"
 
 namespace tabletdb::storage {
 

@@ -2,9 +2,9 @@
 
 #include <ranges>
 
+#include "model/timestamp_range.h"
 #include "storage/file_stream.h"
 #include "storage/shard_context.h"
-#include "model/timestamp_range.h"
 
 namespace tabletdb::storage {
 
