@@ -180,9 +180,11 @@ class Scenario:
         return str(job["state"])
 
     def _finish_background_work(self, backup_id: str) -> None:
-        self._progress.print_step("The disks are level. Finishing the background work without throttles")
-        self._cluster.run("throttle", "--compaction", 0, "--upload", 0)
+        self._progress.print_step("The disks are level. Finishing the backup without a throttle")
+        self._cluster.run("throttle", "--upload", 0)
         self._wait_until(lambda: self._get_backup_state(backup_id) == "complete", "the backup is complete")
+        self._progress.print_step("Finishing the splits and the major compaction without a throttle")
+        self._cluster.run("throttle", "--compaction", 0)
         self._wait_until(
             lambda: not any(node.get("pending_major_compaction_count") for node in self._status["nodes"]),
             "the major compaction is complete",
