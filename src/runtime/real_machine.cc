@@ -126,7 +126,6 @@ Result<std::unique_ptr<RealMachine>> RealMachine::create(const RealMachineOption
 }
 
 RealMachine::~RealMachine() {
-  // A shard can still be inside post() to another one, so all threads end before any shard is destroyed.
   for (const auto& shard : state_->shards) {
     shard->stop();
   }

@@ -20,10 +20,11 @@ class TaskGroup {
   bool spawn(Task<> task) { return spawn(std::move(task), context_.scheduling_class); }
   bool spawn(Task<> task, SchedulingClass scheduling_class) {
     auto holder = gate_.try_enter();
-    if (holder) {
-      spawn_detached({context_.executor, scheduling_class}, run_task(std::move(task), *std::move(holder)));
+    if (!holder) {
+      return false;
     }
-    return holder.has_value();
+      spawn_detached({context_.executor, scheduling_class}, run_task(std::move(task), *std::move(holder)));
+    return true;
   }
   // The same for a coroutine lambda, which is kept alive until its task ends.
   template <std::invocable Function>

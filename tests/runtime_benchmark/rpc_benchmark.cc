@@ -1,4 +1,8 @@
 // The cost of RPC over loopback, for the client and the server together.
+#ifdef TABLETDB_USE_MIMALLOC
+#include <mimalloc-new-delete.h>
+#endif
+
 #include "rpc/rpc_service.h"
 #include "tests/runtime_benchmark/harness.h"
 

@@ -55,9 +55,7 @@ Task<Result<HttpResponse>> CurlHttpClient::send(HttpRequest request, std::stop_t
 }
 
 void CurlHttpClient::post_command(Executor::Callback command) {
-  if (commands_.push(std::move(command))) {
-    curl_multi_wakeup(multi_handle_.get());
-  }
+  commands_.push(std::move(command), [this] { curl_multi_wakeup(multi_handle_.get()); });
 }
 
 void CurlHttpClient::run_transfers() {

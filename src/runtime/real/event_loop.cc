@@ -41,6 +41,7 @@ void EventLoop::run() {
       run_time_slice();
     }
   }
+  posted_callbacks_.wait_for_wake_ups();
 }
 
 WallTime EventLoop::get_wall_time() const {
@@ -52,9 +53,7 @@ void EventLoop::schedule(std::coroutine_handle<> coroutine, SchedulingClass sche
 }
 
 void EventLoop::post(Callback callback) {
-  if (posted_callbacks_.push(std::move(callback))) {
-    eventfd_write(wake_up_event_.get_number(), 1);
-  }
+  posted_callbacks_.push(std::move(callback), [this] { eventfd_write(wake_up_event_.get_number(), 1); });
 }
 
 TimerId EventLoop::add_timer(TimePoint deadline, Callback callback) {

@@ -1,5 +1,6 @@
 #include "runtime/real/post_queue.h"
 
+#include <thread>
 #include <utility>
 
 namespace tabletdb::real {
@@ -10,7 +11,7 @@ PostQueue::~PostQueue() {
   }
 }
 
-bool PostQueue::push(Executor::Callback callback) {
+bool PostQueue::push_node(Executor::Callback callback) {
   Node* node = std::make_unique<Node>(std::move(callback)).release();
   Node* previous = newest_.load(std::memory_order_relaxed);
   do {
@@ -37,7 +38,15 @@ bool PostQueue::begin_sleep() {
 
 void PostQueue::end_sleep() {
   Node* expected = &sleep_marker_;
-  newest_.compare_exchange_strong(expected, nullptr, std::memory_order_relaxed);
+  if (!newest_.compare_exchange_strong(expected, nullptr, std::memory_order_relaxed)) {
+    ++started_wake_up_count_;
+  }
+}
+
+void PostQueue::wait_for_wake_ups() const {
+  while (finished_wake_up_count_.load(std::memory_order_acquire) != started_wake_up_count_) {
+    std::this_thread::yield();
+  }
 }
 
 PostQueue::Node* PostQueue::take_nodes() {
