@@ -23,7 +23,7 @@ class TaskGroup {
     if (!holder) {
       return false;
     }
-      spawn_detached({context_.executor, scheduling_class}, run_task(std::move(task), *std::move(holder)));
+    spawn_detached({context_.executor, scheduling_class}, run_task(std::move(task), *std::move(holder)));
     return true;
   }
   // The same for a coroutine lambda, which is kept alive until its task ends.

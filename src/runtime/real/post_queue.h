@@ -32,8 +32,8 @@ class PostQueue {
   // Returns false, and does nothing, if a callback is queued.
   [[nodiscard]] bool begin_sleep();
   void end_sleep();
-  // A callback can run before its producer has returned from `wake_consumer()`. The consumer calls this before
-  // it destroys anything that the function uses.
+  // A callback can run before its producer has returned from `wake_consumer()`. The consumer calls this
+  // before it destroys anything that the function uses.
   void wait_for_wake_ups() const;
 
  private:

@@ -65,8 +65,8 @@ class RealFile final : public File {
   Task<Result<>> write(std::uint64_t offset, BytesView bytes) override {
     while (!bytes.empty()) {
       const BytesView chunk = bytes.substr(0, max_transfer_bytes);
-      const int status =
-          co_await ring_.execute(io_uring_prep_write, descriptor_.get_number(), chunk.data(), chunk.size(), clamp_offset(offset));
+      const int status = co_await ring_.execute(io_uring_prep_write, descriptor_.get_number(), chunk.data(),
+                                                chunk.size(), clamp_offset(offset));
       CO_RETURN_IF_ERROR(check_status(status == 0 ? -EIO : status, "write", path_));
       offset += status;
       bytes.remove_prefix(status);

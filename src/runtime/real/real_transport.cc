@@ -44,7 +44,8 @@ class RealConnection final : public Connection {
 
   Task<Result<std::size_t>> read_some(std::span<char> buffer) override {
     const std::size_t size = std::min(buffer.size(), max_transfer_bytes);
-    const int status = co_await ring_.execute(io_uring_prep_recv, socket_.get_number(), buffer.data(), size, 0);
+    const int status =
+        co_await ring_.execute(io_uring_prep_recv, socket_.get_number(), buffer.data(), size, 0);
     if (status <= 0 || is_shut_down_) {
       co_return make_connection_lost_error(status);
     }
@@ -54,7 +55,8 @@ class RealConnection final : public Connection {
   Task<Result<>> write(BytesView bytes) override {
     while (!bytes.empty()) {
       const BytesView chunk = bytes.substr(0, max_transfer_bytes);
-      const int status = co_await ring_.execute(io_uring_prep_send, socket_.get_number(), chunk.data(), chunk.size(), MSG_NOSIGNAL);
+      const int status = co_await ring_.execute(io_uring_prep_send, socket_.get_number(), chunk.data(),
+                                                chunk.size(), MSG_NOSIGNAL);
       if (status <= 0) {
         co_return make_connection_lost_error(status);
       }
