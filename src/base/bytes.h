@@ -79,7 +79,7 @@ class ByteReader {
   T read_little_endian() {
     T value{};
     if (const BytesView bytes = read_raw(sizeof value); !bytes.empty()) {
-      std::memcpy(&value, bytes.data(), sizeof value);
+      std::memcpy(&value, bytes.data(), bytes.size());
     }
     return value;
   }
