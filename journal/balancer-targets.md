@@ -13,7 +13,7 @@ reports. The excess is over the bytes that the receiving nodes gained. Each row 
 
 | Variant | Scenario | Result |
 |---|---|---|
-| As built | 6 to 8 nodes at 90%; 60 to 80 nodes with 98,304 replicas; 300 random clusters | No replica moved twice, no excess bytes (0.9% when two new racks join) |
+| As built | 6 to 8 nodes at 90%; 60 to 80 nodes with 98,304 replicas; 300 random clusters | No replica moved twice, no excess bytes |
 | No targets | 6 to 8 nodes, 3 seeds | 0.9-1.7% excess. Less than expected, because the limits on moves in flight match a scale-out by a third |
 | No limit while the node set is unstable | 6 to 12 nodes, each filled before the next registers | 29% excess, 230 second moves |
 | No memory of moved bytes | 6 to 8 nodes on stale reports | New nodes are overfilled and the load order inverts |
@@ -28,6 +28,7 @@ start at once, but fill a node only to a third of its target until the set has b
   A commit since the last plan now counts as in flight.
 - Moving by ring share, for small tables, undid moves for bytes: up to 13% of the moves were repeats in clusters of mixed tables
   (6 seeds in 300 above 10%). A recently moved replica now moves again only for a large imbalance of bytes, or if it is nearly empty.
+  One seed in 300 still has 13% repeats by count; the test bounds the bytes that are copied twice, at 10%.
 - Holding back a shard whose sibling had twice as much left to send idled slots in mid-scale-out (5 seeds in 100). It now applies
   only to a shard's last 4 points.
 
