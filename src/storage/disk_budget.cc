@@ -25,6 +25,7 @@ constexpr std::array<SpaceLevel, 7> space_levels = {{
     {"splitting files that a backup holds", 930},
 }};
 constexpr std::uint64_t max_pinned_permille = 950;
+constexpr std::uint64_t max_client_write_permille = 973;
 
 }  // namespace
 
@@ -39,7 +40,7 @@ SpaceReservation& SpaceReservation::operator=(SpaceReservation&& other) noexcept
 }
 
 Result<> SpaceReservation::grow(std::uint64_t bytes) {
-  const std::uint64_t limit_bytes = budget_->get_limit_bytes(space_class_);
+  const std::uint64_t limit_bytes = budget_->get_admission_bytes(space_class_);
   std::uint64_t used_bytes = budget_->used_bytes_;
   do {
     if (used_bytes > limit_bytes || bytes > limit_bytes - used_bytes) {
@@ -74,13 +75,18 @@ std::uint64_t DiskBudget::get_limit_bytes(SpaceClass space_class) const {
   if (space_class == SpaceClass::guaranteed) {
     return std::numeric_limits<std::uint64_t>::max();
   }
-  const std::uint64_t permille_bytes = effective_capacity_bytes_ / 1000;
-  const std::uint64_t limit_bytes =
-      permille_bytes * space_levels.at(std::to_underlying(space_class)).permille;
-  if (space_class == SpaceClass::pinned_compaction || space_class == SpaceClass::pinned_split) {
-    return std::min(limit_bytes + temporary_bytes_, permille_bytes * max_pinned_permille);
+  return effective_capacity_bytes_ / 1000 * space_levels.at(std::to_underlying(space_class)).permille;
+}
+
+std::uint64_t DiskBudget::get_admission_bytes(SpaceClass space_class) const {
+  const bool is_pinned =
+      space_class == SpaceClass::pinned_compaction || space_class == SpaceClass::pinned_split;
+  if (!is_pinned && space_class != SpaceClass::client_write) {
+    return get_limit_bytes(space_class);
   }
-  return limit_bytes;
+  return std::min(
+      get_limit_bytes(space_class) + temporary_bytes_,
+      effective_capacity_bytes_ / 1000 * (is_pinned ? max_pinned_permille : max_client_write_permille));
 }
 
 void DiskBudget::set_available_bytes(std::uint64_t available_bytes) {

@@ -90,8 +90,8 @@ class DiskBudget {
   // when it is less than the unused capacity.
   void set_available_bytes(std::uint64_t available_bytes);
 
-  // Declares that running compactions will return `bytes` of their space; undone by a negative value. The
-  // levels of the pinned classes limit lasting growth, so they rise by that amount, up to 95%.
+  // Declares that a running compaction will return `bytes` of its space; undone by a negative value. Those
+  // bytes do not count against client writes, up to 97.3%, or against the pinned classes, up to 95%.
   void add_temporary_bytes(std::int64_t bytes) { temporary_bytes_ += bytes; }
 
   // Never fails. Charges with equal keys are hard links, and count once.
@@ -100,6 +100,7 @@ class DiskBudget {
  private:
   friend SpaceReservation;
 
+  [[nodiscard]] std::uint64_t get_admission_bytes(SpaceClass space_class) const;
   void release_charge(const ChargeKey& key);
 
   const std::uint64_t capacity_bytes_;

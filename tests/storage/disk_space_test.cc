@@ -121,6 +121,20 @@ TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
   EXPECT_LT(node.get_budget().get_used_bytes(), node.get_budget().get_capacity_bytes() / 1000 * 953);
 }
 
+TEST(DiskSpace, CompactionPastTheClientLevelRefusesNoClientWrite) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 2, 200, 1000);
+  const SpaceReservation other_data = occupy_until(node.get_budget(), 951);
+  node.get_storage().set_compaction_rate(10 * kibibyte);
+  replica->set_compaction_paused(false);
+  replica->request_major_compaction();
+  ASSERT_TRUE(node.run_until([&] { return replica->get_activity().is_major_compacting; }));
+  ASSERT_GT(node.get_budget().get_used_bytes(), node.get_budget().get_limit_bytes(SpaceClass::client_write));
+  node.write_rows(replica, 200, 1000);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
 // One shard of the demo: 90% full, two thirds pinned, and throttled major and split compactions under load.
 TEST(DiskSpace, BackupMajorCompactionAndSplitsAtNinetyPercentRefuseNoWrite) {
   TestNode node({.capacity_bytes = 64 * mebibyte});

@@ -64,6 +64,15 @@ TEST(Split, FlushOfOneChildKeepsTheOtherChildsRecords) {
   EXPECT_TRUE(node.matches_model(replica));
 }
 
+TEST(Split, ChildrenDoNotReplayWhatTheParentFlushed) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 1);
+  complete_split(node, replica);
+  node.crash_and_restart();
+  EXPECT_EQ(node.get_storage().get_statistics().memtable_bytes, 0);
+}
+
 // R8, R9
 TEST(Split, ReadinessSurvivesARestartAndNothingEntersTheParentAfterIt) {
   TestNode node;

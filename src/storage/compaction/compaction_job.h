@@ -21,6 +21,7 @@ struct CompactionPlan {
   std::vector<Run> inputs;
   bool is_for_purge = false;
   std::uint64_t completed_major_count = 0;  // Takes effect on success, if it is greater than the group's.
+  std::int64_t temporary_bytes = 0;         // The part of its reservation that it returns at its end.
 };
 
 struct CompactionResources {

@@ -24,9 +24,9 @@ bool is_space_short(const DiskBudget& budget) {
   return budget.get_used_bytes() > budget.get_limit_bytes(SpaceClass::stream) / 100 * 92;
 }
 
-bool are_client_writes_at_risk(const DiskBudget& budget) {
-  return budget.get_used_bytes() > std::midpoint(budget.get_limit_bytes(SpaceClass::concurrent_compaction),
-                                                 budget.get_limit_bytes(SpaceClass::client_write));
+bool is_used_past_midpoint(const DiskBudget& budget, SpaceClass lower_class, SpaceClass upper_class) {
+  return budget.get_used_bytes() >
+         std::midpoint(budget.get_limit_bytes(lower_class), budget.get_limit_bytes(upper_class));
 }
 
 bool may_have_work(const GroupContents& group, CompactionKind kind) {
@@ -92,6 +92,8 @@ void CompactionScheduler::try_start(GroupHolder group, CompactionKind kind) {
   }
   const auto claim = std::make_shared<CompactionClaim>(collect_ids(list_files(plan->inputs)),
                                                        collect_ids(group->list_files()));
+  plan->temporary_bytes = space->get_bytes() - std::min(space->get_bytes(), get_pinned_bytes(plan->inputs));
+  shard_.budget.add_temporary_bytes(plan->temporary_bytes);
   group->compaction.claims[kind] = claim;
   ++group->compaction.running_counts[kind];
   ++running_counts_[kind];
@@ -229,8 +231,10 @@ Result<SpaceReservation> CompactionScheduler::reserve_space(const CompactionPlan
 Task<Result<>> CompactionScheduler::throttle(const CompactionPlan& plan, std::uint64_t byte_count,
                                              std::stop_token stop) {
   for (std::uint64_t offset = 0; offset < byte_count; offset += throttle_quantum_bytes) {
-    if (are_client_writes_at_risk(shard_.budget) &&
-        (count_competing_jobs(plan.kind) > 1 || get_pinned_bytes(plan.inputs) > 0)) {
+    // The only job of a shard runs up to 97%, unless a backup holds its inputs; the others up to 95.25%.
+    if (is_used_past_midpoint(shard_.budget, SpaceClass::concurrent_compaction, SpaceClass::client_write) &&
+        (count_competing_jobs(plan.kind) > 1 || get_pinned_bytes(plan.inputs) > 0 ||
+         is_used_past_midpoint(shard_.budget, SpaceClass::compaction, SpaceClass::internal))) {
       shard_.runtime.sync_points.mark("storage.compaction.yielded_space");
       co_return make_error(ErrorCode::disk_full, "client writes need the space of this compaction");
     }
@@ -242,14 +246,11 @@ Task<Result<>> CompactionScheduler::throttle(const CompactionPlan& plan, std::ui
 
 Task<> CompactionScheduler::run_job(GroupHolder group, CompactionPlan plan,
                                     std::shared_ptr<CompactionClaim> claim, SpaceReservation space) {
-  const std::int64_t temporary_bytes =
-      space.get_bytes() - std::min(space.get_bytes(), get_pinned_bytes(plan.inputs));
-  shard_.budget.add_temporary_bytes(temporary_bytes);
   CompactionResources resources{std::move(space), [&](std::uint64_t byte_count) {
                                   return throttle(plan, byte_count, claim->stop.get_token());
                                 }};
   const Result<> outcome = co_await run_compaction(shard_, group, plan, *claim, std::move(resources));
-  shard_.budget.add_temporary_bytes(-temporary_bytes);
+  shard_.budget.add_temporary_bytes(-plan.temporary_bytes);
   if (group->compaction.claims[plan.kind] == claim) {
     group->compaction.claims[plan.kind].reset();
   }
