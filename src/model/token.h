@@ -45,6 +45,10 @@ struct TabletRange {
   [[nodiscard]] TabletRange get_child(std::size_t side) const {
     return {static_cast<std::uint8_t>(depth + 1), (index * 2) + side};
   }
+  // The whole ring is its own parent.
+  [[nodiscard]] TabletRange get_parent() const {
+    return {static_cast<std::uint8_t>(depth == 0 ? 0 : depth - 1), index / 2};
+  }
 
   friend auto operator<=>(const TabletRange&, const TabletRange&) = default;
   // "depth-index", the name that operators see.

@@ -47,6 +47,17 @@ Result<> validate_change(const TabletChange& change) {
     const TabletRecord& replacement = change.replacements[index];
     return replacement.is_well_formed() && replacement.table == expected.table && replacement.range == range;
   };
+  if (const auto& sibling = change.expected_sibling) {
+    const TabletRange parent = expected.range.get_parent();
+    if (!expected.is_well_formed() || change.replacements.size() != 1 || !is_replacement(0, parent) ||
+        expected.range != parent.get_child(0) || sibling->range != parent.get_child(1) ||
+        sibling->table != expected.table) {
+      return make_error(ErrorCode::invalid_argument,
+                        "tablets {} and {} must be siblings, and be replaced by their well-formed parent",
+                        expected.range, sibling->range);
+    }
+    return {};
+  }
   const bool is_update = change.replacements.size() == 1 && is_replacement(0, expected.range);
   const bool is_split = change.replacements.size() == 2 && is_replacement(0, expected.range.get_child(0)) &&
                         is_replacement(1, expected.range.get_child(1));
@@ -202,6 +213,30 @@ Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop) {
   co_return co_await run_transaction(write_node, stop);
 }
 
+Task<Result<>> Catalog::update_node(NodeId node, std::function<Result<>(NodeRecord&)> update,
+                                    std::stop_token stop) {
+  const auto write_update = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    const std::string key = format_key(node_prefix, node);
+    CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
+    if (!stored) {
+      co_return make_error(ErrorCode::not_found, "node {} does not exist", node);
+    }
+    NodeRecord record = *stored;
+    CO_RETURN_IF_ERROR(update(record));
+    if (stored->is_removed() && !record.is_removed()) {
+      co_return make_error(ErrorCode::invalid_argument, "node {} is removed, which is final", stored->name);
+    }
+    if (!stored->is_removed() && record.is_removed()) {
+      transaction.erase(format_key(node_name_prefix, stored->name));
+      transaction.erase(format_key(node_address_prefix, stored->get_address(0).endpoint));
+    }
+    record.version = stored->version + 1;
+    transaction.write(encode_entry(key, record));
+    co_return {};
+  };
+  co_return co_await run_transaction(write_update, stop);
+}
+
 Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::stop_token stop) {
   Transaction transaction;
   TopologyUpdate update;
@@ -213,14 +248,22 @@ Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::s
           encode_tablet_set(change.expected.table, {.state = TabletSet::State::live}));
     }
     transaction.conditions.push_back(encode_tablet(change.expected));
-    if (change.replacements.size() > 1) {
+    const bool is_resize = change.replacements.size() > 1 || change.expected_sibling;
+    if (is_resize) {
       transaction.changes.push_back({.key = transaction.conditions.back().key});
+    }
+    RecordVersion version = change.expected.version;
+    if (const auto& sibling = change.expected_sibling) {
+      transaction.conditions.push_back(encode_tablet(*sibling));
+      transaction.changes.push_back({.key = transaction.conditions.back().key});
+      version = std::max(version, sibling->version);
     }
     for (TabletRecord& replacement : change.replacements) {
       for (ReplicaLocation& replica : replacement.replicas) {
-        replica.is_initial &= change.replacements.size() == 1;
+        replica.is_initial &= !is_resize;
       }
-      replacement.version = change.expected.version + 1;
+      replacement.is_merge_requested &= !is_resize;
+      replacement.version = version + 1;
       transaction.changes.push_back(encode_tablet(replacement));
       update.tablets.push_back(std::make_shared<TabletRecord>(std::move(replacement)));
     }

@@ -13,11 +13,13 @@
 
 namespace tabletdb::topology {
 
-// The parent is replaced by the children if there are two replacements.
+// Two replacements are the children of a split. With `expected_sibling`, the upper half, the one replacement
+// is the parent of a merge.
 struct TabletChange {
   TabletRecord expected;
   std::vector<TabletRecord>
       replacements;  // The catalog sets their versions, and clears is_initial of children.
+  std::optional<TabletRecord> expected_sibling;
 };
 
 class Catalog {
@@ -41,6 +43,9 @@ class Catalog {
   // Adds or updates the node. Fails if another node has its name or address, if its rack changes or if its
   // shard count decreases.
   Task<Result<>> register_node(NodeRecord node, std::stop_token stop);
+  // Fails with `not_found` for an unknown node. A removed node stays removed, and its name and address are
+  // free for a new node.
+  Task<Result<>> update_node(NodeId node, std::function<Result<>(NodeRecord&)> update, std::stop_token stop);
 
   // Fail with `already_exists`, `not_found` or `invalid_argument`, and a message fit for a CQL client.
   Task<Result<>> create_keyspace(KeyspaceRecord keyspace, std::stop_token stop);

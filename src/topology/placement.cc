@@ -42,15 +42,7 @@ Result<std::vector<TabletRange>> divide_ring(const Topology& topology, std::uint
     return make_error(ErrorCode::invalid_argument, "the initial tablet count is {}, but the limit is {}",
                       tablet_count, max_initial_tablet_count);
   }
-  if (tablet_count == 0) {
-    std::uint64_t shard_count = 0;
-    for (const NodeRecord& node : topology.get_nodes() | std::views::values) {
-      shard_count += node.shard_count;
-    }
-    tablet_count = std::min<std::uint64_t>(shard_count * default_replicas_per_shard / replication_factor,
-                                           max_initial_tablet_count);
-  }
-  const auto depth = static_cast<std::uint8_t>(std::countr_zero(std::bit_ceil(tablet_count)));
+  const std::uint8_t depth = compute_initial_depth(topology, tablet_count, replication_factor);
   std::vector<TabletRange> ranges;
   for (std::uint64_t index = 0; index >> depth == 0; ++index) {
     ranges.push_back({depth, index});
@@ -73,11 +65,13 @@ class ReplicaAllocator {
     }
     for (const Node& node : nodes_) {
       racks_.resize(std::max<std::size_t>(racks_.size(), node.domain.rack + 1));
-      racks_[node.domain.rack].insert(compute_priority(node));
+      if (node.record->is_active()) {
+        racks_[node.domain.rack].insert(compute_priority(node));
+      }
     }
   }
 
-  // REQUIRES: there are at least `replica_count` nodes.
+  // REQUIRES: there are at least `replica_count` active nodes.
   std::vector<ReplicaLocation> allocate_replicas(std::size_t replica_count) {
     std::vector<FailureDomain> domains;
     std::vector<ReplicaLocation> replicas;
@@ -217,6 +211,9 @@ Result<TabletRecord> add_move(const Topology& topology, TabletRecord tablet, std
   if (tablet.move) {
     return make_error(ErrorCode::conflict, "tablet {} is already moving", tablet.range);
   }
+  if (!tablet.has_only_voters() || tablet.has_unmerged_replica()) {
+    return make_error(ErrorCode::conflict, "tablet {} has a rebuild or a merge in progress", tablet.range);
+  }
   if (slot >= tablet.replicas.size()) {
     return make_error(ErrorCode::invalid_argument, "slot is {}, but tablet {} has {} replicas", slot,
                       tablet.range, tablet.replicas.size());
@@ -224,6 +221,10 @@ Result<TabletRecord> add_move(const Topology& topology, TabletRecord tablet, std
   const NodeRecord* destination = topology.find_node(destination_node);
   if (destination == nullptr) {
     return make_error(ErrorCode::invalid_argument, "destination node {} is unknown", destination_node);
+  }
+  if (!destination->is_active()) {
+    return make_error(ErrorCode::invalid_argument, "destination node {} is decommissioning or removed",
+                      destination->name);
   }
   if (destination_shard >= destination->shard_count) {
     return make_error(ErrorCode::invalid_argument, "the destination shard is {}, but node {} has {} shards",
@@ -241,13 +242,57 @@ Result<TabletRecord> add_move(const Topology& topology, TabletRecord tablet, std
   return tablet;
 }
 
+std::optional<TabletRecord> merge_tablets(const TabletRecord& lower, const TabletRecord& upper) {
+  const auto is_idle = [](const TabletRecord& tablet) {
+    return !tablet.move && !tablet.is_splitting && tablet.has_only_voters() &&
+           !tablet.has_unmerged_replica() && !tablet.is_repair_required();
+  };
+  if (!is_idle(lower) || !is_idle(upper) || lower.replicas.size() != upper.replicas.size()) {
+    return std::nullopt;
+  }
+  TabletRecord parent{.table = lower.table,
+                      .range = lower.range.get_parent(),
+                      .purge_horizon = std::min(lower.purge_horizon, upper.purge_horizon),
+                      .next_purge_horizon = std::max(lower.next_purge_horizon, upper.next_purge_horizon),
+                      .repaired_version = std::min(lower.repaired_version, upper.repaired_version),
+                      .repair_time = std::min(lower.repair_time, upper.repair_time)};
+  for (const ReplicaLocation& replica : lower.replicas) {
+    const auto peer = std::ranges::find(upper.replicas, replica.node, &ReplicaLocation::node);
+    if (peer == upper.replicas.end() || peer->shard != replica.shard) {
+      return std::nullopt;
+    }
+    parent.replicas.push_back({.node = replica.node,
+                               .shard = replica.shard,
+                               .incarnation = replica.incarnation,
+                               .merged_incarnation = peer->incarnation});
+  }
+  return parent;
+}
+
+std::uint8_t compute_initial_depth(const Topology& topology, std::uint64_t tablet_count,
+                                   std::uint32_t replication_factor) {
+  if (tablet_count == 0) {
+    std::uint64_t shard_count = 0;
+    for (const NodeRecord& node : topology.get_nodes() | std::views::values) {
+      shard_count += node.is_active() ? node.shard_count : 0;
+    }
+    tablet_count = std::min<std::uint64_t>(shard_count * default_replicas_per_shard / replication_factor,
+                                           max_initial_tablet_count);
+  }
+  return static_cast<std::uint8_t>(std::countr_zero(std::bit_ceil(tablet_count)));
+}
+
+std::size_t count_active_nodes(const Topology& topology) {
+  return std::ranges::count_if(topology.get_nodes() | std::views::values, &NodeRecord::is_active);
+}
+
 Result<std::vector<TabletPointer>> place_tablets(const Topology& topology, const TableSchema& table,
                                                  std::uint32_t replication_factor,
                                                  std::vector<TabletRange> ranges, Random& random) {
-  if (replication_factor == 0 || replication_factor > topology.get_nodes().size()) {
+  if (replication_factor == 0 || replication_factor > count_active_nodes(topology)) {
     return make_error(ErrorCode::invalid_argument,
                       "keyspace {} has replication factor {}, but the number of nodes is {}", table.keyspace,
-                      replication_factor, topology.get_nodes().size());
+                      replication_factor, count_active_nodes(topology));
   }
   if (ranges.empty()) {
     ASSIGN_OR_RETURN(ranges, divide_ring(topology, table.options.initial_tablet_count, replication_factor));

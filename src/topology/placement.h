@@ -42,14 +42,25 @@ enum class PlacementVerdict : std::uint8_t { improves_racks, keeps_racks, node_c
                                           FailureDomain destination);
 
 // Returns `tablet` with a new move of the replica in `slot`, for Catalog::change_tablets. Fails with
-// `invalid_argument` if the move is impossible or breaks the rule, and `conflict` if the tablet is moving.
+// `invalid_argument` if the move is impossible or breaks the rule, and `conflict` if the tablet is moving,
+// merging or being rebuilt.
 [[nodiscard]] Result<TabletRecord> add_move(const Topology& topology, TabletRecord tablet, std::size_t slot,
                                             NodeId destination_node, ShardIndex destination_shard,
                                             Random& random);
 
+// The parent of two siblings, for Catalog::change_tablets. Returns nothing unless both have their replicas on
+// the same shards, and neither has a move, split, rebuild, merge or required repair in progress.
+[[nodiscard]] std::optional<TabletRecord> merge_tablets(const TabletRecord& lower, const TabletRecord& upper);
+
+// The depth of the tablets of a table that is created now with this initial_tablet_count.
+[[nodiscard]] std::uint8_t compute_initial_depth(const Topology& topology, std::uint64_t tablet_count,
+                                                 std::uint32_t replication_factor);
+
+[[nodiscard]] std::size_t count_active_nodes(const Topology& topology);
+
 // The first tablet records of `table`, in token order: one for each of `ranges`, or for the table's
 // initial_tablet_count (rounded up to a power of two) if `ranges` is empty. The table is spread over the
-// nodes by capacity and evenly over their shards; the replicas of other tables break ties.
+// active nodes by capacity and evenly over their shards; the replicas of other tables break ties.
 [[nodiscard]] Result<std::vector<TabletPointer>> place_tablets(const Topology& topology,
                                                                const TableSchema& table,
                                                                std::uint32_t replication_factor,

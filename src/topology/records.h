@@ -48,7 +48,13 @@ struct NodeRecord {
   ShardIndex shard_count = 0;
   std::uint64_t capacity_bytes = 0;
   NodeState state = NodeState::active;
+  // Of a removed node: its replicas are rebuilt even if that can lose acknowledged writes.
+  bool is_data_loss_accepted = false;
+  // Of a removed node: the preferred destination of its replicas.
+  std::optional<NodeId> replacement;
 
+  [[nodiscard]] bool is_active() const { return state == NodeState::active; }
+  [[nodiscard]] bool is_removed() const { return state == NodeState::removed; }
   [[nodiscard]] ShardAddress get_address(ShardIndex shard) const { return {id, {host, rpc_port}, shard}; }
   friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
 };
@@ -135,11 +141,26 @@ struct TabletRecord {
   // the version of the changed record, and the next such change waits until no repair is due.
   RecordVersion required_repair_version = 0;
   WallSeconds repair_time;  // The start of the last complete repair.
+  // On the lower of two siblings: the balancer is to co-locate and merge them.
+  bool is_merge_requested = false;
+  // The repair that precedes the removal of the first slot, for a lower replication factor, was requested.
+  bool is_shrinking = false;
+  // A rebuild may use fewer voters than get_required_source_count(): all that are intact, even none.
+  bool is_data_loss_accepted = false;
 
   [[nodiscard]] bool is_repair_required() const { return repaired_version < required_repair_version; }
   // The number of slots of which a quorum is the majority.
   [[nodiscard]] std::size_t get_counted_slot_count() const {
     return replicas.size() - std::ranges::count(replicas, ReplicaRole::joining, &ReplicaLocation::role);
+  }
+  // The number of voters that together have every write acknowledged at QUORUM. Until the repair that follows
+  // a change to an even slot count, such a write can be on only half of the slots.
+  [[nodiscard]] std::size_t get_required_source_count() const {
+    return (get_counted_slot_count() + (is_repair_required() ? 2 : 1)) / 2;
+  }
+  // True from the commit of a merge until the balancer has seen that every replica has merged.
+  [[nodiscard]] bool has_unmerged_replica() const {
+    return std::ranges::any_of(replicas, [](const auto& replica) { return !!replica.merged_incarnation; });
   }
   [[nodiscard]] bool has_only_voters() const {
     return std::ranges::all_of(replicas, &ReplicaLocation::is_voter);
