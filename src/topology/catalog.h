@@ -69,6 +69,13 @@ class Catalog {
   static constexpr std::size_t max_tablet_change_count = 40;
   Task<Result<>> change_tablets(std::vector<TabletChange> changes, std::stop_token stop);
 
+  // Makes the view's records of `range` durable on this node's disk, so that a restored etcd cannot take the
+  // node back behind them. Call it before an action that an older record could not undo.
+  Task<Result<>> save_records(TableId table, TabletRange range, std::stop_token stop);
+  using RecordSaver = std::function<Task<Result<>>(std::shared_ptr<const Topology>, TableId, TabletRange)>;
+  // Without a saver, save_records() does nothing.
+  void set_record_saver(RecordSaver saver) { record_saver_ = std::move(saver); }
+
  private:
   Task<Result<>> refresh_after_error(Error error, std::stop_token stop);
   Task<Result<>> run_transaction(MetadataClient::Body body, std::stop_token stop);
@@ -80,6 +87,7 @@ class Catalog {
   MetadataStore& store_;
   TopologyView& view_;
   MetadataClient client_;
+  RecordSaver record_saver_;
 };
 
 }  // namespace tabletdb::topology

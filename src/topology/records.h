@@ -52,6 +52,8 @@ struct NodeRecord {
   bool is_data_loss_accepted = false;
   // Of a removed node: the preferred destination of its replicas.
   std::optional<NodeId> replacement;
+  // Written to the node's disk first, so a disk with a lower count was rolled back.
+  std::uint64_t boot_count = 0;
 
   [[nodiscard]] bool is_active() const { return state == NodeState::active; }
   [[nodiscard]] bool is_removed() const { return state == NodeState::removed; }

@@ -227,6 +227,16 @@ std::unique_ptr<MetadataStore> SimulatedMetadataServer::connect(Runtime& runtime
   return std::make_unique<SimulatedMetadataStore>(state_, runtime, std::move(is_reachable));
 }
 
+SimulatedMetadataServer::Snapshot SimulatedMetadataServer::create_snapshot() const {
+  return {state_->values, state_->revision};
+}
+
+void SimulatedMetadataServer::restore_snapshot(Snapshot snapshot) {
+  state_->values = std::move(snapshot.values);
+  state_->revision = state_->compacted_revision = snapshot.revision;
+  state_->history.clear();
+}
+
 void SimulatedMetadataServer::set_available(bool is_available) { state_->is_available = is_available; }
 
 void SimulatedMetadataServer::set_commit_timeout_probability(double probability) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "runtime/runtime.h"
@@ -23,6 +24,15 @@ class SimulatedMetadataServer {
   void set_commit_timeout_probability(double probability);
   // Each batch of a watch is delayed by a random time up to this. The default is 10 ms.
   void set_max_watch_delay(Duration delay);
+
+  // The default value is that of a new etcd.
+  struct Snapshot {
+    std::map<std::string, Bytes> values;
+    Revision revision = 1;
+  };
+  [[nodiscard]] Snapshot create_snapshot() const;
+  // Also takes the revision back, and discards the history.
+  void restore_snapshot(Snapshot snapshot);
 
   struct State;
 
