@@ -10,20 +10,18 @@
 
 #include "simulation/simulation.h"
 #include "storage/shard_storage.h"
+#include "tests/runtime/result_matchers.h"
 
 namespace tabletdb::storage {
 
 using ReplicaPointer = std::shared_ptr<TabletReplica>;
 using Dataset = std::map<PartitionKey, Partition>;
 
-MATCHER(IsOk, "") {
+MATCHER(IsOk, "") {  // NOLINT(readability-identifier-naming)
   *result_listener << (arg ? "" : arg.error().message);
   return arg.has_value();
 }
-MATCHER_P(FailsWith, code, "") {
-  *result_listener << (arg ? "which is a success" : arg.error().message);
-  return !arg && arg.error().code == code;
-}
+using test::FailsWith;
 
 // Ends the test if `result` is an error, because the caller cannot go on without the value.
 template <typename T>
