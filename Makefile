@@ -34,7 +34,8 @@ mutants: toolchain
 	python -m tools.run_mutants --jobs $(JOBS)
 
 lint: configure
-	clang-format --dry-run --Werror $(CXX_FILES)
+	@clang-format --dry-run --Werror $(CXX_FILES)
+	@python -m tools.check_co_await $(CXX_FILES)
 	ruff format --check .
 	ruff check .
 	mypy tools
