@@ -30,3 +30,13 @@ range would be stable, but only statistically even, and the node with the most p
 
 **A dropped table fails the backup** if it was not captured yet. Leaving it out would produce a `complete` backup
 without writes that were acknowledged before its start.
+
+**Measured** on real processes: 6 nodes of 2 shards, 1,200 replicas with unflushed rows in nearly all, 1,050 MB
+captured, no upload limit. The 32-core machine was shared, and its load average rose from 26 to 116 during the three
+runs; the file count grew from about 4,900 to 7,500.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| From the command to `transferring` (MinIO; the directory was within 0.01 s) | 0.28 s | 0.29 s | 0.28 s |
+| Upload to MinIO, to a directory | 1.8, 1.4 s | 2.4, 2.2 s | 12.7, 3.0 s |
+| Restore at RF 3 (3,150 MB downloaded) from MinIO, from a directory | 2.2, 2.4 s | 3.2, 3.5 s | 18.5, 8.9 s |

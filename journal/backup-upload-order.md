@@ -31,3 +31,7 @@ a burst of 200 KB crossed that margin between two checks, and a client write was
 only while dropped files are pinned, with a margin of 1%. It is still a race that a burst of 1% of the disk within 5 ms
 and one manifest sync would win; for a 512 MiB disk that is about 1 GB/s. Making the write path wait for the backup
 would close it, at the price of a dependency from storage to backup.
+
+The margin alone was not enough either: one compaction's reservation could take the disk from below the margin past the
+client-write level in a single step. That was fixed in the disk budget, which no longer counts a compaction's temporary
+space against client writes.
