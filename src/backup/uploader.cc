@@ -195,7 +195,7 @@ Task<> Uploader::run_space_checks() {
   do {
     co_await pins_ranked_.wait_until([this] { return has_dropped_files_; }, stop);
     const std::uint64_t required_bytes = budget.get_used_bytes() + margin_bytes;
-    const std::uint64_t limit_bytes = budget.get_limit_bytes(storage::SpaceClass::client_write);
+    const std::uint64_t limit_bytes = budget.get_admission_bytes(storage::SpaceClass::client_write);
     if (required_bytes > limit_bytes && !stop.stop_requested()) {
       // A failed release is repeated by the next check.
       std::ignore = co_await drop_pins(required_bytes - limit_bytes + margin_bytes);

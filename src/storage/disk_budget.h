@@ -86,6 +86,8 @@ class DiskBudget {
   // Written and reserved.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] std::uint64_t get_limit_bytes(SpaceClass space_class) const;
+  // The used bytes at which the class is refused now: its limit, raised for temporary compaction space.
+  [[nodiscard]] std::uint64_t get_admission_bytes(SpaceClass space_class) const;
   // Takes the measured free space of the file system, which other programs may use too. The limits shrink
   // when it is less than the unused capacity.
   void set_available_bytes(std::uint64_t available_bytes);
@@ -100,7 +102,6 @@ class DiskBudget {
  private:
   friend SpaceReservation;
 
-  [[nodiscard]] std::uint64_t get_admission_bytes(SpaceClass space_class) const;
   void release_charge(const ChargeKey& key);
 
   const std::uint64_t capacity_bytes_;
