@@ -117,10 +117,12 @@ Opcode FakeCqlServer::execute_statement(ByteReader& request, ByteWriter& respons
   std::vector<BytesView> values(request.read_big_endian<std::uint16_t>());
   std::ranges::generate(values, [&] { return read_value(request); });
   request.read_big_endian<std::int32_t>();  // Page size.
-  auto& partition = cluster_.partitions[fmt::format("{}{}{}", statement.contains("payload"), values[0], values[1])];
+  auto& partition =
+      cluster_.partitions[fmt::format("{}{}{}", statement.contains("payload"), values[0], values[1])];
 
   if (statement.contains("LIMIT 1")) {
-    return write_rows(response, partition.empty() ? std::vector<Bytes>() : std::vector{partition.rbegin()->second});
+    return write_rows(response,
+                      partition.empty() ? std::vector<Bytes>() : std::vector{partition.rbegin()->second});
   }
   if (statement.starts_with("SELECT")) {
     const BytesView start = has_paging_state ? read_value(request) : values[2];
