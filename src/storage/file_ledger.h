@@ -55,6 +55,10 @@ class FilePin {
   [[nodiscard]] const FileInfo& get_info() const { return entry_->info; }
   [[nodiscard]] std::string get_path() const;
   Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) const;
+  // Reads the whole file. Fails with `corruption`, and marks the file as damaged, unless it is intact.
+  Task<Result<>> verify(std::stop_token stop) const;
+  // Makes the replica that has the file corrupt. For a caller that has itself found a wrong checksum.
+  void mark_damaged(const Error& cause) const;
 
   [[nodiscard]] FilePin clone(FileHolder holder) const { return {*entry_, holder}; }
   [[nodiscard]] bool is_held_by(FileHolder holder) const { return entry_->is_held_by(holder); }

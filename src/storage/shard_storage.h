@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "model/durable_position.h"
 #include "runtime/runtime.h"
 #include "storage/disk_budget.h"
 #include "storage/file_ledger.h"
@@ -44,6 +45,8 @@ class ShardStorage {
   ~ShardStorage();
 
   // Without the replicas that are being removed. Two incarnations can cover one token.
+  // The incarnation of the upper half of a merge finds the merged replica, or its descendant, for the tokens
+  // of that half, at least until the next merge. The result's descriptor then has another incarnation.
   [[nodiscard]] std::shared_ptr<TabletReplica> find_replica(IncarnationId incarnation, Token token) const;
   [[nodiscard]] std::vector<std::shared_ptr<TabletReplica>> list_replicas() const;
 
@@ -56,6 +59,16 @@ class ShardStorage {
   // `record_version`. find_replica() returns the parent or a child at every step; a read of the parent that
   // is in flight completes correctly. REQUIRES: is_split_ready().
   Task<Result<>> finish_split(std::shared_ptr<TabletReplica> replica, std::uint64_t record_version);
+  // Durably replaces two siblings by one replica with the parent range, the incarnation of `lower`, the
+  // higher fence, the earlier purge horizon and `record_version`. Needs no flush and no free space. A half
+  // that is splitting gives that up. Compaction is paused if it was in either half. find_replica() returns a
+  // half or the result at every step, and reads in flight and logged writes complete correctly.
+  // Fails with `invalid_argument` unless they are the two halves of one range of one table, with `closed` if
+  // one is gone, and with `already_exists` while another replica of their incarnations overlaps them. After
+  // an I/O error the halves go on serving, and a restart finds either them or the result.
+  Task<Result<std::shared_ptr<TabletReplica>>> merge_replicas(std::shared_ptr<TabletReplica> lower,
+                                                              std::shared_ptr<TabletReplica> upper,
+                                                              std::uint64_t record_version);
 
   // The first half of a write: validates `partition` (encode(Partition)), waits for log and memory space,
   // and returns when the record is durable. TabletReplica::apply() makes it visible. A write that is never
@@ -69,6 +82,13 @@ class ShardStorage {
   Task<Result<std::unique_ptr<StagedFile>>> stage_file(FileInfo info);
   // The same by a hard link to `path`, a pinned file of another shard of this node; already finished.
   Task<Result<std::unique_ptr<StagedFile>>> stage_link(FileInfo info, std::string path);
+
+  // Counts only what is synced, and includes every acknowledged write and manifest edit. Each of those raises
+  // its field; open() alone raises none.
+  [[nodiscard]] DurablePosition get_durable_position() const;
+  // Notified when a file is found to be damaged, so that is_corrupt() may have become true for a replica.
+  // Damage that open() finds is visible on its return.
+  [[nodiscard]] Condition& get_corruption_condition();
 
   [[nodiscard]] FileLedger& get_ledger();
   [[nodiscard]] DiskBudget& get_budget();

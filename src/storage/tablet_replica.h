@@ -60,6 +60,13 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   [[nodiscard]] std::uint64_t get_live_bytes() const;  // Live files and memtables.
   [[nodiscard]] std::size_t get_file_count() const;
   [[nodiscard]] ReplicaActivity get_activity() const;
+  // A live file is missing, truncated, fails a checksum or stays unreadable. The replica stops compacting,
+  // and keeps its files until it is removed. Writes go on, and so do reads that do not need the damaged bytes.
+  // Not durable: a restart finds missing and truncated files at once, and other damage when it is read.
+  [[nodiscard]] bool is_corrupt() const;
+  // Reads the live files, and fails with `corruption` at the first damaged one. For the source of a stream
+  // whose receiver has found a wrong checksum.
+  Task<Result<>> verify_files(std::stop_token stop);
 
   // Makes the write visible in this step, in the group that covers its token now.
   [[nodiscard]] Result<> apply(LoggedWrite write);
