@@ -51,8 +51,8 @@ struct MaskedReader {
     return {reader, is_complemented != condition};
   }
   [[nodiscard]] char read_byte() const {
-    const auto byte = reader.read_little_endian<char>();
-    return is_complemented ? static_cast<char>(~byte) : byte;
+    const auto byte = reader.read_little_endian<std::uint8_t>();
+    return static_cast<char>(is_complemented ? ~byte : byte);
   }
   [[nodiscard]] Bytes read_bytes(std::size_t size) const {
     Bytes bytes(reader.read_raw(size));

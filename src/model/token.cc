@@ -40,6 +40,7 @@ Token compute_token(BytesView partition_key) {
   // Unlike the reference MurmurHash3, Cassandra sign-extends the bytes of the tail.
   std::array<std::uint64_t, 2> tail{};
   for (std::size_t index = 0; !reader.get_remaining().empty(); ++index) {
+    // NOLINTNEXTLINE(bugprone-signed-char-misuse)
     const auto extended = static_cast<std::uint64_t>(reader.read_little_endian<std::int8_t>());
     tail[index / 8] ^= extended << (8 * (index % 8));
   }

@@ -78,7 +78,9 @@ void merge_sstables(benchmark::State& state) {
     for (PartitionChunk& part : parts) {
       std::size_t index = 0;
       std::erase_if(part.partition.rows, [&](const Row&) {
-        return (state.range(1) != 0 ? index++ % file_count : index++ * file_count / 400) != file;
+        const std::size_t owner = state.range(1) != 0 ? index % file_count : index * file_count / 400;
+        ++index;
+        return owner != file;
       });
     }
     files.push_back(write_memory_file(parts, file));

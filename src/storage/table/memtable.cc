@@ -199,7 +199,8 @@ struct Memtable::Contents {
     if (!is_first) {
       position = is_last ? stored.rows.get_end() : stored.find_row(row.clustering_key);
     }
-    if (!is_first && position != stored.rows.get_end() && stored.rows[position].get_key() == row.clustering_key) {
+    if (!is_first && position != stored.rows.get_end() &&
+        stored.rows[position].get_key() == row.clustering_key) {
       stored.rows[position] = arena.add_version(stored.rows[position], row);
     } else {
       stored.rows.insert(position, arena.add_version({}, row));

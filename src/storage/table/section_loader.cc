@@ -29,7 +29,8 @@ std::shared_ptr<const T> SectionLoader::find_cached(std::uint64_t cache_offset) 
 
 template <typename T>
 Task<Result<std::shared_ptr<const T>>> SectionLoader::load_section(SectionLocation location,
-                                                                   std::uint64_t cache_offset, std::uint64_t read_ahead_bytes) {
+                                                                   std::uint64_t cache_offset,
+                                                                   std::uint64_t read_ahead_bytes) {
   if (std::shared_ptr<const T> cached = find_cached<T>(cache_offset)) {
     co_return cached;
   }
@@ -66,11 +67,13 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_leaf(SectionL
 
 Task<Result<std::shared_ptr<const DataBlock>>> SectionLoader::load_block(SectionLocation location) {
   is_backward_ = location.offset < previous_block_.offset;
-  const std::uint64_t gap_bytes = is_backward_ ? previous_block_.offset - location.get_end() : location.offset - previous_block_.get_end();
+  const std::uint64_t gap_bytes = is_backward_ ? previous_block_.offset - location.get_end()
+                                               : location.offset - previous_block_.get_end();
   const bool is_sequential = previous_block_.size > 0 && gap_bytes <= max_sequential_gap_bytes;
   sequential_bytes_ = is_sequential ? sequential_bytes_ + previous_block_.size : 0;
   previous_block_ = location;
-  const std::uint64_t read_ahead_bytes = std::clamp(sequential_bytes_, cache_ ? 0 : bulk_read_bytes, max_read_ahead_bytes);
+  const std::uint64_t read_ahead_bytes =
+      std::clamp(sequential_bytes_, cache_ ? 0 : bulk_read_bytes, max_read_ahead_bytes);
   return load_section<DataBlock>(location, location.offset, read_ahead_bytes);
 }
 
@@ -94,13 +97,16 @@ Task<Result<>> SectionLoader::fill_buffer(SectionLocation extent) {
   co_return {};
 }
 
-Task<Result<BytesView>> SectionLoader::read_section(SectionLocation location, std::uint64_t read_ahead_bytes) {
+Task<Result<BytesView>> SectionLoader::read_section(SectionLocation location,
+                                                    std::uint64_t read_ahead_bytes) {
   if (location.offset > file_bytes_ || location.size > file_bytes_ - location.offset) {
     co_return make_corruption_error("a section lies outside the file", location.offset);
   }
   if (location.offset < buffer_offset_ || location.get_end() > buffer_offset_ + buffer_.size()) {
-    const std::uint64_t extra_bytes = std::min(read_ahead_bytes, is_backward_ ? location.offset : file_bytes_ - location.get_end());
-    CO_RETURN_IF_ERROR(co_await fill_buffer({location.offset - (is_backward_ ? extra_bytes : 0), location.size + extra_bytes}));
+    const std::uint64_t extra_bytes =
+        std::min(read_ahead_bytes, is_backward_ ? location.offset : file_bytes_ - location.get_end());
+    CO_RETURN_IF_ERROR(co_await fill_buffer(
+        {location.offset - (is_backward_ ? extra_bytes : 0), location.size + extra_bytes}));
   }
   const std::optional<BytesView> contents = verify_section(
       BytesView(buffer_).substr(location.offset - buffer_offset_, location.size), location.offset);

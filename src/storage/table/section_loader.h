@@ -30,7 +30,8 @@ class SectionLoader {
   template <typename T>
   std::shared_ptr<const T> find_cached(std::uint64_t cache_offset);
   template <typename T>
-  Task<Result<std::shared_ptr<const T>>> load_section(SectionLocation location, std::uint64_t cache_offset, std::uint64_t read_ahead_bytes = 0);
+  Task<Result<std::shared_ptr<const T>>> load_section(SectionLocation location, std::uint64_t cache_offset,
+                                                      std::uint64_t read_ahead_bytes = 0);
 
   // REQUIRES: `extent` is not wholly in the buffer.
   Task<Result<>> fill_buffer(SectionLocation extent);
