@@ -65,6 +65,22 @@ TEST_F(MemtableTest, AppendsInBothDirectionsStaySorted) {
   }
 }
 
+TEST_F(MemtableTest, KeysWithLongCommonPrefixStaySorted) {
+  constexpr std::size_t row_count = 1000;
+  Partition expected = make_write(0);
+  expected.rows.resize(row_count);
+  for (std::size_t count = 0; count < row_count; ++count) {
+    const std::size_t index = count * 387 % row_count;
+    Partition write = make_write(index);
+    write.rows[0].clustering_key.insert(0, 20, 'p');
+    memtable->apply(write);
+    expected.rows[index] = write.rows[0];
+  }
+  EXPECT_EQ(read_page(*memtable->create_stream({}), {.row_limit = 1})->partitions.at(0).rows,
+            std::vector{expected.rows[0]});
+  EXPECT_EQ(get_partitions(read_all_chunks(*memtable->create_stream({}))), std::vector{expected});
+}
+
 TEST_F(MemtableTest, StreamYieldsEarlierRowsOnceWhileWritesContinue) {
   RandomSource random(1);
   for (const bool is_reversed : {false, true}) {
