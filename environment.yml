@@ -19,7 +19,6 @@ dependencies:
   - cli11
   - yaml-cpp
   - zstd
-  - lz4-c
   - xxhash
   - mimalloc
   - openssl

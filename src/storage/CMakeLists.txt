@@ -1,1 +1,1 @@
-add_module(storage tabletdb_runtime tabletdb_model PkgConfig::liblz4 PkgConfig::libxxhash PkgConfig::libzstd)
+add_module(storage tabletdb_runtime tabletdb_model PkgConfig::libxxhash PkgConfig::libzstd)
