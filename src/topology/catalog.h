@@ -61,6 +61,8 @@ class Catalog {
   Task<Result<>> update_table(TableId table, std::function<Result<>(TableRecord&)> update,
                               std::stop_token stop);
   Task<Result<>> drop_table(TableId table, std::stop_token stop);
+  // Drops the table and gives its name and definition to an empty one with a new id, in one transaction.
+  Task<Result<>> truncate_table(TableId table, std::stop_token stop);
 
   // One transaction; fails with `conflict` if any expected record is not current, or its table is dropped.
   // Does not retry: after any error but `conflict`, `unavailable` or `invalid_argument`, the change may have
@@ -80,8 +82,11 @@ class Catalog {
   Task<Result<>> refresh_after_error(Error error, std::stop_token stop);
   Task<Result<>> run_transaction(MetadataClient::Body body, std::stop_token stop);
   Task<Result<>> write_new_tablets(const std::vector<TabletPointer>& tablets, std::stop_token stop);
+  // `replaced` is the table that has the name and is dropped by the same transaction, or null.
+  Task<Result<TableId>> add_table(TableSchema schema, TableState state, std::vector<TabletRange> ranges,
+                                  TablePointer replaced, std::stop_token stop);
   Task<Result<>> commit_new_table(const TableRecord& table, const std::vector<TabletPointer>& tablets,
-                                  std::stop_token stop);
+                                  const TablePointer& replaced, std::stop_token stop);
 
   Runtime& runtime_;
   MetadataStore& store_;

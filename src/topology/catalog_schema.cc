@@ -128,12 +128,28 @@ Task<Result<TableId>> Catalog::create_table(TableSchema schema, TableState state
     co_return make_error(ErrorCode::invalid_argument, "a new table must have a name and must not be dropped");
   }
   CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
+  co_return co_await add_table(std::move(schema), state, std::move(ranges), nullptr, stop);
+}
+
+Task<Result<>> Catalog::truncate_table(TableId table, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
+  const TablePointer replaced = view_.get_snapshot()->find_table(table);
+  if (!replaced || replaced->state != TableState::serving) {
+    co_return make_error(ErrorCode::not_found, "table {} does not exist", table);
+  }
+  CO_RETURN_IF_ERROR(co_await add_table(replaced->schema, TableState::serving, {}, replaced, stop));
+  co_return co_await refresh_schema(stop);
+}
+
+Task<Result<TableId>> Catalog::add_table(TableSchema schema, TableState state,
+                                         std::vector<TabletRange> ranges, TablePointer replaced,
+                                         std::stop_token stop) {
   const std::shared_ptr<const Topology> topology = view_.get_snapshot();
   const KeyspaceRecord* keyspace = topology->find_keyspace(schema.keyspace);
   if (keyspace == nullptr) {
     co_return make_missing_keyspace_error(schema.keyspace);
   }
-  if (topology->find_table(schema.keyspace, schema.name)) {
+  if (!replaced && topology->find_table(schema.keyspace, schema.name)) {
     co_return make_existing_table_error(schema);
   }
   schema.id = TableId::generate(runtime_.random);
@@ -142,7 +158,7 @@ Task<Result<TableId>> Catalog::create_table(TableSchema schema, TableState state
                                                   std::move(ranges), runtime_.random));
   CO_RETURN_IF_ERROR(co_await write_new_tablets(tablets, stop));
   co_await runtime_.sync_points.reach("topology.tablets_written", stop);
-  CO_RETURN_IF_ERROR(co_await commit_new_table(table, tablets, stop));
+  CO_RETURN_IF_ERROR(co_await commit_new_table(table, tablets, replaced, stop));
   view_.apply(
       TopologyUpdate{.tables = {std::make_shared<TableRecord>(table)}, .tablets = std::move(tablets)});
   co_return table.schema.id;
@@ -166,14 +182,21 @@ Task<Result<>> Catalog::write_new_tablets(const std::vector<TabletPointer>& tabl
 }
 
 Task<Result<>> Catalog::commit_new_table(const TableRecord& table, const std::vector<TabletPointer>& tablets,
-                                         std::stop_token stop) {
+                                         const TablePointer& replaced, std::stop_token stop) {
   const TableSchema& schema = table.schema;
   const auto write_table = [&](TransactionBuilder& transaction) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(const KeyspaceRecord keyspace,
                         co_await read_live_keyspace(transaction, schema.keyspace));
     const std::string name_key = format_table_name_key(schema.keyspace, schema.name);
     CO_ASSIGN_OR_RETURN(const auto owner, co_await transaction.read<TableId>(name_key));
-    if (owner) {
+    if (replaced) {
+      CO_ASSIGN_OR_RETURN(TableRecord stored, co_await read_live_table(transaction, replaced->schema.id));
+      if (stored != *replaced) {
+        co_return make_error(ErrorCode::conflict, "table {}.{} was altered during its truncation",
+                             schema.keyspace, schema.name);
+      }
+      write_table_drop(transaction, std::move(stored));
+    } else if (owner) {
       co_return make_existing_table_error(schema);
     }
     CO_ASSIGN_OR_RETURN(const auto tablet_set,

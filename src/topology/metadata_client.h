@@ -29,7 +29,11 @@ class TransactionBuilder {
     }
     co_return decode_entry<T>(entry);
   }
-  void write(KeyValue entry) { transaction_.changes.push_back(std::move(entry)); }
+  // Replaces an earlier change of the same key, which etcd would refuse.
+  void write(KeyValue entry) {
+    std::erase_if(transaction_.changes, [&](const KeyValue& change) { return change.key == entry.key; });
+    transaction_.changes.push_back(std::move(entry));
+  }
   void erase(std::string key) { write({.key = std::move(key)}); }
 
   [[nodiscard]] Transaction take_transaction() { return std::move(transaction_); }

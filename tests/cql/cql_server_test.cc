@@ -155,6 +155,35 @@ TEST_F(Server, DropReportsReplicasThatMayStillAcceptWrites) {
               FailsWithCql(CqlErrorCode::write_timeout, "is dropped, but 2 of the 3 replicas"));
 }
 
+TEST_F(Server, TruncateDuringAMoveAndASplitRedirectsAStaleCoordinator) {
+  run_statement("INSERT INTO k.t (p, v) VALUES (1, 0x0101)");
+  const TableId old_table = cluster.get_shard(0).view.get_snapshot()->find_table("k", "t")->schema.id;
+  const std::size_t new_node = cluster.add_node();
+  for (std::size_t node = 0; node < new_node; ++node) {
+    cluster.get_shard(node).runtime.sync_points.hold("replica.move.before_commit");
+  }
+  cluster.begin_move(old_table, {1, 0}, 0, new_node);
+  cluster.begin_split(old_table, {1, 0});
+  SimulatedClient stale_client(cluster, new_node);
+  cluster.set_metadata_reachable(new_node, false);
+  set_node_isolated(0, new_node, true);
+  simulation.run_for(1s);
+  run_statement("TRUNCATE k.t");
+  cluster.get_metadata_server().set_max_watch_delay(1h);
+  cluster.set_metadata_reachable(new_node, true);
+  set_node_isolated(0, new_node, false);
+  ASSERT_THAT(stale_client.run_query("INSERT INTO k.t (p, v) VALUES (2, 0x0202)"), SucceedsWithSuffix(""));
+  EXPECT_THAT(client.run_query("SELECT count(*) FROM k.t"),
+              SucceedsWithSuffix(serialize_integer(std::int64_t{1})));
+  EXPECT_THAT(client.run_query("SELECT v FROM k.t"), SucceedsWithSuffix("\x02\x02"));
+  simulation.run_for(5s);
+  for (std::size_t node = 0; node <= new_node; ++node) {
+    for (const auto& replica : cluster.get_shard(node).storage->list_replicas()) {
+      EXPECT_NE(replica->get_descriptor().table, old_table) << node;
+    }
+  }
+}
+
 TEST_F(Server, SilentReplicasGiveTimeoutsAndThenUnavailable) {
   run_statement("INSERT INTO k.t (p) VALUES (1)");
   set_node_isolated(0, 1, true);

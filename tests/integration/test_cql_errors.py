@@ -31,7 +31,7 @@ UNSUPPORTED = [
     ("ALTER TABLE t WITH cdc = true", "change data capture"),
     ("ALTER KEYSPACE other WITH durable_writes = true", "ALTER KEYSPACE"),
     (REPLICATION + "{'class': 'NetworkTopologyStrategy', 'east': 3}", "second datacenter"),
-    ("TRUNCATE t", "TRUNCATE"),
+    ("TRUNCATE missing", "missing"),
     ("DESCRIBE TABLES", "DESCRIBE"),
     ("SELECT JSON * FROM t", "JSON"),
     ("INSERT INTO t JSON '{}'", "JSON"),

@@ -174,3 +174,15 @@ def test_driver_learns_of_a_new_node(start_cluster, connect):
     cluster.add_nodes(1)
     wait_until(lambda: len(session.get_pool_state()) == 2, "the driver has connected to the new node", 60)
     assert {host.address for host in session.get_pool_state()} == {node.host for node in cluster.get_nodes()}
+
+
+def test_truncate_empties_the_table_and_keeps_its_definition(session, keyspace):
+    session.execute("CREATE TABLE t (p int PRIMARY KEY, v text) WITH comment = 'kept'")
+    insert = session.prepare("INSERT INTO t (p, v) VALUES (?, ?) USING TIMESTAMP ?")
+    for statement, timestamp in [("TRUNCATE t", 2), (f"TRUNCATE TABLE {keyspace}.t", 1)]:
+        for key in range(20):
+            session.execute(insert, (key, statement, timestamp))
+        assert {row.v for row in session.execute("SELECT v FROM t")} == {statement}
+        session.execute(statement)
+        assert list(session.execute("SELECT * FROM t")) == []
+    assert session.cluster.metadata.keyspaces[keyspace].tables["t"].options["comment"] == "kept"

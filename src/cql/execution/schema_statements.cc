@@ -152,4 +152,15 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::DropT
       });
 }
 
+// The table gets a new id, which drivers see as an update of its schema.
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Truncate& syntax) {
+  const SchemaChange change{SchemaChangeKind::updated, analyzer.resolve_keyspace_name(syntax.table),
+                            syntax.table.name};
+  return std::make_unique<SchemaStatement>(
+      change, false, [change](topology::Catalog& catalog) -> Task<Result<>> {
+        CO_ASSIGN_OR_RETURN(const TableId table, find_table_id(catalog, change));
+        co_return co_await catalog.truncate_table(table, {});
+      });
+}
+
 }  // namespace tabletdb::cql

@@ -53,6 +53,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::DropK
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::CreateTable& syntax);
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::AlterTable& syntax);
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::DropTable& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Truncate& syntax);
 
 using StatementPointer = std::shared_ptr<const Statement>;
 

@@ -152,7 +152,11 @@ struct DropTable {
   bool is_conditional = false;
 };
 
+struct Truncate {
+  QualifiedName table;
+};
+
 using Statement = std::variant<Select, Modification, Batch, Use, CreateKeyspace, DropKeyspace, CreateTable,
-                               AlterTable, DropTable>;
+                               AlterTable, DropTable, Truncate>;
 
 }  // namespace tabletdb::cql::ast

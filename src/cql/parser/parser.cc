@@ -23,8 +23,9 @@ ast::Statement parse_statement_body(ParserCursor& cursor) {
   if (cursor.is_at_any({"create", "alter", "drop"})) {
     return parse_schema_statement(cursor);
   }
-  if (cursor.is_at("truncate")) {
-    throw_unsupported("TRUNCATE");
+  if (cursor.accept("truncate")) {
+    std::ignore = cursor.accept("table") || cursor.accept("columnfamily");
+    return ast::Truncate{cursor.expect_table_name()};
   }
   if (cursor.is_at_any({"describe", "desc"})) {
     throw_unsupported("DESCRIBE");

@@ -40,7 +40,12 @@ Task<> EventPublisher::close() {
 void EventPublisher::handle_update(const topology::TopologyUpdate& update) {
   const topology::Topology& current = *view_.get_snapshot();
   for (const topology::NodeRecord& node : update.nodes) {
-    if (previous_->find_node(node.id) == nullptr) {
+    if (node.is_removed()) {
+      new_nodes_.erase(node.id);
+      unresponsive_nodes_.erase(node.id);
+      sink_(EventType::topology_change,
+            encode_node_event(EventType::topology_change, "REMOVED_NODE", {node.host, node.cql_port}));
+    } else if (previous_->find_node(node.id) == nullptr) {
       new_nodes_.insert(node.id);
     }
   }
@@ -70,7 +75,7 @@ Task<> EventPublisher::monitor_nodes() {
   while (co_await sleep_for(probe_interval, tasks_.get_stop_token())) {
     std::vector<NodeId> candidates;
     for (const auto& [id, node] : view_.get_snapshot()->get_nodes()) {
-      if (!rpc_.is_responsive(id)) {
+      if (!node.is_removed() && !rpc_.is_responsive(id)) {
         unresponsive_nodes_.insert(id);
       }
       if (new_nodes_.contains(id) || unresponsive_nodes_.contains(id)) {

@@ -64,7 +64,8 @@ SystemRow describe_node(const RowSource& source, const topology::NodeRecord& nod
 std::vector<SystemRow> compute_node_rows(const RowSource& source) {
   std::vector<SystemRow> rows;
   for (const auto& [id, node] : source.topology.get_nodes()) {
-    if ((id == source.local_node) == (source.table.name == "local")) {
+    if (source.table.name == "local" ? id == source.local_node
+                                     : id != source.local_node && !node.is_removed()) {
       rows.push_back(describe_node(source, node));
     }
   }
