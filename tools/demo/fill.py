@@ -8,7 +8,7 @@ from tools.demo.disk_monitor import measure_directory
 from tools.local_cluster import CommandError, LocalCluster, wait_until
 
 PAYLOAD_FRACTION = 0.5
-TARGET_FILL_PERCENT = settings.MIN_FILL_PERCENT + 0.5
+FILL_MARGIN_PERCENT = 0.5
 # Large enough that no tablet splits.
 INITIAL_TARGET_SIZE_BYTES = 2**30
 
@@ -17,8 +17,14 @@ def format_tablets_option(tablet_count: int, target_size_bytes: int = INITIAL_TA
     return f"tablets = {{'initial_count': {tablet_count}, 'target_size_bytes': {target_size_bytes}}}"
 
 
-def fill_cluster(cluster: LocalCluster, capacity_bytes: int, state: Path, thread_count: int) -> float:
-    """Writes until the disks are on average MIN_FILL_PERCENT full without any temporary file.
+def fill_cluster(
+    cluster: LocalCluster,
+    capacity_bytes: int,
+    state: Path,
+    thread_count: int,
+    min_percent: float = settings.MIN_FILL_PERCENT,
+) -> float:
+    """Writes until the disks are on average `min_percent` full without any temporary file.
 
     Returns that average in percent.
     """
@@ -27,10 +33,10 @@ def fill_cluster(cluster: LocalCluster, capacity_bytes: int, state: Path, thread
     bytes_per_request = settings.REPLICATION_FACTOR * PAYLOAD_FRACTION * settings.PAYLOAD_BYTES
     while True:
         used_bytes = sum(measure_directory(node.data_directory, node.pid)[0] for node in nodes)
-        if used_bytes >= settings.MIN_FILL_PERCENT * bytes_per_percent:
+        if used_bytes >= min_percent * bytes_per_percent:
             return used_bytes / bytes_per_percent
         # The estimate ignores keys and file overhead, so each round writes only a part of the remainder.
-        missing_bytes = TARGET_FILL_PERCENT * bytes_per_percent - used_bytes
+        missing_bytes = (min_percent + FILL_MARGIN_PERCENT) * bytes_per_percent - used_bytes
         summary = run_bench(
             cluster,
             state=state,

@@ -1,0 +1,54 @@
+"""Checks that requests fail only where a fault allows it, and that every client keeps being served."""
+
+from collections.abc import Iterator, Sequence
+
+from tools.faults.history import Fault, Request, Violation
+
+# A node counts as down for this long after its fault has ended.
+RECOVERY_SECONDS = 3
+MAX_SERVICE_GAP_SECONDS = 60
+
+
+def check_failures(request: Request, faults: Sequence[Fault]) -> Iterator[Violation]:
+    """With at most one node down, only attempts that were sent to it may fail, even if a retry succeeds."""
+    if not request.failed_attempts:
+        return
+    down_hosts = {
+        host
+        for fault in faults
+        if fault.start_time <= request.end_time and request.start_time <= fault.end_time + RECOVERY_SECONDS
+        for host in fault.hosts
+    }
+    if len(down_hosts) > 1:
+        return
+    was_sent_to_down_host = any(attempt.host in down_hosts for attempt in request.failed_attempts)
+    for attempt in request.failed_attempts:
+        # The driver's timeout covers all attempts, so an earlier one can have used it up.
+        if attempt.host not in down_hosts and not (
+            was_sent_to_down_host and attempt.error == "OperationTimedOut"
+        ):
+            yield Violation(
+                start_time=request.start_time,
+                kind="failed_request",
+                message=f"{type(request).__name__} in [{request.start_time:.3f}, {request.end_time:.3f}] of"
+                f" partitions {request.partitions[:3]} with down_hosts={sorted(down_hosts)}: {attempt}",
+            )
+
+
+class ServiceGapChecker:
+    """Finds long intervals in which a client sent requests of one type and none succeeded."""
+
+    def __init__(self) -> None:
+        self._gap_start_times: dict[tuple[int, str], float] = {}
+
+    def check_request(self, request: Request) -> Iterator[Violation]:
+        """Requires the requests of each type in the order of their start times."""
+        key = request.client, type(request).__name__
+        if request.error is None:
+            self._gap_start_times.pop(key, None)
+            return
+        start_time = self._gap_start_times.setdefault(key, request.start_time)
+        if request.start_time - start_time > MAX_SERVICE_GAP_SECONDS:
+            del self._gap_start_times[key]
+            message = f"no {key[1]} of client {key[0]} succeeded for {MAX_SERVICE_GAP_SECONDS} s"
+            yield Violation(start_time=start_time, kind="no_progress", message=message)

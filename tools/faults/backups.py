@@ -1,0 +1,94 @@
+"""Takes backups during the faults, restores each into a new cluster, and records what that contains."""
+
+import shutil
+import time
+from typing import Any
+
+from tools.faults.bulk import BulkData
+from tools.faults.client import RecordingSession
+from tools.faults.environment import Environment, open_session
+from tools.faults.history import Read
+from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
+from tools.faults.workload import make_full_scans
+from tools.local_cluster import LocalCluster
+
+RESTORE_NODE_COUNT = 4
+# The later backups of a location are incremental. Then it is deleted, which bounds the store's size.
+BACKUPS_PER_LOCATION = 2
+END_STATES = ("complete", "failed")
+
+
+def record_full_scans(
+    environment: Environment, session: Any, backup_interval: tuple[float, float] | None = None
+) -> None:
+    recording_session = RecordingSession(session)
+    for query in make_full_scans():
+        recording_session.run_query(query)
+        read = query.record
+        assert isinstance(read, Read)
+        if read.error:
+            environment.report_violation("failed_request", f"'{query.text}': {read.failed_attempts}")
+        if backup_interval:
+            read.restored_interval = [read.start_time, read.end_time]
+            read.start_time, read.end_time = backup_interval
+        environment.history.append(read)
+
+
+class BackupChecker:
+    def __init__(self, environment: Environment, bulk_data: BulkData) -> None:
+        self._environment = environment
+        self._bulk_data = bulk_data
+        self._backup_count = 0
+
+    def check_next_backup(self) -> None:
+        environment = self._environment
+        prefix = f"location{self._backup_count // BACKUPS_PER_LOCATION}"
+        location = environment.store.get_location(prefix)
+        start_time = time.time()
+        created = environment.try_operation("backup create", location, "--detach")
+        # A command that failed can have started a job too.
+        jobs = self._wait_for_jobs()
+        if created is None:
+            return
+        job = next(job for job in jobs if job["id"] == created["id"])
+        environment.print_event(f"backup {job['id']} is {job['state']} {job['message']}")
+        if job["state"] == "complete":
+            self._check_restore(location, job["id"], (start_time, time.time()))
+        else:
+            environment.report_violation("backup_failed", str(job))
+        self._backup_count += 1
+        if self._backup_count % BACKUPS_PER_LOCATION == 0:
+            shutil.rmtree(environment.store.bucket_directory / prefix, ignore_errors=True)
+
+    def _wait_for_jobs(self) -> list[dict[str, Any]]:
+        jobs: list[dict[str, Any]] = []
+
+        def have_jobs_ended() -> bool:
+            status = self._environment.try_command("backup", "status")
+            jobs[:] = status["backups"] if status else []
+            return status is not None and all(job["state"] in END_STATES for job in jobs)
+
+        self._environment.wait_for_progress(have_jobs_ended, "every backup has ended")
+        return jobs
+
+    def _check_restore(self, location: str, backup_id: str, backup_interval: tuple[float, float]) -> None:
+        environment = self._environment
+        start_time = time.time()
+        directory = environment.scratch_directory / "restored"
+        try:
+            with LocalCluster(directory, environment.store.get_client_environment()) as cluster:
+                cluster.start(RESTORE_NODE_COUNT, 1, 4 * environment.settings.get_capacity_bytes())
+                cluster.run(
+                    "restore", location, "--backup", backup_id, timeout_seconds=PROGRESS_TIMEOUT_SECONDS
+                )
+                with open_session(cluster.get_nodes()) as session:
+                    record_full_scans(environment, session, backup_interval)
+                self._bulk_data.verify_rows(cluster, "restore_wrong_answer")
+        finally:
+            for log_file in directory.glob("node*.log"):
+                shutil.copy(log_file, environment.output_directory / f"restored-{log_file.name}")
+        for report in cluster.find_crash_reports():
+            environment.report_violation("abort", f"in the restored cluster: {report}")
+        shutil.rmtree(directory)
+        environment.record_operation("restore", start_time)
+        environment.print_event(f"backup {backup_id} is restored")

@@ -1,0 +1,133 @@
+"""The cluster under test, its disks, and the history to which the harness's threads write."""
+
+import contextlib
+import json
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from cassandra.cluster import Cluster
+
+from tools.faults.checker import HISTORY_DIRECTORY_NAME
+from tools.faults.disks import Disk, mount_tmpfs
+from tools.faults.history import Fault, HistoryWriter, Operation, Violation
+from tools.faults.settings import NODE_COUNT, PROGRESS_TIMEOUT_SECONDS, SHARD_COUNT, Settings
+from tools.local_cluster import CommandError, LocalCluster, Node, wait_until
+from tools.minio_server import MinioServer
+
+POLL_INTERVAL_SECONDS = 0.3
+
+
+class NodeExitError(Exception):
+    """A node has exited without having been killed."""
+
+
+@contextlib.contextmanager
+def open_session(nodes: list[Node]) -> Iterator[Any]:
+    with Cluster([node.host for node in nodes], port=nodes[0].cql_port) as driver:
+        yield driver.connect()
+
+
+class Environment:
+    """Only the main thread starts and stops processes of the cluster."""
+
+    def __init__(self, settings: Settings, output_directory: Path) -> None:
+        self.settings = settings
+        self.output_directory = output_directory
+        self.history_directory = output_directory / HISTORY_DIRECTORY_NAME
+        self.history = HistoryWriter(self.history_directory, "harness")
+        self.scratch_directory = output_directory / "scratch"
+        mount_tmpfs(self.scratch_directory)
+        self.store = MinioServer(self.scratch_directory / "minio")
+        self.cluster = LocalCluster(output_directory / "cluster", self.store.get_client_environment())
+        # By node name, for the nodes that have not been decommissioned.
+        self.disks: dict[str, Disk] = {}
+        self.leaving_node_name: str | None = None
+        self._created_disk_count = 0
+
+    def start_cluster(self) -> None:
+        self.store.start()
+        self.cluster.directory.mkdir()
+        self._create_disks(NODE_COUNT)
+        self.cluster.start(NODE_COUNT, SHARD_COUNT, self.settings.get_capacity_bytes())
+
+    def add_nodes(self, node_count: int) -> None:
+        self._create_disks(node_count)
+        self.cluster.add_nodes(node_count)
+
+    def _create_disks(self, count: int) -> None:
+        for _ in range(count):
+            self._created_disk_count += 1
+            name = f"node{self._created_disk_count}"
+            disk = Disk(self.scratch_directory / name, self.settings.get_capacity_bytes())
+            (self.cluster.directory / name).symlink_to(disk.data_directory)
+            self.disks = self.disks | {name: disk}
+
+    def remove_disk(self, name: str) -> None:
+        disk = self.disks[name]
+        self.disks = {other: value for other, value in self.disks.items() if other != name}
+        disk.remove()
+
+    def list_nodes(self) -> list[Node]:
+        return [node for node in self.cluster.get_nodes() if node.name in self.disks]
+
+    def kill_nodes(self, nodes: list[Node]) -> None:
+        self.require_running_nodes()
+        self.cluster.kill_nodes(*(node.name for node in nodes))
+
+    def require_running_nodes(self) -> None:
+        """Only a node that is being decommissioned may exit by itself."""
+        for node in self.list_nodes():
+            if not node.is_running() and node.name != self.leaving_node_name:
+                raise NodeExitError(f"{node.name} has exited; see {node.log_file}")
+
+    def list_etcd_members(self) -> list[dict[str, Any]]:
+        return [json.loads((self.cluster.directory / "cluster.json").read_text())["etcd"]]
+
+    def print_event(self, message: str) -> None:
+        print(f"{time.time():.3f} {message}", flush=True)
+
+    def report_violation(self, kind: str, message: str) -> None:
+        self.print_event(f"VIOLATION {kind}: {message}")
+        self.history.append(Violation(start_time=time.time(), kind=kind, message=message))
+
+    @contextlib.contextmanager
+    def record_fault(self, name: str, nodes: list[Node]) -> Iterator[None]:
+        fault = Fault(start_time=time.time(), name=name, hosts=[node.host for node in nodes])
+        self.print_event(f"fault {name} {' '.join(node.name for node in nodes)}")
+        try:
+            yield
+        finally:
+            fault.end_time = time.time()
+            self.history.append(fault)
+            self.print_event(f"fault {name} has ended")
+
+    def record_operation(self, name: str, start_time: float, error: object = None) -> None:
+        message = None if error is None else str(error)
+        self.history.append(Operation(start_time=start_time, end_time=time.time(), name=name, error=message))
+
+    def try_command(self, *arguments: object) -> Any:
+        """Returns None if the command fails, as any command may during a fault."""
+        try:
+            return self.cluster.run(*arguments)
+        except CommandError:
+            return None
+
+    def try_operation(self, name: str, *arguments: object) -> Any:
+        """Like try_command() for the command `name`, and records the outcome."""
+        start_time = time.time()
+        try:
+            result = self.cluster.run(*name.split(), *arguments)
+        except CommandError as error:
+            self.record_operation(name, start_time, error)
+            return None
+        self.record_operation(name, start_time)
+        return result
+
+    def wait_for_progress(self, is_satisfied: Callable[[], object], description: str) -> None:
+        def poll() -> object:
+            time.sleep(POLL_INTERVAL_SECONDS)
+            return is_satisfied()
+
+        wait_until(poll, description, PROGRESS_TIMEOUT_SECONDS)

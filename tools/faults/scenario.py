@@ -1,0 +1,149 @@
+"""One run: fills the cluster, injects faults under load, and then checks the state that is left."""
+
+import contextlib
+import multiprocessing
+import random
+import time
+from collections.abc import Iterator
+
+from tools.demo.processes import PeriodicThread
+from tools.faults import schema
+from tools.faults.availability import RECOVERY_SECONDS
+from tools.faults.backups import BackupChecker, record_full_scans
+from tools.faults.bulk import BulkData
+from tools.faults.client import run_client
+from tools.faults.environment import Environment, open_session
+from tools.faults.injection import FAULTS, MIN_HOLD_SECONDS, Injector
+from tools.faults.maintenance import Maintenance
+from tools.faults.scaling import Scaler
+from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
+from tools.faults.space import DiskBoundChecker, check_orphan_files
+from tools.local_cluster import wait_until
+
+DISK_SAMPLE_INTERVAL_SECONDS = 0.05
+COMMAND_INTERVAL_SECONDS = 0.1
+BACKUP_INTERVAL_SECONDS = 45
+# The throttles let each node transfer or compact its whole capacity in these times, so that faults overlap.
+THROTTLE_SECONDS = {"--stream": 40, "--upload": 30, "--compaction": 30}
+MAX_COMPACTION_WAIT_SECONDS = 60
+
+
+class Scenario:
+    def __init__(self, environment: Environment) -> None:
+        self._environment = environment
+        self._settings = environment.settings
+        self._cluster = environment.cluster
+        self._bulk_data = BulkData(environment)
+
+    def run(self) -> None:
+        environment = self._environment
+        start_time = time.time()
+        environment.start_cluster()
+        disk_checker = DiskBoundChecker(environment)
+        disk_thread = PeriodicThread(disk_checker.sample_disks, DISK_SAMPLE_INTERVAL_SECONDS)
+        with open_session(environment.list_nodes()) as session:
+            for statement in schema.list_create_statements():
+                session.execute(statement)
+        self._bulk_data.fill_disks()
+        self._set_throttles(is_enabled=True)
+        with self._run_clients(), self._bulk_data.start_reader() as reader:
+            self._run_faults()
+            self._bulk_data.check_answers(reader.stop(), "wrong_answer")
+        self._check_final_state()
+        disk_thread.stop()
+        environment.print_event(f"the fullest disk reached {disk_checker.peak_fraction:.1%}")
+        environment.require_running_nodes()
+        self._cluster.stop()
+        environment.record_operation("complete_run", start_time)
+
+    def _set_throttles(self, is_enabled: bool) -> None:
+        capacity_bytes = self._settings.get_capacity_bytes() if is_enabled else 0
+        rates = [f"{flag}={capacity_bytes // seconds}" for flag, seconds in THROTTLE_SECONDS.items()]
+        self._cluster.run("throttle", *rates)
+
+    @contextlib.contextmanager
+    def _run_clients(self) -> Iterator[None]:
+        context = multiprocessing.get_context("spawn")
+        nodes, settings = self._environment.list_nodes(), self._settings
+        stop = context.Event()
+        ready_events = [context.Event() for _ in range(settings.clients)]
+        arguments = (
+            settings.seed,
+            [node.host for node in nodes],
+            nodes[0].cql_port,
+            settings.rate / settings.clients,
+            self._environment.history_directory,
+        )
+        processes = [
+            context.Process(target=run_client, args=(index, *arguments, ready, stop))
+            for index, ready in enumerate(ready_events)
+        ]
+        try:
+            for process in processes:
+                process.start()
+            wait_until(lambda: all(ready.is_set() for ready in ready_events), "every client has connected")
+            yield
+        finally:
+            # The checker needs every write that was sent, also if the run has failed.
+            stop.set()
+            for process in processes:
+                process.join()
+                if process.exitcode != 0:
+                    self._environment.report_violation(
+                        "incomplete_run", f"a client exited with {process.exitcode}"
+                    )
+
+    def _run_faults(self) -> None:
+        environment, settings = self._environment, self._settings
+        generator = random.Random(settings.seed)
+        scaler = Scaler(environment)
+        threads = [
+            PeriodicThread(Maintenance(environment).run_random_command, COMMAND_INTERVAL_SECONDS),
+            PeriodicThread(
+                BackupChecker(environment, self._bulk_data).check_next_backup, BACKUP_INTERVAL_SECONDS
+            ),
+        ]
+        end_time = time.monotonic() + settings.duration
+        time.sleep(RECOVERY_SECONDS)
+        names: list[str] = []
+        while (start_time := time.monotonic()) < end_time:
+            # Every fault occurs once before any occurs again.
+            names = names or generator.sample(settings.faults or list(FAULTS), len(settings.faults or FAULTS))
+            name = names.pop()
+            interval_seconds = generator.uniform(settings.min_fault_interval, settings.max_fault_interval)
+            scaler.advance()
+            max_seconds = max(MIN_HOLD_SECONDS, interval_seconds - RECOVERY_SECONDS - 1)
+            FAULTS[name](Injector(environment, generator, name, max_seconds))
+            time.sleep(max(RECOVERY_SECONDS, start_time + interval_seconds - time.monotonic()))
+            environment.require_running_nodes()
+            for thread in threads:
+                thread.raise_if_failed()
+        environment.print_event("the faults have ended")
+        for thread in threads:
+            thread.request_stop()
+        self._set_throttles(is_enabled=False)
+        for thread in threads:
+            thread.stop()
+        scaler.finish()
+
+    def _check_final_state(self) -> None:
+        environment = self._environment
+        self._cluster.run("wait", "--timeout", PROGRESS_TIMEOUT_SECONDS)
+        with open_session(environment.list_nodes()) as session:
+            record_full_scans(environment, session)
+            # A row that only one replica has, and that no quorum has shown yet, now reaches all of them.
+            for command in ("repair", "flush", "compact"):
+                self._cluster.run(command, schema.KEYSPACE, timeout_seconds=PROGRESS_TIMEOUT_SECONDS)
+            record_full_scans(environment, session)
+        self._bulk_data.verify_rows(self._cluster, "wrong_answer")
+        environment.wait_for_progress(
+            lambda: not any(node["pending_major_compaction_count"] for node in self._list_node_statuses()),
+            "every major compaction is complete",
+        )
+        for move in self._cluster.run("tablet", "moves")["moves"]:
+            if move["compaction_wait_seconds"] > MAX_COMPACTION_WAIT_SECONDS:
+                environment.report_violation("compaction_wait", str(move))
+        check_orphan_files(environment)
+
+    def _list_node_statuses(self) -> list[dict[str, int]]:
+        return [node for node in self._cluster.run("status")["nodes"] if node["is_up"]]

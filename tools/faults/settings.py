@@ -1,0 +1,63 @@
+"""The command line of a run."""
+
+import argparse
+from collections.abc import Collection
+from dataclasses import dataclass
+from pathlib import Path
+
+MEBIBYTE = 2**20
+NODE_COUNT = 6
+ADDED_NODE_COUNT = 2
+SHARD_COUNT = 2
+MAX_CLIENT_COUNT = 16
+# How long a backup, a rebuild or the balancer may take before that counts as a hang.
+PROGRESS_TIMEOUT_SECONDS = 300
+
+
+@dataclass
+class Settings:
+    duration: float = 90
+    seed: int = 1
+    output_directory: Path | None = None
+    faults: list[str] | None = None
+    min_fault_interval: float = 10
+    max_fault_interval: float = 20
+    disk_mebibytes: int = 128
+    clients: int = 4
+    rate: float = 1200
+
+    def get_capacity_bytes(self) -> int:
+        return self.disk_mebibytes * MEBIBYTE
+
+
+def parse_settings(fault_names: Collection[str]) -> Settings:
+    parser = argparse.ArgumentParser(
+        prog="python -m tools.faults", description="Checks a cluster of real processes under faults."
+    )
+    for flag, value_type, description in [
+        ("--duration", float, "Seconds of faults"),
+        ("--seed", int, "Selects the faults and the requests"),
+        (
+            "--output-directory",
+            Path,
+            "A new directory for the history and the logs; by default a temporary one",
+        ),
+        ("--min-fault-interval", float, "Seconds from the start of one fault to the start of the next"),
+        ("--max-fault-interval", float, "The upper bound of that interval"),
+        ("--disk-mebibytes", int, "Capacity of each node"),
+        ("--clients", int, "Number of client processes"),
+        ("--rate", float, "Queries per second of all clients"),
+    ]:
+        default = getattr(Settings, flag.removeprefix("--").replace("-", "_"))
+        parser.add_argument(flag, type=value_type, help=description + (f" [{default}]" if default else ""))
+    parser.add_argument(
+        "--faults", nargs="+", choices=fault_names, metavar="NAME", help="Of %(choices)s [all]"
+    )
+    given = {name: value for name, value in vars(parser.parse_args()).items() if value is not None}
+    settings = Settings(**given)
+    if not 1 <= settings.clients <= MAX_CLIENT_COUNT:
+        parser.error(f"--clients is {settings.clients}, but must be from 1 to {MAX_CLIENT_COUNT}")
+    for name in ("duration", "min_fault_interval", "max_fault_interval", "disk_mebibytes", "rate"):
+        if getattr(settings, name) <= 0:
+            parser.error(f"--{name.replace('_', '-')} is {getattr(settings, name)}, but must be positive")
+    return settings
