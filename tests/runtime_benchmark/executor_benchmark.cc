@@ -25,7 +25,8 @@ template <typename Operation>
 void measure_task(benchmark::State& state, int concurrency, Operation operation) {
   const auto machine = create_benchmark_machine(2);
   const std::vector<Runtime*> runtimes = machine->get_runtimes();
-  run_operations(state, *machine, concurrency, [&] { return operation(runtimes[0]->executor, runtimes[1]->executor); });
+  run_operations(state, *machine, concurrency,
+                 [&] { return operation(runtimes[0]->executor, runtimes[1]->executor); });
 }
 
 template <typename Operation>

@@ -12,8 +12,8 @@ inline std::unique_ptr<RealMachine> create_benchmark_machine(std::size_t shard_c
   return RealMachine::create({shard_count}, Logger::create_synchronous(LogLevel::error)).value();
 }
 
-// One iteration is one `co_await operation()`, with `concurrency` of them in flight on shard 0. The CPU column
-// is for all threads of the process, if the benchmark sets MeasureProcessCPUTime().
+// One iteration is one `co_await operation()`, with `concurrency` of them in flight on shard 0. The CPU
+// column is for all threads of the process, if the benchmark sets MeasureProcessCPUTime().
 template <typename Operation>
 void run_operations(benchmark::State& state, RealMachine& machine, int concurrency, Operation operation) {
   while (state.KeepRunningBatch(state.max_iterations)) {

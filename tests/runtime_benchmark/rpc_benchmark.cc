@@ -23,7 +23,9 @@ class Node {
         rpc(machine->get_runtimes(), {{1, 1}, {0, number}, find_free_endpoint()}) {
     for (std::size_t shard = 0; shard < shard_count; ++shard) {
       rpc.get_service(shard).register_handler<StoreRequest>(
-          [](StoreRequest, rpc::CallContext) -> Task<Result<Acknowledgement>> { co_return Acknowledgement{}; });
+          [](StoreRequest, rpc::CallContext) -> Task<Result<Acknowledgement>> {
+            co_return Acknowledgement{};
+          });
     }
     machine->run_blocking(0, [this]() -> Task<> { (co_await rpc.start()).value(); });
   }
