@@ -140,7 +140,7 @@ class BalancerService::Term {
   }
 
   void log_changes(std::span<const TabletChange> changes) {
-    for (const auto& [expected, replacements] : changes) {
+    for (const auto& [expected, replacements, sibling] : changes) {
       if (expected.move) {
         runtime_.sync_points.mark("balancer.move_aborted");
         runtime_.logger.warn(
