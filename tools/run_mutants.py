@@ -1,7 +1,7 @@
 """Checks that tests detect the removal of the rules that they guard.
 
-Each tests/mutants/*.patch removes one rule. Its first line is `Test: PROGRAM FILTER`. The test must pass in an
-unchanged copy of the tree, and fail in that copy with the patch applied.
+Each tests/mutants/*.patch removes one rule. Its first line is `Test: PROGRAM FILTER`. The test must pass
+in an unchanged copy of the tree, and fail in that copy with the patch applied.
 """
 
 import argparse
