@@ -13,7 +13,7 @@ CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
 # An integration test runs a cluster of several processes.
 CLUSTER_JOBS = $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
-.PHONY: binary build configure demo format lint mutants test toolchain
+.PHONY: binary build configure demo format lint models mutants test toolchain
 
 build: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) $(if $(TARGET),--target $(TARGET))
@@ -32,6 +32,10 @@ test: build
 # Removes one rule at a time from a copy of the tree, and checks that its test fails.
 mutants: toolchain
 	python -m tools.run_mutants --jobs $(JOBS)
+
+# Needs spin and gcc.
+models: toolchain
+	python -m tools.check_models --jobs $(JOBS)
 
 lint: configure
 	@clang-format --dry-run --Werror $(CXX_FILES)

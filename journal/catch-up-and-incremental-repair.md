@@ -23,6 +23,10 @@ is sound only if older cells are also cut from the answers: otherwise a row from
 tombstone in a skipped one. What remained in the second line was not catch-up at all. The larger table had split, and the
 totals counted the restarted node's split compactions and the longer load reports.
 
+An independent check found the zeros vacuous: the missed rows were still in memtables. With the survivors flushed, the reads
+are 2.31 and 2.23 MB, and the test now does that. With a major compaction during the outage they are 1.95 and 4.72 MB, because
+blocks then mix old and missed rows; that is the bound of the first line, one block and its index for each missed partition.
+
 This also removed code: the write path used to follow redirects for the slot that had moved. A redirect is now a missed
 write like any other.
 

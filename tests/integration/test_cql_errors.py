@@ -31,7 +31,6 @@ UNSUPPORTED = [
     ("ALTER TABLE t WITH cdc = true", "change data capture"),
     ("ALTER KEYSPACE other WITH durable_writes = true", "ALTER KEYSPACE"),
     (REPLICATION + "{'class': 'NetworkTopologyStrategy', 'east': 3}", "second datacenter"),
-    ("TRUNCATE missing", "missing"),
     ("DESCRIBE TABLES", "DESCRIBE"),
     ("SELECT JSON * FROM t", "JSON"),
     ("INSERT INTO t JSON '{}'", "JSON"),
@@ -46,6 +45,7 @@ UNSUPPORTED = [
     ("BEGIN BATCH DELETE FROM t WHERE p = 1 DELETE FROM t WHERE p = 2 APPLY BATCH", "logged batches"),
 ]
 INVALID = [
+    ("TRUNCATE missing", "missing does not exist"),
     ("USE missing", "Keyspace missing does not exist"),
     ("SELECT * FROM missing", "missing does not exist"),
     ("SELECT * FROM system.missing", "system.missing does not exist"),

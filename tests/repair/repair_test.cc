@@ -39,6 +39,12 @@ class ReplicatedTable {
     expected.merge(rows);
   }
 
+  void flush_node(std::size_t node_index) {
+    for_each_replica(node_index, [&](Shard& shard, storage::TabletReplica& replica) {
+      require(cluster.run_on_shard(shard, [&](Shard&) { return replica.flush({}); }));
+    });
+  }
+
   void compact_all_replicas() {
     for_each_replica(std::nullopt, [&](Shard& shard, storage::TabletReplica& replica) {
       require(cluster.run_on_shard(shard, [&](Shard&) { return replica.flush({}); }));
@@ -131,6 +137,8 @@ Traffic measure_catch_up(std::int64_t stored_row_count) {
     table.append_rows(1);
     table.run_for(2s);
   }
+  table.flush_node(0);
+  table.flush_node(1);
   table.cluster.begin_restart_node(2);
   EXPECT_TRUE(table.cluster.get_simulation().run_until([&] { return table.cluster.is_serving(2); }));
   const Traffic traffic = table.measure_traffic([&] { table.run_for(5s); });
@@ -144,6 +152,7 @@ TEST(CatchUp, CostDoesNotGrowWithTenTimesTheStoredData) {
   const Traffic small = measure_catch_up(200);
   const Traffic large = measure_catch_up(2000);
   EXPECT_GT(small.sent_bytes, 30 * partition_count * 500);
+  EXPECT_GT(small.read_bytes, 30 * partition_count * 500);
   EXPECT_LE(large.sent_bytes, small.sent_bytes * 11 / 10);
   EXPECT_LE(large.read_bytes, small.read_bytes * 11 / 10);
 }
