@@ -40,6 +40,9 @@ Result<std::vector<GroupHolder>> enter_groups(const std::vector<GroupChange>& ch
     if (!holder) {
       return make_error(ErrorCode::closed, "a target compaction group is closing");
     }
+    if ((*holder)->is_merging) {
+      return make_error(ErrorCode::closed, "a target compaction group is being merged");
+    }
     holders.push_back(*std::move(holder));
   }
   RETURN_IF_ERROR(check_stop(stop));
@@ -59,6 +62,8 @@ void CompactionState::cancel_jobs() const {
 std::vector<FileInfo> GroupContents::list_files() const {
   return std::ranges::to<std::vector>(std::views::transform(files, &FilePin::get_info));
 }
+
+bool GroupContents::has_damaged_file() const { return std::ranges::any_of(files, &FilePin::is_damaged); }
 
 std::vector<FilePin> GroupContents::pin_files(const std::vector<FileInfo>& selection,
                                               FileHolder holder) const {

@@ -94,6 +94,8 @@ struct GroupContents {
   MemtableList memtables;
   std::vector<FilePin> files;  // The live set.
   std::size_t pending_edit_count = 0;
+  // The live set is being handed to a merged replica. Writes go on; flushes and compactions do not publish.
+  bool is_merging = false;
   CompactionPolicy policy;
   CompactionState compaction;
   FlushState flush;
@@ -102,6 +104,7 @@ struct GroupContents {
   std::vector<std::shared_ptr<CompactionGroup>> children;
 
   [[nodiscard]] std::vector<FileInfo> list_files() const;
+  [[nodiscard]] bool has_damaged_file() const;
   [[nodiscard]] std::vector<FilePin> pin_files(const std::vector<FileInfo>& selection,
                                                FileHolder holder) const;
 };
@@ -158,9 +161,9 @@ struct GroupChange {
   LogPosition flushed_position;
 };
 
-// Commits the changes as one manifest edit and applies them, if every group is open and `stop` is not
-// triggered in the first step. Otherwise fails with `closed` or `cancelled`, and drops the added files' pins.
-// REQUIRES: the added files and their names are durable.
+// Commits the changes as one manifest edit and applies them, if every group is open, none is merging and
+// `stop` is not triggered in the first step. Otherwise fails with `closed` or `cancelled`, and drops the
+// added files' pins. REQUIRES: the added files and their names are durable.
 Task<Result<>> publish_changes(ShardContext& shard, std::vector<GroupChange> changes, std::stop_token stop,
                                std::move_only_function<void()> on_durable = {});
 

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "storage/backoff.h"
-#include "storage/file_checksum.h"
 #include "storage/log/manifest.h"
 
 namespace tabletdb::storage {
@@ -57,7 +56,7 @@ FileLedger::FileLedger(Runtime& runtime, DiskBudget& budget, Manifest& manifest,
       manifest_(manifest),
       directory_(std::move(directory)),
       max_descriptor_count_(max_descriptor_count),
-      deletions_(runtime.executor),
+      tasks_(runtime.executor),
       directory_syncs_(runtime.executor,
                        [this](std::monostate&) { return runtime_.file_system.sync_directory(directory_); }) {}
 
@@ -76,13 +75,12 @@ Task<Result<std::map<FileId, FilePin>>> FileLedger::open(bool has_manifest) {
   }
   CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(directory_));
   CO_RETURN_IF_ERROR(co_await remove_unlisted_files(has_manifest, files));
-  // A missing file fails the reads of its replica, not the node.
+  // An unusable file costs its replica, not the shard.
   const auto charge_listed_file = [&](auto& element) -> Task<Result<>> {
-    Result<> result = co_await charge_file(element.second);
-    if (!result) {
-      runtime_.logger.error("a file that the manifest lists is unusable: {}", result.error());
+    if (const Result<> result = co_await charge_file(element.second); !result) {
+      mark_damaged(element.first, result.error());
     }
-    co_return ignore_not_found(std::move(result));
+    co_return {};
   };
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(entries_, recovery_concurrency, charge_listed_file));
   co_return files;
@@ -110,7 +108,7 @@ Task<Result<>> FileLedger::remove_unlisted_files(bool has_manifest,
 
 Task<> FileLedger::close() {
   is_deletion_enabled_ = false;
-  co_await deletions_.close();
+  co_await tasks_.close();
   co_await directory_syncs_.close();
   while (!open_entries_.empty()) {
     const std::shared_ptr<File> descriptor = take_descriptor(*open_entries_.front());
@@ -139,6 +137,13 @@ Task<Result<>> FileLedger::charge_file(LedgerEntry& entry) {
   entry.charge = budget_.add_charge({entry.info.id, status.inode, round_up_to_blocks(status.size_bytes)});
   entry.reservation.release();
   entry.is_complete = true;
+  if (status.size_bytes != entry.info.size_bytes) {
+    co_return mark_damaged(entry.info.id,
+                           make_error(ErrorCode::corruption, "SSTable {} has {} bytes; expected {}",
+                                      entry.info.id, status.size_bytes, entry.info.size_bytes)
+                               .error());
+  }
+  damaged_files_.erase(entry.info.id);
   co_return {};
 }
 
@@ -156,16 +161,11 @@ Task<Result<std::optional<FilePin>>> FileLedger::find_intact_copy(FileInfo info)
     co_return make_error(ErrorCode::invalid_argument, "file {} exists on this shard with other metadata",
                          info.id);
   }
-  FileChecksum checksum;
-  for (std::uint64_t offset = 0; offset < info.size_bytes; offset += mebibyte) {
-    CO_ASSIGN_OR_RETURN(const Bytes bytes,
-                        co_await copy->read(offset, std::min(mebibyte, info.size_bytes - offset)));
-    checksum.update(bytes);
-  }
-  if (!checksum.verify(info)) {
-    copy->entry_->is_complete = false;
+  const Result<> verification = co_await copy->verify({});
+  if (copy->is_damaged()) {
     co_return std::nullopt;
   }
+  CO_RETURN_IF_ERROR(verification);
   runtime_.sync_points.mark("storage.stage.reused_file");
   co_return copy;
 }
@@ -181,7 +181,7 @@ Task<Result<FilePin>> FileLedger::adopt_file(FilePin temporary, FileInfo info) {
   }
   LedgerEntry& entry = get_or_add_entry(info);
   FilePin file(entry, FileHolder::stream);
-  if (entry.is_complete) {
+  if (entry.is_complete && !file.is_damaged()) {
     co_return file;
   }
   entry.is_being_replaced = true;
@@ -266,7 +266,7 @@ Task<Result<Bytes>> FileLedger::read_file(LedgerEntry& entry, std::uint64_t offs
   } else {
     auto file = co_await runtime_.file_system.open_file(get_path(entry.info.id), OpenMode::read);
     if (!file && file.error().code == ErrorCode::not_found) {
-      file.error().code = ErrorCode::corruption;
+      co_return mark_damaged(entry.info.id, file.error());
     }
     CO_ASSIGN_OR_RETURN(descriptor, std::move(file));
     take_descriptor(entry);
@@ -276,7 +276,8 @@ Task<Result<Bytes>> FileLedger::read_file(LedgerEntry& entry, std::uint64_t offs
       take_descriptor(*open_entries_.front());
     }
   }
-  co_return co_await descriptor->read(offset, size);
+  Result<Bytes> bytes = co_await descriptor->read(offset, size);
+  co_return check_read(entry, offset, size, std::move(bytes));
 }
 
 std::shared_ptr<File> FileLedger::take_descriptor(LedgerEntry& entry) {
@@ -296,7 +297,7 @@ void FileLedger::release_pin(LedgerEntry& entry, FileHolder holder) {
   if (std::ranges::max(entry.pin_counts) == 0) {
     entry.is_being_deleted = true;
     pending_deletions_.insert(++deletion_count_);
-    deletions_.spawn(run_deletion(entry, deletion_count_));
+    tasks_.spawn(run_deletion(entry, deletion_count_));
   }
 }
 
@@ -306,11 +307,12 @@ Task<> FileLedger::run_deletion(LedgerEntry& entry, std::uint64_t deletion_numbe
     pending_deletions_.erase(deletion_number);
     entries_changed_.notify_all();
     if (result) {
+      damaged_files_.erase(entry.info.id);
       entries_.erase(FileId(entry.info.id));
       co_return;
     }
     runtime_.logger.error("cannot delete file {}: {}", entry.info.id, result.error());
-    if (!co_await sleep_for(get_backoff_delay(failure_count), deletions_.get_stop_token())) {
+    if (!co_await sleep_for(get_backoff_delay(failure_count), tasks_.get_stop_token())) {
       co_return;
     }
   }

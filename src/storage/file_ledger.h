@@ -36,7 +36,7 @@ struct LedgerEntry {
   FileInfo info;
   SpaceReservation reservation;  // The blocks of a file that is being written.
   DiskBudget::Charge charge;
-  bool is_complete = false;  // Synced, and not known to be damaged.
+  bool is_complete = false;  // Synced, and present at boot.
   bool is_being_replaced = false;
   bool is_being_deleted = false;
   FileState dropped_state = FileState::compacted;  // Applies while no live set holds the file.
@@ -59,6 +59,7 @@ class FilePin {
   Task<Result<>> verify(std::stop_token stop) const;
   // Makes the replica that has the file corrupt. For a caller that has itself found a wrong checksum.
   void mark_damaged(const Error& cause) const;
+  [[nodiscard]] bool is_damaged() const;
 
   [[nodiscard]] FilePin clone(FileHolder holder) const { return {*entry_, holder}; }
   [[nodiscard]] bool is_held_by(FileHolder holder) const { return entry_->is_held_by(holder); }
@@ -136,6 +137,8 @@ class FileLedger {
   // Waits until each deletion that has begun has succeeded, or has failed once.
   Task<> wait_for_deletions();
   [[nodiscard]] bool is_held_by_backup(FileId file) const;
+  [[nodiscard]] bool has_damaged_files() const { return !damaged_files_.empty(); }
+  [[nodiscard]] Condition& get_damage_condition() { return damage_found_; }
 
  private:
   friend FilePin;
@@ -148,6 +151,11 @@ class FileLedger {
 
   Task<Result<Bytes>> read_file(LedgerEntry& entry, std::uint64_t offset, std::size_t size);
   std::shared_ptr<File> take_descriptor(LedgerEntry& entry);
+
+  // Returns `cause` as ErrorCode::corruption.
+  std::unexpected<Error> mark_damaged(FileId file, const Error& cause);
+  Result<Bytes> check_read(LedgerEntry& entry, std::uint64_t offset, std::size_t size, Result<Bytes> bytes);
+  Task<> probe_extent(FileId file, std::uint64_t offset, std::size_t size);
 
   void release_pin(LedgerEntry& entry, FileHolder holder);
   Task<> run_deletion(LedgerEntry& entry, std::uint64_t deletion_number);
@@ -166,7 +174,10 @@ class FileLedger {
   std::uint64_t deletion_count_ = 0;
   Semaphore deletion_slots_{16};
   bool is_deletion_enabled_ = false;
-  TaskGroup deletions_;
+  std::set<FileId> damaged_files_;
+  std::set<FileId> probed_files_;
+  Condition damage_found_;
+  TaskGroup tasks_;  // Deletions and probes.
   GroupCommitter<std::monostate> directory_syncs_;
   std::map<std::pair<BackupId, FileId>, FilePin> backup_pins_;  // The manifest has the same keys.
 };

@@ -14,6 +14,7 @@ class PinnedSource final : public ByteSource {
   Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) override {
     return on_read_ ? read_and_report(offset, size) : file_.read(offset, size);
   }
+  void report_corruption(const Error& error) override { file_.mark_damaged(error); }
 
  private:
   Task<Result<Bytes>> read_and_report(std::uint64_t offset, std::size_t size) {

@@ -8,7 +8,7 @@
 namespace tabletdb::storage {
 
 struct FlushAttempt {
-  std::vector<std::shared_ptr<Memtable>> memtables;
+  std::vector<MemtablePart> memtables;
   LogPosition flushed_position;
   std::uint64_t memory_bytes = 0;
   bool has_slot = true;  // False once it is overdue.
@@ -20,13 +20,16 @@ constexpr std::size_t slot_count = 16;
 constexpr std::size_t max_window_count = 4;
 // Writes fill the remaining segments while the flushes run.
 constexpr std::uint64_t max_age_segments = CommitLog::segment_count * 3 / 4;
+// Bounds the time for which writes are refused after the file system has space again.
+constexpr Duration max_space_retry_delay = 1s;
 
 Duration get_overdue_delay(const FlushAttempt& attempt) {
   return 1s + std::chrono::milliseconds(attempt.memory_bytes / (4 * kibibyte));
 }
 
-bool can_start_attempt(const FlushState& state) {
-  return !state.is_publishing && !state.is_delayed &&
+bool can_start_attempt(const GroupContents& group) {
+  const FlushState& state = group.flush;
+  return !group.is_merging && !state.is_publishing && !state.is_delayed &&
          (state.attempts.empty() || (state.attempts.size() == 1 && !state.attempts.front()->has_slot));
 }
 
@@ -47,9 +50,15 @@ void Flusher::request_flush(const GroupHolder& group) {
   update_group(group);
 }
 
+void Flusher::remove_group(GroupContents& group) {
+  if (const auto queue_key = std::exchange(group.flush.queue_key, std::nullopt)) {
+    groups_by_age_.erase(*queue_key);
+  }
+}
+
 void Flusher::update_queues(const GroupHolder& group) {
   FlushState& state = group->flush;
-  const bool can_start = can_start_attempt(state) && !group.get_stop_token().stop_requested();
+  const bool can_start = can_start_attempt(*group) && !group.get_stop_token().stop_requested();
   std::optional<FlushState::QueueKey> queue_key;
   if (const auto position = group->memtables.get_first_position(); position && can_start) {
     queue_key.emplace(*position, group->key);
@@ -104,7 +113,7 @@ void Flusher::start_flushes() {
 
 void Flusher::start_flush(GroupHolder group) {
   FlushState& state = group->flush;
-  if (!can_start_attempt(state)) {
+  if (!can_start_attempt(*group)) {
     return;
   }
   state.is_requested = false;
@@ -147,17 +156,32 @@ Task<> Flusher::run_flush(GroupHolder group, std::shared_ptr<FlushAttempt> attem
   std::erase(state.attempts, attempt);
   --state.running_count;
   if (!result && result.error().code != ErrorCode::cancelled && result.error().code != ErrorCode::closed) {
-    shard_.runtime.logger.error("flush of tablet {} failed: {}", group->key.range, result.error());
-    state.last_error = result.error();
-    ++state.failure_count;
-    state.is_delayed = true;
-    state.changed.notify_all();
-    update_group(group);
-    co_await sleep_for(get_backoff_delay(state.failure_count), group.get_stop_token());
-    state.is_delayed = false;
+    co_await delay_retry(group, result.error());
   }
   state.changed.notify_all();
   update_group(group);
+}
+
+Task<> Flusher::delay_retry(const GroupHolder& group, Error error) {
+  FlushState& state = group->flush;
+  const bool is_disk_full = error.code == ErrorCode::disk_full;
+  if (!is_disk_full || state.failure_count == 0) {
+    shard_.runtime.logger.error("flush of tablet {} failed: {}", group->key.range, error);
+  }
+  state.last_error = std::move(error);
+  Duration delay = get_backoff_delay(++state.failure_count);
+  if (is_disk_full) {
+    shard_.runtime.sync_points.mark("storage.flush.out_of_space");
+    delay = std::min(delay, max_space_retry_delay);
+    ++out_of_space_count_;
+    shard_.log.get_release_condition().notify_all();
+  }
+  state.is_delayed = true;
+  state.changed.notify_all();
+  update_group(group);
+  co_await sleep_for(delay, group.get_stop_token());
+  state.is_delayed = false;
+  out_of_space_count_ -= is_disk_full ? 1 : 0;
 }
 
 Task<Result<>> Flusher::write_and_publish(const GroupHolder& group,
@@ -168,8 +192,8 @@ Task<Result<>> Flusher::write_and_publish(const GroupHolder& group,
   const FileInfo extent{.size_bytes = group->memtables.estimate_disk_bytes(),
                         .first_token = range.get_first_token(),
                         .last_token = range.get_last_token()};
-  for (const auto& memtable : attempt->memtables) {
-    sources.push_back(memtable->create_stream(create_scan_command(range)));
+  for (const MemtablePart& part : attempt->memtables) {
+    sources.push_back(part.memtable->create_stream(create_scan_command(part.range)));
   }
   // The memtables keep their reservations until they are dropped, for the case that this attempt fails.
   SpaceReservation space(shard_.budget, SpaceClass::guaranteed);

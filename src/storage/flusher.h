@@ -24,6 +24,10 @@ class Flusher {
   void request_flush(const GroupHolder& group);
   // Starts the flushes that are due.
   void start_flushes();
+  // Call when a group begins to close, because a later group can have the same key and memtables.
+  void remove_group(GroupContents& group);
+  // True while a flush waits to be retried because the file system had no space for it.
+  [[nodiscard]] bool is_out_of_space() const { return out_of_space_count_ > 0; }
 
  private:
   [[nodiscard]] bool is_oldest_group_due() const;
@@ -31,6 +35,7 @@ class Flusher {
   void start_flush(GroupHolder group);
   void release_slot(FlushAttempt& attempt);
   Task<> run_flush(GroupHolder group, std::shared_ptr<FlushAttempt> attempt);
+  Task<> delay_retry(const GroupHolder& group, Error error);
   Task<Result<>> write_and_publish(const GroupHolder& group, const std::shared_ptr<FlushAttempt>& attempt);
 
   ShardContext& shard_;
@@ -39,6 +44,7 @@ class Flusher {
   std::map<FlushState::QueueKey, std::weak_ptr<CompactionGroup>> groups_by_age_;
   std::deque<std::weak_ptr<CompactionGroup>> requested_groups_;
   std::size_t used_slot_count_ = 0;
+  std::size_t out_of_space_count_ = 0;
   std::uint64_t flushing_memory_bytes_ = 0;
 };
 

@@ -25,9 +25,9 @@ LoggedMemtable::~LoggedMemtable() {
 void MemtableList::apply(ShardContext& shard, const Partition& partition, CommitLog::Location location,
                          SpaceReservation flush_space) {
   if (!std::exchange(has_unsealed_writes_, true)) {
-    memtables_.push_back(std::make_shared<LoggedMemtable>(shard, range_, location.position));
+    memtables_.push_back({std::make_shared<LoggedMemtable>(shard, range_, location.position), range_});
   }
-  LoggedMemtable& active = *memtables_.back();
+  LoggedMemtable& active = *memtables_.back().logged;
   active.memtable->apply(partition);
   active.first_position = std::min(active.first_position, location.position);
   active.last_position = std::max(active.last_position, location.position);
@@ -46,45 +46,49 @@ void MemtableList::add_replayable_record(LogPosition position, Timestamp min_tim
   }
 }
 
-std::vector<std::shared_ptr<Memtable>> MemtableList::seal() {
+std::vector<MemtablePart> MemtableList::seal() {
   has_unsealed_writes_ = false;
-  std::vector<std::shared_ptr<Memtable>> sealed;
-  for (const auto& logged : memtables_) {
-    sealed.push_back(logged->memtable);
-  }
-  return sealed;
+  return std::ranges::to<std::vector>(std::views::transform(memtables_, &Entry::get_part));
 }
 
-void MemtableList::complete_flush(const std::vector<std::shared_ptr<Memtable>>& flushed,
-                                  LogPosition flushed_position) {
+void MemtableList::complete_flush(const std::vector<MemtablePart>& flushed, LogPosition flushed_position) {
   flushed_position_ = std::max(flushed_position_, flushed_position);
   if (replayable_records_ && replayable_records_->last_position < flushed_position_) {
     replayable_records_.reset();
   }
-  while (!memtables_.empty() && std::ranges::contains(flushed, memtables_.front()->memtable)) {
+  while (!memtables_.empty() && std::ranges::contains(flushed, memtables_.front().get_part())) {
     // An unapplied write can keep the flushed position before records that are now in a file.
-    add_replayable_record(memtables_.front()->last_position,
-                          memtables_.front()->memtable->get_min_timestamp());
+    const LoggedMemtable& logged = *memtables_.front().logged;
+    add_replayable_record(logged.last_position, logged.memtable->get_min_timestamp());
     memtables_.erase(memtables_.begin());
   }
 }
 
 MemtableList MemtableList::create_child(std::size_t side) const {
   MemtableList child(range_.get_child(side), flushed_position_);
-  child.memtables_ = memtables_;
+  for (const auto& [logged, range] : memtables_) {
+    if (range.overlaps(child.range_)) {
+      child.memtables_.push_back({logged, range == range_ ? child.range_ : range});
+    }
+  }
   child.replayable_records_ = replayable_records_;
   return child;
+}
+
+void MemtableList::take_from(MemtableList& source) {
+  memtables_.append_range(source.memtables_);
+  if (const auto& records = source.replayable_records_) {
+    add_replayable_record(records->last_position, records->min_timestamp);
+  }
+  source.clear();
 }
 
 void MemtableList::clear() { *this = MemtableList(range_, flushed_position_); }
 
 void MemtableList::add_streams(const ReadCommand& command,
                                std::vector<std::unique_ptr<PartitionStream>>& streams) const {
-  if (memtables_.empty()) {
-    return;
-  }
-  if (const std::optional<ReadCommand> clipped = clip_command(command, range_)) {
-    for (const auto& logged : memtables_) {
+  for (const auto& [logged, range] : memtables_) {
+    if (const std::optional<ReadCommand> clipped = clip_command(command, range)) {
       streams.push_back(logged->memtable->create_stream(*clipped));
     }
   }
@@ -92,32 +96,40 @@ void MemtableList::add_streams(const ReadCommand& command,
 
 std::optional<LogPosition> MemtableList::get_first_position() const {
   std::optional<LogPosition> position;
-  for (const auto& logged : memtables_) {
+  for (const auto& [logged, range] : memtables_) {
     position = std::min(position.value_or(logged->first_position), logged->first_position);
   }
   return position;
 }
 
+LogPosition MemtableList::get_replay_position(LogPosition min_pending_position) const {
+  if (replayable_records_) {
+    return flushed_position_;
+  }
+  return std::max(flushed_position_,
+                  std::min(get_first_position().value_or(min_pending_position), min_pending_position));
+}
+
 Timestamp MemtableList::get_min_timestamp() const {
   Timestamp timestamp = replayable_records_ ? replayable_records_->min_timestamp : max_timestamp;
-  for (const auto& logged : memtables_) {
-    timestamp = std::min(timestamp, logged->memtable->get_min_timestamp());
+  for (const Entry& entry : memtables_) {
+    timestamp = std::min(timestamp, entry.logged->memtable->get_min_timestamp());
   }
   return timestamp;
 }
 
 std::uint64_t MemtableList::get_memory_bytes() const {
   std::uint64_t bytes = 0;
-  for (const auto& logged : memtables_) {
-    bytes += logged->counted_memory_bytes >> (range_.depth - logged->range.depth);
+  for (const Entry& entry : memtables_) {
+    bytes += entry.get_share(entry.logged->counted_memory_bytes);
   }
   return bytes;
 }
 
 std::uint64_t MemtableList::estimate_disk_bytes() const {
   std::uint64_t bytes = 0;
-  for (const auto& logged : memtables_) {
-    bytes += logged->memtable->estimate_disk_bytes() >> (range_.depth - logged->range.depth);
+  for (const Entry& entry : memtables_) {
+    bytes += entry.get_share(entry.logged->memtable->estimate_disk_bytes());
   }
   return bytes;
 }

@@ -29,6 +29,14 @@ struct LoggedMemtable {
   std::uint64_t counted_memory_bytes = 0;
 };
 
+// The part of a memtable that belongs to one group. The rest may have been flushed and purged, or removed.
+struct MemtablePart {
+  std::shared_ptr<Memtable> memtable;
+  TabletRange range;
+
+  friend bool operator==(const MemtablePart&, const MemtablePart&) = default;
+};
+
 class MemtableList {
  public:
   MemtableList(TabletRange range, LogPosition flushed_position)
@@ -40,11 +48,13 @@ class MemtableList {
   void add_replayable_record(LogPosition position, Timestamp min_timestamp);
 
   // Later writes go to a new memtable. Returns all memtables, the oldest first.
-  std::vector<std::shared_ptr<Memtable>> seal();
+  std::vector<MemtablePart> seal();
   // Drops `flushed`, once the manifest has their files and says that replay starts at `flushed_position`.
-  void complete_flush(const std::vector<std::shared_ptr<Memtable>>& flushed, LogPosition flushed_position);
+  void complete_flush(const std::vector<MemtablePart>& flushed, LogPosition flushed_position);
   // Returns a list for one half of the range, which shares this one's memtables as sealed.
   [[nodiscard]] MemtableList create_child(std::size_t side) const;
+  // Moves the contents of `source`, which covers a part of the range, here. REQUIRES: no unsealed writes.
+  void take_from(MemtableList& source);
   void clear();
 
   void add_streams(const ReadCommand& command, std::vector<std::unique_ptr<PartitionStream>>& streams) const;
@@ -54,12 +64,24 @@ class MemtableList {
   [[nodiscard]] LogPosition get_flushed_position() const { return flushed_position_; }
   // Absent if there is no memtable.
   [[nodiscard]] std::optional<LogPosition> get_first_position() const;
+  // The latest position at which replay could start. No later write comes before `min_pending_position`.
+  [[nodiscard]] LogPosition get_replay_position(LogPosition min_pending_position) const;
   // Of the memtables and the replayable records.
   [[nodiscard]] Timestamp get_min_timestamp() const;
   [[nodiscard]] std::uint64_t get_memory_bytes() const;
   [[nodiscard]] std::uint64_t estimate_disk_bytes() const;
 
  private:
+  struct Entry {
+    std::shared_ptr<LoggedMemtable> logged;
+    TabletRange range;
+
+    [[nodiscard]] MemtablePart get_part() const { return {logged->memtable, range}; }
+    // Estimates the part's share of a quantity of the whole memtable.
+    [[nodiscard]] std::uint64_t get_share(std::uint64_t bytes) const {
+      return bytes >> (range.depth - logged->range.depth);
+    }
+  };
   struct ReplayableRecords {
     LogPosition last_position;
     Timestamp min_timestamp = 0;
@@ -67,7 +89,7 @@ class MemtableList {
 
   TabletRange range_;
   LogPosition flushed_position_;
-  std::vector<std::shared_ptr<LoggedMemtable>> memtables_;
+  std::vector<Entry> memtables_;
   bool has_unsealed_writes_ = false;
   std::optional<ReplayableRecords> replayable_records_;
 };

@@ -6,42 +6,80 @@
 
 namespace tabletdb::storage {
 
-TabletReplica* ReplicaMap::find(IncarnationId incarnation, Token token) const {
-  const auto entry = replicas_.lower_bound({incarnation, token});
-  const bool is_match = entry != replicas_.end() && entry->first.first == incarnation &&
-                        entry->second->get_descriptor().range.contains(token) && entry->second->is_open();
-  return is_match ? entry->second.get() : nullptr;
+namespace {
+
+// The replica's own key is first, and no key comes before one that contains it.
+std::vector<RangeKey> list_keys(const ReplicaDescriptor& descriptor) {
+  std::vector<RangeKey> keys = {{descriptor.incarnation, descriptor.range}};
+  keys.append_range(std::views::transform(descriptor.replay.routes, &LogRoute::key));
+  std::ranges::sort(std::views::drop(keys, 1));
+  return keys;
 }
 
-std::optional<GroupHolder> ReplicaMap::try_enter_group(IncarnationId incarnation, Token token) const {
-  const TabletReplica* replica = find(incarnation, token);
-  return replica != nullptr ? replica->try_enter_write_group(token) : std::nullopt;
+}  // namespace
+
+TabletReplica* ReplicaMap::find(IncarnationId incarnation, Token token) const {
+  const auto entry = entries_.lower_bound({incarnation, token});
+  const bool is_match = entry != entries_.end() && entry->second.key.covers(incarnation, token) &&
+                        entry->second.replica->is_open();
+  return is_match ? entry->second.replica.get() : nullptr;
 }
 
 std::vector<std::shared_ptr<TabletReplica>> ReplicaMap::list_open() const {
-  return std::ranges::to<std::vector>(std::views::filter(
-      std::views::values(replicas_), [](const auto& replica) { return replica->is_open(); }));
+  std::vector<std::shared_ptr<TabletReplica>> replicas = list_all();
+  std::erase_if(replicas, [](const auto& replica) { return !replica->is_open(); });
+  return replicas;
 }
 
 std::vector<std::shared_ptr<TabletReplica>> ReplicaMap::list_all() const {
-  return std::ranges::to<std::vector>(std::views::values(replicas_));
+  std::vector<std::shared_ptr<TabletReplica>> replicas;
+  for (const Entry& entry : std::views::values(entries_)) {
+    if (!entry.is_alias) {
+      replicas.push_back(entry.replica);
+    }
+  }
+  return replicas;
 }
 
-Result<> ReplicaMap::insert(std::shared_ptr<TabletReplica> replica) {
-  const IncarnationId incarnation = replica->get_descriptor().incarnation;
-  const TabletRange range = replica->get_descriptor().range;
-  if (const auto next = replicas_.lower_bound({incarnation, range.get_first_token()});
-      next != replicas_.end() && next->first.first == incarnation &&
-      next->second->get_descriptor().range.overlaps(range)) {
-    return make_error(ErrorCode::already_exists, "tablet {} overlaps tablet {} of the same incarnation {}",
-                      range, next->second->get_descriptor().range, incarnation);
+const ReplicaMap::Entry* ReplicaMap::find_overlap(const RangeKey& key,
+                                                  std::span<TabletReplica* const> ignored) const {
+  for (auto next = entries_.lower_bound({key.incarnation, key.range.get_first_token()});
+       next != entries_.end() && next->first.first == key.incarnation &&
+       next->second.key.range.overlaps(key.range);
+       ++next) {
+    if (!std::ranges::contains(ignored, next->second.replica.get())) {
+      return &next->second;
+    }
   }
-  replicas_.emplace(std::pair(incarnation, range.get_last_token()), std::move(replica));
+  return nullptr;
+}
+
+Result<> ReplicaMap::check_disjoint(const ReplicaDescriptor& descriptor,
+                                    std::span<TabletReplica* const> ignored) const {
+  for (const RangeKey& key : list_keys(descriptor)) {
+    if (const Entry* other = find_overlap(key, ignored)) {
+      return make_error(ErrorCode::already_exists, "tablet {} overlaps tablet {} of the same incarnation {}",
+                        key.range, other->key.range, key.incarnation);
+    }
+  }
+  return {};
+}
+
+Result<> ReplicaMap::insert(const std::shared_ptr<TabletReplica>& replica) {
+  RETURN_IF_ERROR(check_disjoint(replica->get_descriptor(), {}));
+  for (const auto& [index, key] : std::views::enumerate(list_keys(replica->get_descriptor()))) {
+    if (find_overlap(key, {}) == nullptr) {
+      entries_.emplace(std::pair(key.incarnation, key.range.get_last_token()),
+                       Entry{key, replica, index > 0});
+    }
+  }
   return {};
 }
 
 void ReplicaMap::erase(const TabletReplica& replica) {
-  replicas_.erase({replica.get_descriptor().incarnation, replica.get_descriptor().range.get_last_token()});
+  for (const RangeKey& key : list_keys(replica.get_descriptor())) {
+    entries_.erase({key.incarnation, key.range.get_last_token()});
+  }
 }
 
 }  // namespace tabletdb::storage

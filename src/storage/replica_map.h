@@ -1,11 +1,14 @@
-// The replicas of a shard by incarnation and token. Long operations work on a copy. Single shard.
+// The replicas of a shard by incarnation and token. A replica is also found through the keys of its log
+// routes. Long operations work on a copy. Single shard.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
-#include "storage/compaction_group.h"
+#include "base/result.h"
+#include "storage/replica_descriptor.h"
 
 namespace tabletdb::storage {
 
@@ -16,17 +19,26 @@ class ReplicaMap {
   // These skip replicas that are being created or removed.
   [[nodiscard]] TabletReplica* find(IncarnationId incarnation, Token token) const;
   [[nodiscard]] std::vector<std::shared_ptr<TabletReplica>> list_open() const;
-  // Enters the group that takes writes for the token.
-  [[nodiscard]] std::optional<GroupHolder> try_enter_group(IncarnationId incarnation, Token token) const;
 
   [[nodiscard]] std::vector<std::shared_ptr<TabletReplica>> list_all() const;
-  // Fails with `already_exists` if a replica of the same incarnation overlaps it.
-  Result<> insert(std::shared_ptr<TabletReplica> replica);
+  // Fails with `already_exists` if a replica that is not in `ignored` overlaps one of the descriptor's keys.
+  [[nodiscard]] Result<> check_disjoint(const ReplicaDescriptor& descriptor,
+                                        std::span<TabletReplica* const> ignored) const;
+  // Fails as check_disjoint() does.
+  Result<> insert(const std::shared_ptr<TabletReplica>& replica);
   void erase(const TabletReplica& replica);
 
  private:
-  // By last token.
-  std::map<std::pair<IncarnationId, Token>, std::shared_ptr<TabletReplica>> replicas_;
+  struct Entry {
+    RangeKey key;
+    std::shared_ptr<TabletReplica> replica;
+    bool is_alias = false;
+  };
+
+  [[nodiscard]] const Entry* find_overlap(const RangeKey& key, std::span<TabletReplica* const> ignored) const;
+
+  // By last token. The ranges of one incarnation are disjoint.
+  std::map<std::pair<IncarnationId, Token>, Entry> entries_;
 };
 
 }  // namespace tabletdb::storage

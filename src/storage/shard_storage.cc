@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::uint64_t min_disk_share_bytes = 4 * mebibyte;
 constexpr std::uint64_t min_memory_bytes = mebibyte;
+// A log segment has at most 64 MiB, and an entry more than 16 bytes.
+constexpr int entry_index_bits = 22;
 
 // The manifest does not say why a file that a backup holds left the live set. Its replica is gone unless one
 // of the same table covers it.
@@ -63,11 +65,7 @@ Task<Result<>> ShardStorage::recover() {
     CO_RETURN_IF_ERROR(shard.replicas.insert(replica));
     replica->recover(files);
   }
-  LogPosition max_flushed_position;
-  for (const auto& [key, group] : state.groups) {
-    max_flushed_position = std::max(max_flushed_position, group.flushed_position);
-  }
-  CO_RETURN_IF_ERROR(co_await shard.log.open(shard.options.directory + "/log", max_flushed_position,
+  CO_RETURN_IF_ERROR(co_await shard.log.open(shard.options.directory + "/log", state.get_max_log_position(),
                                              std::bind_front(&WritePath::replay, &shard.writes)));
   // The first commit writes a checkpoint, so that no SSTable ever exists without a manifest.
   CO_RETURN_IF_ERROR(co_await shard.manifest.commit({}));
@@ -107,6 +105,7 @@ Task<Result<std::shared_ptr<TabletReplica>>> ShardStorage::create_replica(Replic
       range.depth > TabletRange::max_depth || (range.index >> range.depth) != 0) {
     co_return make_error(ErrorCode::invalid_argument, "{} is not a valid tablet range", range);
   }
+  descriptor.replay = {};
   const auto replica = std::make_shared<TabletReplica>(*shard_, descriptor);
   CO_RETURN_IF_ERROR(shard_->replicas.insert(replica));
   if (Result<> result = co_await replica->create(); !result) {
@@ -127,6 +126,13 @@ Task<Result<>> ShardStorage::finish_split(std::shared_ptr<TabletReplica> replica
   co_return co_await replica->finish_split(record_version);
 }
 
+Task<Result<std::shared_ptr<TabletReplica>>> ShardStorage::merge_replicas(
+    std::shared_ptr<TabletReplica> lower, std::shared_ptr<TabletReplica> upper,
+    std::uint64_t record_version) {
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_->begin_operation());
+  co_return co_await lower->merge(*upper, record_version);
+}
+
 Task<Result<LoggedWrite>> ShardStorage::log_write(IncarnationId incarnation, BytesView partition,
                                                   SpaceClass space_class, TimePoint deadline) {
   return shard_->writes.log_write(incarnation, partition, space_class, deadline);
@@ -141,6 +147,14 @@ Task<Result<std::unique_ptr<StagedFile>>> ShardStorage::stage_file(FileInfo info
 Task<Result<std::unique_ptr<StagedFile>>> ShardStorage::stage_link(FileInfo info, std::string path) {
   return StagedFile::create(*shard_, info, std::move(path));
 }
+
+DurablePosition ShardStorage::get_durable_position() const {
+  const LogPosition position = shard_->log.get_durable_position();
+  return {(position.segment_sequence << entry_index_bits) + position.entry_index,
+          shard_->manifest.get_edit_count()};
+}
+
+Condition& ShardStorage::get_corruption_condition() { return shard_->ledger.get_damage_condition(); }
 
 FileLedger& ShardStorage::get_ledger() { return shard_->ledger; }
 

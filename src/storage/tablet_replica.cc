@@ -1,6 +1,7 @@
 // The data operations of a replica. tablet_replica_lifecycle.cc has those that change its groups.
 #include "storage/tablet_replica.h"
 
+#include "model/timestamp_range.h"
 #include "storage/file_stream.h"
 #include "storage/fragment_writer.h"
 #include "storage/shard_context.h"
@@ -25,7 +26,7 @@ GroupContents& TabletReplica::get_main_group() const { return get_contents(*grou
 
 Result<> TabletReplica::check_open() const {
   if (!is_open()) {
-    return make_error(ErrorCode::closed, "tablet {} of incarnation {} has been removed or has split",
+    return make_error(ErrorCode::closed, "tablet {} of incarnation {} has been removed, split or merged",
                       descriptor_.range, descriptor_.incarnation);
   }
   return {};
@@ -76,16 +77,47 @@ ReplicaActivity TabletReplica::get_activity() const {
   return activity;
 }
 
+bool TabletReplica::is_corrupt() const {
+  return shard_.ledger.has_damaged_files() &&
+         std::ranges::any_of(get_groups(), &GroupContents::has_damaged_file);
+}
+
+Task<Result<>> TabletReplica::verify_files(std::stop_token stop) {
+  const auto self = shared_from_this();
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
+  CO_ASSIGN_OR_RETURN(ReplicaSnapshot snapshot, take_snapshot(FileHolder::reader));
+  snapshot.unflushed.reset();
+  for (; !snapshot.files.empty(); snapshot.files.pop_back()) {
+    CO_RETURN_IF_ERROR(check_open());
+    CO_RETURN_IF_ERROR(co_await snapshot.files.back().verify(stop));
+  }
+  co_return {};
+}
+
 Result<> TabletReplica::apply(LoggedWrite write) {
   PendingWrite& pending = *write.write_;
   RETURN_IF_ERROR(check_open());
+  if (!pending.is_linked()) {
+    return make_error(ErrorCode::closed, "the replica was fenced after the write was logged");
+  }
   if (!pending.is_for(get_key())) {
     return make_error(ErrorCode::invalid_argument,
                       "the write for token {} of incarnation {} is not for tablet {} of incarnation {}",
                       pending.partition.key.token, pending.incarnation, descriptor_.range,
                       descriptor_.incarnation);
   }
-  return shard_.writes.apply(pending, *try_enter_write_group(pending.partition.key.token));
+  shard_.writes.apply(pending, *try_enter_write_group(pending.partition.key.token));
+  return {};
+}
+
+void TabletReplica::discard_record(const Partition& partition, LogPosition position) {
+  (*try_enter_write_group(partition.key.token))
+      ->memtables.add_replayable_record(position, get_timestamp_range(partition).min);
+  LogPosition min_flushed_position = position;
+  for (const GroupContents& group : get_groups()) {
+    min_flushed_position = std::min(min_flushed_position, group.memtables.get_flushed_position());
+  }
+  descriptor_.replay.discard_record(position, min_flushed_position);
 }
 
 Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command, std::uint64_t min_epoch) {
@@ -250,11 +282,13 @@ Task<Result<>> TabletReplica::raise_fence(std::uint64_t fence) {
   }
   co_await shard_.writes.settle_writes(get_key(), shard_.runtime.executor.get_time() + fence_settle_timeout);
 
-  // Only a flush moves the start of replay past a record that was not applied.
-  const auto needs_flush =
-      [end_position = shard_.writes.get_min_pending_position(get_key())](const MemtableList& memtables) {
-        return memtables.has_replayable_records() && memtables.get_flushed_position() < end_position;
-      };
+  // Only a flush moves the start of replay past an unapplied record that the descriptor does not list.
+  const auto needs_flush = [end_position = shard_.writes.get_min_pending_position(get_key()),
+                            unlisted_position =
+                                descriptor_.replay.max_unlisted_position](const MemtableList& memtables) {
+    return memtables.has_replayable_records() && memtables.get_flushed_position() < end_position &&
+           memtables.get_flushed_position() <= unlisted_position;
+  };
   CO_RETURN_IF_ERROR(co_await flush_groups(needs_flush, false, {}));
 
   CO_ASSIGN_OR_RETURN(const auto lock, co_await descriptor_lock_.acquire());

@@ -1,5 +1,5 @@
 // One shard's copy of one tablet: one compaction group, or a parent and two children while it splits.
-// It knows nothing of moves or votes. Single shard. Once it has been removed or replaced by its children,
+// It knows nothing of moves or votes. Single shard. Once it has been removed, split or merged,
 // operations fail with `closed` and the caller looks the replica up again.
 #pragma once
 
@@ -18,6 +18,7 @@ namespace tabletdb::storage {
 class CompactionGroup;
 class GroupHolder;
 struct GroupContents;
+struct ManifestEdit;
 struct PendingWrite;
 
 // A durable log record that has not been applied. Move-only; holds its log segment.
@@ -61,8 +62,9 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   [[nodiscard]] std::size_t get_file_count() const;
   [[nodiscard]] ReplicaActivity get_activity() const;
   // A live file is missing, truncated, fails a checksum or stays unreadable. The replica stops compacting,
-  // and keeps its files until it is removed. Writes go on, and so do reads that do not need the damaged bytes.
-  // Not durable: a restart finds missing and truncated files at once, and other damage when it is read.
+  // and keeps its files until it is removed. Writes go on, and so do reads that do not need the damaged
+  // bytes. Not durable: a restart finds missing and truncated files at once, and other damage when it is
+  // read.
   [[nodiscard]] bool is_corrupt() const;
   // Reads the live files, and fails with `corruption` at the first damaged one. For the source of a stream
   // whose receiver has found a wrong checksum.
@@ -89,6 +91,7 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   // The descriptor shows the new fence from the first step of the task. On success the fence is durable,
   // and no write that was logged before and has not been applied by then can surface on replay. That
   // includes log_write() calls that have started. It waits briefly for them; then their apply() fails.
+  // It needs a flush only if hundreds of logged writes have not been applied.
   Task<Result<>> raise_fence(std::uint64_t fence);
 
   // Durably adds the child groups; the split compaction then runs unless compaction is paused. Idempotent.
@@ -117,6 +120,8 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   // Loads the groups from the manifest. `files` has a pin for each listed file.
   void recover(const std::map<FileId, FilePin>& files);
   Task<Result<>> finish_split(std::uint64_t record_version);
+  // REQUIRES: the caller keeps both replicas alive, and the shard from closing.
+  Task<Result<std::shared_ptr<TabletReplica>>> merge(TabletReplica& upper, std::uint64_t record_version);
   Task<Result<RemovalReport>> remove();
   // Steps 1 and 2 of the close order. Idempotent.
   void begin_close();
@@ -125,6 +130,8 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
 
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
   [[nodiscard]] std::optional<GroupHolder> try_enter_write_group(Token token) const;
+  // Notes a log record that will not be applied. REQUIRES: is_open().
+  void discard_record(const Partition& partition, LogPosition position);
 
  private:
   enum class State : std::uint8_t { creating, open, leaving, removed, replaced };
@@ -149,12 +156,25 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
 
   void add_child_groups();
   void replace_by_children(std::uint64_t record_version);
+
+  [[nodiscard]] bool is_merging() const;
+  void set_merging(bool is_merging);
+  Task<Result<std::shared_ptr<TabletReplica>>> commit_merge(TabletReplica& upper,
+                                                            std::uint64_t record_version);
+  // Adds this half's groups to the first group of `edit`, and the routes of its log records to `routes`.
+  void add_to_merge_edit(ManifestEdit& edit, std::vector<LogRoute>& routes) const;
+  std::shared_ptr<TabletReplica> replace_by_merged(TabletReplica& upper, ReplicaDescriptor descriptor,
+                                                   LogPosition flushed_position);
+  void transfer_groups(GroupContents& merged);
+
+  void close_groups();
   Task<Duration> drain_groups();
   Task<Result<>> commit_removal();
   Task<> retry_removal();
 
   ShardContext& shard_;
   ReplicaDescriptor descriptor_;
+  const LogPosition creation_position_;  // Of the log, when this object was constructed.
   State state_ = State::creating;
   // The main group, followed by its two children while the replica splits. Empty once it is gone.
   std::vector<std::shared_ptr<CompactionGroup>> groups_;

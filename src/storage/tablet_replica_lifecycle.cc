@@ -14,6 +14,7 @@ constexpr Duration drain_timeout = 1s;
 
 ReplicaDescriptor describe_child(ReplicaDescriptor parent, std::size_t side, std::uint64_t record_version) {
   parent.range = parent.range.get_child(side);
+  parent.replay.routes = parent.replay.clip_routes(parent.range);
   parent.record_version = record_version;
   return parent;
 }
@@ -22,7 +23,7 @@ ReplicaDescriptor describe_child(ReplicaDescriptor parent, std::size_t side, std
 
 TabletReplica::TabletReplica(ShardContext& shard, const ReplicaDescriptor& descriptor,
                              std::shared_ptr<CompactionGroup> group)
-    : shard_(shard), descriptor_(descriptor) {
+    : shard_(shard), descriptor_(descriptor), creation_position_(shard.log.get_next_position()) {
   if (group) {
     groups_.push_back(std::move(group));
     state_ = State::open;
@@ -152,11 +153,16 @@ void TabletReplica::begin_close() {
     return;
   }
   state_ = State::leaving;
+  close_groups();
+  shard_.writes.revoke_writes(get_key());
+}
+
+void TabletReplica::close_groups() {
   for (const auto& group : groups_) {
     group->begin_close();
+    shard_.flusher.remove_group(group->contents_);
     group->contents_.flush.changed.notify_all();
   }
-  shard_.writes.revoke_writes(get_key());
 }
 
 void TabletReplica::release_contents() {
@@ -171,6 +177,11 @@ void TabletReplica::release_contents() {
 }
 
 Task<Result<RemovalReport>> TabletReplica::remove() {
+  // A merge holds the lock until its outcome is known. If the shard closes meanwhile, it may never be.
+  while (is_merging()) {
+    CO_RETURN_IF_ERROR(co_await descriptor_lock_.acquire());
+    CO_RETURN_IF_ERROR(shard_.begin_operation());
+  }
   if (state_ == State::replaced) {
     co_return std::unexpected(check_open().error());
   }

@@ -42,11 +42,13 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
   if (!decoded) {
     co_return make_error(ErrorCode::invalid_argument, "the mutation is invalid: {}", decoded.error());
   }
-  auto write = std::make_unique<PendingWrite>(shard_, incarnation, *std::move(decoded), space_class);
-  if (const Token token = write->partition.key.token; shard_.replicas.find(incarnation, token) == nullptr) {
+  const TabletReplica* replica = shard_.replicas.find(incarnation, decoded->key.token);
+  if (replica == nullptr) {
     co_return make_error(ErrorCode::closed, "no replica of incarnation {} covers token {}", incarnation,
-                         token);
+                         decoded->key.token);
   }
+  auto write = std::make_unique<PendingWrite>(shard_, replica->get_descriptor().incarnation,
+                                              *std::move(decoded), space_class);
   CO_RETURN_IF_ERROR(write->flush_space.grow(estimate_flush_bytes(partition)));
   write->arrival_number = ++arrival_count_;
   pending_writes_.push_back(*write);
@@ -57,7 +59,7 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
       co_return make_error(ErrorCode::closed, "the replica was fenced or removed while the write waited");
     }
   }
-  write->location = shard_.log.append(incarnation, partition);
+  write->location = shard_.log.append(write->incarnation, partition);
   CO_RETURN_IF_ERROR(co_await shard_.log.commit());
   co_return LoggedWrite(std::move(write));
 }
@@ -80,11 +82,17 @@ Task<Result<>> WritePath::wait_for_capacity(std::uint64_t payload_bytes, TimePoi
     blocked_bytes_ = payload_bytes;
     shard_.flusher.start_flushes();
     status = co_await shard_.log.get_release_condition().wait_until(
-        [&] { return has_capacity(payload_bytes); }, stop, deadline);
+        [&] { return has_capacity(payload_bytes) || shard_.flusher.is_out_of_space(); }, stop, deadline);
     blocked_bytes_.reset();
   }
   waiting_bytes_ -= payload_bytes + waiter_overhead_bytes;
   CO_RETURN_IF_ERROR(shard_.begin_operation());
+  if (!has_capacity(payload_bytes) && shard_.flusher.is_out_of_space()) {
+    co_return make_error(
+        ErrorCode::disk_full,
+        "the disk is full: a write of {} bytes needs a flush, for which the file system of {} has no space",
+        payload_bytes, shard_.options.directory);
+  }
   if (status != WaitStatus::ready) {
     co_return make_error(
         ErrorCode::overloaded,
@@ -96,19 +104,21 @@ Task<Result<>> WritePath::wait_for_capacity(std::uint64_t payload_bytes, TimePoi
   co_return {};
 }
 
-Result<> WritePath::apply(PendingWrite& write, const GroupHolder& group) {
-  if (!write.is_linked()) {
-    return make_error(ErrorCode::closed, "the replica was fenced after the write was logged");
-  }
+void WritePath::apply(PendingWrite& write, const GroupHolder& group) {
   unlink(write);
   group->memtables.apply(shard_, write.partition, *std::move(write.location), std::move(write.flush_space));
   shard_.flusher.update_group(group);
-  return {};
 }
 
 Result<> WritePath::replay(CommitLog::Location location, IncarnationId incarnation, BytesView partition) {
   ASSIGN_OR_RETURN(const Partition decoded, decode<Partition>(partition));
-  const std::optional<GroupHolder> group = shard_.replicas.try_enter_group(incarnation, decoded.key.token);
+  const Token token = decoded.key.token;
+  const TabletReplica* replica = shard_.replicas.find(incarnation, token);
+  if (replica == nullptr ||
+      !replica->get_descriptor().replay.accepts(incarnation, token, location.position)) {
+    return {};
+  }
+  const std::optional<GroupHolder> group = replica->try_enter_write_group(token);
   if (group && location.position >= (*group)->memtables.get_flushed_position()) {
     SpaceReservation flush_space(shard_.budget, SpaceClass::guaranteed);
     RETURN_IF_ERROR(flush_space.grow(estimate_flush_bytes(partition)));
@@ -125,10 +135,17 @@ void WritePath::unlink(PendingWrite& write) {
 
 void WritePath::abandon(PendingWrite& write) {
   unlink(write);
-  const auto group = shard_.replicas.try_enter_group(write.incarnation, write.partition.key.token);
-  if (group && write.location) {
-    (*group)->memtables.add_replayable_record(write.location->position,
-                                              get_timestamp_range(write.partition).min);
+  TabletReplica* replica = shard_.replicas.find(write.incarnation, write.partition.key.token);
+  if (replica != nullptr && write.location) {
+    replica->discard_record(write.partition, write.location->position);
+  }
+}
+
+void WritePath::reassign_writes(const RangeKey& key, IncarnationId incarnation) {
+  for (PendingWrite& write : pending_writes_) {
+    if (write.is_for(key)) {
+      write.incarnation = incarnation;
+    }
   }
 }
 

@@ -18,11 +18,11 @@ struct PendingWrite : boost::intrusive::list_base_hook<> {
   ~PendingWrite();
 
   [[nodiscard]] bool is_for(const RangeKey& key) const {
-    return incarnation == key.incarnation && key.range.contains(partition.key.token);
+    return key.covers(incarnation, partition.key.token);
   }
 
   ShardContext& shard;
-  const IncarnationId incarnation;
+  IncarnationId incarnation;  // Of the replica that covers the write now.
   const Partition partition;
   std::uint64_t arrival_number = 0;
   SpaceReservation flush_space;
@@ -35,8 +35,8 @@ class WritePath {
 
   Task<Result<LoggedWrite>> log_write(IncarnationId incarnation, BytesView partition, SpaceClass space_class,
                                       TimePoint deadline);
-  // Fails with `closed` if the write has been revoked. REQUIRES: the group covers the write.
-  Result<> apply(PendingWrite& write, const GroupHolder& group);
+  // REQUIRES: the write has not been revoked, and the group covers it.
+  void apply(PendingWrite& write, const GroupHolder& group);
   // Applies a record of the previous run, unless it has been flushed or its replica is gone.
   Result<> replay(CommitLog::Location location, IncarnationId incarnation, BytesView partition);
 
@@ -45,6 +45,8 @@ class WritePath {
   Task<> settle_writes(RangeKey key, TimePoint deadline);
   // The pending writes for `key` can no longer be applied.
   void revoke_writes(const RangeKey& key, std::uint64_t last_arrival_number = UINT64_MAX);
+  // The pending writes for `key` now belong to a replica of `incarnation`.
+  void reassign_writes(const RangeKey& key, IncarnationId incarnation);
 
   // No write for `key` that is applied later has a lower position.
   [[nodiscard]] LogPosition get_min_pending_position(const RangeKey& key) const;

@@ -110,7 +110,7 @@ TEST(Compaction, NewFilesAreMergedWhileAMajorCompactionIsHeld) {
 }
 
 // R37
-TEST(Compaction, CorruptInputBacksOffAndLeavesNoOutput) {
+TEST(Compaction, CorruptInputStopsCompactionUntilARestartAndLeavesNoOutput) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 2);
@@ -125,11 +125,13 @@ TEST(Compaction, CorruptInputBacksOffAndLeavesNoOutput) {
   replica->request_major_compaction();
   node.run_for(60s);
   node.clear_faults();
-  EXPECT_LT(read_count, 100);
+  EXPECT_LE(read_count, 2);
+  EXPECT_TRUE(replica->is_corrupt());
   EXPECT_EQ(node.list_data_files().size(), 2);
 
   node.get_disk().flip_bit(path, 100);
-  EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }));
+  node.crash_and_restart();
+  node.run_major_compaction(node.find_successor(replica));
   EXPECT_TRUE(node.matches_model(replica));
 }
 

@@ -3,20 +3,13 @@
 namespace tabletdb::storage {
 namespace {
 
-void complete_split(TestNode& node, const ReplicaPointer& replica) {
-  replica->set_compaction_paused(false);
-  get_value(node.run(replica->begin_split()));
-  ASSERT_TRUE(node.run_until([&] { return replica->is_split_ready(); }));
-  get_value(node.run(node.get_storage().finish_split(replica, 9)));
-}
-
 TEST(Split, ChildrenOwnTheirHalvesAndInheritTheState) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica({2, 1});
   get_value(node.run(replica->raise_fence(4)));
   node.write_and_flush(replica, 3);
   node.write_rows(replica, 20);
-  complete_split(node, replica);
+  node.complete_split(replica);
   EXPECT_THAT(node.run(replica->read({})), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(node.get_storage().remove_replica(replica)), FailsWith(ErrorCode::closed));
 
@@ -48,7 +41,7 @@ TEST(Split, FilesInOneHalfAreReassignedWithoutRewriting) {
   node.run_major_compaction(replica);
   const std::vector<std::string> paths = node.list_data_files();
   ASSERT_GE(paths.size(), 4);
-  complete_split(node, replica);
+  node.complete_split(replica);
   EXPECT_EQ(node.list_data_files(), paths);
   EXPECT_TRUE(node.matches_model(replica));
 }
@@ -57,8 +50,8 @@ TEST(Split, FlushOfOneChildKeepsTheOtherChildsRecords) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
   node.write_rows(replica, 50);
-  complete_split(node, replica);
-  complete_split(node, node.find_successor(replica));
+  node.complete_split(replica);
+  node.complete_split(node.find_successor(replica));
   node.flush(node.find_successor(replica));
   node.crash_and_restart();
   EXPECT_TRUE(node.matches_model(replica));
@@ -68,7 +61,7 @@ TEST(Split, ChildrenDoNotReplayWhatTheParentFlushed) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 1);
-  complete_split(node, replica);
+  node.complete_split(replica);
   node.crash_and_restart();
   EXPECT_EQ(node.get_storage().get_statistics().memtable_bytes, 0);
 }
@@ -117,7 +110,7 @@ TEST(Split, CancelsItsMajorCompactionAndIsNotQueuedBehindOthers) {
   ASSERT_TRUE(node.run_until([&] { return replicas[0]->get_activity().is_major_compacting; }));
 
   const TimePoint start_time = node.get_time();
-  complete_split(node, replicas[0]);
+  node.complete_split(replicas[0]);
   EXPECT_LT(node.get_time() - start_time, 10s);
   EXPECT_EQ(node.get_storage().get_statistics().cancelled_compaction_count, 1);
   const ReplicaPointer child = node.find_successor(replicas[0]);

@@ -190,6 +190,13 @@ void TestNode::run_major_compaction(const ReplicaPointer& replica) {
   ASSERT_TRUE(run_until([&] { return !replica->is_major_compaction_pending(); }));
 }
 
+void TestNode::complete_split(const ReplicaPointer& replica) {
+  replica->set_compaction_paused(false);
+  get_value(run(replica->begin_split()));
+  ASSERT_TRUE(run_until([&] { return replica->is_split_ready(); }));
+  get_value(run(get_storage().finish_split(replica, 9)));
+}
+
 void TestNode::add_backup_pins(BackupId backup, const ReplicaPointer& replica) {
   const ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::backup));
   FileLedger& ledger = find_shard(replica->get_descriptor().incarnation).get_ledger();

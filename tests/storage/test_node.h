@@ -127,6 +127,8 @@ class TestNode {
   void write_and_flush(const ReplicaPointer& replica, std::size_t flush_count, std::size_t row_count = 20,
                        std::size_t value_bytes = 100);
   void run_major_compaction(const ReplicaPointer& replica);
+  // The children get record version 9.
+  void complete_split(const ReplicaPointer& replica);
   void add_backup_pins(BackupId backup, const ReplicaPointer& replica);
   // Stages a copy of the file on a shard, and finishes it.
   Task<Result<std::unique_ptr<StagedFile>>> stage_copy(const FilePin& file, std::size_t shard_index = 0);

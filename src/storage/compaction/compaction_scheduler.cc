@@ -30,7 +30,8 @@ bool is_used_past_midpoint(const DiskBudget& budget, SpaceClass lower_class, Spa
 }
 
 bool may_have_work(const GroupContents& group, CompactionKind kind) {
-  if (group.policy.is_paused || group.compaction.is_delayed[kind] || group.compaction.has_claim(kind)) {
+  if (group.policy.is_paused || group.is_merging || group.compaction.is_delayed[kind] ||
+      group.compaction.has_claim(kind)) {
     return false;
   }
   if (kind == CompactionKind::split) {
@@ -76,7 +77,7 @@ Task<> CompactionScheduler::dispatch() {
 }
 
 void CompactionScheduler::try_start(GroupHolder group, CompactionKind kind) {
-  if (!may_have_work(*group, kind)) {
+  if (!may_have_work(*group, kind) || (shard_.ledger.has_damaged_files() && group->has_damaged_file())) {
     return;
   }
   std::optional<CompactionPlan> plan = kind == CompactionKind::split   ? plan_split(group)

@@ -64,6 +64,7 @@ Task<Result<>> CommitLog::open(std::string directory, LogPosition min_position, 
   }
   CO_RETURN_IF_ERROR(co_await runtime_.file_system.sync_directory(directory));
   next_position_ = {last_sequence + 1, 0};
+  open_position_ = next_position_;
 
   std::vector<std::size_t> replay_order(segment_count);
   std::ranges::iota(replay_order, 0);
@@ -108,6 +109,7 @@ Task<Result<>> CommitLog::replay_segment(std::size_t segment_index,
       co_await maybe_yield();
     }
   }
+  durable_position_ = position;
   co_return {};
 }
 
@@ -176,7 +178,7 @@ CommitLog::Location CommitLog::append(IncarnationId incarnation, BytesView paylo
     writer.write_length_prefixed(piece);
     flags &= is_last_piece;
     remaining_bytes_ -= frame.entries.size() - previous_size;
-    ++next_position_.entry_index;
+    frame.end_entry_index = ++next_position_.entry_index;
     location.hold.add_segment(frame.segment_index);
   }
   return location;
@@ -194,9 +196,12 @@ Task<Result<>> CommitLog::write_frames(std::vector<Frame>& frames) {
     if (result) {
       result = co_await file.append(frame.entries);
     }
-    if (!result) {
+    if (result) {
+      durable_position_ = {frame.segment_sequence, frame.end_entry_index};
+    } else {
       runtime_.logger.error("commit log write failed: {}", result.error());
-      outcome = std::move(result);
+      // Never `disk_full`, which tells the caller that nothing was logged.
+      outcome = make_error(ErrorCode::io, "{}", result.error().message);
       if (frame.segment_sequence == next_position_.segment_sequence) {
         remaining_bytes_ = 0;
       }

@@ -33,6 +33,11 @@ class CommitLog {
   [[nodiscard]] std::uint64_t get_max_payload_bytes() const;
   // No later record has a lower position.
   [[nodiscard]] LogPosition get_next_position() const { return next_position_; }
+  // The next position at the end of open().
+  [[nodiscard]] LogPosition get_open_position() const { return open_position_; }
+  // Follows the last synced entry. A later open() never finds a lower one, because a reused segment gets a
+  // higher sequence number in the write that discards its entries.
+  [[nodiscard]] LogPosition get_durable_position() const { return durable_position_; }
   [[nodiscard]] bool has_capacity(std::uint64_t payload_bytes) const;
   // Notified when a segment becomes free.
   [[nodiscard]] Condition& get_release_condition() { return segment_released_; }
@@ -54,6 +59,7 @@ class CommitLog {
     std::uint64_t segment_sequence = 0;
     bool is_first_in_segment = false;
     Bytes entries;
+    std::uint32_t end_entry_index = 0;
   };
   struct PartialRecord;
 
@@ -73,6 +79,8 @@ class CommitLog {
   std::optional<std::size_t> current_segment_;  // Has one hold of its own.
   std::uint64_t remaining_bytes_ = 0;           // In the current segment.
   LogPosition next_position_;
+  LogPosition open_position_;
+  LogPosition durable_position_;
   Condition segment_released_;
   GroupCommitter<std::vector<Frame>> committer_;
 };

@@ -11,10 +11,13 @@ namespace tabletdb::storage {
 
 namespace {
 
-// Every frame is a list of edits. The first frame of a slot starts with a checkpoint, and is compressed.
-using EditList = std::vector<ManifestEdit>;
+// The first frame of a slot is a checkpoint, and is compressed.
+struct Frame {
+  std::uint64_t edit_count = 0;  // Of the manifest, after these edits.
+  std::vector<ManifestEdit> edits;
+};
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t format_version = 2;
 constexpr std::uint64_t max_checkpoint_bytes = 4 * gibibyte;
 
 Result<Bytes> compress_checkpoint(BytesView bytes) {
@@ -67,9 +70,10 @@ Task<Result<bool>> Manifest::load_slot(std::size_t slot_index) {
     co_return false;
   }
   CO_ASSIGN_OR_RETURN(frames.front(), decompress_checkpoint(frames.front()));
-  for (const Bytes& frame : frames) {
-    CO_ASSIGN_OR_RETURN(const EditList edits, decode_versioned<EditList>(format_version, frame));
-    for (const ManifestEdit& edit : edits) {
+  for (const Bytes& payload : frames) {
+    CO_ASSIGN_OR_RETURN(const Frame frame, decode_versioned<Frame>(format_version, payload));
+    edit_count_ = frame.edit_count;
+    for (const ManifestEdit& edit : frame.edits) {
       state_.apply(edit);
     }
   }
@@ -113,12 +117,17 @@ Task<> Manifest::retry_until_consistent() {
 }
 
 Task<Result<>> Manifest::write_batch(Batch& batch) {
-  const Bytes payload = encode_versioned(format_version, batch.edits);
+  const Frame frame{edit_count_ + std::ranges::count(batch.edits, false, &ManifestEdit::is_empty),
+                    std::move(batch.edits)};
+  const Bytes payload = encode_versioned(format_version, frame);
+  // If only this slot could be extended, the state must still fit the other one.
+  const std::uint64_t surplus_bytes = slots_[active_slot_].get_size_bytes() -
+                                      std::min(slots_[0].get_size_bytes(), slots_[1].get_size_bytes());
   Result<> result;
-  if (!has_failed_edits_ && slots_[active_slot_].can_append(payload.size())) {
+  if (!has_failed_edits_ && slots_[active_slot_].can_append(payload.size() + surplus_bytes)) {
     result = co_await slots_[active_slot_].append(payload);
   } else {
-    result = co_await write_checkpoint(batch.edits);
+    result = co_await write_checkpoint(frame.edits, frame.edit_count);
   }
   has_failed_edits_ = !result;
   if (!result) {
@@ -128,8 +137,9 @@ Task<Result<>> Manifest::write_batch(Batch& batch) {
     }
     co_return result;
   }
-  for (std::size_t index = 0; index < batch.edits.size(); ++index) {
-    state_.apply(batch.edits[index]);
+  edit_count_ = frame.edit_count;
+  for (std::size_t index = 0; index < frame.edits.size(); ++index) {
+    state_.apply(frame.edits[index]);
     if (batch.callbacks[index]) {
       batch.callbacks[index]();
     }
@@ -137,11 +147,16 @@ Task<Result<>> Manifest::write_batch(Batch& batch) {
   co_return {};
 }
 
-Task<Result<>> Manifest::write_checkpoint(const EditList& new_edits) {
-  EditList edits;
-  edits.push_back(state_.create_checkpoint());
-  edits.insert(edits.end(), new_edits.begin(), new_edits.end());
-  CO_ASSIGN_OR_RETURN(const Bytes payload, compress_checkpoint(encode_versioned(format_version, edits)));
+Task<Result<>> Manifest::write_checkpoint(const std::vector<ManifestEdit>& new_edits,
+                                          std::uint64_t edit_count) {
+  // The new edits are folded in, so that one which removes something never needs a larger slot.
+  ManifestState state = state_;
+  for (const ManifestEdit& edit : new_edits) {
+    state.apply(edit);
+  }
+  Frame frame{edit_count};
+  frame.edits.push_back(state.create_checkpoint());
+  CO_ASSIGN_OR_RETURN(const Bytes payload, compress_checkpoint(encode_versioned(format_version, frame)));
 
   // Both slots grow before they must, so that a full disk finds unused space in them.
   const std::uint64_t min_size_bytes = payload.size() * 5 / 4;
@@ -151,6 +166,10 @@ Task<Result<>> Manifest::write_checkpoint(const EditList& new_edits) {
     }
     if (const Result<> result = co_await slot.extend(round_up_to_blocks(payload.size() * 3 / 2)); !result) {
       runtime_.logger.warn("cannot extend the manifest: {}", result.error());
+      if (payload.size() + RecordFile::header_bytes + RecordFile::frame_header_bytes >
+          slot.get_size_bytes()) {
+        co_return result;
+      }
     }
   }
   RecordFile& slot = slots_[1 - active_slot_];

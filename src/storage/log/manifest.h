@@ -23,6 +23,8 @@ class Manifest {
 
   [[nodiscard]] const ManifestState& get_state() const { return state_; }
   [[nodiscard]] std::uint64_t get_size_bytes() const;
+  // Of the durable edits that are not empty, since the manifest was created.
+  [[nodiscard]] std::uint64_t get_edit_count() const { return edit_count_; }
 
   // Edits take effect in the order in which their tasks start. `on_durable` runs in the step in which the
   // state changes, so that memory changes in the same order.
@@ -43,7 +45,7 @@ class Manifest {
   Task<Result<bool>> load_slot(std::size_t slot_index);
   Task<> retry_until_consistent();
   Task<Result<>> write_batch(Batch& batch);
-  Task<Result<>> write_checkpoint(const std::vector<ManifestEdit>& new_edits);
+  Task<Result<>> write_checkpoint(const std::vector<ManifestEdit>& new_edits, std::uint64_t edit_count);
 
   Runtime& runtime_;
   DiskBudget& budget_;
@@ -52,6 +54,7 @@ class Manifest {
   std::size_t active_slot_ = 0;
   bool has_failed_edits_ = false;
   ManifestState state_;
+  std::uint64_t edit_count_ = 0;
   GroupCommitter<Batch> committer_;
   TaskGroup retries_;
 };

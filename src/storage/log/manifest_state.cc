@@ -33,6 +33,17 @@ void ManifestState::apply(const ManifestEdit& edit) {
   }
 }
 
+LogPosition ManifestState::get_max_log_position() const {
+  LogPosition position;
+  for (const auto& [key, group] : groups) {
+    position = std::max(position, group.flushed_position);
+  }
+  for (const auto& [key, descriptor] : replicas) {
+    position = std::max(position, descriptor.replay.get_max_position());
+  }
+  return position;
+}
+
 ManifestEdit ManifestState::create_checkpoint() const {
   ManifestEdit edit{.stored_replicas = std::ranges::to<std::vector>(std::views::values(replicas))};
   for (const auto& [key, group] : groups) {

@@ -31,6 +31,10 @@ struct ManifestEdit {
   std::vector<ReplicaDescriptor> stored_replicas;
   std::vector<GroupEdit> groups;
   std::vector<BackupPinEdit> backup_pins;
+
+  [[nodiscard]] bool is_empty() const {
+    return removed_keys.empty() && stored_replicas.empty() && groups.empty() && backup_pins.empty();
+  }
 };
 
 struct GroupRecord {
@@ -50,6 +54,8 @@ struct ManifestState {
   std::map<std::pair<BackupId, FileId>, BackupPinRecord> backup_pins;
 
   void apply(const ManifestEdit& edit);
+  // Of all positions that the state refers to.
+  [[nodiscard]] LogPosition get_max_log_position() const;
   // Returns the edit that builds this state from an empty one.
   [[nodiscard]] ManifestEdit create_checkpoint() const;
 };

@@ -16,8 +16,11 @@ constexpr std::uint64_t root_cache_offset = ~std::uint64_t{0};
 
 std::unexpected<Error> SectionLoader::make_corruption_error(std::string_view cause,
                                                             std::uint64_t offset) const {
-  return make_error(ErrorCode::corruption, "SSTable {} of {} bytes is corrupt: {} at offset {}", file_id_,
-                    file_bytes_, cause, offset);
+  std::unexpected<Error> error =
+      make_error(ErrorCode::corruption, "SSTable {} of {} bytes is corrupt: {} at offset {}", file_id_,
+                 file_bytes_, cause, offset);
+  source_->report_corruption(error.error());
+  return error;
 }
 
 template <typename T>
@@ -55,6 +58,9 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_root() {
   const std::uint64_t footer_offset = file_bytes_ - footer_bytes;
   CO_ASSIGN_OR_RETURN(const BytesView footer, co_await read_section({footer_offset, footer_bytes}));
   const Result<std::uint64_t> root_size = decode_footer(footer);
+  if (!root_size && root_size.error().code == ErrorCode::corruption) {
+    co_return make_corruption_error(root_size.error().message, footer_offset);
+  }
   if (!root_size) {
     co_return make_error(root_size.error().code, "cannot read SSTable {}: {}", file_id_, root_size.error());
   }

@@ -16,6 +16,8 @@ class ByteSource {
 
   // Returns fewer than `size` bytes only at the end of the file. One stream has one read in flight at most.
   virtual Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) = 0;
+  // Called before a stream fails with `error` because bytes that read() returned are damaged.
+  virtual void report_corruption(const Error& /*error*/) {}
 };
 
 enum class CachePolicy : std::uint8_t {

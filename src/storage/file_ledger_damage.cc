@@ -1,0 +1,83 @@
+// The part of the ledger that finds and records damaged files.
+#include "storage/backoff.h"
+#include "storage/file_checksum.h"
+#include "storage/file_ledger.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+// With the backoff delays these take 12.75 s.
+constexpr std::size_t probe_attempt_count = 8;
+
+}  // namespace
+
+bool FilePin::is_damaged() const { return entry_->ledger.damaged_files_.contains(get_info().id); }
+
+void FilePin::mark_damaged(const Error& cause) const { entry_->ledger.mark_damaged(get_info().id, cause); }
+
+Task<Result<>> FilePin::verify(std::stop_token stop) const {
+  const FileInfo info = get_info();
+  // An open descriptor still reads a file whose name is gone.
+  if (const auto status = co_await entry_->ledger.runtime_.file_system.get_file_status(get_path());
+      !status && status.error().code == ErrorCode::not_found) {
+    co_return entry_->ledger.mark_damaged(info.id, status.error());
+  }
+  FileChecksum checksum;
+  for (std::uint64_t offset = 0; offset < info.size_bytes; offset += mebibyte) {
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    CO_ASSIGN_OR_RETURN(const Bytes bytes,
+                        co_await read(offset, std::min(mebibyte, info.size_bytes - offset)));
+    checksum.update(bytes);
+  }
+  if (const Result<> result = checksum.verify(info); !result) {
+    co_return entry_->ledger.mark_damaged(info.id, result.error());
+  }
+  co_return {};
+}
+
+std::unexpected<Error> FileLedger::mark_damaged(FileId file, const Error& cause) {
+  if (damaged_files_.insert(file).second) {
+    runtime_.logger.error("{} is damaged: {}", get_path(file), cause);
+    runtime_.sync_points.mark("storage.file_damaged");
+    damage_found_.notify_all();
+  }
+  return make_error(ErrorCode::corruption, "{}", cause.message);
+}
+
+Result<Bytes> FileLedger::check_read(LedgerEntry& entry, std::uint64_t offset, std::size_t size,
+                                     Result<Bytes> bytes) {
+  const FileInfo& info = entry.info;
+  if (!bytes && bytes.error().code == ErrorCode::io && !damaged_files_.contains(info.id) &&
+      probed_files_.insert(info.id).second) {
+    tasks_.spawn(probe_extent(info.id, offset, size));
+  }
+  if (bytes && bytes->size() < size && offset + bytes->size() < info.size_bytes) {
+    return mark_damaged(info.id,
+                        make_error(ErrorCode::corruption, "SSTable {} of {} bytes is truncated at offset {}",
+                                   info.id, info.size_bytes, offset + bytes->size())
+                            .error());
+  }
+  return bytes;
+}
+
+// Tells a bad sector from a transient error. The file is not held between the attempts.
+Task<> FileLedger::probe_extent(FileId file, std::uint64_t offset, std::size_t size) {
+  for (std::size_t attempt_count = 1; attempt_count <= probe_attempt_count; ++attempt_count) {
+    const bool is_running = co_await sleep_for(get_backoff_delay(attempt_count), tasks_.get_stop_token());
+    const std::optional<FilePin> pin = try_pin(file, FileHolder::reader);
+    if (!is_running || !pin) {
+      break;
+    }
+    const Result<Bytes> bytes = co_await pin->read(offset, size);
+    if (bytes) {
+      break;
+    }
+    if (attempt_count == probe_attempt_count) {
+      mark_damaged(file, bytes.error());
+    }
+  }
+  probed_files_.erase(file);
+}
+
+}  // namespace tabletdb::storage
