@@ -31,6 +31,14 @@ void SyncPoints::release(const std::string& name) {
   points_[name].released.notify_all();
 }
 
+std::map<std::string, std::size_t> SyncPoints::get_hit_counts() const {
+  std::map<std::string, std::size_t> hit_counts;
+  for (const auto& [name, point] : points_) {
+    hit_counts[name] = point.hit_count;
+  }
+  return hit_counts;
+}
+
 void SyncPoints::release_all() {
   for (const auto& [name, point] : points_) {
     release(name);

@@ -34,6 +34,7 @@ class SyncPoints {
   void release_all();
   [[nodiscard]] std::size_t get_hit_count(const std::string& name) { return points_[name].hit_count; }
   [[nodiscard]] std::size_t get_held_count(const std::string& name) { return points_[name].held_count; }
+  [[nodiscard]] std::map<std::string, std::size_t> get_hit_counts() const;
 
  private:
   struct Point {

@@ -28,7 +28,9 @@ std::uint16_t Network::allocate_port() {
 }
 
 void Network::transmit(Link& link, Executor::Callback deliver) {
-  executor_.add_timer(executor_.get_time() + choose_link_latency(),
+  const Duration extra_latency(
+      link.max_extra_latency > 0s ? choose_below(random_, link.max_extra_latency.count()) : 0);
+  executor_.add_timer(executor_.get_time() + choose_link_latency() + extra_latency,
                       [&link, deliver = std::move(deliver)]() mutable {
                         if (link.is_blocked) {
                           link.delayed_deliveries.push_back(std::move(deliver));

@@ -17,6 +17,7 @@ class SimulatedListener;
 // One direction between two hosts.
 struct Link {
   bool is_blocked = false;
+  Duration max_extra_latency{};
   std::uint64_t sent_bytes = 0;
   Condition unblocked;
   std::vector<Executor::Callback> delayed_deliveries;  // At most one for each connection.

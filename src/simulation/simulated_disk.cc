@@ -81,6 +81,38 @@ void SimulatedDisk::erase() {
   directories_["."] = std::make_unique<Directory>();
 }
 
+SimulatedDisk::Image SimulatedDisk::create_image() const {
+  Image image;
+  for (const auto& [path, directory] : directories_) {
+    image.directories.push_back(path);
+    for (const auto& [name, inode] : directory->files) {
+      image.inode_numbers[join_path(path, name)] = inode->get_number();
+      image.contents.try_emplace(inode->get_number(), inode->get_contents());
+    }
+  }
+  return image;
+}
+
+void SimulatedDisk::restore_image(const Image& image) {
+  erase();
+  for (const std::string& path : image.directories) {
+    create_directories(path).value();
+  }
+  std::map<std::uint64_t, std::shared_ptr<Inode>> inodes;
+  for (const auto& [number, contents] : image.contents) {
+    Inode& inode = *(inodes[number] = std::make_shared<Inode>(next_inode_number_++));
+    inode.write(0, contents);
+    inode.complete_sync(inode.get_write_count());
+  }
+  for (const auto& [path, number] : image.inode_numbers) {
+    const Location location = find_location(path).value();
+    change_directory(*location.directory, {.added_name = location.name, .added_inode = inodes[number]});
+  }
+  for (const std::string& path : image.directories) {
+    sync_directory(path, UINT64_MAX).value();
+  }
+}
+
 void SimulatedDisk::lose_power(Random& random) {
   PowerLoss names_power_loss(random);
   for (const auto& directory : std::views::values(directories_)) {

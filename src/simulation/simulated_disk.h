@@ -20,6 +20,13 @@ class SimulatedDisk {
  public:
   using FaultHook = std::function<Result<>(std::string_view operation, const std::string& path)>;
 
+  // The readable state at one instant, including unsynced changes. The default is an empty disk.
+  struct Image {
+    std::vector<std::string> directories;
+    std::map<std::string, std::uint64_t> inode_numbers;  // By path.
+    std::map<std::uint64_t, Bytes> contents;             // By inode number.
+  };
+
   SimulatedDisk();
 
   [[nodiscard]] std::uint64_t get_read_bytes() const { return read_bytes_; }
@@ -38,6 +45,9 @@ class SimulatedDisk {
   void set_fault_hook(FaultHook hook) { fault_hook_ = std::make_shared<FaultHook>(std::move(hook)); }
   // Removes every file and directory, as a replaced disk would.
   void erase();
+  [[nodiscard]] Image create_image() const;
+  // Durably replaces everything by `image`. REQUIRES: no running process uses the disk.
+  void restore_image(const Image& image);
   // Keeps a random subset of the unsynced sectors and directory changes.
   void lose_power(Random& random);
 

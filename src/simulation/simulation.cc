@@ -63,6 +63,11 @@ void Simulation::set_link_blocked(const std::string& source_host, const std::str
 
 void Simulation::unblock_all_links() { world_->network.unblock_all_links(); }
 
+void Simulation::set_link_delay(const std::string& source_host, const std::string& target_host,
+                                Duration delay) {
+  world_->network.get_link(source_host, target_host).max_extra_latency = delay;
+}
+
 std::uint64_t Simulation::get_sent_bytes(const std::string& source_host, const std::string& target_host) {
   return world_->network.get_link(source_host, target_host).sent_bytes;
 }

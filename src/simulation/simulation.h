@@ -28,6 +28,8 @@ class Simulation {
   // One direction. Bytes are delayed until the link is unblocked, as TCP retransmission would delay them.
   void set_link_blocked(const std::string& source_host, const std::string& target_host, bool is_blocked);
   void unblock_all_links();
+  // One direction. Each transmission is delayed by a further random time below `delay`.
+  void set_link_delay(const std::string& source_host, const std::string& target_host, Duration delay);
   [[nodiscard]] std::uint64_t get_sent_bytes(const std::string& source_host, const std::string& target_host);
   void reset_connections(const std::string& host);
 

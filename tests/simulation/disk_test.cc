@@ -185,6 +185,21 @@ TEST(DiskTest, MountedDiskLosesNothingInCrash) {
   EXPECT_THAT(outcomes, ElementsAre("before"));
 }
 
+TEST(DiskTest, RestoredImageIsDurableAndKeepsHardLinks) {
+  Machine machine;
+  const auto file = machine.create_durable_file("/data/file", "old");
+  EXPECT_TRUE(machine.run(machine.file_system.link_file("/data/file", "/data/link")));
+  const SimulatedDisk::Image image = machine.disk.create_image();
+  EXPECT_TRUE(machine.run(file->write(0, "new")));
+  machine.create_durable_file("/data/later", "later");
+  machine.process.kill();
+  machine.disk.restore_image(image);
+  machine.disk.lose_power(machine.simulation.get_random());
+  EXPECT_THAT(machine.disk.list_files("/data"), ElementsAre("/data/file", "/data/link"));
+  EXPECT_EQ(machine.disk.get_file_contents("/data/link"), "old");
+  EXPECT_EQ(machine.disk.get_used_bytes(), 4 * kibibyte);
+}
+
 TEST(DiskTest, FlipBitAndErase) {
   Machine machine;
   machine.create_durable_file("/data/file", "bb");

@@ -19,6 +19,7 @@ struct SimulatedCluster::NodeProcess {
   std::stop_source stop_source;
   bool is_started = false;
   bool is_closed = false;
+  std::optional<Error> start_error;
 
   void request_stop() {
     process.set_paused(false);
@@ -39,7 +40,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options) : options_(options), 
     begin_add_node();
   }
   for (std::size_t index = 0; index < machines_.size(); ++index) {
-    wait_until_serving(index);
+    require(wait_until_serving(index));
   }
   update_cluster(
       [&](topology::ClusterRecord& cluster) { cluster.is_balancer_paused = options.is_balancer_paused; });
@@ -70,8 +71,11 @@ NodeId SimulatedCluster::get_node_id(std::size_t node_index) const {
 }
 
 std::size_t SimulatedCluster::get_node_index(NodeId node) const {
-  return *std::ranges::find(std::views::iota(0UZ, machines_.size()), node,
-                            [this](std::size_t index) { return get_node_id(index); });
+  const auto has_id = [node](const auto& machine) {
+    return std::ranges::contains(machine->processes, node,
+                                 [](const auto& process) { return process->node->get_id(); });
+  };
+  return std::ranges::find_if(machines_, has_id) - machines_.begin();
 }
 
 simulation::SimulatedDisk& SimulatedCluster::get_disk(std::size_t node_index) {
@@ -93,6 +97,22 @@ server::Shard& SimulatedCluster::get_shard(const topology::ReplicaLocation& repl
 bool SimulatedCluster::is_serving(std::size_t node_index) const {
   const NodeProcess& newest = *machines_.at(node_index)->processes.back();
   return newest.is_started && !newest.process.has_crashed();
+}
+
+const std::optional<Error>& SimulatedCluster::get_start_error(std::size_t node_index) const {
+  return machines_.at(node_index)->processes.back()->start_error;
+}
+
+std::map<std::string, std::size_t> SimulatedCluster::get_hit_counts() const {
+  std::map<std::string, std::size_t> hit_counts;
+  for (const auto& process : machines_ | std::views::transform(&Machine::processes) | std::views::join) {
+    for (const Runtime* runtime : process->process.get_runtimes()) {
+      for (const auto& [name, hit_count] : runtime->sync_points.get_hit_counts()) {
+        hit_counts[name] += hit_count;
+      }
+    }
+  }
+  return hit_counts;
 }
 
 std::size_t SimulatedCluster::begin_add_node() {
@@ -141,34 +161,52 @@ void SimulatedCluster::crash_node(std::size_t node_index) {
   newest.request_stop();
 }
 
+void SimulatedCluster::kill_node(std::size_t node_index) {
+  get_process(node_index).kill();
+  crash_node(node_index);
+}
+
+void SimulatedCluster::replace_disk(std::size_t node_index, const simulation::SimulatedDisk::Image& image) {
+  crash_node(node_index);
+  get_disk(node_index).restore_image(image);
+}
+
 Task<> SimulatedCluster::run_node(NodeProcess& process) {
   const std::stop_token stop = process.stop_source.get_token();
   const Result<> started = co_await process.node->start(stop);
   if (!started && !stop.stop_requested() && !process.process.has_crashed()) {
-    abort_test(started.error());
+    process.start_error = started.error();
   }
   process.is_started = started.has_value();
-  co_await sleep_until(no_deadline, stop);
+  if (started) {
+    co_await sleep_until(no_deadline, stop);
+  }
+  process.is_started = false;
   co_await process.node->close();
+  process.process.kill();
   process.is_closed = true;
 }
 
 std::size_t SimulatedCluster::add_node() {
   const std::size_t index = begin_add_node();
-  wait_until_serving(index);
+  require(wait_until_serving(index));
   return index;
 }
 
-void SimulatedCluster::restart_node(std::size_t node_index) {
+void SimulatedCluster::restart_node(std::size_t node_index) { require(try_restart_node(node_index)); }
+
+Result<> SimulatedCluster::try_restart_node(std::size_t node_index) {
   begin_restart_node(node_index);
-  wait_until_serving(node_index);
+  return wait_until_serving(node_index);
 }
 
-void SimulatedCluster::wait_until_serving(std::size_t node_index) {
-  if (!simulation_.run_until([&] { return is_serving(node_index); })) {
-    abort_test(Error{.message = fmt::format("node {} did not start", node_index)});
+Result<> SimulatedCluster::wait_until_serving(std::size_t node_index) {
+  if (!simulation_.run_until([&] { return is_serving(node_index) || get_start_error(node_index); })) {
+    return make_error(ErrorCode::timeout, "node {} did not start", node_index);
   }
   simulation_.run_for(propagation_delay);
+  const std::optional<Error>& error = get_start_error(node_index);
+  return error ? std::unexpected(*error) : Result<>();
 }
 
 void SimulatedCluster::set_metadata_reachable(std::size_t node_index, bool is_reachable) {

@@ -39,6 +39,7 @@ class SimulatedCluster {
   [[nodiscard]] std::size_t get_node_count() const { return machines_.size(); }
   [[nodiscard]] static std::string get_host(std::size_t node_index);
   [[nodiscard]] NodeId get_node_id(std::size_t node_index) const;
+  // Also finds an id that the machine had before its disk was replaced.
   [[nodiscard]] std::size_t get_node_index(NodeId node) const;
   [[nodiscard]] simulation::SimulatedDisk& get_disk(std::size_t node_index);
   // Of the node's newest process.
@@ -47,16 +48,26 @@ class SimulatedCluster {
   [[nodiscard]] server::Shard& get_shard(std::size_t node_index, std::size_t shard_index = 0);
   [[nodiscard]] server::Shard& get_shard(const topology::ReplicaLocation& replica);
   [[nodiscard]] bool is_serving(std::size_t node_index) const;
+  // Set once Node::start() of the newest process has failed. That process then exits.
+  [[nodiscard]] const std::optional<Error>& get_start_error(std::size_t node_index) const;
+  // Of every process so far, by sync point.
+  [[nodiscard]] std::map<std::string, std::size_t> get_hit_counts() const;
 
-  // These three do not run the simulation, so a simulated task may call them.
+  // These five do not run the simulation, so a simulated task may call them.
   std::size_t begin_add_node();
   void begin_restart_node(std::size_t node_index);
   // A power loss. The old process closes in isolation.
   void crash_node(std::size_t node_index);
+  // SIGKILL: unsynced changes stay readable.
+  void kill_node(std::size_t node_index);
+  // Crashes the node. `image` is from get_disk().create_image(); the default is an empty disk.
+  void replace_disk(std::size_t node_index, const simulation::SimulatedDisk::Image& image = {});
 
   std::size_t add_node();
   // Crashes the node unless it is down, and returns when it serves again.
   void restart_node(std::size_t node_index);
+  // The same, but a failed start is returned and does not abort the test program.
+  [[nodiscard]] Result<> try_restart_node(std::size_t node_index);
   void set_metadata_reachable(std::size_t node_index, bool is_reachable);
 
   // Runs `function(shard)`, which returns a Task, on that shard and returns its value.
@@ -95,7 +106,7 @@ class SimulatedCluster {
   void change_tablet(TableId table, TabletRange range,
                      const std::function<void(topology::TabletRecord&)>& update);
   [[nodiscard]] bool is_settled();
-  void wait_until_serving(std::size_t node_index);
+  [[nodiscard]] Result<> wait_until_serving(std::size_t node_index);
   static Task<> run_node(NodeProcess& process);
 
   ClusterOptions options_;
