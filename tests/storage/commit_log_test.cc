@@ -205,6 +205,36 @@ TEST(Fence, IsDurableAndKeepsUnappliedWritesFromSurfacing) {
   EXPECT_TRUE(node.matches_model(replica));
 }
 
+TEST(Fence, FlushesIfItCannotListAllUnappliedWrites) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_rows(replica, 3);
+  for (int index = 0; index < 300; ++index) {
+    get_value(
+        node.run(node.log_write(replica->get_descriptor().incarnation, node.create_random_insert({}, 10))));
+  }
+  ASSERT_THAT(node.run(replica->raise_fence(1)), IsOk());
+  node.crash_and_restart();
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+TEST(Fence, PositionOfADiscardedWriteIsNotReusedAfterARestart) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_rows(replica, 1);
+  node.crash_and_restart();
+  node.fail_operations("write", "segment");
+  EXPECT_THAT(
+      node.run(node.log_write(replica->get_descriptor().incarnation, node.create_random_insert({}, 10))),
+      FailsWith(ErrorCode::io));
+  ASSERT_THAT(node.run(node.find_successor(replica)->raise_fence(1)), IsOk());
+  node.clear_faults();
+  node.crash_and_restart();
+  node.write_rows(replica, 1);
+  node.crash_and_restart();
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
 TEST(Fence, RevokesAWriteThatWaitsForLogSpace) {
   TestNode node;
   const ReplicaPointer busy_replica = node.create_replica();

@@ -81,6 +81,46 @@ TEST(DiskSpace, FullDiskRefusesClientWritesAndServesEverythingElse) {
   EXPECT_THAT(write(SpaceClass::client_write), IsOk());
 }
 
+// R37
+TEST(DiskSpace, FileSystemThatFillsWithoutTheBudgetsKnowledgeIsSurvived) {
+  TestNode node({.capacity_bytes = 16 * mebibyte});
+  ReplicaPointer replica = node.create_replica();
+  const IncarnationId incarnation = replica->get_descriptor().incarnation;
+  const ReplicaPointer other_replica = node.create_replica();
+  node.write_and_flush(other_replica, 10, 100, 1000);
+  node.write_and_flush(replica, 8);
+  node.add_backup_pins(backup, replica);
+  replica->set_compaction_paused(false);
+  node.get_disk().set_capacity(node.get_disk().get_used_bytes());
+  const auto write = [&] {
+    return node.run(node.write_partition(incarnation, node.create_random_insert({}, 4000)));
+  };
+  get_value(node.run(node.log_write(incarnation, node.create_random_insert({}, 10))));
+  while (write()) {
+  }
+  const TimePoint start_time = node.get_time();
+  EXPECT_THAT(write(), FailsWith(ErrorCode::disk_full));
+  EXPECT_LT(node.get_time() - start_time, 100ms);
+  EXPECT_THAT(node.run(replica->flush({})), FailsWith(ErrorCode::disk_full));
+  EXPECT_THAT(node.run(replica->raise_fence(1)), IsOk());
+  node.run_for(60s);
+  EXPECT_LT(node.get_sync_points().get_hit_count("storage.flush.out_of_space"), 100);
+
+  node.crash_and_restart();
+  replica = node.find_successor(replica);
+  EXPECT_TRUE(node.matches_model(replica));
+  EXPECT_THAT(write(), FailsWith(ErrorCode::disk_full));
+  EXPECT_THAT(node.run(replica->verify_files({})), IsOk());
+  EXPECT_THAT(
+      node.run(node.get_ledger().release_backup_pins(backup, {node.list_live_files(replica).at(0).id})),
+      IsOk());
+  get_value(node.run(node.get_storage().remove_replica(node.find_successor(other_replica))));
+  node.run_for(1100ms);
+  EXPECT_THAT(write(), IsOk());
+  EXPECT_TRUE(node.has_consistent_space());
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
 // R35
 TEST(DiskSpace, CompactionAvoidsPinnedInputsWhenSpaceIsShort) {
   TestNode node;

@@ -1,4 +1,5 @@
-// Random operations, I/O errors and power losses on two shards, checked against the reference model.
+// Random operations, I/O errors, full disks, damaged files and power losses on two shards, checked against a
+// reference model.
 #include <deque>
 
 #include "model/reconcile.h"
@@ -9,22 +10,28 @@ namespace tabletdb::storage {
 namespace {
 
 constexpr std::size_t partition_count = 48;
+constexpr std::uint64_t capacity_bytes = 16 * mebibyte;
 const BackupId backup{1, 1};
 
 struct Table {
-  IncarnationId incarnation;
+  TableId id;
   std::size_t shard_index = 0;
   CompactionOptions options;
+  Dataset model;
   std::map<std::uint64_t, Partition> uncertain_writes;  // Started but not applied; a restart may apply them.
 };
+
+RangeKey get_key(const ReplicaPointer& replica) {
+  return {replica->get_descriptor().incarnation, replica->get_descriptor().range};
+}
 
 class RandomHistory {
  public:
   explicit RandomHistory(std::uint64_t seed)
-      : node_({.seed = seed, .capacity_bytes = 16 * mebibyte, .shard_count = 2, .max_open_file_count = 8}) {
+      : node_({.seed = seed, .capacity_bytes = capacity_bytes, .shard_count = 2, .max_open_file_count = 8}) {
     for (const CompactionStrategy strategy :
          {CompactionStrategy::size_tiered, CompactionStrategy::time_window}) {
-      tables_.push_back({node_.create_replica()->get_descriptor().incarnation, 0, {strategy, 30s}});
+      tables_.push_back({node_.create_replica()->get_descriptor().table, 0, {strategy, 30s}});
     }
     std::ranges::generate(tokens_, [&] { return static_cast<Token>(node_.get_random()()); });
     resume();
@@ -40,6 +47,7 @@ class RandomHistory {
     for (std::size_t step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
       run_step(tables_[choose(tables_.size())]);
       node_.run_for(std::chrono::microseconds(choose(choose(10) == 0 ? 200'000 : 2000)));
+      check_durable_positions();
       if (step + 1 == step_count) {
         node_.get_process().crash();
       }
@@ -67,11 +75,40 @@ class RandomHistory {
     }
   }
 
+  // In token order.
+  std::vector<ReplicaPointer> list_replicas(const Table& table) {
+    std::vector<ReplicaPointer> replicas = get_storage(table).list_replicas();
+    std::erase_if(replicas, [&](const ReplicaPointer& replica) {
+      return replica->get_descriptor().table != table.id || unused_keys_.contains(get_key(replica));
+    });
+    std::ranges::sort(replicas, {},
+                      [](const auto& replica) { return get_key(replica).range.get_first_token(); });
+    return replicas;
+  }
+
+  ReplicaPointer find_replica(const Table& table, Token token) {
+    std::vector<ReplicaPointer> replicas = list_replicas(table);
+    std::erase_if(replicas, [&](const auto& replica) { return !get_key(replica).range.contains(token); });
+    EXPECT_EQ(replicas.size(), 1) << "a replica was lost, or a removed one has returned";
+    return replicas.at(0);
+  }
+
+  Result<Dataset> read_table(const Table& table) {
+    return node_.run(TestNode::read_dataset({}, [&](Token token) { return find_replica(table, token); }));
+  }
+
+  void check_durable_positions() {
+    for (const auto& [shard_index, previous] : std::views::enumerate(durable_positions_)) {
+      const DurablePosition position = node_.get_storage(shard_index).get_durable_position();
+      EXPECT_TRUE(position.includes(std::exchange(previous, position)));
+    }
+  }
+
   void run_step(Table& table) {
-    const std::vector<ReplicaPointer> replicas = node_.list_replicas(table.incarnation);
+    const std::vector<ReplicaPointer> replicas = list_replicas(table);
     ASSERT_FALSE(replicas.empty());
     const ReplicaPointer& replica = replicas[choose(replicas.size())];
-    const std::uint64_t choice = choose(100);
+    const std::uint64_t choice = choose(112);
     if (choice < 55) {
       for (std::uint64_t count = 1 + choose(8); count > 0; --count) {
         start_operation(write(table));
@@ -95,7 +132,17 @@ class RandomHistory {
     } else if (choice < 93) {
       resolve_held_write();
     } else if (choice < 94) {
-      move_table(table);
+      move_range(table, {}, choose(2), &RandomHistory::copy_replica);
+    } else if (choice < 97) {
+      move_range(table, get_key(replica).range, table.shard_index, &RandomHistory::copy_replica);
+    } else if (choice < 102) {
+      start_operation(merge(table));
+    } else if (choice < 103) {
+      damage_and_rebuild(table);
+    } else if (choice < 104) {
+      start_outage();
+    } else if (choice < 106) {
+      verify_writes_resume(table);
     } else {
       verify(table);
     }
@@ -136,7 +183,15 @@ class RandomHistory {
     const Partition partition = create_mutation();
     const std::uint64_t number = write_count_;
     table.uncertain_writes[number] = partition;
-    CO_ASSIGN_OR_RETURN(LoggedWrite logged, co_await node_.log_write(table.incarnation, partition));
+    const DurablePosition position = get_storage(table).get_durable_position();
+    const IncarnationId incarnation = get_key(find_replica(table, partition.key.token)).incarnation;
+    Result<LoggedWrite> result = co_await node_.log_write(incarnation, partition);
+    if (!result && result.error().code == ErrorCode::disk_full) {
+      node_.get_sync_points().mark("test.write_refused");
+      table.uncertain_writes.erase(number);
+    }
+    CO_ASSIGN_OR_RETURN(LoggedWrite logged, std::move(result));
+    EXPECT_GT(get_storage(table).get_durable_position().log, position.log);
     if (choose(40) == 0 && held_writes_.size() < 2) {
       held_writes_.push_back({&table, number, partition, std::move(logged)});
       co_return {};
@@ -152,12 +207,10 @@ class RandomHistory {
   };
 
   Result<> apply(HeldWrite write) {
-    const IncarnationId incarnation = write.table->incarnation;
-    const ReplicaPointer replica =
-        get_storage(*write.table).find_replica(incarnation, write.partition.key.token);
+    const ReplicaPointer replica = find_replica(*write.table, write.partition.key.token);
     RETURN_IF_ERROR(replica->apply(std::move(write.logged)));
     write.table->uncertain_writes.erase(write.number);
-    merge_into(node_.get_model(incarnation), write.partition);
+    merge_into(write.table->model, write.partition);
     return {};
   }
 
@@ -191,6 +244,28 @@ class RandomHistory {
     co_return co_await replica->begin_split();
   }
 
+  Task<Result<>> merge(Table& table) {
+    const std::vector<ReplicaPointer> replicas = list_replicas(table);
+    // A later split could repeat the key of an unused replica.
+    if (replicas.size() < 2 || !unused_keys_.empty()) {
+      co_return {};
+    }
+    const std::size_t first_index = choose(replicas.size());
+    for (std::size_t offset = 0; offset < replicas.size(); ++offset) {
+      const std::size_t index = (first_index + offset) % (replicas.size() - 1);
+      const RangeKey lower = get_key(replicas[index]);
+      const RangeKey upper = get_key(replicas[index + 1]);
+      if (lower.range.get_parent() == upper.range.get_parent()) {
+        CO_RETURN_IF_ERROR(
+            co_await get_storage(table).merge_replicas(replicas[index], replicas[index + 1], 1));
+        node_.get_sync_points().mark(lower.incarnation == upper.incarnation ? "test.merged_one_incarnation"
+                                                                            : "test.merged_two_incarnations");
+        break;
+      }
+    }
+    co_return {};
+  }
+
   Task<Result<>> raise_fence(Table& table, ReplicaPointer replica) const {
     const std::uint64_t last_number = write_count_;
     CO_RETURN_IF_ERROR(co_await replica->raise_fence(last_number));
@@ -213,7 +288,8 @@ class RandomHistory {
   }
 
   // Copies a snapshot as a move does, into the single replica of a new incarnation.
-  Task<Result<>> copy_replica(ReplicaPointer source, ReplicaPointer destination, std::size_t shard_index) {
+  Task<Result<>> copy_replica(const Table& /*table*/, ReplicaPointer source, ReplicaPointer destination,
+                              std::size_t shard_index) {
     CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, source->take_snapshot(FileHolder::stream));
     std::vector<std::unique_ptr<StagedFile>> files;
     for (const FilePin& file : snapshot.files) {
@@ -235,20 +311,40 @@ class RandomHistory {
     }
   }
 
-  void move_table(Table& table) {
+  Task<Result<>> copy_model(const Table& table, ReplicaPointer /*source*/, ReplicaPointer destination,
+                            std::size_t /*shard_index*/) {
+    for (const auto& [key, partition] : table.model) {
+      if (get_key(destination).range.contains(key.token)) {
+        CO_RETURN_IF_ERROR(co_await node_.write_partition(get_key(destination).incarnation, partition));
+      }
+    }
+    co_return {};
+  }
+
+  // Replaces the replicas that overlap `range` by one of a new incarnation.
+  void move_range(Table& table, TabletRange range, std::size_t shard_index,
+                  decltype(&RandomHistory::copy_model) copy) {
     wait_for_operations();
     held_writes_.clear();
-    const std::size_t shard_index = choose(2);
-    const IncarnationId incarnation = IncarnationId::generate(node_.get_random());
+    std::vector<ReplicaPointer> sources = list_replicas(table);
+    std::erase_if(sources, [&](const auto& source) { return !get_key(source).range.overlaps(range); });
+    // A merge may have ended since the range was chosen.
+    range = std::min(range, get_key(sources.at(0)).range);
+    const RangeKey key{IncarnationId::generate(node_.get_random()), range};
+    unused_keys_.insert(key);
     const auto destination =
-        node_.run(node_.get_storage(shard_index).create_replica({.incarnation = incarnation}));
+        node_.run(node_.get_storage(shard_index).create_replica({table.id, key.incarnation, range}));
     const auto is_copied = [&](const ReplicaPointer& source) {
-      return node_.run(copy_replica(source, *destination, shard_index)).has_value();
+      return node_.run((this->*copy)(table, source, *destination, shard_index)).has_value();
     };
-    if (destination && std::ranges::all_of(node_.list_replicas(table.incarnation), is_copied)) {
-      node_.get_model(incarnation) = node_.get_model(table.incarnation);
-      table = {incarnation, shard_index, table.options};
+    if (destination && std::ranges::all_of(sources, is_copied)) {
+      unused_keys_.erase(key);
+      unused_keys_.insert_range(std::views::transform(sources, get_key));
+      table.shard_index = shard_index;
+      std::erase_if(table.uncertain_writes,
+                    [&](const auto& write) { return range.contains(write.second.key.token); });
       (*destination)->set_compaction_options(table.options);
+      (*destination)->set_compaction_paused(false);
     }
     remove_unused_replicas();
   }
@@ -256,25 +352,81 @@ class RandomHistory {
   void remove_unused_replicas() {
     for (const std::size_t shard_index : {0, 1}) {
       for (const ReplicaPointer& replica : node_.get_storage(shard_index).list_replicas()) {
-        const ReplicaDescriptor& descriptor = replica->get_descriptor();
-        const std::pair key(descriptor.incarnation, descriptor.range);
-        EXPECT_FALSE(removed_replicas_.contains(key));
-        if (!std::ranges::contains(tables_, descriptor.incarnation, &Table::incarnation) &&
+        if (unused_keys_.contains(get_key(replica)) &&
             node_.run(node_.get_storage(shard_index).remove_replica(replica))) {
-          removed_replicas_.insert(key);
+          unused_keys_.erase(get_key(replica));
         }
       }
     }
   }
 
-  // Flushes, compactions and splits go on during the read.
+  void damage_and_rebuild(Table& table) {
+    wait_for_operations();
+    const ReplicaPointer replica = find_replica(table, tokens_[choose(partition_count)]);
+    const ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::reader));
+    if (snapshot.files.empty() || node_.get_process().has_crashed()) {
+      return;
+    }
+    const FilePin& file = snapshot.files[choose(snapshot.files.size())];
+    const std::uint64_t offset = choose(file.get_info().size_bytes);
+    node_.get_disk().flip_bit(file.get_path(), offset);
+    replica->request_major_compaction();
+    if (const Result<> result = node_.run(file.verify({})); result || result.error().code != ErrorCode::io) {
+      EXPECT_THAT(result, FailsWith(ErrorCode::corruption));
+      // A compaction that had already read the file may have replaced it.
+      EXPECT_TRUE(replica->is_corrupt() || !file.is_held_by(FileHolder::live_set));
+    }
+    move_range(table, get_key(replica).range, table.shard_index, &RandomHistory::copy_model);
+    // The replica stays in use if the rebuild has failed.
+    if (node_.get_disk().has_file(file.get_path())) {
+      node_.get_disk().flip_bit(file.get_path(), offset);
+    }
+  }
+
+  // Fills the file system, with or without the budget's knowledge, or makes the log or the manifest fail.
+  void start_outage() {
+    if (choose(2) == 0) {
+      failing_path_part_ = choose(2) == 0 ? "segment" : "manifest";
+      node_.run_in_background(end_failures_after(std::chrono::milliseconds(choose(200))));
+      return;
+    }
+    const std::uint64_t available_bytes = choose(4) * block_bytes;
+    node_.get_disk().set_capacity(node_.get_disk().get_used_bytes() + available_bytes);
+    if (choose(3) == 0) {
+      node_.get_budget().set_available_bytes(available_bytes);
+    }
+  }
+
+  Task<Result<>> end_failures_after(Duration delay) {
+    co_await sleep_for(delay);
+    failing_path_part_.clear();
+    co_return {};
+  }
+
+  void end_outage() {
+    failing_path_part_.clear();
+    node_.get_disk().set_capacity(capacity_bytes);
+    node_.get_budget().set_available_bytes(capacity_bytes);
+    if (node_.get_sync_points().get_hit_count("storage.flush.out_of_space") > 0) {
+      node_.run_for(1100ms);  // Such a flush is retried within a second.
+    }
+  }
+
+  void verify_writes_resume(Table& table) {
+    end_outage();
+    const Result<> result = node_.run(write(table));
+    if (error_interval_ == 0 && !node_.get_process().has_crashed()) {
+      EXPECT_THAT(result, IsOk());
+    }
+  }
+
+  // Flushes, compactions, splits and merges go on during the read.
   void verify(Table& table) {
     wait_for_operations();
-    start_operation(split(get_storage(table), node_.list_replicas(table.incarnation).front()));
-    if (Result<Dataset> stored = node_.run(node_.read_dataset(table.incarnation))) {
+    start_operation(choose(2) == 0 ? merge(table) : split(get_storage(table), list_replicas(table).front()));
+    if (Result<Dataset> stored = read_table(table)) {
       const WallSeconds now = node_.get_wall_seconds();
-      EXPECT_TRUE(get_visible_data(*stored, now) ==
-                  get_visible_data(node_.get_model(table.incarnation), now));
+      EXPECT_TRUE(get_visible_data(*stored, now) == get_visible_data(table.model, now));
     } else {
       EXPECT_THAT(stored, FailsWith(ErrorCode::io));
     }
@@ -285,7 +437,7 @@ class RandomHistory {
     std::vector<Partition> candidates;
     std::ranges::copy_if(std::views::values(table.uncertain_writes), std::back_inserter(candidates),
                          [&](const Partition& write) { return write.key == key; });
-    Partition& modelled = node_.get_model(table.incarnation).try_emplace(key, key).first->second;
+    Partition& modelled = table.model.try_emplace(key, key).first->second;
     remove_dead_data(stored, now);
     for (std::uint64_t subset = 0; subset < (std::uint64_t{1} << candidates.size()); ++subset) {
       Partition merged = modelled;
@@ -305,7 +457,7 @@ class RandomHistory {
   }
 
   void verify_after_restart(Table& table) {
-    Dataset stored = get_value(node_.run(node_.read_dataset(table.incarnation)));
+    Dataset stored = get_value(read_table(table));
     const WallSeconds now = node_.get_wall_seconds();
     for (const Token token : tokens_) {
       const PartitionKey key = create_partition_deletion(token, {}).key;
@@ -314,7 +466,9 @@ class RandomHistory {
     // A read does not show whether dead data has surfaced, so it is written again.
     for (const auto& [number, write] : std::exchange(table.uncertain_writes, {})) {
       if (get_visible_data({{write.key, write}}, now).empty()) {
-        get_value(node_.run(node_.write_partition(table.incarnation, write)));
+        get_value(node_.run(
+            node_.write_partition(get_key(find_replica(table, write.key.token)).incarnation, write)));
+        merge_into(table.model, write);
       }
     }
   }
@@ -324,16 +478,20 @@ class RandomHistory {
       wait_for_operations();
       held_writes_.clear();
       node_.stop();
+      failing_path_part_.clear();
       inject_faults(choose(2) == 0 ? choose(200) : UINT64_MAX, 0);
     } while (!node_.start() && node_.get_process().has_crashed());
     node_.clear_faults();
     if (node_.get_process().has_crashed()) {
       return recover();
     }
+    check_durable_positions();
+    end_outage();
     for (Table& table : tables_) {
       verify_after_restart(table);
     }
     remove_unused_replicas();
+    unused_keys_.clear();
     if (choose(3) == 0) {
       EXPECT_TRUE(node_.has_consistent_space());
     }
@@ -342,7 +500,7 @@ class RandomHistory {
 
   void resume() {
     for (const Table& table : tables_) {
-      for (const ReplicaPointer& replica : node_.list_replicas(table.incarnation)) {
+      for (const ReplicaPointer& replica : list_replicas(table)) {
         replica->set_compaction_options(table.options);
         replica->set_compaction_paused(false);
       }
@@ -362,11 +520,13 @@ class RandomHistory {
 
   // Ends the process after `operation_count` disk operations. Fails one in `error_interval` before that.
   void inject_faults(std::uint64_t operation_count, std::uint64_t error_interval) {
+    error_interval_ = error_interval;
     node_.get_disk().set_fault_hook(
         [=, this](std::string_view operation, const std::string& path) mutable -> Result<> {
           if (operation_count-- == 0) {
             choose(3) == 0 ? node_.get_process().kill() : node_.get_process().crash();
-          } else if (error_interval > 0 && choose(error_interval) == 0) {
+          } else if ((error_interval > 0 && choose(error_interval) == 0) ||
+                     (!failing_path_part_.empty() && path.contains(failing_path_part_) && choose(8) > 0)) {
             return make_error(ErrorCode::io, "injected failure of {} {}", operation, path);
           }
           return {};
@@ -378,7 +538,10 @@ class RandomHistory {
   std::array<Token, partition_count> tokens_{};
   std::deque<HeldWrite> held_writes_;
   std::vector<Outcome<Result<>>> operations_;
-  std::set<std::pair<IncarnationId, TabletRange>> removed_replicas_;
+  std::set<RangeKey> unused_keys_;  // Of the replicas that may exist and are to be removed.
+  std::array<DurablePosition, 2> durable_positions_;
+  std::string failing_path_part_;  // Most operations on these files fail.
+  std::uint64_t error_interval_ = 0;
   Timestamp min_timestamp_ = 0;
   Timestamp max_timestamp_ = 0;
   std::uint64_t write_count_ = 0;
@@ -392,11 +555,19 @@ TEST(RandomHistory, LosesNothingRevivesNothingAndLeaksNothing) {
       {"storage.compaction.major.before_publish", 0},
       {"storage.compaction.regular.before_publish", 0},
       {"storage.compaction.split.before_publish", 0},
+      {"storage.file_damaged", 0},
+      {"storage.flush.out_of_space", 0},
       {"storage.flush.second_attempt", 0},
+      {"storage.merge.inherited_routes", 0},
+      {"storage.merge.revoked_split", 0},
+      {"storage.merge.waits_for_edit", 0},
       {"storage.output_discarded", 0},
       {"storage.remove.begin", 0},
       {"storage.stage.reused_file", 0},
       {"storage.write.blocked", 0},
+      {"test.merged_one_incarnation", 0},
+      {"test.merged_two_incarnations", 0},
+      {"test.write_refused", 0},
   };
   for (std::uint64_t seed = first_seed; seed < first_seed + 20 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));

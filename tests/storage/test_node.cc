@@ -212,17 +212,22 @@ Task<Result<std::unique_ptr<StagedFile>>> TestNode::stage_copy(const FilePin& fi
 }
 
 Task<Result<Dataset>> TestNode::read_dataset(IncarnationId incarnation) {
-  Dataset dataset;
   const std::vector<ReplicaPointer> replicas = list_replicas(incarnation);
   if (replicas.empty()) {
     co_return make_error(ErrorCode::not_found, "incarnation {} has no replica", incarnation);
   }
-  ReadCommand command{.first_token = replicas.front()->get_descriptor().range.get_first_token(),
-                      .last_token = replicas.back()->get_descriptor().range.get_last_token(),
-                      .row_limit = 200};
+  const ReadCommand command{.first_token = replicas.front()->get_descriptor().range.get_first_token(),
+                            .last_token = replicas.back()->get_descriptor().range.get_last_token()};
+  co_return co_await read_dataset(
+      command, [&](Token token) { return find_shard(incarnation).find_replica(incarnation, token); });
+}
+
+Task<Result<Dataset>> TestNode::read_dataset(ReadCommand command,
+                                             std::function<ReplicaPointer(Token)> find_replica) {
+  Dataset dataset;
+  command.row_limit = 200;
   do {
-    const ReplicaPointer replica =
-        find_shard(incarnation).find_replica(incarnation, command.get_start_token());
+    const ReplicaPointer replica = find_replica(command.get_start_token());
     if (!replica) {
       co_return make_error(ErrorCode::not_found, "no replica covers token {}", command.get_start_token());
     }

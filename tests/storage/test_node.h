@@ -136,6 +136,9 @@ class TestNode {
   [[nodiscard]] Dataset& get_model(IncarnationId incarnation) { return models_[incarnation]; }
   // Reads all replicas of the incarnation in pages, with tombstones.
   Task<Result<Dataset>> read_dataset(IncarnationId incarnation);
+  // The same for the replicas that `find_replica` returns for the tokens of `command`.
+  static Task<Result<Dataset>> read_dataset(ReadCommand command,
+                                            std::function<ReplicaPointer(Token)> find_replica);
   [[nodiscard]] Dataset read_stored_data(const ReplicaPointer& replica);
   [[nodiscard]] testing::AssertionResult matches_model(const ReplicaPointer& replica);
 
