@@ -13,6 +13,11 @@ CommandHandler find_command(std::string_view name) {
       {"tablet/moves", list_moves},
       {"tablet/move", move_tablet},
       {"tablet/split", split_tablet},
+      {"tablet/merge", merge_tablet},
+      {"tablet/accept-data-loss", accept_data_loss},
+      {"node/remove", remove_node},
+      {"node/decommission", decommission_node},
+      {"node/progress", get_departure_progress},
       {"tablet/repair", repair_tablet},
       {"flush", flush_tables},
       {"compact/start", start_major_compaction},
@@ -51,10 +56,18 @@ Result<std::optional<std::uint64_t>> Command::get_number(std::string_view name) 
   return *number;
 }
 
+Result<bool> Command::get_flag(std::string_view name) const {
+  const json::value* value = arguments.if_contains(name);
+  if (value != nullptr && !value->is_bool()) {
+    return make_error(ErrorCode::invalid_argument, "argument '{}' must be true or false", name);
+  }
+  return value != nullptr && value->get_bool();
+}
+
 Result<topology::NodeRecord> Command::get_node(std::string_view name) const {
   ASSIGN_OR_RETURN(const std::string node_name, get_string(name));
   for (const auto& [id, node] : get_topology()->get_nodes()) {
-    if (node.name == node_name) {
+    if (node.name == node_name && !node.is_removed()) {
       return node;
     }
   }

@@ -22,6 +22,8 @@ struct Command {
   // An absent string is empty.
   [[nodiscard]] Result<std::string> get_string(std::string_view name) const;
   [[nodiscard]] Result<std::optional<std::uint64_t>> get_number(std::string_view name) const;
+  [[nodiscard]] Result<bool> get_flag(std::string_view name) const;
+  // Ignores removed nodes.
   [[nodiscard]] Result<topology::NodeRecord> get_node(std::string_view name) const;
   // The serving tables that the argument "target" selects: all, "keyspace" or "keyspace.table".
   Task<Result<std::vector<topology::TablePointer>>> get_target_tables() const;
@@ -42,14 +44,16 @@ struct NodeResponses {
   Result<std::vector<Response>> shards;  // The error of any shard that failed.
 };
 
-// Calls the first `shard_limit` shards of every node concurrently. Sorted by node name.
+// Calls the first `shard_limit` shards of every node that is not removed, concurrently. Sorted by node name.
 template <typename Request>
 Task<std::vector<NodeResponses<typename Request::Response>>> call_all_nodes(
     const Command& command, Request request, Duration timeout, ShardIndex shard_limit = UINT16_MAX) {
   using Response = Request::Response;
   std::vector<NodeResponses<Response>> nodes;
   for (const auto& [id, node] : command.get_topology()->get_nodes()) {
-    nodes.push_back({node, std::vector<Response>(std::min(node.shard_count, shard_limit))});
+    if (!node.is_removed()) {
+      nodes.push_back({node, std::vector<Response>(std::min(node.shard_count, shard_limit))});
+    }
   }
   // Orders "node10" after "node9".
   std::ranges::sort(nodes, {},
@@ -86,7 +90,14 @@ CommandResult list_moves(const Command& command);
 CommandResult list_tablets(const Command& command);
 CommandResult move_tablet(const Command& command);
 CommandResult split_tablet(const Command& command);
+CommandResult merge_tablet(const Command& command);
 CommandResult repair_tablet(const Command& command);
+
+// node_commands.cc
+CommandResult remove_node(const Command& command);
+CommandResult decommission_node(const Command& command);
+CommandResult get_departure_progress(const Command& command);
+CommandResult accept_data_loss(const Command& command);
 
 // maintenance_commands.cc
 CommandResult flush_tables(const Command& command);

@@ -22,6 +22,11 @@ namespace tabletdb::replica {
 BOOST_DESCRIBE_ENUM(MoveStage, streaming, handoff, cleanup, done, aborted)
 }
 
+namespace tabletdb::topology {
+BOOST_DESCRIBE_ENUM(NodeState, active, decommissioning, removed)
+BOOST_DESCRIBE_ENUM(ReplicaRole, voter, rebuilding, joining)
+}  // namespace tabletdb::topology
+
 namespace tabletdb::admin {
 
 namespace json = boost::json;

@@ -41,6 +41,7 @@ struct TabletCounts {
   std::uint64_t tablet_count = 0;
   std::uint64_t moving_tablet_count = 0;
   std::uint64_t splitting_tablet_count = 0;
+  std::uint64_t rebuilding_tablet_count = 0;
 };
 
 TabletCounts count_tablets(const topology::Topology& topology) {
@@ -53,6 +54,7 @@ TabletCounts count_tablets(const topology::Topology& topology) {
       ++counts.tablet_count;
       counts.moving_tablet_count += tablet->move ? 1 : 0;
       counts.splitting_tablet_count += tablet->is_splitting ? 1 : 0;
+      counts.rebuilding_tablet_count += tablet->has_only_voters() ? 0 : 1;
     }
   }
   return counts;
@@ -98,6 +100,7 @@ CommandResult get_status(const Command& command) {
     json::object object = describe_node(node, &ShardStatus::counts);
     object["id"] = to_json(node.node.id);
     object["host"] = node.node.host;
+    object["state"] = to_json(node.node.state);
     object["rack"] = node.node.rack;
     object["shards"] = node.shards ? to_json(*node.shards) : json::array();
     nodes.emplace_back(std::move(object));

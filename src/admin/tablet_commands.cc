@@ -12,6 +12,7 @@ struct ReplicaDescription {
   std::string node;
   ShardIndex shard = 0;
   IncarnationId incarnation;
+  topology::ReplicaRole role = topology::ReplicaRole::voter;
 };
 
 struct TabletDescription {
@@ -19,19 +20,22 @@ struct TabletDescription {
   TabletRange range;
   topology::RecordVersion version = 0;
   bool is_splitting = false;
+  bool is_merging = false;
   std::optional<ReplicaDescription> destination;
   std::vector<ReplicaDescription> replicas;
 };
 
 TabletDescription describe_tablet(const topology::Topology& topology, const topology::TabletRecord& tablet) {
   const auto describe_replica = [&](const topology::ReplicaLocation& replica) {
-    return ReplicaDescription{get_node_name(topology, replica.node), replica.shard, replica.incarnation};
+    return ReplicaDescription{get_node_name(topology, replica.node), replica.shard, replica.incarnation,
+                              replica.role};
   };
   return {
       get_table_name(topology, tablet.table),
       tablet.range,
       tablet.version,
       tablet.is_splitting,
+      tablet.is_merge_requested || tablet.has_unmerged_replica(),
       tablet.move.transform([&](const topology::Move& move) { return describe_replica(move.destination); }),
       tablet.replicas | std::views::transform(describe_replica) | std::ranges::to<std::vector>()};
 }
@@ -63,9 +67,9 @@ Task<Result<TabletKey>> parse_tablet_key(const Command& command) {
 
 // Replaces the current record of the tablet by `update(record)`, and returns the replacement.
 Task<Result<topology::TabletRecord>> update_tablet(
-    const Command& command, std::function<Result<topology::TabletRecord>(topology::TabletRecord)> update) {
+    const Command& command, TabletKey key,
+    std::function<Result<topology::TabletRecord>(topology::TabletRecord)> update) {
   topology::Catalog& catalog = command.context.catalog;
-  CO_ASSIGN_OR_RETURN(const TabletKey key, co_await parse_tablet_key(command));
   CO_RETURN_IF_ERROR(co_await catalog.refresh_tablets(key.table, key.range, command.stop));
   const auto tablet = command.get_topology()->find_tablet(key.table, key.range.get_first_token());
   if (!tablet || tablet->range != key.range) {
@@ -111,7 +115,8 @@ CommandResult move_tablet(const Command& command) {
                               std::min<std::uint64_t>(shard.value_or(0), UINT16_MAX),
                               command.context.runtime.random);
   };
-  CO_ASSIGN_OR_RETURN(const auto tablet, co_await update_tablet(command, add_move));
+  CO_ASSIGN_OR_RETURN(const TabletKey key, co_await parse_tablet_key(command));
+  CO_ASSIGN_OR_RETURN(const auto tablet, co_await update_tablet(command, key, add_move));
   json::object result;
   result["id"] = to_json(tablet.move->id);
   co_return result;
@@ -122,10 +127,35 @@ CommandResult split_tablet(const Command& command) {
     if (tablet.range.depth == TabletRange::max_depth) {
       return make_error(ErrorCode::invalid_argument, "tablet {} has the maximum depth", tablet.range);
     }
+    if (!tablet.has_only_voters() || tablet.has_unmerged_replica()) {
+      return make_error(ErrorCode::conflict, "tablet {} has a rebuild or a merge in progress", tablet.range);
+    }
     tablet.is_splitting = true;
     return tablet;
   };
-  CO_RETURN_IF_ERROR(co_await update_tablet(command, add_split));
+  CO_ASSIGN_OR_RETURN(const TabletKey key, co_await parse_tablet_key(command));
+  CO_RETURN_IF_ERROR(co_await update_tablet(command, key, add_split));
+  co_return json::object();
+}
+
+CommandResult merge_tablet(const Command& command) {
+  CO_ASSIGN_OR_RETURN(const TabletKey key, co_await parse_tablet_key(command));
+  const TabletRange parent = key.range.get_parent();
+  CO_RETURN_IF_ERROR(co_await command.context.catalog.refresh_tablets(key.table, parent, command.stop));
+  const auto halves = command.get_topology()->list_tablets(key.table, parent);
+  if (key.range.depth == 0 || halves.size() != 2) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a merge needs tablet {} and its sibling, but range {} has {} tablets", key.range,
+                         parent, halves.size());
+  }
+  if (halves[0]->is_splitting || halves[1]->is_splitting) {
+    co_return make_error(ErrorCode::conflict, "tablet {} or its sibling is splitting", key.range);
+  }
+  const auto request_merge = [](topology::TabletRecord tablet) -> Result<topology::TabletRecord> {
+    tablet.is_merge_requested = true;
+    return tablet;
+  };
+  CO_RETURN_IF_ERROR(co_await update_tablet(command, {key.table, parent.get_child(0)}, request_merge));
   co_return json::object();
 }
 

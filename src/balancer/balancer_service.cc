@@ -4,6 +4,7 @@
 
 #include "balancer/load_poller.h"
 #include "balancer/planner.h"
+#include "topology/placement.h"
 
 namespace tabletdb::balancer {
 
@@ -77,7 +78,7 @@ class BalancerService::Term {
     if (std::exchange(node_count_, node_count) != node_count) {
       stability_time_ = runtime_.executor.get_time() + node_set_stability_timeout;
     }
-    poller_.add_new_shards();
+    poller_.update_shards();
   }
 
   void observe_update(const topology::TopologyUpdate& update) {
@@ -85,7 +86,8 @@ class BalancerService::Term {
       observe_node_set();
     }
     const auto may_free_slot = [](const topology::TabletPointer& tablet) { return !tablet->move; };
-    if (update.cluster || !update.tables.empty() || std::ranges::any_of(update.tablets, may_free_slot)) {
+    if (update.cluster || !update.nodes.empty() || !update.keyspaces.empty() || !update.tables.empty() ||
+        std::ranges::any_of(update.tablets, may_free_slot)) {
       request_plan();
     }
   }
@@ -101,6 +103,7 @@ class BalancerService::Term {
                                       runtime_.random);
     const Duration planning_duration = runtime_.executor.get_time() - start_time;
     moves_ = std::move(plan.moves);
+    history_.record_merge_candidates(plan.merge_candidates, start_time);
     waiting_for_ = std::move(plan.waiting_for);
     completed_plan_count_ = started_plan_count_;
     plan_completed_.notify_all();
@@ -108,9 +111,12 @@ class BalancerService::Term {
     if (!plan.changes.empty()) {
       co_await runtime_.sync_points.reach("balancer.before_commit", stop);
     }
-    const Result<> committed = co_await for_each_concurrently(
+    Result<> committed = co_await for_each_concurrently(
         std::span(plan.changes) | std::views::chunk(topology::Catalog::max_tablet_change_count),
         commit_concurrency, [&](std::span<const TabletChange> batch) { return commit_changes(batch, stop); });
+    if (committed && !plan.drained_nodes.empty()) {
+      committed = co_await remove_drained_node(plan.drained_nodes.front(), stop);
+    }
     if (!committed && !stop.stop_requested()) {
       runtime_.logger.warn("cannot commit the balancer's changes: {}", committed.error());
     }
@@ -118,6 +124,21 @@ class BalancerService::Term {
       co_await sleep_for(commit_retry_delay, stop);
     }
     co_await sleep_until(start_time + (planning_duration * planning_duty_divisor), stop);
+  }
+
+  Task<Result<>> remove_drained_node(NodeId node, std::stop_token stop) {
+    // The plan can be older than a new table that has replicas on the node.
+    CO_RETURN_IF_ERROR(co_await catalog_.refresh(stop));
+    if (topology::count_node_replicas(*view_.get_snapshot(), node) > 0) {
+      co_return {};
+    }
+    const auto remove_unless_cancelled = [](topology::NodeRecord& record) -> Result<> {
+      if (record.state == topology::NodeState::decommissioning) {
+        record.state = topology::NodeState::removed;
+      }
+      return {};
+    };
+    co_return co_await catalog_.update_node(node, remove_unless_cancelled, stop);
   }
 
   // Halves a batch that conflicts, so that only the stale changes are left out.
@@ -144,12 +165,19 @@ class BalancerService::Term {
       if (expected.move) {
         runtime_.sync_points.mark("balancer.move_aborted");
         runtime_.logger.warn(
-            "aborted the move of tablet {} of table {}: its source or destination is unreachable",
+            "aborted the move of tablet {} of table {}: its source or destination is unavailable, or a "
+            "replica has failed",
             expected.range, expected.table);
       } else if (const auto& move = replacements.front().move) {
         runtime_.logger.debug("moving tablet {} of table {} from node {} to shard {} of node {}",
                               expected.range, expected.table, expected.replicas[move->slot].node,
                               move->destination.shard, move->destination.node);
+      } else if (sibling) {
+        runtime_.sync_points.mark("balancer.merge_committed");
+      } else if (!replacements.front().has_only_voters() &&
+                 replacements.front().replicas != expected.replicas) {
+        runtime_.sync_points.mark("balancer.rebuild_started");
+        runtime_.logger.info("rebuilding a replica of tablet {} of table {}", expected.range, expected.table);
       }
     }
   }

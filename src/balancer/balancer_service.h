@@ -1,4 +1,4 @@
-// Polls the load of every shard, runs the planner and commits its moves and splits. Runs on shard 0 of every
+// Polls the load of every shard, runs the planner and commits its changes. Runs on shard 0 of every
 // node, and acts only while that node leads; every change is a compare-and-swap, so a second leader is safe.
 #pragma once
 
@@ -10,7 +10,7 @@ namespace tabletdb::balancer {
 
 struct BalancerStatus {
   bool is_leader = false;  // The other fields are set only on the leader.
-  // With loads polled after the request arrived, no move or split is in flight or worth planning.
+  // With loads polled after the request arrived, no change is in flight or worth planning.
   bool is_settled = false;
   std::string waiting_for;  // Why it is not settled, for an operator.
 };

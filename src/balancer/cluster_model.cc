@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <ranges>
+#include <set>
 
 namespace tabletdb::balancer {
 
@@ -23,6 +24,7 @@ class ModelBuilder {
                                                         topology::list_failure_domains(input_.topology))) {
       add_node(record, domain);
     }
+    find_successors();
     for (const topology::TablePointer& table : input_.topology.get_tables() | std::views::values) {
       if (table->state != topology::TableState::dropped) {
         co_await add_table(*table);
@@ -30,7 +32,7 @@ class ModelBuilder {
     }
     for (NodeModel& node : model_.nodes) {
       // The load of a node that has replicas, but has not reported them, is unknown.
-      node.is_counted = !node.is_excluded && (has_all_reports(node) || !has_replicas_[node.domain.node]);
+      node.is_counted = node.is_available() && (has_all_reports(node) || node.location_count == 0);
     }
     co_return std::move(model_);
   }
@@ -45,7 +47,9 @@ class ModelBuilder {
     NodeModel node{
         .record = &record, .domain = domain, .capacity = static_cast<double>(record.capacity_bytes)};
     node.shards.resize(record.shard_count);
-    if (const auto statuses = input_.loads.find(record.id); statuses != input_.loads.end()) {
+    node.is_excluded = record.is_removed();
+    if (const auto statuses = input_.loads.find(record.id);
+        statuses != input_.loads.end() && !record.is_removed()) {
       for (const auto& [shard, status] : std::views::zip(node.shards, statuses->second)) {
         shard.status = &status;
       }
@@ -61,17 +65,44 @@ class ModelBuilder {
         continue;
       }
       cursor = report->load.replicas;
+      for (const BusyReplica& replica : shard.status->busy_replicas) {
+        hot_counts_[{replica.table, replica.range}] += replica.is_hot ? 1 : 0;
+      }
       if (report->request_time >= newest_time) {
         newest_time = report->request_time;
         node.admissible_bytes = static_cast<double>(report->load.node_stream_limit_bytes) -
                                 static_cast<double>(report->load.node_used_bytes);
       }
     }
-    total_capacity_ += node.capacity;
+    if (record.is_active()) {
+      total_capacity_ += node.capacity;
+      model_.active_shard_count += record.shard_count;
+      model_.active_rack_count += active_racks_.insert(domain.rack).second ? 1 : 0;
+    }
     node_indexes_[record.id] = domain.node;
-    has_replicas_.push_back(false);
     model_.rack_count = std::max<std::size_t>(model_.rack_count, domain.rack + 1);
     model_.nodes.push_back(std::move(node));
+  }
+
+  // The node that the operator has named, or else the active node with the same name or address.
+  void find_successors() {
+    for (NodeModel& node : model_.nodes) {
+      const topology::NodeRecord& removed = *node.record;
+      const auto is_successor = [&](const NodeModel& other) {
+        const topology::NodeRecord& record = *other.record;
+        return record.is_active() &&
+               (removed.replacement ? record.id == removed.replacement
+                                    : record.name == removed.name || (record.rpc_port == removed.rpc_port &&
+                                                                      record.host == removed.host));
+      };
+      if (!removed.is_removed()) {
+        continue;
+      }
+      if (const auto successor = std::ranges::find_if(model_.nodes, is_successor);
+          successor != model_.nodes.end()) {
+        node.successor = successor->domain.node;
+      }
+    }
   }
 
   Task<> add_table(const topology::TableRecord& record) {
@@ -79,6 +110,18 @@ class ModelBuilder {
     TableModel& table = model_.tables.emplace_back(&record);
     table.ring_shares.resize(model_.nodes.size());
     const std::vector<topology::TabletPointer> tablets = input_.topology.list_tablets(record.schema.id);
+    const topology::KeyspaceRecord* keyspace = input_.topology.find_keyspace(record.schema.keyspace);
+    if (tablets.empty()) {
+      co_return;
+    }
+    const TableOptions& options = record.schema.options;
+    table.replication_factor =
+        keyspace != nullptr ? keyspace->replication_factor : tablets.front()->replicas.size();
+    table.tablet_count = tablets.size();
+    table.initial_depth = topology::compute_initial_depth(input_.topology, options.initial_tablet_count,
+                                                          table.replication_factor);
+    table.target_tablet_bytes = static_cast<double>(
+        options.target_tablet_bytes != 0 ? options.target_tablet_bytes : default_tablet_bytes_);
     model_.tablets.reserve(std::bit_ceil(first_index + tablets.size()));
     double replica_bytes = 0;
     for (const topology::TabletPointer& tablet_record : tablets) {
@@ -134,11 +177,28 @@ class ModelBuilder {
     return reported != nullptr ? scale_bytes(reported->live_bytes, reported->range.depth, range) : 0;
   }
 
+  // The bytes of both halves of a replica that has yet to merge. REQUIRES: follows find_reported().
+  [[nodiscard]] double sum_unmerged_bytes(const NodeModel& node, const topology::TabletRecord& tablet,
+                                          const topology::ReplicaLocation& location) const {
+    double byte_count = 0;
+    for (const topology::ReplicaLoad& replica : cursors_[node.domain.node][location.shard]) {
+      if (replica.table != tablet.table || !replica.range.overlaps(tablet.range)) {
+        break;
+      }
+      if (replica.incarnation == location.incarnation || replica.incarnation == location.merged_incarnation) {
+        byte_count += static_cast<double>(replica.live_bytes);
+      }
+    }
+    return byte_count;
+  }
+
   // Returns nothing if the record names a node or shard that the topology does not have yet.
   std::optional<TabletModel> create_tablet(const topology::TabletRecord& record) {
     TabletModel tablet{.record = &record,
                        .table = static_cast<std::uint32_t>(model_.tables.size() - 1),
-                       .is_split_ready = record.is_splitting,
+                       .is_intact = true,
+                       .is_reported = true,
+                       .is_split_ready = record.is_splitting && !record.has_unmerged_replica(),
                        .ring_share = 1 / static_cast<double>(std::uint64_t{1} << record.range.depth)};
     std::size_t exact_report_count = 0;
     for (const topology::ReplicaLocation& location : record.replicas) {
@@ -147,7 +207,8 @@ class ModelBuilder {
         return std::nullopt;
       }
       const topology::ReplicaLoad* reported = find_reported(*node, record, location);
-      const bool is_exact = reported != nullptr && reported->range == record.range;
+      const ReplicaModel replica = create_replica(*node, record, location, reported);
+      const bool is_exact = replica.is_intact() && reported != nullptr && reported->range == record.range;
       if (is_exact) {
         tablet.reported_bytes += static_cast<double>(reported->live_bytes);
         ++exact_report_count;
@@ -155,28 +216,62 @@ class ModelBuilder {
         model_.missing_report = fmt::format("node {} to report tablet {} of table {}", node->record->name,
                                             record.range, model_.tables.back().record->schema.name);
       }
+      tablet.is_intact &= replica.is_intact();
+      tablet.is_reported &= is_exact && node->is_reachable;
       tablet.is_split_ready &= is_exact && reported->is_split_ready;
-      tablet.replicas[tablet.replica_count++] = create_replica(*node, location, record.range, reported);
+      tablet.should_abort_move |= replica.is_failed;
+      tablet.replicas[tablet.replica_count++] = replica;
     }
     tablet.reported_bytes /= static_cast<double>(std::max<std::size_t>(exact_report_count, 1));
+    if (!tablet.is_reported) {
+      estimate_missing_bytes(tablet);
+    }
     if (record.move && !add_move_destination(tablet)) {
       return std::nullopt;
     }
-    tablet.is_movable = model_.tables.back().record->state == topology::TableState::serving && !record.move &&
-                        !tablet.is_split_ready &&
+    if (const auto entry = hot_counts_.find({record.table, record.range}); entry != hot_counts_.end()) {
+      tablet.is_busy = true;
+      tablet.is_hot = 2 * entry->second > tablet.replica_count;
+    }
+    tablet.is_movable = model_.tables.back().is_serving() && !record.move && !tablet.is_split_ready &&
+                        tablet.is_intact && !record.has_unmerged_replica() &&
                         !input_.history.is_tablet_backed_off(record.table, record.range, input_.now);
     return tablet;
   }
 
-  ReplicaModel create_replica(NodeModel& node, const topology::ReplicaLocation& location, TabletRange range,
+  // A replica that is or will be rebuilt, or that was rebuilt since the last report, counts with the size of
+  // the largest one.
+  void estimate_missing_bytes(TabletModel& tablet) {
+    const double byte_count = std::ranges::max(tablet.get_replicas(), {}, &ReplicaModel::bytes).bytes;
+    for (ReplicaModel& replica : std::span(tablet.replicas.data(), tablet.replica_count)) {
+      if (replica.is_intact() && (replica.is_reported || replica.has_moved || tablet.record->move)) {
+        continue;
+      }
+      if (!replica.is_failed) {
+        model_.nodes[replica.domain.node].admissible_bytes -= byte_count - replica.bytes;
+      }
+      replica.bytes = byte_count;
+    }
+  }
+
+  ReplicaModel create_replica(NodeModel& node, const topology::TabletRecord& tablet,
+                              const topology::ReplicaLocation& location,
                               const topology::ReplicaLoad* reported) {
-    has_replicas_[node.domain.node] = true;
+    ++node.location_count;
+    const TabletRange range = tablet.range;
     const Arrival* arrival = input_.history.find_arrival(location.incarnation);
-    ReplicaModel replica{get_bytes(reported, range), node.domain, location.shard, reported != nullptr,
-                         arrival != nullptr};
+    ReplicaModel replica{get_bytes(reported, range), node.domain,        location.shard,
+                         reported != nullptr,        arrival != nullptr, location.is_voter(),
+                         node.record->is_removed()};
     const ShardStatus* status = node.shards[location.shard].status;
-    if (arrival != nullptr && status != nullptr && status->report &&
-        status->report->request_time <= arrival->commit_time) {
+    if (status == nullptr || !status->report) {
+      return replica;
+    }
+    replica.is_failed = is_replica_lost(status->report->load, tablet, location);
+    if (location.merged_incarnation && reported == nullptr) {
+      replica.bytes = sum_unmerged_bytes(node, tablet, location);
+    }
+    if (arrival != nullptr && status->report->request_time <= arrival->commit_time) {
       // The report can be from the middle of the move.
       const double moved_bytes =
           std::max(scale_bytes(arrival->byte_count, arrival->depth, range), replica.bytes);
@@ -194,6 +289,7 @@ class ModelBuilder {
     if (destination == nullptr) {
       return false;
     }
+    ++destination->location_count;
     ReplicaModel& replica = tablet.replicas[record.move->slot];
     const double received_bytes = get_bytes(find_reported(*destination, record, location), record.range);
     if (!replica.is_reported) {
@@ -206,7 +302,8 @@ class ModelBuilder {
       destination->admissible_bytes += std::min(received_bytes, replica.bytes);
     }
     const ShardModel& source_shard = model_.nodes[replica.domain.node].shards[replica.shard];
-    tablet.has_unreachable_move =
+    tablet.should_abort_move |=
+        !destination->record->is_active() ||
         has_failed_for(source_shard.status, move_abort_timeout, input_.now) ||
         has_failed_for(destination->shards[location.shard].status, move_abort_timeout, input_.now);
     return true;
@@ -229,12 +326,54 @@ class ModelBuilder {
   ClusterModel model_;
   double total_capacity_ = 0;
   boost::unordered_flat_map<NodeId, std::uint32_t> node_indexes_;
-  std::vector<bool> has_replicas_;
+  std::uint64_t default_tablet_bytes_ = compute_default_tablet_bytes(input_.topology);
+  std::set<std::uint32_t> active_racks_;
+  std::map<TabletKey, std::size_t> hot_counts_;  // Of hot replicas, for each tablet that has a busy one.
   // By node and shard: the reported replicas that no tablet has passed yet.
   std::vector<std::vector<std::span<const topology::ReplicaLoad>>> cursors_;
 };
 
 }  // namespace
+
+FailureDomains TabletModel::list_other_domains(std::size_t slot) const {
+  FailureDomains domains;
+  for (std::size_t other = 0; other < replica_count; ++other) {
+    if (other != slot && !replicas[other].is_failed) {
+      domains.push_back(replicas[other].domain);
+    }
+  }
+  return domains;
+}
+
+std::size_t TabletModel::count_rack_peers(std::size_t slot) const {
+  return std::ranges::count(list_other_domains(slot), replicas[slot].domain.rack,
+                            &topology::FailureDomain::rack);
+}
+
+topology::PlacementVerdict ClusterModel::judge_move(ReplicaReference reference,
+                                                    topology::FailureDomain destination) const {
+  const TabletModel& tablet = tablets[reference.tablet];
+  return topology::judge_move(tablet.list_other_domains(reference.slot),
+                              tablet.replicas[reference.slot].domain, destination);
+}
+
+std::string ClusterModel::describe_tablet(const TabletModel& tablet) const {
+  const TableSchema& schema = tables[tablet.table].record->schema;
+  return fmt::format("tablet {} of table {}.{}", tablet.record->range, schema.keyspace, schema.name);
+}
+
+void ClusterModel::assign_replica(TabletModel& tablet, std::size_t slot, NodeModel& node, ShardIndex shard) {
+  const bool is_added = slot == tablet.replica_count;
+  if (is_added) {
+    ++tablet.replica_count;
+  } else {
+    account_replica(tablet, slot, -1);
+  }
+  const double byte_count = tablet.replicas[is_added ? 0 : slot].bytes;
+  tablet.replicas[slot] = {.bytes = byte_count, .domain = node.domain, .shard = shard};
+  account_replica(tablet, slot, 1);
+  node.admissible_bytes -= byte_count;
+}
 
 void ClusterModel::account_replica(const TabletModel& tablet, std::size_t slot, int sign) {
   const ReplicaModel& replica = tablet.replicas[slot];
@@ -263,6 +402,7 @@ void ClusterModel::move_replica(ReplicaReference reference, NodeModel& destinati
   replica.domain = destination.domain;
   replica.shard = destination_shard;
   account_replica(tablet, reference.slot, 1);
+  tablet.is_claimed = true;
   tablet.is_movable = false;
 }
 

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include <boost/container/static_vector.hpp>
+
 #include "balancer/planner.h"
 #include "topology/placement.h"
 
@@ -13,8 +15,13 @@ namespace tabletdb::balancer {
 struct Load {
   double bytes = 0;
   double ring_share = 0;  // The sum of the token ring fractions of the replicas of small tables.
+
+  friend auto operator<=>(const Load&, const Load&) = default;
 };
 using Metric = double Load::*;
+
+using FailureDomains =
+    boost::container::static_vector<topology::FailureDomain, topology::max_replication_factor>;
 
 struct ReplicaReference {
   std::uint32_t tablet = 0;
@@ -26,26 +33,41 @@ struct ShardModel {
   Load load;
   std::uint32_t outgoing_count = 0;
   std::uint32_t incoming_count = 0;
+  std::uint32_t rebuild_count = 0;
   std::vector<ReplicaReference> replicas;  // Those that could move when the model was built.
 };
 
 struct NodeModel {
+  // Can receive a replica now.
+  [[nodiscard]] bool is_eligible() const { return is_reachable && record->is_active(); }
+  // Eligible, or worth waiting for.
+  [[nodiscard]] bool is_available() const { return !is_excluded && record->is_active(); }
+  [[nodiscard]] double get_byte_level() const { return load.bytes / capacity; }
+
   const topology::NodeRecord* record = nullptr;
   topology::FailureDomain domain;
   double capacity = 0;
   bool is_reachable = false;
-  bool is_excluded = false;  // Unreachable for node_exclusion_timeout.
-  bool is_counted = false;   // Takes part in the targets: not excluded, and its load is known.
+  bool is_excluded = false;  // Removed, or unreachable for node_exclusion_timeout.
+  bool is_counted = false;   // Takes part in the targets: available, and its load is known.
   bool is_sending = false;   // To another node.
   bool is_receiving = false;
-  double admissible_bytes = 0;  // What further moves may bring.
+  std::optional<std::uint32_t> successor;  // The node that replaces a removed one.
+  std::size_t location_count = 0;          // Of the slots and move destinations that name this node.
+  double admissible_bytes = 0;             // What further moves and rebuilds may bring.
   Load load;
   Load target;
   std::vector<ShardModel> shards;
 };
 
 struct TableModel {
+  [[nodiscard]] bool is_serving() const { return record->state == topology::TableState::serving; }
+
   const topology::TableRecord* record = nullptr;
+  std::size_t replication_factor = 0;
+  std::size_t tablet_count = 0;
+  std::uint8_t initial_depth = 0;
+  double target_tablet_bytes = 0;
   double bytes = 0;                // Of one copy.
   bool is_small = false;           // Its bytes say little about its future ingest.
   double ring_share_per_byte = 0;  // Of node capacity, if the table were evenly spread.
@@ -53,26 +75,42 @@ struct TableModel {
 };
 
 struct ReplicaModel {
-  double bytes = 0;
+  [[nodiscard]] bool is_intact() const { return is_voter && !is_failed; }
+
+  double bytes = 0;  // What it will have, unless it is intact.
   topology::FailureDomain domain;
   ShardIndex shard = 0;
   bool is_reported = false;
   bool has_moved = false;
+  bool is_voter = false;
+  bool is_failed = false;  // Lost, or on a removed node.
 };
 
 struct TabletModel {
   [[nodiscard]] std::span<const ReplicaModel> get_replicas() const {
     return {replicas.data(), replica_count};
   }
+  [[nodiscard]] std::size_t count_intact_voters() const {
+    return std::ranges::count_if(get_replicas(), &ReplicaModel::is_intact);
+  }
+  // Of the replicas that have not failed, except the one in `slot`.
+  [[nodiscard]] FailureDomains list_other_domains(std::size_t slot) const;
+  // The number of those in the rack of `slot`.
+  [[nodiscard]] std::size_t count_rack_peers(std::size_t slot) const;
 
   const topology::TabletRecord* record = nullptr;
   std::uint32_t table = 0;
   std::uint8_t replica_count = 0;
+  bool is_intact = false;    // Every replica is.
+  bool is_reported = false;  // Every replica is reachable, and has reported exactly this range.
+  bool is_claimed = false;   // It moves, is about to merge, or already has a change in this plan.
+  bool is_busy = false;      // Some replica is; see BusyReplica.
+  bool is_hot = false;       // Most replicas are.
   bool is_movable = false;
   bool is_split_ready = false;
-  bool has_unreachable_move = false;
+  bool should_abort_move = false;
   double ring_share = 0;
-  double reported_bytes = 0;  // The mean of the replicas that reported exactly this range.
+  double reported_bytes = 0;  // The mean of the intact replicas that reported exactly this range.
   std::array<ReplicaModel, topology::max_replication_factor> replicas;
 };
 
@@ -80,6 +118,11 @@ struct ClusterModel {
   [[nodiscard]] Load get_load(const TabletModel& tablet, std::size_t slot) const {
     return {tablet.replicas[slot].bytes, tables[tablet.table].is_small ? tablet.ring_share : 0};
   }
+  [[nodiscard]] topology::PlacementVerdict judge_move(ReplicaReference reference,
+                                                      topology::FailureDomain destination) const;
+  [[nodiscard]] std::string describe_tablet(const TabletModel& tablet) const;
+  // Puts a new replica in `slot`, which is replica_count for an added one, and updates the loads.
+  void assign_replica(TabletModel& tablet, std::size_t slot, NodeModel& node, ShardIndex shard);
   // Updates the loads and the move counts.
   void move_replica(ReplicaReference reference, NodeModel& destination, ShardIndex destination_shard);
   // Adds (`sign` 1) or removes (-1) the load of a replica where it now is.
@@ -87,6 +130,8 @@ struct ClusterModel {
 
   std::vector<NodeModel> nodes;  // Indexed by FailureDomain::node.
   std::size_t rack_count = 0;
+  std::size_t active_rack_count = 0;  // With an active node.
+  std::size_t active_shard_count = 0;
   std::vector<TableModel> tables;
   std::vector<TabletModel> tablets;
   std::string missing_report;  // Describes one report that a reachable shard has not sent yet, if any.

@@ -21,18 +21,23 @@ LoadPoller::LoadPoller(Runtime& runtime, topology::TopologyView& view, rpc::RpcS
       on_first_report_(std::move(on_first_report)),
       tasks_(runtime.executor) {}
 
-void LoadPoller::add_new_shards() {
+void LoadPoller::update_shards() {
   for (const auto& [id, node] : view_.get_snapshot()->get_nodes()) {
-    for (std::vector<ShardStatus>& shards = loads_[id]; shards.size() < node.shard_count;
-         shards.emplace_back()) {
-      tasks_.spawn(poll_shard(id, shards.size()));
+    const std::size_t shard_count = node.is_removed() ? 0 : node.shard_count;
+    std::vector<ShardStatus>& shards = loads_[id];
+    for (; shards.size() > shard_count; shards.pop_back()) {
+      replica_count_ -= shards.back().report ? shards.back().report->load.replicas.size() : 0;
+    }
+    while (shards.size() < shard_count) {
+      shards.emplace_back();
+      tasks_.spawn(poll_shard(id, shards.size() - 1));
     }
   }
 }
 
 Task<WaitStatus> LoadPoller::poll_now(std::stop_token stop, TimePoint deadline) {
   const TimePoint start_time = demand_time_ = runtime_.executor.get_time();
-  add_new_shards();
+  update_shards();
   poll_demanded_.notify_all();
   const auto is_current = [&](const ShardStatus& status) {
     return status.failure_time || (status.report && status.report->request_time >= start_time);
@@ -56,10 +61,13 @@ Duration LoadPoller::get_interval() const {
 
 Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
   const std::stop_token stop = tasks_.get_stop_token();
-  while (!stop.stop_requested()) {
+  while (!stop.stop_requested() && shard < loads_[node].size()) {
     const TimePoint request_time = runtime_.executor.get_time();
     const ShardAddress address = view_.get_snapshot()->find_node(node)->get_address(shard);
     auto load = co_await rpc_.call(address, topology::LoadRequest{}, {.timeout = poll_timeout, .stop = stop});
+    if (shard >= loads_[node].size()) {
+      break;
+    }
     ShardStatus& status = loads_[node][shard];
     const TimePoint now = runtime_.executor.get_time();
     if (load) {
@@ -78,7 +86,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
 void LoadPoller::store_report(ShardStatus& status, std::shared_ptr<const ShardReport> report) {
   const bool is_first = !status.report || status.failure_time;
   replica_count_ += report->load.replicas.size() - (status.report ? status.report->load.replicas.size() : 0);
-  status = {.report = std::move(report)};
+  status.add_report(std::move(report));
   if (is_first) {
     on_first_report_();
   }

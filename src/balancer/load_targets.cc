@@ -20,8 +20,9 @@ struct Limits {
 
 // Moves take a rack's replica count towards replica_count / rack_count, rounded either way, and never away.
 void add_tablet_limits(const ClusterModel& model, const TabletModel& tablet, Metric metric, Limits& limits) {
-  const std::size_t min_count = tablet.replica_count / model.rack_count;
-  const std::size_t max_count = (tablet.replica_count + model.rack_count - 1) / model.rack_count;
+  const std::size_t rack_count = std::max<std::size_t>(model.active_rack_count, 1);
+  const std::size_t min_count = tablet.replica_count / rack_count;
+  const std::size_t max_count = (tablet.replica_count + rack_count - 1) / rack_count;
   double mean_load = 0;
   for (std::size_t slot = 0; slot < tablet.replica_count; ++slot) {
     mean_load += model.get_load(tablet, slot).*metric / tablet.replica_count;

@@ -46,6 +46,19 @@ void MoveHistory::record_moves(const std::vector<ActiveMove>& moves, const topol
   remove_expired(now);
 }
 
+void MoveHistory::record_merge_candidates(const std::vector<TabletKey>& candidates, TimePoint now) {
+  std::map<TabletKey, TimePoint> times;
+  for (const TabletKey& tablet : candidates) {
+    times.emplace(tablet, now - get_merge_candidate_age(tablet, now));
+  }
+  merge_candidate_times_ = std::move(times);
+}
+
+Duration MoveHistory::get_merge_candidate_age(TabletKey tablet, TimePoint now) const {
+  const auto entry = merge_candidate_times_.find(tablet);
+  return entry != merge_candidate_times_.end() ? now - entry->second : Duration::zero();
+}
+
 void MoveHistory::extend_backoff(Backoff& backoff, TimePoint now) {
   // Moves that abort together count once.
   if (now >= backoff.end_time) {

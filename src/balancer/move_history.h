@@ -1,5 +1,6 @@
 // What the planner remembers between plans: the sizes of moved replicas, which their destinations report
-// late, and the tablets and node pairs whose moves abort. Losing it costs only efficiency. Single shard.
+// late, the tablets and node pairs whose moves abort, and since when siblings could merge. Losing it costs
+// only efficiency. Single shard.
 #pragma once
 
 #include <deque>
@@ -10,6 +11,8 @@
 #include "topology/topology.h"
 
 namespace tabletdb::balancer {
+
+using TabletKey = std::pair<TableId, TabletRange>;
 
 struct ActiveMove {
   topology::TabletRecord tablet;  // Has a move.
@@ -27,7 +30,10 @@ class MoveHistory {
  public:
   // Takes the moves that the last plan found or added, and records those that have ended in `topology`.
   void record_moves(const std::vector<ActiveMove>& moves, const topology::Topology& topology, TimePoint now);
+  // Takes the candidates of the last plan, and forgets all others.
+  void record_merge_candidates(const std::vector<TabletKey>& candidates, TimePoint now);
 
+  [[nodiscard]] Duration get_merge_candidate_age(TabletKey tablet, TimePoint now) const;
   [[nodiscard]] const Arrival* find_arrival(IncarnationId incarnation) const;
   [[nodiscard]] bool is_tablet_backed_off(TableId table, TabletRange range, TimePoint now) const;
   [[nodiscard]] bool is_route_backed_off(NodeId source, NodeId destination, TimePoint now) const;
@@ -48,7 +54,8 @@ class MoveHistory {
 
   boost::unordered_flat_map<IncarnationId, Arrival> arrivals_;
   std::deque<std::pair<TimePoint, IncarnationId>> commits_;
-  std::map<std::pair<TableId, TabletRange>, Backoff> tablet_backoffs_;
+  std::map<TabletKey, TimePoint> merge_candidate_times_;
+  std::map<TabletKey, Backoff> tablet_backoffs_;
   std::map<std::pair<NodeId, NodeId>, Backoff> route_backoffs_;
   TimePoint last_backoff_end_time_ = TimePoint::min();
 };

@@ -5,8 +5,6 @@
 #include <ranges>
 #include <set>
 
-#include <boost/container/static_vector.hpp>
-
 #include "balancer/load_targets.h"
 
 namespace tabletdb::balancer {
@@ -69,27 +67,28 @@ class MaximumTracker {
 
 class MovePlanner {
  public:
-  MovePlanner(ClusterModel& model, const PlannerInput& input, Random& random)
-      : model_(model),
-        input_(input),
-        random_(random),
-        negligible_bytes_(negligible_fraction * compute_mean_shard_capacity(input.topology)) {}
+  explicit MovePlanner(PlanDraft& draft)
+      : draft_(draft),
+        model_(draft.model),
+        input_(draft.input),
+        negligible_bytes_(negligible_fraction * compute_mean_shard_capacity(input_.topology)) {}
 
-  Task<std::vector<ReplicaReference>> plan_moves() {
+  Task<bool> plan_moves() {
     co_await balance_nodes(&Load::bytes);
     const bool is_relieving = std::ranges::any_of(model_.nodes, [this](const NodeModel& node) {
       return (node.is_sending || node.is_receiving) && !is_within_tolerance(node, 2);
     });
-    if (input_.is_node_set_stable && !is_relieving) {
+    const bool is_balanced = input_.is_node_set_stable && !is_relieving;
+    if (is_balanced) {
       co_await balance_nodes(&Load::ring_share);
       metric_ = &Load::bytes;
       for (NodeModel& node : model_.nodes) {
-        while (node.is_reachable && move_between_shards(node)) {
+        while (node.is_eligible() && move_between_shards(node)) {
         }
         co_await maybe_yield();
       }
     }
-    co_return std::move(moves_);
+    co_return is_balanced;
   }
 
  private:
@@ -129,7 +128,7 @@ class MovePlanner {
 
   void update_busy_demands(const NodeModel& node) {
     for (const Role role : {Role::source, Role::destination}) {
-      const bool is_busy = node.is_reachable && (role == Role::source ? node.is_sending : node.is_receiving);
+      const bool is_busy = node.is_eligible() && (role == Role::source ? node.is_sending : node.is_receiving);
       busy_demands_[std::to_underlying(role)].set_value(node.domain.node,
                                                         is_busy ? get_demand(node, role) / node.capacity : 0);
     }
@@ -162,7 +161,7 @@ class MovePlanner {
   }
 
   void enqueue_node(NodeQueue& queue, const NodeModel& node, Role role) const {
-    if (node.is_reachable && get_demand(node, role) > 0 && !list_open_shards(node, role).empty()) {
+    if (node.is_eligible() && get_demand(node, role) > 0 && !list_open_shards(node, role).empty()) {
       queue.emplace(role == Role::source ? -get_level(node) : get_level(node), node.domain.node);
     }
   }
@@ -178,7 +177,12 @@ class MovePlanner {
     }
     NodeQueue sources;       // The fullest first.
     NodeQueue destinations;  // The emptiest first.
+    receiving_racks_.clear();
     for (const NodeModel& node : model_.nodes) {
+      if (node.is_eligible() && node.admissible_bytes > 0 &&
+          (node.is_receiving || get_demand(node, Role::destination) > 2 * get_tolerance(node))) {
+        receiving_racks_.insert(node.domain.rack);
+      }
       enqueue_node(sources, node, Role::source);
       enqueue_node(destinations, node, Role::destination);
       update_busy_demands(node);
@@ -248,8 +252,7 @@ class MovePlanner {
     }
     for (const ShardIndex shard : source_shards) {
       if (const auto replica = select_replica(route, route.source.shards[shard])) {
-        model_.move_replica(*replica, route.destination, destination_shard);
-        moves_.push_back(*replica);
+        draft_.add_move(*replica, route.destination, destination_shard);
         return true;
       }
     }
@@ -263,7 +266,7 @@ class MovePlanner {
     constexpr Penalty good_penalty{.keeps_racks = true};
     std::optional<ReplicaReference> best_replica;
     Penalty best_penalty;
-    const std::size_t start_index = random_() >> 1;
+    const std::size_t start_index = draft_.random() >> 1;
     for (std::size_t offset = 0, good_count = 0;
          offset < shard.replicas.size() && good_count < max_good_count; ++offset) {
       const ReplicaReference replica = shard.replicas[(start_index + offset) % shard.replicas.size()];
@@ -285,8 +288,9 @@ class MovePlanner {
         !are_bytes_acceptable(route, load, tablet.replicas[reference.slot].has_moved)) {
       return std::nullopt;
     }
-    const PlacementVerdict verdict = judge_move(reference, route.destination.domain);
-    if (verdict == PlacementVerdict::node_conflict || verdict == PlacementVerdict::rack_conflict) {
+    const PlacementVerdict verdict = model_.judge_move(reference, route.destination.domain);
+    if (verdict == PlacementVerdict::node_conflict || verdict == PlacementVerdict::rack_conflict ||
+        bypasses_empty_rack(route, tablet, reference.slot)) {
       return std::nullopt;
     }
     const TableModel& table = model_.tables[tablet.table];
@@ -298,6 +302,20 @@ class MovePlanner {
                    verdict == PlacementVerdict::keeps_racks,
                    (get_table_excess(route.source) < tablet.ring_share / 2 ? 1 : 0) +
                        (-get_table_excess(route.destination) < tablet.ring_share / 2 ? 1 : 0)};
+  }
+
+  // True if the replica would join a peer in another rack, while a rack without one has a node to fill. A
+  // rack repair would move it a second time.
+  [[nodiscard]] bool bypasses_empty_rack(const Route& route, const TabletModel& tablet,
+                                         std::size_t slot) const {
+    if (route.source.domain.rack == route.destination.domain.rack) {
+      return false;
+    }
+    const FailureDomains others = tablet.list_other_domains(slot);
+    const auto has_peer = [&](std::uint32_t rack) {
+      return std::ranges::contains(others, rack, &FailureDomain::rack);
+    };
+    return has_peer(route.destination.domain.rack) && !std::ranges::all_of(receiving_racks_, has_peer);
   }
 
   [[nodiscard]] bool are_bytes_acceptable(const Route& route, Load load, bool has_moved) const {
@@ -320,46 +338,35 @@ class MovePlanner {
                 destination.target.bytes + (byte_tolerance * destination.capacity));
   }
 
-  [[nodiscard]] PlacementVerdict judge_move(ReplicaReference reference, FailureDomain destination) const {
-    const TabletModel& tablet = model_.tablets[reference.tablet];
-    boost::container::static_vector<FailureDomain, topology::max_replication_factor> others;
-    for (std::size_t slot = 0; slot < tablet.replica_count; ++slot) {
-      if (slot != reference.slot) {
-        others.push_back(tablet.replicas[slot].domain);
-      }
-    }
-    return topology::judge_move(others, tablet.replicas[reference.slot].domain, destination);
-  }
-
   // Saves a scan of the source's replicas for every node of a rack that can take none of them.
   bool can_send_to_rack(const NodeModel& source, std::uint32_t rack) {
     const auto [entry, is_new] = open_racks_.try_emplace({source.domain.node, rack});
     if (is_new) {
       const FailureDomain empty_node{std::numeric_limits<std::uint32_t>::max(), rack};
-      entry->second =
-          std::ranges::any_of(source.shards | std::views::transform(&ShardModel::replicas) | std::views::join,
-                              [&](ReplicaReference replica) {
-                                return judge_move(replica, empty_node) != PlacementVerdict::rack_conflict;
-                              });
+      entry->second = std::ranges::any_of(
+          source.shards | std::views::transform(&ShardModel::replicas) | std::views::join,
+          [&](ReplicaReference replica) {
+            return model_.judge_move(replica, empty_node) != PlacementVerdict::rack_conflict;
+          });
     }
     return entry->second;
   }
 
+  PlanDraft& draft_;
   ClusterModel& model_;
   const PlannerInput& input_;
-  Random& random_;
   double negligible_bytes_;
   Metric metric_ = &Load::bytes;
   // By role: the demand of each node that has a move, as a fraction of its capacity.
   std::array<MaximumTracker, 2> busy_demands_;
+  std::set<std::uint32_t> receiving_racks_;
   boost::unordered_flat_map<std::pair<std::uint32_t, std::uint32_t>, bool> open_racks_;
-  std::vector<ReplicaReference> moves_;
 };
 
 }  // namespace
 
-Task<std::vector<ReplicaReference>> plan_moves(ClusterModel& model, PlannerInput input, Random& random) {
-  MovePlanner planner(model, input, random);
+Task<bool> plan_moves(PlanDraft& draft) {
+  MovePlanner planner(draft);
   co_return co_await planner.plan_moves();
 }
 

@@ -5,11 +5,12 @@
 // relayed through a node that merely has a free slot.
 #pragma once
 
-#include "balancer/cluster_model.h"
+#include "balancer/plan_draft.h"
 
 namespace tabletdb::balancer {
 
-// Applies the moves to `model`, and returns the moved replicas, the most urgent first.
-Task<std::vector<ReplicaReference>> plan_moves(ClusterModel& model, PlannerInput input, Random& random);
+// Adds the moves, the most urgent first. Returns false while the first pass has priority over all other
+// moves.
+Task<bool> plan_moves(PlanDraft& draft);
 
 }  // namespace tabletdb::balancer

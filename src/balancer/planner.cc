@@ -2,9 +2,10 @@
 
 #include <ranges>
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "balancer/move_planner.h"
+#include "balancer/placement_planner.h"
+#include "balancer/replication_planner.h"
+#include "balancer/resize_planner.h"
 
 namespace tabletdb::balancer {
 
@@ -14,144 +15,139 @@ using topology::TabletRecord;
 
 // Tablets are between one and two times the target, so a full shard has 70 to 135 replicas.
 constexpr double target_tablets_per_shard_capacity = 150;
-// A tablet that is this many times denser than its table is one large partition, which no split divides.
-constexpr double max_split_density_ratio = 2048;
-// Keeps a burst of split decisions from delaying the next moves.
-constexpr std::size_t max_split_starts_per_plan = 1024;
 // A node this far below its target is worth waiting for, as a fraction of its capacity.
 constexpr double significant_deficit = 0.03;
 
-class PlanBuilder {
- public:
-  PlanBuilder(const ClusterModel& model, const PlannerInput& input)
-      : model_(model), input_(input), default_tablet_bytes_(compute_default_tablet_bytes(input.topology)) {}
-
-  // Aborts a move or finishes a split.
-  void conclude_transition(const TabletModel& tablet) {
-    const TabletRecord& record = *tablet.record;
-    splitting_count_ += record.is_splitting ? 1 : 0;
-    if (record.move) {
-      plan_.moves.push_back({record, static_cast<std::uint64_t>(tablet.replicas[record.move->slot].bytes)});
-      if (tablet.has_unreachable_move) {
-        plan_.changes.push_back({record, {record}});
-        plan_.changes.back().replacements[0].move.reset();
-      }
-    } else if (tablet.is_split_ready) {
-      plan_.changes.push_back({record, {record, record}});
-      for (const auto& [side, child] : std::views::enumerate(plan_.changes.back().replacements)) {
-        child.range = record.range.get_child(side);
-        child.is_splitting = false;
-      }
+// Aborts a move, finishes a split, or clears what a finished merge or rebuild has left in the record.
+void conclude_transition(PlanDraft& draft, TabletModel& tablet) {
+  const TabletRecord& record = *tablet.record;
+  draft.split_count += record.is_splitting && tablet.is_intact ? 1 : 0;
+  if (record.move) {
+    draft.plan.moves.push_back(
+        {record, static_cast<std::uint64_t>(tablet.replicas[record.move->slot].bytes)});
+    if (tablet.should_abort_move) {
+      draft.edit_tablet(tablet).move.reset();
+    }
+  } else if (tablet.is_intact && tablet.is_reported &&
+             (record.has_unmerged_replica() || record.is_data_loss_accepted)) {
+    TabletRecord& replacement = draft.edit_tablet(tablet);
+    replacement.is_data_loss_accepted = false;
+    for (topology::ReplicaLocation& replica : replacement.replicas) {
+      replica.merged_incarnation.reset();
+    }
+  } else if (tablet.is_split_ready) {
+    draft.edit_tablet(tablet).is_splitting = false;
+    std::vector<TabletRecord>& children = draft.plan.changes.back().replacements;
+    children.resize(2, TabletRecord(children.front()));
+    for (const auto& [side, child] : std::views::enumerate(children)) {
+      child.range = record.range.get_child(side);
     }
   }
+}
 
-  void start_move(ReplicaReference reference, Random& random) {
-    const TabletModel& tablet = model_.tablets[reference.tablet];
-    const ReplicaModel& replica = tablet.replicas[reference.slot];
-    TabletRecord record = *tablet.record;
-    ++record.version;
-    record.is_splitting |= should_start_split(tablet);
-    record.move = {
-        MoveId::generate(random),
-        reference.slot,
-        {model_.nodes[replica.domain.node].record->id, replica.shard, IncarnationId::generate(random)}};
-    plan_.changes.push_back({*tablet.record, {record}});
-    plan_.moves.push_back({std::move(record), static_cast<std::uint64_t>(replica.bytes)});
-    moved_tablets_.insert(reference.tablet);
+void start_move(PlanDraft& draft, ReplicaReference reference) {
+  TabletModel& tablet = draft.model.tablets[reference.tablet];
+  const ReplicaModel& replica = tablet.replicas[reference.slot];
+  TabletRecord& record = draft.edit_tablet(tablet);
+  ++record.version;
+  record.is_splitting |= should_start_split(draft.model, tablet);
+  record.move = {MoveId::generate(draft.random),
+                 reference.slot,
+                 {draft.model.nodes[replica.domain.node].record->id, replica.shard,
+                  IncarnationId::generate(draft.random)}};
+  draft.plan.moves.push_back({record, static_cast<std::uint64_t>(replica.bytes)});
+}
+
+std::string describe_work_in_flight(const PlanDraft& draft) {
+  if (draft.plan.moves.size() + draft.split_count + draft.merge_count + draft.rebuild_count == 0) {
+    return "";
   }
+  return fmt::format("{} moves and {} splits{}{} in flight", draft.plan.moves.size(), draft.split_count,
+                     draft.merge_count > 0 ? fmt::format(" and {} merges", draft.merge_count) : "",
+                     draft.rebuild_count > 0 ? fmt::format(" and {} rebuilds", draft.rebuild_count) : "");
+}
 
-  // A moving tablet is left alone, because a change would conflict with the commit of its move.
-  void start_split(std::uint32_t index) {
-    const TabletModel& tablet = model_.tablets[index];
-    if (split_start_count_ < max_split_starts_per_plan && should_start_split(tablet) &&
-        !tablet.record->move && !moved_tablets_.contains(index)) {
-      plan_.changes.push_back({*tablet.record, {*tablet.record}});
-      plan_.changes.back().replacements[0].is_splitting = true;
-      ++split_start_count_;
+std::string describe_wait(const PlanDraft& draft, bool has_withheld_moves) {
+  if (!draft.data_loss_obstacle.empty()) {
+    return draft.data_loss_obstacle;
+  }
+  for (const NodeModel& node : draft.model.nodes) {
+    if (!node.is_reachable && !node.is_excluded) {
+      return fmt::format("node {} to report its load", node.record->name);
     }
   }
-
-  Plan finish_plan(std::size_t withheld_move_count) {
-    plan_.waiting_for = describe_wait(withheld_move_count);
-    return std::move(plan_);
+  if (std::string work = describe_work_in_flight(draft); !work.empty()) {
+    return work;
   }
-
- private:
-  [[nodiscard]] bool should_start_split(const TabletModel& tablet) const {
-    const TableModel& table = model_.tables[tablet.table];
-    const std::uint64_t option = table.record->schema.options.target_tablet_bytes;
-    const double max_bytes = 2 * static_cast<double>(option != 0 ? option : default_tablet_bytes_);
-    return tablet.reported_bytes > max_bytes && table.record->state == topology::TableState::serving &&
-           !tablet.record->is_splitting && tablet.record->range.depth < TabletRange::max_depth &&
-           table.bytes * tablet.ring_share * max_split_density_ratio > max_bytes;
+  if (!draft.plan.changes.empty()) {
+    return fmt::format("{} changes of tablet records", draft.plan.changes.size());
   }
-
-  [[nodiscard]] std::string describe_wait(std::size_t withheld_move_count) const {
-    for (const NodeModel& node : model_.nodes) {
-      if (!node.is_reachable && !node.is_excluded) {
-        return fmt::format("node {} to report its load", node.record->name);
-      }
-    }
-    if (const std::size_t split_count = splitting_count_ + split_start_count_;
-        !plan_.moves.empty() || split_count > 0) {
-      return fmt::format("{} moves and {} splits in flight", plan_.moves.size(), split_count);
-    }
-    if (withheld_move_count > 0) {
-      return "the balancer to be resumed: it is paused, and the cluster is not balanced";
-    }
-    if (!input_.is_node_set_stable) {
-      return "further new nodes to register";
-    }
-    if (input_.history.has_backoff(input_.now)) {
-      return "the retry of aborted moves";
-    }
-    for (const NodeModel& node : model_.nodes) {
-      const double deficit = node.target.bytes - node.load.bytes;
-      if (node.is_reachable && deficit > significant_deficit * node.capacity &&
-          deficit > node.admissible_bytes) {
-        return fmt::format("free disk space on node {}", node.record->name);
-      }
-    }
-    return model_.missing_report;
+  if (draft.input.history.has_backoff(draft.input.now)) {
+    return "the retry of aborted moves";
   }
-
-  const ClusterModel& model_;
-  const PlannerInput& input_;
-  std::uint64_t default_tablet_bytes_;
-  Plan plan_;
-  boost::unordered_flat_set<std::uint32_t> moved_tablets_;
-  std::size_t splitting_count_ = 0;
-  std::size_t split_start_count_ = 0;
-};
+  if (!draft.obstacle.empty()) {
+    return draft.obstacle;
+  }
+  if (has_withheld_moves) {
+    return "the balancer to be resumed: it is paused, and the cluster is not balanced";
+  }
+  if (!draft.input.is_node_set_stable) {
+    return "further new nodes to register";
+  }
+  for (const NodeModel& node : draft.model.nodes) {
+    const double deficit = node.target.bytes - node.load.bytes;
+    if (node.is_eligible() && deficit > significant_deficit * node.capacity &&
+        deficit > node.admissible_bytes) {
+      return fmt::format("free disk space on node {}", node.record->name);
+    }
+  }
+  for (const TabletModel& tablet : draft.model.tablets) {
+    if (tablet.record->is_repair_required()) {
+      return fmt::format("the repair of {}", draft.model.describe_tablet(tablet));
+    }
+  }
+  return draft.model.missing_report;
+}
 
 }  // namespace
 
 Task<Plan> compute_plan(PlannerInput input, Random& random) {
-  ClusterModel model = co_await build_cluster_model(input);
-  PlanBuilder builder(model, input);
-  for (const TabletModel& tablet : model.tablets) {
-    builder.conclude_transition(tablet);
+  PlanDraft draft{input, random, co_await build_cluster_model(input)};
+  for (TabletModel& tablet : draft.model.tablets) {
+    conclude_transition(draft, tablet);
     co_await maybe_yield();
   }
-  const std::vector<ReplicaReference> moves = co_await plan_moves(model, input, random);
+  co_await plan_replication(draft);
+  co_await plan_drains(draft);
+  co_await advance_merges(draft);
+  const std::size_t requested_move_count = draft.moves.size();
+  const bool is_balanced = co_await plan_moves(draft);
+  if (is_balanced) {
+    co_await plan_rack_repairs(draft);
+  }
   const bool is_paused = input.topology.get_cluster().is_balancer_paused;
-  for (const ReplicaReference move : moves | std::views::take(is_paused ? 0 : moves.size())) {
-    builder.start_move(move, random);
+  const std::size_t move_count = is_paused ? requested_move_count : draft.moves.size();
+  for (const auto& [index, move] : std::views::enumerate(draft.moves)) {
+    if (std::cmp_less(index, move_count)) {
+      start_move(draft, move);
+    } else {
+      draft.model.tablets[move.tablet].is_claimed = false;
+    }
     co_await maybe_yield();
   }
-  for (std::uint32_t index = 0; index < model.tablets.size(); ++index) {
-    builder.start_split(index);
-    co_await maybe_yield();
-  }
-  co_return builder.finish_plan(is_paused ? moves.size() : 0);
+  co_await start_resizes(draft, is_balanced && !is_paused);
+  draft.plan.waiting_for = describe_wait(draft, move_count < draft.moves.size());
+  co_return std::move(draft.plan);
 }
 
 double compute_mean_shard_capacity(const topology::Topology& topology) {
   double capacity = 0;
   double shard_count = 0;
   for (const topology::NodeRecord& node : topology.get_nodes() | std::views::values) {
-    capacity += static_cast<double>(node.capacity_bytes);
-    shard_count += node.shard_count;
+    if (!node.is_removed()) {
+      capacity += static_cast<double>(node.capacity_bytes);
+      shard_count += node.shard_count;
+    }
   }
   return capacity / std::max(shard_count, 1.0);
 }

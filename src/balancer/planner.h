@@ -1,5 +1,5 @@
-// Decides the next moves, splits and aborts. The plan depends only on the input and the random generator; the
-// planner is a task only so that it can yield. docs/balancer.md describes its policy.
+// Decides the next rebuilds, moves, splits and merges. The plan depends only on the input and the random
+// generator; the planner is a task only so that it can yield. docs/balancer.md describes its policy.
 #pragma once
 
 #include "balancer/cluster_loads.h"
@@ -12,9 +12,13 @@ namespace tabletdb::balancer {
 // a third receives from three sources.
 inline constexpr std::uint32_t max_outgoing_moves_per_shard = 2;
 inline constexpr std::uint32_t max_incoming_moves_per_shard = 6;
+inline constexpr std::uint32_t max_rebuilds_per_shard = 4;
+// Siblings merge only after they have been small and idle for this long.
+inline constexpr Duration merge_delay = 60s;
 // A move is aborted when the polls of its source or destination have failed for this long.
 inline constexpr Duration move_abort_timeout = 3s;
-// A node whose polls have failed for this long no longer counts in the targets of the other nodes.
+// A node whose polls have failed for this long no longer counts in the targets of the other nodes, and
+// its rebuilds go elsewhere.
 inline constexpr Duration node_exclusion_timeout = 30s;
 
 // REQUIRES: nothing changes until the plan is complete.
@@ -29,6 +33,8 @@ struct PlannerInput {
 struct Plan {
   std::vector<topology::TabletChange> changes;  // For distinct tablets; the most urgent first.
   std::vector<ActiveMove> moves;                // Those in flight and those in `changes`, for MoveHistory.
+  std::vector<TabletKey> merge_candidates;      // The lower siblings, for MoveHistory.
+  std::vector<NodeId> drained_nodes;            // Decommissioning, and without replicas.
   std::string waiting_for;                      // Empty if the cluster is settled.
 };
 

@@ -106,6 +106,27 @@ Result<json::object> run_repair(Operation& operation) {
   return json::object{{"tablet_count", tablets.size()}, {"repaired_partition_count", *partition_count}};
 }
 
+Result<json::object> run_node_departure(Operation& operation, std::string_view command) {
+  ASSIGN_OR_RETURN(json::object node, operation.client.call(command, operation.arguments));
+  operation.arguments = {{"id", node.at("id")}};
+  for (bool is_done = operation.is_detached || node.at("state") == "active"; !is_done;) {
+    ASSIGN_OR_RETURN(const json::object progress, poll_command(operation, "node/progress"));
+    node["state"] = progress.at("state");
+    if (node.at("state") == "active") {
+      return make_error(ErrorCode::cancelled, "the decommissioning was cancelled");
+    }
+    const auto replica_count = progress.at("replica_count").to_number<std::uint64_t>();
+    const auto rebuild_count = progress.at("rebuild_count").to_number<std::uint64_t>();
+    is_done = node.at("state") == "removed" && replica_count + rebuild_count == 0;
+    if (!is_done) {
+      operation.invocation.report_progress(
+          fmt::format("{} replicas left and {} being rebuilt; waiting for {}", replica_count, rebuild_count,
+                      std::string_view(progress.at("waiting_for").as_string())));
+    }
+  }
+  return node;
+}
+
 Result<json::object> run_job(Operation& operation, std::string_view command) {
   ASSIGN_OR_RETURN(json::object job, operation.client.call(command, operation.arguments));
   while (!operation.is_detached && job.at("state") != "complete" && job.at("state") != "failed") {

@@ -16,6 +16,8 @@ struct Operation {
 Result<json::object> wait_until_settled(Operation& operation);
 Result<json::object> run_major_compaction(Operation& operation);
 Result<json::object> run_repair(Operation& operation);
+// Starts to remove or decommission a node with `command`, and waits until its replicas are elsewhere.
+Result<json::object> run_node_departure(Operation& operation, std::string_view command);
 // Starts a backup or a restore with `command` and follows it to its end.
 Result<json::object> run_job(Operation& operation, std::string_view command);
 // The job with the argument "id", or all jobs.

@@ -35,9 +35,14 @@ class OperatorCommand {
 
   template <typename Value = std::string>
   CLI::Option* add_argument(const std::string& name, const std::string& description) {
-    const std::string key = boost::replace_all_copy(name.substr(name.find_first_not_of('-')), "-", "_");
     return command_.add_option_function<Value>(
-        name, [state = state_, key](const Value& value) { state->arguments[key] = value; }, description);
+        name, [state = state_, key = format_key(name)](const Value& value) { state->arguments[key] = value; },
+        description);
+  }
+
+  void add_flag(const std::string& name, const std::string& description) {
+    command_.add_flag_callback(
+        name, [state = state_, key = format_key(name)] { state->arguments[key] = true; }, description);
   }
 
   OperatorCommand& add_target() {
@@ -75,6 +80,10 @@ class OperatorCommand {
     json::object arguments;
     bool is_detached = false;
   };
+
+  static std::string format_key(const std::string& name) {
+    return boost::replace_all_copy(name.substr(name.find_first_not_of('-')), "-", "_");
+  }
 
   static Result<json::object> run_action(Invocation& invocation, State& state, const Action& action) {
     if (state.admin_urls.empty()) {
@@ -119,13 +128,35 @@ void add_report_commands(CLI::App& app, Invocation& invocation) {
                   wait_until_settled,
                   [](const json::object&) { return "The cluster is balanced and cleaned up."; })
       .add_argument<std::uint64_t>("--timeout", "Fail after this many seconds");
-  const OperatorCommand nodes(
-      add_group(app, "node", "Inspect nodes"), invocation, "list", "List the nodes", call_command("status"),
-      format_list("nodes", {"name", "is_up", "host", "rack", "capacity_bytes", "id"}));
+}
+
+void add_node_commands(CLI::App& app, Invocation& invocation) {
+  CLI::App& node = add_group(app, "node", "List nodes, and take them out of the cluster");
+  const OperatorCommand list(
+      node, invocation, "list", "List the nodes", call_command("status"),
+      format_list("nodes", {"name", "is_up", "state", "host", "rack", "capacity_bytes", "id"}));
+  const auto add_departure = [&](const std::string& name, const std::string& description,
+                                 std::string_view command) {
+    OperatorCommand departure(
+        node, invocation, name, description,
+        [command](Operation& operation) { return run_node_departure(operation, command); }, format_fields);
+    departure.add_detach_flag().add_argument("name", "The node that leaves")->required();
+    return departure;
+  };
+  add_departure("decommission", "Move all replicas off a running node, then remove it", "node/decommission")
+      .add_flag("--cancel", "Keep a decommissioning node");
+  OperatorCommand remove =
+      add_departure("remove", "Rebuild the replicas of a dead node on the others", "node/remove");
+  OperatorCommand replace =
+      add_departure("replace", "Rebuild the replicas of a dead node on a new one", "node/remove");
+  replace.add_argument("--with", "A running node")->required();
+  for (OperatorCommand* command : {&remove, &replace}) {
+    command->add_flag("--accept-data-loss", "Go on even if acknowledged writes can be lost");
+  }
 }
 
 void add_tablet_commands(CLI::App& app, Invocation& invocation) {
-  CLI::App& tablet = add_group(app, "tablet", "Inspect, move and split tablets");
+  CLI::App& tablet = add_group(app, "tablet", "Inspect, move, split and merge tablets");
   OperatorCommand(tablet, invocation, "list", "List tablets and their replicas", call_command("tablet/list"),
                   format_tablets)
       .add_target();
@@ -140,6 +171,13 @@ void add_tablet_commands(CLI::App& app, Invocation& invocation) {
   move.add_argument<std::uint64_t>("--shard", "Destination shard [0]");
   OperatorCommand(tablet, invocation, "split", "Start to split one tablet", call_command("tablet/split"), {})
       .add_tablet();
+  OperatorCommand(tablet, invocation, "merge", "Start to merge one tablet with its sibling",
+                  call_command("tablet/merge"), {})
+      .add_tablet();
+  OperatorCommand(tablet, invocation, "accept-data-loss",
+                  "Rebuild the tablets that have too few intact replicas from what remains",
+                  call_command("tablet/accept-data-loss"), format_fields)
+      .add_target();
 
   CLI::App& balancer = add_group(app, "balancer", "Pause or resume automatic moves");
   const OperatorCommand pause(balancer, invocation, "pause", "Plan no new moves",
@@ -183,6 +221,7 @@ void add_backup_commands(CLI::App& app, Invocation& invocation) {
 
 void add_operator_commands(CLI::App& app, Invocation& invocation) {
   add_report_commands(app, invocation);
+  add_node_commands(app, invocation);
   add_tablet_commands(app, invocation);
   add_maintenance_commands(app, invocation);
   add_backup_commands(app, invocation);

@@ -107,11 +107,12 @@ std::string format_status(const json::object& status) {
     node.as_object()["disk"] = disk_bar;
   }
   return fmt::format(
-      "{}\n{} tablets, {} moving, {} splitting{}",
+      "{}\n{} tablets, {} moving, {} splitting, {} rebuilding{}",
       format_table(nodes, {"name", "disk", "live_bytes", "replica_count", "incoming_move_count",
                            "outgoing_move_count", "running_compaction_count"}),
       format_value("", status.at("tablet_count")), format_value("", status.at("moving_tablet_count")),
       format_value("", status.at("splitting_tablet_count")),
+      format_value("", status.at("rebuilding_tablet_count")),
       status.at("cluster").at("is_balancer_paused").as_bool() ? "; the balancer is paused" : "");
 }
 

@@ -269,6 +269,8 @@ Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::s
       }
       replacement.is_merge_requested &= !is_resize;
       replacement.version = version + 1;
+      replacement.merge_version =
+          change.expected_sibling ? replacement.version : change.expected.merge_version;
       transaction.changes.push_back(encode_tablet(replacement));
       update.tablets.push_back(std::make_shared<TabletRecord>(std::move(replacement)));
     }

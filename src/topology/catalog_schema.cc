@@ -90,13 +90,14 @@ Task<Result<>> Catalog::update_keyspace(std::string name, std::function<Result<>
     if (keyspace.name != name || keyspace.is_dropped) {
       co_return make_error(ErrorCode::invalid_argument, "an update cannot rename or drop keyspace {}", name);
     }
-    if (keyspace.replication_factor != stored.replication_factor) {
+    const std::size_t node_count = count_active_nodes(*view_.get_snapshot());
+    if (keyspace.replication_factor > std::max<std::size_t>(stored.replication_factor, node_count)) {
       CO_ASSIGN_OR_RETURN(const bool is_in_use, co_await has_tables(client_, transaction, name, stop));
       if (is_in_use) {
-        co_return make_error(
-            ErrorCode::invalid_argument,
-            "the replication factor of keyspace {} cannot change from {} to {} while it has tables", name,
-            stored.replication_factor, keyspace.replication_factor);
+        co_return make_error(ErrorCode::invalid_argument,
+                             "the replication factor of keyspace {} cannot change from {} to {}: it has "
+                             "tables, and the number of nodes is {}",
+                             name, stored.replication_factor, keyspace.replication_factor, node_count);
       }
     }
     keyspace.version = stored.version + 1;

@@ -286,6 +286,17 @@ std::size_t count_active_nodes(const Topology& topology) {
   return std::ranges::count_if(topology.get_nodes() | std::views::values, &NodeRecord::is_active);
 }
 
+std::size_t count_node_replicas(const Topology& topology, NodeId node) {
+  std::size_t replica_count = 0;
+  for (const TableId table : topology.get_tables() | std::views::keys) {
+    for (const TabletPointer& tablet : topology.list_tablets(table)) {
+      replica_count += std::ranges::count(tablet->replicas, node, &ReplicaLocation::node);
+      replica_count += tablet->move && tablet->move->destination.node == node ? 1 : 0;
+    }
+  }
+  return replica_count;
+}
+
 Result<std::vector<TabletPointer>> place_tablets(const Topology& topology, const TableSchema& table,
                                                  std::uint32_t replication_factor,
                                                  std::vector<TabletRange> ranges, Random& random) {

@@ -57,6 +57,8 @@ enum class PlacementVerdict : std::uint8_t { improves_racks, keeps_racks, node_c
                                                  std::uint32_t replication_factor);
 
 [[nodiscard]] std::size_t count_active_nodes(const Topology& topology);
+// The slots and move destinations that name `node`.
+[[nodiscard]] std::size_t count_node_replicas(const Topology& topology, NodeId node);
 
 // The first tablet records of `table`, in token order: one for each of `ranges`, or for the table's
 // initial_tablet_count (rounded up to a power of two) if `ranges` is empty. The table is spread over the

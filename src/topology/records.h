@@ -142,7 +142,8 @@ struct TabletRecord {
   // A repair is due while repaired_version is below this. A change of the number of counted slots sets it to
   // the version of the changed record, and the next such change waits until no repair is due.
   RecordVersion required_repair_version = 0;
-  WallSeconds repair_time;  // The start of the last complete repair.
+  WallSeconds repair_time;          // The start of the last complete repair.
+  RecordVersion merge_version = 0;  // Of the last merge of any part of this range; a split keeps it.
   // On the lower of two siblings: the balancer is to co-locate and merge them.
   bool is_merge_requested = false;
   // The repair that precedes the removal of the first slot, for a lower replication factor, was requested.

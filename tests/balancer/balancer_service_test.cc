@@ -178,6 +178,18 @@ TEST_P(BalancerServiceTest, APausedNodeDelaysNoOtherMove) {
   expect_balanced_and_intact();
 }
 
+TEST_P(BalancerServiceTest, ADeadSourceDelaysNoOtherMoveOfItsTablets) {
+  fill_table();
+  cluster.crash_node(2);
+  const std::size_t dead_count = count_replicas(2);
+  const std::size_t node_index = cluster.begin_add_node();
+  simulation.run_for(8s);
+  EXPECT_EQ(count_moves_to(node_index), 0);
+  EXPECT_GE(count_replicas(node_index), 50);
+  EXPECT_EQ(count_replicas(2), dead_count);
+  EXPECT_TRUE(cluster.read_all_rows(schema) == rows);
+}
+
 TEST_P(BalancerServiceTest, ANewLeaderFinishesTheScaleOutDespiteUnknownCommitOutcomes) {
   begin_slow_scale_out();
   ASSERT_TRUE(get_status(0).is_leader);

@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "balancer/departure_check.h"
 #include "topology/placement.h"
 
 namespace tabletdb::balancer {
@@ -28,6 +29,7 @@ std::vector<NodeId> PlannedCluster::add_nodes(std::size_t node_count,
     update.nodes.push_back({.version = 1,
                             .id = NodeId::generate(random_),
                             .name = fmt::format("node{}", topology.get_nodes().size() + index),
+                            .host = fmt::format("host{}", topology.get_nodes().size() + index),
                             .rack = specification.rack,
                             .shard_count = specification.shard_count,
                             .capacity_bytes = specification.capacity_bytes});
@@ -38,13 +40,15 @@ std::vector<NodeId> PlannedCluster::add_nodes(std::size_t node_count,
 
 TableId PlannedCluster::add_table(std::uint32_t replication_factor, std::uint32_t tablet_count,
                                   double fill_fraction, double size_ratio) {
-  topology::TableRecord table{.version = 1, .schema = {.id = TableId::generate(random_), .keyspace = "test"}};
+  topology::TableRecord table{.version = 1, .schema = {.id = TableId::generate(random_)}};
   table.schema.name = table.schema.id.to_string();
+  table.schema.keyspace = table.schema.name;
   table.schema.options.initial_tablet_count = tablet_count;
   table.schema.options.target_tablet_bytes = std::uint64_t{1} << 60;
   const auto tablets =
       topology::place_tablets(topology, table.schema, replication_factor, {}, random_).value();
   topology.apply({.tables = {std::make_shared<topology::TableRecord>(table)}, .tablets = tablets});
+  set_replication_factor(table.schema.id, replication_factor);
   double capacity = 0;
   for (const NodeId node : topology.get_nodes() | std::views::keys) {
     capacity += get_capacity(node);
@@ -73,6 +77,23 @@ void PlannedCluster::update_tablet(const TabletRecord& tablet,
   topology.apply({.tablets = {record}});
 }
 
+void PlannedCluster::update_node(NodeId node, const std::function<void(topology::NodeRecord&)>& update) {
+  topology::NodeRecord record = *topology.find_node(node);
+  update(record);
+  ++record.version;
+  topology.apply({.nodes = {record}});
+}
+
+void PlannedCluster::set_node_state(NodeId node, topology::NodeState state) {
+  update_node(node, [=](topology::NodeRecord& record) { record.state = state; });
+}
+
+void PlannedCluster::set_replication_factor(TableId table, std::uint32_t replication_factor) {
+  const topology::KeyspaceRecord* keyspace = topology.find_keyspace(table.to_string());
+  topology.apply({.keyspaces = {{keyspace != nullptr ? keyspace->version + 1 : 1, table.to_string(),
+                                 replication_factor}}});
+}
+
 void PlannedCluster::set_paused(bool is_paused) {
   topology.apply({.cluster = topology::ClusterRecord{.version = topology.get_cluster().version + 1,
                                                      .is_balancer_paused = is_paused}});
@@ -84,14 +105,25 @@ void PlannedCluster::poll_loads() {
   std::map<NodeId, std::uint64_t> used_bytes = dead_bytes;
   for (const TabletPointer& tablet : list_tablets()) {
     const auto add_replica = [&](const ReplicaLocation& replica, std::uint64_t byte_count) {
-      shard_loads[get_shard_key(replica)].replicas.push_back(
-          {tablet->table, tablet->range, replica.incarnation, byte_count,
-           split_ready_replicas.contains(replica.incarnation)});
+      topology::ShardLoad& load = shard_loads[get_shard_key(replica)];
+      const auto request_count = request_counts.find({tablet->table, tablet->range});
+      if (lost_replicas.contains(replica.incarnation)) {
+        load.lost_replicas.push_back({tablet->table, tablet->range, replica.incarnation});
+      } else if (replica.merged_incarnation && unmerged_replicas.contains(replica.incarnation)) {
+        load.replicas.push_back(
+            {tablet->table, tablet->range.get_child(0), replica.incarnation, byte_count / 2});
+        load.replicas.push_back(
+            {tablet->table, tablet->range.get_child(1), *replica.merged_incarnation, byte_count / 2});
+      } else {
+        load.replicas.push_back({tablet->table, tablet->range, replica.incarnation, byte_count,
+                                 are_all_splits_ready || split_ready_replicas.contains(replica.incarnation),
+                                 request_count != request_counts.end() ? request_count->second : 0});
+      }
       used_bytes[replica.node] += byte_count;
     };
     const std::uint64_t byte_count = get_bytes(*tablet);
     for (const ReplicaLocation& replica : tablet->replicas) {
-      add_replica(replica, byte_count);
+      add_replica(replica, replica.is_voter() ? byte_count : byte_count / 2);
     }
     if (tablet->move) {
       add_replica(tablet->move->destination, byte_count / 2);
@@ -106,7 +138,7 @@ void PlannedCluster::poll_loads() {
       if (failure_times.contains(id)) {
         status.failure_time = failure_times[id];
       } else {
-        status = {.report = std::make_shared<ShardReport>(now, std::move(load))};
+        status.add_report(std::make_shared<ShardReport>(now, std::move(load)));
       }
     }
   }
@@ -119,14 +151,32 @@ Plan PlannedCluster::compute_next_plan() {
     return compute_plan({topology, loads_, history_, now, is_node_set_stable}, random_);
   });
   moves_ = plan.moves;
+  history_.record_merge_candidates(plan.merge_candidates, now);
   return plan;
+}
+
+Result<> PlannedCluster::check_departure(NodeId node, topology::NodeState state, bool is_data_loss_accepted) {
+  topology::NodeRecord record = *topology.find_node(node);
+  record.state = state;
+  record.is_data_loss_accepted = is_data_loss_accepted;
+  poll_loads();
+  return simulation_.run(simulation_.get_executor(),
+                         [&] { return balancer::check_departure(topology, loads_, record); });
 }
 
 Plan PlannedCluster::run_planner() {
   Plan plan = compute_next_plan();
   check_plan(plan);
   for (const topology::TabletChange& change : plan.changes) {
-    commit_change(change);
+    if (change.expected_sibling) {
+      commit_merge(change);
+    } else {
+      commit_change(change);
+    }
+  }
+  for (const NodeId node : plan.drained_nodes) {
+    EXPECT_EQ(topology::count_node_replicas(topology, node), 0);
+    set_node_state(node, topology::NodeState::removed);
   }
   return plan;
 }
@@ -150,10 +200,52 @@ void PlannedCluster::check_plan(const Plan& plan) {
     const auto checked = topology::add_move(topology, *current, tablet.move->slot, destination.node,
                                             destination.shard, random_);
     EXPECT_TRUE(checked) << checked.error().message;
-    if (should_check_load_order) {
+    if (should_check_load_order && !is_rack_improved(tablet)) {
       EXPECT_GE(levels[source.node] + 1e-6, levels[destination.node]);
     }
   }
+}
+
+bool PlannedCluster::is_rack_improved(const TabletRecord& tablet) const {
+  const auto count_rack_replicas = [&](const ReplicaLocation& location) {
+    return std::ranges::count(
+        tablet.replicas, topology.find_node(location.node)->rack,
+        [&](const ReplicaLocation& replica) { return topology.find_node(replica.node)->rack; });
+  };
+  return count_rack_replicas(tablet.move->destination) + 1 <
+         count_rack_replicas(tablet.replicas[tablet.move->slot]);
+}
+
+void PlannedCluster::check_slots(const TabletRecord& expected, const TabletRecord& replacement) {
+  std::set<NodeId> nodes;
+  for (const ReplicaLocation& replica : replacement.replicas) {
+    const bool is_new =
+        !std::ranges::contains(expected.replicas, replica.incarnation, &ReplicaLocation::incarnation);
+    EXPECT_TRUE(nodes.insert(replica.node).second);
+    EXPECT_TRUE(!is_new ||
+                (!replica.is_voter() && topology.find_node(replica.node)->is_active() && !replacement.move));
+    statistics.rebuild_count += is_new ? 1 : 0;
+  }
+  if (replacement.get_counted_slot_count() != expected.get_counted_slot_count()) {
+    EXPECT_EQ(replacement.get_counted_slot_count() + 1, expected.get_counted_slot_count());
+    EXPECT_FALSE(expected.is_repair_required());
+    EXPECT_EQ(replacement.required_repair_version, expected.version + 1);
+  }
+}
+
+void PlannedCluster::commit_merge(const topology::TabletChange& change) {
+  const TabletRecord& lower = change.expected;
+  const TabletRecord& upper = *change.expected_sibling;
+  const TabletRecord& parent = change.replacements.at(0);
+  for (const TabletRecord* half : {&lower, &upper}) {
+    ASSERT_EQ(*topology.find_tablet(half->table, half->range.get_first_token()), *half);
+    EXPECT_TRUE(
+        std::ranges::is_permutation(half->replicas, parent.replicas, {}, get_shard_key, get_shard_key));
+  }
+  tablet_bytes[{parent.table, parent.range}] = get_bytes(lower) + get_bytes(upper);
+  update_tablet(lower.version > upper.version ? lower : upper,
+                [&](TabletRecord& record) { record = parent; });
+  ++statistics.merge_count;
 }
 
 void PlannedCluster::commit_change(const topology::TabletChange& change) {
@@ -161,6 +253,7 @@ void PlannedCluster::commit_change(const topology::TabletChange& change) {
   ASSERT_EQ(*topology.find_tablet(expected.table, expected.range.get_first_token()), expected);
   statistics.abort_count += expected.move ? 1 : 0;
   for (const TabletRecord& replacement : change.replacements) {
+    check_slots(expected, replacement);
     tablet_bytes[{expected.table, replacement.range}] = get_bytes(expected) / change.replacements.size();
     update_tablet(expected, [&](TabletRecord& record) { record = replacement; });
     if (!replacement.move) {
@@ -196,6 +289,24 @@ void PlannedCluster::abort_moves() {
   }
 }
 
+void PlannedCluster::finish_rebuilds(double probability) {
+  for (const TabletPointer& tablet : list_tablets()) {
+    if ((tablet->has_only_voters() && !tablet->is_repair_required()) ||
+        !std::bernoulli_distribution(probability)(random_)) {
+      continue;
+    }
+    update_tablet(*tablet, [](TabletRecord& record) {
+      const auto replica = std::ranges::find_if_not(record.replicas, &ReplicaLocation::is_voter);
+      if (replica == record.replicas.end()) {
+        record.repaired_version = record.version;
+      } else if (std::exchange(replica->role, topology::ReplicaRole::voter) ==
+                 topology::ReplicaRole::joining) {
+        record.required_repair_version = record.version + 1;
+      }
+    });
+  }
+}
+
 bool PlannedCluster::run_until_settled() {
   constexpr int max_plan_count = 2000;
   poll_loads();
@@ -207,6 +318,7 @@ bool PlannedCluster::run_until_settled() {
       poll_loads();
     }
     commit_moves(0.4);
+    finish_rebuilds(0.4);
     now += 10ms;
   }
   return false;
@@ -223,7 +335,7 @@ std::vector<TabletPointer> PlannedCluster::list_tablets() const {
 std::map<std::pair<NodeId, ShardIndex>, double> PlannedCluster::compute_shard_bytes() const {
   std::map<std::pair<NodeId, ShardIndex>, double> shard_bytes;
   for (const auto& [id, node] : topology.get_nodes()) {
-    for (ShardIndex shard = 0; shard < node.shard_count; ++shard) {
+    for (ShardIndex shard = 0; shard < node.shard_count && !node.is_removed(); ++shard) {
       shard_bytes[{id, shard}] = 0;
     }
   }

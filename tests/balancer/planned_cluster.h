@@ -18,14 +18,14 @@ struct NodeSpecification {
 
 class PlannedCluster {
  public:
-  using TabletKey = std::pair<TableId, TabletRange>;
-
   struct Statistics {
     std::size_t move_count = 0;
     std::size_t shard_move_count = 0;     // Within a node.
     std::size_t repeated_move_count = 0;  // Of a replica that had moved before.
     std::size_t splitting_move_count = 0;
     std::size_t abort_count = 0;
+    std::size_t rebuild_count = 0;
+    std::size_t merge_count = 0;
     double moved_bytes = 0;     // Between nodes.
     double repeated_bytes = 0;  // The part of that in repeated moves.
   };
@@ -40,18 +40,25 @@ class PlannedCluster {
   void update_table(TableId table, const std::function<void(topology::TableRecord&)>& update);
   void update_tablet(const topology::TabletRecord& tablet,
                      const std::function<void(topology::TabletRecord&)>& update);
+  void update_node(NodeId node, const std::function<void(topology::NodeRecord&)>& update);
+  void set_node_state(NodeId node, topology::NodeState state);
+  // Each table has its own keyspace.
+  void set_replication_factor(TableId table, std::uint32_t replication_factor);
   void set_paused(bool is_paused);
 
   // Refreshes the load reports. A moving replica has arrived by half.
   void poll_loads();
   // Only computes the plan.
   Plan compute_next_plan();
+  Result<> check_departure(NodeId node, topology::NodeState state, bool is_data_loss_accepted = false);
   // Computes a plan, checks it and commits it.
   Plan run_planner();
   // Commits each move with this probability.
   void commit_moves(double probability);
   void abort_moves();
-  // Plans on reports that are often stale, while moves end in random order. False if it does not settle.
+  // Finishes each rebuild and required repair with this probability.
+  void finish_rebuilds(double probability);
+  // Plans on reports that are often stale, while work ends in random order. False if it does not settle.
   [[nodiscard]] bool run_until_settled();
 
   [[nodiscard]] std::vector<topology::TabletPointer> list_tablets() const;
@@ -70,9 +77,13 @@ class PlannedCluster {
   std::map<NodeId, std::uint64_t> dead_bytes;  // On the file system, but not live.
   std::map<NodeId, TimePoint> failure_times;
   std::set<IncarnationId> split_ready_replicas;
+  std::set<IncarnationId> lost_replicas;
+  std::set<IncarnationId> unmerged_replicas;  // They report both halves of a merged tablet.
+  std::map<TabletKey, std::uint64_t> request_counts;
   double stream_limit_fraction = 0.94;
+  bool are_all_splits_ready = false;
   bool is_node_set_stable = true;
-  bool should_check_load_order = true;  // Moves for ring shares are exempt from that rule.
+  bool should_check_load_order = true;  // Only moves for bytes obey that rule.
   TimePoint now;
   Statistics statistics;
 
@@ -80,7 +91,10 @@ class PlannedCluster {
   [[nodiscard]] double get_bytes(const topology::TabletRecord& tablet) const;
   [[nodiscard]] double get_capacity(NodeId node) const;
   void check_plan(const Plan& plan);
+  void check_slots(const topology::TabletRecord& expected, const topology::TabletRecord& replacement);
+  [[nodiscard]] bool is_rack_improved(const topology::TabletRecord& tablet) const;
   void commit_change(const topology::TabletChange& change);
+  void commit_merge(const topology::TabletChange& change);
 
   simulation::Simulation simulation_;
   Random random_;

@@ -29,7 +29,6 @@ UNSUPPORTED = [
     ("CREATE ROLE r", "roles"),
     ("ALTER TABLE t ADD x int", "changing columns"),
     ("ALTER TABLE t WITH cdc = true", "change data capture"),
-    ("ALTER KEYSPACE other WITH durable_writes = true", "ALTER KEYSPACE"),
     (REPLICATION + "{'class': 'NetworkTopologyStrategy', 'east': 3}", "second datacenter"),
     ("TRUNCATE missing", "missing"),
     ("DESCRIBE TABLES", "DESCRIBE"),

@@ -82,7 +82,8 @@ TEST_F(CatalogTest, ValidatesKeyspaces) {
               FailsWith(ErrorCode::invalid_argument, "number of nodes is 3"));
   EXPECT_TRUE(set_replication_factor(2));
   EXPECT_TRUE(run(create_table(client, "trips")));
-  EXPECT_THAT(set_replication_factor(3), FailsWith(ErrorCode::invalid_argument, "while it has tables"));
+  EXPECT_TRUE(set_replication_factor(3));
+  EXPECT_THAT(set_replication_factor(4), FailsWith(ErrorCode::invalid_argument, "number of nodes is 3"));
   EXPECT_THAT(run(client.catalog.drop_keyspace("other", {})), FailsWith(ErrorCode::not_found, "other"));
 }
 

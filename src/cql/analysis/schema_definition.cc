@@ -132,10 +132,8 @@ void apply_clustering_order(TableSchema& schema, const ast::CreateTable& stateme
 
 }  // namespace
 
-topology::KeyspaceRecord build_keyspace_record(const ast::CreateKeyspace& statement) {
-  check_object_name("keyspace", statement.name, max_keyspace_name_bytes);
-  topology::KeyspaceRecord keyspace{.name = statement.name};
-  for (const auto& [name, value] : statement.properties) {
+void apply_keyspace_options(topology::KeyspaceRecord& keyspace, const ast::Properties& properties) {
+  for (const auto& [name, value] : properties) {
     if (name == "replication") {
       apply_replication(keyspace, get_property_map(name, value));
     } else if (name == "durable_writes") {
@@ -144,6 +142,12 @@ topology::KeyspaceRecord build_keyspace_record(const ast::CreateKeyspace& statem
       throw_error(CqlErrorCode::syntax, "Unknown keyspace option '{}'", name);
     }
   }
+}
+
+topology::KeyspaceRecord build_keyspace_record(const ast::CreateKeyspace& statement) {
+  check_object_name("keyspace", statement.name, max_keyspace_name_bytes);
+  topology::KeyspaceRecord keyspace{.name = statement.name};
+  apply_keyspace_options(keyspace, statement.properties);
   if (keyspace.replication.empty()) {
     throw_error(CqlErrorCode::configuration, "Keyspace {} needs the option 'replication'", keyspace.name);
   }

@@ -7,6 +7,7 @@
 namespace tabletdb::cql {
 
 [[nodiscard]] topology::KeyspaceRecord build_keyspace_record(const ast::CreateKeyspace& statement);
+void apply_keyspace_options(topology::KeyspaceRecord& keyspace, const ast::Properties& properties);
 
 // The schema has no id yet. Its columns may be collections, which only system tables can use.
 [[nodiscard]] TableSchema build_table_schema(std::string keyspace, const ast::CreateTable& statement);

@@ -97,6 +97,20 @@ std::unique_ptr<Statement> create_statement(Analyzer& /*analyzer*/, const ast::C
       });
 }
 
+std::unique_ptr<Statement> create_statement(Analyzer& /*analyzer*/, const ast::AlterKeyspace& syntax) {
+  topology::KeyspaceRecord validated_keyspace;  // So that `update` cannot throw.
+  apply_keyspace_options(validated_keyspace, syntax.properties);
+  const auto update = [properties = syntax.properties](topology::KeyspaceRecord& keyspace) -> Result<> {
+    apply_keyspace_options(keyspace, properties);
+    return {};
+  };
+  return std::make_unique<SchemaStatement>(SchemaChange{SchemaChangeKind::updated, syntax.name},
+                                           syntax.is_conditional,
+                                           [name = syntax.name, update](topology::Catalog& catalog) {
+                                             return catalog.update_keyspace(name, update, {});
+                                           });
+}
+
 std::unique_ptr<Statement> create_statement(Analyzer& /*analyzer*/, const ast::DropKeyspace& syntax) {
   return std::make_unique<SchemaStatement>(
       SchemaChange{SchemaChangeKind::dropped, syntax.name}, syntax.is_conditional,

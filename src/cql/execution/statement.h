@@ -49,6 +49,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Modif
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Batch& syntax);
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Use& syntax);
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::CreateKeyspace& syntax);
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::AlterKeyspace& syntax);
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::DropKeyspace& syntax);
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::CreateTable& syntax);
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::AlterTable& syntax);

@@ -126,6 +126,12 @@ struct CreateKeyspace {
   Properties properties;
 };
 
+struct AlterKeyspace {
+  std::string name;
+  bool is_conditional = false;
+  Properties properties;
+};
+
 struct DropKeyspace {
   std::string name;
   bool is_conditional = false;
@@ -156,7 +162,7 @@ struct Truncate {
   QualifiedName table;
 };
 
-using Statement = std::variant<Select, Modification, Batch, Use, CreateKeyspace, DropKeyspace, CreateTable,
-                               AlterTable, DropTable, Truncate>;
+using Statement = std::variant<Select, Modification, Batch, Use, CreateKeyspace, AlterKeyspace, DropKeyspace,
+                               CreateTable, AlterTable, DropTable, Truncate>;
 
 }  // namespace tabletdb::cql::ast

@@ -167,7 +167,7 @@ ast::Statement parse_schema_statement(ParserCursor& cursor) {
   if (is_keyspace) {
     std::string name = cursor.expect_identifier("a keyspace name");
     if (verb == "alter") {
-      throw_unsupported("ALTER KEYSPACE");
+      return ast::AlterKeyspace{std::move(name), is_conditional, parse_with_clause(cursor)};
     }
     if (verb == "drop") {
       return ast::DropKeyspace{std::move(name), is_conditional};

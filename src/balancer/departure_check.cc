@@ -1,0 +1,135 @@
+#include "balancer/departure_check.h"
+
+#include <ranges>
+
+#include "balancer/destination_selector.h"
+
+namespace tabletdb::balancer {
+
+namespace {
+
+using topology::NodeRecord;
+
+Result<> check_node_count(const topology::Topology& topology, const ClusterModel& model) {
+  const std::size_t node_count = topology::count_active_nodes(topology);
+  if (node_count == 0) {
+    return make_error(ErrorCode::invalid_argument, "no active node would remain");
+  }
+  for (const TableModel& table : model.tables) {
+    if (table.replication_factor > node_count) {
+      return make_error(ErrorCode::invalid_argument,
+                        "keyspace {} has replication factor {}, but {} active nodes would remain",
+                        table.record->schema.keyspace, table.replication_factor, node_count);
+    }
+  }
+  return {};
+}
+
+Result<> check_data_loss(const ClusterModel& model, NodeId node) {
+  std::size_t tablet_count = 0;
+  std::string example;
+  for (const TabletModel& tablet : model.tablets) {
+    const auto slot = std::ranges::find(tablet.record->replicas, node, &topology::ReplicaLocation::node);
+    if (slot == tablet.record->replicas.end() || !slot->is_voter()) {
+      continue;
+    }
+    const std::size_t required_count = tablet.record->get_required_source_count();
+    if (tablet.count_intact_voters() < required_count) {
+      example = fmt::format("{} would have {} intact replicas, but needs {}", model.describe_tablet(tablet),
+                            tablet.count_intact_voters(), required_count);
+    } else if (model.tables[tablet.table].record->schema.options.consistency_floor == Consistency::one) {
+      example = fmt::format("{} has consistency_floor ONE", model.describe_tablet(tablet));
+    } else {
+      continue;
+    }
+    ++tablet_count;
+  }
+  if (tablet_count == 0) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "{} tablets could lose acknowledged writes ({}); pass --accept-data-loss to accept that",
+                    tablet_count, example);
+}
+
+// Places, in the model, every replica of a node that is not active.
+class PlacementTrial {
+ public:
+  PlacementTrial(ClusterModel& model, const NodeRecord& node)
+      : model_(model), node_(node), selector_(model, TransferKind::rebuild) {}
+
+  Task<Result<>> place_replicas() {
+    for (TabletModel& tablet : model_.tablets) {
+      for (std::size_t slot = 0; slot < tablet.replica_count; ++slot) {
+        CO_RETURN_IF_ERROR(place_replica(tablet, slot));
+      }
+      co_await maybe_yield();
+    }
+    if (placed_bytes_ >= total_bytes_) {
+      co_return {};
+    }
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the data would not fit: {:.1f} MiB need a new node, but the reachable nodes that "
+                         "the placement rule allows have space for {:.1f} MiB of them",
+                         total_bytes_ / mebibyte, placed_bytes_ / mebibyte);
+  }
+
+ private:
+  Result<> place_replica(TabletModel& tablet, std::size_t slot) {
+    const ReplicaModel replica = tablet.replicas[slot];
+    const NodeRecord& source = *model_.nodes[replica.domain.node].record;
+    if (source.is_active() || tablet.replica_count > model_.tables[tablet.table].replication_factor) {
+      return {};
+    }
+    const FailureDomains others = tablet.list_other_domains(slot);
+    const std::optional<std::size_t> min_peer_count = selector_.count_min_rack_peers(others);
+    const std::size_t max_peer_count =
+        source.is_removed() ? min_peer_count.value_or(0) : tablet.count_rack_peers(slot);
+    if (!min_peer_count || *min_peer_count > max_peer_count) {
+      if (source.id != node_.id) {
+        return {};
+      }
+      return make_error(
+          ErrorCode::invalid_argument, "no reachable node can take {}: {}", model_.describe_tablet(tablet),
+          min_peer_count ? fmt::format("it would have {} replicas in one rack, where rack {} has {}",
+                                       *min_peer_count + 1, source.rack, max_peer_count + 1)
+                         : "each one has a replica of it");
+    }
+    total_bytes_ += replica.bytes;
+    for (std::size_t peer_count = *min_peer_count; peer_count <= max_peer_count; ++peer_count) {
+      if (NodeModel* destination = selector_.select_node(others, peer_count, replica.bytes)) {
+        model_.assign_replica(tablet, slot, *destination, 0);
+        selector_.update_node(*destination);
+        placed_bytes_ += replica.bytes;
+        break;
+      }
+    }
+    return {};
+  }
+
+  ClusterModel& model_;
+  const NodeRecord& node_;
+  DestinationSelector selector_;
+  double total_bytes_ = 0;
+  double placed_bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<>> check_departure(topology::Topology topology, ClusterLoads loads, NodeRecord node) {
+  ++node.version;
+  topology.apply({.nodes = {node}});
+  const MoveHistory history;
+  ClusterModel model = co_await build_cluster_model({topology, loads, history, TimePoint()});
+  for (NodeModel& other : model.nodes) {
+    other.is_excluded = !other.is_reachable;
+  }
+  CO_RETURN_IF_ERROR(check_node_count(topology, model));
+  if (node.is_removed() && !node.is_data_loss_accepted) {
+    CO_RETURN_IF_ERROR(check_data_loss(model, node.id));
+  }
+  PlacementTrial trial(model, node);
+  co_return co_await trial.place_replicas();
+}
+
+}  // namespace tabletdb::balancer

@@ -1,0 +1,105 @@
+#include "balancer/placement_planner.h"
+
+#include <ranges>
+
+#include "balancer/destination_selector.h"
+
+namespace tabletdb::balancer {
+
+namespace {
+
+// A rack repair fills its destination up to this level, or that of its source. Replicas never return to a
+// rack that has more of them, so a rack that is too small for its share could not be relieved.
+constexpr double max_rack_repair_level = 0.7;
+
+enum class Purpose : std::uint8_t { drain, rack_repair };
+
+// Returns false if the placement rule allows no such move to any available node.
+bool move_to_best_rack(PlanDraft& draft, DestinationSelector& selector, ReplicaReference reference,
+                       Purpose purpose) {
+  const TabletModel& tablet = draft.model.tablets[reference.tablet];
+  const ReplicaModel& replica = tablet.replicas[reference.slot];
+  const NodeModel& source = draft.model.nodes[replica.domain.node];
+  const FailureDomains others = tablet.list_other_domains(reference.slot);
+  const std::size_t peer_limit =
+      tablet.count_rack_peers(reference.slot) + (purpose == Purpose::drain ? 1 : 0);
+  const auto is_acceptable = [&](const NodeModel& node) {
+    return !draft.input.history.is_route_backed_off(source.record->id, node.record->id, draft.input.now) &&
+           (purpose == Purpose::drain || node.get_byte_level() + (replica.bytes / node.capacity) <=
+                                             std::max(max_rack_repair_level, source.get_byte_level()));
+  };
+  const std::size_t min_peer_count = selector.count_min_rack_peers(others).value_or(peer_limit);
+  for (std::size_t peer_count = min_peer_count; peer_count < peer_limit; ++peer_count) {
+    if (NodeModel* destination = selector.select_node(others, peer_count, replica.bytes, is_acceptable)) {
+      draft.add_move(reference, *destination, *find_open_shard(*destination, TransferKind::move));
+      selector.update_node(*destination);
+      break;
+    }
+  }
+  return min_peer_count < peer_limit;
+}
+
+// A node that has reported no replica has also finished its cleanups.
+bool is_drained(const NodeModel& node) {
+  const auto is_empty = [](const ShardModel& shard) { return shard.status->report->load.replicas.empty(); };
+  return node.location_count == 0 &&
+         (node.is_excluded || (node.is_reachable && std::ranges::all_of(node.shards, is_empty)));
+}
+
+Task<> drain_node(PlanDraft& draft, DestinationSelector& selector, const NodeModel& node) {
+  std::string_view reason = node.is_reachable ? "" : ", but it is unreachable";
+  for (const ShardModel& shard : node.shards) {
+    for (const ReplicaReference replica : shard.replicas) {
+      if (node.is_reachable && shard.outgoing_count < max_outgoing_moves_per_shard &&
+          draft.model.tablets[replica.tablet].is_movable) {
+        reason = move_to_best_rack(draft, selector, replica, Purpose::drain)
+                     ? ", which need free disk space on other nodes"
+                     : ", which the placement rule allows on no other available node";
+        co_await maybe_yield();
+      }
+    }
+  }
+  if (draft.obstacle.empty()) {
+    draft.obstacle = fmt::format("the decommissioning of node {}: it has {} replicas{}", node.record->name,
+                                 node.location_count, reason);
+  }
+}
+
+}  // namespace
+
+Task<> plan_drains(PlanDraft& draft) {
+  DestinationSelector selector(draft.model, TransferKind::move);
+  for (const NodeModel& node : draft.model.nodes) {
+    if (node.record->state != topology::NodeState::decommissioning) {
+      continue;
+    }
+    if (is_drained(node)) {
+      draft.plan.drained_nodes.push_back(node.record->id);
+    }
+    co_await drain_node(draft, selector, node);
+  }
+}
+
+Task<> plan_rack_repairs(PlanDraft& draft) {
+  ClusterModel& model = draft.model;
+  DestinationSelector selector(model, TransferKind::move);
+  for (std::uint32_t index = 0; index < model.tablets.size() && model.active_rack_count > 1; ++index) {
+    const TabletModel& tablet = model.tablets[index];
+    // The replica in the rack with the most others; there, the one on the fullest node.
+    std::tuple<std::size_t, double, std::uint8_t> best;
+    for (std::uint8_t slot = 0; tablet.is_movable && slot < tablet.replica_count; ++slot) {
+      const ReplicaModel& replica = tablet.replicas[slot];
+      const NodeModel& node = model.nodes[replica.domain.node];
+      if (replica.is_reported && node.is_reachable &&
+          node.shards[replica.shard].outgoing_count < max_outgoing_moves_per_shard) {
+        best = std::max(best, {tablet.count_rack_peers(slot), node.get_byte_level(), slot});
+      }
+    }
+    if (const auto [peer_count, level, slot] = best; peer_count > 0) {
+      move_to_best_rack(draft, selector, {index, slot}, Purpose::rack_repair);
+    }
+    co_await maybe_yield();
+  }
+}
+
+}  // namespace tabletdb::balancer

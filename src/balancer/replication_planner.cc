@@ -1,0 +1,236 @@
+#include "balancer/replication_planner.h"
+
+#include <ranges>
+
+#include "balancer/destination_selector.h"
+
+namespace tabletdb::balancer {
+
+namespace {
+
+using topology::ReplicaLocation;
+using topology::ReplicaRole;
+using topology::TabletRecord;
+
+class ReplicationPlanner {
+ public:
+  explicit ReplicationPlanner(PlanDraft& draft) : draft_(draft), model_(draft.model) {}
+
+  Task<> plan_replication() {
+    std::vector<std::pair<int, std::uint32_t>> queue;  // The number of spare voters, and the tablet.
+    for (const auto& [index, tablet] : std::views::enumerate(model_.tablets)) {
+      const TableModel& table = model_.tables[tablet.table];
+      if (table.is_serving() && (!tablet.is_intact || tablet.replica_count != table.replication_factor ||
+                                 tablet.record->is_shrinking)) {
+        count_rebuilds(tablet);
+        queue.emplace_back(static_cast<int>(tablet.count_intact_voters()) -
+                               static_cast<int>(tablet.record->get_required_source_count()),
+                           index);
+      }
+      co_await maybe_yield();
+    }
+    std::ranges::sort(queue);
+    selector_.emplace(model_, TransferKind::rebuild);
+    const std::size_t max_change_count = draft_.plan.changes.size() + max_decisions_per_plan;
+    for (const std::uint32_t index : queue | std::views::values) {
+      TabletModel& tablet = model_.tablets[index];
+      if (tablet.is_claimed || draft_.plan.changes.size() >= max_change_count) {
+        continue;
+      }
+      if (tablet.is_intact) {
+        change_slot_count(tablet);
+      } else if (!drop_failed_slot(tablet)) {
+        replace_slots(tablet);
+      }
+      co_await maybe_yield();
+    }
+  }
+
+ private:
+  [[nodiscard]] NodeModel& get_node(const ReplicaModel& replica) const {
+    return model_.nodes[replica.domain.node];
+  }
+
+  // False if a rebuild would only wait for an unreachable source.
+  [[nodiscard]] bool are_sources_reachable(const TabletModel& tablet) const {
+    const std::size_t reachable_count =
+        std::ranges::count_if(tablet.get_replicas(), [this](const ReplicaModel& replica) {
+          return replica.is_intact() && get_node(replica).is_reachable;
+        });
+    return reachable_count >=
+           std::min(tablet.record->get_required_source_count(), tablet.count_intact_voters());
+  }
+
+  // A rebuild that cannot progress takes no part of its shard's limit.
+  void count_rebuilds(const TabletModel& tablet) {
+    const bool has_sources = tablet.count_intact_voters() >= tablet.record->get_required_source_count() ||
+                             tablet.record->is_data_loss_accepted;
+    for (const ReplicaModel& replica : tablet.get_replicas()) {
+      if (!replica.is_voter && !replica.is_failed && has_sources && are_sources_reachable(tablet)) {
+        ++get_node(replica).shards[replica.shard].rebuild_count;
+        ++draft_.rebuild_count;
+      }
+    }
+  }
+
+  void set_obstacle(const TabletModel& tablet, std::string_view missing_resource) {
+    if (draft_.obstacle.empty()) {
+      draft_.obstacle = fmt::format("{} for {}", missing_resource, model_.describe_tablet(tablet));
+    }
+  }
+
+  // Above the replication factor, a slot without data is dropped rather than filled. The others have every
+  // write that was acknowledged at QUORUM.
+  bool drop_failed_slot(TabletModel& tablet) {
+    const TabletRecord& record = *tablet.record;
+    if (tablet.replica_count <= model_.tables[tablet.table].replication_factor) {
+      return false;
+    }
+    if (record.replicas.back().role == ReplicaRole::joining) {
+      draft_.edit_tablet(tablet).replicas.pop_back();
+      return true;
+    }
+    if (record.is_repair_required() || tablet.count_intact_voters() + 1 != tablet.replica_count) {
+      return false;
+    }
+    const auto replicas = tablet.get_replicas();
+    drop_slot(tablet, std::ranges::find_if_not(replicas, &ReplicaModel::is_intact) - replicas.begin());
+    return true;
+  }
+
+  void replace_slots(TabletModel& tablet) {
+    TabletRecord record = *tablet.record;
+    const std::size_t intact_count = tablet.count_intact_voters();
+    if (intact_count < record.get_required_source_count()) {
+      record.is_data_loss_accepted |= std::ranges::any_of(
+          tablet.get_replicas(),
+          [this](const ReplicaModel& replica) { return get_node(replica).record->is_data_loss_accepted; });
+      if (!record.is_data_loss_accepted) {
+        // A damaged replica keeps its slot, and with it the files that are still readable.
+        draft_.data_loss_obstacle = fmt::format(
+            "`tabletdb tablet accept-data-loss`: {} has {} intact replicas, but a rebuild that loses no "
+            "acknowledged write needs {}",
+            model_.describe_tablet(tablet), intact_count, record.get_required_source_count());
+        return;
+      }
+    }
+    if (!are_sources_reachable(tablet)) {
+      set_obstacle(tablet, "a reachable source of the rebuild");
+      return;
+    }
+    for (std::size_t slot = 0; slot < tablet.replica_count; ++slot) {
+      const ReplicaModel& replica = tablet.replicas[slot];
+      if (replica.is_failed || (!replica.is_voter && !get_node(replica).is_available())) {
+        const ReplicaRole role = replica.is_voter ? ReplicaRole::rebuilding : record.replicas[slot].role;
+        record.replicas[slot] = place_replica(tablet, slot, role).value_or(record.replicas[slot]);
+      }
+    }
+    if (record != *tablet.record) {
+      draft_.edit_tablet(tablet) = std::move(record);
+    }
+  }
+
+  // The node that has lost the replica, or the successor of a removed node.
+  [[nodiscard]] NodeModel* find_preferred_node(const ReplicaModel& replica) const {
+    NodeModel& node = get_node(replica);
+    NodeModel* preferred = node.successor ? &model_.nodes[*node.successor] : &node;
+    return replica.is_failed && preferred->is_available() ? preferred : nullptr;
+  }
+
+  // Returns a new location for `slot`, which is replica_count for an added one.
+  std::optional<ReplicaLocation> place_replica(TabletModel& tablet, std::size_t slot, ReplicaRole role) {
+    const FailureDomains others = tablet.list_other_domains(slot);
+    const std::optional<std::size_t> peer_count = selector_->count_min_rack_peers(others);
+    if (!peer_count) {
+      set_obstacle(tablet, "a node that can take one more replica");
+      return std::nullopt;
+    }
+    const bool is_added = slot == tablet.replica_count;
+    // A rebuild holds the files of all its sources until it has merged them.
+    const double byte_count =
+        tablet.replicas[is_added ? 0 : slot].bytes * tablet.record->get_required_source_count();
+    NodeModel* node = is_added ? nullptr : find_preferred_node(tablet.replicas[slot]);
+    if (node == nullptr || topology::count_rack_peers(others, node->domain) != peer_count ||
+        (node->is_reachable && byte_count > node->admissible_bytes)) {
+      node = selector_->select_node(others, *peer_count, byte_count);
+    }
+    const std::optional<ShardIndex> shard =
+        node != nullptr && node->is_reachable ? find_open_shard(*node, TransferKind::rebuild) : std::nullopt;
+    if (node != nullptr) {
+      // Also while the preferred node is busy, so that moves do not fill it meanwhile.
+      const auto emptiest_shard = std::ranges::min_element(node->shards, {}, &ShardModel::load);
+      model_.assign_replica(tablet, slot, *node, shard.value_or(emptiest_shard - node->shards.begin()));
+    }
+    if (!shard) {
+      set_obstacle(tablet, "a reachable node with free disk space");
+      return std::nullopt;
+    }
+    ++node->shards[*shard].rebuild_count;
+    ++draft_.rebuild_count;
+    selector_->update_node(*node);
+    return ReplicaLocation{.node = node->record->id,
+                           .shard = *shard,
+                           .incarnation = IncarnationId::generate(draft_.random),
+                           .role = role};
+  }
+
+  void change_slot_count(TabletModel& tablet) {
+    const TabletRecord& record = *tablet.record;
+    const std::size_t replication_factor = model_.tables[tablet.table].replication_factor;
+    if (tablet.replica_count <= replication_factor && record.is_shrinking) {
+      draft_.edit_tablet(tablet).is_shrinking = false;
+    } else if (record.is_repair_required() || record.has_unmerged_replica()) {
+      set_obstacle(tablet, "the repair or merge that precedes a change of the replication factor");
+    } else if (tablet.replica_count < replication_factor) {
+      add_slot(tablet);
+    } else if (!tablet.is_reported) {
+      set_obstacle(tablet, "reports from all replicas");
+    } else if (!record.is_shrinking) {
+      TabletRecord& replacement = draft_.edit_tablet(tablet);
+      replacement.is_shrinking = true;
+      replacement.required_repair_version = record.version + 1;
+    } else {
+      drop_slot(tablet, select_surplus_slot(tablet));
+    }
+  }
+
+  void add_slot(TabletModel& tablet) {
+    if (!are_sources_reachable(tablet)) {
+      set_obstacle(tablet, "a reachable source of the new replica");
+    } else if (const auto location = place_replica(tablet, tablet.replica_count, ReplicaRole::joining)) {
+      draft_.edit_tablet(tablet).replicas.push_back(*location);
+    }
+  }
+
+  // In the rack that has the most replicas; there, on a leaving node or else on the fullest.
+  [[nodiscard]] std::size_t select_surplus_slot(const TabletModel& tablet) const {
+    return std::ranges::max(std::views::iota(0UZ, std::size_t{tablet.replica_count}), {},
+                            [&](std::size_t slot) {
+                              const NodeModel& node = get_node(tablet.replicas[slot]);
+                              return std::tuple(tablet.count_rack_peers(slot), !node.record->is_active(),
+                                                node.get_byte_level(), node.load.ring_share);
+                            });
+  }
+
+  void drop_slot(TabletModel& tablet, std::size_t slot) {
+    TabletRecord& record = draft_.edit_tablet(tablet);
+    record.replicas.erase(record.replicas.begin() + slot);
+    record.required_repair_version = record.version + 1;
+    record.is_shrinking = record.replicas.size() > model_.tables[tablet.table].replication_factor;
+    model_.account_replica(tablet, slot, -1);
+    tablet.replicas[slot] = tablet.replicas[--tablet.replica_count];
+  }
+
+  PlanDraft& draft_;
+  ClusterModel& model_;
+  std::optional<DestinationSelector> selector_;  // Created once the rebuilds in flight are counted.
+};
+
+}  // namespace
+
+Task<> plan_replication(PlanDraft& draft) {
+  ReplicationPlanner planner(draft);
+  co_await planner.plan_replication();
+}
+
+}  // namespace tabletdb::balancer

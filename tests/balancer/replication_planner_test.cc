@@ -1,0 +1,269 @@
+// Rebuilds, changes of the replication factor, decommissioning and rack repair, on the pure planner.
+#include <ranges>
+
+#include <gmock/gmock.h>
+
+#include "tests/balancer/planned_cluster.h"
+#include "tests/runtime/result_matchers.h"
+#include "topology/placement.h"
+
+namespace tabletdb::balancer {
+namespace {
+
+using test::FailsWith;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using topology::ReplicaLocation;
+using topology::TabletRecord;
+using enum topology::NodeState;
+
+class ReplicationPlannerTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  // Node i is in rack i % rack_count.
+  void create_cluster(std::size_t node_count, std::size_t rack_count, std::uint32_t replication_factor,
+                      double fill_fraction = 0.4) {
+    cluster.should_check_load_order = false;
+    while (nodes.size() < node_count) {
+      nodes.push_back(cluster.add_nodes(1, {fmt::format("rack{}", nodes.size() % rack_count)})[0]);
+    }
+    table = cluster.add_table(replication_factor, 512, fill_fraction);
+    ASSERT_TRUE(cluster.run_until_settled());
+    cluster.statistics = {};
+  }
+
+  Plan poll_and_plan() {
+    cluster.poll_loads();
+    return cluster.run_planner();
+  }
+  TabletRecord get_first_tablet() { return *cluster.topology.find_tablet(table, min_token); }
+  std::size_t count_replicas(NodeId node) { return topology::count_node_replicas(cluster.topology, node); }
+
+  void expect_settled(std::size_t replica_count, std::size_t rack_count) {
+    ASSERT_TRUE(cluster.run_until_settled()) << poll_and_plan().waiting_for;
+    for (const auto& tablet : cluster.list_tablets()) {
+      std::set<std::string> racks;
+      for (const ReplicaLocation& replica : tablet->replicas) {
+        ASSERT_TRUE(replica.is_voter() && cluster.topology.find_node(replica.node)->is_active());
+        ASSERT_FALSE(cluster.lost_replicas.contains(replica.incarnation));
+        racks.insert(cluster.topology.find_node(replica.node)->rack);
+      }
+      ASSERT_EQ(tablet->replicas.size(), replica_count);
+      ASSERT_EQ(racks.size(), rack_count);
+      ASSERT_FALSE(tablet->is_repair_required() || tablet->is_shrinking || tablet->is_data_loss_accepted);
+    }
+  }
+
+  PlannedCluster cluster{GetParam()};
+  std::vector<NodeId> nodes;
+  TableId table;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationPlannerTest, testing::Values(1, 2, 3));
+
+TEST_P(ReplicationPlannerTest, RebuildsARemovedNodeInItsRackWithBoundedConcurrency) {
+  create_cluster(9, 3, 3);
+  const std::size_t replica_count = count_replicas(nodes[0]);
+  cluster.set_node_state(nodes[0], removed);
+  poll_and_plan();
+  EXPECT_THAT(poll_and_plan().waiting_for, HasSubstr("16 rebuilds"));
+  expect_settled(3, 3);
+  EXPECT_EQ(cluster.statistics.rebuild_count, replica_count);
+  EXPECT_LE(cluster.statistics.move_count, replica_count / 5);
+  EXPECT_LE(cluster.compute_max_deviation({nodes[3], nodes[6]}), 0.01);
+}
+
+TEST_P(ReplicationPlannerTest, RebuildsTheMostEndangeredTabletsFirst) {
+  create_cluster(8, 1, 5);
+  cluster.set_node_state(nodes[0], removed);
+  cluster.set_node_state(nodes[1], removed);
+  const Plan plan = poll_and_plan();
+  ASSERT_GE(plan.changes.size(), 20);
+  for (const auto& change : plan.changes | std::views::take(20)) {
+    EXPECT_TRUE(std::ranges::contains(change.expected.replicas, nodes[0], &ReplicaLocation::node));
+    EXPECT_TRUE(std::ranges::contains(change.expected.replicas, nodes[1], &ReplicaLocation::node));
+  }
+  expect_settled(5, 1);
+}
+
+TEST_P(ReplicationPlannerTest, ASuccessorByNameAddressOrChoiceGetsTheReplicas) {
+  create_cluster(6, 1, 3);
+  for (std::size_t index = 0; index < 3; ++index) {
+    const std::size_t replica_count = count_replicas(nodes[index]);
+    const NodeId successor = cluster.add_nodes(1, {"rack0"})[0];
+    const topology::NodeRecord new_record = *cluster.topology.find_node(successor);
+    cluster.update_node(nodes[index], [&](topology::NodeRecord& record) {
+      record.state = removed;
+      record.name = index == 0 ? new_record.name : record.name;
+      record.host = index == 1 ? new_record.host : record.host;
+      record.replacement = index == 2 ? std::optional(successor) : std::nullopt;
+    });
+    EXPECT_THAT(cluster.run_planner().changes, IsEmpty());  // The successor has not reported yet.
+    cluster.statistics = {};
+    expect_settled(3, 1);
+    EXPECT_NEAR(count_replicas(successor), replica_count, 0.05 * replica_count);
+    EXPECT_LE(cluster.statistics.move_count, 0.05 * replica_count);
+  }
+}
+
+TEST_P(ReplicationPlannerTest, WaitsForANodeAndThenForSpace) {
+  create_cluster(3, 1, 3);
+  cluster.set_node_state(nodes[0], removed);
+  EXPECT_THAT(poll_and_plan().waiting_for, HasSubstr("a node that can take one more replica"));
+  const NodeId new_node = cluster.add_nodes(1)[0];
+  cluster.dead_bytes[new_node] = 94 * gibibyte;
+  EXPECT_THAT(poll_and_plan().waiting_for, HasSubstr("free disk space for tablet"));
+  cluster.dead_bytes.clear();
+  expect_settled(3, 2);
+}
+
+TEST_P(ReplicationPlannerTest, ReplansARebuildWhoseDestinationIsUnreachableOrRemoved) {
+  create_cluster(7, 1, 3, 0.2);
+  cluster.set_paused(true);
+  cluster.lost_replicas.insert(get_first_tablet().replicas[0].incarnation);
+  const NodeId first_node = get_first_tablet().replicas[0].node;
+  poll_and_plan();
+  const TabletRecord rebuilding = get_first_tablet();
+  EXPECT_EQ(rebuilding.replicas[0].node, first_node);
+  cluster.failure_times[first_node] = cluster.now;
+  cluster.now += node_exclusion_timeout - 1s;
+  EXPECT_THAT(poll_and_plan().changes, IsEmpty());
+  cluster.now += 1s;
+  poll_and_plan();
+  const NodeId second_node = get_first_tablet().replicas[0].node;
+  EXPECT_NE(second_node, first_node);
+  cluster.failure_times.clear();
+  cluster.set_node_state(second_node, removed);
+  poll_and_plan();
+  EXPECT_NE(get_first_tablet().replicas[0].node, second_node);
+  cluster.set_paused(false);
+  expect_settled(3, 1);
+}
+
+TEST_P(ReplicationPlannerTest, KeepsDamagedReplicasUntilTheLossIsAccepted) {
+  create_cluster(4, 1, 3);
+  cluster.lost_replicas = {get_first_tablet().replicas[0].incarnation,
+                           get_first_tablet().replicas[1].incarnation};
+  const Plan plan = poll_and_plan();
+  EXPECT_THAT(plan.changes, IsEmpty());
+  EXPECT_THAT(plan.waiting_for, HasSubstr("has 1 intact replicas, but a rebuild that loses no"));
+  cluster.update_tablet(get_first_tablet(),
+                        [](TabletRecord& record) { record.is_data_loss_accepted = true; });
+  expect_settled(3, 1);
+}
+
+TEST_P(ReplicationPlannerTest, TheAcceptanceOfANodeReachesOnlyTheTabletsThatNeedIt) {
+  create_cluster(6, 1, 3);
+  cluster.set_node_state(nodes[0], removed);
+  EXPECT_THAT(cluster.check_departure(nodes[1], removed),
+              FailsWith(ErrorCode::invalid_argument, "--accept-data-loss"));
+  EXPECT_TRUE(cluster.check_departure(nodes[1], removed, true));
+  cluster.update_node(nodes[1], [](topology::NodeRecord& record) {
+    record.state = removed;
+    record.is_data_loss_accepted = true;
+  });
+  for (const auto& change : poll_and_plan().changes) {
+    const auto is_removed = [&](const ReplicaLocation& replica) {
+      return replica.node == nodes[0] || replica.node == nodes[1];
+    };
+    EXPECT_EQ(change.replacements[0].is_data_loss_accepted,
+              std::ranges::count_if(change.expected.replicas, is_removed) == 2);
+  }
+  expect_settled(3, 1);
+}
+
+TEST_P(ReplicationPlannerTest, ARebuildAbortsTheMoveAndDelaysTheSplitOfItsTablet) {
+  create_cluster(4, 1, 3);
+  const auto moving =
+      topology::add_move(cluster.topology, get_first_tablet(), 0, get_first_tablet().replicas[0].node,
+                         1 - get_first_tablet().replicas[0].shard, cluster.get_random());
+  cluster.update_tablet(*moving, [](TabletRecord& record) { record.is_splitting = true; });
+  cluster.lost_replicas.insert(moving->replicas[1].incarnation);
+  poll_and_plan();
+  poll_and_plan();
+  for (const ReplicaLocation& replica : get_first_tablet().replicas) {
+    cluster.split_ready_replicas.insert(replica.incarnation);
+  }
+  EXPECT_THAT(poll_and_plan().changes, IsEmpty());
+  EXPECT_FALSE(get_first_tablet().move || get_first_tablet().has_only_voters());
+  expect_settled(3, 1);
+  EXPECT_EQ(cluster.list_tablets().size(), 513);
+}
+
+TEST_P(ReplicationPlannerTest, FollowsTheReplicationFactorUpAndDown) {
+  create_cluster(9, 3, 1, 0.1);
+  for (const std::uint32_t replication_factor : {3, 5, 3, 2, 1}) {
+    cluster.set_replication_factor(table, replication_factor);
+    expect_settled(replication_factor, std::min(replication_factor, 3U));
+    EXPECT_LE(cluster.compute_max_deviation(), 0.012);
+  }
+}
+
+TEST_P(ReplicationPlannerTest, RepairsBeforeTheFirstStepDown) {
+  create_cluster(4, 1, 3);
+  cluster.set_replication_factor(table, 2);
+  poll_and_plan();
+  EXPECT_THAT(poll_and_plan().waiting_for, HasSubstr("the repair"));
+  EXPECT_EQ(get_first_tablet().replicas.size(), 3);
+  cluster.finish_rebuilds(1);
+  poll_and_plan();
+  EXPECT_EQ(get_first_tablet().replicas.size(), 2);
+}
+
+TEST_P(ReplicationPlannerTest, ALowerReplicationFactorLetsADeadNodeGoWithoutASuccessor) {
+  create_cluster(3, 1, 3);
+  cluster.failure_times[nodes[0]] = cluster.now;
+  EXPECT_THAT(cluster.check_departure(nodes[0], removed),
+              FailsWith(ErrorCode::invalid_argument, "replication factor 3, but 2 active nodes"));
+  cluster.set_replication_factor(table, 2);
+  EXPECT_THAT(poll_and_plan().changes, IsEmpty());
+  EXPECT_TRUE(cluster.check_departure(nodes[0], removed));
+  cluster.set_node_state(nodes[0], removed);
+  expect_settled(2, 1);
+  EXPECT_EQ(cluster.statistics.rebuild_count, 0);
+}
+
+TEST_P(ReplicationPlannerTest, DrainsADecommissioningNode) {
+  create_cluster(9, 3, 3, 0.6);
+  const std::size_t replica_count = count_replicas(nodes[0]);
+  EXPECT_TRUE(cluster.check_departure(nodes[0], decommissioning));
+  cluster.set_node_state(nodes[0], decommissioning);
+  const auto get_source = [](const ActiveMove& move) {
+    return move.tablet.replicas[move.tablet.move->slot].node;
+  };
+  EXPECT_EQ(std::ranges::count(poll_and_plan().moves, nodes[0], get_source),
+            2 * max_outgoing_moves_per_shard);
+  expect_settled(3, 3);
+  EXPECT_TRUE(cluster.topology.find_node(nodes[0])->is_removed());
+  EXPECT_EQ(cluster.statistics.rebuild_count, 0);
+  EXPECT_LE(cluster.statistics.move_count, replica_count * 1.1);
+}
+
+TEST_P(ReplicationPlannerTest, RefusesADepartureForSpaceRacksOrConsistency) {
+  create_cluster(5, 3, 3, 0.5);
+  const auto is_refused = [](const char* message) { return FailsWith(ErrorCode::invalid_argument, message); };
+  EXPECT_THAT(cluster.check_departure(nodes[2], decommissioning), is_refused("2 replicas in one rack"));
+  EXPECT_TRUE(cluster.check_departure(nodes[0], decommissioning));
+  cluster.dead_bytes[nodes[3]] = 20 * gibibyte;
+  EXPECT_THAT(cluster.check_departure(nodes[0], decommissioning), is_refused("would not fit"));
+  EXPECT_THAT(cluster.check_departure(nodes[0], removed), is_refused("would not fit"));
+  EXPECT_TRUE(cluster.check_departure(nodes[1], removed));
+  cluster.update_table(table,
+                       [](auto& record) { record.schema.options.consistency_floor = Consistency::one; });
+  EXPECT_THAT(cluster.check_departure(nodes[1], removed), is_refused("consistency_floor ONE"));
+}
+
+TEST_P(ReplicationPlannerTest, RepairsRacksBeyondWhatBalancesBytes) {
+  create_cluster(6, 1, 3, 0.2);
+  cluster.add_nodes(1, {"second"});
+  cluster.add_nodes(1, {"third"});
+  expect_settled(3, 3);
+}
+
+TEST_P(ReplicationPlannerTest, DoesNotFillARackThatIsTooSmall) {
+  create_cluster(9, 1, 3, 0.5);
+  const NodeId node = cluster.add_nodes(1, {"second"})[0];
+  ASSERT_TRUE(cluster.run_until_settled());
+  EXPECT_NEAR(cluster.compute_levels()[node], 0.7, 0.01);
+}
+
+}  // namespace
+}  // namespace tabletdb::balancer
