@@ -14,15 +14,34 @@ constexpr std::size_t max_waiter_count = 10'000;
 
 Admission::Admission(ShardContext shard)
     : shard_(shard),
-      subscription_(
-          shard.get_view().subscribe([this](const topology::TopologyUpdate&) { changed_.notify_all(); })) {}
+      subscription_(shard.get_view().subscribe([this](const topology::TopologyUpdate&) {
+        update_node_state();
+        changed_.notify_all();
+      })) {}
 
 void Admission::open() {
   is_open_ = true;
+  update_node_state();
   changed_.notify_all();
 }
 
 void Admission::close() { is_open_ = false; }
+
+void Admission::update_node_state() {
+  is_node_removed_ = is_node_removed(shard_.get_topology(), shard_.rpc.get_local_address().node);
+}
+
+Admission::Verdict Admission::evaluate_replica(const ReplicaQuery& query, const topology::TabletRecord* tablet,
+                                               const storage::ReplicaDescriptor& replica) {
+  if (query.target.version < replica.fence || replica.table != query.table) {
+    return Verdict::redirected;
+  }
+  if (query.range && *query.range != replica.range) {
+    return query.target.version > replica.record_version ? Verdict::not_ready : Verdict::redirected;
+  }
+  // A replica that awaits cleanup can have the incarnation of a merged record.
+  return tablet != nullptr && is_dropped_by(*tablet, replica) ? Verdict::not_ready : Verdict::serving;
+}
 
 Admission::Verdict Admission::evaluate(const ReplicaQuery& query, ServingReplica& serving) const {
   const topology::Topology& topology = shard_.get_topology();
@@ -30,21 +49,25 @@ Admission::Verdict Admission::evaluate(const ReplicaQuery& query, ServingReplica
     return Verdict::dropped;
   }
   // An older record decides nothing. If it shows the incarnation as a destination, the request proves that
-  // the move has committed since.
+  // the move has committed since. If it shows it without a vote, the request proves nothing.
   const topology::TabletPointer tablet = topology.find_tablet(query.table, query.token);
-  if (tablet && tablet->version >= query.target.version && !has_vote(*tablet, query.target.incarnation)) {
+  const topology::ReplicaLocation* location =
+      tablet ? find_location(*tablet, query.target.incarnation) : nullptr;
+  const bool lacks_vote = query.needs_vote && location != nullptr && !location->is_voter();
+  if (tablet && tablet->version >= query.target.version && (location == nullptr || lacks_vote)) {
     return Verdict::redirected;
   }
-  serving.replica = shard_.storage.find_replica(query.target.incarnation, query.token);
-  if (!is_open_ || !serving.replica) {
+  if (is_node_removed_) {
+    return Verdict::node_removed;
+  }
+  serving.replica = location != nullptr ? shard_.find_replica(*tablet, *location, query.token)
+                                        : shard_.storage.find_replica(query.target.incarnation, query.token);
+  if (!is_open_ || !serving.replica || lacks_vote) {
     return Verdict::not_ready;
   }
-  const storage::ReplicaDescriptor& descriptor = serving.replica->get_descriptor();
-  if (query.target.version < descriptor.fence || descriptor.table != query.table) {
-    return Verdict::redirected;
-  }
-  if (descriptor.range.depth < query.min_depth) {
-    return Verdict::not_ready;
+  if (const Verdict verdict = evaluate_replica(query, tablet.get(), serving.replica->get_descriptor());
+      verdict != Verdict::serving) {
+    return verdict;
   }
   const auto found = forward_queues_.find(serving.replica.get());
   serving.forwards = found == forward_queues_.end() ? nullptr : found->second;
@@ -73,6 +96,10 @@ Task<Result<ServingReplica>> Admission::admit(ReplicaQuery query, rpc::CallConte
     if (verdict == Verdict::dropped) {
       co_return make_error(ErrorCode::not_found, "table {} has been dropped", query.table);
     }
+    if (verdict == Verdict::node_removed) {
+      co_return make_error(ErrorCode::unavailable, "node {} has been removed from the cluster",
+                           shard_.rpc.get_local_address().node);
+    }
     if (waiter_count_ >= max_waiter_count) {
       co_return make_error(ErrorCode::overloaded, "{} requests are waiting for replicas of this shard",
                            waiter_count_);
@@ -91,10 +118,27 @@ Task<Result<ServingReplica>> Admission::admit(ReplicaQuery query, rpc::CallConte
   }
 }
 
+// The range must match: the fence of a parent must not take a child's version, which the sibling's record may
+// never reach, and the fence of one half does not cover a merged tablet.
+Task<Result<ReplicaPointer>> Admission::raise_fence(topology::FenceRequest request, rpc::CallContext context) {
+  if (request.range.depth > TabletRange::max_depth) {
+    co_return make_error(ErrorCode::invalid_argument, "tablet range {} is too deep", request.range);
+  }
+  const ReplicaQuery query{request.table, request.target, request.range.get_first_token(), true, request.range};
+  CO_ASSIGN_OR_RETURN(const ServingReplica serving, co_await admit(query, std::move(context)));
+  CO_RETURN_IF_ERROR(co_await serving.replica->raise_fence(request.target.version));
+  co_return serving.replica;
+}
+
 topology::Redirect Admission::make_redirect(const ReplicaQuery& query) const {
   shard_.runtime.sync_points.mark("replica.request.redirected");
   const topology::TabletPointer tablet = shard_.get_topology().find_tablet(query.table, query.token);
   return {tablet && tablet->version > query.target.version ? std::optional(*tablet) : std::nullopt};
+}
+
+std::uint64_t Admission::get_request_count(const storage::TabletReplica& replica) const {
+  const auto found = request_counts_.find(&replica);
+  return found == request_counts_.end() ? 0 : found->second;
 }
 
 Admission::Forwarding Admission::start_forwarding(const storage::TabletReplica& replica,

@@ -1,9 +1,10 @@
 // Decides whether a local replica may serve a request now. The answer holds only for the step in which it is
 // given, so a write asks again after it is logged. Single shard.
 //
-// The view may be stale, and safety does not depend on it: a replica loses its vote only through a commit
-// that its own shard requests, and its requests are held from before that request until the view has the
-// outcome.
+// The view may be stale, and safety does not depend on it. In a move, a replica's requests are held from before
+// its shard requests the commit until the view has the outcome. A replica that a rebuild replaces finds no
+// quorum, because the others are fenced. A replica that is being rebuilt serves reads only once the view
+// shows its vote.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -18,7 +19,9 @@ struct ReplicaQuery {
   TableId table;
   topology::ReplicaTarget target;
   Token token = 0;
-  std::uint8_t min_depth = 0;  // A wider replica has yet to finish its split, and is waited for.
+  bool needs_vote = true;
+  // If set, a replica with another range is waited for if it has yet to finish its split or merge.
+  std::optional<TabletRange> range;
 };
 
 struct ServingReplica {
@@ -43,23 +46,35 @@ class Admission {
   // does. Fails with `closed` if the sender must be redirected, `not_found` if the table is dropped, and
   // otherwise with `unavailable` or `overloaded`.
   Task<Result<ServingReplica>> admit(ReplicaQuery query, rpc::CallContext context);
+  // Admits the replica with exactly `range`, and raises its fence to target.version.
+  Task<Result<ReplicaPointer>> raise_fence(topology::FenceRequest request, rpc::CallContext context);
   [[nodiscard]] topology::Redirect make_redirect(const ReplicaQuery& query) const;
 
   // REQUIRES: `replica` has no other queue, and neither splits nor is removed while the result exists.
   [[nodiscard]] Forwarding start_forwarding(const storage::TabletReplica& replica, ForwardQueue& queue);
-  // Call after a replica was created or replaced by its children.
+  void count_request(const storage::TabletReplica& replica) { ++request_counts_[&replica]; }
+  [[nodiscard]] std::uint64_t get_request_count(const storage::TabletReplica& replica) const;
+  // Call once `replica` has been removed or replaced.
+  void erase_request_count(const storage::TabletReplica& replica) { request_counts_.erase(&replica); }
+
+  // Call after a replica was created, split or merged.
   void notify_replicas_changed() { changed_.notify_all(); }
 
  private:
-  enum class Verdict : std::uint8_t { serving, in_handoff, not_ready, redirected, dropped };
+  enum class Verdict : std::uint8_t { serving, in_handoff, not_ready, redirected, dropped, node_removed };
 
   // Sets `serving` if the verdict is Verdict::serving.
   Verdict evaluate(const ReplicaQuery& query, ServingReplica& serving) const;
+  static Verdict evaluate_replica(const ReplicaQuery& query, const topology::TabletRecord* tablet,
+                           const storage::ReplicaDescriptor& replica);
+  void update_node_state();
 
   ShardContext shard_;
   bool is_open_ = false;
+  bool is_node_removed_ = false;
   // Never iterated.
   boost::unordered_flat_map<const storage::TabletReplica*, ForwardQueue*> forward_queues_;
+  boost::unordered_flat_map<const storage::TabletReplica*, std::uint64_t> request_counts_;
   std::size_t waiter_count_ = 0;
   Condition changed_;
   topology::TopologyView::Subscription subscription_;

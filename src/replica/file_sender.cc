@@ -1,6 +1,7 @@
 #include "replica/file_sender.h"
 
 #include "replica/move_messages.h"
+#include "replica/snapshot_io.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::replica {
@@ -53,12 +54,7 @@ Task<Result<>> run_call(const ShardContext& shard, const FileTransfer& transfer,
   CO_RETURN_IF_ERROR(co_await transfer.rate_limiter.acquire(plan.size_bytes, stop));
   std::vector<FileChunk> chunks;
   for (const Extent& extent : plan.extents) {
-    const storage::FilePin& file = transfer.files[extent.file_index];
-    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file.read(extent.offset, extent.size_bytes));
-    if (bytes.size() != extent.size_bytes) {
-      co_return make_error(ErrorCode::corruption, "{} is shorter than its recorded size of {} bytes",
-                           file.get_path(), file.get_info().size_bytes);
-    }
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await read_extent(transfer.files[extent.file_index], extent.offset, extent.size_bytes));
     chunks.push_back({extent.file_index, extent.offset, std::move(bytes)});
   }
   co_await shard.runtime.sync_points.reach("replica.move.before_send_chunks", stop);

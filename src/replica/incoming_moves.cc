@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <ranges>
 
+#include "replica/snapshot_io.h"
 #include "replica/tablet_records.h"
 
 namespace tabletdb::replica {
 
 namespace {
 
-// Mutations in flight share one sync of the log.
-constexpr std::size_t log_concurrency = 1024;
 constexpr std::size_t file_concurrency = 16;
 
 struct IncomingFile {
@@ -87,6 +86,11 @@ Result<> IncomingMoves::check_begin(const BeginMoveRequest& request, NodeId call
 
 Task<IncomingMoves::Response> IncomingMoves::handle_commit(NotifyCommitRequest request,
                                                            rpc::CallContext /*context*/) {
+  const ReplicaPointer replica =
+      shard_.storage.find_replica(request.destination, request.tablet.range.get_first_token());
+  if (replica && request.is_major_compaction_pending) {
+    replica->request_major_compaction();
+  }
   shard_.get_view().apply(std::move(request.tablet));
   co_return Acknowledgement{};
 }
@@ -199,15 +203,8 @@ Task<Result<>> IncomingMoves::run_step(Session& session, const ForwardRequest& r
   if (request.fence > replica.get_descriptor().fence) {
     CO_RETURN_IF_ERROR(co_await replica.raise_fence(request.fence));
   }
-  const IncarnationId incarnation = replica.get_descriptor().incarnation;
-  const auto write_mutation = [&](const Bytes& mutation) -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(session.check_active());
-    auto logging =
-        shard_.storage.log_write(incarnation, mutation, storage::SpaceClass::internal, context.deadline);
-    CO_ASSIGN_OR_RETURN(auto logged, co_await logging);
-    co_return replica.apply(std::move(logged));
-  };
-  CO_RETURN_IF_ERROR(co_await for_each_concurrently(request.mutations, log_concurrency, write_mutation));
+  CO_RETURN_IF_ERROR(session.check_active());
+  CO_RETURN_IF_ERROR(co_await write_mutations(shard_, replica, request.mutations, context.deadline));
   if (request.is_major_compaction_pending) {
     replica.request_major_compaction();
   }

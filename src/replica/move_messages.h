@@ -61,6 +61,8 @@ struct NotifyCommitRequest {
   using Response = Acknowledgement;
 
   topology::TabletRecord tablet;
+  IncarnationId destination;
+  bool is_major_compaction_pending = false;  // Requested at the source after the last forward.
 };
 
 // For a call that the destination answers after disk I/O, outside the handoff.

@@ -3,6 +3,7 @@
 #include "replica/backoff.h"
 #include "replica/file_sender.h"
 #include "replica/move_messages.h"
+#include "replica/snapshot_io.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::replica {
@@ -129,17 +130,10 @@ Task<Result<>> OutgoingMove::send_and_attach_files(std::vector<storage::FilePin>
 
 // Not rate-limited, because the stream keeps the memtables in memory.
 Task<Result<>> OutgoingMove::send_unflushed(std::unique_ptr<storage::PartitionStream> stream) {
-  for (bool is_at_end = false; !is_at_end;) {
-    std::vector<Bytes> batch;
-    std::uint64_t batch_bytes = 0;
-    while (!is_at_end && batch_bytes < ForwardQueue::batch_bytes) {
-      CO_ASSIGN_OR_RETURN(const auto chunk, co_await stream->read_chunk());
-      is_at_end = !chunk;
-      if (chunk && !chunk->partition.is_empty()) {
-        batch_bytes += batch.emplace_back(encode(chunk->partition)).size();
-      }
-      co_await maybe_yield();
-    }
+  while (stream) {
+    CO_ASSIGN_OR_RETURN(std::vector<Bytes> batch, co_await read_mutations(stream));
+    const std::uint64_t batch_bytes =
+        std::ranges::fold_left(std::views::transform(batch, std::ranges::size), 0UL, std::plus());
     if (!batch.empty()) {
       report_.total_bytes += batch_bytes;
       CO_RETURN_IF_ERROR(co_await send_mutations(std::move(batch), rpc::Channel::bulk, move_call_timeout));
@@ -236,6 +230,7 @@ Task<Result<>> OutgoingMove::send_mutations(std::vector<Bytes> mutations, rpc::C
                                .mutations = std::move(mutations),
                                .fence = replica_->get_descriptor().fence,
                                .is_major_compaction_pending = replica_->is_major_compaction_pending()};
+  has_sent_major_compaction_ |= request.is_major_compaction_pending;
   const rpc::CallOptions options{timeout, channel, get_stop_token()};
   CO_RETURN_IF_ERROR(co_await shard_.rpc.call(destination_, request, options));
   co_return check_stop(get_stop_token());

@@ -20,6 +20,10 @@ class OutgoingMove {
   // a failure the move can never commit, unless `stop` was requested.
   // REQUIRES: Admission::close() precedes a request of `stop`.
   Task<Result<>> run(std::stop_token stop);
+  // True if a major compaction is pending that the destination has not been told of.
+  [[nodiscard]] bool has_unsent_major_compaction() const {
+    return !has_sent_major_compaction_ && replica_->is_major_compaction_pending();
+  }
 
  private:
   Task<Result<>> run_stages(storage::ReplicaSnapshot snapshot);
@@ -57,6 +61,7 @@ class OutgoingMove {
   std::stop_source stop_source_;
   std::optional<Error> failure_;
   bool has_requested_commit_ = false;
+  bool has_sent_major_compaction_ = false;
 };
 
 }  // namespace tabletdb::replica

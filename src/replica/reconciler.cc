@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "replica/backoff.h"
-#include "replica/move_messages.h"
 #include "replica/outgoing_move.h"
+#include "replica/snapshot_io.h"
 #include "replica/tablet_records.h"
 
 namespace tabletdb::replica {
@@ -26,6 +26,15 @@ double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
+// False if the shard has no data for a part of the slot's range. Halves are the most that it can be cut into.
+bool has_data(const ShardContext& shard, const TabletRecord& tablet, const ReplicaLocation& location) {
+  return std::ranges::all_of(std::array{tablet.range.get_first_token(), tablet.range.get_last_token()},
+                             [&](Token token) {
+                               const ReplicaPointer replica = shard.find_replica(tablet, location, token);
+                               return replica && !is_dropped_by(tablet, replica->get_descriptor());
+                             });
+}
+
 }  // namespace
 
 Reconciler::Reconciler(ShardContext shard, Admission& admission)
@@ -43,6 +52,8 @@ void Reconciler::start() {
   for (const auto& [id, table] : shard_.get_topology().get_tables()) {
     handle_table(*table);
   }
+  has_started_ = true;
+  entry_erased_.notify_all();
 }
 
 Task<> Reconciler::close() {
@@ -56,6 +67,7 @@ void Reconciler::add_replica(const ReplicaPointer& replica) {
   const Key key{descriptor.table, descriptor.range, descriptor.incarnation};
   Entry& entry = entries_[key];
   entry.replica = replica;
+  entry.is_missing = false;
   mark_dirty(key, entry);
 }
 
@@ -74,6 +86,42 @@ std::size_t Reconciler::get_pending_cleanup_count() const {
     return entry.has_task && entry.replica &&
            is_obsolete(shard_.get_topology(), entry.replica->get_descriptor());
   });
+}
+
+std::size_t Reconciler::get_rebuild_count() const {
+  return std::ranges::count_if(entries_, [](const auto& element) { return element.second.rebuild != nullptr; });
+}
+
+std::vector<topology::ReplicaLoad> Reconciler::list_lost_replicas() const {
+  std::vector<topology::ReplicaLoad> lost_replicas;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.replica ? !entry.replica->is_corrupt() : !entry.is_missing) {
+      continue;
+    }
+    const storage::ReplicaDescriptor descriptor{key.table, key.incarnation, key.range};
+    for (const TabletPointer& tablet : shard_.get_topology().list_tablets(key.table, key.range)) {
+      const ReplicaLocation* location = find_location(*tablet, descriptor);
+      if (location != nullptr && location->is_voter() && (entry.replica || !has_data(shard_, *tablet, *location))) {
+        lost_replicas.push_back({.table = key.table,
+                                 .range = tablet->range,
+                                 .incarnation = location->incarnation,
+                                 .live_bytes = entry.replica ? entry.replica->get_live_bytes() : 0});
+      }
+    }
+  }
+  return lost_replicas;
+}
+
+Task<Result<>> Reconciler::wait_for_removal(TableId table, rpc::CallContext context) {
+  const auto is_removed = [&] {
+    const auto first = entries_.lower_bound({table});
+    return has_started_ && (first == entries_.end() || first->first.table != table);
+  };
+  const WaitStatus status = co_await entry_erased_.wait_until(is_removed, context.stop, context.deadline);
+  if (status != WaitStatus::ready) {
+    co_return make_error(ErrorCode::timeout, "the replicas of table {} have not been removed yet", table);
+  }
+  co_return {};
 }
 
 void Reconciler::handle_update(const topology::TopologyUpdate& update) {
@@ -102,16 +150,17 @@ void Reconciler::handle_table(const topology::TableRecord& table) {
 
 void Reconciler::handle_tablet(const TabletRecord& tablet) {
   for (const ReplicaLocation& location : tablet.replicas) {
-    if (shard_.is_local(location) &&
-        !shard_.storage.find_replica(location.incarnation, tablet.range.get_first_token())) {
+    if (shard_.is_local(location) && !has_data(shard_, tablet, location)) {
       entries_.try_emplace({tablet.table, tablet.range, location.incarnation});
     }
   }
-  // The replicas of this range, and those of its ancestors, which have yet to finish their split.
+  // The replicas of the ancestors have yet to finish their split, and those of the descendants their merge.
   for (std::uint8_t depth = 0; depth <= tablet.range.depth; ++depth) {
     const TabletRange range = TabletRange::from_token(tablet.range.get_first_token(), depth);
-    for (auto next = entries_.lower_bound({tablet.table, range});
-         next != entries_.end() && next->first.table == tablet.table && next->first.range == range; ++next) {
+    const auto is_affected = [&](const Key& key) {
+      return key.table == tablet.table && (key.range == range || (range == tablet.range && range.contains(key.range)));
+    };
+    for (auto next = entries_.lower_bound({tablet.table, range}); next != entries_.end() && is_affected(next->first); ++next) {
       mark_dirty(next->first, next->second);
     }
   }
@@ -154,51 +203,66 @@ Task<> Reconciler::run_entry(Key key, Entry& entry) {
     }
   }
   entry.has_task = false;
-  if (!entry.replica) {
+  if (!entry.replica && !entry.is_missing) {
     entries_.erase(key);
+    entry_erased_.notify_all();
   }
 }
 
 Task<Result<>> Reconciler::reconcile(const Key& key, Entry& entry) {
   if (!entry.replica) {
-    co_return co_await create_if_initial(key, entry);
+    co_return co_await create_replica(key, entry);
   }
-  if (is_obsolete(shard_.get_topology(), entry.replica->get_descriptor())) {
+  const storage::ReplicaDescriptor& descriptor = entry.replica->get_descriptor();
+  if (is_obsolete(shard_.get_topology(), descriptor)) {
     co_return co_await clean_up(key, entry);
   }
   const topology::TablePointer table = shard_.get_topology().find_table(key.table);
   const TabletPointer tablet = shard_.get_topology().find_tablet(key.table, key.range.get_first_token());
-  if (!table || !tablet || tablet->version < entry.replica->get_descriptor().record_version ||
-      tablet->range.depth < key.range.depth) {
+  if (!table || !tablet || tablet->version < descriptor.record_version) {
     co_return {};  // The view is behind the replica.
   }
   entry.replica->set_compaction_options(table->schema.options.compaction);
-  if (tablet->range != key.range) {
+  if (tablet->range.depth > key.range.depth) {
     co_return co_await finish_split(entry);
   }
   // An incoming replica neither compacts nor splits: its empty parent group would count as ready.
-  if (!has_vote(*tablet, key.incarnation)) {
+  const ReplicaLocation* location = find_location(*tablet, descriptor);
+  if (location == nullptr) {
     co_return {};
+  }
+  if (tablet->range != key.range) {
+    if (tablet->range.get_child(0) != key.range || tablet->version == descriptor.record_version) {
+      co_return {};
+    }
+    co_return co_await merge_halves(entry, tablet);
+  }
+  if (!location->is_voter()) {
+    co_return co_await run_rebuild(entry);
+  }
+  if (std::exchange(entry.rebuild, nullptr)) {
+    ++completed_rebuild_count_;
+    shard_.runtime.logger.info("rebuild {}: tablet {} of table {} has its vote", key.incarnation, key.range, key.table);
   }
   co_return co_await reconcile_voter(entry, tablet);
 }
 
-// Only the records of a new table mark a location as initial, and only the newest record counts. A replica is
+// Only an initial replica and one without a vote start empty, and only the newest record counts. A replica is
 // removed only once that record has changed, and the view never moves back, so none is created twice.
-Task<Result<>> Reconciler::create_if_initial(const Key& key, Entry& entry) {
-  const topology::TablePointer table = shard_.get_topology().find_table(key.table);
+Task<Result<>> Reconciler::create_replica(const Key& key, Entry& entry) {
+  const bool was_missing = std::exchange(entry.is_missing, false);
   const TabletPointer tablet = shard_.get_topology().find_tablet(key.table, key.range.get_first_token());
-  if (!table || table->state == topology::TableState::dropped || !tablet || tablet->range != key.range ||
-      shard_.storage.find_replica(key.incarnation, key.range.get_first_token())) {
+  const ReplicaLocation* location =
+      tablet && tablet->range == key.range ? find_location(*tablet, key.incarnation) : nullptr;
+  if (location == nullptr || has_data(shard_, *tablet, *location)) {
     co_return {};
   }
-  const auto location = std::ranges::find(tablet->replicas, key.incarnation, &ReplicaLocation::incarnation);
-  if (location == tablet->replicas.end()) {
-    co_return {};
-  }
-  if (!location->is_initial) {
-    shard_.runtime.logger.error("replica {} of tablet {} of table {} is missing from this shard's manifest",
-                                key.incarnation, key.range, key.table);
+  if (location->is_voter() && !location->is_initial) {
+    entry.is_missing = true;
+    if (!was_missing) {
+      shard_.runtime.logger.error("replica {} of tablet {} of table {} is missing from this shard's manifest",
+                                  key.incarnation, key.range, key.table);
+    }
     co_return {};
   }
   co_await shard_.runtime.sync_points.reach("replica.create.before_create", tasks_.get_stop_token());
@@ -207,9 +271,20 @@ Task<Result<>> Reconciler::create_if_initial(const Key& key, Entry& entry) {
                                               .range = key.range,
                                               .record_version = tablet->version};
   CO_ASSIGN_OR_RETURN(entry.replica, co_await shard_.storage.create_replica(descriptor));
+  if (!location->is_voter()) {
+    entry.rebuild = std::make_unique<Rebuild>(shard_, rebuild_limits_, entry.replica, true);
+  }
   entry.is_dirty = true;
   admission_.notify_replicas_changed();
   co_return {};
+}
+
+// The replica's compaction is paused from its creation or from boot, and stays so.
+Task<Result<>> Reconciler::run_rebuild(Entry& entry) {
+  if (!entry.rebuild) {
+    entry.rebuild = std::make_unique<Rebuild>(shard_, rebuild_limits_, entry.replica, false);
+  }
+  co_return co_await entry.rebuild->run(tasks_.get_stop_token());
 }
 
 Task<Result<>> Reconciler::reconcile_voter(Entry& entry, TabletPointer tablet) {
@@ -245,10 +320,13 @@ Task<Result<>> Reconciler::finish_split(Entry& entry) {
     co_return make_error(ErrorCode::unavailable,
                          "the tablet has split, but its split compaction has not ended");
   }
-  // The children's records may have changed since the split, each on its own. This version is at most that of
-  // their first records, so any record that no longer lists a child is strictly newer.
-  CO_RETURN_IF_ERROR(co_await shard_.storage.finish_split(entry.replica, parent.record_version + 1));
-  entry.replica.reset();
+  const std::optional<topology::RecordVersion> version = find_child_version(shard_.get_topology(), parent);
+  if (!version) {
+    co_return {};  // A record of the other child wakes this replica again.
+  }
+  CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(parent.table, parent.range, tasks_.get_stop_token()));
+  CO_RETURN_IF_ERROR(co_await shard_.storage.finish_split(entry.replica, *version));
+  release_replica(entry);
   for (const std::size_t side : {0, 1}) {
     const Token token = parent.range.get_child(side).get_first_token();
     if (const ReplicaPointer child = shard_.storage.find_replica(parent.incarnation, token)) {
@@ -257,6 +335,39 @@ Task<Result<>> Reconciler::finish_split(Entry& entry) {
   }
   admission_.notify_replicas_changed();
   co_return {};
+}
+
+// The task of the lower half merges, once the upper half is idle.
+Task<Result<>> Reconciler::merge_halves(Entry& lower, TabletPointer tablet) {
+  const std::stop_token stop = tasks_.get_stop_token();
+  co_await shard_.runtime.sync_points.reach("replica.merge.before_merge", stop);
+  CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(tablet->table, tablet->range, stop));
+  const ReplicaLocation& location = *find_location(*tablet, lower.replica->get_descriptor());
+  const IncarnationId upper_incarnation = location.merged_incarnation.value_or(location.incarnation);
+  const Key upper_key{tablet->table, tablet->range.get_child(1), upper_incarnation};
+  const auto found = entries_.find(upper_key);
+  if (found == entries_.end() || !found->second.replica || found->second.has_task) {
+    co_return make_error(ErrorCode::unavailable, "the upper half of the merged tablet is busy or missing");
+  }
+  const ReplicaPointer upper = found->second.replica;
+  entries_.erase(found);
+  // Fails while an earlier half with one of these incarnations awaits its cleanup.
+  auto merged = co_await shard_.storage.merge_replicas(lower.replica, upper, tablet->version);
+  if (!merged) {
+    add_replica(upper);
+    co_return std::unexpected(std::move(merged).error());
+  }
+  admission_.erase_request_count(*upper);
+  release_replica(lower);
+  add_replica(*merged);
+  admission_.notify_replicas_changed();
+  co_return {};
+}
+
+void Reconciler::release_replica(Entry& entry) {
+  admission_.erase_request_count(*entry.replica);
+  entry.replica.reset();
+  entry.rebuild.reset();
 }
 
 Task<> Reconciler::move_out(Entry& entry, TabletPointer tablet) {
@@ -271,6 +382,11 @@ Task<> Reconciler::move_out(Entry& entry, TabletPointer tablet) {
     report.abort_reason = result.error().message;
     report.end_time = shard_.runtime.executor.get_wall_time();
     logger.warn("move {}: aborted: {}", report.id, report.abort_reason);
+    const bool is_link_missing = result.error().code == ErrorCode::not_found &&
+                                 report.destination_node == shard_.rpc.get_local_address().node;
+    if (result.error().code == ErrorCode::corruption || is_link_missing) {
+      tasks_.spawn(verify_files(entry.replica, tasks_.get_stop_token()), SchedulingClass::streaming);
+    }
     co_return;
   }
   report.stage = MoveStage::cleanup;
@@ -281,12 +397,11 @@ Task<> Reconciler::move_out(Entry& entry, TabletPointer tablet) {
   const TabletPointer committed =
       shard_.get_topology().find_tablet(report.table, report.range.get_first_token());
   if (destination && committed) {
-    tasks_.spawn(notify_destination(*destination, committed));
+    tasks_.spawn(notify_destination(*destination, {*committed, tablet->move->destination.incarnation, move.has_unsent_major_compaction()}));
   }
 }
 
-Task<> Reconciler::notify_destination(ShardAddress destination, TabletPointer tablet) {
-  const NotifyCommitRequest request{*tablet};
+Task<> Reconciler::notify_destination(ShardAddress destination, NotifyCommitRequest request) {
   const rpc::CallOptions options{.stop = tasks_.get_stop_token()};
   // After a failure the destination learns of the commit from etcd or from a request.
   std::ignore = co_await shard_.rpc.call(std::move(destination), request, options);
@@ -294,8 +409,9 @@ Task<> Reconciler::notify_destination(ShardAddress destination, TabletPointer ta
 
 Task<Result<>> Reconciler::clean_up(const Key& key, Entry& entry) {
   co_await shard_.runtime.sync_points.reach("replica.cleanup.before_remove", tasks_.get_stop_token());
+  CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token()));
   CO_ASSIGN_OR_RETURN(const auto removal, co_await shard_.storage.remove_replica(entry.replica));
-  entry.replica.reset();
+  release_replica(entry);
   if (!entry.last_move || entry.last_move->stage != MoveStage::cleanup) {
     shard_.runtime.logger.debug("removed replica {} of tablet {} of table {} with {} files", key.incarnation,
                                 key.range, key.table, removal.files.size());

@@ -1,7 +1,7 @@
 // Keeps the replicas of one shard in line with the records in its view. Single shard.
 //
 // Each replica has at most one task, which compares it with the newest record and takes one action at a time:
-// create, split, move out or clean up. So the actions on one replica never race, and a slow replica delays no
+// create, rebuild, split, merge, move out or clean up. So the actions on one replica never race, and a slow replica delays no
 // other. A change of a record wakes only the replicas that it covers.
 #pragma once
 
@@ -9,7 +9,9 @@
 #include <map>
 
 #include "replica/admission.h"
+#include "replica/move_messages.h"
 #include "replica/move_report.h"
+#include "replica/rebuild.h"
 #include "runtime/rate_limiter.h"
 #include "runtime/task_group.h"
 
@@ -29,6 +31,13 @@ class Reconciler {
 
   [[nodiscard]] std::vector<MoveReport> list_moves() const;
   [[nodiscard]] std::size_t get_pending_cleanup_count() const;
+  [[nodiscard]] std::size_t get_rebuild_count() const;
+  [[nodiscard]] std::uint64_t get_completed_rebuild_count() const { return completed_rebuild_count_; }
+  // The voters of this shard whose data is missing or corrupt, with the range and incarnation of their record.
+  [[nodiscard]] std::vector<topology::ReplicaLoad> list_lost_replicas() const;
+
+  // Returns when the shard durably has no replica of a dropped table.
+  Task<Result<>> wait_for_removal(TableId table, rpc::CallContext context);
 
  private:
   struct Key {
@@ -36,12 +45,18 @@ class Reconciler {
     TabletRange range;
     IncarnationId incarnation;
 
-    friend auto operator<=>(const Key&, const Key&) = default;
+    // A range is followed by its descendants.
+    friend bool operator<(const Key& left, const Key& right) {
+      return std::tuple(left.table, left.range.get_first_token(), left.range.depth, left.incarnation) <
+             std::tuple(right.table, right.range.get_first_token(), right.range.depth, right.incarnation);
+    }
   };
 
   struct Entry {
-    ReplicaPointer replica;  // Null before creation, and after cleanup or the end of a split.
+    ReplicaPointer replica;  // Null before creation, and after cleanup, a split or a merge.
+    std::unique_ptr<Rebuild> rebuild;  // Set while the replica has no vote.
     std::shared_ptr<MoveReport> last_move;
+    bool is_missing = false;  // The record has a voter for which there is no data.
     bool is_dirty = false;
     bool has_task = false;
     Condition dirtied;
@@ -55,18 +70,25 @@ class Reconciler {
 
   Task<> run_entry(Key key, Entry& entry);
   Task<Result<>> reconcile(const Key& key, Entry& entry);
-  Task<Result<>> create_if_initial(const Key& key, Entry& entry);
+  Task<Result<>> create_replica(const Key& key, Entry& entry);
+  Task<Result<>> run_rebuild(Entry& entry);
   Task<Result<>> reconcile_voter(Entry& entry, topology::TabletPointer tablet);
   Task<Result<>> finish_split(Entry& entry);
+  Task<Result<>> merge_halves(Entry& lower, topology::TabletPointer tablet);
+  void release_replica(Entry& entry);
   Task<> move_out(Entry& entry, topology::TabletPointer tablet);
-  Task<> notify_destination(ShardAddress destination, topology::TabletPointer tablet);
+  Task<> notify_destination(ShardAddress destination, NotifyCommitRequest request);
   Task<Result<>> clean_up(const Key& key, Entry& entry);
   std::shared_ptr<MoveReport> add_move_report(const topology::TabletRecord& tablet);
 
   ShardContext shard_;
   Admission& admission_;
   RateLimiter stream_rate_limiter_;
+  RebuildLimits rebuild_limits_{stream_rate_limiter_};
   std::map<Key, Entry> entries_;
+  Condition entry_erased_;
+  bool has_started_ = false;
+  std::uint64_t completed_rebuild_count_ = 0;
   std::deque<std::shared_ptr<MoveReport>> move_reports_;  // Oldest first.
   topology::TopologyView::Subscription subscription_;
   TaskGroup tasks_;

@@ -2,6 +2,7 @@
 
 #include "replica/backoff.h"
 #include "replica/incoming_moves.h"
+#include "replica/rebuild_source.h"
 #include "replica/reconciler.h"
 #include "replica/request_handler.h"
 #include "replica/tablet_records.h"
@@ -47,8 +48,9 @@ Task<Result<>> settle_move(const ShardContext& shard, const MoveKey& move, std::
 struct ReplicaService::Components {
   ShardContext shard;
   Admission admission{shard};
-  RequestHandler request_handler{shard, admission};
   Reconciler reconciler{shard, admission};
+  RequestHandler request_handler{shard, admission, reconciler};
+  RebuildSource rebuild_source{shard, admission};
   IncomingMoves incoming_moves{shard, reconciler};
 };
 
@@ -71,13 +73,17 @@ Task<Result<>> ReplicaService::start(std::stop_token stop) {
 Task<> ReplicaService::close() {
   components_->admission.close();
   components_->incoming_moves.close();
+  co_await components_->rebuild_source.close();
   co_await components_->reconciler.close();
 }
 
 ReplicaStatus ReplicaService::get_status() const {
   return {.moves = components_->reconciler.list_moves(),
           .incoming_move_count = components_->incoming_moves.get_move_count(),
-          .pending_cleanup_count = components_->reconciler.get_pending_cleanup_count()};
+          .pending_cleanup_count = components_->reconciler.get_pending_cleanup_count(),
+          .rebuild_count = components_->reconciler.get_rebuild_count(),
+          .completed_rebuild_count = components_->reconciler.get_completed_rebuild_count(),
+          .lost_replica_count = components_->reconciler.list_lost_replicas().size()};
 }
 
 Task<Result<std::shared_ptr<storage::TabletReplica>>> ReplicaService::find_serving_replica(

@@ -1,5 +1,5 @@
 // Serves one shard's replicas to coordinators, and keeps them in line with the tablet records: creation,
-// split, moves in and out, and cleanup. Single shard.
+// split, merge, rebuild, moves in and out, and cleanup. Single shard.
 #pragma once
 
 #include "replica/move_report.h"
@@ -14,6 +14,9 @@ struct ReplicaStatus {
   std::vector<MoveReport> moves;  // Those in flight, and a bounded number of the most recent others.
   std::uint64_t incoming_move_count = 0;
   std::uint64_t pending_cleanup_count = 0;  // Local replicas that the records no longer list.
+  std::uint64_t rebuild_count = 0;  // Local replicas without a vote, which are being filled or wait for it.
+  std::uint64_t completed_rebuild_count = 0;  // Since the start of the process.
+  std::uint64_t lost_replica_count = 0;  // Missing or corrupt.
 };
 
 class ReplicaService {
@@ -33,7 +36,7 @@ class ReplicaService {
 
   // The admission check of reads, for backup captures too: waits out a handoff, then returns the replica if
   // it is serving in the step in which the task completes. Fails with `closed` if the caller must be
-  // redirected.
+  // redirected. The replica can be wider or narrower than the tablet until this shard has split or merged it.
   Task<Result<std::shared_ptr<storage::TabletReplica>>> find_serving_replica(TableId table,
                                                                              topology::ReplicaTarget target,
                                                                              Token token,

@@ -1,15 +1,18 @@
 #include "replica/request_handler.h"
 
+#include "replica/tablet_records.h"
+
 namespace tabletdb::replica {
 
 using topology::ReadResponse;
 using topology::WriteResponse;
 
-RequestHandler::RequestHandler(ShardContext shard, Admission& admission)
-    : shard_(shard), admission_(admission) {
+RequestHandler::RequestHandler(ShardContext shard, Admission& admission, Reconciler& reconciler)
+    : shard_(shard), admission_(admission), reconciler_(reconciler) {
   shard.register_handler(this, &RequestHandler::handle_write);
   shard.register_handler(this, &RequestHandler::handle_read);
   shard.register_handler(this, &RequestHandler::handle_fence);
+  shard.register_handler(this, &RequestHandler::handle_fence_table);
   shard.register_handler(this, &RequestHandler::handle_load);
 }
 
@@ -23,21 +26,26 @@ Result<Response> RequestHandler::make_refusal(const ReplicaQuery& query, Error e
 
 Task<Result<WriteResponse>> RequestHandler::handle_write(topology::WriteRequest request,
                                                          rpc::CallContext context) {
-  const ReplicaQuery query{request.table, request.target, request.token};
-  if (!admission_.try_admit(query)) {
-    if (auto admitted = co_await admission_.admit(query, context); !admitted) {
+  const ReplicaQuery query{request.table, request.target, request.token, false};
+  std::optional<ServingReplica> serving = admission_.try_admit(query);
+  if (!serving) {
+    auto admitted = co_await admission_.admit(query, context);
+    if (!admitted) {
       co_return make_refusal<WriteResponse>(query, std::move(admitted).error());
     }
+    serving = *std::move(admitted);
   }
+  // Differs from the request's in the upper half of a tablet that this shard has yet to merge.
+  const IncarnationId incarnation = serving->replica->get_descriptor().incarnation;
   const auto space_class =
       request.is_repair ? storage::SpaceClass::internal : storage::SpaceClass::client_write;
-  auto logged = co_await shard_.storage.log_write(request.target.incarnation, request.partition, space_class,
+  auto logged = co_await shard_.storage.log_write(incarnation, request.partition, space_class,
                                                   context.deadline);
   if (!logged) {
     co_return make_refusal<WriteResponse>(query, std::move(logged).error());
   }
 
-  std::optional<ServingReplica> serving = admission_.try_admit(query);
+  serving = admission_.try_admit(query);
   if (!serving) {
     shard_.runtime.sync_points.mark("replica.write.stopped_after_log");
     auto admitted = co_await admission_.admit(query, context);
@@ -54,6 +62,7 @@ Task<Result<WriteResponse>> RequestHandler::handle_write(topology::WriteRequest 
   if (Result<> applied = serving->replica->apply(*std::move(logged)); !applied) {
     co_return make_refusal<WriteResponse>(query, std::move(applied).error());
   }
+  admission_.count_request(*serving->replica);
   if (serving->forwards != nullptr) {
     serving->forwards->push(std::move(request.partition));
   }
@@ -67,6 +76,7 @@ Task<Result<ReadResponse>> RequestHandler::handle_read(topology::ReadRequest req
   if (!serving) {
     co_return make_refusal<ReadResponse>(query, std::move(serving).error());
   }
+  admission_.count_request(*serving->replica);
   auto result = co_await serving->replica->read(request.command);
   if (!result) {
     co_return make_refusal<ReadResponse>(query, std::move(result).error());
@@ -76,37 +86,40 @@ Task<Result<ReadResponse>> RequestHandler::handle_read(topology::ReadRequest req
 
 Task<Result<WriteResponse>> RequestHandler::handle_fence(topology::FenceRequest request,
                                                          rpc::CallContext context) {
-  if (request.range.depth > TabletRange::max_depth) {
-    co_return make_error(ErrorCode::invalid_argument, "tablet range {} is too deep", request.range);
-  }
-  // The fence of a parent must not take a child's version: the sibling's record may never reach it.
-  const ReplicaQuery query{request.table, request.target, request.range.get_first_token(),
-                           request.range.depth};
-  auto serving = co_await admission_.admit(query, std::move(context));
-  if (!serving) {
-    co_return make_refusal<WriteResponse>(query, std::move(serving).error());
-  }
-  if (serving->replica->get_descriptor().range != request.range) {
-    co_return WriteResponse{admission_.make_redirect(query)};
-  }
-  if (Result<> raised = co_await serving->replica->raise_fence(request.target.version); !raised) {
-    co_return make_refusal<WriteResponse>(query, std::move(raised).error());
+  if (auto raised = co_await admission_.raise_fence(request, std::move(context)); !raised) {
+    co_return make_refusal<WriteResponse>({request.table, request.target, request.range.get_first_token()},
+                                          std::move(raised).error());
   }
   co_return WriteResponse{};
+}
+
+Task<Result<Acknowledgement>> RequestHandler::handle_fence_table(topology::FenceTableRequest request,
+                                                                 rpc::CallContext context) {
+  const TableId table = request.table.schema.id;
+  if (request.table.state == topology::TableState::dropped) {
+    shard_.get_view().apply({.tables = {std::make_shared<topology::TableRecord>(std::move(request.table))}});
+  }
+  if (!is_table_dropped(shard_.get_topology(), table)) {
+    co_return make_error(ErrorCode::invalid_argument, "the newest record of table {} does not drop it", table);
+  }
+  CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_removal(table, std::move(context)));
+  co_return Acknowledgement{};
 }
 
 Task<Result<topology::ShardLoad>> RequestHandler::handle_load(topology::LoadRequest /*request*/,
                                                               rpc::CallContext /*context*/) {
   const storage::DiskBudget& budget = shard_.storage.get_budget();
   topology::ShardLoad load{.node_used_bytes = budget.get_used_bytes(),
-                           .node_stream_limit_bytes = budget.get_limit_bytes(storage::SpaceClass::stream)};
+                           .node_stream_limit_bytes = budget.get_limit_bytes(storage::SpaceClass::stream),
+                           .lost_replicas = reconciler_.list_lost_replicas()};
   for (const ReplicaPointer& replica : shard_.storage.list_replicas()) {
     const storage::ReplicaDescriptor& descriptor = replica->get_descriptor();
     load.replicas.push_back({.table = descriptor.table,
                              .range = descriptor.range,
                              .incarnation = descriptor.incarnation,
                              .live_bytes = replica->get_live_bytes(),
-                             .is_split_ready = replica->is_split_ready()});
+                             .is_split_ready = replica->is_split_ready(),
+                             .request_count = admission_.get_request_count(*replica)});
   }
   co_return load;
 }

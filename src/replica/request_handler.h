@@ -1,14 +1,14 @@
 // Serves the calls of topology/replica_messages.h. Single shard.
 #pragma once
 
-#include "replica/admission.h"
+#include "replica/reconciler.h"
 
 namespace tabletdb::replica {
 
 class RequestHandler {
  public:
   // Registers the RPC handlers.
-  RequestHandler(ShardContext shard, Admission& admission);
+  RequestHandler(ShardContext shard, Admission& admission, Reconciler& reconciler);
 
  private:
   Task<Result<topology::WriteResponse>> handle_write(topology::WriteRequest request,
@@ -16,6 +16,7 @@ class RequestHandler {
   Task<Result<topology::ReadResponse>> handle_read(topology::ReadRequest request, rpc::CallContext context);
   Task<Result<topology::WriteResponse>> handle_fence(topology::FenceRequest request,
                                                      rpc::CallContext context);
+  Task<Result<Acknowledgement>> handle_fence_table(topology::FenceTableRequest request, rpc::CallContext context);
   Task<Result<topology::ShardLoad>> handle_load(topology::LoadRequest request, rpc::CallContext context);
 
   // Turns `closed`, from admission or from a race with a split or cleanup, into a redirect.
@@ -24,6 +25,7 @@ class RequestHandler {
 
   ShardContext shard_;
   Admission& admission_;
+  Reconciler& reconciler_;
 };
 
 }  // namespace tabletdb::replica

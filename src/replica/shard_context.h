@@ -25,6 +25,17 @@ struct ShardContext {
     return location.shard == local.shard && location.node == local.node;
   }
 
+  // The replica that holds `token` for a slot of `tablet`: one half while this shard has not merged them.
+  [[nodiscard]] ReplicaPointer find_replica(const topology::TabletRecord& tablet,
+                                            const topology::ReplicaLocation& location, Token token) const {
+    if (location.merged_incarnation && tablet.range.get_child(1).contains(token)) {
+      if (ReplicaPointer upper = storage.find_replica(*location.merged_incarnation, token)) {
+        return upper;
+      }
+    }
+    return storage.find_replica(location.incarnation, token);
+  }
+
   // REQUIRES: `service` stays alive until RpcNode::close() has completed.
   template <typename Service, typename Request>
   void register_handler(Service* service,

@@ -6,6 +6,7 @@ namespace tabletdb::replica {
 
 namespace {
 
+using topology::ReplicaLocation;
 using topology::TabletPointer;
 using topology::TabletRecord;
 using topology::Topology;
@@ -27,6 +28,18 @@ bool is_true_for_range(const Topology& topology, TableId table, TabletRange rang
 
 bool has_move(const TabletRecord& tablet, MoveId move) { return tablet.move && tablet.move->id == move; }
 
+// Always fails with `conflict`.
+Task<Result<>> refresh_after_conflict(topology::Catalog& catalog, TableId table, TabletRange range,
+                                      TabletPointer expected, std::stop_token stop) {
+  Result<> refreshed = co_await catalog.refresh_tablets(table, range, stop);
+  if (refreshed && catalog.get_view().get_snapshot()->find_tablet(table, range.get_first_token()) == expected) {
+    // The record is unchanged, so the conflict was with a drop of the table.
+    refreshed = co_await catalog.refresh_schema(stop);
+  }
+  co_return make_error(ErrorCode::conflict, "the record of tablet {} of table {} has changed{}", range, table,
+                       refreshed ? "" : ", and cannot be read: " + refreshed.error().message);
+}
+
 }  // namespace
 
 MoveKey get_move_key(const TabletRecord& tablet) { return {tablet.move->id, tablet.table, tablet.range}; }
@@ -36,8 +49,30 @@ const topology::ReplicaLocation* find_move_source(const TabletRecord& tablet) {
                                                                    : nullptr;
 }
 
-bool has_vote(const TabletRecord& tablet, IncarnationId incarnation) {
-  return std::ranges::contains(tablet.replicas, incarnation, &topology::ReplicaLocation::incarnation);
+const ReplicaLocation* find_location(const TabletRecord& tablet, IncarnationId incarnation) {
+  const auto found = std::ranges::find(tablet.replicas, incarnation, &ReplicaLocation::incarnation);
+  return found == tablet.replicas.end() ? nullptr : &*found;
+}
+
+// The half matters: after a split and a move away and back, a shard can still have an earlier upper half with
+// the incarnation of the lower one.
+const ReplicaLocation* find_location(const TabletRecord& tablet, const storage::ReplicaDescriptor& replica) {
+  const auto found = std::ranges::find_if(tablet.replicas, [&](const ReplicaLocation& location) {
+    const IncarnationId upper = location.merged_incarnation.value_or(location.incarnation);
+    return (location.incarnation == replica.incarnation && replica.range.overlaps(tablet.range.get_child(0))) ||
+           (upper == replica.incarnation && replica.range.overlaps(tablet.range.get_child(1)));
+  });
+  return found == tablet.replicas.end() ? nullptr : &*found;
+}
+
+bool is_dropped_by(const TabletRecord& tablet, const storage::ReplicaDescriptor& replica) {
+  const bool is_destination = tablet.move && tablet.move->destination.incarnation == replica.incarnation;
+  return tablet.version > replica.record_version && !is_destination && find_location(tablet, replica) == nullptr;
+}
+
+bool is_node_removed(const Topology& topology, NodeId node) {
+  const topology::NodeRecord* record = topology.find_node(node);
+  return record != nullptr && record->state == topology::NodeState::removed;
 }
 
 bool is_table_dropped(const Topology& topology, TableId table) {
@@ -53,39 +88,43 @@ bool is_move_pending(const Topology& topology, const MoveKey& move) {
 
 bool is_obsolete(const Topology& topology, const storage::ReplicaDescriptor& replica) {
   return is_table_dropped(topology, replica.table) ||
-         is_true_for_range(topology, replica.table, replica.range, [&](const TabletRecord& tablet) {
-           const bool is_destination =
-               tablet.move && tablet.move->destination.incarnation == replica.incarnation;
-           return tablet.version > replica.record_version && !is_destination &&
-                  !has_vote(tablet, replica.incarnation);
-         });
+         is_true_for_range(topology, replica.table, replica.range,
+                           [&](const TabletRecord& tablet) { return is_dropped_by(tablet, replica); });
+}
+
+std::optional<topology::RecordVersion> find_child_version(const Topology& topology,
+                                                          const storage::ReplicaDescriptor& parent) {
+  auto version = std::numeric_limits<topology::RecordVersion>::max();
+  const bool has_split = is_true_for_range(topology, parent.table, parent.range, [&](const TabletRecord& tablet) {
+    version = std::min(version, tablet.version - (is_dropped_by(tablet, parent) ? 1 : 0));
+    return tablet.range.depth > parent.range.depth;
+  });
+  return has_split ? std::optional(version) : std::nullopt;
+}
+
+Task<Result<>> try_replace_tablet(topology::Catalog& catalog, TabletPointer expected, TabletRecord replacement,
+                                  std::stop_token stop) {
+  std::vector<topology::TabletChange> changes = {{*expected, {std::move(replacement)}}};
+  Result<> result = co_await catalog.change_tablets(std::move(changes), stop);
+  if (result || result.error().code != ErrorCode::conflict) {
+    co_return result;
+  }
+  co_return co_await refresh_after_conflict(catalog, expected->table, expected->range, expected, stop);
 }
 
 Task<Result<>> try_end_move(topology::Catalog& catalog, MoveKey move, MoveOutcome outcome,
                             std::stop_token stop) {
-  const auto find_tablet = [&] {
-    return catalog.get_view().get_snapshot()->find_tablet(move.table, move.range.get_first_token());
-  };
-  const TabletPointer tablet = find_tablet();
-  if (tablet && has_move(*tablet, move.id)) {
-    TabletRecord replacement = *tablet;
-    if (outcome == MoveOutcome::committed) {
-      replacement.replicas[tablet->move->slot] = tablet->move->destination;
-    }
-    replacement.move.reset();
-    std::vector<topology::TabletChange> changes = {{*tablet, {std::move(replacement)}}};
-    Result<> result = co_await catalog.change_tablets(std::move(changes), stop);
-    if (result || result.error().code != ErrorCode::conflict) {
-      co_return result;
-    }
+  const TabletPointer tablet =
+      catalog.get_view().get_snapshot()->find_tablet(move.table, move.range.get_first_token());
+  if (!tablet || !has_move(*tablet, move.id)) {
+    co_return co_await refresh_after_conflict(catalog, move.table, move.range, tablet, stop);
   }
-  Result<> refreshed = co_await catalog.refresh_tablets(move.table, move.range, stop);
-  if (refreshed && find_tablet() == tablet) {
-    // The record is unchanged, so the conflict was with a drop of the table.
-    refreshed = co_await catalog.refresh_schema(stop);
+  TabletRecord replacement = *tablet;
+  if (outcome == MoveOutcome::committed) {
+    replacement.replicas[tablet->move->slot] = tablet->move->destination;
   }
-  co_return make_error(ErrorCode::conflict, "the record of tablet {} of table {} has changed{}", move.range,
-                       move.table, refreshed ? "" : ", and cannot be read: " + refreshed.error().message);
+  replacement.move.reset();
+  co_return co_await try_replace_tablet(catalog, tablet, std::move(replacement), stop);
 }
 
 }  // namespace tabletdb::replica

@@ -11,7 +11,8 @@ namespace tabletdb::topology {
 
 // The replica that the sender's tablet record names. The receiver serves the request only if that
 // incarnation covers the token, is serving, and `version` is not below its fence. Only committed replicas
-// are ever named, so a request also tells the destination of a move that the move has committed.
+// are ever named, so a request also tells the destination of a move that the move has committed. A replica
+// without a vote serves only writes.
 struct ReplicaTarget {
   IncarnationId incarnation;
   RecordVersion version = 0;
@@ -53,7 +54,7 @@ struct ReadRequest {
 };
 
 // Durably raises the fence of the replica that covers `range` to target.version. On success no write that
-// names an older version is applied later, not even by log replay. Redirects if the replica has split.
+// names an older version is applied later, not even by log replay. Redirects after a split or merge.
 struct FenceRequest {
   static constexpr std::string_view verb = "replica.fence";
   using Response = WriteResponse;
@@ -61,6 +62,15 @@ struct FenceRequest {
   TableId table;
   ReplicaTarget target;
   TabletRange range;
+};
+
+// Applies the record of a dropped table. On success the shard refuses every request for the table, and has
+// durably removed its replicas. REQUIRES: the drop is committed in etcd.
+struct FenceTableRequest {
+  static constexpr std::string_view verb = "replica.fence_table";
+  using Response = Acknowledgement;
+
+  TableRecord table;
 };
 
 struct ReplicaLoad {

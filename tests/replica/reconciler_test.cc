@@ -81,6 +81,9 @@ TEST(Creation, LostReplicaIsNotReplacedByAnEmptyOne) {
   }));
   scenario.cluster.restart_node(scenario.destination_node);
   EXPECT_EQ(scenario.read_replica(tablet.replicas[0], tablet.version).error().code, ErrorCode::unavailable);
+  const topology::ShardLoad load = require(scenario.call(tablet.replicas[0], topology::LoadRequest{}));
+  ASSERT_EQ(load.lost_replicas.size(), 1);
+  EXPECT_EQ(load.lost_replicas[0].incarnation, tablet.replicas[0].incarnation);
 }
 
 TEST(Split, KeepsServing) {
@@ -178,6 +181,50 @@ TEST(Fence, RefusesOlderVersionsAcrossARestartAndASplit) {
   EXPECT_FALSE(require(scenario.read_replica(scenario.origin, fenced.version)).redirect);
   EXPECT_TRUE(require(scenario.raise_fence(fenced)).redirect);
   scenario.verify();
+}
+
+TEST(Drop, IsFencedWithoutEtcdAndAcrossARestart) {
+  Scenario scenario;
+  const topology::TabletRecord tablet = scenario.read_tablet();
+  const auto fence_table = [&] {
+    return scenario.call(scenario.origin, topology::FenceTableRequest{
+                                              *scenario.get_client().view.get_snapshot()->find_table(tablet.table)});
+  };
+  EXPECT_EQ(fence_table().error().code, ErrorCode::invalid_argument);
+  scenario.cluster.set_metadata_reachable(scenario.source_node, false);
+  require(scenario.cluster.run_on_shard(scenario.get_client(), [&](server::Shard& shard) { return shard.catalog->drop_table(tablet.table, {}); }));
+  const topology::ReadRequest read{{scenario.origin.incarnation, tablet.version}, {.table = tablet.table}};
+  EXPECT_TRUE(scenario.call(scenario.origin, read));
+  require(fence_table());
+  EXPECT_EQ(scenario.call(scenario.origin, read).error().code, ErrorCode::not_found);
+  EXPECT_TRUE(list_sstables(scenario.cluster, scenario.source_node).empty());
+  scenario.cluster.crash_node(scenario.source_node);
+  scenario.cluster.set_metadata_reachable(scenario.source_node, true);
+  scenario.cluster.restart_node(scenario.source_node);
+  scenario.run_for(1s);
+  EXPECT_EQ(scenario.call(scenario.origin, read).error().code, ErrorCode::not_found);
+}
+
+TEST(Load, CountsRequests) {
+  Scenario scenario;
+  const auto get_request_count = [&] {
+    return require(scenario.call(scenario.origin, topology::LoadRequest{})).replicas.at(0).request_count;
+  };
+  const std::uint64_t initial_count = get_request_count();
+  scenario.workload.write_rows(1);
+  require(scenario.read_replica(scenario.origin, scenario.read_tablet().version));
+  EXPECT_EQ(get_request_count(), initial_count + 2);
+}
+
+TEST(MajorCompaction, ThatIsRequestedDuringTheHandoffRunsAtTheDestination) {
+  Scenario scenario;
+  const MovePoint point{"replica.move.before_commit"};
+  const MoveId move = scenario.hold_move(point);
+  scenario.find_replica(scenario.origin)->request_major_compaction();
+  scenario.get_destination().runtime.sync_points.hold("storage.compaction.major.before_publish");
+  scenario.release_move(point);
+  scenario.finish_move(move);
+  EXPECT_TRUE(run_until_held(scenario.cluster, scenario.get_destination(), "storage.compaction.major.before_publish"));
 }
 
 // R29

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "topology/placement.h"
+
 namespace tabletdb::test {
 
 namespace {
@@ -40,6 +42,9 @@ testing::AssertionResult is_node_clean(SimulatedCluster& cluster, std::size_t no
     for (const auto& replica : shard->storage->list_replicas()) {
       replicas.emplace(replica->get_descriptor().incarnation, replica->get_descriptor().range);
       live_file_count += replica->get_file_count();
+    }
+    if (shard->replicas->get_status().rebuild_count > 0) {
+      return testing::AssertionFailure() << "node " << node_index << " is rebuilding";
     }
     if (const ReplicaSet expected = list_expected_replicas(*shard); replicas != expected) {
       return testing::AssertionFailure()
@@ -124,6 +129,34 @@ void flush_table(SimulatedCluster& cluster, TableId table) {
       require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
     }
   }
+}
+
+void replace_slot(SimulatedCluster& cluster, topology::TabletRecord& tablet, std::size_t slot,
+                  std::size_t node_index, ShardIndex shard_index) {
+  tablet.move.reset();
+  tablet.replicas[slot] = {.node = cluster.get_node_id(node_index),
+                           .shard = shard_index,
+                           .incarnation = IncarnationId::generate(cluster.get_simulation().get_random()),
+                           .role = topology::ReplicaRole::rebuilding};
+}
+
+std::optional<topology::TabletChange> make_merge(const topology::TabletRecord& lower,
+                                                 const topology::TabletRecord& upper) {
+  return topology::merge_tablets(lower, upper).transform([&](const topology::TabletRecord& parent) {
+    return topology::TabletChange{lower, {parent}, upper};
+  });
+}
+
+testing::AssertionResult run_until_merged(SimulatedCluster& cluster, TableId table) {
+  const testing::AssertionResult result = run_until_clean(cluster);
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(table)) {
+    topology::TabletChange change{tablet, {tablet}};
+    for (topology::ReplicaLocation& location : change.replacements[0].replicas) {
+      location.merged_incarnation.reset();
+    }
+    std::ignore = cluster.run([&](server::Shard& shard) { return shard.catalog->change_tablets({change}, {}); });
+  }
+  return result;
 }
 
 std::vector<MovePoint> list_move_points() {

@@ -25,6 +25,15 @@ testing::AssertionResult run_until_held(SimulatedCluster& cluster, server::Shard
 replica::MoveReport run_until_ended(SimulatedCluster& cluster, server::Shard& source, MoveId move,
                                     Duration timeout = 60s);
 void flush_table(SimulatedCluster& cluster, TableId table);
+// Gives the slot a new replica that is to be rebuilt.
+void replace_slot(SimulatedCluster& cluster, topology::TabletRecord& tablet, std::size_t slot,
+                  std::size_t node_index, ShardIndex shard_index = 0);
+
+// Returns nothing if the two cannot merge.
+[[nodiscard]] std::optional<topology::TabletChange> make_merge(const topology::TabletRecord& lower,
+                                                               const topology::TabletRecord& upper);
+// Waits until the table is clean, and then clears merged_incarnation unless the balancer has.
+testing::AssertionResult run_until_merged(SimulatedCluster& cluster, TableId table);
 
 // A sync point that a move passes.
 struct MovePoint {

@@ -20,6 +20,8 @@ class Workload {
 
   // Writes `row_count` new rows, and returns when they are acknowledged.
   void write_rows(std::size_t row_count, std::size_t value_bytes = 64);
+  // Returns a new row that reads may return from now on.
+  RowMap::value_type add_attempted_row(std::size_t value_bytes);
   // Each client waits for a random time up to `max_delay` between its requests.
   void start(Duration max_delay = 10ms);
   void stop();
@@ -31,7 +33,6 @@ class Workload {
   [[nodiscard]] std::size_t get_failure_count() const { return failure_count_; }
 
  private:
-  RowMap::value_type add_attempted_row(std::size_t value_bytes);
   Task<> run_writer(Duration max_delay, std::stop_token stop);
   Task<> run_reader(Duration max_delay, std::stop_token stop);
   void check_rows(const RowMap& expected, const RowMap& actual);
