@@ -13,8 +13,7 @@ constexpr std::size_t max_waiter_count = 10'000;
 }  // namespace
 
 Admission::Admission(ShardContext shard)
-    : shard_(shard),
-      subscription_(shard.get_view().subscribe([this](const topology::TopologyUpdate&) {
+    : shard_(shard), subscription_(shard.get_view().subscribe([this](const topology::TopologyUpdate&) {
         update_node_state();
         changed_.notify_all();
       })) {}
@@ -31,7 +30,8 @@ void Admission::update_node_state() {
   is_node_removed_ = is_node_removed(shard_.get_topology(), shard_.rpc.get_local_address().node);
 }
 
-Admission::Verdict Admission::evaluate_replica(const ReplicaQuery& query, const topology::TabletRecord* tablet,
+Admission::Verdict Admission::evaluate_replica(const ReplicaQuery& query,
+                                               const topology::TabletRecord* tablet,
                                                const storage::ReplicaDescriptor& replica) {
   if (query.target.version < replica.fence || replica.table != query.table) {
     return Verdict::redirected;
@@ -120,11 +120,13 @@ Task<Result<ServingReplica>> Admission::admit(ReplicaQuery query, rpc::CallConte
 
 // The range must match: the fence of a parent must not take a child's version, which the sibling's record may
 // never reach, and the fence of one half does not cover a merged tablet.
-Task<Result<ReplicaPointer>> Admission::raise_fence(topology::FenceRequest request, rpc::CallContext context) {
+Task<Result<ReplicaPointer>> Admission::raise_fence(topology::FenceRequest request,
+                                                    rpc::CallContext context) {
   if (request.range.depth > TabletRange::max_depth) {
     co_return make_error(ErrorCode::invalid_argument, "tablet range {} is too deep", request.range);
   }
-  const ReplicaQuery query{request.table, request.target, request.range.get_first_token(), true, request.range};
+  const ReplicaQuery query{request.table, request.target, request.range.get_first_token(), true,
+                           request.range};
   CO_ASSIGN_OR_RETURN(const ServingReplica serving, co_await admit(query, std::move(context)));
   CO_RETURN_IF_ERROR(co_await serving.replica->raise_fence(request.target.version));
   co_return serving.replica;

@@ -1,10 +1,10 @@
 // Decides whether a local replica may serve a request now. The answer holds only for the step in which it is
 // given, so a write asks again after it is logged. Single shard.
 //
-// The view may be stale, and safety does not depend on it. In a move, a replica's requests are held from before
-// its shard requests the commit until the view has the outcome. A replica that a rebuild replaces finds no
-// quorum, because the others are fenced. A replica that is being rebuilt serves reads only once the view
-// shows its vote.
+// The view may be stale, and safety does not depend on it. In a move, a replica's requests are held from
+// before its shard requests the commit until the view has the outcome. A replica that a rebuild replaces
+// finds no quorum, because the others are fenced. A replica that is being rebuilt serves reads only once the
+// view shows its vote.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -66,7 +66,7 @@ class Admission {
   // Sets `serving` if the verdict is Verdict::serving.
   Verdict evaluate(const ReplicaQuery& query, ServingReplica& serving) const;
   static Verdict evaluate_replica(const ReplicaQuery& query, const topology::TabletRecord* tablet,
-                           const storage::ReplicaDescriptor& replica);
+                                  const storage::ReplicaDescriptor& replica);
   void update_node_state();
 
   ShardContext shard_;

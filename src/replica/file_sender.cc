@@ -54,7 +54,8 @@ Task<Result<>> run_call(const ShardContext& shard, const FileTransfer& transfer,
   CO_RETURN_IF_ERROR(co_await transfer.rate_limiter.acquire(plan.size_bytes, stop));
   std::vector<FileChunk> chunks;
   for (const Extent& extent : plan.extents) {
-    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await read_extent(transfer.files[extent.file_index], extent.offset, extent.size_bytes));
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await read_extent(transfer.files[extent.file_index], extent.offset,
+                                                          extent.size_bytes));
     chunks.push_back({extent.file_index, extent.offset, std::move(bytes)});
   }
   co_await shard.runtime.sync_points.reach("replica.move.before_send_chunks", stop);

@@ -39,7 +39,8 @@ Rebuild::Rebuild(ShardContext shard, RebuildLimits& limits, ReplicaPointer repli
 
 TabletPointer Rebuild::find_tablet() const {
   const storage::ReplicaDescriptor& descriptor = replica_->get_descriptor();
-  TabletPointer tablet = shard_.get_topology().find_tablet(descriptor.table, descriptor.range.get_first_token());
+  TabletPointer tablet =
+      shard_.get_topology().find_tablet(descriptor.table, descriptor.range.get_first_token());
   const ReplicaLocation* location = tablet ? find_location(*tablet, descriptor.incarnation) : nullptr;
   return location != nullptr && !location->is_voter() && tablet->range == descriptor.range ? tablet : nullptr;
 }
@@ -60,7 +61,8 @@ Task<Result<>> Rebuild::run(std::stop_token stop) {
     } else if (state_ == State::unchanged) {
       co_return find_tablet() ? result : Result<>();
     } else {
-      shard_.runtime.logger.warn("rebuild {}: failed: {}", replica_->get_descriptor().incarnation, result.error());
+      shard_.runtime.logger.warn("rebuild {}: failed: {}", replica_->get_descriptor().incarnation,
+                                 result.error());
       co_await sleep_for(restart_delay, fill_stop.get_token());
     }
   }
@@ -112,8 +114,8 @@ Task<Result<>> Rebuild::fill(std::stop_token stop) {
     std::ranges::move(source.files, std::back_inserter(files));
   }
   shard_.runtime.logger.info("rebuild {}: merging {} files of tablet {} of table {} from {} replicas",
-                             replica_->get_descriptor().incarnation, files.size(), tablet->range, tablet->table,
-                             sources_.size());
+                             replica_->get_descriptor().incarnation, files.size(), tablet->range,
+                             tablet->table, sources_.size());
   co_await shard_.runtime.sync_points.reach("replica.rebuild.before_import", stop);
   if (!files.empty()) {
     TaskGroup importer(shard_.runtime.executor, SchedulingClass::streaming);
@@ -136,14 +138,16 @@ Task<Result<>> Rebuild::open_sources(const TabletRecord& tablet, std::stop_token
   for (std::size_t index = 0; sources_.size() < source_count; ++index) {
     if (sources_.size() + (voters.size() - index) < source_count) {
       shard_.runtime.sync_points.mark("replica.rebuild.too_few_sources");
-      co_return make_error(ErrorCode::unavailable, "the rebuild needs the data of {} voters: {}", source_count, reason);
+      co_return make_error(ErrorCode::unavailable, "the rebuild needs the data of {} voters: {}",
+                           source_count, reason);
     }
     const std::optional<ShardAddress> address = shard_.get_topology().find_address(voters[index]);
     if (!address) {
       reason = fmt::format("node {} is unknown", voters[index].node);
       continue;
     }
-    const OpenSnapshotRequest request{tablet, voters[index].incarnation, replica_->get_descriptor().incarnation};
+    const OpenSnapshotRequest request{tablet, voters[index].incarnation,
+                                      replica_->get_descriptor().incarnation};
     const rpc::CallOptions options{.timeout = open_timeout, .stop = stop};
     if (auto snapshot = co_await shard_.rpc.call(*address, request, options)) {
       sources_.push_back({*address, *std::move(snapshot)});
@@ -190,8 +194,8 @@ Task<Result<>> Rebuild::copy_mutations(const Source& source, std::stop_token sto
   const rpc::CallOptions options{rebuild_call_timeout, rpc::Channel::bulk, std::move(stop)};
   for (MutationBatch batch; !batch.is_last;) {
     CO_ASSIGN_OR_RETURN(batch, co_await shard_.rpc.call(source.address, request, options));
-    CO_RETURN_IF_ERROR(
-        co_await write_mutations(shard_, *replica_, batch.mutations, shard_.get_time() + rebuild_call_timeout));
+    CO_RETURN_IF_ERROR(co_await write_mutations(shard_, *replica_, batch.mutations,
+                                                shard_.get_time() + rebuild_call_timeout));
   }
   co_return {};
 }

@@ -62,14 +62,15 @@ Task<Result<Bytes>> RebuildSource::handle_read_file(ReadSnapshotFileRequest requ
                                                     rpc::CallContext context) {
   CO_ASSIGN_OR_RETURN(const SessionPointer session, find_session(request.snapshot));
   const std::vector<storage::FilePin>& files = session->snapshot.files;
-  if (request.file_index >= files.size() || request.offset >= files[request.file_index].get_info().size_bytes) {
+  if (request.file_index >= files.size() ||
+      request.offset >= files[request.file_index].get_info().size_bytes) {
     co_return make_error(ErrorCode::invalid_argument, "the snapshot has no offset {} in file_index {}",
                          request.offset, request.file_index);
   }
   co_await shard_.runtime.sync_points.reach("replica.rebuild.source.before_read_file", context.stop);
   const storage::FilePin& file = files[request.file_index];
-  co_return co_await read_extent(file, request.offset,
-                                 std::min(max_snapshot_read_bytes, file.get_info().size_bytes - request.offset));
+  co_return co_await read_extent(
+      file, request.offset, std::min(max_snapshot_read_bytes, file.get_info().size_bytes - request.offset));
 }
 
 Task<Result<MutationBatch>> RebuildSource::handle_read_mutations(ReadSnapshotMutationsRequest request,
@@ -109,7 +110,8 @@ bool RebuildSource::is_needed(const Session& session) const {
   const storage::ReplicaDescriptor& source = session.replica->get_descriptor();
   const topology::TabletPointer tablet =
       shard_.get_topology().find_tablet(source.table, source.range.get_first_token());
-  const topology::ReplicaLocation* destination = tablet ? find_location(*tablet, session.destination) : nullptr;
+  const topology::ReplicaLocation* destination =
+      tablet ? find_location(*tablet, session.destination) : nullptr;
   return destination != nullptr && !destination->is_voter() &&
          shard_.get_time() < session.last_call_time + snapshot_idle_timeout;
 }

@@ -89,7 +89,8 @@ std::size_t Reconciler::get_pending_cleanup_count() const {
 }
 
 std::size_t Reconciler::get_rebuild_count() const {
-  return std::ranges::count_if(entries_, [](const auto& element) { return element.second.rebuild != nullptr; });
+  return std::ranges::count_if(entries_,
+                               [](const auto& element) { return element.second.rebuild != nullptr; });
 }
 
 std::vector<topology::ReplicaLoad> Reconciler::list_lost_replicas() const {
@@ -101,7 +102,8 @@ std::vector<topology::ReplicaLoad> Reconciler::list_lost_replicas() const {
     const storage::ReplicaDescriptor descriptor{key.table, key.incarnation, key.range};
     for (const TabletPointer& tablet : shard_.get_topology().list_tablets(key.table, key.range)) {
       const ReplicaLocation* location = find_location(*tablet, descriptor);
-      if (location != nullptr && location->is_voter() && (entry.replica || !has_data(shard_, *tablet, *location))) {
+      if (location != nullptr && location->is_voter() &&
+          (entry.replica || !has_data(shard_, *tablet, *location))) {
         lost_replicas.push_back({.table = key.table,
                                  .range = tablet->range,
                                  .incarnation = location->incarnation,
@@ -158,9 +160,11 @@ void Reconciler::handle_tablet(const TabletRecord& tablet) {
   for (std::uint8_t depth = 0; depth <= tablet.range.depth; ++depth) {
     const TabletRange range = TabletRange::from_token(tablet.range.get_first_token(), depth);
     const auto is_affected = [&](const Key& key) {
-      return key.table == tablet.table && (key.range == range || (range == tablet.range && range.contains(key.range)));
+      return key.table == tablet.table &&
+             (key.range == range || (range == tablet.range && range.contains(key.range)));
     };
-    for (auto next = entries_.lower_bound({tablet.table, range}); next != entries_.end() && is_affected(next->first); ++next) {
+    for (auto next = entries_.lower_bound({tablet.table, range});
+         next != entries_.end() && is_affected(next->first); ++next) {
       mark_dirty(next->first, next->second);
     }
   }
@@ -242,7 +246,8 @@ Task<Result<>> Reconciler::reconcile(const Key& key, Entry& entry) {
   }
   if (std::exchange(entry.rebuild, nullptr)) {
     ++completed_rebuild_count_;
-    shard_.runtime.logger.info("rebuild {}: tablet {} of table {} has its vote", key.incarnation, key.range, key.table);
+    shard_.runtime.logger.info("rebuild {}: tablet {} of table {} has its vote", key.incarnation, key.range,
+                               key.table);
   }
   co_return co_await reconcile_voter(entry, tablet);
 }
@@ -324,7 +329,8 @@ Task<Result<>> Reconciler::finish_split(Entry& entry) {
   if (!version) {
     co_return {};  // A record of the other child wakes this replica again.
   }
-  CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(parent.table, parent.range, tasks_.get_stop_token()));
+  CO_RETURN_IF_ERROR(
+      co_await shard_.catalog.save_records(parent.table, parent.range, tasks_.get_stop_token()));
   CO_RETURN_IF_ERROR(co_await shard_.storage.finish_split(entry.replica, *version));
   release_replica(entry);
   for (const std::size_t side : {0, 1}) {
@@ -397,7 +403,8 @@ Task<> Reconciler::move_out(Entry& entry, TabletPointer tablet) {
   const TabletPointer committed =
       shard_.get_topology().find_tablet(report.table, report.range.get_first_token());
   if (destination && committed) {
-    tasks_.spawn(notify_destination(*destination, {*committed, tablet->move->destination.incarnation, move.has_unsent_major_compaction()}));
+    tasks_.spawn(notify_destination(*destination, {*committed, tablet->move->destination.incarnation,
+                                                   move.has_unsent_major_compaction()}));
   }
 }
 

@@ -1,8 +1,8 @@
 // Keeps the replicas of one shard in line with the records in its view. Single shard.
 //
 // Each replica has at most one task, which compares it with the newest record and takes one action at a time:
-// create, rebuild, split, merge, move out or clean up. So the actions on one replica never race, and a slow replica delays no
-// other. A change of a record wakes only the replicas that it covers.
+// create, rebuild, split, merge, move out or clean up. So the actions on one replica never race, and a slow
+// replica delays no other. A change of a record wakes only the replicas that it covers.
 #pragma once
 
 #include <deque>
@@ -33,7 +33,8 @@ class Reconciler {
   [[nodiscard]] std::size_t get_pending_cleanup_count() const;
   [[nodiscard]] std::size_t get_rebuild_count() const;
   [[nodiscard]] std::uint64_t get_completed_rebuild_count() const { return completed_rebuild_count_; }
-  // The voters of this shard whose data is missing or corrupt, with the range and incarnation of their record.
+  // The voters of this shard whose data is missing or corrupt, with the range and incarnation of their
+  // record.
   [[nodiscard]] std::vector<topology::ReplicaLoad> list_lost_replicas() const;
 
   // Returns when the shard durably has no replica of a dropped table.
@@ -53,7 +54,7 @@ class Reconciler {
   };
 
   struct Entry {
-    ReplicaPointer replica;  // Null before creation, and after cleanup, a split or a merge.
+    ReplicaPointer replica;            // Null before creation, and after cleanup, a split or a merge.
     std::unique_ptr<Rebuild> rebuild;  // Set while the replica has no vote.
     std::shared_ptr<MoveReport> last_move;
     bool is_missing = false;  // The record has a voter for which there is no data.

@@ -16,7 +16,7 @@ struct ReplicaStatus {
   std::uint64_t pending_cleanup_count = 0;  // Local replicas that the records no longer list.
   std::uint64_t rebuild_count = 0;  // Local replicas without a vote, which are being filled or wait for it.
   std::uint64_t completed_rebuild_count = 0;  // Since the start of the process.
-  std::uint64_t lost_replica_count = 0;  // Missing or corrupt.
+  std::uint64_t lost_replica_count = 0;       // Missing or corrupt.
 };
 
 class ReplicaService {

@@ -39,8 +39,8 @@ Task<Result<WriteResponse>> RequestHandler::handle_write(topology::WriteRequest 
   const IncarnationId incarnation = serving->replica->get_descriptor().incarnation;
   const auto space_class =
       request.is_repair ? storage::SpaceClass::internal : storage::SpaceClass::client_write;
-  auto logged = co_await shard_.storage.log_write(incarnation, request.partition, space_class,
-                                                  context.deadline);
+  auto logged =
+      co_await shard_.storage.log_write(incarnation, request.partition, space_class, context.deadline);
   if (!logged) {
     co_return make_refusal<WriteResponse>(query, std::move(logged).error());
   }
@@ -100,7 +100,8 @@ Task<Result<Acknowledgement>> RequestHandler::handle_fence_table(topology::Fence
     shard_.get_view().apply({.tables = {std::make_shared<topology::TableRecord>(std::move(request.table))}});
   }
   if (!is_table_dropped(shard_.get_topology(), table)) {
-    co_return make_error(ErrorCode::invalid_argument, "the newest record of table {} does not drop it", table);
+    co_return make_error(ErrorCode::invalid_argument, "the newest record of table {} does not drop it",
+                         table);
   }
   CO_RETURN_IF_ERROR(co_await reconciler_.wait_for_removal(table, std::move(context)));
   co_return Acknowledgement{};

@@ -16,7 +16,8 @@ class RequestHandler {
   Task<Result<topology::ReadResponse>> handle_read(topology::ReadRequest request, rpc::CallContext context);
   Task<Result<topology::WriteResponse>> handle_fence(topology::FenceRequest request,
                                                      rpc::CallContext context);
-  Task<Result<Acknowledgement>> handle_fence_table(topology::FenceTableRequest request, rpc::CallContext context);
+  Task<Result<Acknowledgement>> handle_fence_table(topology::FenceTableRequest request,
+                                                   rpc::CallContext context);
   Task<Result<topology::ShardLoad>> handle_load(topology::LoadRequest request, rpc::CallContext context);
 
   // Turns `closed`, from admission or from a race with a split or cleanup, into a redirect.

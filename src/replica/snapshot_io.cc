@@ -12,7 +12,8 @@ constexpr std::size_t log_concurrency = 1024;
 
 }  // namespace
 
-Task<Result<Bytes>> read_extent(const storage::FilePin& file, std::uint64_t offset, std::uint64_t size_bytes) {
+Task<Result<Bytes>> read_extent(const storage::FilePin& file, std::uint64_t offset,
+                                std::uint64_t size_bytes) {
   CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file.read(offset, size_bytes));
   if (bytes.size() != size_bytes) {
     co_return make_error(ErrorCode::corruption, "{} is shorter than its recorded size of {} bytes",
@@ -40,7 +41,8 @@ Task<Result<>> write_mutations(const ShardContext& shard, storage::TabletReplica
   const IncarnationId incarnation = replica.get_descriptor().incarnation;
   co_return co_await for_each_concurrently(
       mutations, log_concurrency, [&](const Bytes& mutation) -> Task<Result<>> {
-        auto logging = shard.storage.log_write(incarnation, mutation, storage::SpaceClass::internal, deadline);
+        auto logging =
+            shard.storage.log_write(incarnation, mutation, storage::SpaceClass::internal, deadline);
         CO_ASSIGN_OR_RETURN(auto logged, co_await logging);
         co_return replica.apply(std::move(logged));
       });

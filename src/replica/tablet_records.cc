@@ -32,7 +32,8 @@ bool has_move(const TabletRecord& tablet, MoveId move) { return tablet.move && t
 Task<Result<>> refresh_after_conflict(topology::Catalog& catalog, TableId table, TabletRange range,
                                       TabletPointer expected, std::stop_token stop) {
   Result<> refreshed = co_await catalog.refresh_tablets(table, range, stop);
-  if (refreshed && catalog.get_view().get_snapshot()->find_tablet(table, range.get_first_token()) == expected) {
+  if (refreshed &&
+      catalog.get_view().get_snapshot()->find_tablet(table, range.get_first_token()) == expected) {
     // The record is unchanged, so the conflict was with a drop of the table.
     refreshed = co_await catalog.refresh_schema(stop);
   }
@@ -59,7 +60,8 @@ const ReplicaLocation* find_location(const TabletRecord& tablet, IncarnationId i
 const ReplicaLocation* find_location(const TabletRecord& tablet, const storage::ReplicaDescriptor& replica) {
   const auto found = std::ranges::find_if(tablet.replicas, [&](const ReplicaLocation& location) {
     const IncarnationId upper = location.merged_incarnation.value_or(location.incarnation);
-    return (location.incarnation == replica.incarnation && replica.range.overlaps(tablet.range.get_child(0))) ||
+    return (location.incarnation == replica.incarnation &&
+            replica.range.overlaps(tablet.range.get_child(0))) ||
            (upper == replica.incarnation && replica.range.overlaps(tablet.range.get_child(1)));
   });
   return found == tablet.replicas.end() ? nullptr : &*found;
@@ -67,7 +69,8 @@ const ReplicaLocation* find_location(const TabletRecord& tablet, const storage::
 
 bool is_dropped_by(const TabletRecord& tablet, const storage::ReplicaDescriptor& replica) {
   const bool is_destination = tablet.move && tablet.move->destination.incarnation == replica.incarnation;
-  return tablet.version > replica.record_version && !is_destination && find_location(tablet, replica) == nullptr;
+  return tablet.version > replica.record_version && !is_destination &&
+         find_location(tablet, replica) == nullptr;
 }
 
 bool is_node_removed(const Topology& topology, NodeId node) {
@@ -95,15 +98,16 @@ bool is_obsolete(const Topology& topology, const storage::ReplicaDescriptor& rep
 std::optional<topology::RecordVersion> find_child_version(const Topology& topology,
                                                           const storage::ReplicaDescriptor& parent) {
   auto version = std::numeric_limits<topology::RecordVersion>::max();
-  const bool has_split = is_true_for_range(topology, parent.table, parent.range, [&](const TabletRecord& tablet) {
-    version = std::min(version, tablet.version - (is_dropped_by(tablet, parent) ? 1 : 0));
-    return tablet.range.depth > parent.range.depth;
-  });
+  const bool has_split =
+      is_true_for_range(topology, parent.table, parent.range, [&](const TabletRecord& tablet) {
+        version = std::min(version, tablet.version - (is_dropped_by(tablet, parent) ? 1 : 0));
+        return tablet.range.depth > parent.range.depth;
+      });
   return has_split ? std::optional(version) : std::nullopt;
 }
 
-Task<Result<>> try_replace_tablet(topology::Catalog& catalog, TabletPointer expected, TabletRecord replacement,
-                                  std::stop_token stop) {
+Task<Result<>> try_replace_tablet(topology::Catalog& catalog, TabletPointer expected,
+                                  TabletRecord replacement, std::stop_token stop) {
   std::vector<topology::TabletChange> changes = {{*expected, {std::move(replacement)}}};
   Result<> result = co_await catalog.change_tablets(std::move(changes), stop);
   if (result || result.error().code != ErrorCode::conflict) {

@@ -43,8 +43,8 @@ struct MoveKey {
 [[nodiscard]] std::optional<topology::RecordVersion> find_child_version(
     const topology::Topology& topology, const storage::ReplicaDescriptor& parent);
 
-// One compare-and-swap against `expected`. Fails like Catalog::change_tablets; before it fails with `conflict`
-// it tries to refresh the view.
+// One compare-and-swap against `expected`. Fails like Catalog::change_tablets; before it fails with
+// `conflict` it tries to refresh the view.
 Task<Result<>> try_replace_tablet(topology::Catalog& catalog, topology::TabletPointer expected,
                                   topology::TabletRecord replacement, std::stop_token stop);
 

@@ -239,7 +239,10 @@ Task<Result<>> Catalog::update_node(NodeId node, std::function<Result<>(NodeReco
 
 Task<Result<>> Catalog::save_records(TableId table, TabletRange range, std::stop_token stop) {
   CO_RETURN_IF_ERROR(check_stop(stop));
-  co_return record_saver_ ? co_await record_saver_(view_.get_snapshot(), table, range) : Result<>();
+  if (!record_saver_) {
+    co_return {};
+  }
+  co_return co_await record_saver_(view_.get_snapshot(), table, range);
 }
 
 Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::stop_token stop) {

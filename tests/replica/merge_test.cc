@@ -30,7 +30,8 @@ class MergeScenario : public Scenario {
 
   void move_upper_half(std::size_t node_index, ShardIndex shard_index) {
     cluster.begin_move(schema.id, {1, 1}, 0, node_index, shard_index);
-    ASSERT_TRUE(poll_until(cluster, [&] { return testing::AssertionResult(!cluster.list_tablets(schema.id)[1].move); }));
+    ASSERT_TRUE(poll_until(
+        cluster, [&] { return testing::AssertionResult(!cluster.list_tablets(schema.id)[1].move); }));
     run_for(100ms);
   }
 
@@ -161,7 +162,8 @@ TEST(MergeWithRebuild, WaitsForTheSurvivorsAndRemovesTheReplacedHalves) {
   scenario.workload.start();
   scenario.cluster.get_shard(scenario.halves[0].replicas[1]).runtime.sync_points.hold(merge_point);
   scenario.hold_merge();
-  scenario.update_tablet([&](TabletRecord& tablet) { replace_slot(scenario.cluster, tablet, 0, scenario.destination_node); });
+  scenario.update_tablet(
+      [&](TabletRecord& tablet) { replace_slot(scenario.cluster, tablet, 0, scenario.destination_node); });
   scenario.run_for(5s);
   EXPECT_FALSE(scenario.read_tablet().has_only_voters());
   scenario.cluster.get_shard(scenario.halves[0].replicas[1]).runtime.sync_points.release_all();

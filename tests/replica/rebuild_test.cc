@@ -19,12 +19,14 @@ class RebuildScenario : public Scenario {
   }
 
   void begin_rebuild() {
-    update_tablet([&](TabletRecord& tablet) { replace_slot(cluster, tablet, 0, destination_node, destination_shard); });
+    update_tablet(
+        [&](TabletRecord& tablet) { replace_slot(cluster, tablet, 0, destination_node, destination_shard); });
   }
 
   // Returns the shard at which the rebuild is held.
   server::Shard& hold_rebuild(const std::string& point) {
-    server::Shard& shard = point.contains(".source.") ? cluster.get_shard(first.replicas[1]) : get_destination();
+    server::Shard& shard =
+        point.contains(".source.") ? cluster.get_shard(first.replicas[1]) : get_destination();
     shard.runtime.sync_points.hold(point);
     begin_rebuild();
     EXPECT_TRUE(run_until_held(cluster, shard, point));
@@ -48,7 +50,8 @@ class RebuildScenario : public Scenario {
     verify();
   }
 
-  Result<topology::WriteResponse> write_replica(const ReplicaLocation& location, topology::RecordVersion version,
+  Result<topology::WriteResponse> write_replica(const ReplicaLocation& location,
+                                                topology::RecordVersion version,
                                                 const RowMap::value_type& row) {
     const Partition partition = make_row_write(schema, row.first.first, row.first.second, row.second, 1);
     return call(location, topology::WriteRequest{.table = schema.id,
@@ -104,7 +107,8 @@ TEST(Rebuild, CutOffReplicaFormsNoQuorum) {
   scenario.get_destination().runtime.sync_points.release_all();
   scenario.cluster.set_metadata_reachable(scenario.source_node, true);
   ASSERT_TRUE(scenario.run_until_voting());
-  EXPECT_GT(scenario.find_replica(scenario.read_tablet().replicas[0])->get_descriptor().fence, scenario.first.version);
+  EXPECT_GT(scenario.find_replica(scenario.read_tablet().replicas[0])->get_descriptor().fence,
+            scenario.first.version);
   scenario.verify_rebuild();
 }
 
@@ -118,9 +122,13 @@ TEST(Rebuild, ServesOnlyWritesBeforeItVotes) {
   EXPECT_TRUE(require(scenario.raise_fence(tablet)).redirect);
   // A version that the shard has not seen does not prove that the replica votes.
   EXPECT_EQ(scenario.read_replica(location, tablet.version + 1).error().code, ErrorCode::unavailable);
-  EXPECT_FALSE(require(scenario.write_replica(location, tablet.version + 1, scenario.workload.add_attempted_row(32))).redirect);
+  EXPECT_FALSE(
+      require(scenario.write_replica(location, tablet.version + 1, scenario.workload.add_attempted_row(32)))
+          .redirect);
   scenario.find_replica(location)->request_major_compaction();
-  require(scenario.cluster.run_on_shard(scenario.get_destination(), [&](server::Shard&) { return scenario.find_replica(location)->flush({}); }));
+  require(scenario.cluster.run_on_shard(scenario.get_destination(), [&](server::Shard&) {
+    return scenario.find_replica(location)->flush({});
+  }));
   scenario.run_for(1s);
   EXPECT_EQ(scenario.get_destination().storage->get_statistics().compaction_count, 0);
   scenario.get_destination().runtime.sync_points.release_all();
@@ -141,7 +149,8 @@ TEST(Rebuild, WaitsForEnoughVoters) {
 
 TEST(Rebuild, StartsEmptyOnlyIfDataLossIsAccepted) {
   Scenario scenario;
-  scenario.update_tablet([&](TabletRecord& tablet) { replace_slot(scenario.cluster, tablet, 0, scenario.destination_node); });
+  scenario.update_tablet(
+      [&](TabletRecord& tablet) { replace_slot(scenario.cluster, tablet, 0, scenario.destination_node); });
   scenario.run_for(10s);
   EXPECT_FALSE(scenario.read_tablet().has_only_voters());
   scenario.update_tablet([](TabletRecord& tablet) { tablet.is_data_loss_accepted = true; });
@@ -188,12 +197,14 @@ TEST(Rebuild, CopiesASurvivorThatHasNotLearnedOfItsMove) {
 
 TEST(Rebuild, OutlastsTheIdleTimeoutWhenThrottled) {
   RebuildScenario scenario;
-  scenario.cluster.update_cluster([](topology::ClusterRecord& cluster) { cluster.stream_bytes_per_second = 400; });
+  scenario.cluster.update_cluster(
+      [](topology::ClusterRecord& cluster) { cluster.stream_bytes_per_second = 400; });
   scenario.begin_rebuild();
   const IncarnationId incarnation = scenario.read_tablet().replicas[0].incarnation;
   scenario.run_for(50s);
   ASSERT_FALSE(scenario.read_tablet().has_only_voters());
-  scenario.cluster.update_cluster([](topology::ClusterRecord& cluster) { cluster.stream_bytes_per_second = 0; });
+  scenario.cluster.update_cluster(
+      [](topology::ClusterRecord& cluster) { cluster.stream_bytes_per_second = 0; });
   scenario.verify_rebuild();
   EXPECT_EQ(scenario.read_tablet().replicas[0].incarnation, incarnation);
 }
@@ -264,10 +275,10 @@ class RebuildAtStage : public testing::TestWithParam<std::tuple<std::string, Fau
 INSTANTIATE_TEST_SUITE_P(
     AllStages, RebuildAtStage,
     testing::Combine(testing::Values("before_fence", "source.before_snapshot", "before_mutations",
-                                     "source.before_read_mutations", "before_files", "source.before_read_file",
-                                     "before_import", "before_vote"),
-                     testing::Values(Fault::none, Fault::crash_destination, Fault::crash_survivor, Fault::replace,
-                                     Fault::drop)));
+                                     "source.before_read_mutations", "before_files",
+                                     "source.before_read_file", "before_import", "before_vote"),
+                     testing::Values(Fault::none, Fault::crash_destination, Fault::crash_survivor,
+                                     Fault::replace, Fault::drop)));
 
 TEST_P(RebuildAtStage, EndsCorrectly) {
   const auto& [point, fault] = GetParam();
@@ -278,7 +289,10 @@ TEST_P(RebuildAtStage, EndsCorrectly) {
   scenario.run_for(100ms);
   if (fault == Fault::drop) {
     scenario.workload.stop();
-    require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(scenario.schema.id, {}); }));
+    require(
+        cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(scenario.schema.id, {}); }));
+    scenario.run_for(100ms);
+    held.runtime.sync_points.release_all();
     EXPECT_TRUE(run_until_clean(cluster));
     return;
   }

@@ -187,12 +187,15 @@ TEST(Drop, IsFencedWithoutEtcdAndAcrossARestart) {
   Scenario scenario;
   const topology::TabletRecord tablet = scenario.read_tablet();
   const auto fence_table = [&] {
-    return scenario.call(scenario.origin, topology::FenceTableRequest{
-                                              *scenario.get_client().view.get_snapshot()->find_table(tablet.table)});
+    return scenario.call(
+        scenario.origin,
+        topology::FenceTableRequest{*scenario.get_client().view.get_snapshot()->find_table(tablet.table)});
   };
   EXPECT_EQ(fence_table().error().code, ErrorCode::invalid_argument);
   scenario.cluster.set_metadata_reachable(scenario.source_node, false);
-  require(scenario.cluster.run_on_shard(scenario.get_client(), [&](server::Shard& shard) { return shard.catalog->drop_table(tablet.table, {}); }));
+  require(scenario.cluster.run_on_shard(scenario.get_client(), [&](server::Shard& shard) {
+    return shard.catalog->drop_table(tablet.table, {});
+  }));
   const topology::ReadRequest read{{scenario.origin.incarnation, tablet.version}, {.table = tablet.table}};
   EXPECT_TRUE(scenario.call(scenario.origin, read));
   require(fence_table());
@@ -224,7 +227,8 @@ TEST(MajorCompaction, ThatIsRequestedDuringTheHandoffRunsAtTheDestination) {
   scenario.get_destination().runtime.sync_points.hold("storage.compaction.major.before_publish");
   scenario.release_move(point);
   scenario.finish_move(move);
-  EXPECT_TRUE(run_until_held(scenario.cluster, scenario.get_destination(), "storage.compaction.major.before_publish"));
+  EXPECT_TRUE(run_until_held(scenario.cluster, scenario.get_destination(),
+                             "storage.compaction.major.before_publish"));
 }
 
 // R29

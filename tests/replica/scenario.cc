@@ -154,7 +154,8 @@ testing::AssertionResult run_until_merged(SimulatedCluster& cluster, TableId tab
     for (topology::ReplicaLocation& location : change.replacements[0].replicas) {
       location.merged_incarnation.reset();
     }
-    std::ignore = cluster.run([&](server::Shard& shard) { return shard.catalog->change_tablets({change}, {}); });
+    std::ignore =
+        cluster.run([&](server::Shard& shard) { return shard.catalog->change_tablets({change}, {}); });
   }
   return result;
 }
