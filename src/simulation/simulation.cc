@@ -84,6 +84,8 @@ Executor& Simulation::get_executor() { return world_->executor; }
 
 Random& Simulation::get_random() { return world_->test_random; }
 
+const Logger& Simulation::get_logger() const { return world_->logger; }
+
 std::uint64_t Simulation::get_step_count() const { return world_->scheduler.get_step_count(); }
 
 void Simulation::run_for(Duration duration) {

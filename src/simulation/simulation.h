@@ -36,6 +36,7 @@ class Simulation {
   // The executor of the test itself, which belongs to no machine.
   [[nodiscard]] Executor& get_executor();
   [[nodiscard]] Random& get_random();
+  [[nodiscard]] const Logger& get_logger() const;
   [[nodiscard]] std::uint64_t get_step_count() const;
 
   // Runs the world until the task that `function()` returns, started on `executor`, has ended. Aborts with a

@@ -1,0 +1,302 @@
+// Every transient fault ends by a timer. Permanent losses stay within what the replication factor tolerates.
+#include <cerrno>
+
+#include "runtime/system_error.h"
+#include "tests/simulator/operations.h"
+
+namespace tabletdb::simulator {
+
+namespace {
+
+using test::SimulatedCluster;
+
+// Longer than every gc_grace but the longest, and than a leader's lease.
+constexpr Duration max_fault_duration = 16s;
+
+constexpr auto hold_points = std::to_array<const char*>({
+    "backup.capture_flushed",
+    "balancer.before_commit",
+    "replica.cleanup.before_remove",
+    "replica.create.before_create",
+    "replica.incoming.before_attach",
+    "replica.incoming.before_forward",
+    "replica.incoming.before_write_chunks",
+    "replica.move.before_attach",
+    "replica.move.before_begin",
+    "replica.move.before_commit",
+    "replica.move.before_handoff",
+    "replica.move.before_last_forward",
+    "replica.move.before_send_chunks",
+    "replica.split.before_finish",
+    "storage.compaction.major.before_publish",
+    "storage.compaction.regular.before_publish",
+    "storage.compaction.split.before_publish",
+    "storage.flush.before_publish",
+});
+
+std::size_t draw_node(RunState& state) {
+  const std::size_t node = state.draw(state.nodes.size());
+  state.log_event(fmt::format("on node {} ({})", node, SimulatedCluster::get_host(node)));
+  return node;
+}
+
+void end_later(RunState& state, std::function<void()> end_fault) {
+  const Duration duration = state.draw_duration(max_fault_duration);
+  state.log_event(fmt::format("for {} ms", duration / 1ms));
+  state.add_timer(duration, std::move(end_fault));
+}
+
+void delay_restart(RunState& state, std::size_t node) {
+  state.nodes[node].restart_time = state.get_time() + state.draw_duration(max_fault_duration);
+}
+
+void cut_power(RunState& state, std::size_t node) {
+  state.cluster.crash_node(node);
+  delay_restart(state, node);
+}
+
+void cut_power_of_one_node(RunState& state) { cut_power(state, draw_node(state)); }
+
+void cut_power_of_all_nodes(RunState& state) {
+  for (std::size_t node = 0; node < state.nodes.size(); ++node) {
+    state.cluster.crash_node(node);
+    state.nodes[node].restart_time = state.get_time() + state.draw_duration(1s);
+  }
+}
+
+void set_disk_hook(RunState& state, simulation::SimulatedDisk& disk,
+                   simulation::SimulatedDisk::FaultHook hook) {
+  disk.set_fault_hook(std::move(hook));
+  end_later(state, [&disk] { disk.set_fault_hook(nullptr); });
+}
+
+// Immediately before one of the next disk operations of a kind; twice, so that recovery is interrupted too.
+void cut_power_during_io(RunState& state) {
+  const std::size_t node = draw_node(state);
+  const std::string_view target =
+      state.draw_value({"write", "sync", "sync", "remove", "rename", "link", "sync_directory"});
+  set_disk_hook(state, state.cluster.get_disk(node),
+                [&state, node, target, remaining_count = 2](std::string_view operation,
+                                                            const std::string& path) mutable -> Result<> {
+                  if (operation == target && remaining_count > 0 && state.draw_one_in(4)) {
+                    --remaining_count;
+                    state.log_event(fmt::format("node {} loses power before {} {}", node, operation, path));
+                    state.cluster.crash_node(node);
+                  }
+                  return {};
+                });
+}
+
+void kill_node(RunState& state) {
+  const std::size_t node = draw_node(state);
+  state.cluster.kill_node(node);
+  delay_restart(state, node);
+}
+
+void pause_node(RunState& state) {
+  const std::size_t node = draw_node(state);
+  const auto set_paused = [&state, node](bool is_paused) {
+    state.nodes[node].is_paused = is_paused;
+    state.cluster.get_process(node).set_paused(is_paused);
+  };
+  set_paused(true);
+  end_later(state, [set_paused] { set_paused(false); });
+}
+
+void fail_disk_operations(RunState& state, simulation::SimulatedDisk& disk) {
+  const std::string_view target =
+      state.draw_value({"", "", "open", "read", "write", "sync", "remove", "sync_directory"});
+  const std::size_t period = state.draw_value({1, 4, 30});
+  state.log_event(fmt::format("1 in {} operations '{}' fails", period, target));
+  set_disk_hook(state, disk, [&state, target, period](std::string_view operation, const std::string& path) {
+    const bool is_failing = (target.empty() || operation == target) && state.draw_one_in(period);
+    return is_failing ? make_file_error(EIO, operation, path) : Result<>();
+  });
+}
+
+void inject_io_errors(RunState& state) {
+  state.may_read_repairs_fail = true;
+  fail_disk_operations(state, state.cluster.get_disk(draw_node(state)));
+}
+
+void fail_backup_store(RunState& state) {
+  fail_disk_operations(
+      state, state.cluster.get_simulation().get_disk(std::string(SimulatedCluster::backup_disk_name)));
+}
+
+// Another program takes the free space of the file system.
+void exhaust_disk_space(RunState& state) {
+  state.may_read_repairs_fail = true;
+  simulation::SimulatedDisk& disk = state.cluster.get_disk(draw_node(state));
+  disk.set_capacity(disk.get_used_bytes() + (state.draw(8) * 4 * kibibyte));
+  end_later(state, [&] { disk.set_capacity(state.configuration.cluster.disk_capacity_bytes); });
+}
+
+// `set_faulty(source, target, is_faulty)` applies to one link, or to all from or to one node, or both.
+template <typename Function>
+void disturb_links(RunState& state, Function set_faulty) {
+  const std::string host = SimulatedCluster::get_host(draw_node(state));
+  const std::size_t direction_mask = 1 + state.draw(3);
+  const bool has_all_peers = state.draw_one_in(2);
+  std::vector<std::pair<std::string, std::string>> links;
+  for (std::size_t node = 0; node < state.nodes.size(); ++node) {
+    const std::string peer = SimulatedCluster::get_host(node);
+    if (peer == host || (!has_all_peers && state.draw_one_in(2))) {
+      continue;
+    }
+    if ((direction_mask & 1U) != 0) {
+      links.emplace_back(host, peer);
+    }
+    if ((direction_mask & 2U) != 0) {
+      links.emplace_back(peer, host);
+    }
+  }
+  const auto set_all = [links, set_faulty](bool is_faulty) {
+    for (const auto& [source, target] : links) {
+      set_faulty(source, target, is_faulty);
+    }
+  };
+  set_all(true);
+  end_later(state, [set_all] { set_all(false); });
+}
+
+void partition_network(RunState& state) {
+  disturb_links(state,
+                std::bind_front(&simulation::Simulation::set_link_blocked, &state.cluster.get_simulation()));
+}
+
+void delay_messages(RunState& state) {
+  const Duration delay = state.draw_duration(300ms);
+  disturb_links(state, [&state, delay](const std::string& source, const std::string& target, bool is_slow) {
+    state.cluster.get_simulation().set_link_delay(source, target, is_slow ? delay : 0s);
+  });
+}
+
+void reset_connections(RunState& state) {
+  state.cluster.get_simulation().reset_connections(SimulatedCluster::get_host(draw_node(state)));
+}
+
+void step_clock(RunState& state) {
+  const std::size_t node = draw_node(state);
+  const Duration limit = max_clock_offset;
+  state.nodes[node].clock_offset = Duration(state.draw(2 * limit.count())) - limit;
+  state.cluster.get_process(node).set_wall_clock_offset(state.nodes[node].clock_offset);
+}
+
+void stop_metadata_server(RunState& state) {
+  state.cluster.get_metadata_server().set_available(false);
+  end_later(state, [&] { state.cluster.get_metadata_server().set_available(true); });
+}
+
+void partition_metadata_server(RunState& state) {
+  const std::size_t node = draw_node(state);
+  state.cluster.set_metadata_reachable(node, false);
+  end_later(state, [&state, node] { state.cluster.set_metadata_reachable(node, true); });
+}
+
+void hide_commit_outcomes(RunState& state) {
+  state.cluster.get_metadata_server().set_commit_timeout_probability(state.draw_value({0.05, 0.3}));
+  end_later(state, [&] { state.cluster.get_metadata_server().set_commit_timeout_probability(0); });
+}
+
+void delay_watches(RunState& state) {
+  state.cluster.get_metadata_server().set_max_watch_delay(state.draw_duration(2s));
+  end_later(state, [&] { state.cluster.get_metadata_server().set_max_watch_delay(10ms); });
+}
+
+// Stalls tasks at one sync point on every shard, as a slow disk or a busy core would.
+void hold_tasks(RunState& state) {
+  const std::string point = state.draw_element(hold_points);
+  const auto mode = state.draw_value({SyncPoints::HoldMode::cancellable, SyncPoints::HoldMode::uncancellable});
+  state.log_event("at " + point);
+  for (server::Shard* shard : state.list_shards()) {
+    shard->runtime.sync_points.hold(point, mode, 1 + state.draw(3));
+    state.add_timer(state.draw_duration(4s), [shard, point] { shard->runtime.sync_points.release(point); });
+  }
+}
+
+// Returns false if the replication factor does not tolerate one more lost copy. REQUIRES: no RF change
+// goes below 3.
+bool try_spend_loss(RunState& state) {
+  if (state.configuration.replication_factor < 3 || state.permanent_loss_count > 0) {
+    return false;
+  }
+  ++state.permanent_loss_count;
+  return true;
+}
+
+// The machine is gone, or only cut off from the operator. A new node takes its place.
+void remove_node(RunState& state) {
+  const std::size_t node = draw_node(state);
+  if (!state.cluster.is_serving(node) || !try_spend_loss(state)) {
+    return;
+  }
+  state.nodes[node].is_retired = true;
+  if (state.draw_one_in(2)) {
+    state.cluster.crash_node(node);
+  }
+  state.add_node();
+  update_node(state, state.cluster.get_node_id(node),
+              [](topology::NodeRecord& record) { record.state = topology::NodeState::removed; });
+}
+
+void empty_disk(RunState& state) {
+  if (try_spend_loss(state)) {
+    const std::size_t node = draw_node(state);
+    state.cluster.replace_disk(node);
+    delay_restart(state, node);
+  }
+}
+
+void roll_back_disk(RunState& state) {
+  if (try_spend_loss(state)) {
+    const std::size_t node = draw_node(state);
+    end_later(state, [&state, node, image = state.cluster.get_disk(node).create_image()] {
+      state.log_event(fmt::format("the disk of node {} is rolled back", node));
+      state.cluster.replace_disk(node, image);
+    });
+  }
+}
+
+void corrupt_file(RunState& state) {
+  simulation::SimulatedDisk& disk = state.cluster.get_disk(draw_node(state));
+  auto paths = disk.list_files(std::string(SimulatedCluster::data_directory));
+  std::erase_if(paths, [&](const std::string& path) {
+    return !path.ends_with(".sst") || disk.get_file_status(path)->size_bytes == 0;
+  });
+  if (!paths.empty() && try_spend_loss(state)) {
+    const std::string& path = state.draw_element(paths);
+    state.log_event("in " + path);
+    disk.flip_bit(path, state.draw(disk.get_file_status(path)->size_bytes));
+  }
+}
+
+constexpr auto faults = std::to_array<Action>({
+    {"power_loss", 10, cut_power_of_one_node},
+    {"cluster_power_loss", 2, cut_power_of_all_nodes},
+    {"power_loss_during_io", 10, cut_power_during_io},
+    {"kill", 5, kill_node},
+    {"pause", 8, pause_node},
+    {"io_errors", 8, inject_io_errors},
+    {"enospc", 5, exhaust_disk_space},
+    {"backup_store_errors", 3, fail_backup_store},
+    {"partition", 10, partition_network},
+    {"delay_messages", 6, delay_messages},
+    {"reset_connections", 8, reset_connections},
+    {"clock_step", 6, step_clock},
+    {"etcd_outage", 2, stop_metadata_server},
+    {"etcd_partition", 5, partition_metadata_server},
+    {"etcd_unknown_commits", 5, hide_commit_outcomes},
+    {"etcd_slow_watches", 4, delay_watches},
+    {"hold_tasks", 20, hold_tasks},
+    {"remove_node", 3, remove_node},
+    {"empty_disk", 3, empty_disk},
+    {"roll_back_disk", 3, roll_back_disk},
+    {"corrupt_file", 3, corrupt_file},
+});
+
+}  // namespace
+
+std::span<const Action> list_faults() { return faults; }
+
+}  // namespace tabletdb::simulator

@@ -1,0 +1,266 @@
+#include "tests/simulator/operations.h"
+
+#include "repair/range_repair.h"
+#include "tests/simulator/workload.h"
+#include "topology/placement.h"
+
+namespace tabletdb::simulator {
+
+namespace {
+
+using topology::TabletRecord;
+using topology::Topology;
+
+constexpr std::size_t max_split_tablet_count = 12;
+constexpr std::size_t max_added_node_count = 3;
+constexpr std::size_t max_table_count = 5;
+constexpr std::size_t max_backup_count = 3;
+
+// Runs `function(shard)`, which returns a Task<Result<>>, on a random shard. A fault can make it fail.
+template <typename Function>
+void spawn_on_any_shard(RunState& state, Function function) {
+  if (server::Shard* shard = state.draw_shard()) {
+    state.spawn(*shard, [&state, shard, function]() -> Task<> {
+      const auto result = co_await function(*shard);
+      state.add_to_digest(result.has_value());
+    });
+  }
+}
+
+// `update(topology, tablet)` edits a random record of a random shard's view, which can be stale.
+template <typename Update>
+void update_random_tablet(RunState& state, Update update) {
+  server::Shard* shard = state.draw_shard();
+  if (shard == nullptr) {
+    return;
+  }
+  const auto topology = shard->view.get_snapshot();
+  const Table& table = state.draw_one_in(2) ? state.tables.front() : state.draw_element(state.tables);
+  if (const auto tablets = topology->list_tablets(table.schema.id); !tablets.empty()) {
+    const TabletRecord& tablet = *state.draw_element(tablets);
+    TabletRecord replacement = tablet;
+    update(*topology, replacement);
+    if (replacement != tablet) {
+      change_tablet(state, *shard, tablet, replacement);
+    }
+  }
+}
+
+void move_tablet(RunState& state) {
+  update_random_tablet(state, [&](const Topology& topology, TabletRecord& tablet) {
+    tablet = draw_move(state, topology, tablet).value_or(tablet);
+  });
+}
+
+void abort_move(RunState& state) {
+  update_random_tablet(state, [](const Topology&, TabletRecord& tablet) { tablet.move.reset(); });
+}
+
+void split_tablet(RunState& state) {
+  update_random_tablet(state, [](const Topology& topology, TabletRecord& tablet) {
+    tablet.is_splitting |= tablet.has_only_voters() && !tablet.has_unmerged_replica() &&
+                           topology.list_tablets(tablet.table).size() < max_split_tablet_count;
+  });
+}
+
+void merge_tablets(RunState& state) {
+  update_random_tablet(state, [](const Topology& topology, TabletRecord& tablet) {
+    const TabletRange upper_range = tablet.range.get_parent().get_child(1);
+    const auto upper = topology.find_tablet(tablet.table, upper_range.get_first_token());
+    tablet.is_merge_requested |= tablet.range != upper_range && upper && upper->range == upper_range;
+  });
+}
+
+void compact_replica(RunState& state) {
+  if (const auto replicas = state.list_replicas(); !replicas.empty()) {
+    const LocalReplica& local = state.draw_element(replicas);
+    state.spawn(*local.shard, [local]() -> Task<> {
+      local.replica->request_major_compaction();
+      co_return;
+    });
+  }
+}
+
+void flush_replica(RunState& state) {
+  if (const auto replicas = state.list_replicas(); !replicas.empty()) {
+    const LocalReplica& local = state.draw_element(replicas);
+    state.spawn(*local.shard, [local]() -> Task<> { std::ignore = co_await local.replica->flush({}); });
+  }
+}
+
+void repair_table(RunState& state) {
+  const TableId table = state.tables.front().schema.id;
+  spawn_on_any_shard(state, [table](server::Shard& shard) {
+    return repair::repair_range(*shard.coordinator, *shard.catalog, table, {}, {});
+  });
+}
+
+void update_cluster(RunState& state, const std::function<void(topology::ClusterRecord&)>& update) {
+  spawn_on_any_shard(state, [update](server::Shard& shard) {
+    return shard.catalog->update_cluster(
+        [update](topology::ClusterRecord& cluster) -> Result<> {
+          update(cluster);
+          return {};
+        },
+        {});
+  });
+}
+
+void toggle_balancer(RunState& state) {
+  update_cluster(state, [](auto& cluster) { cluster.is_balancer_paused = !cluster.is_balancer_paused; });
+}
+
+void set_throughput_limit(RunState& state) {
+  const auto limit = state.draw_value({&topology::ClusterRecord::compaction_bytes_per_second,
+                                       &topology::ClusterRecord::stream_bytes_per_second,
+                                       &topology::ClusterRecord::upload_bytes_per_second});
+  const auto rate = state.draw_value<std::uint64_t>({0, 64 * kibibyte, mebibyte});
+  update_cluster(state, [=](auto& cluster) { cluster.*limit = rate; });
+}
+
+void add_node(RunState& state) {
+  if (state.nodes.size() < state.configuration.cluster.node_count + max_added_node_count) {
+    state.add_node();
+  }
+}
+
+void create_table(RunState& state) {
+  if (state.tables.size() >= max_table_count) {
+    return;
+  }
+  const TableSchema schema =
+      draw_schema(state, scratch_keyspace, fmt::format("table{}", state.advance_sequence()));
+  spawn_on_any_shard(state, [&state, schema](server::Shard& shard) -> Task<Result<>> {
+    TableSchema created = schema;
+    CO_ASSIGN_OR_RETURN(created.id,
+                        co_await shard.catalog->create_table(schema, topology::TableState::serving, {}, {}));
+    add_table(state, std::move(created), 16, 100);
+    co_return {};
+  });
+}
+
+void drop_table(RunState& state) {
+  Table& table = state.draw_element(state.tables);
+  if (table.schema.keyspace == scratch_keyspace) {
+    table.is_dropped = true;
+    spawn_on_any_shard(state,
+                       [&](server::Shard& shard) { return shard.catalog->drop_table(table.schema.id, {}); });
+  }
+}
+
+void decommission_node(RunState& state) {
+  // The node is replaced first, so that the data always fits.
+  if (state.report.counters["nodes.decommissioned"] == 0) {
+    state.count("nodes.decommissioned");
+    const NodeId node = state.cluster.get_node_id(state.draw(state.configuration.cluster.node_count));
+    state.add_node();
+    update_node(state, node, [](topology::NodeRecord& record) {
+      record.state = record.is_active() ? topology::NodeState::decommissioning : record.state;
+    });
+  }
+}
+
+void change_replication_factor(RunState& state) {
+  const Configuration& configuration = state.configuration;
+  // A permanent loss is tolerated only from RF 3 on, and a disk that is filled has no room for more copies.
+  const std::size_t minimum = configuration.replication_factor >= 3 ? 3 : 1;
+  const std::size_t maximum = std::min<std::size_t>(configuration.cluster.node_count, 5);
+  if (configuration.fill_percent > 0) {
+    return;
+  }
+  const auto keyspace =
+      make_keyspace(main_keyspace, static_cast<std::uint32_t>(minimum + state.draw(maximum - minimum + 1)));
+  spawn_on_any_shard(state, [keyspace](server::Shard& shard) {
+    return shard.catalog->update_keyspace(
+        keyspace.name,
+        [keyspace](topology::KeyspaceRecord& record) -> Result<> {
+          record.replication_factor = keyspace.replication_factor;
+          record.replication = keyspace.replication;
+          return {};
+        },
+        {});
+  });
+}
+
+void start_limited_backup(RunState& state) {
+  if (state.report.counters["backups.requested"] < max_backup_count) {
+    start_backup(state);
+  }
+}
+
+constexpr auto operations = std::to_array<Action>({
+    {"move", 500, move_tablet},
+    {"abort_move", 40, abort_move},
+    {"split", 20, split_tablet},
+    {"merge", 15, merge_tablets},
+    {"compact", 150, compact_replica},
+    {"flush", 200, flush_replica},
+    {"repair", 5, repair_table},
+    {"toggle_balancer", 4, toggle_balancer},
+    {"throttle", 4, set_throughput_limit},
+    {"add_node", 3, add_node},
+    {"create_table", 3, create_table},
+    {"drop_table", 4, drop_table},
+    {"backup", 4, start_limited_backup},
+    {"decommission", 2, decommission_node},
+    {"change_rf", 3, change_replication_factor},
+});
+
+}  // namespace
+
+std::span<const Action> list_operations() { return operations; }
+
+topology::KeyspaceRecord make_keyspace(std::string_view name, std::uint32_t replication_factor) {
+  return {.name = std::string(name),
+          .replication_factor = replication_factor,
+          .replication = {{"class", "org.apache.cassandra.locator.SimpleStrategy"},
+                          {"replication_factor", std::to_string(replication_factor)}}};
+}
+
+std::optional<TabletRecord> draw_move(RunState& state, const Topology& topology, const TabletRecord& tablet) {
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    const NodeId node = state.draw_element(topology.get_nodes()).first;
+    const std::size_t slot = state.draw(tablet.replicas.size());
+    const auto shard = static_cast<ShardIndex>(state.draw(state.configuration.cluster.shard_count));
+    if (auto moving = add_move(topology, tablet, slot, node, shard, state.random)) {
+      return *std::move(moving);
+    }
+  }
+  return std::nullopt;
+}
+
+void change_tablet(RunState& state, server::Shard& shard, const TabletRecord& expected,
+                   const TabletRecord& replacement) {
+  const std::vector<topology::TabletChange> changes = {{expected, {replacement}}};
+  state.spawn(shard, [&shard, changes]() -> Task<> {
+    std::ignore = co_await shard.catalog->change_tablets(changes, {});
+  });
+}
+
+void update_node(RunState& state, NodeId node, const std::function<void(topology::NodeRecord&)>& update) {
+  spawn_on_any_shard(state, [node, update](server::Shard& shard) {
+    return shard.catalog->update_node(
+        node,
+        [update](topology::NodeRecord& record) -> Result<> {
+          update(record);
+          return {};
+        },
+        {});
+  });
+}
+
+void start_backup(RunState& state) {
+  state.count("backups.requested");
+  const Sequence start_sequence = state.advance_sequence();
+  spawn_on_any_shard(state, [&state, start_sequence](server::Shard& shard) -> Task<Result<>> {
+    ShardAddress address = shard.rpc->get_local_address();
+    address.shard = 0;
+    const backup::StartBackupRequest request{.location = std::string(backup_location),
+                                             .keyspace = std::string(main_keyspace)};
+    CO_ASSIGN_OR_RETURN(const auto job, co_await shard.rpc->call(address, request, {.timeout = 30s}));
+    state.backups.push_back({job.id, start_sequence});
+    co_return {};
+  });
+}
+
+}  // namespace tabletdb::simulator

@@ -1,0 +1,129 @@
+// What the workload, the actions and the checks of one seed share. They run outside the simulation, between
+// its steps, and start tasks on the nodes.
+#pragma once
+
+#include <deque>
+
+#include "tests/simulator/simulator.h"
+#include "tests/support/simulated_cluster.h"
+
+namespace tabletdb::simulator {
+
+inline constexpr std::string_view main_keyspace = "main";        // Backed up; its tables are never dropped.
+inline constexpr std::string_view scratch_keyspace = "scratch";  // Tables are created and dropped.
+
+struct Configuration {
+  test::ClusterOptions cluster;
+  std::uint32_t replication_factor = 0;
+  std::uint64_t fill_percent = 0;  // Of the disks, before the first fault; at 100 writes are refused.
+  std::size_t round_count = 0;
+  bool has_faults = false;
+  std::set<std::string> actions;
+};
+
+struct Table {
+  TableSchema schema;
+  TableHistory history;
+  std::vector<PartitionKey> keys;  // By key number.
+  std::size_t max_value_bytes = 0;
+  bool is_dropped = false;  // From when the drop is requested.
+};
+
+struct NodeState {
+  TimePoint restart_time;  // A node that is down restarts from this time on.
+  bool is_paused = false;
+  bool is_retired = false;  // Never restarts.
+  Duration clock_offset{};
+};
+
+struct BackupRecord {
+  BackupId id;
+  Sequence start_sequence = 0;
+};
+
+// A replica that shard `shard` stores.
+struct LocalReplica {
+  server::Shard* shard;
+  std::shared_ptr<storage::TabletReplica> replica;
+};
+
+class RunState {
+ public:
+  explicit RunState(Configuration initial_configuration);
+
+  // Returns a value in [0, count).
+  std::size_t draw(std::size_t count) { return random() % count; }
+  bool draw_one_in(std::size_t count) { return draw(count) == 0; }
+  // Below `limit`; each factor of two down to limit / 64 is about equally likely.
+  Duration draw_duration(Duration limit);
+  template <typename Range>
+  decltype(auto) draw_element(Range&& elements) {
+    return *std::ranges::next(std::ranges::begin(elements), draw(std::ranges::size(elements)));
+  }
+  template <typename T>
+  T draw_value(std::initializer_list<T> values) {
+    return draw_element(values);
+  }
+  // Of a node that serves and is not paused; null if there is none.
+  server::Shard* draw_shard();
+
+  [[nodiscard]] TimePoint get_time() { return cluster.get_simulation().get_executor().get_time(); }
+  [[nodiscard]] WallTime get_wall_time() { return cluster.get_simulation().get_executor().get_wall_time(); }
+  Sequence advance_sequence() { return ++sequence_; }
+  // Of the nodes that serve.
+  [[nodiscard]] std::vector<server::Shard*> list_shards();
+  [[nodiscard]] std::vector<LocalReplica> list_replicas();
+  // The machine of `shard`, and whether its process has ended. REQUIRES: it has served.
+  [[nodiscard]] std::size_t get_node_index(const server::Shard& shard);
+  [[nodiscard]] bool has_crashed(const server::Shard& shard);
+
+  // Also fires the timers and restarts the nodes that are due.
+  void run_for(Duration duration);
+  void add_timer(Duration delay, std::function<void()> callback);
+  void fire_all_timers();
+  void spawn(server::Shard& shard, std::function<Task<>()> function);
+  [[nodiscard]] std::size_t get_task_count() const { return task_count_; }
+  void add_node();
+
+  void count(const std::string& counter) { ++report.counters[counter]; }
+  void add_to_digest(std::uint64_t value);
+  // Printed with TABLETDB_LOG=info.
+  void log_event(std::string_view message);
+  void report_violation(Violation violation);
+
+  const Configuration configuration;
+  Random random;
+  SeedReport report;
+  std::deque<Table> tables;
+  std::deque<NodeState> nodes;
+  std::vector<BackupRecord> backups;
+  std::set<Timestamp> timestamps;
+  bool may_requests_fail = false;
+  bool may_read_repairs_fail = false;  // A read then returns data that no quorum has.
+  std::size_t permanent_loss_count = 0;
+  std::optional<topology::SimulatedMetadataServer::Snapshot> metadata_snapshot;
+
+ private:
+  Task<> run_task(std::function<Task<>()> function);
+  void restart_due_nodes();
+
+  Sequence sequence_ = 0;
+  std::size_t task_count_ = 0;
+  std::multimap<TimePoint, std::function<void()>> timers_;
+
+ public:
+  // Last, because its destructor runs tasks that use the other members.
+  test::SimulatedCluster cluster;
+};
+
+// An operation or a fault. It does nothing if the cluster's state does not allow it.
+struct Action {
+  std::string_view name;
+  std::size_t weight;
+  void (*run)(RunState&);
+};
+
+[[nodiscard]] std::span<const Action> list_operations();
+[[nodiscard]] std::span<const Action> list_faults();
+
+}  // namespace tabletdb::simulator

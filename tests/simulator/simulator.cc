@@ -1,0 +1,227 @@
+#include "tests/simulator/simulator.h"
+
+#include <fmt/ranges.h>
+
+#include "tests/simulator/cluster_checks.h"
+#include "tests/simulator/operations.h"
+#include "tests/simulator/timing_checks.h"
+#include "tests/simulator/workload.h"
+
+namespace tabletdb::simulator {
+
+namespace {
+
+constexpr std::uint64_t min_shard_capacity_bytes = 16 * mebibyte;
+
+// These need features that the database does not have yet.
+const std::set<std::string> unsupported_actions = {"merge",      "decommission",   "change_rf",   "remove_node",
+                                                   "empty_disk", "roll_back_disk", "corrupt_file"};
+
+// Swarm testing: a seed leaves out many actions altogether, so that the others reach deeper states.
+Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>& disabled_actions) {
+  Random random(seed);
+  const auto draw = [&](std::initializer_list<std::uint32_t> values) {
+    return values.begin()[random() % values.size()];
+  };
+  Configuration configuration{.replication_factor = draw({1, 2, 3, 3, 3, 3, 3, 5}),
+                              .fill_percent = random() % 12 == 0 ? draw({60, 85, 100}) : 0,
+                              .round_count = draw({8, 12, 16}),
+                              .has_faults = random() % 8 != 0};
+  const bool is_filled = configuration.fill_percent > 0;
+  const std::size_t shard_count = is_filled ? 1 : draw({1, 2, 2, 3});
+  configuration.cluster = {.seed = seed,
+                           .node_count = configuration.replication_factor + (is_filled ? 1 : draw({1, 1, 2})),
+                           .shard_count = shard_count,
+                           .disk_capacity_bytes = shard_count * min_shard_capacity_bytes,
+                           .shard_memory_bytes = draw({1, 32}) * mebibyte,
+                           .rack_count = draw({1, 1, 2, 3}),
+                           .is_balancer_paused = random() % 3 == 0};
+  for (const Action& operation : list_operations()) {
+    if (random() % 3 != 0 || operation.name == "move") {
+      configuration.actions.emplace(operation.name);
+    }
+  }
+  for (const Action& fault : list_faults()) {
+    if (random() % 5 < 2 && configuration.has_faults) {
+      configuration.actions.emplace(fault.name);
+    }
+  }
+  std::erase_if(configuration.actions, [&](const std::string& name) {
+    return disabled_actions.contains(name) || unsupported_actions.contains(name);
+  });
+  return configuration;
+}
+
+std::string describe_configuration(const Configuration& configuration) {
+  const test::ClusterOptions& cluster = configuration.cluster;
+  return fmt::format("{} nodes, {} shards, {} racks, RF {}, {}% full, {} MiB of memory, actions {}",
+                     cluster.node_count, cluster.shard_count, cluster.rack_count,
+                     configuration.replication_factor, configuration.fill_percent,
+                     cluster.shard_memory_bytes / mebibyte, fmt::join(configuration.actions, ","));
+}
+
+Table& create_table(RunState& state, TableSchema schema, std::size_t key_count, std::size_t max_value_bytes) {
+  schema.id = test::require(state.cluster.run([&](server::Shard& shard) {
+    return shard.catalog->create_table(schema, topology::TableState::serving, {}, {});
+  }));
+  state.run_for(100ms);
+  return add_table(state, std::move(schema), key_count, max_value_bytes);
+}
+
+void fill_disks(RunState& state) {
+  TableSchema schema = draw_schema(state, main_keyspace, "fill");
+  schema.options.initial_tablet_count = 32;
+  schema.options.target_tablet_bytes = mebibyte;
+  Table& table = create_table(state, std::move(schema), 512, 2 * kibibyte);
+  const Configuration& configuration = state.configuration;
+  const std::uint64_t target_bytes = configuration.cluster.disk_capacity_bytes * configuration.fill_percent / 100;
+  for (std::size_t row_index = 0; row_index < table.keys.size() * position_count; ++row_index) {
+    if (state.cluster.get_disk(0).get_used_bytes() >= target_bytes ||
+        state.report.counters["requests.write.failed"] > 100) {
+      break;
+    }
+    send_fill_write(state, table, row_index);
+    state.run_for(500us);
+  }
+}
+
+void create_tables(RunState& state) {
+  for (const std::string_view name : {main_keyspace, scratch_keyspace}) {
+    const auto keyspace = make_keyspace(name, state.configuration.replication_factor);
+    test::require(
+        state.cluster.run([&](server::Shard& shard) { return shard.catalog->create_keyspace(keyspace, {}); }));
+  }
+  TableSchema schema = draw_schema(state, main_keyspace, "busy");
+  const std::size_t key_count = state.draw_value({16, 64, 256});
+  create_table(state, std::move(schema), key_count, state.draw_value({16, 100, 600}));
+  if (state.configuration.fill_percent > 0) {
+    state.may_read_repairs_fail = true;
+    fill_disks(state);
+  }
+}
+
+void run_random_action(RunState& state, std::span<const Action> actions, std::string_view kind) {
+  auto enabled = actions | std::views::filter([&](const Action& action) {
+                   return state.configuration.actions.contains(std::string(action.name));
+                 });
+  const auto weight_sum = std::ranges::fold_left(enabled | std::views::transform(&Action::weight), 0UZ, std::plus());
+  std::size_t choice = state.draw(std::max(weight_sum, 1UZ));
+  for (const Action& action : enabled) {
+    if (choice < action.weight) {
+      const std::string name = fmt::format("{}.{}", kind, action.name);
+      state.log_event(name);
+      state.count(name);
+      action.run(state);
+      return;
+    }
+    choice -= action.weight;
+  }
+}
+
+// Each step sends one request. One step in 3 starts an operation, and one in `fault_period` a fault.
+void run_steps(RunState& state, std::size_t step_count, Duration mean_interval, std::size_t fault_period) {
+  for (std::size_t step = 0; step < step_count && !state.report.violation; ++step) {
+    send_random_request(state);
+    if (state.draw_one_in(3)) {
+      run_random_action(state, list_operations(), "operations");
+    }
+    if (state.draw_one_in(fault_period)) {
+      run_random_action(state, list_faults(), "faults");
+    }
+    state.run_for(Duration(state.draw(2 * mean_interval.count())));
+  }
+}
+
+// A move takes milliseconds and a purge takes tens of seconds, so dense and sparse periods alternate.
+void run_rounds(RunState& state) {
+  state.may_requests_fail = state.configuration.has_faults;
+  const std::size_t fault_period = state.draw_value({80, 160, 320});
+  for (std::size_t round = 0; round < state.configuration.round_count; ++round) {
+    run_steps(state, 200, state.draw_value<Duration>({300us, 1ms, 3ms}), fault_period);
+    run_steps(state, 40, state.draw_value<Duration>({20ms, 50ms, 200ms}), fault_period);
+  }
+}
+
+void lift_limits(RunState& state) {
+  wait_until_satisfied(state, 180s, [&]() -> std::optional<Violation> {
+    const auto lift = [](server::Shard& shard) {
+      return shard.catalog->update_cluster(
+          [](topology::ClusterRecord& cluster) -> Result<> {
+            cluster = {.version = cluster.version, .id = cluster.id, .name = cluster.name};
+            return {};
+          },
+          {});
+    };
+    server::Shard* shard = state.draw_shard();
+    if (shard != nullptr && state.get_task_count() == 0 && state.cluster.run_on_shard(*shard, lift)) {
+      return std::nullopt;
+    }
+    return Violation{"progress", fmt::format("{} requests have not ended, or no node serves and reaches etcd",
+                                             state.get_task_count())};
+  });
+}
+
+void end_faults(RunState& state) {
+  state.log_event("the faults end");
+  state.fire_all_timers();
+  for (NodeState& node : state.nodes) {
+    node.restart_time = {};
+  }
+  if (state.configuration.fill_percent > 0) {
+    // Relief for every rack.
+    for (std::size_t index = 0; index < state.configuration.cluster.rack_count; ++index) {
+      state.add_node();
+    }
+  }
+  state.run_for(1s);
+  lift_limits(state);
+}
+
+void run_timing_phase(RunState& state) {
+  state.may_requests_fail = false;
+  check_timing(state);
+  state.fire_all_timers();
+  lift_limits(state);
+}
+
+void restart_all_nodes(RunState& state) {
+  state.log_event("all nodes lose power");
+  for (std::size_t index = 0; index < state.nodes.size(); ++index) {
+    state.cluster.crash_node(index);
+  }
+  state.run_for(1s);
+}
+
+}  // namespace
+
+std::set<std::string> list_action_names() {
+  std::set<std::string> names;
+  for (const Action& action : std::array{list_operations(), list_faults()} | std::views::join) {
+    names.emplace(action.name);
+  }
+  return names;
+}
+
+SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_actions) {
+  RunState state(draw_configuration(seed, disabled_actions));
+  state.report.configuration = describe_configuration(state.configuration);
+  state.log_event(state.report.configuration);
+  const TimePoint start_time = state.get_time();
+  for (const auto run_phase :
+       {create_tables, run_rounds, end_faults, check_settled, check_replicas_equal, check_tables,
+        run_timing_phase, check_settled, restart_all_nodes, check_settled, check_tables, check_restore}) {
+    if (!state.report.violation) {
+      run_phase(state);
+    }
+  }
+  SeedReport report = state.report;
+  for (const auto& [name, hit_count] : state.cluster.get_hit_counts()) {
+    report.counters["marks." + name] = hit_count;
+  }
+  report.counters["simulated_seconds"] = (state.get_time() - start_time) / 1s;
+  report.digest += state.cluster.get_simulation().get_step_count();
+  state.fire_all_timers();
+  return report;
+}
+
+}  // namespace tabletdb::simulator
