@@ -31,7 +31,8 @@ Finding find_unready_node(RunState& state, const Topology& topology) {
       return make_stall("node {} is not removed", index);
     }
     if (node.is_retired == state.cluster.is_serving(index)) {
-      return make_stall("node {} {}{}", index, node.is_retired ? "serves after its removal" : "does not serve",
+      return make_stall("node {} {}{}", index,
+                        node.is_retired ? "serves after its removal" : "does not serve",
                         error ? ": " + error->message : "");
     }
     if (!node.is_retired && (record == nullptr || !record->is_active())) {
@@ -44,8 +45,11 @@ Finding find_unready_node(RunState& state, const Topology& topology) {
 Finding find_changing_tablet(const Topology& topology) {
   for (const auto& [id, table] : topology.get_tables()) {
     for (const auto& tablet : topology.list_tablets(id)) {
-      const auto is_removed = [&](const auto& replica) { return topology.find_node(replica.node)->is_removed(); };
-      const std::pair<bool, const char*> conditions[] = {  // NOLINT(*-avoid-c-arrays)
+      const auto is_removed = [&](const auto& replica) {
+        return topology.find_node(replica.node)->is_removed();
+      };
+      const std::pair<bool, const char*> conditions[] = {
+          // NOLINT(*-avoid-c-arrays)
           {tablet->move.has_value(), "moves"},
           {tablet->is_splitting, "splits"},
           {tablet->is_merge_requested || tablet->has_unmerged_replica(), "merges"},
@@ -56,7 +60,8 @@ Finding find_changing_tablet(const Topology& topology) {
            "does not have the replication factor"}};
       for (const auto& [is_true, description] : conditions) {
         if (is_true) {
-          return make_stall("tablet {} of table {} ({}) {}", tablet->range, table->schema.name, id, description);
+          return make_stall("tablet {} of table {} ({}) {}", tablet->range, table->schema.name, id,
+                            description);
         }
       }
     }
@@ -75,8 +80,9 @@ Finding find_unlisted_replica(RunState& state, const Topology& topology) {
   }
   for (const auto& [shard, replica] : state.list_replicas()) {
     const storage::ReplicaDescriptor& descriptor = replica->get_descriptor();
-    const std::string name = fmt::format("replica {} of tablet {} on shard {} of node {}", descriptor.incarnation,
-                                         descriptor.range, shard->index, state.get_node_index(*shard));
+    const std::string name =
+        fmt::format("replica {} of tablet {} on shard {} of node {}", descriptor.incarnation,
+                    descriptor.range, shard->index, state.get_node_index(*shard));
     if (listed.erase({shard->rpc->get_local_address().node, shard->index, descriptor.incarnation,
                       descriptor.range}) == 0) {
       return Violation{"P5", name + " is in no record"};
@@ -116,8 +122,8 @@ Finding find_orphan_file(RunState& state) {
     const auto named_bytes = std::ranges::fold_left(std::views::values(inode_bytes), 0UZ, std::plus());
     if (file_count != live_file_count || named_bytes != disk.get_used_bytes()) {
       return Violation{"no orphan file",
-                       fmt::format("node {} has {} SSTables, of which {} are live, and {} unlinked bytes", index,
-                                   file_count, live_file_count, disk.get_used_bytes() - named_bytes)};
+                       fmt::format("node {} has {} SSTables, of which {} are live, and {} unlinked bytes",
+                                   index, file_count, live_file_count, disk.get_used_bytes() - named_bytes)};
     }
   }
   return std::nullopt;
@@ -199,8 +205,8 @@ Finding find_differing_replica(RunState& state) {
   for (const auto& [tablet, replicas] : tablets) {
     std::optional<CellMap> first_cells;
     for (const LocalReplica& local : replicas) {
-      auto cells = state.cluster.run_on_shard(*local.shard,
-                                              [&](server::Shard&) { return read_replica(local.replica, now); });
+      auto cells = state.cluster.run_on_shard(
+          *local.shard, [&](server::Shard&) { return read_replica(local.replica, now); });
       if (!cells || (first_cells && *cells != *first_cells)) {
         return make_stall("the replica of tablet {} of table {} on node {} {}", tablet.second, tablet.first,
                           state.get_node_index(*local.shard),
@@ -223,7 +229,8 @@ std::optional<backup::JobStatus> find_job(RunState& state, BackupId id) {
 bool check_job_complete(RunState& state, BackupId id) {
   const auto job = find_job(state, id);
   if (!job || job->state != backup::JobState::complete) {
-    state.report_violation({"backup", fmt::format("job {} failed: {}", id, job ? job->message : "not listed")});
+    state.report_violation(
+        {"backup", fmt::format("job {} failed: {}", id, job ? job->message : "not listed")});
   }
   return !state.report.violation;
 }
@@ -275,9 +282,11 @@ void check_restore(RunState& state) {
   if (state.backups.empty()) {
     return;
   }
-  const BackupRecord backup = state.draw_one_in(2) ? state.backups.front() : state.draw_element(state.backups);
+  const BackupRecord backup =
+      state.draw_one_in(2) ? state.backups.front() : state.draw_element(state.backups);
   // One replica, so that the copy fits beside the data.
-  const auto keyspace = make_keyspace("restored", state.configuration.fill_percent > 0 ? 1 : 1 + state.draw(2));
+  const auto keyspace =
+      make_keyspace("restored", state.configuration.fill_percent > 0 ? 1 : 1 + state.draw(2));
   test::require(
       state.cluster.run([&](server::Shard& shard) { return shard.catalog->create_keyspace(keyspace, {}); }));
   const auto job = call_node(state, backup::StartRestoreRequest{.location = std::string(backup_location),

@@ -207,7 +207,8 @@ void delay_watches(RunState& state) {
 // Stalls tasks at one sync point on every shard, as a slow disk or a busy core would.
 void hold_tasks(RunState& state) {
   const std::string point = state.draw_element(hold_points);
-  const auto mode = state.draw_value({SyncPoints::HoldMode::cancellable, SyncPoints::HoldMode::uncancellable});
+  const auto mode =
+      state.draw_value({SyncPoints::HoldMode::cancellable, SyncPoints::HoldMode::uncancellable});
   state.log_event("at " + point);
   for (server::Shard* shard : state.list_shards()) {
     shard->runtime.sync_points.hold(point, mode, 1 + state.draw(3));

@@ -1,12 +1,11 @@
 // Runs a range of seeds, each in a child process, so that an abort is reported like any other violation.
+#include <fstream>
+
+#include <CLI/CLI.hpp>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
-
-#include <fstream>
-
-#include <CLI/CLI.hpp>
 
 #include "base/codec.h"
 #include "tests/simulator/simulator.h"

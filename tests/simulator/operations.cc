@@ -171,14 +171,13 @@ void change_replication_factor(RunState& state) {
   const auto keyspace =
       make_keyspace(main_keyspace, static_cast<std::uint32_t>(minimum + state.draw(maximum - minimum + 1)));
   spawn_on_any_shard(state, [keyspace](server::Shard& shard) {
-    return shard.catalog->update_keyspace(
-        keyspace.name,
-        [keyspace](topology::KeyspaceRecord& record) -> Result<> {
-          record.replication_factor = keyspace.replication_factor;
-          record.replication = keyspace.replication;
-          return {};
-        },
-        {});
+    return shard.catalog->update_keyspace(keyspace.name,
+                                          [keyspace](topology::KeyspaceRecord& record) -> Result<> {
+                                            record.replication_factor = keyspace.replication_factor;
+                                            record.replication = keyspace.replication;
+                                            return {};
+                                          },
+                                          {});
   });
 }
 
@@ -239,13 +238,12 @@ void change_tablet(RunState& state, server::Shard& shard, const TabletRecord& ex
 
 void update_node(RunState& state, NodeId node, const std::function<void(topology::NodeRecord&)>& update) {
   spawn_on_any_shard(state, [node, update](server::Shard& shard) {
-    return shard.catalog->update_node(
-        node,
-        [update](topology::NodeRecord& record) -> Result<> {
-          update(record);
-          return {};
-        },
-        {});
+    return shard.catalog->update_node(node,
+                                      [update](topology::NodeRecord& record) -> Result<> {
+                                        update(record);
+                                        return {};
+                                      },
+                                      {});
   });
 }
 

@@ -60,6 +60,12 @@ void RunState::run_for(Duration duration) {
     timers_.extract(timers_.begin()).mapped()();
   }
   restart_due_nodes();
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (cluster.is_serving(index) && !nodes[index].is_paused) {
+      change_counter_.add_view(cluster.get_shard(index).view.get_snapshot(), report.counters);
+      break;
+    }
+  }
 }
 
 void RunState::restart_due_nodes() {

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "tests/simulator/simulator.h"
+#include "tests/simulator/change_counter.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::simulator {
@@ -107,6 +107,7 @@ class RunState {
   Task<> run_task(std::function<Task<>()> function);
   void restart_due_nodes();
 
+  ChangeCounter change_counter_;
   Sequence sequence_ = 0;
   std::size_t task_count_ = 0;
   std::multimap<TimePoint, std::function<void()>> timers_;

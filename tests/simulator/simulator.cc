@@ -12,10 +12,11 @@ namespace tabletdb::simulator {
 namespace {
 
 constexpr std::uint64_t min_shard_capacity_bytes = 16 * mebibyte;
+constexpr std::size_t fill_concurrency = 8;
 
 // These need features that the database does not have yet.
-const std::set<std::string> unsupported_actions = {"merge",      "decommission",   "change_rf",   "remove_node",
-                                                   "empty_disk", "roll_back_disk", "corrupt_file"};
+const std::set<std::string> unsupported_actions = {
+    "merge", "decommission", "change_rf", "remove_node", "empty_disk", "roll_back_disk", "corrupt_file"};
 
 // Swarm testing: a seed leaves out many actions altogether, so that the others reach deeper states.
 Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>& disabled_actions) {
@@ -74,22 +75,25 @@ void fill_disks(RunState& state) {
   schema.options.target_tablet_bytes = mebibyte;
   Table& table = create_table(state, std::move(schema), 512, 2 * kibibyte);
   const Configuration& configuration = state.configuration;
-  const std::uint64_t target_bytes = configuration.cluster.disk_capacity_bytes * configuration.fill_percent / 100;
+  const std::uint64_t target_bytes =
+      configuration.cluster.disk_capacity_bytes * configuration.fill_percent / 100;
   for (std::size_t row_index = 0; row_index < table.keys.size() * position_count; ++row_index) {
     if (state.cluster.get_disk(0).get_used_bytes() >= target_bytes ||
         state.report.counters["requests.write.failed"] > 100) {
       break;
     }
     send_fill_write(state, table, row_index);
-    state.run_for(500us);
+    do {
+      state.run_for(500us);
+    } while (state.get_task_count() >= fill_concurrency);
   }
 }
 
 void create_tables(RunState& state) {
   for (const std::string_view name : {main_keyspace, scratch_keyspace}) {
     const auto keyspace = make_keyspace(name, state.configuration.replication_factor);
-    test::require(
-        state.cluster.run([&](server::Shard& shard) { return shard.catalog->create_keyspace(keyspace, {}); }));
+    test::require(state.cluster.run(
+        [&](server::Shard& shard) { return shard.catalog->create_keyspace(keyspace, {}); }));
   }
   TableSchema schema = draw_schema(state, main_keyspace, "busy");
   const std::size_t key_count = state.draw_value({16, 64, 256});
@@ -104,7 +108,8 @@ void run_random_action(RunState& state, std::span<const Action> actions, std::st
   auto enabled = actions | std::views::filter([&](const Action& action) {
                    return state.configuration.actions.contains(std::string(action.name));
                  });
-  const auto weight_sum = std::ranges::fold_left(enabled | std::views::transform(&Action::weight), 0UZ, std::plus());
+  const auto weight_sum =
+      std::ranges::fold_left(enabled | std::views::transform(&Action::weight), 0UZ, std::plus());
   std::size_t choice = state.draw(std::max(weight_sum, 1UZ));
   for (const Action& action : enabled) {
     if (choice < action.weight) {

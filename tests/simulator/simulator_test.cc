@@ -1,0 +1,67 @@
+#include "tests/simulator/simulator.h"
+
+#include <gtest/gtest.h>
+
+namespace tabletdb::simulator {
+namespace {
+
+constexpr std::uint64_t batch_count = 20;
+constexpr std::uint64_t batch_seed_count = 10;
+
+// Adds the counters of the seeds to `totals`.
+void run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, Counters& totals) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const SeedReport report = run_seed(seed);
+    ASSERT_FALSE(report.violation) << "seed " << seed << " violates " << report.violation->promise << ": "
+                                   << report.violation->message << "\n"
+                                   << report.configuration;
+    for (const auto& [name, count] : report.counters) {
+      totals[name] += count;
+    }
+  }
+}
+
+class FixedSeeds : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Batches, FixedSeeds, testing::Range<std::uint64_t>(0, batch_count));
+
+TEST_P(FixedSeeds, KeepEveryPromiseAndReachTheRaces) {
+  Counters totals;
+  ASSERT_NO_FATAL_FAILURE(run_seeds(1 + (GetParam() * batch_seed_count), batch_seed_count, totals));
+  EXPECT_GE(totals["committed.moves"], 100 * batch_seed_count);
+  for (const char* name : {
+           "backups.restored",
+           "checks.P4",
+           "checks.P5",
+           "checks.P6.release",
+           "committed.splits",
+           "marks.coordinator.read.repaired",
+           "marks.repair.caught_up",
+           "marks.repair.scheduled",
+           "marks.replica.incoming.before_forward",
+           "marks.replica.request.held",
+           "marks.replica.request.redirected",
+           "marks.replica.start.before_abort",
+           "marks.replica.write.stopped_after_log",
+           "marks.storage.compaction.purged",
+           "marks.storage.manifest.checkpoint",
+           "marks.storage.output_discarded",
+       }) {
+    EXPECT_GT(totals[name], 0) << name;
+  }
+}
+
+TEST(Replay, SeedGivesOneHistory) {
+  std::set<std::uint64_t> digests;
+  for (const std::uint64_t seed : {1, 2, 5, 6}) {
+    const SeedReport first = run_seed(seed);
+    const SeedReport second = run_seed(seed);
+    EXPECT_EQ(first.digest, second.digest) << "seed " << seed;
+    EXPECT_EQ(first.counters, second.counters) << "seed " << seed;
+    digests.insert(first.digest);
+  }
+  EXPECT_EQ(digests.size(), 4);
+}
+
+}  // namespace
+}  // namespace tabletdb::simulator

@@ -49,7 +49,8 @@ class TimingMonitor {
       }
     }
     // A repair or a split can change the record first.
-    const auto current = source.view.get_snapshot()->find_tablet(tablet.table, tablet.range.get_first_token());
+    const auto current =
+        source.view.get_snapshot()->find_tablet(tablet.table, tablet.range.get_first_token());
     if (current->move == tablet.move || source.replicas->get_status().pending_cleanup_count > 0) {
       state_.report_violation({"P4", fmt::format("move {} takes over 1 s", tablet.move->id)});
     }
@@ -147,11 +148,13 @@ class TimingMonitor {
       }
       state_.count("checks.P5");
       const server::Shard& shard = *shards_[key.first];
-      const auto paths = state_.cluster.get_disk(state_.get_node_index(shard))
-                             .list_files(fmt::format("{}/shard-{}", SimulatedCluster::data_directory, shard.index));
+      const auto paths =
+          state_.cluster.get_disk(state_.get_node_index(shard))
+              .list_files(fmt::format("{}/shard-{}", SimulatedCluster::data_directory, shard.index));
       const std::string name = key.second.to_string();
       if (std::ranges::any_of(paths, [&](const std::string& path) { return path.contains(name); })) {
-        state_.report_violation({"P5", fmt::format("file {} exists 2 s after its cleanup and release", name)});
+        state_.report_violation(
+            {"P5", fmt::format("file {} exists 2 s after its cleanup and release", name)});
       }
       entry = dropped_files_.erase(entry);
     }

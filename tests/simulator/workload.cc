@@ -174,7 +174,8 @@ bool advance_last_row(const ReadResult& result, bool is_reversed,
                       std::optional<std::pair<PartitionKey, Bytes>>& last_row) {
   for (const Partition& partition : result.partitions) {
     for (std::size_t index = 0; index < partition.rows.size(); ++index) {
-      const Bytes& key = partition.rows[is_reversed ? partition.rows.size() - 1 - index : index].clustering_key;
+      const Bytes& key =
+          partition.rows[is_reversed ? partition.rows.size() - 1 - index : index].clustering_key;
       if (last_row && (partition.key == last_row->first
                            ? (is_reversed ? key >= last_row->second : key <= last_row->second)
                            : partition.key < last_row->first)) {
@@ -212,7 +213,8 @@ void check_read(RunState& state, const Table& table, const ReadRecord& read, con
     state.add_to_digest(cell.timestamp);
   }
   if (auto violation = table.history.check_read(read, promise)) {
-    violation->message = fmt::format("table {} ({}), {}", table.schema.name, table.schema.id, violation->message);
+    violation->message =
+        fmt::format("table {} ({}), {}", table.schema.name, table.schema.id, violation->message);
     state.report_violation(*std::move(violation));
   }
 }

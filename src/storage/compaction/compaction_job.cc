@@ -73,6 +73,9 @@ class CompactionJob {
         co_await writer.write_fragments(fragments, get_purge_limits(first_token, last_token)));
     co_await shard_.runtime.sync_points.reach(sync_point_names[plan_.kind], claim_.stop.get_token());
 
+    if (writer.get_max_purged_timestamp() != no_timestamp) {
+      shard_.runtime.sync_points.mark("storage.compaction.purged");
+    }
     if (const Timestamp purged_timestamp = writer.get_max_purged_timestamp();
         purged_timestamp != no_timestamp &&
         purged_timestamp >= get_purge_limits(first_token, last_token).min_overlapping_timestamp) {
