@@ -144,8 +144,10 @@ TEST_F(Merge, RevokesASplitWithoutWaitingForItsCompaction) {
 
 TEST_F(Merge, DoesNotReplayWhatOneHalfHasPurged) {
   node.write_rows(lower, 1);
-  delete_and_purge(upper, node.write_rows(upper, 5).front());
+  const Partition row = node.write_rows(upper, 5).front();
+  delete_and_purge(upper, row);
   expect_model_across_restart(merge(lower, upper));
+  EXPECT_FALSE(node.read_stored_data(lower).contains(row.key));
 }
 
 TEST_F(Merge, DoesNotExposeTheFlushedHalfOfASharedMemtable) {

@@ -49,6 +49,7 @@ class RandomHistory {
       node_.run_for(std::chrono::microseconds(choose(choose(10) == 0 ? 200'000 : 2000)));
       check_durable_positions();
       if (step + 1 == step_count) {
+        verify_nothing_leaked();
         node_.get_process().crash();
       }
       if (node_.get_process().has_crashed()) {
@@ -208,7 +209,10 @@ class RandomHistory {
 
   Result<> apply(HeldWrite write) {
     const ReplicaPointer replica = find_replica(*write.table, write.partition.key.token);
-    RETURN_IF_ERROR(replica->apply(std::move(write.logged)));
+    if (Result<> result = replica->apply(std::move(write.logged)); !result) {
+      EXPECT_THAT(result, FailsWith(ErrorCode::closed));
+      return result;
+    }
     write.table->uncertain_writes.erase(write.number);
     merge_into(write.table->model, write.partition);
     return {};
@@ -430,6 +434,19 @@ class RandomHistory {
     } else {
       EXPECT_THAT(stored, FailsWith(ErrorCode::io));
     }
+  }
+
+  // A restart would hide a leaked pin or reservation.
+  void verify_nothing_leaked() {
+    node_.clear_faults();
+    if (node_.get_process().has_crashed()) {
+      return;
+    }
+    end_outage();
+    held_writes_.clear();
+    wait_for_operations();
+    node_.run_for(15s);  // Longer than any backoff.
+    EXPECT_TRUE(node_.has_consistent_space());
   }
 
   // Adds to the model a subset of the uncertain writes that explains the stored partition.
