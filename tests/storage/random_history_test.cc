@@ -109,7 +109,7 @@ class RandomHistory {
     const std::vector<ReplicaPointer> replicas = list_replicas(table);
     ASSERT_FALSE(replicas.empty());
     const ReplicaPointer& replica = replicas[choose(replicas.size())];
-    const std::uint64_t choice = choose(112);
+    const std::uint64_t choice = choose(113);
     if (choice < 55) {
       for (std::uint64_t count = 1 + choose(8); count > 0; --count) {
         start_operation(write(table));
@@ -137,6 +137,8 @@ class RandomHistory {
     } else if (choice < 97) {
       move_range(table, get_key(replica).range, table.shard_index, &RandomHistory::copy_replica);
     } else if (choice < 102) {
+      start_operation(flush(replica));
+      node_.run_for(std::chrono::microseconds(choose(3000)));
       start_operation(merge(table));
     } else if (choice < 103) {
       damage_and_rebuild(table);
@@ -144,6 +146,8 @@ class RandomHistory {
       start_outage();
     } else if (choice < 106) {
       verify_writes_resume(table);
+    } else if (choice < 107) {
+      stall_flush(table, replica);
     } else {
       verify(table);
     }
@@ -237,6 +241,16 @@ class RandomHistory {
   }
 
   static Task<Result<>> flush(ReplicaPointer replica) { co_return co_await replica->flush({}); }
+
+  // The second request finds the first attempt overdue.
+  void stall_flush(Table& table, const ReplicaPointer& replica) {
+    node_.get_sync_points().hold("storage.flush.before_publish", SyncPoints::HoldMode::cancellable, 1);
+    start_operation(release_sync_points_after(1200ms));
+    start_operation(flush(replica));
+    node_.run_for(1100ms);
+    std::ignore = node_.run(write(table));
+    start_operation(flush(replica));
+  }
 
   static Task<Result<>> split(ShardStorage& storage, ReplicaPointer replica) {
     if (replica->is_split_ready()) {
@@ -443,8 +457,8 @@ class RandomHistory {
       return;
     }
     end_outage();
-    held_writes_.clear();
     wait_for_operations();
+    held_writes_.clear();
     node_.run_for(15s);  // Longer than any backoff.
     EXPECT_TRUE(node_.has_consistent_space());
   }
