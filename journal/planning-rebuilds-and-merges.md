@@ -28,3 +28,6 @@ accepted, because replacing the slot deletes its files.
 - Replacing a node with 256 replicas caused 47 to 133 needless moves over three seeds. The first guess, that waiting
   rebuilds were accounted to random shards, was wrong. A rebuild that finished after the last report counted as 0
   bytes, so its node looked empty. Counting it with the size of its peers leaves at most 12.
+
+**Cost.** Run alternately on a fully loaded machine, a plan for a balanced cluster took 8-9 ms before and 15-28 ms after at
+98,304 replicas, and 480-600 ms before and 630-760 ms after at 1.6 million. The new passes are not profiled.

@@ -81,9 +81,9 @@ class SiblingPair {
   };
 
   bool commit_merge() {
-    std::optional<TabletRecord> parent = topology::merge_tablets(*lower_.record, *upper_.record);
+    const std::optional<TabletRecord> parent = topology::merge_tablets(*lower_.record, *upper_.record);
     if (parent) {
-      draft_.plan.changes.push_back({*lower_.record, {*std::move(parent)}, *upper_.record});
+      draft_.plan.changes.push_back({*lower_.record, {*parent}, *upper_.record});
     }
     return parent.has_value();
   }

@@ -1,8 +1,9 @@
 """Taking nodes out of a cluster, merging tablets and changing the replication factor, on real processes."""
 
 import pytest
+from cassandra import InvalidRequest
 
-from tests.integration.test_commands import assert_rows, create_rows
+from tests.integration.test_commands import ROW_COUNT, assert_rows, create_rows
 from tools.local_cluster import CommandError
 
 
@@ -40,3 +41,58 @@ def test_decommission(start_cluster, connect):
     assert list_node_names(cluster) == ["node2", "node3", "node4"]
     assert list_replica_nodes(cluster) == [["node2", "node3", "node4"]] * 2
     assert_rows(connect(cluster))
+
+
+def test_remove_and_replace(start_cluster, connect):
+    cluster = start_cluster(node_count=4)
+    create_rows(connect(cluster))
+    cluster.kill_nodes("node1")
+    with pytest.raises(CommandError, match="node node1 does not respond"):
+        cluster.run("node", "decommission", "node1")
+    assert cluster.run("node", "remove", "node1")["state"] == "removed"
+    assert list_replica_nodes(cluster) == [["node2", "node3", "node4"]] * 2
+    cluster.run("wait", "--timeout", 60)
+
+    cluster.kill_nodes("node2")
+    with pytest.raises(CommandError, match="2 active nodes would remain"):
+        cluster.run("node", "remove", "node2")
+    cluster.add_nodes(1)
+    cluster.run("node", "replace", "node2", "--with", "node5")
+    cluster.run("wait", "--timeout", 60)
+    assert list_replica_nodes(cluster) == [["node3", "node4", "node5"]] * 2
+    cluster.kill_nodes("node3")
+    assert_rows(connect(cluster))
+
+
+def test_remove_needs_the_acceptance_of_data_loss(start_cluster, connect):
+    cluster = start_cluster(node_count=2)
+    create_rows(connect(cluster), replication_factor=1)
+    cluster.kill_nodes("node2")
+    with pytest.raises(CommandError, match="1 tablets could lose acknowledged writes"):
+        cluster.run("node", "remove", "node2")
+    assert cluster.run("tablet", "accept-data-loss") == {"tablet_count": 0}
+    cluster.run("node", "remove", "node2", "--accept-data-loss")
+    assert list_replica_nodes(cluster) == [["node1"]] * 2
+    assert 0 < len(list(connect(cluster).execute("SELECT * FROM fleet.trucks"))) < ROW_COUNT
+
+
+def test_merge_and_replication_factor(start_cluster, connect):
+    cluster = start_cluster()
+    session = connect(cluster)
+    create_rows(session, replication_factor=1)
+    cluster.run("tablet", "merge", "fleet.trucks", "1-1")
+    cluster.run("wait", "--timeout", 60)
+    assert [tablet["range"] for tablet in cluster.run("tablet", "list")["tablets"]] == ["0-0"]
+    with pytest.raises(CommandError, match="its sibling"):
+        cluster.run("tablet", "merge", "fleet.trucks", "0-0")
+
+    statement = (
+        "ALTER KEYSPACE fleet WITH replication = {'class': 'SimpleStrategy', 'replication_factor': %s}"
+    )
+    with pytest.raises(InvalidRequest, match="the number of nodes is 3"):
+        session.execute(statement, [4])
+    for replication_factor in (3, 2):
+        session.execute(statement, [replication_factor])
+        cluster.run("wait", "--timeout", 60)
+        assert [len(nodes) for nodes in list_replica_nodes(cluster)] == [replication_factor]
+        assert_rows(session)

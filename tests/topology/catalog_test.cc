@@ -1,6 +1,7 @@
 #include "runtime/task_group.h"
 #include "tests/topology/metadata_fixture.h"
 #include "topology/garbage_collector.h"
+#include "topology/placement.h"
 
 namespace tabletdb::topology {
 namespace {
@@ -85,6 +86,27 @@ TEST_F(CatalogTest, ValidatesKeyspaces) {
   EXPECT_TRUE(set_replication_factor(3));
   EXPECT_THAT(set_replication_factor(4), FailsWith(ErrorCode::invalid_argument, "number of nodes is 3"));
   EXPECT_THAT(run(client.catalog.drop_keyspace("other", {})), FailsWith(ErrorCode::not_found, "other"));
+}
+
+TEST_F(CatalogTest, AMergeIsConditionalOnBothHalves) {
+  const TableId table = run(create_table(client, "trips", 1)).value();
+  const auto get_tablets = [&] { return list_tablets(client.view, table); };
+  const auto commit = [&](TabletChange change) {
+    return run(client.catalog.change_tablets({std::move(change)}, {}));
+  };
+  const auto make_merge = [](const std::vector<TabletRecord>& halves) {
+    return TabletChange{halves[0], {merge_tablets(halves[0], halves[1]).value()}, halves[1]};
+  };
+  ASSERT_TRUE(commit(make_split(get_tablets()[0])));
+  const std::vector<TabletRecord> halves = get_tablets();
+  ASSERT_TRUE(commit({halves[1], {halves[1]}}));
+  EXPECT_EQ(commit(make_merge(halves)).error().code, ErrorCode::conflict);
+  EXPECT_THAT(commit(make_merge({halves[1], halves[0]})), FailsWith(ErrorCode::invalid_argument, "siblings"));
+  ASSERT_TRUE(commit(make_merge(get_tablets())));
+  ASSERT_EQ(get_tablets().size(), 1);
+  EXPECT_EQ(get_tablets()[0].version, halves[1].version + 2);
+  EXPECT_EQ(get_tablets()[0].merge_version, get_tablets()[0].version);
+  EXPECT_EQ(count_keys(tablet_prefix), 1);
 }
 
 TEST_F(CatalogTest, ATableOfManyBatchesAppearsAtOnceAndWithItsTablets) {
