@@ -301,7 +301,7 @@ Task<Result<>> Reconciler::reconcile_voter(Entry& entry, TabletPointer tablet) {
     entry.is_dirty = true;
     co_return {};
   }
-  if (!tablet->move) {
+  if (!tablet->move && tablet->has_only_voters()) {
     replica.set_purge_horizon(tablet->purge_horizon);
   }
   replica.set_compaction_paused(false);

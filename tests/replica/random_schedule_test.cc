@@ -1,5 +1,5 @@
-// Random moves, aborts, splits and fences under load, with and without random faults. Node 0 is the client's
-// and has no fault.
+// Random moves, aborts, splits, merges, rebuilds and fences under load, with and without random faults. Node
+// 0 is the client's and has no fault.
 #include "tests/replica/scenario.h"
 #include "topology/placement.h"
 
@@ -23,7 +23,21 @@ class RandomSchedule : public testing::TestWithParam<std::uint64_t> {
     const topology::TabletRecord tablet = *tablets[draw(tablets.size())];
     topology::TabletRecord changed = tablet;
     const std::size_t slot = draw(tablet.replicas.size());
-    if (const std::size_t choice = draw(10); choice == 0) {
+    const std::size_t choice = draw(has_merges_and_rebuilds ? 16 : 10);
+    if (choice >= 14) {
+      // At most one slot is without a vote, so no acknowledged write is lost.
+      const auto rebuilding = std::ranges::find(tablet.replicas, false, &topology::ReplicaLocation::is_voter);
+      const topology::ReplicaLocation& replaced =
+          rebuilding == tablet.replicas.end() ? tablet.replicas[slot] : *rebuilding;
+      if (tablet.replicas.size() > 1) {
+        replace_slot(cluster, changed, &replaced - tablet.replicas.data(),
+                     cluster.get_node_index(replaced.node), draw(2));
+      }
+    } else if (choice >= 10) {
+      changed.is_merge_requested = tablet.range.depth > 0 && tablet.range.index % 2 == 0;
+    } else if (!tablet.has_only_voters() || tablet.has_unmerged_replica()) {
+      return;
+    } else if (choice == 0) {
       changed.move.reset();
     } else if (choice == 1) {
       changed.is_splitting |= tablets.size() < max_tablet_count;
@@ -78,6 +92,22 @@ class RandomSchedule : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  void run_with_faults() {
+    cluster.get_metadata_server().set_commit_timeout_probability(0.1);
+    cluster.get_metadata_server().set_max_watch_delay(50ms);
+    workload.start(20ms);
+    for (int round = 0; round < 12; ++round) {
+      make_changes(15);
+      const auto end_fault = inject_fault();
+      make_changes(10);
+      run_for_random_time(1s);
+      end_fault();
+    }
+    cluster.get_metadata_server().set_commit_timeout_probability(0);
+    cluster.get_simulation().run_for(10s);  // Commits that timed out can still be applied.
+    EXPECT_GT(workload.get_write_count(), 100);
+  }
+
   std::size_t count_hits(const std::string& sync_point) {
     std::size_t hit_count = 0;
     for (std::size_t node = 0; node < node_count; ++node) {
@@ -105,6 +135,7 @@ class RandomSchedule : public testing::TestWithParam<std::uint64_t> {
   server::Shard& client = cluster.get_shard(0);
   TableSchema schema = cluster.create_table("random", GetParam() % 2 == 0 ? 3 : 1, 2, make_table_options());
   Workload workload{cluster, client, schema};
+  bool has_merges_and_rebuilds = false;
   TaskGroup tasks{client.runtime.executor};
 };
 
@@ -122,20 +153,24 @@ TEST_P(RandomSchedule, NoRequestFailsWithoutFaults) {
   EXPECT_GT(count_hits("replica.write.stopped_after_log"), 0);
 }
 
-TEST_P(RandomSchedule, NoAnswerIsWrongUnderFaults) {
-  cluster.get_metadata_server().set_commit_timeout_probability(0.1);
-  cluster.get_metadata_server().set_max_watch_delay(50ms);
+TEST_P(RandomSchedule, NoAnswerIsWrongUnderFaults) { run_with_faults(); }
+
+TEST_P(RandomSchedule, NoRequestFailsWithMergesAndRebuilds) {
+  has_merges_and_rebuilds = true;
+  cluster.get_metadata_server().set_max_watch_delay(GetParam() % 3 == 0 ? 100ms : 5ms);
   workload.start(20ms);
-  for (int round = 0; round < 12; ++round) {
-    make_changes(15);
-    const auto end_fault = inject_fault();
-    make_changes(10);
+  for (int round = 0; round < 30; ++round) {
+    make_changes(8);
     run_for_random_time(1s);
-    end_fault();
   }
-  cluster.get_metadata_server().set_commit_timeout_probability(0);
-  cluster.get_simulation().run_for(10s);  // Commits that timed out can still be applied.
-  EXPECT_GT(workload.get_write_count(), 100);
+  workload.stop();
+  EXPECT_EQ(workload.get_failure_count(), 0);
+  EXPECT_GT(count_hits("replica.merge.before_merge") + count_hits("replica.rebuild.before_vote"), 0);
+}
+
+TEST_P(RandomSchedule, NoAnswerIsWrongWithMergesAndRebuildsUnderFaults) {
+  has_merges_and_rebuilds = true;
+  run_with_faults();
 }
 
 }  // namespace

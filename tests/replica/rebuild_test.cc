@@ -268,6 +268,51 @@ TEST(Corruption, OfANeededSurvivorKeepsTheRebuildFromVoting) {
   EXPECT_EQ(scenario.read_tablet(), tablet);
 }
 
+TEST(Corruption, CostsOneRebuild) {
+  RebuildScenario scenario;
+  corrupt_file(scenario.cluster, scenario.source_node);
+  scenario.workload.start();
+  scenario.find_replica(scenario.origin)->request_major_compaction();
+  ASSERT_TRUE(poll_until(scenario.cluster, [&] {
+    return testing::AssertionResult(scenario.read_tablet().replicas[0].incarnation !=
+                                    scenario.origin.incarnation);
+  }));
+  scenario.verify_rebuild();
+  EXPECT_EQ(scenario.workload.get_failure_count(), 0);
+}
+
+TEST(Join, FillsEachNewSlotAndRequiresARepair) {
+  Scenario scenario;
+  scenario.workload.start(50ms);
+  require(scenario.cluster.run([&](server::Shard& shard) {
+    const auto raise_factor = [](topology::KeyspaceRecord& keyspace) -> Result<> {
+      keyspace.replication_factor = 3;
+      return {};
+    };
+    return shard.catalog->update_keyspace(scenario.schema.keyspace, raise_factor, {});
+  }));
+  ASSERT_TRUE(poll_until(scenario.cluster, [&] {
+    const TabletRecord tablet = scenario.read_tablet();
+    return testing::AssertionResult(tablet.get_counted_slot_count() == 3 && !tablet.is_repair_required());
+  }));
+  EXPECT_GT(scenario.read_tablet().required_repair_version, 0);
+  scenario.cluster.crash_node(scenario.source_node);
+  scenario.workload.verify_table();
+}
+
+TEST(RemovedNode, ServesNothingEvenIfItsRecordsStillListIt) {
+  Scenario scenario;
+  topology::NodeRecord node = *scenario.get_source().view.get_snapshot()->find_node(scenario.origin.node);
+  node.state = topology::NodeState::removed;
+  ++node.version;
+  scenario.cluster.run_on_shard(scenario.get_source(), [&](server::Shard& shard) -> Task<> {
+    shard.view.apply({.nodes = {node}});
+    const auto replica = co_await shard.replicas->find_serving_replica(
+        scenario.schema.id, {scenario.origin.incarnation, 1}, 0, {});
+    EXPECT_TRUE(!replica && replica.error().message.contains("has been removed"));
+  });
+}
+
 enum class Fault : std::uint8_t { none, crash_destination, crash_survivor, replace, drop };
 
 class RebuildAtStage : public testing::TestWithParam<std::tuple<std::string, Fault>> {};
@@ -296,6 +341,7 @@ TEST_P(RebuildAtStage, EndsCorrectly) {
     EXPECT_TRUE(run_until_clean(cluster));
     return;
   }
+  const IncarnationId incarnation = scenario.read_tablet().replicas[0].incarnation;
   if (fault == Fault::crash_destination) {
     cluster.restart_node(scenario.destination_node);
   } else if (fault == Fault::crash_survivor) {
@@ -307,6 +353,8 @@ TEST_P(RebuildAtStage, EndsCorrectly) {
   held.runtime.sync_points.release_all();
   scenario.verify_rebuild();
   if (fault != Fault::crash_survivor) {
+    // A partial copy is never completed.
+    EXPECT_EQ(scenario.read_tablet().replicas[0].incarnation == incarnation, fault == Fault::none);
     EXPECT_EQ(scenario.workload.get_failure_count(), 0);
   }
 }
