@@ -165,7 +165,8 @@ TEST_P(RandomSchedule, NoRequestFailsWithMergesAndRebuilds) {
   }
   workload.stop();
   EXPECT_EQ(workload.get_failure_count(), 0);
-  EXPECT_GT(count_hits("replica.merge.before_merge") + count_hits("replica.rebuild.before_vote"), 0);
+  EXPECT_GT(count_hits("replica.merge.before_merge"), 0);
+  EXPECT_EQ(count_hits("replica.rebuild.before_vote") > 0, GetParam() % 2 == 0);
 }
 
 TEST_P(RandomSchedule, NoAnswerIsWrongWithMergesAndRebuildsUnderFaults) {
