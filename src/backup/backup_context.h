@@ -17,12 +17,23 @@ struct BackupContext {
   JobStore jobs;
 
   [[nodiscard]] TimePoint get_time() const { return runtime.executor.get_time(); }
+  [[nodiscard]] WallTime get_wall_time() const { return runtime.executor.get_wall_time(); }
   [[nodiscard]] std::shared_ptr<const topology::Topology> get_topology() const {
     return catalog.get_view().get_snapshot();
   }
   [[nodiscard]] std::string get_node_name(NodeId node) const {
     const topology::NodeRecord* record = get_topology()->find_node(node);
     return record != nullptr ? record->name : node.to_string();
+  }
+  [[nodiscard]] bool is_removed(NodeId node) const {
+    const topology::NodeRecord* record = get_topology()->find_node(node);
+    return record != nullptr && record->is_removed();
+  }
+  // Without the removed ones.
+  [[nodiscard]] std::vector<topology::NodeRecord> list_nodes() const {
+    std::vector<topology::NodeRecord> nodes(std::from_range, get_topology()->get_nodes() | std::views::values);
+    std::erase_if(nodes, std::mem_fn(&topology::NodeRecord::is_removed));
+    return nodes;
   }
 
   template <typename Request>

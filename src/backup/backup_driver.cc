@@ -4,6 +4,7 @@
 #include <set>
 
 #include "backup/capture_collector.h"
+#include "backup/deletion_marker.h"
 #include "backup/shard_messages.h"
 #include "runtime/task_group.h"
 
@@ -42,6 +43,9 @@ class BackupDriver {
   };
 
   Task<Result<>> write_backup();
+  Task<Result<>> upload_captures();
+  Task<Result<>> list_protected_files();
+  Task<> release_pins();
   Task<Result<BackupManifest>> load_pending_manifest();
   Task<Result<>> wait_for_uploads();
   Task<> save_pending_manifest(std::stop_token stop);
@@ -58,6 +62,7 @@ class BackupDriver {
   RunningJob& job_;
   BackupId id_;
   std::stop_token stop_;
+  bool has_final_manifest_ = false;
   std::unique_ptr<ObjectStore> store_;
   std::optional<CaptureCollector> collector_;
   ObjectListing stored_files_;
@@ -70,54 +75,100 @@ class BackupDriver {
 };
 
 Task<> BackupDriver::run() {
-  if (const Result<> result = co_await write_backup(); !result) {
-    if (stop_.stop_requested()) {
-      co_return;
-    }
-    job_.set_note(NoteKind::failure, result.error().message);
+  Result<> result = co_await write_backup();
+  if (!result && !read_error_.empty()) {
+    result.error().message += read_error_;
   }
-  if (const Result<> result = co_await job_.finish(); !result) {
+  if (const Result<> decision = co_await job_.decide_outcome(result); !decision) {
     co_return;
   }
-  // A shard that misses this call reads from the job's record that its pins have ended.
-  collector_.reset();
-  transfers_.clear();
-  assign_files();
-  co_await poll_shards();
+  if (!result && job_.get_record().outcome == JobOutcome::commit) {
+    job_.set_note(NoteKind::failure, result.error().message);
+  }
+  // An operator who sees `cancelled` can count on the space.
+  if (job_.get_record().outcome == JobOutcome::cancel) {
+    stop_ = job_.get_driver_stop_token();
+    co_await release_pins();
+  }
+  if (const Result<> finished = co_await job_.finish(); !finished) {
+    co_return;
+  }
+  co_await release_pins();
   if (store_) {
     std::ignore = co_await store_->delete_object(get_pending_manifest_key(id_), stop_);
   }
 }
 
+// A shard that misses this call reads from the job's record that its pins have ended.
+Task<> BackupDriver::release_pins() {
+  collector_.reset();
+  transfers_.clear();
+  assign_files();
+  co_await poll_shards();
+}
+
 Task<Result<>> BackupDriver::write_backup() {
+  CO_ASSIGN_OR_RETURN(store_, co_await job_.retry([this]() -> Task<Result<std::unique_ptr<ObjectStore>>> {
+                        co_return context_.stores.open_store(job_.get_record().status.location);
+                      }));
+  if (job_.get_record().outcome == JobOutcome::abort) {
+    co_return {};
+  }
   CO_ASSIGN_OR_RETURN(BackupManifest manifest,
                       co_await job_.retry([this] { return load_pending_manifest(); }));
+  if (has_final_manifest_) {
+    co_return {};
+  }
   collector_.emplace(context_, job_, std::move(manifest));
-  std::size_t removed_count = 0;
-  do {
-    CO_RETURN_IF_ERROR(co_await collector_->capture_missing_ranges());
-    CO_RETURN_IF_ERROR(co_await wait_for_uploads());
-    CO_RETURN_IF_ERROR(co_await job_.retry([this] { return list_stored_files(stop_); }));
-    CO_ASSIGN_OR_RETURN(removed_count, remove_lost_captures());
-  } while (removed_count > 0);
+  CO_RETURN_IF_ERROR(co_await upload_captures());
   co_await context_.runtime.sync_points.reach("backup.files_verified", stop_);
-  co_return co_await job_.retry([this]() -> Task<Result<>> {
+  const BackupManifest complete = collector_->make_final_manifest();
+  CO_RETURN_IF_ERROR(co_await job_.decide_outcome({}));
+  if (job_.get_record().outcome != JobOutcome::commit) {
+    co_return {};
+  }
+  co_return co_await job_.retry([&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(files_directory)));
-    const BackupManifest& complete = collector_->get_manifest();
     co_return co_await write_manifest(*store_, get_manifest_key(id_, complete.start_time), complete, stop_);
   });
 }
 
+Task<Result<>> BackupDriver::upload_captures() {
+  std::size_t removed_count = 0;
+  do {
+    CO_RETURN_IF_ERROR(co_await collector_->capture_missing_ranges());
+    CO_RETURN_IF_ERROR(co_await wait_for_uploads());
+    CO_RETURN_IF_ERROR(co_await job_.retry([this] { return list_protected_files(); }));
+    CO_ASSIGN_OR_RETURN(removed_count, remove_lost_captures());
+  } while (removed_count > 0);
+  co_return {};
+}
+
+// No deletion removes a captured file that this listing shows; see deletion_marker.h.
+Task<Result<>> BackupDriver::list_protected_files() {
+  const BackupManifest& manifest = collector_->get_manifest();
+  CO_RETURN_IF_ERROR(co_await write_manifest(*store_, get_pending_manifest_key(id_), manifest, stop_));
+  CO_RETURN_IF_ERROR(
+      co_await check_deletion_markers(*store_, list_files(manifest), context_.get_wall_time(), stop_));
+  co_return co_await list_stored_files(stop_);
+}
+
 // The first driver needs no request to the store, so an outage does not delay the captures.
 Task<Result<BackupManifest>> BackupDriver::load_pending_manifest() {
-  CO_ASSIGN_OR_RETURN(store_, context_.stores.open_store(job_.get_record().status.location));
-  if (job_.get_record().has_pending_manifest) {
+  const JobRecord record = job_.get_record();
+  if (record.has_pending_manifest || record.outcome == JobOutcome::commit) {
+    const auto size_bytes =
+        co_await store_->get_object_size(get_manifest_key(id_, record.status.start_time), stop_);
+    has_final_manifest_ = size_bytes.has_value();
+    if (!size_bytes && size_bytes.error().code != ErrorCode::not_found) {
+      co_return std::unexpected(size_bytes.error());
+    }
     auto manifest = co_await read_manifest(*store_, get_pending_manifest_key(id_), stop_);
     if (manifest || !is_permanent_error(manifest.error())) {
       co_return manifest;
     }
   }
-  co_return BackupManifest{.id = id_, .start_time = job_.get_record().status.start_time};
+  co_return BackupManifest{.id = id_, .start_time = record.status.start_time, .series = record.series};
 }
 
 Task<Result<>> BackupDriver::wait_for_uploads() {
@@ -167,9 +218,9 @@ Task<> BackupDriver::save_pending_manifest(std::stop_token stop) {
 // Addresses every shard, because an earlier driver or a request that timed out can have left pins anywhere.
 void BackupDriver::assign_files() {
   std::map<ShardKey, std::map<FileId, std::uint64_t>> required_files;
-  for (const auto& [id, node] : context_.get_topology()->get_nodes()) {
+  for (const topology::NodeRecord& node : context_.list_nodes()) {
     for (ShardIndex shard = 0; shard < node.shard_count; ++shard) {
-      required_files[{id, shard}];
+      required_files[{node.id, shard}];
     }
   }
   std::set<FileId> captured_files;
@@ -204,6 +255,11 @@ Task<> BackupDriver::poll_shards() {
 
 Task<Result<>> BackupDriver::poll_shard(ShardKey shard, ShardTransfer& transfer) {
   if (transfer.is_finished) {
+    co_return {};
+  }
+  if (context_.is_removed(shard.first)) {
+    transfer.is_unreachable = true;
+    transfer.is_finished = true;
     co_return {};
   }
   const UploadProgressRequest request{id_, transfer.retained_files};
@@ -278,8 +334,8 @@ Result<std::size_t> BackupDriver::remove_lost_captures() {
     return is_lost;
   });
   if (unreadable_file) {
-    return make_error(ErrorCode::io, "the object {} is missing after {} attempts to upload it{}",
-                      store_->describe_object(get_file_key(*unreadable_file)), max_loss_count, read_error_);
+    return make_error(ErrorCode::io, "the object {} is missing after {} attempts to upload it",
+                      store_->describe_object(get_file_key(*unreadable_file)), max_loss_count);
   }
   if (removed_count > 0) {
     context_.runtime.sync_points.mark("backup.captures_lost");

@@ -13,8 +13,8 @@ namespace {
 
 // An object is the magic, the XXH3-64 of the rest, and the versioned encoding of the manifest.
 constexpr BytesView manifest_magic = "TDBBACKUP";
-constexpr std::uint32_t manifest_format_version = 1;
-constexpr std::string_view manifests_directory = "manifests";
+constexpr std::uint32_t manifest_format_version = 2;
+constexpr std::size_t id_digit_count = 32;
 constexpr std::string_view manifest_extension = ".manifest";
 
 bool is_valid_range(TabletRange range) {
@@ -54,6 +54,31 @@ std::string get_pending_manifest_key(BackupId backup) {
   return fmt::format("{}/{}{}", pending_directory, backup, manifest_extension);
 }
 
+std::optional<FileId> parse_file_key(std::string_view key) {
+  const auto file = FileId::parse(key.substr(std::min(key.size(), files_directory.size() + 1), id_digit_count));
+  return file && get_file_key(*file) == key ? file : std::nullopt;
+}
+
+std::optional<BackupId> parse_manifest_key(std::string_view key) {
+  const std::size_t suffix_size = id_digit_count + manifest_extension.size();
+  if (key.size() < suffix_size || !key.ends_with(manifest_extension)) {
+    return std::nullopt;
+  }
+  return BackupId::parse(key.substr(key.size() - suffix_size, id_digit_count));
+}
+
+std::vector<storage::FileInfo> list_files(const BackupManifest& manifest) {
+  std::map<FileId, storage::FileInfo> files;
+  for (const TableBackup& table : manifest.tables) {
+    for (const Capture& capture : table.captures) {
+      for (const storage::FileInfo& file : capture.files) {
+        files.emplace(file.id, file);
+      }
+    }
+  }
+  return {std::from_range, files | std::views::values};
+}
+
 std::uint64_t compute_total_bytes(const std::vector<storage::FileInfo>& files) {
   return std::ranges::fold_left(files | std::views::transform(&storage::FileInfo::size_bytes),
                                 std::uint64_t{0}, std::plus());
@@ -88,13 +113,19 @@ Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, 
   co_return manifest;
 }
 
+Task<Result<std::vector<std::string>>> list_manifest_keys(ObjectStore& store, std::string_view directory,
+                                                          std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto listing, co_await store.list_objects(std::string(directory), stop));
+  std::vector<std::string> keys(std::from_range, listing | std::views::keys);
+  std::erase_if(keys, [](const std::string& key) { return !parse_manifest_key(key); });
+  co_return keys;
+}
+
 Task<Result<std::string>> find_manifest_key(ObjectStore& store, std::optional<BackupId> backup,
                                             std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto listing,
-                      co_await store.list_objects(std::string(manifests_directory), stop));
-  const std::string suffix = fmt::format("{}{}", backup ? backup->to_string() : "", manifest_extension);
-  for (const std::string& key : listing | std::views::keys | std::views::reverse) {
-    if (key.ends_with(suffix)) {
+  CO_ASSIGN_OR_RETURN(const auto keys, co_await list_manifest_keys(store, manifests_directory, stop));
+  for (const std::string& key : keys | std::views::reverse) {
+    if (!backup || parse_manifest_key(key) == backup) {
       co_return key;
     }
   }

@@ -1,7 +1,8 @@
 // The description of one backup, and the layout of a location:
 //   files/FILE_ID.sst                  SSTables, shared by all backups
 //   manifests/START_TIME-ID.manifest   written last; a backup exists if and only if its manifest does
-//   pending/ID.manifest                the captures of a running backup, for the next leader
+//   pending/ID.manifest                the captures of a running backup, for the next leader and for deletions
+//   deletions/TIME-ID.marker           the files that a deletion is about to remove (deletion_marker.h)
 #pragma once
 
 #include <ranges>
@@ -13,15 +14,28 @@
 
 namespace tabletdb::backup {
 
+// Captures add up to a quorum only if they have the same basis. It grows along the history of every token.
+struct CaptureBasis {
+  // Changes when slots are added, removed or reordered, and with a merge, which can lower the horizon.
+  topology::RecordVersion slot_version = 0;
+  // The files hold every deletion before this time, or nothing that it covers, and lack none that the replica
+  // received for a later time.
+  WallSeconds purge_horizon;
+
+  friend auto operator<=>(const CaptureBasis&, const CaptureBasis&) = default;
+};
+
+[[nodiscard]] inline CaptureBasis get_capture_basis(const topology::TabletRecord& tablet) {
+  return {std::max(tablet.required_repair_version, tablet.merge_version), tablet.purge_horizon};
+}
+
 // All data of one replica at one instant after the start of the backup.
 struct Capture {
   TabletRange range;
   std::uint8_t slot = 0;  // Index in TabletRecord::replicas.
   NodeId node;            // Where the files are pinned.
   ShardIndex shard = 0;
-  // The files hold every deletion before this time, or nothing that it covers, and lack none that the replica
-  // received for a later time. Captures that share a token have the same value.
-  WallSeconds purge_horizon;
+  CaptureBasis basis;  // Captures that share a token have the same one.
   std::vector<storage::FileInfo> files;
 };
 
@@ -32,20 +46,36 @@ struct TableBackup {
   std::vector<Capture> captures;
 };
 
+// The scheduled backups that one retention rule counts.
+struct BackupSeries {
+  ClusterId cluster;
+  std::string keyspace;
+
+  friend bool operator==(const BackupSeries&, const BackupSeries&) = default;
+};
+
 struct BackupManifest {
   BackupId id;
   WallTime start_time;
+  std::optional<BackupSeries> series;
   std::map<std::string, topology::KeyspaceRecord> keyspaces;
   std::vector<TableBackup> tables;
 };
 
 inline constexpr std::string_view files_directory = "files";
+inline constexpr std::string_view manifests_directory = "manifests";
 inline constexpr std::string_view pending_directory = "pending";
 
 [[nodiscard]] std::string get_file_key(FileId file);
 [[nodiscard]] std::string get_manifest_key(BackupId backup, WallTime start_time);
 [[nodiscard]] std::string get_pending_manifest_key(BackupId backup);
+// Returns nothing for an object that no backup wrote.
+[[nodiscard]] std::optional<FileId> parse_file_key(std::string_view key);
+// Returns nothing unless the key is that of a complete or a pending manifest.
+[[nodiscard]] std::optional<BackupId> parse_manifest_key(std::string_view key);
 
+// Each file once.
+[[nodiscard]] std::vector<storage::FileInfo> list_files(const BackupManifest& manifest);
 [[nodiscard]] std::uint64_t compute_total_bytes(const std::vector<storage::FileInfo>& files);
 // True if the ranges are valid, in token order, and cover every token once.
 [[nodiscard]] bool is_ring_tiled(const std::vector<TabletRange>& ranges);
@@ -54,6 +84,9 @@ Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupM
                               std::stop_token stop);
 // Fails with `corruption` or `unsupported`, and a message that names the object, if it cannot be used.
 Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, std::stop_token stop);
+// The keys of the manifests in `directory`, in ascending order. Skips other objects.
+Task<Result<std::vector<std::string>>> list_manifest_keys(ObjectStore& store, std::string_view directory,
+                                                          std::stop_token stop);
 // Returns the key of the manifest of `backup`, or without one of the backup that started last.
 Task<Result<std::string>> find_manifest_key(ObjectStore& store, std::optional<BackupId> backup,
                                             std::stop_token stop);

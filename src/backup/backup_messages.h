@@ -12,9 +12,9 @@
 
 namespace tabletdb::backup {
 
-enum class JobState : std::uint8_t { preparing, transferring, complete, failed };
+enum class JobState : std::uint8_t { preparing, transferring, complete, failed, cancelled };
 
-// A backup or a restore.
+// A backup, a restore, a verification or a deletion.
 struct JobStatus {
   BackupId id;
   JobState state = JobState::preparing;  // A backup is `transferring` once every range is captured.
@@ -25,6 +25,10 @@ struct JobStatus {
   WallTime start_time;
   WallTime end_time;
   std::string message;  // The cause of a failure, or of the current wait.
+
+  [[nodiscard]] bool is_finished() const {
+    return state != JobState::preparing && state != JobState::transferring;
+  }
 };
 
 struct StartBackupRequest {
@@ -44,9 +48,98 @@ struct StartRestoreRequest {
   std::string target_keyspace;     // Empty: the original names.
 };
 
+struct StartVerificationRequest {
+  static constexpr std::string_view verb = "backup.start_verification";
+  using Response = JobStatus;
+
+  std::string location;
+  std::optional<BackupId> backup;  // Absent: the newest complete backup at the location.
+};
+
+// Deletes the backup, and then every file of the location that no complete or running backup needs.
+struct StartDeletionRequest {
+  static constexpr std::string_view verb = "backup.start_deletion";
+  using Response = JobStatus;
+
+  std::string location;
+  BackupId backup;
+};
+
+// The job's state becomes `cancelled` once the leader has undone its work.
+struct CancelJobRequest {
+  static constexpr std::string_view verb = "backup.cancel";
+  using Response = JobStatus;
+
+  BackupId job;
+};
+
+enum class StoredBackupState : std::uint8_t { complete, incomplete, unreadable };
+
+struct StoredBackup {
+  BackupId id;
+  StoredBackupState state = StoredBackupState::complete;
+  WallTime start_time;
+  bool is_scheduled = false;
+  std::vector<std::string> tables;
+  std::uint64_t file_count = 0;
+  std::uint64_t total_bytes = 0;  // Including the files that it shares with other backups.
+  std::string message;            // Why the manifest is unreadable.
+};
+
+struct StoredBackupList {
+  std::vector<StoredBackup> backups;  // Oldest first.
+};
+
+struct ListBackupsRequest {
+  static constexpr std::string_view verb = "backup.list_backups";
+  using Response = StoredBackupList;
+
+  std::string location;
+};
+
+struct Schedule {
+  std::string location;
+  std::string keyspace;  // Empty: all.
+  Duration interval{};
+  std::uint64_t retained_count = 0;
+  WallTime next_start_time;
+  std::optional<BackupId> running_backup;
+  std::optional<BackupId> last_complete_backup;
+  std::string message;  // Why the last backup or its retention did not succeed.
+
+  friend bool operator==(const Schedule&, const Schedule&) = default;
+};
+
+struct ScheduleResponse {
+  std::optional<Schedule> schedule;
+};
+
+// Replaces the cluster's schedule. Its first backup starts at once.
+struct SetScheduleRequest {
+  static constexpr std::string_view verb = "backup.set_schedule";
+  using Response = ScheduleResponse;
+
+  std::string location;
+  std::string keyspace;
+  Duration interval{};
+  std::uint64_t retained_count = 0;
+};
+
+struct GetScheduleRequest {
+  static constexpr std::string_view verb = "backup.get_schedule";
+  using Response = ScheduleResponse;
+};
+
+struct ClearScheduleRequest {
+  static constexpr std::string_view verb = "backup.clear_schedule";
+  using Response = ScheduleResponse;
+};
+
 struct JobList {
   std::vector<JobStatus> backups;
   std::vector<JobStatus> restores;
+  std::vector<JobStatus> verifications;
+  std::vector<JobStatus> deletions;
 };
 
 struct ListJobsRequest {

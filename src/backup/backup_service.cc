@@ -1,10 +1,12 @@
 #include "backup/backup_service.h"
 
+#include "backup/backup_schedule.h"
 #include "backup/importer.h"
 #include "backup/job_admission.h"
 #include "backup/job_scheduler.h"
 #include "backup/replica_capture.h"
 #include "backup/uploader.h"
+#include "backup/verification.h"
 
 namespace tabletdb::backup {
 
@@ -30,10 +32,18 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
     return parts_->uploader.get_progress(std::move(request));
   });
   rpc.register_handler<ImportRequest>(std::bind_front(&Importer::request_import, &parts_->importer));
+  rpc.register_handler<VerifyFileRequest>(std::bind_front(verify_file, context));
   if (election != nullptr) {
     parts_->scheduler.emplace(parts_->context, *election);
     rpc.register_handler<StartBackupRequest>(std::bind_front(start_backup, context));
     rpc.register_handler<StartRestoreRequest>(std::bind_front(start_restore, context));
+    rpc.register_handler<StartVerificationRequest>(std::bind_front(start_verification, context));
+    rpc.register_handler<StartDeletionRequest>(std::bind_front(start_deletion, context));
+    rpc.register_handler<CancelJobRequest>(std::bind_front(cancel_job, context));
+    rpc.register_handler<ListBackupsRequest>(std::bind_front(list_backups, context));
+    rpc.register_handler<SetScheduleRequest>(std::bind_front(set_schedule, context));
+    rpc.register_handler<GetScheduleRequest>(std::bind_front(get_schedule, context));
+    rpc.register_handler<ClearScheduleRequest>(std::bind_front(clear_schedule, context));
     rpc.register_handler<ListJobsRequest>(std::bind_front(list_jobs, context));
     rpc.register_handler<CheckLocationRequest>(std::bind_front(check_location, context));
   }

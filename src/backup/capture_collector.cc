@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/ranges.h>
+
 #include "backup/shard_messages.h"
 #include "runtime/task_group.h"
 
@@ -21,13 +23,20 @@ std::vector<TabletRange> list_ranges(const std::vector<topology::TabletPointer>&
   return {std::from_range, tablets | std::views::transform([](const auto& tablet) { return tablet->range; })};
 }
 
+bool is_dropped(const topology::Topology& topology, TableId id) {
+  const topology::TablePointer table = topology.find_table(id);
+  return !table || table->state == topology::TableState::dropped ||
+         topology.find_keyspace(table->schema.keyspace) == nullptr;
+}
+
 }  // namespace
 
 CaptureCollector::CaptureCollector(BackupContext& context, RunningJob& job, BackupManifest manifest)
     : context_(context), job_(job), manifest_(std::move(manifest)) {
   manifest_.tables.resize(job.get_record().tables.size());
-  for (const TableBackup& table : manifest_.tables) {
+  for (const auto& [table, id] : std::views::zip(manifest_.tables, job.get_record().tables)) {
     capture_sets_.emplace_back(table.captures);
+    table_ids_.emplace_back(table.ranges.empty() ? id : table.schema.id);
   }
 }
 
@@ -37,8 +46,15 @@ Task<Result<>> CaptureCollector::capture_missing_ranges() {
     // The manifest's schema is read after the last capture, so it has every column of the captured data.
     if (const Result<> result = co_await context_.catalog.refresh_schema(stop); result) {
       const auto topology = context_.get_topology();
-      CO_ASSIGN_OR_RETURN(const Round round, plan_round(*topology));
-      if (round.captures.empty() && !round.has_incomplete_topology) {
+      replace_dropped_tables(*topology);
+      if (std::ranges::none_of(table_ids_, &std::optional<TableId>::has_value)) {
+        co_return make_error(ErrorCode::not_found, "every table was dropped before it was captured: {}",
+                             fmt::join(job_.get_record().status.tables, ", "));
+      }
+      const Round round = plan_round(*topology);
+      if (!round.voter_shortage.empty()) {
+        job_.set_wait_cause(round.voter_shortage);
+      } else if (round.captures.empty() && !round.has_incomplete_topology) {
         if (round.skipped_replica_count > 0) {
           job_.set_note(
               NoteKind::unreachable_replicas,
@@ -51,7 +67,7 @@ Task<Result<>> CaptureCollector::capture_missing_ranges() {
         job_.set_wait_cause("");
         co_return {};
       }
-      co_await run_round(round);
+      CO_RETURN_IF_ERROR(co_await run_round(round));
     }
     co_await sleep_for(delay, stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
@@ -73,7 +89,21 @@ std::size_t CaptureCollector::remove_captures_if(const std::function<bool(const 
   return removed_count;
 }
 
-Result<CaptureCollector::Round> CaptureCollector::plan_round(const topology::Topology& topology) const {
+// TRUNCATE gives the name to a new table, whose contents are a later state of the old one.
+void CaptureCollector::replace_dropped_tables(const topology::Topology& topology) {
+  for (auto&& [table, captures, id, name] :
+       std::views::zip(manifest_.tables, capture_sets_, table_ids_, job_.get_record().status.tables)) {
+    if (table.ranges.empty() && id && is_dropped(topology, *id)) {
+      const std::size_t separator = name.find('.');
+      const auto successor = topology.find_table(name.substr(0, separator), name.substr(separator + 1));
+      id = successor ? std::optional(successor->schema.id) : std::nullopt;
+      table = {};
+      captures = {};
+    }
+  }
+}
+
+CaptureCollector::Round CaptureCollector::plan_round(const topology::Topology& topology) const {
   Round round;
   for (const CaptureSet& captures : capture_sets_) {
     for (const Capture& capture : captures.list_captures()) {
@@ -81,15 +111,10 @@ Result<CaptureCollector::Round> CaptureCollector::plan_round(const topology::Top
     }
   }
   for (std::size_t index = 0; index < manifest_.tables.size(); ++index) {
-    if (!manifest_.tables[index].ranges.empty()) {
+    if (!manifest_.tables[index].ranges.empty() || !table_ids_[index]) {
       continue;
     }
-    const topology::TablePointer table = topology.find_table(job_.get_record().tables[index]);
-    if (!table || table->state == topology::TableState::dropped ||
-        topology.find_keyspace(table->schema.keyspace) == nullptr) {
-      return make_error(ErrorCode::not_found, "the table {} was dropped before it was captured",
-                        job_.get_record().status.tables[index]);
-    }
+    const topology::TablePointer table = topology.find_table(*table_ids_[index]);
     const std::vector<topology::TabletPointer> tablets = topology.list_tablets(table->schema.id);
     round.has_incomplete_topology |= !is_ring_tiled(list_ranges(tablets));
     for (const topology::TabletPointer& tablet : tablets) {
@@ -101,23 +126,33 @@ Result<CaptureCollector::Round> CaptureCollector::plan_round(const topology::Top
 
 void CaptureCollector::plan_tablet(std::size_t table_index, const topology::TabletPointer& tablet,
                                    Consistency consistency_floor, Round& round) const {
-  const std::size_t slot_count = tablet->replicas.size();
+  const std::size_t slot_count = tablet->get_counted_slot_count();
   std::vector<std::uint8_t> open_slots;
+  std::size_t covered_count = 0;
   std::size_t unreachable_count = 0;
-  for (std::uint8_t slot = 0; slot < static_cast<std::uint8_t>(slot_count); ++slot) {
-    if (!capture_sets_[table_index].is_covered(tablet->range, slot)) {
+  for (std::uint8_t slot = 0; slot < static_cast<std::uint8_t>(tablet->replicas.size()); ++slot) {
+    const topology::ReplicaLocation& replica = tablet->replicas[slot];
+    if (capture_sets_[table_index].is_covered(tablet->range, slot, get_capture_basis(*tablet).slot_version)) {
+      ++covered_count;
+    } else if (replica.is_voter() && !context_.is_removed(replica.node)) {
       open_slots.push_back(slot);
-      const ShardFailures failures = get_failures(tablet->replicas[slot]);
+      const ShardFailures failures = get_failures(replica);
       unreachable_count +=
           failures.count > 1 && context_.get_time() > failures.first_time + optional_replica_timeout ? 1 : 0;
     }
   }
-  const std::size_t covered_count = slot_count - open_slots.size();
+  // A majority also meets the writes that were acknowledged before the last change of the slot count.
   std::size_t required_count = (slot_count / 2) + 1;
   if (consistency_floor == Consistency::one) {
     const bool is_exhausted = covered_count > 0 && unreachable_count == open_slots.size();
-    required_count = is_exhausted ? covered_count : slot_count;
-    round.skipped_replica_count += slot_count - required_count;
+    required_count = is_exhausted ? covered_count : std::max(1UZ, covered_count + open_slots.size());
+    round.skipped_replica_count += slot_count - std::min(slot_count, required_count);
+  }
+  if (covered_count + open_slots.size() < required_count) {
+    round.voter_shortage =
+        fmt::format("tablet {} of {} needs {} captures, but has only {} replicas until its rebuild ends",
+                    tablet->range, job_.get_record().status.tables[table_index], required_count,
+                    covered_count + open_slots.size());
   }
   std::ranges::stable_sort(open_slots, {}, [&](std::uint8_t slot) {
     const topology::ReplicaLocation& replica = tablet->replicas[slot];
@@ -142,12 +177,22 @@ void CaptureCollector::add_failure(ShardKey shard) {
   ++failures_.try_emplace(shard, ShardFailures{.first_time = context_.get_time()}).first->second.count;
 }
 
-Task<> CaptureCollector::run_round(const Round& round) {
+Task<Result<>> CaptureCollector::run_round(const Round& round) {
+  Result<> outcome;
   const auto capture_on_shard = [&](const auto& entry) -> Task<Result<>> {
     const ShardKey shard = entry.first;
     const Result<> result = co_await for_each_concurrently(
         entry.second, captures_in_flight_for_each_shard,
-        [&](const PlannedCapture& planned) { return request_capture(shard, planned); });
+        [&](const PlannedCapture& planned) -> Task<Result<>> {
+          const Result<> captured = co_await request_capture(shard, planned);
+          if (!captured && captured.error().code == ErrorCode::corruption &&
+              planned.tablet->replicas.size() == 1) {
+            outcome = make_error(ErrorCode::corruption, "the only replica of tablet {} of {}, on node {}, is corrupt",
+                                 planned.tablet->range, job_.get_record().status.tables[planned.table_index],
+                                 context_.get_node_name(shard.first));
+          }
+          co_return captured;
+        });
     if (result) {
       failures_.erase(shard);
     } else {
@@ -158,6 +203,7 @@ Task<> CaptureCollector::run_round(const Round& round) {
     co_return {};
   };
   std::ignore = co_await for_each_concurrently(round.captures, concurrent_shard_count, capture_on_shard);
+  co_return outcome;
 }
 
 Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCapture& planned) {
@@ -174,15 +220,37 @@ Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCa
 }
 
 void CaptureCollector::complete_manifest(const topology::Topology& topology) {
-  for (auto&& [table, captures, id] :
-       std::views::zip(manifest_.tables, capture_sets_, job_.get_record().tables)) {
-    if (table.ranges.empty()) {
-      table.schema = topology.find_table(id)->schema;
-      table.ranges = list_ranges(topology.list_tablets(id));
+  for (auto&& [table, captures, id] : std::views::zip(manifest_.tables, capture_sets_, table_ids_)) {
+    if (table.ranges.empty() && id) {
+      table.schema = topology.find_table(*id)->schema;
+      table.ranges = list_ranges(topology.list_tablets(*id));
       table.captures.assign_range(captures.list_captures());
       manifest_.keyspaces[table.schema.keyspace] = *topology.find_keyspace(table.schema.keyspace);
     }
   }
+}
+
+BackupManifest CaptureCollector::make_final_manifest() {
+  const JobRecord& record = job_.get_record();
+  BackupManifest manifest{.id = manifest_.id, .start_time = manifest_.start_time, .series = manifest_.series};
+  std::vector<std::string> notes;
+  for (const auto& [table, first_id, name] :
+       std::views::zip(manifest_.tables, record.tables, record.status.tables)) {
+    if (table.ranges.empty()) {
+      notes.push_back(fmt::format("the table {} was dropped before its capture and is left out", name));
+      continue;
+    }
+    manifest.tables.push_back(table);
+    manifest.keyspaces.insert(*manifest_.keyspaces.find(table.schema.keyspace));
+    if (is_dropped(*context_.get_topology(), first_id)) {
+      notes.push_back(fmt::format("the table {} was truncated or dropped, and the backup has its {} contents",
+                                  name, table.schema.id == first_id ? "earlier" : "later"));
+    }
+  }
+  if (!notes.empty()) {
+    job_.set_note(NoteKind::dropped_tables, fmt::to_string(fmt::join(notes, "; ")));
+  }
+  return manifest;
 }
 
 }  // namespace tabletdb::backup

@@ -15,12 +15,15 @@ class CaptureCollector {
   // `manifest` is the job's pending manifest, or has no tables.
   CaptureCollector(BackupContext& context, RunningJob& job, BackupManifest manifest);
 
-  // On success get_manifest() is complete. Fails if a table that needs a capture has been dropped.
+  // On success every table of get_manifest() is complete, or was dropped and has no ranges. Fails if all were
+  // dropped, or if the only replica of a tablet is corrupt.
   Task<Result<>> capture_missing_ranges();
   // Returns the number removed. The next captures avoid their shards.
   std::size_t remove_captures_if(const std::function<bool(const Capture&)>& is_lost);
 
   [[nodiscard]] const BackupManifest& get_manifest() const { return manifest_; }
+  // Without the tables that were dropped before their capture. Adds a note on every dropped table to the job.
+  [[nodiscard]] BackupManifest make_final_manifest();
 
  private:
   struct PlannedCapture {
@@ -33,18 +36,20 @@ class CaptureCollector {
     std::map<NodeId, std::size_t> capture_counts;  // Taken and planned.
     bool has_incomplete_topology = false;
     std::size_t skipped_replica_count = 0;
+    std::string voter_shortage;  // Describes a tablet that must wait for a rebuild.
   };
   struct ShardFailures {
     std::size_t count = 0;
     TimePoint first_time;
   };
 
-  [[nodiscard]] Result<Round> plan_round(const topology::Topology& topology) const;
+  void replace_dropped_tables(const topology::Topology& topology);
+  [[nodiscard]] Round plan_round(const topology::Topology& topology) const;
   void plan_tablet(std::size_t table_index, const topology::TabletPointer& tablet,
                    Consistency consistency_floor, Round& round) const;
   [[nodiscard]] ShardFailures get_failures(const topology::ReplicaLocation& replica) const;
   void add_failure(ShardKey shard);
-  Task<> run_round(const Round& round);
+  Task<Result<>> run_round(const Round& round);
   Task<Result<>> request_capture(ShardKey shard, const PlannedCapture& planned);
   void complete_manifest(const topology::Topology& topology);
 
@@ -52,6 +57,8 @@ class CaptureCollector {
   RunningJob& job_;
   BackupManifest manifest_;  // A table without ranges needs captures.
   std::vector<CaptureSet> capture_sets_;
+  // The id that each table is captured under. Absent: it was dropped and has no successor.
+  std::vector<std::optional<TableId>> table_ids_;
   std::map<ShardKey, ShardFailures> failures_;  // Since the shard's last round without one.
 };
 

@@ -13,9 +13,9 @@ CaptureSet::CaptureSet(std::vector<Capture> captures) {
 void CaptureSet::add_capture(Capture capture) {
   std::vector<Key> replaced_keys;
   for (const Capture* other : find_overlapping(capture.range)) {
-    const bool is_older = other->purge_horizon < capture.purge_horizon;
+    const bool is_older = other->basis < capture.basis;
     const bool has_same_slot = other->slot == capture.slot;
-    if (other->purge_horizon > capture.purge_horizon ||
+    if (other->basis > capture.basis ||
         (!is_older && has_same_slot && other->range.contains(capture.range))) {
       return;
     }
@@ -34,10 +34,10 @@ std::size_t CaptureSet::remove_captures_if(const std::function<bool(const Captur
   return std::erase_if(captures_, [&](const auto& entry) { return is_removed(entry.second); });
 }
 
-bool CaptureSet::is_covered(TabletRange range, std::uint8_t slot) const {
+bool CaptureSet::is_covered(TabletRange range, std::uint8_t slot, topology::RecordVersion min_slot_version) const {
   Token next_token = range.get_first_token();
   for (const Capture* capture : find_overlapping(range, slot)) {
-    if (capture->range.get_first_token() > next_token) {
+    if (capture->range.get_first_token() > next_token || capture->basis.slot_version < min_slot_version) {
       return false;
     }
     if (capture->range.get_last_token() >= range.get_last_token()) {

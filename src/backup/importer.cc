@@ -1,11 +1,12 @@
 #include "backup/importer.h"
 
+#include "backup/file_object.h"
+
 namespace tabletdb::backup {
 
 namespace {
 
 constexpr std::size_t download_concurrency = 8;
-constexpr std::size_t download_chunk_bytes = 4 * mebibyte;
 // A node stages this part of its disk at once, or on each shard the files of one replica if they are larger.
 constexpr std::uint64_t staging_capacity_divisor = 50;
 constexpr Duration max_response_delay = 500ms;
@@ -108,29 +109,14 @@ Task<Result<>> Importer::import_replica(const ImportRequest& request, Import& im
 Task<Result<>> Importer::download_file(ObjectStore& store, storage::StagedFile& file, Import& import) {
   const std::stop_token stop = import.stop_source.get_token();
   CO_ASSIGN_OR_RETURN(const auto slot, co_await download_slots_.acquire(1, stop));
-  const std::string key = get_file_key(file.get_info().id);
-  const std::uint64_t size_bytes = file.get_info().size_bytes;
-  for (std::uint64_t offset = 0; offset < size_bytes; offset += download_chunk_bytes) {
-    const std::size_t size = std::min(size_bytes - offset, download_chunk_bytes);
-    const Result<Bytes> chunk = co_await store.read_object(key, offset, size, stop);
-    if (!chunk) {
-      co_return chunk.error().code == ErrorCode::not_found
-          ? make_error(ErrorCode::not_found, "the object {} is missing", store.describe_object(key))
-          : std::unexpected(chunk.error());
-    }
-    if (chunk->size() != size) {
-      co_return make_error(ErrorCode::corruption, "the object {} is corrupt: it ends at byte {} of {}",
-                           store.describe_object(key), offset + chunk->size(), size_bytes);
-    }
-    CO_RETURN_IF_ERROR(co_await file.append(*chunk));
-    import.progress.downloaded_bytes += size;
-  }
-  const Result<> result = co_await file.finish();
-  if (!result && result.error().code == ErrorCode::corruption) {
-    co_return make_error(ErrorCode::corruption, "the object {} is corrupt: {}", store.describe_object(key),
-                         result.error());
-  }
-  co_return result;
+  co_return co_await read_file_object(
+      store, file.get_info(),
+      [&](BytesView chunk) -> Task<Result<>> {
+        CO_RETURN_IF_ERROR(co_await file.append(chunk));
+        import.progress.downloaded_bytes += chunk.size();
+        co_return {};
+      },
+      [&]() { return file.finish(); }, stop);
 }
 
 }  // namespace tabletdb::backup

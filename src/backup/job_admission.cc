@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/backup_listing.h"
 #include "backup/restore_plan.h"
 #include "backup/stop_scope.h"
 #include "runtime/task_group.h"
@@ -30,28 +31,21 @@ Result<T> describe_location_error(Result<T> result) {
 // A node that does not answer is not checked; the job waits for it or goes on without it.
 Task<Result<>> check_location_on_all_nodes(BackupContext& context, CheckLocationRequest request,
                                            std::stop_token stop) {
-  const auto topology = context.get_topology();
-  const auto check_node = [&](const auto& entry) -> Task<Result<>> {
-    if (!context.rpc.is_responsive(entry.first)) {
+  const auto nodes = context.list_nodes();
+  const auto check_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
+    if (!context.rpc.is_responsive(node.id)) {
       co_return {};
     }
     const rpc::CallOptions options{.timeout = node_check_timeout, .stop = stop};
-    const auto check = co_await context.call_shard(entry.first, 0, request, options);
+    const auto check = co_await context.call_shard(node.id, 0, request, options);
     if (check && check->error) {
       co_return make_error(ErrorCode::invalid_argument,
-                           "every node must reach the location, but node {} cannot: {}", entry.second.name,
+                           "every node must reach the location, but node {} cannot: {}", node.name,
                            *check->error);
     }
     co_return {};
   };
-  co_return co_await for_each_concurrently(topology->get_nodes(), node_concurrency, check_node);
-}
-
-JobRecord make_job(BackupContext& context, JobKind kind, std::string location) {
-  return {.kind = kind,
-          .status = {.id = BackupId::generate(context.runtime.random),
-                     .location = std::move(location),
-                     .start_time = context.runtime.executor.get_wall_time()}};
+  co_return co_await for_each_concurrently(nodes, node_concurrency, check_node);
 }
 
 Result<> select_tables(const topology::Topology& topology, const std::string& keyspace, JobRecord& job) {
@@ -74,6 +68,10 @@ Result<> select_tables(const topology::Topology& topology, const std::string& ke
   return {};
 }
 
+std::size_t count_active_nodes(const topology::Topology& topology) {
+  return std::ranges::count_if(topology.get_nodes() | std::views::values, &topology::NodeRecord::is_active);
+}
+
 std::uint32_t get_replication_factor(const topology::Topology& topology, const BackupManifest& manifest,
                                      const std::string& keyspace) {
   const topology::KeyspaceRecord* existing_keyspace = topology.find_keyspace(keyspace);
@@ -93,12 +91,12 @@ Result<> check_restored_tables(const topology::Topology& topology, const BackupM
                         get_qualified_name(schema));
     }
     const std::uint32_t replication_factor = get_replication_factor(topology, manifest, schema.keyspace);
-    if (replication_factor > topology.get_nodes().size()) {
+    if (replication_factor > count_active_nodes(topology)) {
       return make_error(
           ErrorCode::invalid_argument,
           "the keyspace {} has replication factor {}, but the cluster has {} nodes; add nodes, or "
           "create the keyspace with a lower replication factor first",
-          schema.keyspace, replication_factor, topology.get_nodes().size());
+          schema.keyspace, replication_factor, count_active_nodes(topology));
     }
   }
   return {};
@@ -106,21 +104,23 @@ Result<> check_restored_tables(const topology::Topology& topology, const BackupM
 
 // The bytes that all nodes together can receive.
 Task<Result<std::uint64_t>> measure_available_space(BackupContext& context, std::stop_token stop) {
-  const auto topology = context.get_topology();
+  const auto nodes = context.list_nodes();
   std::uint64_t available_bytes = 0;
-  const auto measure_node = [&](const auto& entry) -> Task<Result<>> {
+  const auto measure_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
     const rpc::CallOptions options{.timeout = node_check_timeout, .stop = stop};
-    const auto load = co_await context.call_shard(entry.first, 0, topology::LoadRequest{}, options);
+    const auto load = co_await context.call_shard(node.id, 0, topology::LoadRequest{}, options);
     if (!load) {
       co_return make_error(ErrorCode::unavailable,
-                           "a restore needs every node, but node {} does not answer: {}", entry.second.name,
+                           "a restore needs every node, but node {} does not answer: {}", node.name,
                            load.error());
     }
-    available_bytes +=
-        load->node_stream_limit_bytes - std::min(load->node_stream_limit_bytes, load->node_used_bytes);
+    if (node.is_active()) {
+      available_bytes +=
+          load->node_stream_limit_bytes - std::min(load->node_stream_limit_bytes, load->node_used_bytes);
+    }
     co_return {};
   };
-  CO_RETURN_IF_ERROR(co_await for_each_concurrently(topology->get_nodes(), node_concurrency, measure_node));
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(nodes, node_concurrency, measure_node));
   co_return available_bytes;
 }
 
@@ -133,7 +133,7 @@ Result<> check_space(const topology::Topology& topology, const BackupManifest& m
     const std::uint64_t replication_factor =
         get_replication_factor(topology, manifest, table.schema.keyspace);
     const std::uint64_t node_count =
-        std::min(topology.get_nodes().size(), replication_factor * table.ranges.size());
+        std::min(count_active_nodes(topology), replication_factor * table.ranges.size());
     data_bytes += estimate.replica_bytes * replication_factor;
     staging_bytes = std::max(staging_bytes, estimate.max_download_bytes * node_count);
   }
@@ -142,24 +142,47 @@ Result<> check_space(const topology::Topology& topology, const BackupManifest& m
         ErrorCode::disk_full,
         "backup {} does not fit: it needs {} bytes for all replicas and {} bytes for downloads, but "
         "the {} nodes have {} bytes available",
-        manifest.id, data_bytes, staging_bytes, topology.get_nodes().size(), available_bytes);
+        manifest.id, data_bytes, staging_bytes, count_active_nodes(topology), available_bytes);
   }
   return {};
 }
 
+// Ends before the call does, so that an error of the store reaches the caller.
+TimePoint get_check_deadline(const rpc::CallContext& call) { return call.deadline - response_margin; }
+
+// Selects and reads the backup that a restore or a verification works on.
+Task<Result<BackupManifest>> select_backup(ObjectStore& store, std::optional<BackupId> backup, JobRecord& job,
+                                           std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(job.manifest_key, describe_location_error(co_await find_manifest_key(store, backup, stop)));
+  job.source_backup = parse_manifest_key(job.manifest_key);
+  co_return describe_location_error(co_await read_manifest(store, job.manifest_key, stop));
+}
+
 }  // namespace
+
+JobRecord make_job(BackupContext& context, JobKind kind, std::string location) {
+  return {.kind = kind,
+          .status = {.id = BackupId::generate(context.runtime.random),
+                     .location = std::move(location),
+                     .start_time = context.runtime.executor.get_wall_time()}};
+}
 
 Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest request,
                                      rpc::CallContext call) {
-  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
-  JobRecord job = make_job(context, JobKind::backup, request.location);
+  return admit_backup(context, make_job(context, JobKind::backup, std::move(request.location)),
+                      std::move(request.keyspace), std::move(call));
+}
+
+Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, std::string keyspace,
+                                     rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(job.status.location)));
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
-  CO_RETURN_IF_ERROR(select_tables(*context.get_topology(), request.keyspace, job));
+  CO_RETURN_IF_ERROR(select_tables(*context.get_topology(), keyspace, job));
 
   const StopScope check_scope(context.runtime.executor, call.stop,
-                              std::min(call.deadline - response_margin, context.get_time() + probe_timeout));
+                              std::min(get_check_deadline(call), context.get_time() + probe_timeout));
   const std::stop_token stop = check_scope.get_token();
-  const CheckLocationRequest probe{request.location, get_pending_manifest_key(job.status.id)};
+  const CheckLocationRequest probe{job.status.location, get_pending_manifest_key(job.status.id)};
   const BackupManifest empty_manifest{.id = job.status.id, .start_time = job.status.start_time};
   CO_RETURN_IF_ERROR(
       describe_location_error(co_await write_manifest(*store, probe.key, empty_manifest, stop)));
@@ -183,12 +206,9 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
   CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
   JobRecord job = make_job(context, JobKind::restore, request.location);
   job.target_keyspace = request.target_keyspace;
-  const StopScope check_scope(context.runtime.executor, call.stop, call.deadline - response_margin);
+  const StopScope check_scope(context.runtime.executor, call.stop, get_check_deadline(call));
   const std::stop_token stop = check_scope.get_token();
-  CO_ASSIGN_OR_RETURN(job.manifest_key,
-                      describe_location_error(co_await find_manifest_key(*store, request.backup, stop)));
-  CO_ASSIGN_OR_RETURN(BackupManifest manifest,
-                      describe_location_error(co_await read_manifest(*store, job.manifest_key, stop)));
+  CO_ASSIGN_OR_RETURN(BackupManifest manifest, co_await select_backup(*store, request.backup, job, stop));
   CO_RETURN_IF_ERROR(rename_keyspace(manifest, request.target_keyspace));
   for (const TableBackup& table : manifest.tables) {
     job.status.tables.push_back(get_qualified_name(table.schema));
@@ -205,11 +225,76 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
   co_return job.status;
 }
 
+Task<Result<JobStatus>> start_verification(BackupContext& context, StartVerificationRequest request,
+                                           rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  JobRecord job = make_job(context, JobKind::verification, request.location);
+  const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
+  CO_ASSIGN_OR_RETURN(const BackupManifest manifest,
+                      co_await select_backup(*store, request.backup, job, scope.get_token()));
+  job.status.tables = summarize_backup(manifest).tables;
+  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
+  co_return job.status;
+}
+
+Task<Result<JobStatus>> start_deletion(BackupContext& context, StartDeletionRequest request,
+                                       rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
+  CO_ASSIGN_OR_RETURN(const auto keys,
+                      describe_location_error(co_await list_all_manifest_keys(*store, scope.get_token())));
+  // A backup that failed, or whose deletion was interrupted, has left only files.
+  CO_ASSIGN_OR_RETURN(const auto jobs, co_await context.jobs.list_jobs(call.stop));
+  const auto is_about_backup = [&](const JobRecord& job) {
+    return job.status.location == request.location && job.source_backup.value_or(job.status.id) == request.backup &&
+           (job.kind == JobKind::backup || job.kind == JobKind::deletion) && job.status.state != JobState::complete;
+  };
+  if (!std::ranges::contains(keys, request.backup, parse_manifest_key) &&
+      std::ranges::none_of(jobs, is_about_backup)) {
+    co_return make_error(ErrorCode::not_found, "there is no backup {} in {}", request.backup,
+                         store->describe_object(""));
+  }
+  JobRecord job = make_job(context, JobKind::deletion, request.location);
+  job.source_backup = request.backup;
+  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
+  co_return job.status;
+}
+
+Task<Result<JobStatus>> cancel_job(BackupContext& context, CancelJobRequest request, rpc::CallContext call) {
+  const auto set_cancelled = [](JobRecord& record) {
+    if (record.outcome == JobOutcome::undecided) {
+      record.outcome = JobOutcome::cancel;
+    }
+  };
+  const auto updated = co_await context.jobs.update_job(request.job, set_cancelled, call.stop);
+  if (!updated && updated.error().code != ErrorCode::closed) {
+    co_return std::unexpected(updated.error());
+  }
+  CO_ASSIGN_OR_RETURN(const auto job, co_await context.jobs.find_job(request.job, call.stop));
+  if (!job) {
+    co_return make_error(ErrorCode::not_found, "no job has the id {}", request.job);
+  }
+  if (job->outcome != JobOutcome::cancel) {
+    co_return make_error(ErrorCode::invalid_argument, "{} {} cannot be cancelled, because it {}", job->kind,
+                         request.job, job->is_finished() ? "has finished" : "is in its last step");
+  }
+  co_return job->status;
+}
+
+Task<Result<StoredBackupList>> list_backups(BackupContext& context, ListBackupsRequest request,
+                                            rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
+  co_return describe_location_error(co_await list_stored_backups(*store, scope.get_token()));
+}
+
 Task<Result<JobList>> list_jobs(BackupContext& context, ListJobsRequest /*request*/, rpc::CallContext call) {
   CO_ASSIGN_OR_RETURN(auto jobs, co_await context.jobs.list_jobs(call.stop));
   JobList list;
+  const std::map<JobKind, std::vector<JobStatus>*> lists = {{JobKind::backup, &list.backups},
+      {JobKind::restore, &list.restores}, {JobKind::verification, &list.verifications}, {JobKind::deletion, &list.deletions}};
   for (JobRecord& job : jobs) {
-    (job.kind == JobKind::backup ? list.backups : list.restores).push_back(std::move(job.status));
+    lists.at(job.kind)->push_back(std::move(job.status));
   }
   co_return list;
 }

@@ -1,7 +1,10 @@
 #include "backup/job_scheduler.h"
 
 #include "backup/backup_driver.h"
+#include "backup/backup_schedule.h"
+#include "backup/deletion_driver.h"
 #include "backup/restore_driver.h"
+#include "backup/verification.h"
 
 namespace tabletdb::backup {
 
@@ -21,6 +24,8 @@ Task<> JobScheduler::follow_election() {
     }
     TaskGroup term(context_.runtime.executor);
     term.spawn(watch_jobs(term));
+    term.spawn(run_schedule(context_, term.get_stop_token()));
+    term.spawn(drop_abandoned_tables(context_, term.get_stop_token()));
     while (election_.is_leader() && !stop.stop_requested()) {
       co_await sleep_for(election_poll_interval, stop);
     }
@@ -42,6 +47,19 @@ Task<> JobScheduler::watch_jobs(TaskGroup& term) {
   } while (co_await sleep_for(election_poll_interval, stop));
 }
 
+Task<> JobScheduler::drive_job(RunningJob& job) {
+  switch (job.get_record().kind) {
+    case JobKind::backup:
+      return drive_backup(context_, job);
+    case JobKind::restore:
+      return drive_restore(context_, job);
+    case JobKind::deletion:
+      return drive_deletion(context_, job);
+    default:
+      return drive_verification(context_, job);
+  }
+}
+
 Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {
   const BackupId id = record.status.id;
   RunningJob job(context_, std::move(record), stop);
@@ -49,8 +67,7 @@ Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {
   if (const Result<> result = co_await job.update_record([](JobRecord&) {}); result) {
     TaskGroup publisher(context_.runtime.executor);
     publisher.spawn(job.publish_progress(publisher.get_stop_token()));
-    const auto drive_job = job.get_record().kind == JobKind::backup ? drive_backup : drive_restore;
-    co_await drive_job(context_, job);
+    co_await drive_job(job);
     co_await publisher.close();
   }
   running_jobs_.erase(id);

@@ -1,9 +1,9 @@
-// Runs a driver for every unfinished job while this node leads. Runs on shard 0.
+// Runs a driver for every unfinished job, and the schedule, while this node leads. Runs on shard 0.
 #pragma once
 
 #include <set>
 
-#include "backup/backup_context.h"
+#include "backup/running_job.h"
 #include "runtime/task_group.h"
 #include "topology/leader_election.h"
 
@@ -20,6 +20,7 @@ class JobScheduler {
  private:
   Task<> follow_election();
   Task<> watch_jobs(TaskGroup& term);
+  Task<> drive_job(RunningJob& job);
   Task<> run_job(JobRecord record, std::stop_token stop);
 
   BackupContext& context_;

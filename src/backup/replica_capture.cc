@@ -6,17 +6,16 @@ namespace tabletdb::backup {
 
 namespace {
 
-// Returns nothing unless all tokens of `range` have the same horizon.
-std::optional<WallSeconds> find_purge_horizon(const BackupContext& context, TableId table,
-                                              TabletRange range) {
-  std::optional<WallSeconds> purge_horizon;
+// Returns nothing unless all tokens of `range` have the same basis.
+std::optional<CaptureBasis> find_basis(const BackupContext& context, TableId table, TabletRange range) {
+  std::optional<CaptureBasis> basis;
   for (const topology::TabletPointer& tablet : context.get_topology()->list_tablets(table, range)) {
-    if (purge_horizon && *purge_horizon != tablet->purge_horizon) {
+    if (basis && *basis != get_capture_basis(*tablet)) {
       return std::nullopt;
     }
-    purge_horizon = tablet->purge_horizon;
+    basis = get_capture_basis(*tablet);
   }
-  return purge_horizon;
+  return basis;
 }
 
 Task<Result<Capture>> pin_replica_files(BackupContext& context, const CaptureRequest& request,
@@ -29,19 +28,23 @@ Task<Result<Capture>> pin_replica_files(BackupContext& context, const CaptureReq
   const TabletRange range = replica->get_descriptor().range;
   // The horizon before the flush bounds the deletions that the files must have; the one after it bounds
   // those that compaction can have purged.
-  const auto purge_horizon = find_purge_horizon(context, tablet.table, range);
+  const auto basis = find_basis(context, tablet.table, range);
   const StopScope scope(context.runtime.executor, call.stop, call.deadline);
   CO_RETURN_IF_ERROR(co_await replica->flush(scope.get_token()));
   co_await context.runtime.sync_points.reach("backup.capture_flushed", scope.get_token());
   CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
-  if (!purge_horizon || purge_horizon != find_purge_horizon(context, tablet.table, range)) {
-    co_return make_error(ErrorCode::closed, "the purge horizon of tablet {} has changed", range);
+  if (!basis || basis != find_basis(context, tablet.table, range) ||
+      basis->slot_version != get_capture_basis(tablet).slot_version) {
+    co_return make_error(ErrorCode::closed, "the purge horizon or the slots of tablet {} have changed", range);
+  }
+  if (replica->is_corrupt()) {
+    co_return make_error(ErrorCode::corruption, "the replica of tablet {} has a corrupt file", range);
   }
   CO_ASSIGN_OR_RETURN(auto snapshot, replica->take_snapshot(storage::FileHolder::backup));
   snapshot.unflushed.reset();
   CO_RETURN_IF_ERROR(
       co_await context.storage.get_ledger().add_backup_pins(request.backup, tablet.table, snapshot.files));
-  Capture capture{range, request.slot, location.node, location.shard, *purge_horizon};
+  Capture capture{range, request.slot, location.node, location.shard, *basis};
   for (const storage::FilePin& file : snapshot.files) {
     capture.files.push_back(file.get_info());
   }

@@ -1,5 +1,7 @@
 #include "backup/restore_driver.h"
 
+#include <set>
+
 #include "backup/restore_plan.h"
 #include "backup/shard_messages.h"
 #include "runtime/task_group.h"
@@ -12,6 +14,8 @@ constexpr std::size_t imports_in_flight_for_each_shard = 8;
 constexpr Duration replica_creation_delay = 20ms;
 // A full disk fails the restore once no import has completed on the node for this long.
 constexpr Duration disk_full_timeout = 20s;
+// Long enough for the driver of a job whose record is gone to have stopped.
+constexpr Duration abandoned_table_check_interval = 15s;
 
 topology::TablePointer find_restoring_table(const topology::Topology& topology, TableSchema schema) {
   for (const auto& [id, table] : topology.get_tables()) {
@@ -45,54 +49,65 @@ class RestoreDriver {
   Task<Result<>> create_tables(const BackupManifest& manifest);
   Task<Result<TableId>> create_table(const BackupManifest& manifest, const TableBackup& table);
   Task<Result<>> plan_imports(const BackupManifest& manifest);
+  Result<> plan_tablet(const TableSchema& schema, const topology::TabletRecord& tablet,
+                       const std::vector<storage::FileInfo>& files);
+  Task<Result<>> run_imports();
   Task<Result<>> import_replica(ReplicaImport& import);
   Task<Result<ImportProgress>> request_import(const ReplicaImport& import);
   void set_downloaded_bytes(ReplicaImport& import, std::uint64_t downloaded_bytes);
   Task<Result<>> serve_table(TableId table);
-  Task<Result<>> drop_table(TableId table);
+  Task<Result<>> drop_tables();
 
   BackupContext& context_;
   RunningJob& job_;
   std::stop_token stop_;
   StopScope import_scope_;
   std::map<std::pair<NodeId, ShardIndex>, std::vector<ReplicaImport>> imports_;
+  std::set<std::pair<IncarnationId, TabletRange>> complete_replicas_;
   std::map<NodeId, TimePoint> disk_full_times_;  // The first since the node's last complete import.
   std::uint64_t total_bytes_ = 0;
   std::uint64_t downloaded_bytes_ = 0;
 };
 
 Task<Result<>> RestoreDriver::run() {
-  if (job_.get_record().outcome == RestoreOutcome::undecided) {
+  if (job_.get_record().outcome == JobOutcome::undecided) {
     const Result<> result = co_await fill_tables();
-    CO_RETURN_IF_ERROR(check_stop(stop_));
-    CO_RETURN_IF_ERROR(co_await job_.update_record([&](JobRecord& record) {
-      if (record.outcome == RestoreOutcome::undecided) {
-        record.outcome = result ? RestoreOutcome::commit : RestoreOutcome::abort;
-        if (!result) {
-          record.notes[NoteKind::failure] = result.error().message;
-        }
-      }
-    }));
+    CO_RETURN_IF_ERROR(co_await job_.decide_outcome(result));
   }
+  stop_ = job_.get_driver_stop_token();
   co_await context_.runtime.sync_points.reach("backup.restore_decided", stop_);
   const JobRecord record = job_.get_record();
-  for (const auto& [table, name] : std::views::zip(record.tables, record.status.tables)) {
-    const Result<> result = co_await job_.retry(
-        [&] { return record.outcome == RestoreOutcome::commit ? serve_table(table) : drop_table(table); });
+  if (record.outcome != JobOutcome::commit) {
+    std::ignore = co_await job_.retry([this] { return drop_tables(); }, stop_);
     CO_RETURN_IF_ERROR(check_stop(stop_));
-    if (!result && record.outcome == RestoreOutcome::commit) {
+    co_return co_await job_.finish();
+  }
+  for (const auto& [table, name] : std::views::zip(record.tables, record.status.tables)) {
+    const Result<> result = co_await job_.retry([&] { return serve_table(table); }, stop_);
+    CO_RETURN_IF_ERROR(check_stop(stop_));
+    if (!result) {
       job_.set_note(NoteKind::failure, fmt::format("the table {} cannot serve: {}", name, result.error()));
     }
   }
   co_return co_await job_.finish();
 }
 
+// Repeats until the current records have no replica that is not known to be complete.
 Task<Result<>> RestoreDriver::fill_tables() {
   CO_ASSIGN_OR_RETURN(const BackupManifest manifest, co_await job_.retry([this] { return load_manifest(); }));
   CO_RETURN_IF_ERROR(co_await create_tables(manifest));
-  CO_RETURN_IF_ERROR(co_await job_.retry([&] { return plan_imports(manifest); }));
-  job_.set_byte_counts(total_bytes_, 0);
-  job_.set_transferring();
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await job_.retry([&] { return plan_imports(manifest); }));
+    if (imports_.empty()) {
+      co_return {};
+    }
+    job_.set_byte_counts(total_bytes_, downloaded_bytes_);
+    job_.set_transferring();
+    CO_RETURN_IF_ERROR(co_await run_imports());
+  }
+}
+
+Task<Result<>> RestoreDriver::run_imports() {
   Result<> outcome;
   const auto import_or_stop = [&](ReplicaImport& import) -> Task<Result<>> {
     const Result<> result = co_await import_replica(import);
@@ -159,17 +174,18 @@ Task<Result<>> RestoreDriver::plan_imports(const BackupManifest& manifest) {
   CO_RETURN_IF_ERROR(co_await context_.catalog.refresh(stop_));
   const auto topology = context_.get_topology();
   const JobRecord& record = job_.get_record();
+  imports_.clear();
+  total_bytes_ = downloaded_bytes_;
   for (const auto& [id, table] : std::views::zip(record.tables, manifest.tables)) {
+    // A restored etcd can hold a record of this job from before its commit.
+    if (const auto stored = topology->find_table(id); stored && stored->state == topology::TableState::serving) {
+      continue;
+    }
     const CaptureSet captures(table.captures);
     std::vector<TabletRange> ranges;
     for (const topology::TabletPointer& tablet : topology->list_tablets(id)) {
       ranges.push_back(tablet->range);
-      const std::vector<storage::FileInfo> files = list_files_of_range(captures, tablet->range);
-      for (const topology::ReplicaLocation& replica : tablet->replicas) {
-        imports_[{replica.node, replica.shard}].push_back(
-            {replica, {record.status.location, id, replica.incarnation, tablet->range, files}});
-        total_bytes_ += compute_total_bytes(files);
-      }
+      CO_RETURN_IF_ERROR(plan_tablet(table.schema, *tablet, list_files_of_range(captures, tablet->range)));
     }
     if (!is_ring_tiled(ranges)) {
       co_return make_error(ErrorCode::not_found, "the table {} was dropped during the restore",
@@ -179,11 +195,38 @@ Task<Result<>> RestoreDriver::plan_imports(const BackupManifest& manifest) {
   co_return {};
 }
 
+// A replica on a removed node is left to its rebuild, which starts only once the table serves.
+Result<> RestoreDriver::plan_tablet(const TableSchema& schema, const topology::TabletRecord& tablet,
+                                    const std::vector<storage::FileInfo>& files) {
+  std::size_t voter_count = 0;
+  for (const topology::ReplicaLocation& replica : tablet.replicas) {
+    if (context_.is_removed(replica.node)) {
+      continue;
+    }
+    ++voter_count;
+    if (!complete_replicas_.contains({replica.incarnation, tablet.range})) {
+      imports_[{replica.node, replica.shard}].push_back(
+          {replica, {job_.get_record().status.location, tablet.table, replica.incarnation, tablet.range, files}});
+      total_bytes_ += compute_total_bytes(files);
+    }
+  }
+  if (voter_count < tablet.get_required_source_count()) {
+    return make_error(ErrorCode::not_found,
+                      "tablet {} of {} has only {} of its {} replicas, because nodes were removed; repeat the restore",
+                      tablet.range, get_qualified_name(schema), voter_count, tablet.replicas.size());
+  }
+  return {};
+}
+
 Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
   const std::stop_token stop = import_scope_.get_token();
   const NodeId node = import.replica.node;
   bool has_set_wait_cause = false;
   while (!stop.stop_requested()) {
+    if (context_.is_removed(node)) {
+      set_downloaded_bytes(import, 0);
+      co_return {};
+    }
     CO_ASSIGN_OR_RETURN(const ImportProgress progress, co_await request_import(import));
     if (!progress.error) {
       if (std::exchange(has_set_wait_cause, false)) {
@@ -193,6 +236,7 @@ Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
                                                         : progress.downloaded_bytes);
       if (progress.is_complete) {
         disk_full_times_.erase(node);
+        complete_replicas_.emplace(import.replica.incarnation, import.request.range);
         co_return {};
       }
       continue;
@@ -245,9 +289,66 @@ Task<Result<>> RestoreDriver::serve_table(TableId table) {
       stop_);
 }
 
-Task<Result<>> RestoreDriver::drop_table(TableId table) { return context_.catalog.drop_table(table, stop_); }
+// Never drops a serving table. The last table that was created may be missing from the record.
+Task<Result<>> RestoreDriver::drop_tables() {
+  CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_schema(stop_));
+  const auto topology = context_.get_topology();
+  const JobRecord record = job_.get_record();
+  const std::size_t next_index = record.tables.size();
+  for (const auto& [id, table] : topology->get_tables()) {
+    const bool is_next = next_index < record.status.tables.size() &&
+                         record.status.tables[next_index] == get_qualified_name(table->schema);
+    if (table->state == topology::TableState::restoring && (is_next || std::ranges::contains(record.tables, id))) {
+      const Result<> result = co_await context_.catalog.drop_table(id, stop_);
+      if (!result && result.error().code != ErrorCode::not_found) {
+        co_return result;
+      }
+    }
+  }
+  co_return {};
+}
+
+// A job is created before its tables and outlasts their restoring state, so the order of the reads matters.
+Task<Result<std::set<TableId>>> find_abandoned_tables(BackupContext& context, std::stop_token stop) {
+  std::map<TableId, std::string> names;
+  for (const auto& [id, table] : context.get_topology()->get_tables()) {
+    if (table->state == topology::TableState::restoring) {
+      names.emplace(id, get_qualified_name(table->schema));
+    }
+  }
+  std::set<TableId> tables;
+  if (names.empty()) {
+    co_return tables;
+  }
+  CO_ASSIGN_OR_RETURN(const auto jobs, co_await context.jobs.list_jobs(stop));
+  CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(stop));
+  for (const auto& [id, name] : names) {
+    const auto is_owner = [&](const JobRecord& job) {
+      return job.kind == JobKind::restore && !job.is_finished() && std::ranges::contains(job.status.tables, name);
+    };
+    if (std::ranges::none_of(jobs, is_owner) &&
+        context.get_topology()->find_table(id)->state == topology::TableState::restoring) {
+      tables.insert(id);
+    }
+  }
+  co_return tables;
+}
 
 }  // namespace
+
+Task<> drop_abandoned_tables(BackupContext& context, std::stop_token stop) {
+  std::set<TableId> earlier_tables;
+  while (co_await sleep_for(abandoned_table_check_interval, stop)) {
+    auto tables = co_await find_abandoned_tables(context, stop);
+    for (const TableId table : tables.value_or(std::set<TableId>())) {
+      if (earlier_tables.contains(table)) {
+        context.runtime.logger.warn("table {} is dropped, because the record of its restore is gone", table);
+        std::ignore = co_await context.catalog.drop_table(table, stop);
+      }
+    }
+    earlier_tables = std::move(tables).value_or(std::set<TableId>());
+  }
+}
 
 Task<> drive_restore(BackupContext& context, RunningJob& job) {
   RestoreDriver driver(context, job);

@@ -30,7 +30,8 @@ RunningJob::RunningJob(BackupContext& context, JobRecord record, const std::stop
       progress_{.total_bytes = record_.status.total_bytes,
                 .transferred_bytes = record_.status.transferred_bytes},
       published_progress_(progress_),
-      scope_(context.runtime.executor, stop) {}
+      driver_scope_(context.runtime.executor, stop),
+ work_scope_(context.runtime.executor, driver_scope_.get_token()) {}
 
 void RunningJob::set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes) {
   progress_.total_bytes = total_bytes;
@@ -38,8 +39,11 @@ void RunningJob::set_byte_counts(std::uint64_t total_bytes, std::uint64_t transf
 }
 
 Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update) {
-  const std::stop_token stop = get_stop_token();
+  const std::stop_token stop = get_driver_stop_token();
   CO_ASSIGN_OR_RETURN(const auto turn, co_await update_turn_.acquire(1, stop));
+  if (record_.is_finished()) {
+    co_return make_error(ErrorCode::closed, "job {} has finished", record_.status.id);
+  }
   const auto apply_changes = [&](JobRecord& record) {
     published_progress_ = progress_;
     if (progress_.is_transferring) {
@@ -57,39 +61,82 @@ Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update)
     auto record = co_await context_.jobs.update_job(record_.status.id, apply_changes, stop);
     if (record) {
       record_ = *std::move(record);
+      if (record_.outcome == JobOutcome::cancel) {
+        work_scope_.request_stop();
+      }
       co_return {};
     }
     if (record.error().code == ErrorCode::closed) {
-      scope_.request_stop();
+      driver_scope_.request_stop();
     }
     co_await sleep_for(retry_delay, stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
   }
 }
 
+Task<Result<>> RunningJob::decide_outcome(Result<> result) {
+  CO_RETURN_IF_ERROR(check_stop(get_driver_stop_token()));
+  co_return co_await update_record([&](JobRecord& record) {
+    if (record.outcome == JobOutcome::undecided) {
+      record.outcome = result ? JobOutcome::commit : JobOutcome::abort;
+      if (!result) {
+        record.notes[NoteKind::failure] = result.error().message;
+      }
+    }
+  });
+}
+
 Task<Result<>> RunningJob::finish() {
   CO_RETURN_IF_ERROR(co_await update_record([this](JobRecord& record) {
     record.status.end_time = context_.runtime.executor.get_wall_time();
-    if (record.notes.contains(NoteKind::failure)) {
+    if (record.outcome == JobOutcome::cancel) {
+      record.status.state = JobState::cancelled;
+    } else if (record.notes.contains(NoteKind::failure)) {
       record.status.state = JobState::failed;
     } else {
       record.status.state = JobState::complete;
       record.status.transferred_bytes = record.status.total_bytes;
     }
   }));
-  context_.runtime.logger.info("{} {} {}{}{}", record_.kind == JobKind::backup ? "backup" : "restore",
-                               record_.status.id,
-                               record_.status.state == JobState::failed ? "has failed" : "is complete",
+  const std::string_view failure = record_.status.state == JobState::failed ? "has failed" : "is cancelled";
+  context_.runtime.logger.info("{} {} {}{}{}", record_.kind, record_.status.id,
+                               record_.status.state == JobState::complete ? "is complete" : failure,
                                record_.status.message.empty() ? "" : ": ", record_.status.message);
   co_return {};
 }
 
+Task<> RunningJob::finish_with(Result<> result) {
+  if (const Result<> decision = co_await decide_outcome(std::move(result)); decision) {
+    std::ignore = co_await finish();
+  }
+}
+
 Task<> RunningJob::publish_progress(std::stop_token stop) {
   while (co_await sleep_for(publish_interval, stop)) {
-    if (progress_ != published_progress_ && !record_.is_finished()) {
+    if (record_.is_finished()) {
+      co_return;
+    }
+    if (progress_ != published_progress_) {
       std::ignore = co_await update_record([](JobRecord&) {});
+    } else {
+      std::ignore = co_await check_record(stop);
     }
   }
+}
+
+Task<Result<>> RunningJob::check_record(std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto record, co_await context_.jobs.find_job(record_.status.id, stop));
+  // The turn excludes this driver's own finish(), after which it still cleans up.
+  CO_ASSIGN_OR_RETURN(const auto turn, co_await update_turn_.acquire(1, stop));
+  if (record_.is_finished()) {
+    co_return {};
+  }
+  if (!record || record->is_finished()) {
+    driver_scope_.request_stop();
+  } else if (record->outcome == JobOutcome::cancel) {
+    work_scope_.request_stop();
+  }
+  co_return {};
 }
 
 }  // namespace tabletdb::backup

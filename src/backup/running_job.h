@@ -17,25 +17,35 @@ class RunningJob {
 
   // The reference stays valid, but its contents are replaced at any suspension.
   [[nodiscard]] const JobRecord& get_record() const { return record_; }
-  // Triggered when this node stops leading, or another has finished the job.
-  [[nodiscard]] std::stop_token get_stop_token() const { return scope_.get_token(); }
+  // Triggered when this node stops leading, or the record is gone, or another node has finished the job.
+  [[nodiscard]] std::stop_token get_driver_stop_token() const { return driver_scope_.get_token(); }
+  // Also triggered when the job is cancelled.
+  [[nodiscard]] std::stop_token get_stop_token() const { return work_scope_.get_token(); }
 
   void set_transferring() { progress_.is_transferring = true; }
   void set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes);
   void set_wait_cause(std::string wait_cause) { progress_.wait_cause = std::move(wait_cause); }
   void set_note(NoteKind kind, std::string note) { progress_.notes[kind] = std::move(note); }
 
-  // These two retry until they succeed or the driver must stop.
+  // These retry until they succeed or the driver must stop.
   Task<Result<>> update_record(std::function<void(JobRecord&)> update);
-  // The job fails if its record then has a note of the kind `failure`.
+  // Sets the outcome from `result`, unless the record has one.
+  Task<Result<>> decide_outcome(Result<> result);
+  // A job that is not cancelled fails if its record then has a note of the kind `failure`.
   Task<Result<>> finish();
-  // Writes the progress to the record whenever it has changed, until `stop`.
+  // Both steps, for a job that has nothing to undo.
+  Task<> finish_with(Result<> result);
+  // Writes the progress to the record whenever it has changed, and otherwise rereads the record, until `stop`.
   Task<> publish_progress(std::stop_token stop);
 
-  // Repeats `operation()` until it succeeds, fails permanently or the driver must stop. Meanwhile its error
+  // Repeats `operation()` until it succeeds, fails permanently or is stopped. Meanwhile its error
   // is the wait cause.
   template <typename Operation>
   auto retry(Operation operation) -> std::invoke_result_t<Operation&> {
+    return retry(std::move(operation), get_stop_token());
+  }
+  template <typename Operation>
+  auto retry(Operation operation, std::stop_token stop) -> std::invoke_result_t<Operation&> {
     while (true) {
       auto result = co_await operation();
       if (result || is_permanent_error(result.error())) {
@@ -43,8 +53,8 @@ class RunningJob {
         co_return result;
       }
       set_wait_cause(result.error().message);
-      co_await sleep_for(retry_delay, get_stop_token());
-      CO_RETURN_IF_ERROR(check_stop(get_stop_token()));
+      co_await sleep_for(retry_delay, stop);
+      CO_RETURN_IF_ERROR(check_stop(stop));
     }
   }
 
@@ -61,12 +71,15 @@ class RunningJob {
     friend bool operator==(const Progress&, const Progress&) = default;
   };
 
+  Task<Result<>> check_record(std::stop_token stop);
+
   BackupContext& context_;
   JobRecord record_;
   Progress progress_;
   Progress published_progress_;
   Semaphore update_turn_{1};
-  StopScope scope_;
+  StopScope driver_scope_;
+  StopScope work_scope_;
 };
 
 }  // namespace tabletdb::backup

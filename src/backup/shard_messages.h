@@ -20,7 +20,7 @@ struct CheckLocationRequest {
 };
 
 struct CaptureResponse {
-  // Absent: the replica has moved or split, or its purge horizon has advanced; the sender tries again.
+  // Absent: the replica has moved or split, or its basis has changed; the sender tries again.
   std::optional<Capture> capture;
   std::optional<topology::TabletRecord> tablet;  // Without a capture, the receiver's record.
 };
@@ -53,6 +53,20 @@ struct UploadProgressRequest {
   BackupId backup;
   // If set, the shard first releases its other pins of this backup. Sorted.
   std::optional<std::vector<FileId>> retained_files;
+};
+
+struct FileVerification {
+  std::string damage;  // Empty: the object is intact.
+};
+
+// Reads the whole object of a file. A failure of the store is the error of the call.
+struct VerifyFileRequest {
+  static constexpr std::string_view verb = "backup.verify_file";
+  using Response = FileVerification;
+
+  std::string location;
+  std::string manifest_key;
+  storage::FileInfo file;
 };
 
 struct ImportProgress {

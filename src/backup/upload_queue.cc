@@ -129,6 +129,9 @@ Task<Result<bool>> UploadQueue::store_file(Upload& upload) {
         (upload.sent_bytes == info.size_bytes && XXH3_64bits_digest(hash.get()) != info.checksum)) {
       upload.read_error = {ErrorCode::corruption,
                            fmt::format("file {} does not match its checksum", info.id)};
+      if (const auto pin = context_.storage.get_ledger().try_pin(info.id, storage::FileHolder::backup)) {
+        pin->mark_damaged(*upload.read_error);
+      }
       co_return std::unexpected(*upload.read_error);
     }
     co_return chunk;

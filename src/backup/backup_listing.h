@@ -1,0 +1,15 @@
+// Describes the backups of a location from its objects alone. Single shard.
+#pragma once
+
+#include "backup/backup_manifest.h"
+#include "backup/backup_messages.h"
+
+namespace tabletdb::backup {
+
+[[nodiscard]] StoredBackup summarize_backup(const BackupManifest& manifest);
+
+// The pending keys, and then the complete ones. A backup that completes meanwhile has one or both.
+Task<Result<std::vector<std::string>>> list_all_manifest_keys(ObjectStore& store, std::stop_token stop);
+Task<Result<StoredBackupList>> list_stored_backups(ObjectStore& store, std::stop_token stop);
+
+}  // namespace tabletdb::backup

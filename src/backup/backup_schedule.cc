@@ -1,0 +1,153 @@
+#include "backup/backup_schedule.h"
+
+#include "backup/job_admission.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr Duration check_interval = 1s;
+constexpr Duration admission_timeout = 1min;
+// After a backup that did not start or has failed, the next one starts no later than this.
+constexpr Duration failure_retry_delay = 1min;
+
+WallTime add_duration(WallTime time, Duration duration) {
+  return time + std::chrono::duration_cast<WallTime::duration>(duration);
+}
+
+BackupSeries get_series(const BackupContext& context, const Schedule& schedule) {
+  return {context.get_topology()->get_cluster().id, schedule.keyspace};
+}
+
+// Calls `update` unless the operator or another leader has changed the schedule.
+Task<Result<std::optional<Schedule>>> advance_schedule(BackupContext& context, const Schedule& expected,
+                                                       std::function<void(Schedule&)> update,
+                                                       std::stop_token stop) {
+  co_return co_await context.jobs.update_schedule(
+      [&](std::optional<Schedule>& schedule) {
+        if (schedule == expected) {
+          update(*schedule);
+        }
+      },
+      stop);
+}
+
+Task<Result<>> record_failure(BackupContext& context, const Schedule& expected, std::string message,
+                              std::stop_token stop) {
+  context.runtime.logger.warn("the schedule's {}", message);
+  const auto update = [&](Schedule& schedule) {
+    schedule.running_backup.reset();
+    schedule.next_start_time =
+        std::min(schedule.next_start_time, add_duration(context.get_wall_time(), failure_retry_delay));
+    schedule.message = "the last " + message;
+  };
+  CO_RETURN_IF_ERROR(co_await advance_schedule(context, expected, update, stop));
+  co_return {};
+}
+
+Task<Result<>> start_due_backup(BackupContext& context, const Schedule& expected, std::stop_token stop) {
+  JobRecord job = make_job(context, JobKind::backup, expected.location);
+  job.series = get_series(context, expected);
+  const auto claim = [&](Schedule& schedule) {
+    schedule.running_backup = job.status.id;
+    // Keeps the time of day, and skips the times that have passed.
+    const auto passed_count = (job.status.start_time - schedule.next_start_time) / schedule.interval;
+    schedule.next_start_time = add_duration(schedule.next_start_time, (passed_count + 1) * schedule.interval);
+  };
+  CO_ASSIGN_OR_RETURN(const auto claimed, co_await advance_schedule(context, expected, claim, stop));
+  if (!claimed || claimed->running_backup != job.status.id) {
+    co_return {};
+  }
+  const rpc::CallContext call{.deadline = context.get_time() + admission_timeout, .stop = stop};
+  const auto status = co_await admit_backup(context, job, expected.keyspace, call);
+  if (status) {
+    co_return {};
+  }
+  co_return co_await record_failure(context, *claimed, "backup did not start: " + status.error().message, stop);
+}
+
+Task<Result<>> follow_backup(BackupContext& context, const Schedule& expected, BackupId id,
+                             std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto job, co_await context.jobs.find_job(id, stop));
+  if (!job) {
+    co_return co_await record_failure(context, expected, fmt::format("backup {} has no record", id), stop);
+  }
+  if (job->status.state == JobState::failed) {
+    co_return co_await record_failure(context, expected,
+                                      fmt::format("backup {} has failed: {}", id, job->status.message), stop);
+  }
+  if (!job->is_finished()) {
+    co_return {};
+  }
+  const bool is_complete = job->status.state == JobState::complete;
+  std::string message = is_complete ? "" : fmt::format("the last backup {} was cancelled", id);
+  if (is_complete) {
+    JobRecord deletion = make_job(context, JobKind::deletion, expected.location);
+    deletion.series = get_series(context, expected);
+    deletion.retained_count = expected.retained_count;
+    if (const Result<> result = co_await context.jobs.create_job(deletion, stop); !result) {
+      message = "retention is left to the next backup: " + result.error().message;
+    }
+  }
+  const auto update = [&](Schedule& schedule) {
+    schedule.running_backup.reset();
+    schedule.last_complete_backup = is_complete ? id : schedule.last_complete_backup;
+    schedule.message = message;
+  };
+  CO_RETURN_IF_ERROR(co_await advance_schedule(context, expected, update, stop));
+  co_return {};
+}
+
+Task<Result<>> check_schedule(BackupContext& context, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto schedule, co_await context.jobs.find_schedule(stop));
+  if (schedule && schedule->running_backup) {
+    co_return co_await follow_backup(context, *schedule, *schedule->running_backup, stop);
+  }
+  if (schedule && context.get_wall_time() >= schedule->next_start_time) {
+    co_return co_await start_due_backup(context, *schedule, stop);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<> run_schedule(BackupContext& context, std::stop_token stop) {
+  while (co_await sleep_for(check_interval, stop)) {
+    // It fails only while etcd does.
+    std::ignore = co_await check_schedule(context, stop);
+  }
+}
+
+Task<Result<ScheduleResponse>> set_schedule(BackupContext& context, SetScheduleRequest request,
+                                            rpc::CallContext call) {
+  if (request.interval < check_interval || request.retained_count == 0) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a schedule needs an interval of at least 1 s and keeps at least 1 backup, but has {} s and {}",
+                         std::chrono::duration<double>(request.interval).count(), request.retained_count);
+  }
+  CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
+  if (!request.keyspace.empty() && context.get_topology()->find_keyspace(request.keyspace) == nullptr) {
+    co_return make_error(ErrorCode::not_found, "the keyspace '{}' does not exist", request.keyspace);
+  }
+  CO_RETURN_IF_ERROR(co_await list_backups(context, {request.location}, call));
+  const Schedule schedule{request.location, request.keyspace, request.interval, request.retained_count,
+                          context.get_wall_time()};
+  CO_RETURN_IF_ERROR(
+      co_await context.jobs.update_schedule([&](std::optional<Schedule>& stored) { stored = schedule; }, call.stop));
+  co_return ScheduleResponse{schedule};
+}
+
+Task<Result<ScheduleResponse>> get_schedule(BackupContext& context, GetScheduleRequest /*request*/,
+                                            rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(auto schedule, co_await context.jobs.find_schedule(call.stop));
+  co_return ScheduleResponse{std::move(schedule)};
+}
+
+Task<Result<ScheduleResponse>> clear_schedule(BackupContext& context, ClearScheduleRequest /*request*/,
+                                              rpc::CallContext call) {
+  CO_RETURN_IF_ERROR(
+      co_await context.jobs.update_schedule([](std::optional<Schedule>& stored) { stored.reset(); }, call.stop));
+  co_return ScheduleResponse{};
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,192 @@
+#include "backup/deletion_driver.h"
+
+#include <set>
+
+#include "backup/backup_listing.h"
+#include "backup/deletion_marker.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::size_t deletion_concurrency = 32;
+constexpr std::size_t max_marker_file_count = 20'000;
+
+class DeletionDriver {
+ public:
+  DeletionDriver(BackupContext& context, RunningJob& job)
+      : context_(context), job_(job), stop_(job.get_stop_token()) {}
+
+  Task<Result<>> run();
+
+ private:
+  Task<Result<>> delete_manifests();
+  Task<Result<std::vector<std::string>>> select_expired_manifests(std::vector<JobRecord> jobs);
+  Task<Result<>> list_garbage();
+  Task<Result<>> spare_listed_files();
+  Task<Result<>> spare_files_of(std::string key);
+  Task<Result<>> delete_batch();
+
+  BackupContext& context_;
+  RunningJob& job_;
+  std::stop_token stop_;
+  std::unique_ptr<ObjectStore> store_;
+  ObjectListing garbage_;
+  std::set<std::string> read_manifest_keys_;  // Of complete backups, which do not change.
+  std::optional<std::string> marker_key_;     // Of a marker under which no deletion has an unknown outcome.
+  std::uint64_t deleted_file_count_ = 0;
+  std::uint64_t deleted_bytes_ = 0;
+};
+
+Task<Result<>> DeletionDriver::run() {
+  CO_RETURN_IF_ERROR(co_await job_.retry([this] { return delete_manifests(); }));
+  co_await context_.runtime.sync_points.reach("backup.manifests_deleted", stop_);
+  CO_RETURN_IF_ERROR(co_await job_.retry([this] { return list_garbage(); }));
+  job_.set_transferring();
+  const std::uint64_t total_bytes =
+      std::ranges::fold_left(garbage_ | std::views::values, std::uint64_t{0}, std::plus());
+  while (!garbage_.empty() || marker_key_) {
+    job_.set_byte_counts(total_bytes, deleted_bytes_);
+    CO_RETURN_IF_ERROR(co_await job_.retry([this] { return delete_batch(); }));
+  }
+  job_.set_byte_counts(deleted_bytes_, deleted_bytes_);
+  job_.set_note(NoteKind::summary, fmt::format("{} files were deleted", deleted_file_count_));
+  co_return {};
+}
+
+Task<Result<>> DeletionDriver::delete_manifests() {
+  const JobRecord record = job_.get_record();
+  CO_ASSIGN_OR_RETURN(store_, context_.stores.open_store(record.status.location));
+  CO_ASSIGN_OR_RETURN(const auto jobs, co_await context_.jobs.list_jobs(stop_));
+  std::set<std::optional<BackupId>> finished_jobs;
+  for (const JobRecord& job : jobs | std::views::filter(&JobRecord::is_finished)) {
+    finished_jobs.insert(job.status.id);
+  }
+  CO_ASSIGN_OR_RETURN(auto keys, co_await list_all_manifest_keys(*store_, stop_));
+  // A pending manifest without a job record can belong to a running backup of another cluster.
+  std::erase_if(keys, [&](const std::string& key) {
+    const std::optional<BackupId> backup = parse_manifest_key(key);
+    return backup != record.source_backup && !(key.starts_with(pending_directory) && finished_jobs.contains(backup));
+  });
+  if (record.series) {
+    CO_ASSIGN_OR_RETURN(const auto expired_keys, co_await select_expired_manifests(jobs));
+    keys.append_range(expired_keys);
+  }
+  for (const std::string& key : keys) {
+    CO_RETURN_IF_ERROR(co_await store_->delete_object(key, stop_));
+    context_.runtime.logger.info("deleted {}", store_->describe_object(key));
+  }
+  // A manifest must not come back after a power loss once its files are gone.
+  CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(pending_directory)));
+  co_return co_await store_->sync_objects(std::string(manifests_directory));
+}
+
+Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(std::vector<JobRecord> jobs) {
+  const JobRecord record = job_.get_record();
+  CO_ASSIGN_OR_RETURN(const auto keys, co_await list_manifest_keys(*store_, manifests_directory, stop_));
+  std::vector<std::string> expired_keys;
+  std::uint64_t newer_count = 0;
+  for (const std::string& key : keys | std::views::reverse) {
+    CO_ASSIGN_OR_RETURN(const BackupManifest manifest, co_await read_manifest(*store_, key, stop_));
+    const auto is_user = [&](const JobRecord& job) {
+      return !job.is_finished() && job.source_backup.value_or(job.status.id) == manifest.id;
+    };
+    if (manifest.series == record.series && newer_count++ >= std::max<std::uint64_t>(record.retained_count, 1) &&
+        std::ranges::none_of(jobs, is_user)) {
+      expired_keys.push_back(key);
+    }
+  }
+  co_return expired_keys;
+}
+
+Task<Result<>> DeletionDriver::list_garbage() {
+  CO_RETURN_IF_ERROR(co_await check_deletion_markers(*store_, {}, context_.get_wall_time(), stop_));
+  CO_ASSIGN_OR_RETURN(garbage_, co_await store_->list_objects(std::string(files_directory), stop_));
+  std::erase_if(garbage_, [](const auto& entry) { return !parse_file_key(entry.first); });
+  read_manifest_keys_.clear();
+  co_return co_await spare_listed_files();
+}
+
+// A backup writes its manifest before it deletes the pending one, so this order misses none.
+Task<Result<>> DeletionDriver::spare_listed_files() {
+  for (const std::string_view directory : {pending_directory, manifests_directory}) {
+    CO_ASSIGN_OR_RETURN(const auto keys, co_await list_manifest_keys(*store_, directory, stop_));
+    for (const std::string& key : keys) {
+      if (!read_manifest_keys_.contains(key)) {
+        CO_RETURN_IF_ERROR(co_await spare_files_of(key));
+      }
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> DeletionDriver::spare_files_of(std::string key) {
+  const auto manifest = co_await read_manifest(*store_, key, stop_);
+  if (!manifest && manifest.error().code == ErrorCode::not_found) {
+    co_return {};
+  }
+  if (!manifest && is_permanent_error(manifest.error())) {
+    co_return make_error(manifest.error().code, "no file can be deleted until backup {} is deleted: {}",
+                         *parse_manifest_key(key), manifest.error());
+  }
+  CO_RETURN_IF_ERROR(manifest);
+  if (manifest->tables.empty()) {
+    // Its shards may already upload files, or count on stored ones, that it has not listed yet.
+    CO_ASSIGN_OR_RETURN(const auto job, co_await context_.jobs.find_job(manifest->id, stop_));
+    if (job && !job->is_finished()) {
+      co_return make_error(ErrorCode::unavailable, "backup {} has not listed its files yet", manifest->id);
+    }
+  }
+  for (const storage::FileInfo& file : list_files(*manifest)) {
+    garbage_.erase(get_file_key(file.id));
+  }
+  if (key.starts_with(manifests_directory)) {
+    read_manifest_keys_.insert(std::move(key));
+  }
+  co_return {};
+}
+
+Task<Result<>> DeletionDriver::delete_batch() {
+  if (marker_key_) {
+    CO_RETURN_IF_ERROR(co_await store_->delete_object(*marker_key_, stop_));
+    marker_key_.reset();
+  }
+  const std::vector<std::string> keys(std::from_range,
+                                      garbage_ | std::views::keys | std::views::take(max_marker_file_count));
+  if (keys.empty()) {
+    co_return {};
+  }
+  const TimePoint deadline = context_.get_time() + deletion_window;
+  const std::string marker_key =
+      get_deletion_marker_key(context_.get_wall_time(), BackupId::generate(context_.runtime.random));
+  marker_key_ = marker_key;
+  co_await context_.runtime.sync_points.reach("backup.garbage_listed", stop_);
+  CO_RETURN_IF_ERROR(co_await write_deletion_marker(*store_, marker_key, keys, stop_));
+  CO_RETURN_IF_ERROR(co_await spare_listed_files());
+  co_await context_.runtime.sync_points.reach("backup.garbage_confirmed", stop_);
+  const auto delete_file = [&](const std::string& key) -> Task<Result<>> {
+    if (!garbage_.contains(key) || context_.get_time() > deadline) {
+      co_return {};
+    }
+    if (const Result<> result = co_await store_->delete_object(key, stop_); !result) {
+      // The store may still apply the request, so the marker stays until it expires.
+      marker_key_.reset();
+      co_return result;
+    }
+    ++deleted_file_count_;
+    deleted_bytes_ += garbage_.extract(key).mapped();
+    co_return {};
+  };
+  co_return co_await for_each_concurrently(keys, deletion_concurrency, delete_file);
+}
+
+}  // namespace
+
+Task<> drive_deletion(BackupContext& context, RunningJob& job) {
+  DeletionDriver driver(context, job);
+  const Result<> result = co_await driver.run();
+  co_await job.finish_with(result);
+}
+
+}  // namespace tabletdb::backup

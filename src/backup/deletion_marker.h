@@ -1,0 +1,26 @@
+// Keeps a deletion from removing a file that a backup has just found in the store. The two can belong to
+// different clusters, so each announces itself in the store and then looks for the other:
+//   a deletion writes a marker that lists its files, reads all manifests, and spares the files that they list;
+//   a backup writes its pending manifest, waits for the markers that list one of its files, and lists files/.
+// The marker of a crashed deletion expires. Single shard.
+#pragma once
+
+#include "backup/backup_manifest.h"
+
+namespace tabletdb::backup {
+
+// A deletion starts no request later than this after the time of its marker.
+inline constexpr Duration deletion_window = 1min;
+// The difference to the window allows for requests in flight and for clock skew.
+inline constexpr Duration deletion_marker_lifetime = 10min;
+
+// `id` is unique.
+[[nodiscard]] std::string get_deletion_marker_key(WallTime time, BackupId id);
+// REQUIRES: `file_keys` is sorted.
+Task<Result<>> write_deletion_marker(ObjectStore& store, std::string key,
+                                     const std::vector<std::string>& file_keys, std::stop_token stop);
+// Fails with `unavailable` while a marker lists one of `files`. Deletes the expired markers.
+Task<Result<>> check_deletion_markers(ObjectStore& store, std::vector<storage::FileInfo> files, WallTime now,
+                                      std::stop_token stop);
+
+}  // namespace tabletdb::backup
