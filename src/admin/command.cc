@@ -27,6 +27,13 @@ CommandHandler find_command(std::string_view name) {
       {"balancer/resume", resume_balancer},
       {"backup/create", start_backup},
       {"backup/status", list_jobs},
+      {"backup/list", list_backups},
+      {"backup/verify", start_verification},
+      {"backup/delete", start_deletion},
+      {"backup/cancel", cancel_job},
+      {"backup/schedule/set", set_schedule},
+      {"backup/schedule/show", get_schedule},
+      {"backup/schedule/clear", clear_schedule},
       {"restore", start_restore},
   });
   const auto* command = std::ranges::find(commands, name, [](const auto& entry) { return entry.first; });

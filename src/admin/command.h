@@ -111,5 +111,12 @@ CommandResult resume_balancer(const Command& command);
 CommandResult start_backup(const Command& command);
 CommandResult start_restore(const Command& command);
 CommandResult list_jobs(const Command& command);
+CommandResult list_backups(const Command& command);
+CommandResult start_verification(const Command& command);
+CommandResult start_deletion(const Command& command);
+CommandResult cancel_job(const Command& command);
+CommandResult set_schedule(const Command& command);
+CommandResult get_schedule(const Command& command);
+CommandResult clear_schedule(const Command& command);
 
 }  // namespace tabletdb::admin

@@ -15,8 +15,9 @@
 #include "replica/replica_service.h"
 
 namespace tabletdb::backup {
-BOOST_DESCRIBE_ENUM(JobState, preparing, transferring, complete, failed)
-}
+BOOST_DESCRIBE_ENUM(JobState, preparing, transferring, complete, failed, cancelled)
+BOOST_DESCRIBE_ENUM(StoredBackupState, complete, incomplete, unreadable)
+}  // namespace tabletdb::backup
 
 namespace tabletdb::replica {
 BOOST_DESCRIBE_ENUM(MoveStage, streaming, handoff, cleanup, done, aborted)

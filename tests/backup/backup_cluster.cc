@@ -34,9 +34,33 @@ BackupId BackupCluster::start_restore(const std::string& target_keyspace) {
       .id;
 }
 
+BackupId BackupCluster::start_deletion(BackupId backup) {
+  return require(call_operator(StartDeletionRequest{test_location, backup})).id;
+}
+
+JobStatus BackupCluster::verify_backup(BackupId backup) {
+  return run_until_finished(require(call_operator(StartVerificationRequest{test_location, backup})).id);
+}
+
+std::vector<BackupId> BackupCluster::list_backups(StoredBackupState state) {
+  std::vector<BackupId> ids;
+  for (const StoredBackup& backup : require(call_operator(ListBackupsRequest{test_location})).backups) {
+    if (backup.state == state) {
+      ids.push_back(backup.id);
+    }
+  }
+  return ids;
+}
+
+std::vector<std::string> BackupCluster::list_stored_files() {
+  return get_store_disk().list_files(test_location + "/files");
+}
+
 JobStatus BackupCluster::get_job(BackupId id) {
   JobList jobs = require(call_operator(ListJobsRequest{}));
   jobs.backups.append_range(jobs.restores);
+  jobs.backups.append_range(jobs.verifications);
+  jobs.backups.append_range(jobs.deletions);
   const auto job = std::ranges::find(jobs.backups, id, &JobStatus::id);
   if (job == jobs.backups.end()) {
     test::abort_test(make_error(ErrorCode::not_found, "job {} is not listed", id).error());
@@ -72,9 +96,7 @@ JobStatus BackupCluster::run_until_transferring(BackupId id) {
 }
 
 JobStatus BackupCluster::run_until_finished(BackupId id) {
-  return run_until_job(id, [](const JobStatus& job) {
-    return job.state == JobState::complete || job.state == JobState::failed;
-  });
+  return run_until_job(id, &JobStatus::is_finished);
 }
 
 JobStatus BackupCluster::expect_complete(BackupId id) {

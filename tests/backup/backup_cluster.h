@@ -41,6 +41,11 @@ class BackupCluster : public test::SimulatedCluster {
   }
   BackupId start_backup(const std::string& location = test_location);
   BackupId start_restore(const std::string& target_keyspace = "restored");
+  BackupId start_deletion(BackupId backup);
+  // Returns the finished job.
+  JobStatus verify_backup(BackupId backup);
+  [[nodiscard]] std::vector<BackupId> list_backups(StoredBackupState state = StoredBackupState::complete);
+  [[nodiscard]] std::vector<std::string> list_stored_files();
   [[nodiscard]] JobStatus get_job(BackupId id);
   // These two abort the test program on a timeout.
   JobStatus run_until_job(BackupId id, const std::function<bool(const JobStatus&)>& is_satisfied,

@@ -158,7 +158,7 @@ TEST(Backup, CapturesEveryReachableReplicaOfATableWithFloorOne) {
   EXPECT_THAT(cluster.expect_complete(cluster.start_backup()).message, HasSubstr("8 unreachable replicas"));
 }
 
-TEST(Backup, FailsAndEndsItsPinsIfATableIsDroppedBeforeItsCapture) {
+TEST(Backup, FailsAndEndsItsPinsIfEveryTableIsDroppedBeforeItsCapture) {
   BackupCluster cluster({.node_count = 2, .shard_count = 1});
   const TableSchema schema = cluster.create_table("events", 1, 4);
   cluster.write_rows(schema, generate_rows(0, 100, 100));
@@ -172,7 +172,7 @@ TEST(Backup, FailsAndEndsItsPinsIfATableIsDroppedBeforeItsCapture) {
 
   const JobStatus job = cluster.run_until_finished(backup);
   EXPECT_EQ(job.state, JobState::failed);
-  EXPECT_THAT(job.message, HasSubstr("test_rf1.events was dropped"));
+  EXPECT_THAT(job.message, HasSubstr("every table was dropped before it was captured: test_rf1.events"));
   cluster.get_simulation().run_for(1s);
   EXPECT_EQ(cluster.list_pins().size(), 0);
   EXPECT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());

@@ -31,7 +31,7 @@ void expect_invariants(const CaptureSet& captures) {
     for (const Capture& right : captures.list_captures()) {
       if (&left != &right && left.range.overlaps(right.range)) {
         EXPECT_NE(left.slot, right.slot);
-        EXPECT_EQ(left.purge_horizon, right.purge_horizon);
+        EXPECT_EQ(left.basis, right.basis);
       }
     }
   }
@@ -44,9 +44,9 @@ TEST(CaptureSet, MatchesAScanAndKeepsOverlappingCapturesCompatible) {
     for (int step = 0; step < 20; ++step) {
       const Capture added{.range = generate_range(random),
                           .slot = static_cast<std::uint8_t>(random() % slot_count),
-                          .purge_horizon = WallSeconds(std::chrono::seconds((step + (random() % 4)) / 8))};
+                          .basis = {.purge_horizon = WallSeconds(std::chrono::seconds((step + (random() % 4)) / 8))}};
       const bool is_outdated = std::ranges::any_of(captures.list_captures(), [&](const Capture& capture) {
-        return capture.range.overlaps(added.range) && capture.purge_horizon > added.purge_horizon;
+        return capture.range.overlaps(added.range) && capture.basis > added.basis;
       });
       captures.add_capture(added);
       ASSERT_TRUE(is_outdated || captures.is_covered(added.range, added.slot));

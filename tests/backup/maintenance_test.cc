@@ -1,0 +1,314 @@
+// List, verify, cancel, delete and the schedule.
+#include "backup/deletion_marker.h"
+#include "tests/backup/backup_cluster.h"
+
+namespace tabletdb::backup {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class BackupMaintenance : public testing::Test {
+ protected:
+  BackupMaintenance() { cluster.write_rows(schema, rows); }
+
+  BackupId take_backup() { return cluster.expect_complete(cluster.start_backup()).id; }
+
+  // Afterwards no earlier file is live.
+  void replace_all_files() {
+    const RowMap new_rows = generate_rows(0, 200, 100, ++write_count);
+    cluster.write_rows(schema, new_rows);
+    rows.insert_range(new_rows);
+    cluster.flush_all_replicas();
+    for (const topology::TabletRecord& tablet : cluster.list_tablets(schema.id)) {
+      for (std::size_t slot = 0; slot < 3; ++slot) {
+        cluster.compact_replica(tablet, slot);
+      }
+    }
+  }
+
+  std::vector<std::string> list_files_of_newest_backup() {
+    std::vector<std::string> paths;
+    for (const storage::FileInfo& file : list_files(cluster.read_newest_manifest())) {
+      paths.push_back(BackupCluster::get_object_path(file.id));
+    }
+    return paths;
+  }
+
+  void expect_only_newest_backup(BackupId backup) {
+    EXPECT_THAT(cluster.list_backups(), ElementsAre(backup));
+    EXPECT_THAT(cluster.list_stored_files(), testing::UnorderedElementsAreArray(list_files_of_newest_backup()));
+    EXPECT_EQ(cluster.restore_rows("events"), rows);
+  }
+
+  void remove_object(const std::string& path) {
+    FileSystem& file_system = cluster.get_process(0).mount_disk(cluster.get_store_disk());
+    require(cluster.run([&](server::Shard&) { return file_system.remove_file(path); }));
+  }
+
+  void expect_cancelled(BackupId job) {
+    require(cluster.call_operator(CancelJobRequest{job}));
+    const TimePoint start_time = cluster.get_time();
+    EXPECT_EQ(cluster.run_until_finished(job).state, JobState::cancelled);
+    EXPECT_LT(cluster.get_time() - start_time, 2s);
+  }
+
+  void set_schedule(std::uint64_t retained_count) {
+    require(cluster.call_operator(SetScheduleRequest{test_location, "", 20s, retained_count}));
+  }
+  Schedule get_schedule() { return require(cluster.call_operator(GetScheduleRequest{})).schedule.value(); }
+
+  BackupCluster cluster;
+  TableSchema schema = cluster.create_table("events", 3, 4, make_unsplit_options());
+  RowMap rows = generate_rows(0, 200, 1000);
+  std::int64_t write_count = 0;
+};
+
+TEST_F(BackupMaintenance, AFreshClusterListsCompleteIncompleteAndUnreadableBackups) {
+  const BackupId corrupt_backup = take_backup();
+  cluster.get_store_disk().flip_bit(cluster.get_store_disk().list_files(test_location + "/manifests").at(0), 30);
+  const JobStatus job = cluster.get_job(take_backup());
+  replace_all_files();
+  cluster.set_upload_rate(stalled_rate);
+  const BackupId running_backup = cluster.run_until_transferring(cluster.start_backup()).id;
+
+  BackupCluster target({.seed = 2, .node_count = 1});
+  target.copy_store_from(cluster);
+  EXPECT_THAT(target.list_backups(), ElementsAre(job.id));
+  EXPECT_THAT(target.list_backups(StoredBackupState::incomplete), ElementsAre(running_backup));
+  EXPECT_THAT(target.list_backups(StoredBackupState::unreadable), ElementsAre(corrupt_backup));
+  const StoredBackup listed = require(target.call_operator(ListBackupsRequest{test_location})).backups.at(1);
+  EXPECT_EQ(listed.total_bytes, job.total_bytes);
+  EXPECT_EQ(listed.start_time, job.start_time);
+  EXPECT_THAT(listed.tables, ElementsAre("test_rf3.events"));
+}
+
+TEST_F(BackupMaintenance, VerificationUsesEveryNodeAndNamesDamagedObjects) {
+  const BackupId backup = take_backup();
+  const std::vector<std::string> files = cluster.list_stored_files();
+  EXPECT_EQ(cluster.verify_backup(backup).state, JobState::complete);
+  EXPECT_EQ(cluster.count_hits("backup.file_verified"), files.size());
+  for (server::Shard* shard : cluster.list_serving_shards()) {
+    EXPECT_GT(shard->runtime.sync_points.get_hit_count("backup.file_verified"), 0);
+  }
+  remove_object(files.at(0));
+  cluster.get_store_disk().flip_bit(files.at(1), 1000);
+  const JobStatus job = cluster.verify_backup(backup);
+  EXPECT_EQ(job.state, JobState::failed);
+  EXPECT_THAT(job.message, AllOf(HasSubstr(fmt::format("2 of the {} files", files.size())),
+                                 HasSubstr(files[0] + " is missing"), HasSubstr(files[1] + " is corrupt")));
+
+  // The documented remedy.
+  remove_object(files[1]);
+  take_backup();
+  EXPECT_EQ(cluster.verify_backup(backup).state, JobState::complete);
+}
+
+TEST_F(BackupMaintenance, VerificationOutlastsAnOutageAndANodeCrash) {
+  take_backup();
+  const BackupId job = require(cluster.call_operator(StartVerificationRequest{test_location})).id;
+  cluster.get_store_disk().set_fault_hook([](std::string_view operation, const std::string& path) {
+    return operation == "read" && path.ends_with(".sst") ? make_error(ErrorCode::io, "injected") : Result<>();
+  });
+  cluster.run_until_job(job, [](const JobStatus& status) { return status.message.contains("injected"); });
+  cluster.crash_node(0);
+  cluster.set_store_down(false);
+  EXPECT_THAT(cluster.expect_complete(job).message, HasSubstr("are intact"));
+}
+
+TEST_F(BackupMaintenance, CancellingABackupDuringAnOutageFreesItsPinsAndDeletionItsFiles) {
+  cluster.set_upload_rate(50 * kibibyte);
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until([&] { return !cluster.list_stored_files().empty(); }, "a file is uploaded");
+  cluster.set_store_down(true);
+  EXPECT_THAT(get_error_message(cluster.call_operator(CancelJobRequest{})), HasSubstr("no job has the id"));
+  ASSERT_THAT(cluster.list_pins(), testing::Not(IsEmpty()));
+  expect_cancelled(backup);
+  EXPECT_THAT(cluster.list_pins(), IsEmpty());
+  cluster.get_simulation().run_for(1s);
+  cluster.set_store_down(false);
+  EXPECT_THAT(cluster.list_backups(), IsEmpty());
+  cluster.expect_complete(cluster.start_deletion(backup));
+  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), IsEmpty());
+}
+
+TEST_F(BackupMaintenance, ABackupThatIsCancelledAtItsLastCheckGetsNoManifest) {
+  cluster.hold_everywhere("backup.files_verified");
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_held("backup.files_verified");
+  require(cluster.call_operator(CancelJobRequest{backup}));
+  cluster.release_everywhere("backup.files_verified");
+  EXPECT_EQ(cluster.run_until_finished(backup).state, JobState::cancelled);
+  EXPECT_THAT(cluster.list_backups(), IsEmpty());
+  EXPECT_THAT(get_error_message(cluster.call_operator(CancelJobRequest{take_backup()})), HasSubstr("has finished"));
+}
+
+TEST_F(BackupMaintenance, CancellingARestoreFreesItsStagedFilesAndItsNames) {
+  const BackupId backup = take_backup();
+  for (const std::string sync_point : {"backup.table_created", "backup.files_downloaded"}) {
+    cluster.hold_everywhere(sync_point);
+    const BackupId restore = cluster.start_restore();
+    cluster.run_until_held(sync_point);
+    EXPECT_THAT(get_error_message(cluster.call_operator(StartDeletionRequest{test_location, backup})),
+                HasSubstr("in use by the running restore"));
+    expect_cancelled(restore);
+    cluster.get_simulation().run_for(1s);
+    for (server::Shard* shard : cluster.list_serving_shards()) {
+      EXPECT_EQ(shard->storage->get_ledger().get_space_usage().stream_bytes, 0);
+      for (const auto& replica : shard->storage->list_replicas()) {
+        EXPECT_EQ(replica->get_descriptor().table, schema.id);
+      }
+    }
+    cluster.release_everywhere(sync_point);
+  }
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST_F(BackupMaintenance, DeletionKeepsSharedFilesAndOtherObjects) {
+  const BackupId first_backup = take_backup();
+  const BackupId second_backup = take_backup();
+  const std::vector<std::string> shared_files = cluster.list_stored_files();
+  EXPECT_EQ(cluster.expect_complete(cluster.start_deletion(first_backup)).total_bytes, 0);
+  EXPECT_EQ(cluster.list_stored_files(), shared_files);
+  EXPECT_THAT(get_error_message(cluster.call_operator(StartDeletionRequest{test_location, first_backup})),
+              HasSubstr("there is no backup"));
+
+  const std::string foreign_path = test_location + "/files/notes.txt";
+  FileSystem& file_system = cluster.get_process(0).mount_disk(cluster.get_store_disk());
+  require(cluster.run([&](server::Shard&) { return write_file_atomically(file_system, foreign_path, "text"); }));
+  replace_all_files();
+  const BackupId third_backup = take_backup();
+  EXPECT_EQ(cluster.expect_complete(cluster.start_deletion(second_backup)).total_bytes,
+            cluster.get_job(second_backup).total_bytes);
+  ASSERT_TRUE(cluster.get_store_disk().has_file(foreign_path));
+  remove_object(foreign_path);
+  expect_only_newest_backup(third_backup);
+}
+
+TEST_F(BackupMaintenance, DeletionRemovesNoFileWhileAnotherManifestIsUnreadable) {
+  const BackupId corrupt_backup = take_backup();
+  cluster.get_store_disk().flip_bit(cluster.get_store_disk().list_files(test_location + "/manifests").at(0), 30);
+  const std::vector<std::string> files = cluster.list_stored_files();
+  EXPECT_THAT(cluster.run_until_finished(cluster.start_deletion(take_backup())).message,
+              HasSubstr(fmt::format("until backup {} is deleted", corrupt_backup)));
+  EXPECT_EQ(cluster.list_stored_files(), files);
+  cluster.expect_complete(cluster.start_deletion(corrupt_backup));
+  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), IsEmpty());
+}
+
+TEST_F(BackupMaintenance, DeletionSparesTheFilesOfARunningBackup) {
+  const BackupId old_backup = take_backup();
+  const std::vector<std::string> files = cluster.list_stored_files();
+  cluster.hold_everywhere("backup.files_verified");
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_held("backup.files_verified");
+  EXPECT_THAT(get_error_message(cluster.call_operator(StartDeletionRequest{test_location, backup})),
+              HasSubstr("in use by the running backup"));
+  cluster.expect_complete(cluster.start_deletion(old_backup));
+  EXPECT_EQ(cluster.list_stored_files(), files);
+  cluster.release_everywhere("backup.files_verified");
+  cluster.expect_complete(backup);
+  expect_only_newest_backup(backup);
+}
+
+TEST_F(BackupMaintenance, DeletionSparesABackupThatCompletesAfterItsFirstListing) {
+  const BackupId old_backup = take_backup();
+  cluster.hold_everywhere("backup.garbage_listed");
+  const BackupId deletion = cluster.start_deletion(old_backup);
+  cluster.run_until_held("backup.garbage_listed");
+  const BackupId backup = take_backup();
+  cluster.release_everywhere("backup.garbage_listed");
+  EXPECT_EQ(cluster.expect_complete(deletion).total_bytes, 0);
+  expect_only_newest_backup(backup);
+}
+
+TEST_F(BackupMaintenance, ABackupWaitsForADeletionOfTheFilesThatItFoundInTheStore) {
+  const BackupId old_backup = take_backup();
+  cluster.hold_everywhere("backup.garbage_confirmed");
+  const BackupId deletion = cluster.start_deletion(old_backup);
+  cluster.run_until_held("backup.garbage_confirmed");
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_job(backup, [](const JobStatus& job) { return job.message.contains("a deletion may be"); });
+  cluster.release_everywhere("backup.garbage_confirmed");
+  EXPECT_GT(cluster.expect_complete(deletion).total_bytes, 0);
+  cluster.expect_complete(backup);
+  expect_only_newest_backup(backup);
+}
+
+TEST_F(BackupMaintenance, AnotherLeaderFinishesADeletionAndTheOldMarkerExpires) {
+  const BackupId old_backup = take_backup();
+  cluster.hold_everywhere("backup.garbage_confirmed");
+  const BackupId deletion = cluster.start_deletion(old_backup);
+  const std::size_t leader = cluster.run_until_held("backup.garbage_confirmed");
+  cluster.crash_node(leader);
+  cluster.release_everywhere("backup.garbage_confirmed");
+  cluster.expect_complete(deletion);
+  EXPECT_THAT(cluster.list_stored_files(), IsEmpty());
+  cluster.restart_node(leader);
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_job(backup, &JobStatus::is_finished, deletion_marker_lifetime);
+  EXPECT_THAT(cluster.get_store_disk().list_files(test_location + "/deletions"), IsEmpty());
+  expect_only_newest_backup(backup);
+}
+
+TEST_F(BackupMaintenance, TheScheduleKeepsItsNewestBackupsAndEveryManualOne) {
+  const BackupId manual_backup = take_backup();
+  EXPECT_THAT(get_error_message(cluster.call_operator(SetScheduleRequest{test_location, "", 20s, 0})),
+              HasSubstr("keeps at least 1 backup"));
+  set_schedule(2);
+  cluster.get_simulation().run_for(10s);
+  std::vector<BackupId> scheduled_backups;
+  for (std::size_t round = 0; round < 4; ++round) {
+    scheduled_backups.push_back(get_schedule().last_complete_backup.value());
+    const TimePoint end_time = cluster.get_time() + 20s;
+    replace_all_files();
+    if (round == 1) {
+      for (std::size_t node_index = 0; node_index < 3; ++node_index) {
+        cluster.restart_node(node_index);
+      }
+    }
+    cluster.get_simulation().run_for(end_time - cluster.get_time());
+  }
+  const BackupId newest_backup = get_schedule().last_complete_backup.value();
+  EXPECT_EQ(require(cluster.call_operator(ListJobsRequest{})).backups.size(), 6);
+  require(cluster.call_operator(ClearScheduleRequest{}));
+  cluster.get_simulation().run_for(1min);
+  EXPECT_FALSE(require(cluster.call_operator(GetScheduleRequest{})).schedule);
+  EXPECT_THAT(cluster.list_backups(), ElementsAre(manual_backup, scheduled_backups.back(), newest_backup));
+  for (const BackupId backup : {manual_backup, scheduled_backups.back()}) {
+    EXPECT_EQ(cluster.verify_backup(backup).state, JobState::complete);
+    cluster.expect_complete(cluster.start_deletion(backup));
+  }
+  expect_only_newest_backup(newest_backup);
+}
+
+TEST_F(BackupMaintenance, RetentionKeepsTheLastCompleteBackupWhileLaterOnesFail) {
+  set_schedule(1);
+  cluster.get_simulation().run_for(10s);
+  const BackupId first_backup = get_schedule().last_complete_backup.value();
+  replace_all_files();
+  cluster.set_store_down(true);
+  cluster.get_simulation().run_for(1min);
+  EXPECT_THAT(get_schedule().message, HasSubstr("the last backup did not start"));
+  cluster.set_upload_rate(stalled_rate);
+  cluster.set_store_down(false);
+  cluster.get_simulation().run_for(1min);
+  expect_cancelled(get_schedule().running_backup.value());
+  cluster.get_simulation().run_for(10s);
+  EXPECT_THAT(cluster.list_backups(), ElementsAre(first_backup));
+  EXPECT_EQ(cluster.verify_backup(first_backup).state, JobState::complete);
+
+  cluster.set_upload_rate(0);
+  cluster.get_simulation().run_for(25s);
+  const Schedule schedule = get_schedule();
+  require(cluster.call_operator(ClearScheduleRequest{}));
+  cluster.get_simulation().run_for(5s);
+  EXPECT_EQ(schedule.message, "");
+  EXPECT_NE(schedule.last_complete_backup, first_backup);
+  expect_only_newest_backup(schedule.last_complete_backup.value());
+}
+
+}  // namespace
+}  // namespace tabletdb::backup
