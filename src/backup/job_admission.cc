@@ -6,6 +6,7 @@
 #include "backup/restore_plan.h"
 #include "backup/stop_scope.h"
 #include "runtime/task_group.h"
+#include "topology/placement.h"
 
 namespace tabletdb::backup {
 
@@ -66,10 +67,6 @@ Result<> select_tables(const topology::Topology& topology, const std::string& ke
   job.status.tables.assign_range(tables | std::views::keys);
   job.tables.assign_range(tables | std::views::values);
   return {};
-}
-
-std::size_t count_active_nodes(const topology::Topology& topology) {
-  return std::ranges::count_if(topology.get_nodes() | std::views::values, &topology::NodeRecord::is_active);
 }
 
 std::uint32_t get_replication_factor(const topology::Topology& topology, const BackupManifest& manifest,

@@ -13,8 +13,8 @@ constexpr Duration max_ranking_interval = 1s;
 constexpr Duration job_check_interval = 5s;
 constexpr Duration retry_delay = 250ms;
 constexpr Duration space_check_interval = 5ms;
-// Pins are dropped this far below the level at which client writes are refused.
-constexpr double space_margin_fraction = 0.01;
+// A release of pins frees this part of the disk beyond the excess.
+constexpr std::uint64_t extra_release_divisor = 100;
 
 }  // namespace
 
@@ -190,15 +190,12 @@ Task<Result<>> Uploader::release_pins_except(BackupId backup, std::vector<FileId
 Task<> Uploader::run_space_checks() {
   const std::stop_token stop = tasks_.get_stop_token();
   const storage::DiskBudget& budget = context_.storage.get_budget();
-  const auto margin_bytes =
-      static_cast<std::uint64_t>(static_cast<double>(budget.get_capacity_bytes()) * space_margin_fraction);
   do {
     co_await pins_ranked_.wait_until([this] { return has_dropped_files_; }, stop);
-    const std::uint64_t required_bytes = budget.get_used_bytes() + margin_bytes;
-    const std::uint64_t limit_bytes = budget.get_admission_bytes(storage::SpaceClass::client_write);
-    if (required_bytes > limit_bytes && !stop.stop_requested()) {
+    if (const std::uint64_t excess_bytes = budget.get_pin_excess_bytes();
+        excess_bytes > 0 && !stop.stop_requested()) {
       // A failed release is repeated by the next check.
-      std::ignore = co_await drop_pins(required_bytes - limit_bytes + margin_bytes);
+      std::ignore = co_await drop_pins(excess_bytes + (budget.get_capacity_bytes() / extra_release_divisor));
     }
   } while (co_await sleep_for(space_check_interval, stop));
 }

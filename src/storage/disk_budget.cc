@@ -89,6 +89,11 @@ std::uint64_t DiskBudget::get_admission_bytes(SpaceClass space_class) const {
       effective_capacity_bytes_ / 1000 * (is_pinned ? max_pinned_permille : max_client_write_permille));
 }
 
+std::uint64_t DiskBudget::get_pin_excess_bytes() const {
+  const std::uint64_t required_bytes = used_bytes_ + (capacity_bytes_ / 100);
+  return required_bytes - std::min(required_bytes, get_admission_bytes(SpaceClass::client_write));
+}
+
 void DiskBudget::set_available_bytes(std::uint64_t available_bytes) {
   const std::scoped_lock lock(mutex_);
   effective_capacity_bytes_ =

@@ -96,6 +96,13 @@ class DiskBudget {
   // bytes do not count against client writes, up to 97.3%, or against the pinned classes, up to 95%.
   void add_temporary_bytes(std::int64_t bytes) { temporary_bytes_ += bytes; }
 
+  // The bytes by which the disk is past 1% below the admission of client writes. While this is not 0, backups
+  // release their pins on dropped files, and compactions take no account of pins.
+  [[nodiscard]] std::uint64_t get_pin_excess_bytes() const;
+  // Counts the node's dropped files that a backup holds, or that it has released and that are being deleted.
+  void add_reclaimable_files(std::int64_t count) { reclaimable_file_count_ += count; }
+  [[nodiscard]] bool has_reclaimable_files() const { return reclaimable_file_count_ > 0; }
+
   // Never fails. Charges with equal keys are hard links, and count once.
   [[nodiscard]] Charge add_charge(const ChargeKey& key);
 
@@ -108,6 +115,7 @@ class DiskBudget {
   std::atomic<std::uint64_t> effective_capacity_bytes_;
   std::atomic<std::uint64_t> used_bytes_ = 0;
   std::atomic<std::uint64_t> temporary_bytes_ = 0;
+  std::atomic<std::int64_t> reclaimable_file_count_ = 0;
   std::mutex mutex_;  // Guards the members below.
   std::uint64_t charged_bytes_ = 0;
   std::map<ChargeKey, std::size_t> link_counts_;

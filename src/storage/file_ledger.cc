@@ -39,6 +39,7 @@ FilePin::FilePin(LedgerEntry& entry, FileHolder holder) : entry_(&entry, Release
   if (entry.pin_counts[std::to_underlying(holder)]++ == 0 && holder == FileHolder::live_set) {
     entry.ledger.notify_if_held_by_backup(entry);
   }
+  entry.ledger.update_reclaimable(entry);
 }
 
 void FilePin::Release::operator()(LedgerEntry* entry) const { entry->ledger.release_pin(*entry, holder); }
@@ -287,9 +288,22 @@ std::shared_ptr<File> FileLedger::take_descriptor(LedgerEntry& entry) {
   return std::move(entry.descriptor);
 }
 
+void FileLedger::set_reclaimable(LedgerEntry& entry, bool is_reclaimable) {
+  if (std::exchange(entry.is_reclaimable, is_reclaimable) != is_reclaimable) {
+    budget_.add_reclaimable_files(is_reclaimable ? 1 : -1);
+  }
+}
+
+void FileLedger::update_reclaimable(LedgerEntry& entry) {
+  set_reclaimable(entry, entry.is_held_by(FileHolder::backup) && !entry.is_held_by(FileHolder::live_set));
+}
+
 void FileLedger::release_pin(LedgerEntry& entry, FileHolder holder) {
-  if (--entry.pin_counts[std::to_underlying(holder)] > 0 || !is_deletion_enabled_) {
+  if (--entry.pin_counts[std::to_underlying(holder)] > 0) {
     return;
+  }
+  if (!is_deletion_enabled_) {
+    return update_reclaimable(entry);
   }
   if (holder == FileHolder::live_set) {
     notify_if_held_by_backup(entry);
@@ -298,6 +312,8 @@ void FileLedger::release_pin(LedgerEntry& entry, FileHolder holder) {
     entry.is_being_deleted = true;
     pending_deletions_.insert(++deletion_count_);
     tasks_.spawn(run_deletion(entry, deletion_count_));
+  } else {
+    update_reclaimable(entry);
   }
 }
 
@@ -305,6 +321,11 @@ Task<> FileLedger::run_deletion(LedgerEntry& entry, std::uint64_t deletion_numbe
   for (std::size_t failure_count = 1;; ++failure_count) {
     const Result<> result = co_await delete_file(entry);
     pending_deletions_.erase(deletion_number);
+    // The charge of a deleted file goes first, because other shards watch the count.
+    if (result) {
+      entry.charge.reset();
+    }
+    set_reclaimable(entry, false);
     entries_changed_.notify_all();
     if (result) {
       damaged_files_.erase(entry.info.id);

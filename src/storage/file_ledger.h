@@ -39,6 +39,7 @@ struct LedgerEntry {
   bool is_complete = false;  // Synced, and present at boot.
   bool is_being_replaced = false;
   bool is_being_deleted = false;
+  bool is_reclaimable = false;  // Counted by DiskBudget::add_reclaimable_files().
   FileState dropped_state = FileState::compacted;  // Applies while no live set holds the file.
   std::array<std::uint32_t, 5> pin_counts{};       // Indexed by FileHolder.
   std::shared_ptr<File> descriptor;
@@ -157,6 +158,8 @@ class FileLedger {
   Result<Bytes> check_read(LedgerEntry& entry, std::uint64_t offset, std::size_t size, Result<Bytes> bytes);
   Task<> probe_extent(FileId file, std::uint64_t offset, std::size_t size);
 
+  void set_reclaimable(LedgerEntry& entry, bool is_reclaimable);
+  void update_reclaimable(LedgerEntry& entry);
   void release_pin(LedgerEntry& entry, FileHolder holder);
   Task<> run_deletion(LedgerEntry& entry, std::uint64_t deletion_number);
   Task<Result<>> delete_file(LedgerEntry& entry);

@@ -10,6 +10,9 @@ namespace {
 
 // The memory of a waiting write apart from its payload.
 constexpr std::uint64_t waiter_overhead_bytes = kibibyte;
+// The space can come from any shard of the node, so it is polled.
+constexpr Duration reclaim_poll_interval = 2ms;
+constexpr Duration max_reclaim_wait = 5s;
 
 // Allows for the index and filter entries of a partition that does not compress.
 std::uint64_t estimate_flush_bytes(BytesView partition) { return partition.size() + 16; }
@@ -42,6 +45,11 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
   if (!decoded) {
     co_return make_error(ErrorCode::invalid_argument, "the mutation is invalid: {}", decoded.error());
   }
+  SpaceReservation flush_space(shard_.budget, space_class);
+  const std::uint64_t flush_bytes = estimate_flush_bytes(partition);
+  if (!flush_space.grow(flush_bytes)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_reclaimed_space(flush_space, flush_bytes, deadline));
+  }
   const TabletReplica* replica = shard_.replicas.find(incarnation, decoded->key.token);
   if (replica == nullptr) {
     co_return make_error(ErrorCode::closed, "no replica of incarnation {} covers token {}", incarnation,
@@ -49,7 +57,7 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
   }
   auto write = std::make_unique<PendingWrite>(shard_, replica->get_descriptor().incarnation,
                                               *std::move(decoded), space_class);
-  CO_RETURN_IF_ERROR(write->flush_space.grow(estimate_flush_bytes(partition)));
+  write->flush_space.merge(std::move(flush_space));
   write->arrival_number = ++arrival_count_;
   pending_writes_.push_back(*write);
 
@@ -62,6 +70,25 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
   write->location = shard_.log.append(write->incarnation, partition);
   CO_RETURN_IF_ERROR(co_await shard_.log.commit());
   co_return LoggedWrite(std::move(write));
+}
+
+// A backup gives up its dropped files on a nearly full disk, so they must not cause a refusal.
+Task<Result<>> WritePath::wait_for_reclaimed_space(SpaceReservation& space, std::uint64_t byte_count,
+                                                   TimePoint deadline) {
+  deadline = std::min(deadline, shard_.runtime.executor.get_time() + max_reclaim_wait);
+  while (true) {
+    const bool has_reclaimable_files = shard_.budget.has_reclaimable_files();
+    Result<> result = space.grow(byte_count);
+    if (result || !has_reclaimable_files || shard_.runtime.executor.get_time() >= deadline ||
+        reclaim_waiting_bytes_ > shard_.sizes.memtable_limit_bytes) {
+      co_return result;
+    }
+    shard_.runtime.sync_points.mark("storage.write.waits_for_backup_pins");
+    reclaim_waiting_bytes_ += byte_count + waiter_overhead_bytes;
+    co_await sleep_for(reclaim_poll_interval, shard_.tasks.get_stop_token());
+    reclaim_waiting_bytes_ -= byte_count + waiter_overhead_bytes;
+    CO_RETURN_IF_ERROR(shard_.begin_operation());
+  }
 }
 
 bool WritePath::has_capacity(std::uint64_t payload_bytes) const {

@@ -58,6 +58,7 @@ class WritePath {
   friend PendingWrite;
 
   [[nodiscard]] bool has_capacity(std::uint64_t payload_bytes) const;
+  Task<Result<>> wait_for_reclaimed_space(SpaceReservation& space, std::uint64_t byte_count, TimePoint deadline);
   Task<Result<>> wait_for_capacity(std::uint64_t payload_bytes, TimePoint deadline);
   void unlink(PendingWrite& write);
   void abandon(PendingWrite& write);
@@ -67,6 +68,7 @@ class WritePath {
   std::uint64_t arrival_count_ = 0;
   Condition write_settled_;
   Semaphore admission_{1};
+  std::uint64_t reclaim_waiting_bytes_ = 0;
   std::uint64_t waiting_bytes_ = 0;
   std::optional<std::uint64_t> blocked_bytes_;  // Of the write whose turn it is.
 };

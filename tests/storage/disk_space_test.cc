@@ -143,6 +143,31 @@ TEST(DiskSpace, CompactionAvoidsPinnedInputsWhenSpaceIsShort) {
   EXPECT_EQ(replica->get_file_count(), 1);
 }
 
+TEST(DiskSpace, PinsNeitherBlockCompactionNorRefuseWritesOnANearlyFullDisk) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 8);
+  node.add_backup_pins(backup, replica);
+  const SpaceReservation other_data = occupy_until(node.get_budget(), 955);
+  replica->set_compaction_paused(false);
+  replica->request_major_compaction();
+  ASSERT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s));
+
+  const SpaceReservation burst = occupy_until(node.get_budget(), 960);
+  const auto start_write = [&] {
+    return node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, 100));
+  };
+  const auto write = node.run_in_background(start_write());
+  node.run_for(100ms);
+  EXPECT_FALSE(write->has_value());
+  for (const BackupPin& pin : node.get_ledger().list_backup_pins()) {
+    get_value(node.run(node.get_ledger().release_backup_pins(backup, {pin.file.id})));
+  }
+  ASSERT_TRUE(node.run_until([&] { return write->has_value(); }, 100ms));
+  EXPECT_THAT(**write, IsOk());
+  EXPECT_FALSE(node.get_budget().has_reclaimable_files());
+}
+
 TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
   TestNode node;
   node.get_storage().set_compaction_rate(100 * kibibyte);

@@ -128,7 +128,7 @@ class CompactionJob {
   void reclaim_space(const std::vector<FileInfo>& finished_inputs) {
     std::uint64_t freed_bytes = 0;
     for (const FileInfo& file : finished_inputs) {
-      if (shard_.ledger.is_held_by_backup(file.id)) {
+      if (shard_.ledger.is_held_by_backup(file.id) && shard_.budget.get_pin_excess_bytes() == 0) {
         resources_.space.set_space_class(get_pinned_space_class(plan_.kind));
       } else {
         freed_bytes += round_up_to_blocks(file.size_bytes);

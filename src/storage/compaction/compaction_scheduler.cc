@@ -201,6 +201,10 @@ std::optional<CompactionPlan> CompactionScheduler::plan_merge(const GroupHolder&
 }
 
 std::uint64_t CompactionScheduler::get_pinned_bytes(const std::vector<Run>& runs) const {
+  // Here the backup releases the inputs as soon as they are dropped.
+  if (shard_.budget.get_pin_excess_bytes() > 0) {
+    return 0;
+  }
   std::uint64_t pinned_bytes = 0;
   for (const FileInfo& file : list_files(runs)) {
     pinned_bytes += shard_.ledger.is_held_by_backup(file.id) ? round_up_to_blocks(file.size_bytes) : 0;

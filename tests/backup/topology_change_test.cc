@@ -1,0 +1,231 @@
+// Backups and restores while tables, slots, nodes and etcd change.
+#include "tests/backup/backup_cluster.h"
+
+namespace tabletdb::backup {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class BackupTopology : public testing::Test {
+ protected:
+  BackupTopology() { cluster.write_rows(schema, rows); }
+
+  void remove_node(std::size_t node_index) {
+    const NodeId node = cluster.get_node_id(node_index);
+    cluster.crash_node(node_index);
+    const auto set_removed = [](topology::NodeRecord& record) {
+      record.state = topology::NodeState::removed;
+      return Result<>();
+    };
+    require(cluster.run([&](server::Shard& shard) { return shard.catalog->update_node(node, set_removed, {}); }));
+  }
+
+  BackupId start_stalled_backup() {
+    cluster.set_upload_rate(stalled_rate);
+    return cluster.run_until_transferring(cluster.start_backup()).id;
+  }
+
+  // Loses every capture that has not been uploaded, as a full disk would.
+  void release_pins(server::Shard& shard) {
+    for (const storage::BackupPin& pin : shard.storage->get_ledger().list_backup_pins()) {
+      require(cluster.run_on_shard(shard, [&](server::Shard&) {
+        return shard.storage->get_ledger().release_backup_pins(pin.backup, {pin.file.id});
+      }));
+    }
+  }
+
+  std::map<std::string, Bytes> read_job_keys() {
+    auto values = cluster.get_metadata_server().create_snapshot().values;
+    std::erase_if(values, [](const auto& entry) { return !entry.first.starts_with("tabletdb/backup/"); });
+    return values;
+  }
+
+  // What `metadata rebuild` leaves after etcd was wiped or restored: current records, but these job keys.
+  void replace_job_keys(const std::map<std::string, Bytes>& values) {
+    topology::Transaction transaction;
+    for (const std::string& key : read_job_keys() | std::views::keys) {
+      transaction.changes.push_back({key, values.contains(key) ? std::optional(values.at(key)) : std::nullopt});
+    }
+    require(cluster.run([&](server::Shard& shard) { return shard.catalog->get_store().commit(transaction, {}); }));
+  }
+
+  BackupCluster cluster{{.node_count = 4}};
+  TableSchema schema = cluster.create_table("events", 3, 8, make_unsplit_options());
+  RowMap rows = generate_rows(0, 200, 1000);
+};
+
+TEST_F(BackupTopology, CompletesAroundDropAndTruncateAndSaysSo) {
+  const TableSchema dropped = cluster.create_table("dropped", 2, 2, make_unsplit_options());
+  const TableSchema truncated = cluster.create_table("truncated", 3, 2, make_unsplit_options());
+  cluster.write_rows(truncated, rows);
+  cluster.hold_everywhere("backup.capture_flushed");
+  cluster.set_upload_rate(stalled_rate);
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_held("backup.capture_flushed");
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(dropped.id, {}); }));
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->truncate_table(truncated.id, {}); }));
+  cluster.release_everywhere("backup.capture_flushed");
+  cluster.run_until_transferring(backup);
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(schema.id, {}); }));
+  cluster.get_simulation().run_for(1s);
+  cluster.set_upload_rate(0);
+
+  EXPECT_THAT(cluster.expect_complete(backup).message,
+              AllOf(HasSubstr("test_rf2.dropped was dropped before its capture and is left out"),
+                    HasSubstr("test_rf3.events was truncated or dropped, and the backup has its earlier"),
+                    HasSubstr("test_rf3.truncated was truncated or dropped, and the backup has its later")));
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+  EXPECT_EQ(cluster.read_table("restored", "truncated"), RowMap());
+}
+
+TEST_F(BackupTopology, ReplacesTheCapturesOfARemovedNodeAtOnce) {
+  const BackupId backup = start_stalled_backup();
+  remove_node(3);
+  cluster.set_upload_rate(0);
+  const TimePoint start_time = cluster.get_time();
+  EXPECT_THAT(cluster.expect_complete(backup).message, HasSubstr("captured again"));
+  EXPECT_LT(cluster.get_time() - start_time, 30s);
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST_F(BackupTopology, ARestoreGoesOnWithoutARemovedNode) {
+  cluster.expect_complete(cluster.start_backup());
+  cluster.hold_everywhere("backup.files_downloaded");
+  const BackupId restore = cluster.start_restore();
+  cluster.run_until_held("backup.files_downloaded");
+  remove_node(3);
+  cluster.release_everywhere("backup.files_downloaded");
+  cluster.expect_complete(restore);
+  EXPECT_EQ(cluster.read_table("restored", "events"), rows);
+}
+
+TEST_F(BackupTopology, ARestoreFailsIfATabletLosesItsQuorum) {
+  cluster.expect_complete(cluster.start_backup());
+  cluster.hold_everywhere("backup.files_downloaded");
+  const BackupId restore = cluster.start_restore();
+  cluster.run_until_held("backup.files_downloaded");
+  remove_node(2);
+  remove_node(3);
+  cluster.release_everywhere("backup.files_downloaded");
+  const JobStatus job = cluster.run_until_finished(restore);
+  EXPECT_EQ(job.state, JobState::failed);
+  EXPECT_THAT(job.message, HasSubstr("has only 1 of its 3 replicas"));
+}
+
+TEST_F(BackupTopology, NoPinOutlivesTheRecordOfItsJob) {
+  start_stalled_backup();
+  cluster.set_store_down(true);
+  cluster.get_simulation().run_for(10s);
+  ASSERT_THAT(cluster.list_pins(), testing::Not(IsEmpty()));
+  replace_job_keys({});
+  cluster.get_simulation().run_for(7s);
+  EXPECT_THAT(cluster.list_pins(), IsEmpty());
+}
+
+TEST_F(BackupTopology, NoRestoringTableOutlivesTheRecordOfItsJob) {
+  cluster.expect_complete(cluster.start_backup());
+  cluster.hold_everywhere("backup.files_downloaded");
+  cluster.start_restore();
+  cluster.run_until_held("backup.files_downloaded");
+  cluster.get_simulation().run_for(1min);
+  replace_job_keys({});
+  cluster.get_simulation().run_for(35s);
+  for (server::Shard* shard : cluster.list_serving_shards()) {
+    EXPECT_EQ(shard->storage->get_ledger().get_space_usage().stream_bytes, 0);
+    for (const auto& replica : shard->storage->list_replicas()) {
+      EXPECT_EQ(replica->get_descriptor().table, schema.id);
+    }
+  }
+  cluster.release_everywhere("backup.files_downloaded");
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST_F(BackupTopology, OldRecordsOfFinishedJobsChangeNeitherTheBackupNorTheRestoredTable) {
+  const BackupId backup = start_stalled_backup();
+  const auto running_backup_keys = read_job_keys();
+  cluster.set_upload_rate(0);
+  cluster.expect_complete(backup);
+  cluster.write_rows(schema, generate_rows(1000, 20, 100));
+  replace_job_keys(running_backup_keys);
+  cluster.expect_complete(backup);
+
+  cluster.hold_everywhere("backup.files_downloaded");
+  const BackupId restore = cluster.run_until_transferring(cluster.start_restore()).id;
+  const auto running_restore_keys = read_job_keys();
+  cluster.release_everywhere("backup.files_downloaded");
+  cluster.expect_complete(restore);
+  replace_job_keys(running_restore_keys);
+  cluster.expect_complete(restore);
+  EXPECT_EQ(cluster.read_table("restored", "events"), rows);
+}
+
+TEST_F(BackupTopology, RestoredFilesDoNotKeepTheEpochsOfTheirSource) {
+  for (server::Shard* serving_shard : cluster.list_serving_shards()) {
+    cluster.run_on_shard(*serving_shard, [](server::Shard& shard) -> Task<> {
+      for (const auto& replica : shard.storage->list_replicas()) {
+        require(co_await replica->raise_fence(1));
+      }
+    });
+  }
+  cluster.write_rows(schema, rows);
+  cluster.expect_complete(cluster.start_backup());
+  ASSERT_EQ(list_files(cluster.read_newest_manifest()).at(0).epoch, 1);
+  cluster.expect_complete(cluster.start_restore());
+  const TableId table = cluster.get_shard(0).view.get_snapshot()->find_table("restored", "events")->schema.id;
+  for (const auto& replica : cluster.list_replicas(table)) {
+    const auto snapshot = require(replica->take_snapshot(storage::FileHolder::reader));
+    ASSERT_FALSE(snapshot.files.empty());
+    for (const storage::FilePin& file : snapshot.files) {
+      EXPECT_EQ(file.get_info().epoch, replica->get_descriptor().fence);
+    }
+  }
+}
+
+TEST(BackupStall, TenMinutesAtNinetyPercentRefuseNoWrite) {
+  constexpr std::uint64_t capacity_bytes = 16 * mebibyte;
+  BackupCluster cluster({.shard_count = 1, .disk_capacity_bytes = capacity_bytes, .is_balancer_paused = false});
+  const TableSchema schema = cluster.create_table("events", 3, 128, make_unsplit_options());
+  RowMap rows;
+  std::int64_t key_count = 0;
+  for (; cluster.get_shard(0).storage->get_budget().get_used_bytes() < capacity_bytes / 10 * 9; key_count += 20) {
+    const RowMap batch = generate_rows(key_count, 20, 4096);
+    cluster.write_rows(schema, batch);
+    rows.insert_range(batch);
+    cluster.get_simulation().run_for(20ms);
+  }
+  const BackupId backup = cluster.start_backup();
+  cluster.set_store_down(true);
+  cluster.run_until_transferring(backup);
+
+  // Rewrites the table one and a half times with the same values, so any later capture has the same rows.
+  auto next_row = rows.begin();
+  for (int second = 0; second < 600; ++second) {
+    RowMap batch;
+    for (; batch.size() < 8; ++next_row) {
+      next_row = next_row == rows.end() ? rows.begin() : next_row;
+      batch.insert(*next_row);
+    }
+    cluster.write_rows(schema, batch);  // Aborts if a write is refused.
+    if (second == 300) {
+      cluster.add_node();
+    }
+    if (second % 200 == 100) {
+      for (const auto& replica : cluster.list_replicas(schema.id)) {
+        replica->request_major_compaction();
+      }
+    }
+    cluster.get_simulation().run_for(1s);
+  }
+  EXPECT_GT(cluster.get_shard(3).storage->list_replicas().size(), 80);
+  EXPECT_EQ(cluster.get_job(backup).state, JobState::transferring);
+  cluster.set_store_down(false);
+  EXPECT_THAT(cluster.expect_complete(backup).message, HasSubstr("dropped pins"));
+  BackupCluster target({.seed = 2});
+  target.copy_store_from(cluster);
+  EXPECT_EQ(target.restore_rows("events"), rows);
+}
+
+}  // namespace
+}  // namespace tabletdb::backup
