@@ -45,11 +45,6 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
   if (!decoded) {
     co_return make_error(ErrorCode::invalid_argument, "the mutation is invalid: {}", decoded.error());
   }
-  SpaceReservation flush_space(shard_.budget, space_class);
-  const std::uint64_t flush_bytes = estimate_flush_bytes(partition);
-  if (!flush_space.grow(flush_bytes)) {
-    CO_RETURN_IF_ERROR(co_await wait_for_reclaimed_space(flush_space, flush_bytes, deadline));
-  }
   const TabletReplica* replica = shard_.replicas.find(incarnation, decoded->key.token);
   if (replica == nullptr) {
     co_return make_error(ErrorCode::closed, "no replica of incarnation {} covers token {}", incarnation,
@@ -57,10 +52,17 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
   }
   auto write = std::make_unique<PendingWrite>(shard_, replica->get_descriptor().incarnation,
                                               *std::move(decoded), space_class);
-  write->flush_space.merge(std::move(flush_space));
   write->arrival_number = ++arrival_count_;
   pending_writes_.push_back(*write);
 
+  if (const std::uint64_t flush_bytes = estimate_flush_bytes(partition); !write->flush_space.grow(flush_bytes)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_reclaimed_space(write->flush_space, flush_bytes, deadline));
+    if (!write->is_linked()) {
+      co_return make_error(ErrorCode::closed, "the replica was fenced or removed while the write waited");
+    }
+    // The list stays in log order. A fence still revokes the write by its arrival number.
+    pending_writes_.splice(pending_writes_.end(), pending_writes_, pending_writes_.iterator_to(*write));
+  }
   if (waiting_bytes_ > 0 || !has_capacity(partition.size())) {
     CO_RETURN_IF_ERROR(co_await wait_for_capacity(partition.size(), deadline));
     if (!write->is_linked()) {
