@@ -27,12 +27,14 @@ class DeletionDriver {
   Task<Result<>> spare_listed_files();
   Task<Result<>> spare_files_of(std::string key);
   Task<Result<>> delete_batch();
+  Task<Result<>> delete_temporary_objects();
 
   BackupContext& context_;
   RunningJob& job_;
   std::stop_token stop_;
   std::unique_ptr<ObjectStore> store_;
   ObjectListing garbage_;
+  ObjectListing temporary_objects_;  // At the start of the job.
   std::set<std::string> read_manifest_keys_;  // Of complete backups, which do not change.
   std::optional<std::string> marker_key_;     // Of a marker under which no deletion has an unknown outcome.
   std::uint64_t deleted_file_count_ = 0;
@@ -50,6 +52,7 @@ Task<Result<>> DeletionDriver::run() {
     job_.set_byte_counts(total_bytes, deleted_bytes_);
     CO_RETURN_IF_ERROR(co_await job_.retry([this] { return delete_batch(); }));
   }
+  CO_RETURN_IF_ERROR(co_await job_.retry([this] { return delete_temporary_objects(); }));
   job_.set_byte_counts(deleted_bytes_, deleted_bytes_);
   job_.set_note(NoteKind::summary, fmt::format("{} files were deleted", deleted_file_count_));
   co_return {};
@@ -58,6 +61,7 @@ Task<Result<>> DeletionDriver::run() {
 Task<Result<>> DeletionDriver::delete_manifests() {
   const JobRecord record = job_.get_record();
   CO_ASSIGN_OR_RETURN(store_, context_.stores.open_store(record.status.location));
+  CO_ASSIGN_OR_RETURN(temporary_objects_, co_await store_->list_objects(std::string(temporary_directory), stop_));
   CO_ASSIGN_OR_RETURN(const auto jobs, co_await context_.jobs.list_jobs(stop_));
   std::set<std::optional<BackupId>> finished_jobs;
   for (const JobRecord& job : jobs | std::views::filter(&JobRecord::is_finished)) {
@@ -179,6 +183,18 @@ Task<Result<>> DeletionDriver::delete_batch() {
     co_return {};
   };
   co_return co_await for_each_concurrently(keys, deletion_concurrency, delete_file);
+}
+
+// An upload that loses its temporary object is repeated, so this only avoids the running ones.
+Task<Result<>> DeletionDriver::delete_temporary_objects() {
+  CO_ASSIGN_OR_RETURN(const auto pending_keys, co_await list_manifest_keys(*store_, pending_directory, stop_));
+  for (const std::string& key : temporary_objects_ | std::views::keys) {
+    const std::string name = key.substr(temporary_directory.size() + 1);
+    if (pending_keys.empty() && NodeId::parse(name.substr(0, name.find('-')))) {
+      CO_RETURN_IF_ERROR(co_await store_->delete_object(key, stop_));
+    }
+  }
+  co_return {};
 }
 
 }  // namespace

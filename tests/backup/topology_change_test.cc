@@ -199,11 +199,12 @@ TEST(BackupStall, TenMinutesAtNinetyPercentRefuseNoWrite) {
   cluster.set_store_down(true);
   cluster.run_until_transferring(backup);
 
-  // Rewrites the table one and a half times with the same values, so any later capture has the same rows.
+  // Writes the same values again, so any later capture has the same rows. The rate before the scale-out is one
+  // that the three nodes also sustain without a backup.
   auto next_row = rows.begin();
   for (int second = 0; second < 600; ++second) {
     RowMap batch;
-    for (; batch.size() < 8; ++next_row) {
+    for (; batch.size() < (second < 300 ? 1U : 4U); ++next_row) {
       next_row = next_row == rows.end() ? rows.begin() : next_row;
       batch.insert(*next_row);
     }

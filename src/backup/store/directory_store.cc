@@ -7,7 +7,6 @@ namespace tabletdb::backup {
 
 namespace {
 
-constexpr std::string_view temporary_directory = "temporary";
 constexpr std::size_t listing_concurrency = 16;
 
 // A failed write says nothing about the existence of the object or about the node's own disk.

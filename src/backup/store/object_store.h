@@ -20,6 +20,9 @@ using ChunkSource = std::function<Task<Result<Bytes>>()>;
 // Object sizes by key.
 using ObjectListing = std::map<std::string, std::uint64_t>;
 
+// Holds the unfinished objects of a store that is a directory. Their names start with the id of a node.
+inline constexpr std::string_view temporary_directory = "temporary";
+
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
