@@ -28,8 +28,15 @@ the fewest captures. With an unchanged topology it repeats its choice, so the ne
 store. After a scale-out it can choose the third replica, whose files must be uploaded once. Choosing by a hash of the
 range would be stable, but only statistically even, and the node with the most pins sets the time of the backup.
 
-**A dropped table fails the backup** if it was not captured yet. Leaving it out would produce a `complete` backup
-without writes that were acknowledged before its start.
+**A dropped table** at first failed the backup if it was not captured yet, which let one `TRUNCATE` cost the backup of all
+other tables. It is now a later state, like any deletion that a capture includes, and the job's message names it. A backup
+with no table left still fails, because it would count for retention.
+
+**Slots are comparable only within a slot version.** A lower replication factor removes the first slot, and a merge
+reorders those of the upper half, so one replica could count twice. Repair between the two captures is a second hazard: a
+write on A and B, a capture of C, a repair, and the removal of A leave C a valid source whose capture lacks the write. A
+capture therefore records the larger of `required_repair_version` and `merge_version`, and is combined only with equal
+ones. Requiring one record version would be simpler, but every move and repair would then invalidate captures.
 
 **Measured** on real processes: 6 nodes of 2 shards, 1,200 replicas with unflushed rows in nearly all, 1,050 MB
 captured, no upload limit. The 32-core machine was shared, and its load average rose from 26 to 116 during the three

@@ -35,3 +35,12 @@ would close it, at the price of a dependency from storage to backup.
 The margin alone was not enough either: one compaction's reservation could take the disk from below the margin past the
 client-write level in a single step. That was fixed in the disk budget, which no longer counts a compaction's temporary
 space against client writes.
+
+The race is now closed from the other side, without that dependency. The ledger counts dropped files that a backup holds,
+and a write that finds no space waits while the node's count is not zero. Pins on live files could also cause a refusal,
+because they held back the compactions that would have freed space; from the level at which pins are released, compaction
+ignores them.
+
+The first version of the ten-minute test overwrote 32 KB/s on three 16 MiB disks at 90%, and a write was refused after
+about 25 s. The same happened, at the same time, with no backup: size-tiered compaction does not merge a small overwrite
+into a large file, so overwrites fill the disk like new rows. The test now uses a rate that passes without a backup.

@@ -31,7 +31,8 @@ struct BackupContext {
   }
   // Without the removed ones.
   [[nodiscard]] std::vector<topology::NodeRecord> list_nodes() const {
-    std::vector<topology::NodeRecord> nodes(std::from_range, get_topology()->get_nodes() | std::views::values);
+    std::vector<topology::NodeRecord> nodes(std::from_range,
+                                            get_topology()->get_nodes() | std::views::values);
     std::erase_if(nodes, std::mem_fn(&topology::NodeRecord::is_removed));
     return nodes;
   }

@@ -109,8 +109,8 @@ Task<> BackupDriver::release_pins() {
 
 Task<Result<>> BackupDriver::write_backup() {
   CO_ASSIGN_OR_RETURN(store_, co_await job_.retry([this]() -> Task<Result<std::unique_ptr<ObjectStore>>> {
-                        co_return context_.stores.open_store(job_.get_record().status.location);
-                      }));
+    co_return context_.stores.open_store(job_.get_record().status.location);
+  }));
   if (job_.get_record().outcome == JobOutcome::abort) {
     co_return {};
   }

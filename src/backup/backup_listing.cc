@@ -28,7 +28,8 @@ StoredBackup summarize_backup(const BackupManifest& manifest) {
 
 Task<Result<std::vector<std::string>>> list_all_manifest_keys(ObjectStore& store, std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(auto keys, co_await list_manifest_keys(store, pending_directory, stop));
-  CO_ASSIGN_OR_RETURN(const auto complete_keys, co_await list_manifest_keys(store, manifests_directory, stop));
+  CO_ASSIGN_OR_RETURN(const auto complete_keys,
+                      co_await list_manifest_keys(store, manifests_directory, stop));
   keys.append_range(complete_keys);
   co_return keys;
 }
@@ -47,7 +48,8 @@ Task<Result<StoredBackupList>> list_stored_backups(ObjectStore& store, std::stop
       if (entry.second.starts_with(pending_directory)) {
         list.backups.back().state = StoredBackupState::incomplete;
       }
-    } else if (manifest.error().code == ErrorCode::corruption || manifest.error().code == ErrorCode::unsupported) {
+    } else if (manifest.error().code == ErrorCode::corruption ||
+               manifest.error().code == ErrorCode::unsupported) {
       list.backups.push_back(
           {.id = *entry.first, .state = StoredBackupState::unreadable, .message = manifest.error().message});
     } else if (manifest.error().code != ErrorCode::not_found) {

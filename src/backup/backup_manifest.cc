@@ -55,7 +55,8 @@ std::string get_pending_manifest_key(BackupId backup) {
 }
 
 std::optional<FileId> parse_file_key(std::string_view key) {
-  const auto file = FileId::parse(key.substr(std::min(key.size(), files_directory.size() + 1), id_digit_count));
+  const auto file =
+      FileId::parse(key.substr(std::min(key.size(), files_directory.size() + 1), id_digit_count));
   return file && get_file_key(*file) == key ? file : std::nullopt;
 }
 

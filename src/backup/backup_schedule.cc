@@ -63,7 +63,8 @@ Task<Result<>> start_due_backup(BackupContext& context, const Schedule& expected
   if (status) {
     co_return {};
   }
-  co_return co_await record_failure(context, *claimed, "backup did not start: " + status.error().message, stop);
+  co_return co_await record_failure(context, *claimed, "backup did not start: " + status.error().message,
+                                    stop);
 }
 
 Task<Result<>> follow_backup(BackupContext& context, const Schedule& expected, BackupId id,
@@ -121,9 +122,10 @@ Task<> run_schedule(BackupContext& context, std::stop_token stop) {
 Task<Result<ScheduleResponse>> set_schedule(BackupContext& context, SetScheduleRequest request,
                                             rpc::CallContext call) {
   if (request.interval < check_interval || request.retained_count == 0) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "a schedule needs an interval of at least 1 s and keeps at least 1 backup, but has {} s and {}",
-                         std::chrono::duration<double>(request.interval).count(), request.retained_count);
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "a schedule needs an interval of at least 1 s and keeps at least 1 backup, but has {} s and {}",
+        std::chrono::duration<double>(request.interval).count(), request.retained_count);
   }
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
   if (!request.keyspace.empty() && context.get_topology()->find_keyspace(request.keyspace) == nullptr) {
@@ -132,8 +134,8 @@ Task<Result<ScheduleResponse>> set_schedule(BackupContext& context, SetScheduleR
   CO_RETURN_IF_ERROR(co_await list_backups(context, {request.location}, call));
   const Schedule schedule{request.location, request.keyspace, request.interval, request.retained_count,
                           context.get_wall_time()};
-  CO_RETURN_IF_ERROR(
-      co_await context.jobs.update_schedule([&](std::optional<Schedule>& stored) { stored = schedule; }, call.stop));
+  CO_RETURN_IF_ERROR(co_await context.jobs.update_schedule(
+      [&](std::optional<Schedule>& stored) { stored = schedule; }, call.stop));
   co_return ScheduleResponse{schedule};
 }
 
@@ -145,8 +147,8 @@ Task<Result<ScheduleResponse>> get_schedule(BackupContext& context, GetScheduleR
 
 Task<Result<ScheduleResponse>> clear_schedule(BackupContext& context, ClearScheduleRequest /*request*/,
                                               rpc::CallContext call) {
-  CO_RETURN_IF_ERROR(
-      co_await context.jobs.update_schedule([](std::optional<Schedule>& stored) { stored.reset(); }, call.stop));
+  CO_RETURN_IF_ERROR(co_await context.jobs.update_schedule(
+      [](std::optional<Schedule>& stored) { stored.reset(); }, call.stop));
   co_return ScheduleResponse{};
 }
 

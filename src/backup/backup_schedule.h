@@ -1,13 +1,13 @@
-// The cluster's one backup schedule. Its record in etcd is the whole state, so any leader continues it. Runs on
-// shard 0.
+// The cluster's one backup schedule. Its record in etcd is the whole state, so any leader continues it. Runs
+// on shard 0.
 #pragma once
 
 #include "backup/backup_context.h"
 
 namespace tabletdb::backup {
 
-// Until `stop`, starts each backup that is due once the previous one has ended, and a deletion that applies the
-// retention after each complete one.
+// Until `stop`, starts each backup that is due once the previous one has ended, and a deletion that applies
+// the retention after each complete one.
 Task<> run_schedule(BackupContext& context, std::stop_token stop);
 
 Task<Result<ScheduleResponse>> set_schedule(BackupContext& context, SetScheduleRequest request,

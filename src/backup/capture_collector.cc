@@ -149,10 +149,9 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
     round.skipped_replica_count += slot_count - std::min(slot_count, required_count);
   }
   if (covered_count + open_slots.size() < required_count) {
-    round.voter_shortage =
-        fmt::format("tablet {} of {} needs {} captures, but has only {} replicas until its rebuild ends",
-                    tablet->range, job_.get_record().status.tables[table_index], required_count,
-                    covered_count + open_slots.size());
+    round.voter_shortage = fmt::format(
+        "tablet {} of {} needs {} captures, but has only {} replicas until its rebuild ends", tablet->range,
+        job_.get_record().status.tables[table_index], required_count, covered_count + open_slots.size());
   }
   std::ranges::stable_sort(open_slots, {}, [&](std::uint8_t slot) {
     const topology::ReplicaLocation& replica = tablet->replicas[slot];
@@ -187,7 +186,8 @@ Task<Result<>> CaptureCollector::run_round(const Round& round) {
           const Result<> captured = co_await request_capture(shard, planned);
           if (!captured && captured.error().code == ErrorCode::corruption &&
               planned.tablet->replicas.size() == 1) {
-            outcome = make_error(ErrorCode::corruption, "the only replica of tablet {} of {}, on node {}, is corrupt",
+            outcome = make_error(ErrorCode::corruption,
+                                 "the only replica of tablet {} of {}, on node {}, is corrupt",
                                  planned.tablet->range, job_.get_record().status.tables[planned.table_index],
                                  context_.get_node_name(shard.first));
           }

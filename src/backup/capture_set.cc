@@ -34,7 +34,8 @@ std::size_t CaptureSet::remove_captures_if(const std::function<bool(const Captur
   return std::erase_if(captures_, [&](const auto& entry) { return is_removed(entry.second); });
 }
 
-bool CaptureSet::is_covered(TabletRange range, std::uint8_t slot, topology::RecordVersion min_slot_version) const {
+bool CaptureSet::is_covered(TabletRange range, std::uint8_t slot,
+                            topology::RecordVersion min_slot_version) const {
   Token next_token = range.get_first_token();
   for (const Capture* capture : find_overlapping(range, slot)) {
     if (capture->range.get_first_token() > next_token || capture->basis.slot_version < min_slot_version) {

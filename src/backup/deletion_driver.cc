@@ -34,7 +34,7 @@ class DeletionDriver {
   std::stop_token stop_;
   std::unique_ptr<ObjectStore> store_;
   ObjectListing garbage_;
-  ObjectListing temporary_objects_;  // At the start of the job.
+  ObjectListing temporary_objects_;           // At the start of the job.
   std::set<std::string> read_manifest_keys_;  // Of complete backups, which do not change.
   std::optional<std::string> marker_key_;     // Of a marker under which no deletion has an unknown outcome.
   std::uint64_t deleted_file_count_ = 0;
@@ -61,7 +61,8 @@ Task<Result<>> DeletionDriver::run() {
 Task<Result<>> DeletionDriver::delete_manifests() {
   const JobRecord record = job_.get_record();
   CO_ASSIGN_OR_RETURN(store_, context_.stores.open_store(record.status.location));
-  CO_ASSIGN_OR_RETURN(temporary_objects_, co_await store_->list_objects(std::string(temporary_directory), stop_));
+  CO_ASSIGN_OR_RETURN(temporary_objects_,
+                      co_await store_->list_objects(std::string(temporary_directory), stop_));
   CO_ASSIGN_OR_RETURN(const auto jobs, co_await context_.jobs.list_jobs(stop_));
   std::set<std::optional<BackupId>> finished_jobs;
   for (const JobRecord& job : jobs | std::views::filter(&JobRecord::is_finished)) {
@@ -71,7 +72,8 @@ Task<Result<>> DeletionDriver::delete_manifests() {
   // A pending manifest without a job record can belong to a running backup of another cluster.
   std::erase_if(keys, [&](const std::string& key) {
     const std::optional<BackupId> backup = parse_manifest_key(key);
-    return backup != record.source_backup && !(key.starts_with(pending_directory) && finished_jobs.contains(backup));
+    return backup != record.source_backup &&
+           !(key.starts_with(pending_directory) && finished_jobs.contains(backup));
   });
   if (record.series) {
     CO_ASSIGN_OR_RETURN(const auto expired_keys, co_await select_expired_manifests(jobs));
@@ -96,7 +98,8 @@ Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(
     const auto is_user = [&](const JobRecord& job) {
       return !job.is_finished() && job.source_backup.value_or(job.status.id) == manifest.id;
     };
-    if (manifest.series == record.series && newer_count++ >= std::max<std::uint64_t>(record.retained_count, 1) &&
+    if (manifest.series == record.series &&
+        newer_count++ >= std::max<std::uint64_t>(record.retained_count, 1) &&
         std::ranges::none_of(jobs, is_user)) {
       expired_keys.push_back(key);
     }
@@ -187,7 +190,8 @@ Task<Result<>> DeletionDriver::delete_batch() {
 
 // An upload that loses its temporary object is repeated, so this only avoids the running ones.
 Task<Result<>> DeletionDriver::delete_temporary_objects() {
-  CO_ASSIGN_OR_RETURN(const auto pending_keys, co_await list_manifest_keys(*store_, pending_directory, stop_));
+  CO_ASSIGN_OR_RETURN(const auto pending_keys,
+                      co_await list_manifest_keys(*store_, pending_directory, stop_));
   for (const std::string& key : temporary_objects_ | std::views::keys) {
     const std::string name = key.substr(temporary_directory.size() + 1);
     if (pending_keys.empty() && NodeId::parse(name.substr(0, name.find('-')))) {

@@ -31,7 +31,8 @@ Task<Result<>> write_deletion_marker(ObjectStore& store, std::string key,
 
 Task<Result<>> check_deletion_markers(ObjectStore& store, std::vector<storage::FileInfo> files, WallTime now,
                                       std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto markers, co_await store.list_objects(std::string(deletions_directory), stop));
+  CO_ASSIGN_OR_RETURN(const auto markers,
+                      co_await store.list_objects(std::string(deletions_directory), stop));
   const std::string min_key =
       get_key_prefix(now - std::chrono::duration_cast<WallTime::duration>(deletion_marker_lifetime));
   for (const std::string& key : markers | std::views::keys) {

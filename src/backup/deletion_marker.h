@@ -1,7 +1,8 @@
 // Keeps a deletion from removing a file that a backup has just found in the store. The two can belong to
 // different clusters, so each announces itself in the store and then looks for the other:
-//   a deletion writes a marker that lists its files, reads all manifests, and spares the files that they list;
-//   a backup writes its pending manifest, waits for the markers that list one of its files, and lists files/.
+//   a deletion writes a marker that lists its files, reads all manifests, and spares the files that they
+//   list; a backup writes its pending manifest, waits for the markers that list one of its files, and lists
+//   files/.
 // The marker of a crashed deletion expires. Single shard.
 #pragma once
 

@@ -150,7 +150,8 @@ TimePoint get_check_deadline(const rpc::CallContext& call) { return call.deadlin
 // Selects and reads the backup that a restore or a verification works on.
 Task<Result<BackupManifest>> select_backup(ObjectStore& store, std::optional<BackupId> backup, JobRecord& job,
                                            std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(job.manifest_key, describe_location_error(co_await find_manifest_key(store, backup, stop)));
+  CO_ASSIGN_OR_RETURN(job.manifest_key,
+                      describe_location_error(co_await find_manifest_key(store, backup, stop)));
   job.source_backup = parse_manifest_key(job.manifest_key);
   co_return describe_location_error(co_await read_manifest(store, job.manifest_key, stop));
 }
@@ -172,7 +173,8 @@ Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest 
 
 Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, std::string keyspace,
                                      rpc::CallContext call) {
-  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(job.status.location)));
+  CO_ASSIGN_OR_RETURN(const auto store,
+                      describe_location_error(context.stores.open_store(job.status.location)));
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
   CO_RETURN_IF_ERROR(select_tables(*context.get_topology(), keyspace, job));
 
@@ -243,8 +245,10 @@ Task<Result<JobStatus>> start_deletion(BackupContext& context, StartDeletionRequ
   // A backup that failed, or whose deletion was interrupted, has left only files.
   CO_ASSIGN_OR_RETURN(const auto jobs, co_await context.jobs.list_jobs(call.stop));
   const auto is_about_backup = [&](const JobRecord& job) {
-    return job.status.location == request.location && job.source_backup.value_or(job.status.id) == request.backup &&
-           (job.kind == JobKind::backup || job.kind == JobKind::deletion) && job.status.state != JobState::complete;
+    return job.status.location == request.location &&
+           job.source_backup.value_or(job.status.id) == request.backup &&
+           (job.kind == JobKind::backup || job.kind == JobKind::deletion) &&
+           job.status.state != JobState::complete;
   };
   if (!std::ranges::contains(keys, request.backup, parse_manifest_key) &&
       std::ranges::none_of(jobs, is_about_backup)) {
@@ -289,7 +293,9 @@ Task<Result<JobList>> list_jobs(BackupContext& context, ListJobsRequest /*reques
   CO_ASSIGN_OR_RETURN(auto jobs, co_await context.jobs.list_jobs(call.stop));
   JobList list;
   const std::map<JobKind, std::vector<JobStatus>*> lists = {{JobKind::backup, &list.backups},
-      {JobKind::restore, &list.restores}, {JobKind::verification, &list.verifications}, {JobKind::deletion, &list.deletions}};
+                                                            {JobKind::restore, &list.restores},
+                                                            {JobKind::verification, &list.verifications},
+                                                            {JobKind::deletion, &list.deletions}};
   for (JobRecord& job : jobs) {
     lists.at(job.kind)->push_back(std::move(job.status));
   }

@@ -16,10 +16,17 @@ enum class JobKind : std::uint8_t { backup, restore, verification, deletion };
 [[nodiscard]] std::string_view format_as(JobKind kind);
 
 // Facts that stay in the job's message.
-enum class NoteKind : std::uint8_t { failure, unreachable_replicas, dropped_pins, repeated_captures, dropped_tables, summary };
+enum class NoteKind : std::uint8_t {
+  failure,
+  unreachable_replicas,
+  dropped_pins,
+  repeated_captures,
+  dropped_tables,
+  summary
+};
 
-// Decided once, so that one driver cannot drop the tables that another lets serve, and so that a cancelled backup
-// gets no manifest.
+// Decided once, so that one driver cannot drop the tables that another lets serve, and so that a cancelled
+// backup gets no manifest.
 enum class JobOutcome : std::uint8_t { undecided, commit, abort, cancel };
 
 struct JobRecord {
@@ -56,8 +63,8 @@ class JobStore {
   Task<Result<std::vector<JobRecord>>> list_jobs(std::stop_token stop);
   Task<Result<std::optional<JobRecord>>> find_job(BackupId id, std::stop_token stop);
   // Fails with `already_exists` if `job` and a running job restore the same table, or delete at the same
-  // location, or if one deletes the backup that the other uses. Deletes the oldest finished records beyond the
-  // limit.
+  // location, or if one deletes the backup that the other uses. Deletes the oldest finished records beyond
+  // the limit.
   Task<Result<>> create_job(JobRecord job, std::stop_token stop);
   // Returns the new record. Calls `update` again after a conflict. Fails with `closed` if the job has
   // finished.

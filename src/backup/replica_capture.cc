@@ -35,7 +35,8 @@ Task<Result<Capture>> pin_replica_files(BackupContext& context, const CaptureReq
   CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
   if (!basis || basis != find_basis(context, tablet.table, range) ||
       basis->slot_version != get_capture_basis(tablet).slot_version) {
-    co_return make_error(ErrorCode::closed, "the purge horizon or the slots of tablet {} have changed", range);
+    co_return make_error(ErrorCode::closed, "the purge horizon or the slots of tablet {} have changed",
+                         range);
   }
   if (replica->is_corrupt()) {
     co_return make_error(ErrorCode::corruption, "the replica of tablet {} has a corrupt file", range);

@@ -178,7 +178,8 @@ Task<Result<>> RestoreDriver::plan_imports(const BackupManifest& manifest) {
   total_bytes_ = downloaded_bytes_;
   for (const auto& [id, table] : std::views::zip(record.tables, manifest.tables)) {
     // A restored etcd can hold a record of this job from before its commit.
-    if (const auto stored = topology->find_table(id); stored && stored->state == topology::TableState::serving) {
+    if (const auto stored = topology->find_table(id);
+        stored && stored->state == topology::TableState::serving) {
       continue;
     }
     const CaptureSet captures(table.captures);
@@ -206,14 +207,16 @@ Result<> RestoreDriver::plan_tablet(const TableSchema& schema, const topology::T
     ++voter_count;
     if (!complete_replicas_.contains({replica.incarnation, tablet.range})) {
       imports_[{replica.node, replica.shard}].push_back(
-          {replica, {job_.get_record().status.location, tablet.table, replica.incarnation, tablet.range, files}});
+          {replica,
+           {job_.get_record().status.location, tablet.table, replica.incarnation, tablet.range, files}});
       total_bytes_ += compute_total_bytes(files);
     }
   }
   if (voter_count < tablet.get_required_source_count()) {
-    return make_error(ErrorCode::not_found,
-                      "tablet {} of {} has only {} of its {} replicas, because nodes were removed; repeat the restore",
-                      tablet.range, get_qualified_name(schema), voter_count, tablet.replicas.size());
+    return make_error(
+        ErrorCode::not_found,
+        "tablet {} of {} has only {} of its {} replicas, because nodes were removed; repeat the restore",
+        tablet.range, get_qualified_name(schema), voter_count, tablet.replicas.size());
   }
   return {};
 }
@@ -298,7 +301,8 @@ Task<Result<>> RestoreDriver::drop_tables() {
   for (const auto& [id, table] : topology->get_tables()) {
     const bool is_next = next_index < record.status.tables.size() &&
                          record.status.tables[next_index] == get_qualified_name(table->schema);
-    if (table->state == topology::TableState::restoring && (is_next || std::ranges::contains(record.tables, id))) {
+    if (table->state == topology::TableState::restoring &&
+        (is_next || std::ranges::contains(record.tables, id))) {
       const Result<> result = co_await context_.catalog.drop_table(id, stop_);
       if (!result && result.error().code != ErrorCode::not_found) {
         co_return result;
@@ -324,7 +328,8 @@ Task<Result<std::set<TableId>>> find_abandoned_tables(BackupContext& context, st
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(stop));
   for (const auto& [id, name] : names) {
     const auto is_owner = [&](const JobRecord& job) {
-      return job.kind == JobKind::restore && !job.is_finished() && std::ranges::contains(job.status.tables, name);
+      return job.kind == JobKind::restore && !job.is_finished() &&
+             std::ranges::contains(job.status.tables, name);
     };
     if (std::ranges::none_of(jobs, is_owner) &&
         context.get_topology()->find_table(id)->state == topology::TableState::restoring) {

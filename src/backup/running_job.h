@@ -35,7 +35,8 @@ class RunningJob {
   Task<Result<>> finish();
   // Both steps, for a job that has nothing to undo.
   Task<> finish_with(Result<> result);
-  // Writes the progress to the record whenever it has changed, and otherwise rereads the record, until `stop`.
+  // Writes the progress to the record whenever it has changed, and otherwise rereads the record, until
+  // `stop`.
   Task<> publish_progress(std::stop_token stop);
 
   // Repeats `operation()` until it succeeds, fails permanently or is stopped. Meanwhile its error

@@ -54,7 +54,8 @@ Task<Result<>> VerificationDriver::run() {
                          fmt::join(damages_ | std::views::take(max_named_object_count), "; "),
                          damages_.size() > max_named_object_count ? "; the leader's log names the rest" : "");
   }
-  job_.set_note(NoteKind::summary, fmt::format("all {} files of backup {} are intact", file_count, manifest.id));
+  job_.set_note(NoteKind::summary,
+                fmt::format("all {} files of backup {} are intact", file_count, manifest.id));
   co_return {};
 }
 
@@ -78,7 +79,8 @@ Task<Result<>> VerificationDriver::verify_remaining_files() {
 
 Task<> VerificationDriver::verify_on_shard(NodeId node, ShardIndex shard) {
   while (!remaining_files_.empty()) {
-    const VerifyFileRequest request{job_.get_record().status.location, job_.get_record().manifest_key, remaining_files_.back()};
+    const VerifyFileRequest request{job_.get_record().status.location, job_.get_record().manifest_key,
+                                    remaining_files_.back()};
     remaining_files_.pop_back();
     const rpc::CallOptions options{
         .timeout = base_timeout + std::chrono::seconds(request.file.size_bytes / min_bytes_per_second),
@@ -127,10 +129,12 @@ Task<Result<FileVerification>> verify_file(BackupContext& context, VerifyFileReq
   CO_RETURN_IF_ERROR(co_await store->get_object_size(request.manifest_key, scope.get_token()));
   Result<> result;
   TaskGroup reader(context.runtime.executor, SchedulingClass::backup);
-  reader.spawn([&]() -> Task<> { result = co_await check_file_object(*store, request.file, scope.get_token()); });
+  reader.spawn(
+      [&]() -> Task<> { result = co_await check_file_object(*store, request.file, scope.get_token()); });
   co_await reader.join();
   context.runtime.sync_points.mark("backup.file_verified");
-  if (!result && result.error().code != ErrorCode::not_found && result.error().code != ErrorCode::corruption) {
+  if (!result && result.error().code != ErrorCode::not_found &&
+      result.error().code != ErrorCode::corruption) {
     co_return std::unexpected(result.error());
   }
   co_return FileVerification{result ? "" : result.error().message};

@@ -37,8 +37,7 @@ Result<json::object> find_job(const json::object& jobs, const json::value& id) {
       }
     }
   }
-  return make_error(ErrorCode::not_found, "no backup or restore has the id {}",
-                    std::string_view(id.as_string()));
+  return make_error(ErrorCode::not_found, "no job has the id {}", std::string_view(id.as_string()));
 }
 
 }  // namespace
@@ -127,9 +126,13 @@ Result<json::object> run_node_departure(Operation& operation, std::string_view c
   return node;
 }
 
-Result<json::object> run_job(Operation& operation, std::string_view command) {
+Result<json::object> run_job(Operation& operation, std::string_view command,
+                             std::string_view expected_state) {
   ASSIGN_OR_RETURN(json::object job, operation.client.call(command, operation.arguments));
-  while (!operation.is_detached && job.at("state") != "complete" && job.at("state") != "failed") {
+  while (job.at("state") == "preparing" || job.at("state") == "transferring") {
+    if (operation.is_detached) {
+      return job;
+    }
     operation.invocation.report_progress(
         fmt::format("{} {} of {} {}", std::string_view(job.at("state").as_string()),
                     format_bytes(job.at("transferred_bytes").to_number<std::uint64_t>()),
@@ -138,7 +141,10 @@ Result<json::object> run_job(Operation& operation, std::string_view command) {
     ASSIGN_OR_RETURN(const json::object jobs, poll_command(operation, "backup/status"));
     ASSIGN_OR_RETURN(job, find_job(jobs, job.at("id")));
   }
-  if (job.at("state") == "failed") {
+  if (job.at("state") == "cancelled" && expected_state != "cancelled") {
+    return make_error(ErrorCode::cancelled, "the job was cancelled");
+  }
+  if (job.at("state").as_string() != expected_state) {
     return make_error(ErrorCode::internal, "{}", std::string_view(job.at("message").as_string()));
   }
   return job;

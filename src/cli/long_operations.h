@@ -18,8 +18,9 @@ Result<json::object> run_major_compaction(Operation& operation);
 Result<json::object> run_repair(Operation& operation);
 // Starts to remove or decommission a node with `command`, and waits until its replicas are elsewhere.
 Result<json::object> run_node_departure(Operation& operation, std::string_view command);
-// Starts a backup or a restore with `command` and follows it to its end.
-Result<json::object> run_job(Operation& operation, std::string_view command);
+// Calls `command`, which returns a job, and follows that to its end. Fails on a final state other than
+// `expected_state`.
+Result<json::object> run_job(Operation& operation, std::string_view command, std::string_view expected_state);
 // The job with the argument "id", or all jobs.
 Result<json::object> get_job_status(Operation& operation);
 

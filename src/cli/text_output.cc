@@ -129,14 +129,4 @@ std::string format_tablets(const json::object& listing) {
   return format_table(tablets, {"table", "range", "replicas", "is_splitting", "destination"});
 }
 
-std::string format_jobs(const json::object& jobs) {
-  if (!jobs.contains("backups")) {
-    return format_fields(jobs);
-  }
-  const std::vector<std::string> keys{"id",          "state",    "start_time", "transferred_bytes",
-                                      "total_bytes", "location", "message"};
-  return fmt::format("Backups\n{}\n\nRestores\n{}", format_table(jobs.at("backups"), keys),
-                     format_table(jobs.at("restores"), keys));
-}
-
 }  // namespace tabletdb::cli

@@ -19,6 +19,5 @@ namespace json = boost::json;
 
 [[nodiscard]] std::string format_status(const json::object& status);
 [[nodiscard]] std::string format_tablets(const json::object& listing);
-[[nodiscard]] std::string format_jobs(const json::object& jobs);
 
 }  // namespace tabletdb::cli

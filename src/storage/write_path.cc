@@ -55,7 +55,8 @@ Task<Result<LoggedWrite>> WritePath::log_write(IncarnationId incarnation, BytesV
   write->arrival_number = ++arrival_count_;
   pending_writes_.push_back(*write);
 
-  if (const std::uint64_t flush_bytes = estimate_flush_bytes(partition); !write->flush_space.grow(flush_bytes)) {
+  if (const std::uint64_t flush_bytes = estimate_flush_bytes(partition);
+      !write->flush_space.grow(flush_bytes)) {
     CO_RETURN_IF_ERROR(co_await wait_for_reclaimed_space(write->flush_space, flush_bytes, deadline));
     if (!write->is_linked()) {
       co_return make_error(ErrorCode::closed, "the replica was fenced or removed while the write waited");

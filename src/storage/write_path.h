@@ -58,7 +58,8 @@ class WritePath {
   friend PendingWrite;
 
   [[nodiscard]] bool has_capacity(std::uint64_t payload_bytes) const;
-  Task<Result<>> wait_for_reclaimed_space(SpaceReservation& space, std::uint64_t byte_count, TimePoint deadline);
+  Task<Result<>> wait_for_reclaimed_space(SpaceReservation& space, std::uint64_t byte_count,
+                                          TimePoint deadline);
   Task<Result<>> wait_for_capacity(std::uint64_t payload_bytes, TimePoint deadline);
   void unlink(PendingWrite& write);
   void abandon(PendingWrite& write);

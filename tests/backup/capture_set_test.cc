@@ -42,9 +42,10 @@ TEST(CaptureSet, MatchesAScanAndKeepsOverlappingCapturesCompatible) {
   for (int history = 0; history < 500; ++history) {
     CaptureSet captures;
     for (int step = 0; step < 20; ++step) {
-      const Capture added{.range = generate_range(random),
-                          .slot = static_cast<std::uint8_t>(random() % slot_count),
-                          .basis = {.purge_horizon = WallSeconds(std::chrono::seconds((step + (random() % 4)) / 8))}};
+      const Capture added{
+          .range = generate_range(random),
+          .slot = static_cast<std::uint8_t>(random() % slot_count),
+          .basis = {.purge_horizon = WallSeconds(std::chrono::seconds((step + (random() % 4)) / 8))}};
       const bool is_outdated = std::ranges::any_of(captures.list_captures(), [&](const Capture& capture) {
         return capture.range.overlaps(added.range) && capture.basis > added.basis;
       });

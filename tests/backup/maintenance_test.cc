@@ -39,7 +39,8 @@ class BackupMaintenance : public testing::Test {
 
   void expect_only_newest_backup(BackupId backup) {
     EXPECT_THAT(cluster.list_backups(), ElementsAre(backup));
-    EXPECT_THAT(cluster.list_stored_files(), testing::UnorderedElementsAreArray(list_files_of_newest_backup()));
+    EXPECT_THAT(cluster.list_stored_files(),
+                testing::UnorderedElementsAreArray(list_files_of_newest_backup()));
     EXPECT_EQ(cluster.restore_rows("events"), rows);
   }
 
@@ -68,7 +69,8 @@ class BackupMaintenance : public testing::Test {
 
 TEST_F(BackupMaintenance, AFreshClusterListsCompleteIncompleteAndUnreadableBackups) {
   const BackupId corrupt_backup = take_backup();
-  cluster.get_store_disk().flip_bit(cluster.get_store_disk().list_files(test_location + "/manifests").at(0), 30);
+  cluster.get_store_disk().flip_bit(cluster.get_store_disk().list_files(test_location + "/manifests").at(0),
+                                    30);
   const JobStatus job = cluster.get_job(take_backup());
   replace_all_files();
   cluster.set_upload_rate(stalled_rate);
@@ -142,7 +144,8 @@ TEST_F(BackupMaintenance, ABackupThatIsCancelledAtItsLastCheckGetsNoManifest) {
   cluster.release_everywhere("backup.files_verified");
   EXPECT_EQ(cluster.run_until_finished(backup).state, JobState::cancelled);
   EXPECT_THAT(cluster.list_backups(), IsEmpty());
-  EXPECT_THAT(get_error_message(cluster.call_operator(CancelJobRequest{take_backup()})), HasSubstr("has finished"));
+  EXPECT_THAT(get_error_message(cluster.call_operator(CancelJobRequest{take_backup()})),
+              HasSubstr("has finished"));
 }
 
 TEST_F(BackupMaintenance, CancellingARestoreFreesItsStagedFilesAndItsNames) {
@@ -177,7 +180,8 @@ TEST_F(BackupMaintenance, DeletionKeepsSharedFilesAndOtherObjects) {
 
   const std::string foreign_path = test_location + "/files/notes.txt";
   FileSystem& file_system = cluster.get_process(0).mount_disk(cluster.get_store_disk());
-  require(cluster.run([&](server::Shard&) { return write_file_atomically(file_system, foreign_path, "text"); }));
+  require(
+      cluster.run([&](server::Shard&) { return write_file_atomically(file_system, foreign_path, "text"); }));
   replace_all_files();
   const BackupId third_backup = take_backup();
   EXPECT_EQ(cluster.expect_complete(cluster.start_deletion(second_backup)).total_bytes,
@@ -189,7 +193,8 @@ TEST_F(BackupMaintenance, DeletionKeepsSharedFilesAndOtherObjects) {
 
 TEST_F(BackupMaintenance, DeletionRemovesNoFileWhileAnotherManifestIsUnreadable) {
   const BackupId corrupt_backup = take_backup();
-  cluster.get_store_disk().flip_bit(cluster.get_store_disk().list_files(test_location + "/manifests").at(0), 30);
+  cluster.get_store_disk().flip_bit(cluster.get_store_disk().list_files(test_location + "/manifests").at(0),
+                                    30);
   const std::vector<std::string> files = cluster.list_stored_files();
   EXPECT_THAT(cluster.run_until_finished(cluster.start_deletion(take_backup())).message,
               HasSubstr(fmt::format("until backup {} is deleted", corrupt_backup)));
@@ -230,7 +235,8 @@ TEST_F(BackupMaintenance, ABackupWaitsForADeletionOfTheFilesThatItFoundInTheStor
   const BackupId deletion = cluster.start_deletion(old_backup);
   cluster.run_until_held("backup.garbage_confirmed");
   const BackupId backup = cluster.start_backup();
-  cluster.run_until_job(backup, [](const JobStatus& job) { return job.message.contains("a deletion may be"); });
+  cluster.run_until_job(backup,
+                        [](const JobStatus& job) { return job.message.contains("a deletion may be"); });
   cluster.release_everywhere("backup.garbage_confirmed");
   EXPECT_GT(cluster.expect_complete(deletion).total_bytes, 0);
   cluster.expect_complete(backup);

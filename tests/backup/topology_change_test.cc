@@ -8,6 +8,15 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+// Loses every capture that has not been uploaded, as a full disk would.
+void release_pins(BackupCluster& cluster, server::Shard& shard) {
+  for (const storage::BackupPin& pin : shard.storage->get_ledger().list_backup_pins()) {
+    require(cluster.run_on_shard(shard, [&](server::Shard&) {
+      return shard.storage->get_ledger().release_backup_pins(pin.backup, {pin.file.id});
+    }));
+  }
+}
+
 class BackupTopology : public testing::Test {
  protected:
   BackupTopology() { cluster.write_rows(schema, rows); }
@@ -19,21 +28,13 @@ class BackupTopology : public testing::Test {
       record.state = topology::NodeState::removed;
       return Result<>();
     };
-    require(cluster.run([&](server::Shard& shard) { return shard.catalog->update_node(node, set_removed, {}); }));
+    require(
+        cluster.run([&](server::Shard& shard) { return shard.catalog->update_node(node, set_removed, {}); }));
   }
 
   BackupId start_stalled_backup() {
     cluster.set_upload_rate(stalled_rate);
     return cluster.run_until_transferring(cluster.start_backup()).id;
-  }
-
-  // Loses every capture that has not been uploaded, as a full disk would.
-  void release_pins(server::Shard& shard) {
-    for (const storage::BackupPin& pin : shard.storage->get_ledger().list_backup_pins()) {
-      require(cluster.run_on_shard(shard, [&](server::Shard&) {
-        return shard.storage->get_ledger().release_backup_pins(pin.backup, {pin.file.id});
-      }));
-    }
   }
 
   std::map<std::string, Bytes> read_job_keys() {
@@ -46,9 +47,11 @@ class BackupTopology : public testing::Test {
   void replace_job_keys(const std::map<std::string, Bytes>& values) {
     topology::Transaction transaction;
     for (const std::string& key : read_job_keys() | std::views::keys) {
-      transaction.changes.push_back({key, values.contains(key) ? std::optional(values.at(key)) : std::nullopt});
+      transaction.changes.push_back(
+          {key, values.contains(key) ? std::optional(values.at(key)) : std::nullopt});
     }
-    require(cluster.run([&](server::Shard& shard) { return shard.catalog->get_store().commit(transaction, {}); }));
+    require(cluster.run(
+        [&](server::Shard& shard) { return shard.catalog->get_store().commit(transaction, {}); }));
   }
 
   BackupCluster cluster{{.node_count = 4}};
@@ -87,6 +90,40 @@ TEST_F(BackupTopology, ReplacesTheCapturesOfARemovedNodeAtOnce) {
   const TimePoint start_time = cluster.get_time();
   EXPECT_THAT(cluster.expect_complete(backup).message, HasSubstr("captured again"));
   EXPECT_LT(cluster.get_time() - start_time, 30s);
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+// The rows are on slots 0 and 1, and only the empty capture of slot 2 survives. After the change that replica
+// has slot 1 and, through repair, the rows.
+TEST(BackupSlots, DoesNotCountACaptureFromBeforeAChangeOfTheReplicationFactor) {
+  BackupCluster cluster;
+  const TableSchema schema = cluster.create_table("events", 3, 1, make_unsplit_options());
+  const topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
+  const RowMap rows = generate_rows(0, 1, 1000);
+  cluster.write_to_slots(schema.id, test::make_row_write(schema, 0, 0, rows.begin()->second, 1), {0, 1});
+  cluster.get_shard(tablet.replicas[1]).runtime.sync_points.hold("backup.capture_flushed");
+  cluster.set_upload_rate(stalled_rate);
+  const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
+  cluster.release_everywhere("backup.capture_flushed");
+
+  const auto update = [](topology::KeyspaceRecord& keyspace) {
+    keyspace.replication_factor = 2;
+    return Result<>();
+  };
+  require(cluster.run(
+      [&](server::Shard& shard) { return shard.catalog->update_keyspace("test_rf3", update, {}); }));
+  cluster.run_until([&] { return cluster.list_replicas(schema.id).size() == 2; }, "two replicas remain");
+  for (server::Shard* shard : cluster.list_serving_shards()) {
+    release_pins(cluster, *shard);
+  }
+  cluster.set_upload_rate(0);
+  cluster.expect_complete(backup);
+  const BackupManifest manifest = cluster.read_newest_manifest();
+  ASSERT_EQ(manifest.tables.at(0).captures.size(), 2);
+  for (const Capture& capture : manifest.tables[0].captures) {
+    EXPECT_LT(capture.slot, 2);
+    EXPECT_FALSE(capture.files.empty());
+  }
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
 
@@ -185,11 +222,13 @@ TEST_F(BackupTopology, RestoredFilesDoNotKeepTheEpochsOfTheirSource) {
 
 TEST(BackupStall, TenMinutesAtNinetyPercentRefuseNoWrite) {
   constexpr std::uint64_t capacity_bytes = 16 * mebibyte;
-  BackupCluster cluster({.shard_count = 1, .disk_capacity_bytes = capacity_bytes, .is_balancer_paused = false});
+  BackupCluster cluster(
+      {.shard_count = 1, .disk_capacity_bytes = capacity_bytes, .is_balancer_paused = false});
   const TableSchema schema = cluster.create_table("events", 3, 128, make_unsplit_options());
   RowMap rows;
   std::int64_t key_count = 0;
-  for (; cluster.get_shard(0).storage->get_budget().get_used_bytes() < capacity_bytes / 10 * 9; key_count += 20) {
+  for (; cluster.get_shard(0).storage->get_budget().get_used_bytes() < capacity_bytes / 10 * 9;
+       key_count += 20) {
     const RowMap batch = generate_rows(key_count, 20, 4096);
     cluster.write_rows(schema, batch);
     rows.insert_range(batch);
@@ -199,8 +238,8 @@ TEST(BackupStall, TenMinutesAtNinetyPercentRefuseNoWrite) {
   cluster.set_store_down(true);
   cluster.run_until_transferring(backup);
 
-  // Writes the same values again, so any later capture has the same rows. The rate before the scale-out is one
-  // that the three nodes also sustain without a backup.
+  // Writes the same values again, so any later capture has the same rows. The rate before the scale-out is
+  // one that the three nodes also sustain without a backup.
   auto next_row = rows.begin();
   for (int second = 0; second < 600; ++second) {
     RowMap batch;

@@ -1,13 +1,18 @@
 """Backup and restore on real processes, checked row by row with the stock driver."""
 
+import http.client
+import itertools
 import random
 import re
+import shutil
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from cassandra.concurrent import execute_concurrent_with_args
 
 from tools.local_cluster import CommandError, wait_until
-from tools.minio_server import MinioServer
+from tools.minio_server import HOST, MinioServer
 
 DEVICE_COUNT = 200
 READING_COUNT = 20
@@ -20,6 +25,58 @@ UPLOAD_LINE = re.compile(
 def minio(tmp_path):
     with MinioServer(tmp_path / "minio") as server:
         yield server
+
+
+class FaultyProxyHandler(BaseHTTPRequestHandler):
+    """Passes requests to MinIO, or injects the fault that the server's `choose_fault` returns."""
+
+    protocol_version = "HTTP/1.1"
+
+    def handle_request(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        fault = self.server.choose_fault()
+        self.server.injected_faults.add(fault)
+        if fault in ("SlowDown", "InternalError"):
+            error = f"<Error><Code>{fault}</Code><Message>Injected</Message></Error>".encode()
+            self.send_answer(503 if fault == "SlowDown" else 500, [("Content-Length", len(error))], error)
+            return
+        connection = http.client.HTTPConnection(HOST, self.server.minio_port, timeout=30)
+        connection.request(self.command, self.path, body, dict(self.headers))
+        response = connection.getresponse()
+        contents = response.read()
+        connection.close()
+        if fault == "lost_response":
+            self.close_connection = True
+            return
+        length = response.getheader("Content-Length") if self.command == "HEAD" else len(contents)
+        etag = response.getheader("ETag", "")
+        self.send_answer(response.status, [("Content-Length", length or 0), ("ETag", etag)], contents)
+
+    def send_answer(self, status, headers, contents):
+        self.send_response(status)
+        for name, value in headers:
+            self.send_header(name, value)
+        self.end_headers()
+        if self.command != "HEAD":
+            self.wfile.write(contents)
+
+    def log_message(self, *_):
+        pass
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = handle_request  # noqa: N815
+
+
+@pytest.fixture
+def proxy(minio):
+    with ThreadingHTTPServer((HOST, 0), FaultyProxyHandler) as server:
+        server.socket.listen(128)
+        server.minio_port = minio.port
+        server.choose_fault = lambda: None
+        server.injected_faults = set()
+        server.location = minio.get_location("nightly").replace(f":{minio.port}", f":{server.server_port}")
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
 
 
 def create_table(session, replication_factor=3):
@@ -117,6 +174,117 @@ def test_backup_survives_a_store_outage_kill_of_all_nodes_and_a_scale_out(minio,
 
     wait_until(lambda: all(node["backup_bytes"] == 0 for node in cluster.run("space")["nodes"]), "pins end")
     cluster.run("restore", minio.get_location("nightly"), "--target-keyspace", "restored")
+    assert read_rows(connect(cluster), "restored") == expected_rows
+
+
+def list_files(minio):
+    return {key: time for key, time in minio.list_objects().items() if "/files/" in key}
+
+
+def list_backups(cluster, location):
+    return [(backup["id"], backup["state"]) for backup in cluster.run("backup", "list", location)["backups"]]
+
+
+def test_incremental_backups_are_listed_verified_and_deleted(minio, start_cluster, connect):
+    location = minio.get_location("nightly")
+    source = start_cluster(environment=minio.get_client_environment())
+    session = connect(source)
+    create_table(session)
+    expected_rows = write_rows(session, range(DEVICE_COUNT))
+    source.run("compact")
+    first = source.run("backup", "create", location)
+    first_files = list_files(minio)
+    expected_rows |= write_rows(session, range(DEVICE_COUNT, DEVICE_COUNT + 2))
+    second = source.run("backup", "create", location)
+    assert list_files(minio).items() > first_files.items()
+    assert len(list_files(minio)) - len(first_files) <= 4
+    source.run("compact")
+    third = source.run("backup", "create", location)
+    source.stop()
+
+    target = start_cluster(shard_count=1, environment=minio.get_client_environment())
+    assert list_backups(target, location) == [(job["id"], "complete") for job in (first, second, third)]
+    assert target.run("backup", "delete", location, first["id"])["total_bytes"] == 0
+    assert target.run("backup", "verify", location, second["id"])["total_bytes"] == second["total_bytes"]
+    assert target.run("backup", "delete", location, second["id"])["total_bytes"] > 0
+    [listed] = target.run("backup", "list", location)["backups"]
+    assert len(list_files(minio)) == listed["file_count"]
+    target.run("restore", location)
+    assert read_rows(connect(target), "fleet") == expected_rows
+
+    missing_key = min(list_files(minio))
+    shutil.rmtree(minio.bucket_directory / missing_key)
+    with pytest.raises(CommandError, match=f"{missing_key} is missing"):
+        target.run("backup", "verify", location)
+    target.run("backup", "delete", location, third["id"])
+    assert minio.list_objects() == {}
+
+
+def test_every_job_outlasts_throttling_and_errors(minio, proxy, start_cluster, connect):
+    cluster = start_cluster(environment=minio.get_client_environment())
+    session = connect(cluster)
+    create_table(session)
+    expected_rows = write_rows(session, range(DEVICE_COUNT))
+    faults = itertools.cycle(["SlowDown", None, None, "InternalError", None, None, "lost_response", None])
+
+    def run_with_faults(*arguments):
+        proxy.choose_fault = lambda: None
+        job = cluster.run(*arguments, "--detach")
+        proxy.choose_fault = lambda: next(faults)
+        wait_until_state(cluster, job, "complete")
+        return job
+
+    cluster.run("throttle", "--upload", 1000)
+    backup = cluster.run("backup", "create", proxy.location, "--detach")
+    proxy.choose_fault = lambda: "SlowDown"
+    cluster.run("throttle", "--upload", 0)
+    wait_until(
+        lambda: "HTTP 503" in cluster.run("backup", "status", backup["id"])["message"], "the throttling shows"
+    )
+    proxy.choose_fault = lambda: next(faults)
+    wait_until_state(cluster, backup, "complete")
+    run_with_faults("backup", "verify", proxy.location)
+    run_with_faults("restore", proxy.location, "--target-keyspace", "restored")
+    assert read_rows(connect(cluster), "restored") == expected_rows
+    run_with_faults("backup", "delete", proxy.location, backup["id"])
+    assert list_files(minio) == {}
+    assert proxy.injected_faults == {None, "SlowDown", "InternalError", "lost_response"}
+
+
+def test_cancel_and_schedule(minio, start_cluster, connect):
+    location = minio.get_location("nightly")
+    cluster = start_cluster(environment=minio.get_client_environment())
+    session = connect(cluster)
+    create_table(session)
+    expected_rows = write_rows(session, range(DEVICE_COUNT))
+    cluster.run("throttle", "--upload", 1000)
+    job = cluster.run("backup", "create", location, "--detach")
+    wait_until_state(cluster, job, "transferring")
+    write_rows(session, range(DEVICE_COUNT))
+    cluster.run("flush")
+    cluster.run("compact")
+    assert any(node["backup_bytes"] > 0 for node in cluster.run("space")["nodes"])
+    assert cluster.run("backup", "cancel", job["id"])["state"] == "cancelled"
+    assert all(node["backup_bytes"] == 0 for node in cluster.run("space")["nodes"])
+    cluster.run("throttle", "--upload", 0)
+
+    with pytest.raises(CommandError, match="at least 1 backup"):
+        cluster.run("backup", "schedule", "set", location, "--every", "1s", "--keep", 0)
+    schedule = cluster.run("backup", "schedule", "set", location, "--every", "1s", "--keep", 2)["schedule"]
+    assert (schedule["interval_seconds"], schedule["retained_count"]) == (1, 2)
+
+    def count_complete_deletions():
+        return sum(job["state"] == "complete" for job in cluster.run("backup", "status")["deletions"])
+
+    wait_until(lambda: count_complete_deletions() >= 4, "retention has run four times")
+    assert cluster.run("backup", "schedule", "show")["schedule"]["last_complete_backup"] is not None
+    assert cluster.run("backup", "schedule", "clear")["schedule"] is None
+    jobs = cluster.run("backup", "status")["backups"]
+    oldest_ids = {job["id"] for job in jobs[:3]}
+    complete_ids = {id_ for id_, state in list_backups(cluster, location) if state == "complete"}
+    assert len(complete_ids) >= 2
+    assert not complete_ids & oldest_ids
+    cluster.run("restore", location, "--target-keyspace", "restored")
     assert read_rows(connect(cluster), "restored") == expected_rows
 
 

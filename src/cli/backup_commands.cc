@@ -1,0 +1,90 @@
+// `backup` with its subcommands, and `restore`.
+#include "cli/operator_command.h"
+
+namespace tabletdb::cli {
+
+namespace {
+
+Action follow_job(std::string_view command, std::string_view expected_state = "complete") {
+  return [=](Operation& operation) { return run_job(operation, command, expected_state); };
+}
+
+std::string format_jobs(const json::object& jobs) {
+  if (!jobs.contains("backups")) {
+    return format_fields(jobs);
+  }
+  const std::vector<std::string> keys{"id",          "state",    "start_time", "transferred_bytes",
+                                      "total_bytes", "location", "message"};
+  std::string text = "Backups\n" + format_table(jobs.at("backups"), keys);
+  for (const auto& [key, title] :
+       {std::pair("restores", "Restores"), std::pair("verifications", "Verifications"),
+        std::pair("deletions", "Deletions")}) {
+    if (!jobs.at(key).as_array().empty()) {
+      text += fmt::format("\n\n{}\n{}", title, format_table(jobs.at(key), keys));
+    }
+  }
+  return text;
+}
+
+std::string format_schedule(const json::object& result) {
+  const json::value& schedule = result.at("schedule");
+  return schedule.is_null() ? "There is no schedule." : format_fields(schedule.as_object());
+}
+
+void add_schedule_commands(CLI::App& backup, Invocation& invocation) {
+  CLI::App& schedule = add_group(backup, "schedule", "Take backups at an interval");
+  OperatorCommand set(schedule, invocation, "set", "Replace the schedule and start its first backup",
+                      call_command("backup/schedule/set"), format_schedule);
+  const std::map<std::string, std::uint64_t> seconds_by_unit{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+  set.add_location()
+      .add_argument<std::uint64_t>("--every", "Interval with the unit s, m, h or d")
+      ->required()
+      ->transform(
+          CLI::AsNumberWithUnit(seconds_by_unit, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
+      ->type_name("DURATION");
+  set.add_argument<std::uint64_t>("--keep", "Number of complete scheduled backups to keep")->required();
+  set.add_argument("--keyspace", "[all keyspaces]");
+  const OperatorCommand show(schedule, invocation, "show", "Show the schedule",
+                             call_command("backup/schedule/show"), format_schedule);
+  const OperatorCommand clear(schedule, invocation, "clear", "Remove the schedule and keep its backups",
+                              call_command("backup/schedule/clear"), format_schedule);
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& app, Invocation& invocation) {
+  CLI::App& backup = add_group(app, "backup", "Take, check and delete backups");
+  OperatorCommand(backup, invocation, "create", "Take a backup", follow_job("backup/create"), format_fields)
+      .add_location()
+      .add_detach_flag()
+      .add_argument("--keyspace", "[all keyspaces]");
+  OperatorCommand(backup, invocation, "status", "Show running and recent jobs", get_job_status, format_jobs)
+      .add_argument("id", "One job [all]");
+  OperatorCommand(backup, invocation, "list", "List the backups at a location", call_command("backup/list"),
+                  format_list("backups", {"id", "state", "start_time", "is_scheduled", "total_bytes",
+                                          "tables", "message"}))
+      .add_location();
+  OperatorCommand(backup, invocation, "verify", "Read a backup and check its checksums",
+                  follow_job("backup/verify"), format_fields)
+      .add_location()
+      .add_detach_flag()
+      .add_argument("id", "Backup id [the newest]");
+  OperatorCommand(backup, invocation, "cancel", "Cancel a backup, a restore or another job",
+                  follow_job("backup/cancel", "cancelled"), format_fields)
+      .add_detach_flag()
+      .add_argument("id", "Job id")
+      ->required();
+  OperatorCommand(backup, invocation, "delete", "Delete a backup and the files that no other needs",
+                  follow_job("backup/delete"), format_fields)
+      .add_location()
+      .add_detach_flag()
+      .add_argument("id", "Backup id")
+      ->required();
+  add_schedule_commands(backup, invocation);
+  OperatorCommand restore(app, invocation, "restore", "Restore a backup", follow_job("restore"),
+                          format_fields);
+  restore.add_location().add_detach_flag().add_argument("--backup", "Backup id [the newest]");
+  restore.add_argument("--target-keyspace", "Restore under this keyspace name");
+}
+
+}  // namespace tabletdb::cli
