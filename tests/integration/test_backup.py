@@ -63,7 +63,7 @@ class FaultyProxyHandler(BaseHTTPRequestHandler):
     def log_message(self, *_):
         pass
 
-    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = handle_request  # noqa: N815
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = handle_request
 
 
 @pytest.fixture
