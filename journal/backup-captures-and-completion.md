@@ -23,6 +23,11 @@ each 1,000 objects, twice for each backup, and that a dropped pin is replaced on
 **Coverage is counted by slot**, the index in the tablet record, and not by node. A replica that is captured before
 and after its move is one vote.
 
+**A listing is not proof while an upload is in flight.** In 2 of 25 runs against MinIO (2025-01-20), a healthy cluster
+reported repeated captures. The early listing had shown an object whose PUT had not been answered; the driver released
+the pin, that aborted the request, and the next listing lacked the object. Had the final listing been the one, the backup
+would have had a hole. An upload that has sent its last chunk is no longer aborted, and the driver waits for its answer.
+
 **Which replicas.** For each tablet the planner takes the slots whose shards have failed least and whose nodes have
 the fewest captures. With an unchanged topology it repeats its choice, so the next backup finds its files in the
 store. After a scale-out it can choose the third replica, whose files must be uploaded once. Choosing by a hash of the

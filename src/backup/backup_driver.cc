@@ -276,7 +276,7 @@ Task<Result<>> BackupDriver::poll_shard(ShardKey shard, ShardTransfer& transfer)
   }
   transfer.retained_files.reset();
   transfer.response_time = context_.get_time();
-  transfer.is_finished = progress->pinned_file_count == 0;
+  transfer.is_finished = progress->pinned_file_count == 0 && !progress->is_uploading;
   transfer.remaining_bytes = progress->remaining_bytes;
   transfer.abandoned_bytes += progress->abandoned_bytes;
   transfer.wait_cause = progress->store_error.empty()
@@ -325,6 +325,8 @@ Result<std::size_t> BackupDriver::remove_lost_captures() {
     for (const storage::FileInfo& file : capture.files) {
       if (!is_stored(file)) {
         is_lost = true;
+        context_.runtime.logger.info("backup {}: file {} of node {} is not in the store", id_, file.id,
+                                     context_.get_node_name(capture.node));
         if (!transfers_[{capture.node, capture.shard}].is_unreachable &&
             ++loss_counts_[file.id] == max_loss_count) {
           unreadable_file = file.id;

@@ -38,6 +38,7 @@ struct CaptureRequest {
 
 struct UploadProgress {
   std::uint64_t pinned_file_count = 0;
+  bool is_uploading = false;  // An upload can outlast its pin.
   std::uint64_t remaining_bytes = 0;
   // Of the pins that ended without an upload since the previous response.
   std::uint64_t abandoned_bytes = 0;

@@ -32,9 +32,11 @@ UploadQueue::UploadQueue(BackupContext& context, UploadResources& resources, std
 
 void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
   for (auto& [id, upload] : uploads_) {
-    if (auto file = files.extract(id)) {
+    auto file = files.extract(id);
+    upload.is_obsolete = file.empty();
+    if (file) {
       upload.file = std::move(file.mapped());
-    } else {
+    } else if (upload.sent_bytes < upload.file.info.size_bytes) {
       upload.stop_source.request_stop();
     }
   }
@@ -46,7 +48,16 @@ void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
 Task<> UploadQueue::close() {
   tasks_.begin_close();
   set_files({});
+  for (Upload& upload : uploads_ | std::views::values) {
+    upload.stop_source.request_stop();
+  }
   co_await tasks_.join();
+}
+
+bool UploadQueue::is_uploading(BackupId backup) const {
+  return std::ranges::any_of(uploads_ | std::views::values, [&](const Upload& upload) {
+    return std::ranges::contains(upload.file.backups, backup);
+  });
 }
 
 std::uint64_t UploadQueue::get_sent_bytes(FileId file) const {
@@ -90,7 +101,7 @@ Task<> UploadQueue::run_upload(Upload& upload) {
   } else {
     outcome = std::unexpected(was_uploaded.error());
   }
-  if (!outcome && !stop.stop_requested()) {
+  if (!outcome && !stop.stop_requested() && !upload.is_obsolete) {
     if (std::exchange(store_error_, outcome.error().message).empty()) {
       context_.runtime.logger.warn("uploads to {} fail and are retried: {}", location_, outcome.error());
     }

@@ -36,12 +36,14 @@ class UploadQueue {
  public:
   UploadQueue(BackupContext& context, UploadResources& resources, std::string location);
 
-  // Replaces the work. Cancels the uploads of files that are not listed.
+  // Replaces the work. Cancels the uploads of files that are not listed, unless the store may be committing
+  // them: MinIO can list such an object, and then lose it when the request is aborted.
   void set_files(std::map<FileId, PendingFile> files);
   Task<> close();
 
   // An idle queue can be destroyed without close().
   [[nodiscard]] bool is_idle() const { return tasks_.get_task_count() == 0; }
+  [[nodiscard]] bool is_uploading(BackupId backup) const;
   [[nodiscard]] std::uint64_t get_sent_bytes(FileId file) const;
   // Empty unless the last attempt failed.
   [[nodiscard]] const std::string& get_store_error() const { return store_error_; }
@@ -51,6 +53,7 @@ class UploadQueue {
     PendingFile file;
     std::stop_source stop_source;
     std::uint64_t sent_bytes = 0;
+    bool is_obsolete = false;  // Its file is no longer pinned.
     std::optional<Error> read_error;
   };
 

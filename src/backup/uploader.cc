@@ -243,6 +243,7 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
     progress = std::exchange(job.progress, {});
     if (const auto location = queues_.find(job.location); location != queues_.end()) {
       queue = &location->second;
+      progress.is_uploading = queue->is_uploading(request.backup);
       progress.store_error = queue->get_store_error();
       job.check_time = context_.get_time() + job_check_interval;
     }

@@ -200,6 +200,7 @@ def test_incremental_backups_are_listed_verified_and_deleted(minio, start_cluste
     assert len(list_files(minio)) - len(first_files) <= 4
     source.run("compact")
     third = source.run("backup", "create", location)
+    assert [job["message"] for job in (first, second, third)] == ["", "", ""]
     source.stop()
 
     target = start_cluster(shard_count=1, environment=minio.get_client_environment())
