@@ -20,7 +20,7 @@ constexpr Duration unresponsive_poll_timeout = 500ms;
 // After this time the captures on an unreachable shard are taken again from other replicas.
 constexpr Duration unreachable_shard_timeout = 60s;
 constexpr Duration pending_manifest_timeout = 2s;
-// A file that is captured this often and never reaches the store cannot be read.
+// A file that is lost this often, each time on a shard that reports a read error, cannot be read.
 constexpr std::size_t max_loss_count = 3;
 
 class BackupDriver {
@@ -35,7 +35,7 @@ class BackupDriver {
     std::optional<std::vector<FileId>> retained_files;  // Until the shard has received them.
     bool has_required_files = false;
     bool is_finished = false;
-    bool is_unreachable = false;
+    bool has_read_error = false;
     std::uint64_t remaining_bytes = 0;
     std::uint64_t abandoned_bytes = 0;
     TimePoint response_time;
@@ -258,7 +258,6 @@ Task<Result<>> BackupDriver::poll_shard(ShardKey shard, ShardTransfer& transfer)
     co_return {};
   }
   if (context_.is_removed(shard.first)) {
-    transfer.is_unreachable = true;
     transfer.is_finished = true;
     co_return {};
   }
@@ -270,8 +269,8 @@ Task<Result<>> BackupDriver::poll_shard(ShardKey shard, ShardTransfer& transfer)
   const std::string node_name = context_.get_node_name(shard.first);
   if (!progress) {
     transfer.wait_cause = fmt::format("node {} does not answer: {}", node_name, progress.error());
-    transfer.is_unreachable = context_.get_time() > transfer.response_time + unreachable_shard_timeout;
-    transfer.is_finished = transfer.is_unreachable || !transfer.has_required_files;
+    transfer.is_finished = context_.get_time() > transfer.response_time + unreachable_shard_timeout ||
+                           !transfer.has_required_files;
     co_return {};
   }
   transfer.retained_files.reset();
@@ -290,6 +289,7 @@ Task<Result<>> BackupDriver::poll_shard(ShardKey shard, ShardTransfer& transfer)
             node_name));
   }
   if (!progress->read_error.empty()) {
+    transfer.has_read_error = true;
     read_error_ = fmt::format("; node {} reported: {}", node_name, progress->read_error);
   }
   co_return {};
@@ -327,7 +327,7 @@ Result<std::size_t> BackupDriver::remove_lost_captures() {
         is_lost = true;
         context_.runtime.logger.info("backup {}: file {} of node {} is not in the store", id_, file.id,
                                      context_.get_node_name(capture.node));
-        if (!transfers_[{capture.node, capture.shard}].is_unreachable &&
+        if (transfers_[{capture.node, capture.shard}].has_read_error &&
             ++loss_counts_[file.id] == max_loss_count) {
           unreadable_file = file.id;
         }

@@ -127,6 +127,19 @@ TEST(BackupSlots, DoesNotCountACaptureFromBeforeAChangeOfTheReplicationFactor) {
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
 
+TEST_F(BackupTopology, OutlastsAnyNumberOfDroppedPins) {
+  const BackupId backup = start_stalled_backup();
+  for (int round = 0; round < 8; ++round) {
+    for (server::Shard* shard : cluster.list_serving_shards()) {
+      release_pins(cluster, *shard);
+    }
+    cluster.get_simulation().run_for(1s);
+  }
+  cluster.set_upload_rate(0);
+  EXPECT_THAT(cluster.expect_complete(backup).message, HasSubstr("captured again"));
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
 TEST_F(BackupTopology, ARestoreGoesOnWithoutARemovedNode) {
   cluster.expect_complete(cluster.start_backup());
   cluster.hold_everywhere("backup.files_downloaded");

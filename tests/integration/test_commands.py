@@ -92,7 +92,7 @@ def test_repair_needs_every_replica_and_makes_them_equal(start_cluster, connect)
     ("arguments", "message"),
     [
         (["flush", "missing"], "no keyspace or table is named 'missing'"),
-        (["backup", "status", "0" * 32], "no backup or restore has the id"),
+        (["backup", "status", "0" * 32], "no job has the id"),
         (["restore", "/backups", "--backup", "xyz"], "not 32 hexadecimal digits"),
         (["cluster", "start", "node9"], "no node named 'node9'"),
         (["cluster", "up", "--nodes", 1], "already holds a cluster"),
