@@ -23,13 +23,25 @@ each 1,000 objects, twice for each backup, and that a dropped pin is replaced on
 **Coverage is counted by slot**, the index in the tablet record, and not by node. A replica that is captured before
 and after its move is one vote.
 
+**A listing is not proof while an upload is in flight.** In 2 of 25 runs against MinIO (2025-01-20), a healthy cluster
+reported repeated captures. The early listing had shown an object whose PUT had not been answered; the driver released
+the pin, that aborted the request, and the next listing lacked the object. Had the final listing been the one, the backup
+would have had a hole. An upload that has sent its last chunk is no longer aborted, and the driver waits for its answer.
+
 **Which replicas.** For each tablet the planner takes the slots whose shards have failed least and whose nodes have
 the fewest captures. With an unchanged topology it repeats its choice, so the next backup finds its files in the
 store. After a scale-out it can choose the third replica, whose files must be uploaded once. Choosing by a hash of the
 range would be stable, but only statistically even, and the node with the most pins sets the time of the backup.
 
-**A dropped table fails the backup** if it was not captured yet. Leaving it out would produce a `complete` backup
-without writes that were acknowledged before its start.
+**A dropped table** at first failed the backup if it was not captured yet, which let one `TRUNCATE` cost the backup of all
+other tables. It is now a later state, like any deletion that a capture includes, and the job's message names it. A backup
+with no table left still fails, because it would count for retention.
+
+**Slots are comparable only within a slot version.** A lower replication factor removes the first slot, and a merge
+reorders those of the upper half, so one replica could count twice. Repair between the two captures is a second hazard: a
+write on A and B, a capture of C, a repair, and the removal of A leave C a valid source whose capture lacks the write. A
+capture therefore records the larger of `required_repair_version` and `merge_version`, and is combined only with equal
+ones. Requiring one record version would be simpler, but every move and repair would then invalidate captures.
 
 **Measured** on real processes: 6 nodes of 2 shards, 1,200 replicas with unflushed rows in nearly all, 1,050 MB
 captured, no upload limit. The 32-core machine was shared, and its load average rose from 26 to 116 during the three

@@ -15,12 +15,18 @@
 #include "replica/replica_service.h"
 
 namespace tabletdb::backup {
-BOOST_DESCRIBE_ENUM(JobState, preparing, transferring, complete, failed)
-}
+BOOST_DESCRIBE_ENUM(JobState, preparing, transferring, complete, failed, cancelled)
+BOOST_DESCRIBE_ENUM(StoredBackupState, complete, incomplete, unreadable)
+}  // namespace tabletdb::backup
 
 namespace tabletdb::replica {
 BOOST_DESCRIBE_ENUM(MoveStage, streaming, handoff, cleanup, done, aborted)
 }
+
+namespace tabletdb::topology {
+BOOST_DESCRIBE_ENUM(NodeState, active, decommissioning, removed)
+BOOST_DESCRIBE_ENUM(ReplicaRole, voter, rebuilding, joining)
+}  // namespace tabletdb::topology
 
 namespace tabletdb::admin {
 

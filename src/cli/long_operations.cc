@@ -37,8 +37,7 @@ Result<json::object> find_job(const json::object& jobs, const json::value& id) {
       }
     }
   }
-  return make_error(ErrorCode::not_found, "no backup or restore has the id {}",
-                    std::string_view(id.as_string()));
+  return make_error(ErrorCode::not_found, "no job has the id {}", std::string_view(id.as_string()));
 }
 
 }  // namespace
@@ -106,9 +105,34 @@ Result<json::object> run_repair(Operation& operation) {
   return json::object{{"tablet_count", tablets.size()}, {"repaired_partition_count", *partition_count}};
 }
 
-Result<json::object> run_job(Operation& operation, std::string_view command) {
+Result<json::object> run_node_departure(Operation& operation, std::string_view command) {
+  ASSIGN_OR_RETURN(json::object node, operation.client.call(command, operation.arguments));
+  operation.arguments = {{"id", node.at("id")}};
+  for (bool is_done = operation.is_detached || node.at("state") == "active"; !is_done;) {
+    ASSIGN_OR_RETURN(const json::object progress, poll_command(operation, "node/progress"));
+    node["state"] = progress.at("state");
+    if (node.at("state") == "active") {
+      return make_error(ErrorCode::cancelled, "the decommissioning was cancelled");
+    }
+    const auto replica_count = progress.at("replica_count").to_number<std::uint64_t>();
+    const auto rebuild_count = progress.at("rebuild_count").to_number<std::uint64_t>();
+    is_done = node.at("state") == "removed" && replica_count + rebuild_count == 0;
+    if (!is_done) {
+      operation.invocation.report_progress(
+          fmt::format("{} replicas left and {} being rebuilt; waiting for {}", replica_count, rebuild_count,
+                      std::string_view(progress.at("waiting_for").as_string())));
+    }
+  }
+  return node;
+}
+
+Result<json::object> run_job(Operation& operation, std::string_view command,
+                             std::string_view expected_state) {
   ASSIGN_OR_RETURN(json::object job, operation.client.call(command, operation.arguments));
-  while (!operation.is_detached && job.at("state") != "complete" && job.at("state") != "failed") {
+  while (job.at("state") == "preparing" || job.at("state") == "transferring") {
+    if (operation.is_detached) {
+      return job;
+    }
     operation.invocation.report_progress(
         fmt::format("{} {} of {} {}", std::string_view(job.at("state").as_string()),
                     format_bytes(job.at("transferred_bytes").to_number<std::uint64_t>()),
@@ -117,7 +141,10 @@ Result<json::object> run_job(Operation& operation, std::string_view command) {
     ASSIGN_OR_RETURN(const json::object jobs, poll_command(operation, "backup/status"));
     ASSIGN_OR_RETURN(job, find_job(jobs, job.at("id")));
   }
-  if (job.at("state") == "failed") {
+  if (job.at("state") == "cancelled" && expected_state != "cancelled") {
+    return make_error(ErrorCode::cancelled, "the job was cancelled");
+  }
+  if (job.at("state").as_string() != expected_state) {
     return make_error(ErrorCode::internal, "{}", std::string_view(job.at("message").as_string()));
   }
   return job;

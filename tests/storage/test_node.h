@@ -127,6 +127,8 @@ class TestNode {
   void write_and_flush(const ReplicaPointer& replica, std::size_t flush_count, std::size_t row_count = 20,
                        std::size_t value_bytes = 100);
   void run_major_compaction(const ReplicaPointer& replica);
+  // The children get record version 9.
+  void complete_split(const ReplicaPointer& replica);
   void add_backup_pins(BackupId backup, const ReplicaPointer& replica);
   // Stages a copy of the file on a shard, and finishes it.
   Task<Result<std::unique_ptr<StagedFile>>> stage_copy(const FilePin& file, std::size_t shard_index = 0);
@@ -134,6 +136,9 @@ class TestNode {
   [[nodiscard]] Dataset& get_model(IncarnationId incarnation) { return models_[incarnation]; }
   // Reads all replicas of the incarnation in pages, with tombstones.
   Task<Result<Dataset>> read_dataset(IncarnationId incarnation);
+  // The same for the replicas that `find_replica` returns for the tokens of `command`.
+  static Task<Result<Dataset>> read_dataset(ReadCommand command,
+                                            std::function<ReplicaPointer(Token)> find_replica);
   [[nodiscard]] Dataset read_stored_data(const ReplicaPointer& replica);
   [[nodiscard]] testing::AssertionResult matches_model(const ReplicaPointer& replica);
 

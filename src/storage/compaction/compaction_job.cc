@@ -73,6 +73,9 @@ class CompactionJob {
         co_await writer.write_fragments(fragments, get_purge_limits(first_token, last_token)));
     co_await shard_.runtime.sync_points.reach(sync_point_names[plan_.kind], claim_.stop.get_token());
 
+    if (writer.get_max_purged_timestamp() != no_timestamp) {
+      shard_.runtime.sync_points.mark("storage.compaction.purged");
+    }
     if (const Timestamp purged_timestamp = writer.get_max_purged_timestamp();
         purged_timestamp != no_timestamp &&
         purged_timestamp >= get_purge_limits(first_token, last_token).min_overlapping_timestamp) {
@@ -125,7 +128,7 @@ class CompactionJob {
   void reclaim_space(const std::vector<FileInfo>& finished_inputs) {
     std::uint64_t freed_bytes = 0;
     for (const FileInfo& file : finished_inputs) {
-      if (shard_.ledger.is_held_by_backup(file.id)) {
+      if (shard_.ledger.is_held_by_backup(file.id) && shard_.budget.get_pin_excess_bytes() == 0) {
         resources_.space.set_space_class(get_pinned_space_class(plan_.kind));
       } else {
         freed_bytes += round_up_to_blocks(file.size_bytes);

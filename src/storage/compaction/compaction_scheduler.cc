@@ -30,7 +30,8 @@ bool is_used_past_midpoint(const DiskBudget& budget, SpaceClass lower_class, Spa
 }
 
 bool may_have_work(const GroupContents& group, CompactionKind kind) {
-  if (group.policy.is_paused || group.compaction.is_delayed[kind] || group.compaction.has_claim(kind)) {
+  if (group.policy.is_paused || group.is_merging || group.compaction.is_delayed[kind] ||
+      group.compaction.has_claim(kind)) {
     return false;
   }
   if (kind == CompactionKind::split) {
@@ -76,7 +77,7 @@ Task<> CompactionScheduler::dispatch() {
 }
 
 void CompactionScheduler::try_start(GroupHolder group, CompactionKind kind) {
-  if (!may_have_work(*group, kind)) {
+  if (!may_have_work(*group, kind) || (shard_.ledger.has_damaged_files() && group->has_damaged_file())) {
     return;
   }
   std::optional<CompactionPlan> plan = kind == CompactionKind::split   ? plan_split(group)
@@ -200,6 +201,10 @@ std::optional<CompactionPlan> CompactionScheduler::plan_merge(const GroupHolder&
 }
 
 std::uint64_t CompactionScheduler::get_pinned_bytes(const std::vector<Run>& runs) const {
+  // Here the backup releases the inputs as soon as they are dropped.
+  if (shard_.budget.get_pin_excess_bytes() > 0) {
+    return 0;
+  }
   std::uint64_t pinned_bytes = 0;
   for (const FileInfo& file : list_files(runs)) {
     pinned_bytes += shard_.ledger.is_held_by_backup(file.id) ? round_up_to_blocks(file.size_bytes) : 0;
