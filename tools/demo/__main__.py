@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import traceback
 from pathlib import Path
 
 from tools.demo import processes, settings
@@ -83,6 +84,8 @@ def main() -> int:
         exit_code = 128 + termination.signal_number
     except (CommandError, OSError, subprocess.TimeoutExpired) as error:
         print(f"FAILED: {error}", file=sys.stderr)
+        (directory / "demo").mkdir()
+        (directory / "demo" / "failure.log").write_text(traceback.format_exc())
     finally:
         processes.ignore_termination_signals()
         processes.kill_descendants()
