@@ -1,6 +1,7 @@
 name: tabletdb
 channels:
   - conda-forge
+  - nodefaults
 dependencies:
   # Toolchain
   - gxx_linux-64=15
