@@ -13,7 +13,7 @@ namespace {
 
 // An object is the magic, the XXH3-64 of the rest, and the versioned encoding of the manifest.
 constexpr BytesView manifest_magic = "TDBBACKUP";
-constexpr std::uint32_t manifest_format_version = 2;
+constexpr std::uint32_t manifest_format_version = 1;
 constexpr std::size_t id_digit_count = 32;
 constexpr std::string_view manifest_extension = ".manifest";
 

@@ -3,6 +3,8 @@
 #include <ranges>
 #include <set>
 
+#include "topology/replica_messages.h"
+
 namespace tabletdb::cql {
 
 namespace {
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration refresh_timeout = 1s;
 constexpr Duration watch_timeout = 200ms;
 constexpr Duration publish_timeout = 1500ms;
+// Covers the removal of a shard's replicas from its disk.
+constexpr Duration fence_timeout = 8s;
 constexpr std::size_t publish_concurrency = 1024;
 
 struct AwaitSchemaRequest {
@@ -19,20 +23,47 @@ struct AwaitSchemaRequest {
   Bytes schema_version;
 };
 
-using ShardSet = std::set<std::pair<NodeId, ShardIndex>>;
+// Calls every shard of the nodes that are not removed, and returns the nodes of which a shard did not answer.
+template <typename Request>
+Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Topology& topology,
+                                       const Request& request, Duration timeout) {
+  std::set<NodeId> silent_nodes;
+  std::vector<ShardAddress> targets;
+  for (const auto& [id, node] : topology.get_nodes()) {
+    for (ShardIndex shard = 0; shard < node.shard_count && !node.is_removed(); ++shard) {
+      targets.push_back(node.get_address(shard));
+    }
+  }
+  std::ignore = co_await for_each_concurrently(
+      targets, publish_concurrency, [&](const ShardAddress& target) -> Task<Result<>> {
+        bool has_answered = false;
+        if (rpc.is_responsive(target.node)) {
+          has_answered = (co_await rpc.call(target, request, {.timeout = timeout})).has_value();
+        }
+        if (!has_answered) {
+          silent_nodes.insert(target.node);
+        }
+        co_return {};
+      });
+  co_return silent_nodes;
+}
 
+// A replica may have moved since `previous`, so every silent node counts as one that has a replica.
 Result<> check_drop_confirmed(const topology::Topology& previous, const TableSchema& table,
-                              const ShardSet& confirmed_shards) {
+                              std::size_t silent_node_count) {
   for (const topology::TabletPointer& tablet : previous.list_tablets(table.id)) {
-    const std::size_t unconfirmed_count = std::ranges::count_if(tablet->replicas, [&](const auto& replica) {
-      return !confirmed_shards.contains({replica.node, replica.shard});
+    const std::size_t removed_count = std::ranges::count_if(tablet->replicas, [&](const auto& replica) {
+      const topology::NodeRecord* node = previous.find_node(replica.node);
+      return node != nullptr && node->is_removed();
     });
-    if (unconfirmed_count > tablet->replicas.size() / 2) {
+    const std::size_t slot_count = tablet->get_counted_slot_count();
+    if (silent_node_count > 0 && silent_node_count + removed_count > slot_count / 2) {
       return make_error(
           ErrorCode::timeout,
-          "table {}.{} is dropped, but {} of the {} replicas of its tablet {} have not confirmed "
-          "that they refuse writes",
-          table.keyspace, table.name, unconfirmed_count, tablet->replicas.size(), tablet->range);
+          "table {}.{} is dropped, but {} of the {} replicas of its tablet {} may be on nodes that have "
+          "not confirmed that they refuse writes",
+          table.keyspace, table.name, std::min(silent_node_count + removed_count, slot_count), slot_count,
+          tablet->range);
     }
   }
   return {};
@@ -101,26 +132,14 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::await_schema(Bytes schema_vers
 
 Task<Result<>> SchemaSynchronizer::publish_change(std::shared_ptr<const topology::Topology> previous) {
   const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
-  std::vector<ShardAddress> targets;
-  for (const auto& [id, node] : current->get_nodes()) {
-    for (ShardIndex shard = 0; shard < node.shard_count && rpc_.is_responsive(id); ++shard) {
-      targets.push_back(node.get_address(shard));
-    }
-  }
   const AwaitSchemaRequest request{current->get_schema_version()};
-  ShardSet confirmed_shards;
-  CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-      targets, publish_concurrency, [&](const ShardAddress& target) -> Task<Result<>> {
-        const auto response = co_await rpc_.call(target, request, {.timeout = publish_timeout});
-        if (response) {
-          confirmed_shards.emplace(target.node, target.shard);
-        }
-        co_return {};
-      }));
+  co_await call_all_shards(rpc_, *current, request, publish_timeout);
   for (const auto& [id, table] : previous->get_tables()) {
-    if (const auto newest = current->find_table(id);
-        newest && newest->state == topology::TableState::dropped) {
-      CO_RETURN_IF_ERROR(check_drop_confirmed(*previous, table->schema, confirmed_shards));
+    const auto newest = current->find_table(id);
+    if (newest && newest->state == topology::TableState::dropped && table->state != newest->state) {
+      const topology::FenceTableRequest fence{*newest};
+      const std::set<NodeId> silent_nodes = co_await call_all_shards(rpc_, *current, fence, fence_timeout);
+      CO_RETURN_IF_ERROR(check_drop_confirmed(*previous, table->schema, silent_nodes.size()));
     }
   }
   co_return {};

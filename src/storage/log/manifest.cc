@@ -17,7 +17,7 @@ struct Frame {
   std::vector<ManifestEdit> edits;
 };
 
-constexpr std::uint32_t format_version = 2;
+constexpr std::uint32_t format_version = 1;
 constexpr std::uint64_t max_checkpoint_bytes = 4 * gibibyte;
 
 Result<Bytes> compress_checkpoint(BytesView bytes) {
