@@ -48,6 +48,34 @@ TEST(Manifest, RestartAndRemovalWorkWithNoFreeBlock) {
   EXPECT_THAT(node.list_data_files(), testing::IsEmpty());
 }
 
+TEST(Manifest, SlotsThatCannotGrowRefuseAdditionsButNotRemovalsOrRestarts) {
+  // With the most free blocks, one slot can grow and the other cannot.
+  for (std::uint64_t free_block_count = 0; free_block_count < 6; ++free_block_count) {
+    TestNode node({.capacity_bytes = 4 * mebibyte});
+    node.get_disk().set_capacity(node.get_disk().get_used_bytes() + (free_block_count * block_bytes));
+    const auto create_replica = [&] {
+      return node.run(node.get_storage().create_replica(
+          {TableId::generate(node.get_random()), IncarnationId::generate(node.get_random())}));
+    };
+    std::size_t replica_count = 0;
+    Result<ReplicaPointer> result = create_replica();
+    for (; result; result = create_replica()) {
+      ++replica_count;
+    }
+    EXPECT_THAT(result, FailsWith(ErrorCode::disk_full));
+    node.crash_and_restart();
+    node.crash_and_restart();
+    ASSERT_EQ(node.get_storage().list_replicas().size(), replica_count);
+    for (const ReplicaPointer& replica : node.get_storage().list_replicas()) {
+      ASSERT_THAT(node.run(replica->raise_fence(1000)), IsOk());
+    }
+    for (const ReplicaPointer& replica : node.get_storage().list_replicas()) {
+      ASSERT_THAT(node.run(node.get_storage().remove_replica(replica)), IsOk());
+    }
+    EXPECT_THAT(create_replica(), IsOk());
+  }
+}
+
 TEST(Manifest, OutputOfAFailedEditStaysUntilThatEditCannotSurface) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     TestNode node({.seed = seed});

@@ -93,6 +93,13 @@ std::uint64_t Manifest::get_size_bytes() const {
   return slots_[0].get_size_bytes() + slots_[1].get_size_bytes();
 }
 
+// The state must fit the smaller slot, if only one could be extended. The last sixteenth is kept for edits
+// that add no entry, such as the fence of an outgoing move.
+std::uint64_t Manifest::get_usable_bytes(bool may_add_entries) const {
+  const std::uint64_t slot_bytes = std::min(slots_[0].get_size_bytes(), slots_[1].get_size_bytes());
+  return may_add_entries ? slot_bytes - (slot_bytes / 16) : slot_bytes;
+}
+
 Task<Result<>> Manifest::commit(ManifestEdit edit, Callback on_durable) {
   Batch& batch = committer_.get_open_batch();
   batch.edits.push_back(std::move(edit));
@@ -120,11 +127,9 @@ Task<Result<>> Manifest::write_batch(Batch& batch) {
   const Frame frame{edit_count_ + std::ranges::count(batch.edits, false, &ManifestEdit::is_empty),
                     std::move(batch.edits)};
   const Bytes payload = encode_versioned(format_version, frame);
-  // If only this slot could be extended, the state must still fit the other one.
-  const std::uint64_t surplus_bytes = slots_[active_slot_].get_size_bytes() -
-                                      std::min(slots_[0].get_size_bytes(), slots_[1].get_size_bytes());
+  const std::uint64_t reserved_bytes = slots_[active_slot_].get_size_bytes() - get_usable_bytes(true);
   Result<> result;
-  if (!has_failed_edits_ && slots_[active_slot_].can_append(payload.size() + surplus_bytes)) {
+  if (!has_failed_edits_ && slots_[active_slot_].can_append(payload.size() + reserved_bytes)) {
     result = co_await slots_[active_slot_].append(payload);
   } else {
     result = co_await write_checkpoint(frame.edits, frame.edit_count);
@@ -167,7 +172,7 @@ Task<Result<>> Manifest::write_checkpoint(const std::vector<ManifestEdit>& new_e
     if (const Result<> result = co_await slot.extend(round_up_to_blocks(payload.size() * 3 / 2)); !result) {
       runtime_.logger.warn("cannot extend the manifest: {}", result.error());
       if (payload.size() + RecordFile::header_bytes + RecordFile::frame_header_bytes >
-          slot.get_size_bytes()) {
+          get_usable_bytes(state.count_entries() > state_.count_entries())) {
         co_return result;
       }
     }

@@ -42,6 +42,7 @@ class Manifest {
     std::vector<Callback> callbacks;
   };
 
+  [[nodiscard]] std::uint64_t get_usable_bytes(bool may_add_entries) const;
   Task<Result<bool>> load_slot(std::size_t slot_index);
   Task<> retry_until_consistent();
   Task<Result<>> write_batch(Batch& batch);

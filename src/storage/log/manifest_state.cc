@@ -33,6 +33,14 @@ void ManifestState::apply(const ManifestEdit& edit) {
   }
 }
 
+std::size_t ManifestState::count_entries() const {
+  std::size_t entry_count = groups.size() + backup_pins.size();
+  for (const auto& [key, group] : groups) {
+    entry_count += group.files.size();
+  }
+  return entry_count;
+}
+
 LogPosition ManifestState::get_max_log_position() const {
   LogPosition position;
   for (const auto& [key, group] : groups) {

@@ -54,6 +54,8 @@ struct ManifestState {
   std::map<std::pair<BackupId, FileId>, BackupPinRecord> backup_pins;
 
   void apply(const ManifestEdit& edit);
+  // Groups, files and backup pins.
+  [[nodiscard]] std::size_t count_entries() const;
   // Of all positions that the state refers to.
   [[nodiscard]] LogPosition get_max_log_position() const;
   // Returns the edit that builds this state from an empty one.
