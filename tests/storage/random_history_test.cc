@@ -432,6 +432,8 @@ class RandomHistory {
 
   void verify_writes_resume(Table& table) {
     end_outage();
+    // A write fails with the frame before it in its segment, which the outage may still have in flight.
+    wait_for_operations();
     const Result<> result = node_.run(write(table));
     if (error_interval_ == 0 && !node_.get_process().has_crashed()) {
       EXPECT_THAT(result, IsOk());
