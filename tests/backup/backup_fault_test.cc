@@ -250,6 +250,50 @@ TEST_P(BackupRandomized, RestoresCompletelyAfterMovesSplitsAndFaults) {
   EXPECT_EQ(cluster.read_table("restored", "events"), expected_rows);
 }
 
+// Backups share most files, because only a few rows change between them.
+TEST_P(BackupRandomized, EveryListedBackupIsIntactAfterConcurrentBackupsDeletionsAndFaults) {
+  BackupCluster cluster({.seed = GetParam(), .node_count = 4, .shard_count = 1});
+  Random random(GetParam());
+  const TableSchema schema = cluster.create_table("events", 3, 4, make_unsplit_options());
+  const RowMap rows = generate_rows(0, 50, 1000);
+  cluster.write_rows(schema, rows);
+  require(cluster.call_operator(SetScheduleRequest{test_location, "", 2s, 1}));
+  for (int step = 0; step < 40; ++step) {
+    const auto key = static_cast<std::int64_t>(random() % 50);
+    cluster.write_rows(schema, {*rows.find({key, 0})});
+    // Requests are refused while they conflict with a running job.
+    if (const std::vector<BackupId> backups = cluster.list_backups(); !backups.empty()) {
+      std::ignore =
+          cluster.call_operator(StartDeletionRequest{test_location, backups[random() % backups.size()]});
+    }
+    cluster.get_simulation().run_for(std::chrono::milliseconds(random() % 10));
+    const auto job = cluster.call_operator(StartBackupRequest{test_location});
+    cluster.get_simulation().run_for(std::chrono::milliseconds(random() % 30));
+    if (job && random() % 3 == 0) {
+      std::ignore = cluster.call_operator(CancelJobRequest{job->id});
+    }
+    if (random() % 5 == 0) {
+      inject_random_fault(cluster, random);
+    }
+    cluster.get_simulation().run_for(std::chrono::milliseconds(random() % 1000));
+  }
+  require(cluster.call_operator(ClearScheduleRequest{}));
+  cluster.get_simulation().run_for(1s);
+  JobList jobs = require(cluster.call_operator(ListJobsRequest{}));
+  EXPECT_GT(jobs.deletions.size(), 5);
+  jobs.backups.append_range(jobs.deletions);
+  for (const JobStatus& job : jobs.backups) {
+    const JobStatus finished = cluster.run_until_job(job.id, &JobStatus::is_finished, 11min);
+    EXPECT_NE(finished.state, JobState::failed) << finished.message;
+  }
+  const std::vector<BackupId> backups = cluster.list_backups();
+  for (const BackupId backup : backups) {
+    EXPECT_THAT(cluster.verify_backup(backup).message, HasSubstr("are intact"));
+  }
+  cluster.expect_complete(cluster.run_until_job(cluster.start_backup(), &JobStatus::is_finished, 11min).id);
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupRandomized, testing::Range<std::uint64_t>(1, 21));
 
 }  // namespace

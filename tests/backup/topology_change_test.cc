@@ -1,4 +1,5 @@
 // Backups and restores while tables, slots, nodes and etcd change.
+#include "backup/capture_set.h"
 #include "tests/backup/backup_cluster.h"
 
 namespace tabletdb::backup {
@@ -123,6 +124,52 @@ TEST(BackupSlots, DoesNotCountACaptureFromBeforeAChangeOfTheReplicationFactor) {
   for (const Capture& capture : manifest.tables[0].captures) {
     EXPECT_LT(capture.slot, 2);
     EXPECT_FALSE(capture.files.empty());
+  }
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST_F(BackupTopology, CapturesOnlyVotersAndWaitsIfTheyAreNoMajority) {
+  const TableSchema pairs = cluster.create_table("pairs", 2, 8, make_unsplit_options());
+  cluster.write_rows(pairs, rows);
+  cluster.hold_everywhere("replica.rebuild.before_files");
+  remove_node(3);
+  cluster.run_until_held("replica.rebuild.before_files");
+  cluster.expect_complete(require(cluster.call_operator(StartBackupRequest{test_location, "test_rf3"})).id);
+  const auto tablets = cluster.list_tablets(schema.id);
+  EXPECT_FALSE(std::ranges::all_of(tablets, &topology::TabletRecord::has_only_voters));
+
+  const BackupId backup = require(cluster.call_operator(StartBackupRequest{"/pairs", "test_rf2"})).id;
+  cluster.run_until_job(backup,
+                        [](const JobStatus& job) { return job.message.contains("until its rebuild ends"); });
+  cluster.release_everywhere("replica.rebuild.before_files");
+  cluster.expect_complete(backup);
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST_F(BackupTopology, DoesNotCombineCapturesFromBeforeAndAfterAMerge) {
+  const BackupId backup = start_stalled_backup();
+  cluster.hold_everywhere("replica.merge.before_merge");
+  const topology::TabletRecord lower = cluster.list_tablets(schema.id).at(0);
+  topology::TabletRecord requested = lower;
+  requested.is_merge_requested = true;
+  require(cluster.run(
+      [&](server::Shard& shard) { return shard.catalog->change_tablets({{lower, {requested}}}, {}); }));
+  cluster.run_until_held("replica.merge.before_merge");
+  const topology::TabletRecord merged = cluster.list_tablets(schema.id).at(0);
+  const std::vector<server::Shard*> shards = cluster.list_serving_shards();
+  release_pins(cluster, **std::ranges::find_if(shards, [](server::Shard* shard) {
+                 return !shard->storage->get_ledger().list_backup_pins().empty();
+               }));
+  cluster.set_upload_rate(0);
+  // The replicas serve only halves, and the upper one cannot be captured.
+  cluster.get_simulation().run_for(5s);
+  EXPECT_EQ(cluster.get_job(backup).state, JobState::transferring);
+  cluster.release_everywhere("replica.merge.before_merge");
+  cluster.expect_complete(backup);
+  const CaptureSet captures(cluster.read_newest_manifest().tables.at(0).captures);
+  ASSERT_EQ(captures.find_overlapping(merged.range).size(), 2);
+  for (const Capture* capture : captures.find_overlapping(merged.range)) {
+    EXPECT_EQ(capture->basis.slot_version, merged.version);
   }
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
