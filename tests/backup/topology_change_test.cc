@@ -167,7 +167,7 @@ TEST_F(BackupTopology, DoesNotCombineCapturesFromBeforeAndAfterAMerge) {
   cluster.release_everywhere("replica.merge.before_merge");
   cluster.expect_complete(backup);
   const CaptureSet captures(cluster.read_newest_manifest().tables.at(0).captures);
-  ASSERT_EQ(captures.find_overlapping(merged.range).size(), 2);
+  EXPECT_EQ(std::ranges::count(captures.find_overlapping(merged.range), merged.range, &Capture::range), 2);
   for (const Capture* capture : captures.find_overlapping(merged.range)) {
     EXPECT_EQ(capture->basis.slot_version, merged.version);
   }
