@@ -107,7 +107,7 @@ Task<Result<>> Rebuild::fill(std::stop_token stop) {
   }
   co_await keep_alive.close();
   co_await update_snapshots(true, stop);
-  CO_RETURN_IF_ERROR(std::move(result));
+  CO_RETURN_IF_ERROR(result);
 
   std::vector<std::unique_ptr<storage::StagedFile>> files;
   for (Source& source : sources_) {

@@ -5,7 +5,6 @@ namespace tabletdb::test {
 namespace {
 
 using topology::ReplicaLocation;
-using topology::ReplicaRole;
 using topology::TabletRecord;
 
 // Besides the workload's rows, each survivor has rows that only the replaced replica shares with it.
