@@ -72,10 +72,15 @@ class LocalCluster:
             raise CommandError(f"{' '.join(command)} exited with {process.returncode}: {process.stderr}")
         return json.loads(process.stdout)
 
-    def start(self, node_count: int = 3, shard_count: int = 2, disk_capacity: int | str = "512MiB") -> Self:
-        self.run(
-            "cluster", "up", "--nodes", node_count, "--shards", shard_count, "--disk-capacity", disk_capacity
-        )
+    def start(
+        self,
+        node_count: int = 3,
+        shard_count: int = 2,
+        disk_capacity: int | str = "512MiB",
+        etcd_member_count: int = 1,
+    ) -> Self:
+        sizes = ("--nodes", node_count, "--shards", shard_count, "--disk-capacity", disk_capacity)
+        self.run("cluster", "up", *sizes, "--etcd-members", etcd_member_count)
         return self
 
     def add_nodes(self, node_count: int) -> None:

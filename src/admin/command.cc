@@ -19,6 +19,7 @@ CommandHandler find_command(std::string_view name) {
       {"node/decommission", decommission_node},
       {"node/progress", get_departure_progress},
       {"tablet/repair", repair_tablet},
+      {"metadata/rebuild", rebuild_metadata},
       {"flush", flush_tables},
       {"compact/start", start_major_compaction},
       {"compact/status", count_major_compactions},

@@ -107,6 +107,11 @@ CommandResult set_throttles(const Command& command);
 CommandResult pause_balancer(const Command& command);
 CommandResult resume_balancer(const Command& command);
 
+// metadata_commands.cc
+CommandResult rebuild_metadata(const Command& command);
+// Empty unless etcd has lost changes.
+Task<std::string> get_freeze_reason(const Command& command);
+
 // backup_commands.cc
 CommandResult start_backup(const Command& command);
 CommandResult start_restore(const Command& command);

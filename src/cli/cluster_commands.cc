@@ -6,6 +6,7 @@
 #include <thread>
 
 #include <boost/scope/defer.hpp>
+#include <fmt/ranges.h>
 
 #include "base/time.h"
 #include "cli/admin_client.h"
@@ -13,6 +14,7 @@
 #include "cli/commands.h"
 #include "cli/process.h"
 #include "cli/text_output.h"
+#include "server/node_identity.h"
 #include "server/node_options.h"
 
 namespace tabletdb::cli {
@@ -21,13 +23,14 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
-constexpr std::size_t max_node_count = 250;
+constexpr std::size_t max_node_count = 249;
 constexpr auto start_timeout = 120s;
 
 struct ClusterArguments {
   std::string directory;
   std::size_t node_count = 0;
   std::size_t rack_count = 1;
+  std::size_t etcd_member_count = 1;
   std::uint16_t cql_port = server::NodeOptions().cql_port;
   // `cluster add` copies the settings that are not given from the first node.
   std::optional<std::size_t> shard_count;
@@ -83,20 +86,25 @@ class LocalCluster {
     return names;
   }
 
-  // Starts etcd and the named nodes, or all, unless they are running.
-  Result<> start(const std::vector<std::string>& names) {
+  // Starts etcd and the named nodes, or all that were not removed, unless they are running.
+  Result<> start(const std::vector<std::string>& names, std::optional<std::size_t> shard_count = {}) {
     for (const std::string& name : names) {
       if (!std::ranges::contains(file_.nodes, name, &LocalNode::name)) {
         return make_error(ErrorCode::not_found, "{} has no node named '{}'", directory_.string(), name);
       }
     }
-    LocalEtcd& etcd = file_.etcd;
-    RETURN_IF_ERROR(start_process("etcd", etcd.pid, etcd.data_directory, get_etcd_arguments()));
-    RETURN_IF_ERROR(wait_until_serving("etcd", etcd.pid, etcd.data_directory, etcd.url));
-    auto nodes = file_.nodes | std::views::filter([&](const LocalNode& node) {
-                   return names.empty() || std::ranges::contains(names, node.name);
-                 });
+    RETURN_IF_ERROR(start_etcd());
+    auto nodes =
+        file_.nodes | std::views::filter([&](const LocalNode& node) {
+          const filesystem::path marker = filesystem::path(node.data_directory) / server::removal_marker_name;
+          return names.empty() ? !filesystem::exists(marker) : std::ranges::contains(names, node.name);
+        }) |
+        std::views::transform([](LocalNode& node) { return std::ref(node); }) |
+        std::ranges::to<std::vector>();
     for (LocalNode& node : nodes) {
+      if (shard_count && !is_daemon_running(node.pid, node.data_directory)) {
+        node.shard_count = *shard_count;
+      }
       RETURN_IF_ERROR(start_process(node.name, node.pid, node.data_directory, get_node_arguments(node)));
     }
     for (const LocalNode& node : nodes) {
@@ -106,15 +114,10 @@ class LocalCluster {
   }
 
   Result<> stop() {
-    std::vector<int> pids;
-    for (const LocalNode& node : file_.nodes) {
-      if (is_daemon_running(node.pid, node.data_directory)) {
-        pids.push_back(node.pid);
-      }
-    }
-    Result<> nodes_stopped = stop_daemons(pids);
-    if (is_daemon_running(file_.etcd.pid, file_.etcd.data_directory)) {
-      RETURN_IF_ERROR(stop_daemons({file_.etcd.pid}));
+    Result<> nodes_stopped = stop_daemons(list_running_pids(file_.nodes));
+    // One by one: a leader that stops waits for seconds if the member that it hands over to stops too.
+    for (const int pid : list_running_pids(file_.etcd_members)) {
+      RETURN_IF_ERROR(stop_daemons({pid}));
     }
     return nodes_stopped;
   }
@@ -124,9 +127,33 @@ class LocalCluster {
     return directory_ / (name + ".log");
   }
 
-  [[nodiscard]] std::vector<std::string> get_etcd_arguments() const {
-    const LocalEtcd& etcd = file_.etcd;
+  template <typename Process>
+  static std::vector<int> list_running_pids(const std::vector<Process>& processes) {
+    std::vector<int> pids;
+    for (const Process& process : processes) {
+      if (is_daemon_running(process.pid, process.data_directory)) {
+        pids.push_back(process.pid);
+      }
+    }
+    return pids;
+  }
+
+  Result<> start_etcd() {
+    for (LocalEtcd& etcd : file_.etcd_members) {
+      RETURN_IF_ERROR(start_process(etcd.name, etcd.pid, etcd.data_directory, get_etcd_arguments(etcd)));
+    }
+    for (const LocalEtcd& etcd : file_.etcd_members) {
+      RETURN_IF_ERROR(wait_until_serving(etcd.name, etcd.pid, etcd.data_directory, etcd.url));
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::vector<std::string> get_etcd_arguments(const LocalEtcd& etcd) const {
+    const auto peers = file_.etcd_members | std::views::transform([](const LocalEtcd& member) {
+                         return member.name + "=" + member.peer_url;
+                       });
     return {get_binary_path().replace_filename("etcd"),
+            "--name=" + etcd.name,
             "--data-dir",
             etcd.data_directory,
             "--logger=zap",
@@ -134,24 +161,26 @@ class LocalCluster {
             "--advertise-client-urls=" + etcd.url,
             "--listen-peer-urls=" + etcd.peer_url,
             "--initial-advertise-peer-urls=" + etcd.peer_url,
-            "--initial-cluster=default=" + etcd.peer_url};
+            fmt::format("--initial-cluster={}", fmt::join(peers, ","))};
   }
 
   [[nodiscard]] std::vector<std::string> get_node_arguments(const LocalNode& node) const {
-    return {get_binary_path(),
-            "server",
-            "--data-directory",
-            node.data_directory,
-            "--etcd=" + file_.etcd.url,
-            "--cluster-name=" + file_.name,
-            "--name=" + node.name,
-            "--host=" + node.host,
-            "--rack=" + node.rack,
-            fmt::format("--cql-port={}", node.cql_port),
-            fmt::format("--admin-port={}", node.admin_port),
-            fmt::format("--shards={}", node.shard_count),
-            fmt::format("--disk-capacity={}", node.disk_capacity_bytes),
-            fmt::format("--shard-memory={}", node.shard_memory_bytes)};
+    return {
+        get_binary_path(),
+        "server",
+        "--data-directory",
+        node.data_directory,
+        fmt::format("--etcd={}", fmt::join(file_.etcd_members | std::views::transform(&LocalEtcd::url), ",")),
+        "--cluster-name=" + file_.name,
+        "--name=" + node.name,
+        "--host=" + node.host,
+        "--source-host=" + node.host,
+        "--rack=" + node.rack,
+        fmt::format("--cql-port={}", node.cql_port),
+        fmt::format("--admin-port={}", node.admin_port),
+        fmt::format("--shards={}", node.shard_count),
+        fmt::format("--disk-capacity={}", node.disk_capacity_bytes),
+        fmt::format("--shard-memory={}", node.shard_memory_bytes)};
   }
 
   Result<> start_process(const std::string& name, int& pid, const std::string& data_directory,
@@ -194,12 +223,17 @@ ClusterFile create_cluster_file(const filesystem::path& directory, const Cluster
   const std::string prefix = fmt::format("127.{}.{}.", 1 + (random() % 254), random() % 256);
   // If another cluster has drawn the same prefix, the unique name makes the nodes refuse its etcd. The ports
   // are not etcd's default ones, which another etcd may have bound on all addresses.
-  return {.name = fmt::format("local-{:08x}", random()),
-          .address_prefix = prefix,
-          .rack_count = arguments.rack_count,
-          .etcd = {.url = fmt::format("http://{}254:9179", prefix),
-                   .peer_url = fmt::format("http://{}254:9178", prefix),
-                   .data_directory = directory / "etcd"}};
+  ClusterFile file{.name = fmt::format("local-{:08x}", random()),
+                   .address_prefix = prefix,
+                   .rack_count = arguments.rack_count};
+  for (std::size_t index = 0; index < arguments.etcd_member_count; ++index) {
+    const std::string name = index == 0 ? "etcd" : fmt::format("etcd{}", index + 1);
+    file.etcd_members.push_back({.name = name,
+                                 .url = fmt::format("http://{}{}:9179", prefix, 254 - index),
+                                 .peer_url = fmt::format("http://{}{}:9178", prefix, 254 - index),
+                                 .data_directory = directory / name});
+  }
+  return file;
 }
 
 Result<json::object> create_cluster(const ClusterArguments& arguments) {
@@ -258,6 +292,8 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   add_node_options(up, *arguments);
   up.add_option("--racks", arguments->rack_count, "Number of racks [1]")
       ->check(CLI::Range(1UZ, max_node_count));
+  up.add_option("--etcd-members", arguments->etcd_member_count, "1, 3 or 5 [1]")
+      ->check(CLI::IsMember({1, 3, 5}));
   up.add_option("--cql-port", arguments->cql_port, "Of every node [9042]");
   up.callback([&invocation, arguments] { invocation.finish(create_cluster(*arguments), format_cluster); });
 
@@ -272,8 +308,13 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
 
   CLI::App& start = add_command("start", "Start etcd and nodes that are not running");
   start.add_option("node", arguments->node_names, "Names of nodes [all]");
+  start
+      .add_option("--shards", arguments->shard_count, "Event loops of each node that is started [as before]")
+      ->check(CLI::Range(1, 256));
   start.callback([&invocation, arguments] {
-    const auto start_nodes = [&](LocalCluster& local) { return local.start(arguments->node_names); };
+    const auto start_nodes = [&](LocalCluster& local) {
+      return local.start(arguments->node_names, arguments->shard_count);
+    };
     invocation.finish(change_cluster(*arguments, start_nodes), format_cluster);
   });
 

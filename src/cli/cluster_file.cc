@@ -7,11 +7,12 @@
 
 namespace tabletdb::cli {
 
-BOOST_DESCRIBE_STRUCT(LocalEtcd, (), (pid, url, peer_url, data_directory))
+BOOST_DESCRIBE_STRUCT(LocalEtcd, (), (name, pid, url, peer_url, data_directory))
 BOOST_DESCRIBE_STRUCT(LocalNode, (),
                       (name, pid, host, cql_port, admin_port, data_directory, rack, shard_count,
                        disk_capacity_bytes, shard_memory_bytes))
-BOOST_DESCRIBE_STRUCT(ClusterFile, (), (format_version, name, address_prefix, rack_count, etcd, nodes))
+BOOST_DESCRIBE_STRUCT(ClusterFile, (),
+                      (format_version, name, address_prefix, rack_count, etcd_members, nodes))
 
 Result<ClusterFile> load_cluster_file(const std::filesystem::path& directory) {
   const std::string path = directory / ClusterFile::file_name;
@@ -42,7 +43,9 @@ Result<> save_cluster_file(const std::filesystem::path& directory, const Cluster
 }
 
 boost::json::object to_json_object(const ClusterFile& cluster) {
-  return boost::json::value_from(cluster).as_object();
+  boost::json::object object = boost::json::value_from(cluster).as_object();
+  object["etcd"] = boost::json::value_from(cluster.etcd_members.at(0));
+  return object;
 }
 
 }  // namespace tabletdb::cli

@@ -12,6 +12,7 @@
 namespace tabletdb::cli {
 
 struct LocalEtcd {
+  std::string name;
   int pid = 0;
   std::string url;
   std::string peer_url;
@@ -41,7 +42,7 @@ struct ClusterFile {
   std::string name;
   std::string address_prefix;  // "127.x.y."
   std::size_t rack_count = 1;
-  LocalEtcd etcd;
+  std::vector<LocalEtcd> etcd_members;  // The file repeats the first one as "etcd".
   std::vector<LocalNode> nodes;
 };
 

@@ -92,6 +92,13 @@ void add_maintenance_commands(CLI::App& app, Invocation& invocation) {
       .add_target();
 }
 
+void add_metadata_commands(CLI::App& app, Invocation& invocation) {
+  OperatorCommand(add_group(app, "metadata", "Recover etcd"), invocation, "rebuild",
+                  "Write the nodes' newest records to a restored or wiped etcd",
+                  call_command("metadata/rebuild"), format_fields)
+      .add_flag("--skip-unreachable", "Give up the records of nodes that do not answer");
+}
+
 }  // namespace
 
 void add_operator_commands(CLI::App& app, Invocation& invocation) {
@@ -99,6 +106,7 @@ void add_operator_commands(CLI::App& app, Invocation& invocation) {
   add_node_commands(app, invocation);
   add_tablet_commands(app, invocation);
   add_maintenance_commands(app, invocation);
+  add_metadata_commands(app, invocation);
 }
 
 }  // namespace tabletdb::cli

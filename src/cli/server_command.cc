@@ -113,12 +113,15 @@ sigset_t prepare_process() {
   return stop_signals;
 }
 
-server::NodeEnvironment create_environment(RealMachine& machine, const std::vector<std::string>& etcd_urls) {
+server::NodeEnvironment create_environment(RealMachine& machine, const ServerArguments& arguments) {
   HttpClient* http_client = &machine.get_http_client();
   return {
       .runtimes = machine.get_runtimes(),
       .connect_metadata_store =
-          [=](Runtime& runtime) { return topology::create_etcd_store(runtime, *http_client, etcd_urls); },
+          [=](Runtime& runtime) {
+            return topology::create_etcd_store(runtime, *http_client, arguments.etcd_urls,
+                                               arguments.machine.source_host);
+          },
       .get_store_access =
           [http_client, credentials = read_s3_credentials()](Runtime& runtime) {
             return backup::StoreAccess{http_client, credentials, &runtime.file_system};
@@ -140,15 +143,19 @@ Result<json::object> run_server(ServerArguments arguments) {
   const sigset_t stop_signals = prepare_process();
   const Logger logger = Logger::create_asynchronous(arguments.log_level);
   ASSIGN_OR_RETURN(const auto machine, RealMachine::create(arguments.machine, logger));
-  server::Node node(create_environment(*machine, arguments.etcd_urls), arguments.node);
+  server::Node node(create_environment(*machine, arguments), arguments.node);
 
   Result<> outcome;
   TaskGroup starter(machine->get_runtimes().front()->executor);
   machine->run_blocking(0, [&]() -> Task<> {
     starter.spawn([&]() -> Task<> {
       const std::stop_token stop = starter.get_stop_token();
-      if (Result<> started = co_await node.start(stop); !started && !stop.stop_requested()) {
-        outcome = std::move(started);
+      if (Result<> started = co_await node.start(stop); !started) {
+        outcome = stop.stop_requested() ? Result<>() : std::move(started);
+      } else if (const Result<> running = co_await node.wait_until_removed(stop); !running) {
+        logger.warn("{}", running.error());
+      }
+      if (!stop.stop_requested()) {
         kill(getpid(), SIGTERM);
       }
     });
@@ -178,6 +185,8 @@ void add_server_command(CLI::App& app, Invocation& invocation) {
   command.add_option("--etcd", arguments->etcd_urls, "Client URLs of the etcd members")->delimiter(',');
   command.add_option("--data-directory", node.data_directory, "Holds this node's data");
   command.add_option("--host", node.host, "IP address to listen on and to advertise");
+  command.add_option("--source-host", arguments->machine.source_host,
+                     "IP address to call other nodes and etcd from [chosen by the kernel]");
   command.add_option("--cql-port", node.cql_port, "Port for drivers")->check(CLI::Range(1, 65535));
   command.add_option("--rpc-port", node.rpc_port, "Port for other nodes")->check(CLI::Range(1, 65535));
   command.add_option("--admin-port", node.admin_port, "Port for operator commands")
@@ -190,6 +199,10 @@ void add_server_command(CLI::App& app, Invocation& invocation) {
   accept_size(
       command.add_option("--disk-capacity", node.disk_capacity_bytes, "0: the size of the file system"));
   accept_size(command.add_option("--shard-memory", node.shard_memory_bytes, "For memtables and caches"));
+  command
+      .add_flag("--accept-rollback", node.accept_rollback,
+                "Serve from a data directory that was rolled back; its later writes may be lost")
+      ->configurable(false);
   const std::map<std::string, LogLevel> log_levels{{"debug", LogLevel::debug},
                                                    {"info", LogLevel::info},
                                                    {"warning", LogLevel::warning},

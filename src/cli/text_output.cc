@@ -106,8 +106,13 @@ std::string format_status(const json::object& status) {
     const std::string disk_bar = format_disk_bar(node);
     node.as_object()["disk"] = disk_bar;
   }
+  const std::string_view freeze_reason = status.at("metadata_freeze_reason").as_string();
+  const std::string warning =
+      freeze_reason.empty()
+          ? ""
+          : fmt::format("The metadata is frozen until `tabletdb metadata rebuild`: {}\n", freeze_reason);
   return fmt::format(
-      "{}\n{} tablets, {} moving, {} splitting, {} rebuilding{}",
+      "{}{}\n{} tablets, {} moving, {} splitting, {} rebuilding{}", warning,
       format_table(nodes, {"name", "disk", "live_bytes", "replica_count", "incoming_move_count",
                            "outgoing_move_count", "running_compaction_count"}),
       format_value("", status.at("tablet_count")), format_value("", status.at("moving_tablet_count")),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <vector>
 
 namespace tabletdb {
 
@@ -20,5 +21,16 @@ struct DurablePosition {
   }
   friend bool operator==(const DurablePosition&, const DurablePosition&) = default;
 };
+
+// One for each shard of a node.
+using PositionList = std::vector<DurablePosition>;
+
+// Returns false if the entry of `shard` already includes `position`.
+inline bool advance_position(PositionList& positions, std::size_t shard, const DurablePosition& position) {
+  positions.resize(std::max(positions.size(), shard + 1));
+  const bool is_new = !positions[shard].includes(position);
+  positions[shard].advance_to(position);
+  return is_new;
+}
 
 }  // namespace tabletdb

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "base/result.h"
+#include "model/durable_position.h"
 #include "model/shard_address.h"
 #include "runtime/task.h"
 
@@ -32,6 +33,8 @@ struct CallContext {
 };
 
 using RawHandler = std::function<Task<Result<Bytes>>(Bytes request, CallContext context)>;
+
+using PositionSource = std::function<DurablePosition()>;
 
 inline constexpr std::size_t max_message_bytes = 128 * mebibyte;
 

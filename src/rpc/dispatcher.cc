@@ -47,6 +47,7 @@ Result<Dispatcher::Verb*> Dispatcher::admit(const IncomingCall& call) {
 Task<> Dispatcher::run_handler(Verb& verb, std::unique_ptr<IncomingCall> call) {
   const std::size_t request_bytes = call->message->size();
   call->message = co_await verb.handler(*std::move(call->message), {call->caller, call->deadline, stop_});
+  call->position = get_position_();
   --verb.running_call_count;
   verb.running_bytes -= request_bytes;
   if (call->message && call->message->size() > max_message_bytes) {
@@ -59,7 +60,7 @@ Task<> Dispatcher::run_handler(Verb& verb, std::unique_ptr<IncomingCall> call) {
 
 void Dispatcher::return_result(std::unique_ptr<IncomingCall> call) {
   Executor& origin = call->origin;
-  auto deliver = [call = std::move(call)] { call->sink.deliver_result(call->id, std::move(call->message)); };
+  auto deliver = [call = std::move(call)] { call->sink.deliver_result(*call); };
   if (&origin == &executor_) {
     deliver();
   } else {
@@ -69,11 +70,12 @@ void Dispatcher::return_result(std::unique_ptr<IncomingCall> call) {
 
 void DispatcherTable::submit(ShardIndex shard, std::unique_ptr<IncomingCall> call) const {
   if (shard < dispatchers_.size()) {
+    call->shard = shard;
     dispatchers_[shard]->submit(std::move(call));
   } else {
-    call->sink.deliver_result(
-        call->id, make_error(ErrorCode::unavailable, "the target shard is {}, but the node has {} shards",
-                             shard, dispatchers_.size()));
+    call->message = make_error(ErrorCode::unavailable, "the target shard is {}, but the node has {} shards",
+                               shard, dispatchers_.size());
+    call->sink.deliver_result(*call);
   }
 }
 

@@ -10,11 +10,13 @@
 
 namespace tabletdb::rpc {
 
+struct IncomingCall;
+
 // Receives results on the shard on which the calls entered the node.
 class ResultSink {
  public:
   virtual ~ResultSink() = default;
-  virtual void deliver_result(CallId call_id, Result<Bytes> result) = 0;
+  virtual void deliver_result(IncomingCall& call) = 0;
 };
 
 // Created and destroyed on `origin`; owned by the handler's shard in between.
@@ -27,6 +29,8 @@ struct IncomingCall {
   NodeId caller;
   TimePoint deadline;
   Result<Bytes> message;  // The request, and later the result.
+  ShardIndex shard = 0;
+  DurablePosition position;  // Of that shard, when the handler returned.
 };
 
 class Dispatcher {
@@ -35,6 +39,7 @@ class Dispatcher {
   Dispatcher(Executor& executor, std::stop_token stop) : executor_(executor), stop_(std::move(stop)) {}
 
   void register_handler(std::string_view verb, RawHandler handler, SchedulingClass scheduling_class);
+  void set_position_source(PositionSource source) { get_position_ = std::move(source); }
   // Delivers exactly one result, possibly before it returns. REQUIRES: called on call->origin.
   void submit(std::unique_ptr<IncomingCall> call);
 
@@ -54,6 +59,7 @@ class Dispatcher {
 
   Executor& executor_;
   std::stop_token stop_;
+  PositionSource get_position_ = [] { return DurablePosition{}; };
   boost::unordered_flat_map<VerbId, std::unique_ptr<Verb>> verbs_;
 };
 

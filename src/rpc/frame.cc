@@ -55,7 +55,7 @@ Result<DecodedFrame> decode_frame(BytesView input, std::size_t max_payload_bytes
   if (wire.header_checksum != compute_header_checksum(wire)) {
     return make_error(ErrorCode::corruption, "RPC frame header checksum mismatch");
   }
-  if (wire.type > FrameType::pong) {
+  if (wire.type > FrameType::position) {
     return make_error(ErrorCode::corruption, "unknown RPC frame type {}", std::to_underlying(wire.type));
   }
   if (wire.payload_bytes > max_payload_bytes) {

@@ -1,5 +1,6 @@
 #include "rpc/inbound_connection.h"
 
+#include "base/codec.h"
 #include "runtime/scoped_timer.h"
 #include "runtime/task_group.h"
 
@@ -78,8 +79,11 @@ Result<> InboundConnection::handle_frame(const Frame& frame) {
   return {};
 }
 
-void InboundConnection::deliver_result(CallId call_id, Result<Bytes> result) {
-  stream_.send_call_result(call_id, result);
+void InboundConnection::deliver_result(IncomingCall& call) {
+  if (advance_position(sent_positions_, call.shard, call.position)) {
+    stream_.send_frame({.type = FrameType::position, .shard = call.shard}, encode(call.position));
+  }
+  stream_.send_call_result(call.id, call.message);
 }
 
 void InboundConnection::log_failure(const Error& error) const {

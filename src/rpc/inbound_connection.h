@@ -20,7 +20,7 @@ class InboundConnection final : private ResultSink {
   Task<Result<Handshake>> accept_handshake();
   Task<> read_requests();
   Result<> handle_frame(const Frame& frame);
-  void deliver_result(CallId call_id, Result<Bytes> result) override;
+  void deliver_result(IncomingCall& call) override;
   void log_failure(const Error& error) const;
 
   Runtime& runtime_;
@@ -28,6 +28,7 @@ class InboundConnection final : private ResultSink {
   const DispatcherTable& dispatchers_;
   FrameStream stream_;
   NodeId caller_;
+  PositionList sent_positions_;
   Gate running_calls_;
 };
 

@@ -1,5 +1,6 @@
 #include "rpc/outbound_connection.h"
 
+#include "base/codec.h"
 #include "runtime/scoped_timer.h"
 #include "runtime/task_group.h"
 
@@ -17,8 +18,12 @@ constexpr std::size_t max_buffered_request_bytes = 256 * kibibyte;
 }  // namespace
 
 OutboundConnection::OutboundConnection(Executor& executor, CallQueue& unsent_calls,
-                                       std::unique_ptr<Connection> connection, const std::stop_token& stop)
-    : executor_(executor), unsent_calls_(unsent_calls), stream_(std::move(connection), stop) {}
+                                       PositionList& seen_positions, std::unique_ptr<Connection> connection,
+                                       const std::stop_token& stop)
+    : executor_(executor),
+      unsent_calls_(unsent_calls),
+      seen_positions_(seen_positions),
+      stream_(std::move(connection), stop) {}
 
 Task<Result<>> OutboundConnection::perform_handshake(Handshake handshake) {
   bool has_timed_out = false;
@@ -86,6 +91,9 @@ Task<> OutboundConnection::read_results() {
 Result<> OutboundConnection::handle_frame(const Frame& frame) {
   if (frame.header.type == FrameType::response || frame.header.type == FrameType::error) {
     sent_calls_.complete_call(frame.header.call_id, decode_call_result(frame));
+  } else if (frame.header.type == FrameType::position) {
+    ASSIGN_OR_RETURN(const auto position, decode<DurablePosition>(frame.payload));
+    advance_position(seen_positions_, frame.header.shard, position);
   } else if (frame.header.type != FrameType::pong) {
     return make_unexpected_frame_error(frame);
   }

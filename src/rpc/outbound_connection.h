@@ -13,8 +13,8 @@ inline constexpr Duration responsiveness_timeout = 250ms;
 class OutboundConnection {
  public:
   // Takes calls from `unsent_calls` whenever the socket has space, until it is retired.
-  OutboundConnection(Executor& executor, CallQueue& unsent_calls, std::unique_ptr<Connection> connection,
-                     const std::stop_token& stop);
+  OutboundConnection(Executor& executor, CallQueue& unsent_calls, PositionList& seen_positions,
+                     std::unique_ptr<Connection> connection, const std::stop_token& stop);
 
   // Fails with `timeout` if the server does not answer.
   Task<Result<>> perform_handshake(Handshake handshake);
@@ -37,6 +37,7 @@ class OutboundConnection {
 
   Executor& executor_;
   CallQueue& unsent_calls_;
+  PositionList& seen_positions_;
   CallTable sent_calls_;
   FrameStream stream_;
   TimePoint last_receive_time_;

@@ -17,10 +17,12 @@ Task<> run_connection(std::shared_ptr<OutboundConnection> connection) { co_await
 
 }  // namespace
 
-PeerChannel::PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoint)
+PeerChannel::PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoint,
+                         PositionList& seen_positions)
     : runtime_(runtime),
       handshake_(handshake),
       endpoint_(std::move(endpoint)),
+      seen_positions_(seen_positions),
       connection_tasks_(runtime.executor, get_scheduling_class(handshake.channel)),
       last_call_time_(runtime.executor.get_time()),
       creation_time_(last_call_time_) {}
@@ -62,7 +64,8 @@ Task<Result<std::shared_ptr<OutboundConnection>>> PeerChannel::open_connection(s
     }
     co_return std::unexpected(std::move(socket).error());
   }
-  auto connection = std::make_shared<OutboundConnection>(executor, unsent_calls_, *std::move(socket), stop);
+  auto connection = std::make_shared<OutboundConnection>(executor, unsent_calls_, seen_positions_,
+                                                         *std::move(socket), stop);
   CO_RETURN_IF_ERROR(co_await connection->perform_handshake(handshake_));
   co_return connection;
 }

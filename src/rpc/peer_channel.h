@@ -12,7 +12,7 @@ namespace tabletdb::rpc {
 
 class PeerChannel {
  public:
-  PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoint);
+  PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoint, PositionList& seen_positions);
 
   // Connects and reconnects until `stop` is requested or the channel has had no call for minutes.
   Task<> run(std::stop_token stop);
@@ -34,6 +34,7 @@ class PeerChannel {
   Runtime& runtime_;
   Handshake handshake_;
   Endpoint endpoint_;
+  PositionList& seen_positions_;
   CallQueue unsent_calls_;
   Condition call_queued_;
   std::shared_ptr<OutboundConnection> connection_;

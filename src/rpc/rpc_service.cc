@@ -9,6 +9,12 @@ bool RpcService::is_responsive(NodeId node) const { return shard_.is_responsive(
 
 const ShardAddress& RpcService::get_local_address() const { return shard_.get_address(); }
 
+void RpcService::set_position_source(PositionSource source) {
+  shard_.get_dispatcher().set_position_source(std::move(source));
+}
+
+PositionList RpcService::get_seen_positions(NodeId node) const { return shard_.get_seen_positions(node); }
+
 void RpcService::register_raw_handler(std::string_view verb, RawHandler handler,
                                       SchedulingClass scheduling_class) {
   shard_.get_dispatcher().register_handler(verb, std::move(handler), scheduling_class);

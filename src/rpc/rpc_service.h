@@ -52,6 +52,11 @@ class RpcService {
   [[nodiscard]] bool is_responsive(NodeId node) const;
   [[nodiscard]] const ShardAddress& get_local_address() const;
 
+  // A caller on another node learns the value of `source` before it gets a result from this shard.
+  void set_position_source(PositionSource source);
+  // The highest positions that this shard has learned from `node`.
+  [[nodiscard]] PositionList get_seen_positions(NodeId node) const;
+
   void register_raw_handler(std::string_view verb, RawHandler handler, SchedulingClass scheduling_class);
   Task<Result<Bytes>> call_raw(ShardAddress target, std::string_view verb, Bytes request,
                                CallOptions options);

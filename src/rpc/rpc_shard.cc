@@ -68,8 +68,8 @@ void RpcShard::start_local_call(PendingCall& call) {
                                                  call.deadline, std::move(call.request)));
 }
 
-void RpcShard::deliver_result(CallId call_id, Result<Bytes> result) {
-  local_calls_.complete_call(call_id, std::move(result));
+void RpcShard::deliver_result(IncomingCall& call) {
+  local_calls_.complete_call(call.id, std::move(call.message));
 }
 
 PeerChannel& RpcShard::get_or_create_channel(const ShardAddress& target, Channel channel) {
@@ -81,7 +81,8 @@ PeerChannel& RpcShard::get_or_create_channel(const ShardAddress& target, Channel
     }
   }
   PeerChannel& created = *node_channels.emplace_back(std::make_unique<PeerChannel>(
-      runtime_, Handshake{identity_.cluster, identity_.node, target.node, channel}, target.endpoint));
+      runtime_, Handshake{identity_.cluster, identity_.node, target.node, channel}, target.endpoint,
+      seen_positions_[target.node]));
   tasks_.spawn(run_channel(target.node, created));
   return created;
 }
@@ -92,6 +93,11 @@ Task<> RpcShard::run_channel(NodeId node, PeerChannel& channel) {
   if (channels_[node].empty()) {
     channels_.erase(node);
   }
+}
+
+PositionList RpcShard::get_seen_positions(NodeId node) const {
+  const auto found = seen_positions_.find(node);
+  return found != seen_positions_.end() ? found->second : PositionList();
 }
 
 bool RpcShard::is_responsive(NodeId node) const {

@@ -1,6 +1,8 @@
 // The RPC state of one shard: its listener, its handlers, and its channels to other nodes. Single shard.
 #pragma once
 
+#include <map>
+
 #include "rpc/dispatcher.h"
 #include "rpc/peer_channel.h"
 #include "rpc/rpc_service.h"
@@ -27,12 +29,13 @@ class RpcShard final : private ResultSink {
   // The call has a result, now or later, unless its caller stops waiting first.
   void start_call(const ShardAddress& target, Channel channel, PendingCall& call);
   [[nodiscard]] bool is_responsive(NodeId node) const;
+  [[nodiscard]] PositionList get_seen_positions(NodeId node) const;
 
  private:
   Task<> accept_connections();
   Task<> serve_connection(std::unique_ptr<Connection> connection);
   void start_local_call(PendingCall& call);
-  void deliver_result(CallId call_id, Result<Bytes> result) override;
+  void deliver_result(IncomingCall& call) override;
   PeerChannel& get_or_create_channel(const ShardAddress& target, Channel channel);
   Task<> run_channel(NodeId node, PeerChannel& channel);
 
@@ -47,6 +50,7 @@ class RpcShard final : private ResultSink {
   std::unique_ptr<Listener> listener_;
   CallTable local_calls_;
   Gate running_local_calls_;
+  std::map<NodeId, PositionList> seen_positions_;
   // A node has more than one for a channel only while callers disagree about its endpoint.
   boost::unordered_flat_map<NodeId, std::vector<std::unique_ptr<PeerChannel>>> channels_;
 };

@@ -25,6 +25,7 @@ struct HttpRequest {
   Bytes body;
   Duration timeout = 10s;                        // For the whole exchange; zero means none.
   std::optional<AwsCredentials> s3_credentials;  // Signs the request with Signature Version 4.
+  std::string source_host;                       // The local IP address to bind, unless empty.
   // If set, receives the response body piece by piece on the caller's shard, in place of HttpResponse::body.
   std::function<void(BytesView)> on_body;
 };

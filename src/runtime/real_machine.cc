@@ -53,8 +53,8 @@ class ScopedSignalBlock {
 
 class Shard {
  public:
-  Shard(real::EndpointLocks& endpoint_locks, Logger logger)
-      : transport_(loop_, endpoint_locks),
+  Shard(real::EndpointLocks& endpoint_locks, std::string source_host, Logger logger)
+      : transport_(loop_, endpoint_locks, std::move(source_host)),
         runtime_{loop_, file_system_, transport_, create_seeded_random(), std::move(logger)} {}
 
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
@@ -118,7 +118,8 @@ Result<std::unique_ptr<RealMachine>> RealMachine::create(const RealMachineOption
   State& state = *machine->state_;
   for (std::size_t index = 0; index < options.shard_count; ++index) {
     const std::string name = fmt::format("shard-{}", index);
-    state.shards.push_back(std::make_unique<Shard>(state.endpoint_locks, logger.create_child(name)));
+    state.shards.push_back(
+        std::make_unique<Shard>(state.endpoint_locks, options.source_host, logger.create_child(name)));
     RETURN_IF_ERROR(state.shards.back()->start(
         name, is_pinned ? std::optional(options.pinned_cpus[index]) : std::nullopt));
   }

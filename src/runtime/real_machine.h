@@ -13,6 +13,7 @@ namespace tabletdb {
 struct RealMachineOptions {
   std::size_t shard_count = 1;
   std::vector<int> pinned_cpus;  // Empty, or one CPU number for each shard.
+  std::string source_host;       // The IP address that Transport::connect() binds, unless empty.
 };
 
 class RealMachine {

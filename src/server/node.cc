@@ -1,33 +1,13 @@
 #include "server/node.h"
 
 #include "runtime/run_on.h"
-#include "server/node_identity.h"
 
 namespace tabletdb::server {
 
 namespace {
 
-constexpr Duration metadata_retry_delay = 200ms;
 constexpr Duration free_space_poll_interval = 1s;
 constexpr std::uint64_t min_capacity_bytes_per_shard = 16 * mebibyte;
-
-// Repeats `attempt` while etcd cannot be reached.
-template <typename Attempt>
-auto retry_until_reachable(const Logger& logger, std::stop_token stop, Attempt attempt)
-    -> std::invoke_result_t<Attempt&> {
-  for (int attempt_count = 0;; ++attempt_count) {
-    auto result = co_await attempt();
-    if (result || !coordinator::is_transient(result.error().code)) {
-      co_return result;
-    }
-    if (attempt_count % 25 == 0) {
-      logger.warn("waiting for etcd: {}", result.error());
-    }
-    if (!co_await sleep_for(metadata_retry_delay, stop)) {
-      co_return result;
-    }
-  }
-}
 
 template <typename Service>
 Task<> close_if_created(const std::unique_ptr<Service>& service) {
@@ -46,21 +26,49 @@ Node::Node(NodeEnvironment environment, NodeOptions options)
   if (options_.name.empty()) {
     options_.name = options_.host;
   }
-  for (Runtime* runtime : environment_.runtimes) {
-    shards_.push_back(std::make_unique<Shard>(*runtime, static_cast<ShardIndex>(shards_.size())));
+  add_shards(environment_.runtimes.size());
+}
+
+void Node::add_shards(std::size_t shard_count) {
+  while (shards_.size() < shard_count) {
+    Runtime& runtime = *environment_.runtimes[shards_.size() % environment_.runtimes.size()];
+    shards_.push_back(std::make_unique<Shard>(runtime, static_cast<ShardIndex>(shards_.size())));
   }
 }
 
 Task<Result<>> Node::start(std::stop_token stop) {
+  CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(options_.data_directory));
+  CO_ASSIGN_OR_RETURN(const auto stored,
+                      co_await load_identity(runtime_.file_system, options_.data_directory));
+  if (stored && stored->shard_count > shards_.size()) {
+    runtime_.logger.warn("the {} shards of {} share {} event loops", stored->shard_count,
+                         options_.data_directory, shards_.size());
+    add_shards(stored->shard_count);
+  }
   CO_RETURN_IF_ERROR(co_await create_budget());
-  CO_RETURN_IF_ERROR(co_await connect_metadata(stop));
-  CO_RETURN_IF_ERROR(co_await open_storage());
+  CO_RETURN_IF_ERROR(co_await connect_metadata());
+  CO_RETURN_IF_ERROR(co_await boot(stored, stop));
+  background_tasks_.spawn(monitor_free_space());
   CO_RETURN_IF_ERROR(co_await create_services());
-  CO_RETURN_IF_ERROR(co_await register_node(stop));
+  monitor_->start();
+  record_files_->start();
+  CO_RETURN_IF_ERROR(co_await run_until_frozen(join_cluster(), stop));
   CO_RETURN_IF_ERROR(co_await start_services(stop));
   runtime_.logger.info("node {} ({}) serves CQL on {} with {} shards", options_.name, identity_.node,
                        Endpoint{options_.host, options_.cql_port}, shards_.size());
   co_return {};
+}
+
+Task<Result<>> Node::wait_until_removed(std::stop_token stop) {
+  const auto is_removed = [this] {
+    const topology::NodeRecord* record = get_topology().find_node(identity_.node);
+    return record != nullptr && record->is_removed();
+  };
+  if (co_await shards_.front()->view.get_change_condition().wait_until(is_removed, stop) !=
+      WaitStatus::ready) {
+    co_return {};
+  }
+  co_return co_await report_removal();
 }
 
 Task<> Node::close() {
@@ -69,12 +77,15 @@ Task<> Node::close() {
   co_await close_if_created(balancer_);
   co_await close_if_created(election_);
   co_await background_tasks_.close();
+  co_await close_if_created(position_tracker_);
+  co_await close_if_created(monitor_);
   co_await close_if_created(rpc_);
   co_await close_on_all_shards(&Shard::repair);
   co_await close_on_all_shards(&Shard::coordinator);
   co_await close_on_all_shards(&Shard::backup);
   co_await close_on_all_shards(&Shard::replicas);
   co_await close_if_created(watcher_);
+  co_await close_if_created(record_files_);
   co_await close_on_all_shards(&Shard::storage);
 }
 
@@ -110,8 +121,21 @@ Task<Result<>> Node::run_on_all_shards(std::stop_token stop,
       [&](Shard& shard) { return function(shard, sources[shard.index].get_token()); });
 }
 
+Task<Result<>> Node::run_until_frozen(Task<Result<>> task, std::stop_token stop) {
+  const auto outcome = std::make_shared<std::optional<Result<>>>();
+  background_tasks_.spawn([this, outcome, task = std::move(task)]() mutable -> Task<> {
+    *outcome = co_await task;
+    monitor_->get_change_condition().notify_all();
+    if (!**outcome && outcome.use_count() == 1 && !background_tasks_.get_stop_token().stop_requested()) {
+      runtime_.logger.error("cannot complete the start: {}", (*outcome)->error());
+    }
+  });
+  co_await monitor_->get_change_condition().wait_until([&] { return *outcome || monitor_->is_frozen(); },
+                                                       stop);
+  co_return outcome->value_or(check_stop(stop));
+}
+
 Task<Result<>> Node::create_budget() {
-  CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(options_.data_directory));
   CO_ASSIGN_OR_RETURN(const FileSystemSpace space,
                       co_await runtime_.file_system.get_space(options_.data_directory));
   const std::uint64_t capacity =
@@ -130,62 +154,68 @@ Task<Result<>> Node::create_budget() {
   co_return {};
 }
 
-Task<Result<>> Node::connect_metadata(std::stop_token stop) {
+Task<Result<>> Node::connect_metadata() {
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(shard.metadata_store, environment_.connect_metadata_store(shard.runtime));
+    CO_ASSIGN_OR_RETURN(shard.unguarded_metadata_store, environment_.connect_metadata_store(shard.runtime));
+    shard.metadata_store = guard_.wrap_store(*shard.unguarded_metadata_store);
     shard.catalog = std::make_unique<topology::Catalog>(shard.runtime, *shard.metadata_store, shard.view);
+    shard.catalog->set_record_saver([this](auto topology, TableId table, TabletRange range) {
+      return run_on(runtime_.executor, [=, this] { return save_records(topology, table, range); });
+    });
     co_return {};
   }));
-  topology::Catalog& catalog = *shards_.front()->catalog;
-  CO_ASSIGN_OR_RETURN(auto stored, co_await load_identity(runtime_.file_system, options_.data_directory));
-  CO_RETURN_IF_ERROR(
-      co_await retry_until_reachable(runtime_.logger, stop, [&] { return catalog.refresh_schema(stop); }));
-  if (!stored) {
-    CO_RETURN_IF_ERROR(co_await retry_until_reachable(
-        runtime_.logger, stop, [&] { return catalog.initialize_cluster(options_.cluster_name, stop); }));
-  }
-  const topology::ClusterRecord cluster = catalog.get_view().get_snapshot()->get_cluster();
-  if (stored && stored->cluster != cluster.id) {
-    co_return make_error(ErrorCode::invalid_argument, "{} belongs to cluster {}, but etcd holds {}",
-                         options_.data_directory, stored->cluster,
-                         cluster.version == 0 ? "no cluster" : "cluster " + cluster.id.to_string());
-  }
-  if (cluster.name != options_.cluster_name) {
-    co_return make_error(ErrorCode::invalid_argument, "cluster-name is '{}', but etcd holds the cluster '{}'",
-                         options_.cluster_name, cluster.name);
-  }
-  if (!stored) {
-    stored = {cluster.id, NodeId::generate(runtime_.random), static_cast<ShardIndex>(shards_.size())};
-    CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, *stored));
-  }
-  if (stored->shard_count != shards_.size()) {
-    co_return make_error(ErrorCode::invalid_argument, "shards is {}, but {} was created with {}",
-                         shards_.size(), options_.data_directory, stored->shard_count);
-  }
-  identity_ = {stored->cluster, stored->node, {options_.host, options_.rpc_port}};
+  record_files_ = std::make_unique<RecordFiles>(runtime_, shards_.front()->view, options_.data_directory);
+  monitor_ = std::make_unique<MetadataMonitor>(shards_, guard_, [this] {
+    if (watcher_) {
+      watcher_->restart_watch();
+    }
+  });
   co_return {};
 }
 
+// Another shard's view can be ahead of the saved one, which is that of shard 0.
+Task<Result<>> Node::save_records(std::shared_ptr<const topology::Topology> topology, TableId table,
+                                  TabletRange range) {
+  topology::TopologyUpdate update{.tablets = topology->list_tablets(table, range)};
+  if (const topology::TablePointer record = topology->find_table(table)) {
+    update.tables = {record};
+  }
+  shards_.front()->view.apply(get_topology().find_table(table) ? update : topology::list_records(*topology));
+  return record_files_->save_view();
+}
+
 Task<Result<>> Node::open_storage() {
-  CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
-    storage::StorageOptions options{.directory = get_shard_directory(options_.data_directory, shard.index),
-                                    .shard_count = shards_.size(),
-                                    .memory_bytes = options_.shard_memory_bytes};
+  recovered_positions_.resize(shards_.size());
+  return run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
+    storage::StorageOptions options{
+        .directory = get_shard_directory(options_.data_directory, shard.index),
+        .shard_count = shards_.size(),
+        .memory_bytes = options_.shard_memory_bytes * environment_.runtimes.size() / shards_.size()};
     CO_ASSIGN_OR_RETURN(shard.storage,
                         co_await storage::ShardStorage::open(shard.runtime, *budget_, std::move(options)));
+    recovered_positions_[shard.index] = shard.storage->get_durable_position();
     co_return {};
-  }));
-  background_tasks_.spawn(monitor_free_space());
-  co_return {};
+  });
+}
+
+Task<> Node::close_storage() {
+  std::ignore = co_await run_on_all_shards([](Shard& shard) -> Task<Result<>> {
+    co_await close_if_created(shard.storage);
+    shard.storage.reset();
+    co_return {};
+  });
 }
 
 Task<Result<>> Node::create_services() {
   Shard& first = *shards_.front();
-  rpc_ = std::make_unique<rpc::RpcNode>(environment_.runtimes, identity_);
+  const auto get_runtime = [](const auto& shard) { return &shard->runtime; };
+  rpc_ = std::make_unique<rpc::RpcNode>(
+      shards_ | std::views::transform(get_runtime) | std::ranges::to<std::vector>(), identity_);
   election_ = std::make_unique<topology::LeaderElection>(runtime_, *first.metadata_store, identity_.node);
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
     Runtime& runtime = shard.runtime;
     shard.rpc = &rpc_->get_service(shard.index);
+    shard.rpc->set_position_source([&shard] { return shard.storage->get_durable_position(); });
     shard.replicas =
         std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog, *shard.rpc);
     shard.coordinator = std::make_unique<coordinator::Coordinator>(runtime, shard.view, *shard.rpc);
@@ -200,48 +230,42 @@ Task<Result<>> Node::create_services() {
                                                  prepared_statements_);
     co_return {};
   }));
+  monitor_->register_handlers(*first.rpc);
+  position_tracker_ = std::make_unique<PositionTracker>(shards_);
   balancer_ = std::make_unique<balancer::BalancerService>(runtime_, *first.catalog, *first.rpc, *election_);
   admin_server_ = std::make_unique<admin::AdminServer>(
       admin::AdminContext{runtime_, *first.catalog, *first.rpc, *first.coordinator});
   co_return {};
 }
 
-Task<Result<>> Node::register_node(std::stop_token stop) {
+Task<Result<>> Node::join_cluster() {
+  const std::stop_token stop = background_tasks_.get_stop_token();
   Shard& first = *shards_.front();
-  const topology::NodeRecord record{.id = identity_.node,
-                                    .name = options_.name,
-                                    .host = options_.host,
-                                    .rpc_port = options_.rpc_port,
-                                    .cql_port = options_.cql_port,
-                                    .admin_port = options_.admin_port,
-                                    .rack = options_.rack,
-                                    .shard_count = static_cast<ShardIndex>(shards_.size()),
-                                    .capacity_bytes = budget_->get_capacity_bytes()};
-  // A node that cannot listen on its address must not enter the records, where tablets would be placed on it.
-  for (const std::uint16_t port : {options_.rpc_port, options_.cql_port, options_.admin_port}) {
-    CO_RETURN_IF_ERROR(runtime_.transport.listen({options_.host, port}));
-  }
-  CO_RETURN_IF_ERROR(co_await retry_until_reachable(
-      runtime_.logger, stop, [&] { return first.catalog->register_node(record, stop); }));
+  CO_RETURN_IF_ERROR(co_await register_node(identity_.node, predecessor_, stop));
   std::vector<topology::TopologyWatcher::Shard> views;
   views.reserve(shards_.size());
   for (const auto& shard : shards_) {
     views.push_back({&shard->runtime.executor, &shard->view});
   }
   watcher_ = std::make_unique<topology::TopologyWatcher>(runtime_, *first.metadata_store, std::move(views));
-  co_return co_await watcher_->start(stop);
+  CO_RETURN_IF_ERROR(co_await watcher_->start(stop));
+  co_return co_await record_files_->save_view();
 }
 
 Task<Result<>> Node::start_services(std::stop_token stop) {
-  CO_RETURN_IF_ERROR(co_await run_on_all_shards(stop, [](Shard& shard, std::stop_token shard_stop) {
+  // A shard that needs etcd to settle its moves must not keep the node from taking part in a rebuild of etcd.
+  const auto start_replicas = [](Shard& shard, std::stop_token shard_stop) {
     return shard.replicas->start(std::move(shard_stop));
-  }));
+  };
+  CO_RETURN_IF_ERROR(
+      co_await run_until_frozen(run_on_all_shards(background_tasks_.get_stop_token(), start_replicas), stop));
   CO_RETURN_IF_ERROR(co_await rpc_->start());
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
     shard.repair->start();
     shard.backup->start();
     co_return shard.cql->start({options_.host, options_.cql_port});
   }));
+  position_tracker_->start();
   election_->start();
   balancer_->start();
   co_return admin_server_->start({options_.host, options_.admin_port});

@@ -7,15 +7,13 @@
 #include <vector>
 
 #include "admin/admin_server.h"
-#include "admin/shard_service.h"
-#include "backup/backup_service.h"
 #include "balancer/balancer_service.h"
-#include "coordinator/coordinator.h"
-#include "cql/cql_server.h"
-#include "repair/repair_service.h"
-#include "replica/replica_service.h"
 #include "runtime/task_group.h"
+#include "server/metadata_monitor.h"
+#include "server/node_identity.h"
 #include "server/node_options.h"
+#include "server/position_tracker.h"
+#include "server/record_files.h"
 #include "topology/topology_watcher.h"
 
 namespace tabletdb::server {
@@ -27,29 +25,15 @@ struct NodeEnvironment {
   std::function<backup::StoreAccess(Runtime&)> get_store_access;
 };
 
-// The services of one shard, in the order of their creation. Used only on that shard.
-struct Shard {
-  Runtime& runtime;
-  ShardIndex index = 0;
-  topology::TopologyView view;
-  std::unique_ptr<topology::MetadataStore> metadata_store;
-  std::unique_ptr<topology::Catalog> catalog;
-  std::unique_ptr<storage::ShardStorage> storage;
-  rpc::RpcService* rpc = nullptr;
-  std::unique_ptr<replica::ReplicaService> replicas;
-  std::unique_ptr<coordinator::Coordinator> coordinator;
-  std::unique_ptr<repair::RepairService> repair;
-  std::unique_ptr<backup::BackupService> backup;
-  std::unique_ptr<admin::ShardService> admin;
-  std::unique_ptr<cql::CqlServer> cql;
-};
-
 class Node {
  public:
   Node(NodeEnvironment environment, NodeOptions options);
 
   // Waits for etcd until `stop`. REQUIRES: close() follows, also after a failure.
   Task<Result<>> start(std::stop_token stop);
+  // Returns the reason once the node is removed from the cluster, after which it must be closed; or returns
+  // success at `stop`. REQUIRES: start() has succeeded.
+  Task<Result<>> wait_until_removed(std::stop_token stop);
   // REQUIRES: start() has returned.
   Task<> close();
 
@@ -59,6 +43,8 @@ class Node {
  private:
   using ShardFunction = std::function<Task<Result<>>(Shard&)>;
 
+  // A data directory never loses a shard, so there can be more shards than runtimes.
+  void add_shards(std::size_t shard_count);
   // Runs `function` on every shard concurrently, and returns the first error.
   Task<Result<>> run_on_all_shards(ShardFunction function);
   // Stop tokens stay on their shard, so this passes each shard its own, which follows `stop`.
@@ -66,23 +52,54 @@ class Node {
                                    std::function<Task<Result<>>(Shard&, std::stop_token)> function);
   template <typename Service>
   Task<> close_on_all_shards(std::unique_ptr<Service> Shard::* service);
+  // Runs `task` in the background and returns its result, or success as soon as the metadata is frozen.
+  Task<Result<>> run_until_frozen(Task<Result<>> task, std::stop_token stop);
+  [[nodiscard]] const topology::Topology& get_topology() const {
+    return *shards_.front()->view.get_snapshot();
+  }
   Task<Result<>> create_budget();
-  Task<Result<>> connect_metadata(std::stop_token stop);
+  Task<Result<>> connect_metadata();
+  Task<Result<>> save_records(std::shared_ptr<const topology::Topology> topology, TableId table,
+                              TabletRange range);
   Task<Result<>> open_storage();
+  Task<> close_storage();
   Task<Result<>> create_services();
-  Task<Result<>> register_node(std::stop_token stop);
+  Task<Result<>> join_cluster();
   Task<Result<>> start_services(std::stop_token stop);
   Task<> monitor_free_space();
+
+  // In node_boot.cc.
+  Task<Result<>> boot(const std::optional<StoredIdentity>& stored, std::stop_token stop);
+  Result<> check_ports();
+  Task<Result<>> load_metadata(const std::optional<StoredIdentity>& stored, std::stop_token stop);
+  Task<Result<>> open_trusted_storage(rpc::RpcService& rpc, bool has_identity, std::stop_token stop);
+  Task<Result<>> open_new_storage(rpc::RpcService& rpc, bool has_identity, std::stop_token stop);
+  // Returns why the data cannot be trusted, or opens the storage and returns an empty string.
+  Task<Result<std::string>> inspect_storage(rpc::RpcService& rpc, std::uint64_t boot_count,
+                                            std::stop_token stop);
+  [[nodiscard]] std::string describe_position_gap(const PositionList& seen) const;
+  Task<Result<>> wait_until_replaceable(rpc::RpcService& rpc, NodeId node, std::string defect,
+                                        std::stop_token stop);
+  Task<Result<>> adopt_successor();
+  Task<Result<>> register_node(NodeId id, std::optional<NodeId> predecessor, std::stop_token stop);
+  Task<Result<>> report_removal();
 
   NodeEnvironment environment_;
   NodeOptions options_;
   Runtime& runtime_;
+  StoredIdentity stored_;
+  std::optional<NodeId> predecessor_;  // Had this name and address, and its data is gone.
+  PositionList recovered_positions_;
   rpc::NodeIdentity identity_;
+  topology::MetadataGuard guard_;
   std::unique_ptr<storage::DiskBudget> budget_;
   std::unique_ptr<rpc::RpcNode> rpc_;
   cql::PreparedStatementRegistry prepared_statements_;
   std::unique_ptr<topology::LeaderElection> election_;
-  std::vector<std::unique_ptr<Shard>> shards_;
+  ShardList shards_;
+  std::unique_ptr<RecordFiles> record_files_;
+  std::unique_ptr<MetadataMonitor> monitor_;
+  std::unique_ptr<PositionTracker> position_tracker_;
   std::unique_ptr<topology::TopologyWatcher> watcher_;
   std::unique_ptr<balancer::BalancerService> balancer_;
   std::unique_ptr<admin::AdminServer> admin_server_;

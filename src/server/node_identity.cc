@@ -24,6 +24,17 @@ std::uint64_t compute_checksum(const StoredIdentity& identity) {
   return XXH3_64bits(encoded.data(), encoded.size());
 }
 
+Task<Result<>> delete_files(FileSystem& file_system, std::string path) {
+  const auto names = co_await file_system.list_directory(path);
+  if (!names) {
+    co_return co_await file_system.remove_file(path);
+  }
+  for (const std::string& name : *names) {
+    CO_RETURN_IF_ERROR(co_await delete_files(file_system, fmt::format("{}/{}", path, name)));
+  }
+  co_return co_await file_system.sync_directory(path);
+}
+
 }  // namespace
 
 Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_system,
@@ -51,6 +62,16 @@ Task<Result<>> store_identity(FileSystem& file_system, std::string data_director
   return write_file_atomically(
       file_system, fmt::format("{}/{}", data_directory, file_name),
       encode_versioned(format_version, IdentityFile{identity, compute_checksum(identity)}));
+}
+
+Task<Result<>> delete_shard_files(FileSystem& file_system, std::string data_directory) {
+  CO_ASSIGN_OR_RETURN(const auto names, co_await file_system.list_directory(data_directory));
+  for (const std::string& name : names) {
+    if (name.starts_with(shard_prefix)) {
+      CO_RETURN_IF_ERROR(co_await delete_files(file_system, fmt::format("{}/{}", data_directory, name)));
+    }
+  }
+  co_return {};
 }
 
 std::string get_shard_directory(const std::string& data_directory, ShardIndex shard) {

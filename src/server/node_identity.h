@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "model/durable_position.h"
 #include "model/ids.h"
 #include "runtime/file_system.h"
 
@@ -12,13 +13,22 @@ struct StoredIdentity {
   ClusterId cluster;
   NodeId node;
   ShardIndex shard_count = 0;
+  std::string rollback_evidence;    // Not empty once the disk is known to be rolled back.
+  PositionList accepted_positions;  // The operator has given up the data below these positions.
+  // The id that is to replace `node`. The data is deleted once etcd has a record of it.
+  std::optional<NodeId> successor;
 };
+
+// An empty file in the data directory of a node that has learned of its removal, for process supervisors.
+inline constexpr std::string_view removal_marker_name = "removed";
 
 // Returns nothing for a new data directory. Fails if the directory has shards but no identity, because a new
 // node would delete their data.
 Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_system,
                                                           std::string data_directory);
 Task<Result<>> store_identity(FileSystem& file_system, std::string data_directory, StoredIdentity identity);
+// Durably deletes every file in the directories of the shards.
+Task<Result<>> delete_shard_files(FileSystem& file_system, std::string data_directory);
 
 [[nodiscard]] std::string get_shard_directory(const std::string& data_directory, ShardIndex shard);
 

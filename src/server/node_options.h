@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace tabletdb::server {
 
@@ -19,6 +20,10 @@ struct NodeOptions {
   std::string data_directory;
   std::uint64_t disk_capacity_bytes = 0;  // 0: the size of the file system.
   std::uint64_t shard_memory_bytes = 512 * mebibyte;
+  // Serve under the old id from a disk that was rolled back, and so give up its later writes.
+  bool accept_rollback = false;
+  // How long a node without its data waits for enough other replicas before it refuses to start.
+  Duration replacement_timeout = 30s;
 };
 
 }  // namespace tabletdb::server

@@ -2,25 +2,52 @@
 #include "topology/catalog.h"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
 #include <set>
 
 namespace tabletdb::topology {
 
 namespace {
 
-// Reserves `key` for `node`, and releases the key that it had before.
-Task<Result<>> claim_node_key(TransactionBuilder& transaction, NodeId node, std::string key,
-                              std::string previous_key, std::string description) {
-  CO_ASSIGN_OR_RETURN(const auto owner, co_await transaction.read<NodeId>(key));
-  if (owner && *owner != node) {
-    co_return make_error(ErrorCode::already_exists, "{} belongs to node {}, not to this node {}", description,
-                         *owner, node);
+std::array<std::string, 2> list_node_keys(const NodeRecord& node) {
+  return {format_key(node_name_prefix, node.name),
+          format_key(node_address_prefix, node.get_address(0).endpoint)};
+}
+
+// Reserves the name and the address for `node`, and releases the others of `previous`.
+Task<Result<>> claim_node_keys(TransactionBuilder& transaction, const NodeRecord& node,
+                               const NodeRecord& previous) {
+  const std::array descriptions{"node name " + node.name,
+                                fmt::format("address {}", node.get_address(0).endpoint)};
+  const auto keys = list_node_keys(node);
+  const auto previous_keys = list_node_keys(previous);
+  for (const auto& [key, previous_key, description] : std::views::zip(keys, previous_keys, descriptions)) {
+    CO_ASSIGN_OR_RETURN(const auto owner, co_await transaction.read<NodeId>(key));
+    if (owner && *owner != node.id && *owner != previous.id) {
+      co_return make_error(ErrorCode::already_exists, "{} belongs to node {}, not to this node {}",
+                           description, *owner, node.id);
+    }
+    if (previous_key != key) {
+      transaction.erase(previous_key);
+    }
+    transaction.write(encode_entry(key, node.id));
   }
-  if (previous_key != key) {
-    transaction.erase(std::move(previous_key));
-  }
-  transaction.write(encode_entry(std::move(key), node));
   co_return {};
+}
+
+// Returns the record as it was, unless it is absent or was already removed.
+Task<Result<std::optional<NodeRecord>>> remove_predecessor(TransactionBuilder& transaction, NodeId node) {
+  const std::string key = format_key(node_prefix, node);
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
+  if (!stored || stored->is_removed()) {
+    co_return std::nullopt;
+  }
+  NodeRecord removed = *stored;
+  ++removed.version;
+  removed.state = NodeState::removed;
+  transaction.write(encode_entry(key, removed));
+  co_return stored;
 }
 
 Result<> validate_node(const NodeRecord& node, const NodeRecord& previous) {
@@ -29,6 +56,10 @@ Result<> validate_node(const NodeRecord& node, const NodeRecord& previous) {
                       "a node needs a name, shards and capacity, but name is '{}', shard_count is {} and "
                       "capacity_bytes is {}",
                       node.name, node.shard_count, node.capacity_bytes);
+  }
+  if (previous.is_removed()) {
+    return make_error(ErrorCode::invalid_argument, "node {} ({}) was removed from the cluster", previous.name,
+                      previous.id);
   }
   if (node.rack != previous.rack) {
     return make_error(ErrorCode::invalid_argument, "the rack of node {} cannot change from '{}' to '{}'",
@@ -192,21 +223,21 @@ Task<Result<>> Catalog::update_cluster(std::function<Result<>(ClusterRecord&)> u
   co_return co_await run_transaction(write_update, stop);
 }
 
-Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop) {
+Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop,
+                                      std::optional<NodeId> predecessor) {
   const auto write_node = [&](TransactionBuilder& transaction) -> Task<Result<>> {
     const std::string key = format_key(node_prefix, node.id);
     CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
-    const NodeRecord previous = stored.value_or(node);
+    NodeRecord previous = stored.value_or(node);
     CO_RETURN_IF_ERROR(validate_node(node, previous));
-    CO_RETURN_IF_ERROR(co_await claim_node_key(transaction, node.id, format_key(node_name_prefix, node.name),
-                                               format_key(node_name_prefix, previous.name),
-                                               fmt::format("node name {}", node.name)));
-    const Endpoint address = node.get_address(0).endpoint;
-    CO_RETURN_IF_ERROR(
-        co_await claim_node_key(transaction, node.id, format_key(node_address_prefix, address),
-                                format_key(node_address_prefix, previous.get_address(0).endpoint),
-                                fmt::format("address {}", address)));
     node.version = stored ? stored->version + 1 : 1;
+    node.state = previous.state;
+    node.boot_count = std::max(node.boot_count, previous.boot_count);
+    if (predecessor) {
+      CO_ASSIGN_OR_RETURN(const auto removed, co_await remove_predecessor(transaction, *predecessor));
+      previous = removed.value_or(previous);
+    }
+    CO_RETURN_IF_ERROR(co_await claim_node_keys(transaction, node, previous));
     transaction.write(encode_entry(key, node));
     co_return {};
   };
@@ -227,8 +258,9 @@ Task<Result<>> Catalog::update_node(NodeId node, std::function<Result<>(NodeReco
       co_return make_error(ErrorCode::invalid_argument, "node {} is removed, which is final", stored->name);
     }
     if (!stored->is_removed() && record.is_removed()) {
-      transaction.erase(format_key(node_name_prefix, stored->name));
-      transaction.erase(format_key(node_address_prefix, stored->get_address(0).endpoint));
+      for (const std::string& owned_key : list_node_keys(*stored)) {
+        transaction.erase(owned_key);
+      }
     }
     record.version = stored->version + 1;
     transaction.write(encode_entry(key, record));

@@ -40,9 +40,11 @@ class Catalog {
   Task<Result<ClusterRecord>> initialize_cluster(std::string name, std::stop_token stop);
   // The update functions are called again after a conflict; their error ends the call.
   Task<Result<>> update_cluster(std::function<Result<>(ClusterRecord&)> update, std::stop_token stop);
-  // Adds or updates the node. Fails if another node has its name or address, if its rack changes or if its
-  // shard count decreases.
-  Task<Result<>> register_node(NodeRecord node, std::stop_token stop);
+  // Adds the node, or updates its settings and keeps its state. Fails if it is removed, if another node has
+  // its name or address, or if its rack changes or its shard count decreases. The same transaction removes
+  // `predecessor`, whose name and address the node may take.
+  Task<Result<>> register_node(NodeRecord node, std::stop_token stop,
+                               std::optional<NodeId> predecessor = std::nullopt);
   // Fails with `not_found` for an unknown node. A removed node stays removed, and its name and address are
   // free for a new node.
   Task<Result<>> update_node(NodeId node, std::function<Result<>(NodeRecord&)> update, std::stop_token stop);

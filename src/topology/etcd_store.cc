@@ -63,10 +63,12 @@ class WatchStream {
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(Runtime& runtime, HttpClient& http_client, std::vector<std::string> endpoint_urls)
+  EtcdStore(Runtime& runtime, HttpClient& http_client, std::vector<std::string> endpoint_urls,
+            std::string source_host)
       : runtime_(runtime),
         http_client_(http_client),
         endpoint_urls_(std::move(endpoint_urls)),
+        source_host_(std::move(source_host)),
         preferred_index_(runtime.random() % endpoint_urls_.size()) {}
 
   Task<Result<std::optional<Bytes>>> get_value(std::string key, std::stop_token stop) override {
@@ -148,7 +150,8 @@ class EtcdStore final : public MetadataStore {
             .url = fmt::format("{}/v3/{}", endpoint_urls_[index], method),
             .headers = {{"Content-Type", "application/json"}, {"Grpc-Metadata-hasleader", "true"}},
             .body = std::move(body),
-            .timeout = request_timeout};
+            .timeout = request_timeout,
+            .source_host = source_host_};
   }
 
   [[nodiscard]] Error add_endpoint(std::size_t index, const Error& error) const {
@@ -220,13 +223,15 @@ class EtcdStore final : public MetadataStore {
   Runtime& runtime_;
   HttpClient& http_client_;
   std::vector<std::string> endpoint_urls_;
+  std::string source_host_;
   std::size_t preferred_index_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, HttpClient& http_client,
-                                                         std::vector<std::string> endpoint_urls) {
+                                                         std::vector<std::string> endpoint_urls,
+                                                         std::string source_host) {
   if (endpoint_urls.empty()) {
     return make_error(ErrorCode::invalid_argument, "the list of etcd URLs is empty");
   }
@@ -239,7 +244,7 @@ Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, HttpC
     }
     text.erase(text.find_last_not_of('/') + 1);
   }
-  return std::make_unique<EtcdStore>(runtime, http_client, std::move(endpoint_urls));
+  return std::make_unique<EtcdStore>(runtime, http_client, std::move(endpoint_urls), std::move(source_host));
 }
 
 }  // namespace tabletdb::topology

@@ -16,7 +16,10 @@
 namespace tabletdb::topology {
 
 // `endpoint_urls` are the client URLs of the members, such as "http://10.0.0.1:2379". Makes no connection.
-[[nodiscard]] Result<std::unique_ptr<MetadataStore>> create_etcd_store(
-    Runtime& runtime, HttpClient& http_client, std::vector<std::string> endpoint_urls);
+// Requests come from the IP address `source_host`, unless it is empty.
+[[nodiscard]] Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime,
+                                                                       HttpClient& http_client,
+                                                                       std::vector<std::string> endpoint_urls,
+                                                                       std::string source_host = "");
 
 }  // namespace tabletdb::topology

@@ -18,7 +18,15 @@ inline constexpr std::string_view node_prefix = "tabletdb/topology/schema/nodes/
 inline constexpr std::string_view keyspace_prefix = "tabletdb/topology/schema/keyspaces/";
 inline constexpr std::string_view table_prefix = "tabletdb/topology/schema/tables/";
 
+// The marker, a reason, exists while etcd is known to have lost changes. Each rebuild changes its own key.
+inline constexpr std::string_view recovery_prefix = "tabletdb/recovery/";
+inline constexpr std::string_view freeze_key = "tabletdb/recovery/freeze";
+inline constexpr std::string_view rebuild_key = "tabletdb/recovery/rebuild";
+// For each node, the DurablePosition of each shard.
+inline constexpr std::string_view position_prefix = "tabletdb/positions/";
+
 // These keys exist only to be conditions of transactions.
+inline constexpr std::string_view catalog_prefix = "tabletdb/catalog/";
 inline constexpr std::string_view node_name_prefix = "tabletdb/catalog/node_names/";         // NodeId.
 inline constexpr std::string_view node_address_prefix = "tabletdb/catalog/node_addresses/";  // NodeId.
 inline constexpr std::string_view table_name_prefix = "tabletdb/catalog/table_names/";       // TableId.

@@ -151,7 +151,11 @@ class SimulatedMetadataStore final : public MetadataStore {
 
   Task<Error> watch_prefix(std::string prefix, Revision revision, std::function<void(Listing)> on_changes,
                            std::stop_token stop) override {
-    while (co_await sleep_for(draw_duration(min_latency, server_->max_watch_delay), stop)) {
+    for (Duration max_delay = server_->max_watch_delay;
+         co_await sleep_for(draw_duration(min_latency, max_delay), stop);) {
+      if (std::exchange(max_delay, server_->max_watch_delay) < server_->max_watch_delay) {
+        continue;  // A longer delay also applies to the batch that was on its way.
+      }
       if (!is_connected()) {
         co_return Error{ErrorCode::connection_lost, "the simulated etcd is unreachable"};
       }

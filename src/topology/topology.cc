@@ -148,6 +148,10 @@ std::optional<ShardAddress> Topology::find_address(const ReplicaLocation& replic
   return node != nullptr ? std::optional(node->get_address(replica.shard)) : std::nullopt;
 }
 
+std::vector<KeyspaceRecord> Topology::list_keyspace_records() const {
+  return schema_->keyspaces | std::views::values | std::ranges::to<std::vector>();
+}
+
 std::vector<const KeyspaceRecord*> Topology::list_keyspaces() const {
   std::vector<const KeyspaceRecord*> keyspaces;
   for (const KeyspaceRecord& keyspace : schema_->keyspaces | std::views::values) {

@@ -41,6 +41,8 @@ class Topology {
   [[nodiscard]] const NodeRecord* find_node(NodeId node) const;
   [[nodiscard]] std::optional<ShardAddress> find_address(const ReplicaLocation& replica) const;
 
+  // Also the markers of dropped keyspaces.
+  [[nodiscard]] std::vector<KeyspaceRecord> list_keyspace_records() const;
   // Without dropped keyspaces.
   [[nodiscard]] std::vector<const KeyspaceRecord*> list_keyspaces() const;
   [[nodiscard]] const KeyspaceRecord* find_keyspace(std::string_view name) const;

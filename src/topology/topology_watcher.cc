@@ -65,11 +65,15 @@ Task<> TopologyWatcher::follow_changes() {
     enqueued_.notify_all();
   };
   do {
-    const Error error =
-        co_await store_.watch_prefix(std::string(watched_prefix), revision_, enqueue_changes, stop);
+    const std::stop_callback forward_stop(stop, [this] { restart_.request_stop(); });
+    const Error error = co_await store_.watch_prefix(std::string(watched_prefix), revision_, enqueue_changes,
+                                                     restart_.get_token());
     runtime_.logger.debug("the etcd watch ended at revision {}: {}", revision_, error);
     if (error.code == ErrorCode::not_found) {
       runtime_.sync_points.mark("topology.watch_compacted");
+    }
+    if (!stop.stop_requested() && (error.code == ErrorCode::not_found || restart_.stop_requested())) {
+      restart_ = {};
       log_skipped_record(co_await list_records(stop));
     }
   } while (co_await sleep_for(retry_delay, stop));

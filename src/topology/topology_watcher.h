@@ -24,6 +24,8 @@ class TopologyWatcher {
   // record cannot be decoded.
   Task<Result<>> start(std::stop_token stop);
   Task<> close();
+  // Replaces the watch by one that begins with a new listing, because etcd's revisions may have changed.
+  void restart_watch() { restart_.request_stop(); }
 
  private:
   Task<Result<>> list_records(std::stop_token stop);
@@ -41,6 +43,7 @@ class TopologyWatcher {
   std::map<std::string, TabletPointer> withheld_tablets_;  // By key.
   TopologyUpdate unpublished_;
   bool is_listing_ = false;  // unpublished_ may hold only a part of a transaction.
+  std::stop_source restart_;
   Condition enqueued_;
   TaskGroup tasks_;
 };

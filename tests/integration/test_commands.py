@@ -130,8 +130,9 @@ def test_configuration_errors_name_the_key_and_line(tmp_path, text, message):
     assert message in process.stderr
 
 
-def test_server_refuses_to_take_over_another_node(start_cluster, tmp_path):
+def test_server_refuses_to_take_over_another_node(start_cluster, connect, tmp_path):
     cluster = start_cluster(node_count=1)
+    create_rows(connect(cluster), replication_factor=1)
     description = json.loads((cluster.directory / "cluster.json").read_text())
     node = cluster.get_nodes()[0]
     (tmp_path / "node.yaml").write_text(
@@ -147,8 +148,8 @@ def test_server_refuses_to_take_over_another_node(start_cluster, tmp_path):
     assert_refused("another process is using")
     cluster.kill_nodes()
     assert_refused("cluster-name is 'other'", "--cluster-name", "other")
-    assert_refused("was created with 2", "--shards", 3)
-    assert_refused("node1", "--data-directory", tmp_path / "empty")
+    assert_refused("has no other replica", "--data-directory", tmp_path / "empty")
+    assert_refused("node name node1 belongs to", "--data-directory", tmp_path / "other", "--rpc-port", 7001)
 
 
 def test_admin_api_refuses_web_pages_and_malformed_requests(cluster):

@@ -179,7 +179,7 @@ Task<> SimulatedCluster::run_node(NodeProcess& process) {
   }
   process.is_started = started.has_value();
   if (started) {
-    co_await sleep_until(no_deadline, stop);
+    std::ignore = co_await process.node->wait_until_removed(stop);
   }
   process.is_started = false;
   co_await process.node->close();

@@ -50,6 +50,9 @@ CURL* HttpTransfer::create_handle() {
   handle_.reset(curl_easy_init());
   CURL* handle = get_handle();
   curl_easy_setopt(handle, CURLOPT_URL, request_.url.c_str());
+  if (!request_.source_host.empty()) {
+    curl_easy_setopt(handle, CURLOPT_INTERFACE, ("host!" + request_.source_host).c_str());
+  }
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text_.data());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);

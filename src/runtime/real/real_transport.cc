@@ -155,6 +155,13 @@ Task<Result<std::unique_ptr<Connection>>> RealTransport::connect(Endpoint endpoi
   FileDescriptor socket = create_socket(*address);
   int status = -errno;
   IoRing& ring = loop_.get_ring();
+  if (socket.is_open() && !source_host_.empty()) {
+    CO_ASSIGN_OR_RETURN(SocketAddress source, SocketAddress::parse({source_host_, 0}));
+    set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+    if (bind(socket.get_number(), source.get_pointer(), source.size) != 0) {
+      co_return make_system_error(ErrorCode::unavailable, errno, "bind", source_host_);
+    }
+  }
   if (socket.is_open()) {
     IoOperation operation =
         ring.execute(io_uring_prep_connect, socket.get_number(), address->get_pointer(), address->size);

@@ -9,8 +9,8 @@ namespace tabletdb::real {
 
 class RealTransport final : public Transport {
  public:
-  RealTransport(EventLoop& loop, EndpointLocks& endpoint_locks)
-      : loop_(loop), endpoint_locks_(endpoint_locks) {}
+  RealTransport(EventLoop& loop, EndpointLocks& endpoint_locks, std::string source_host)
+      : loop_(loop), endpoint_locks_(endpoint_locks), source_host_(std::move(source_host)) {}
 
   Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) override;
   Task<Result<std::unique_ptr<Connection>>> connect(Endpoint endpoint, TimePoint deadline,
@@ -19,6 +19,7 @@ class RealTransport final : public Transport {
  private:
   EventLoop& loop_;
   EndpointLocks& endpoint_locks_;
+  std::string source_host_;
 };
 
 }  // namespace tabletdb::real

@@ -1,0 +1,259 @@
+#include "server/metadata_monitor.h"
+
+#include <set>
+
+#include <fmt/ranges.h>
+
+#include "runtime/run_on.h"
+#include "server/peer_calls.h"
+
+namespace tabletdb::server {
+
+namespace {
+
+using topology::KeyValue;
+using topology::Listing;
+using topology::Topology;
+using topology::TopologyUpdate;
+using topology::VersionBound;
+
+constexpr Duration poll_interval = 500ms;
+constexpr Duration fetch_timeout = 5s;
+// A response holds all records, several megabytes in a large cluster.
+constexpr std::size_t fetch_concurrency = 16;
+
+KeyValue find_entry(const std::vector<KeyValue>& entries, std::string_view key) {
+  const auto entry = std::ranges::find(entries, key, &KeyValue::key);
+  return entry != entries.end() ? *entry : KeyValue{.key = std::string(key)};
+}
+
+}  // namespace
+
+MetadataMonitor::MetadataMonitor(const ShardList& shards, topology::MetadataGuard& guard,
+                                 std::function<void()> on_verified)
+    : shards_(shards),
+      runtime_(shards.front()->runtime),
+      view_(shards.front()->view),
+      store_(*shards.front()->unguarded_metadata_store),
+      guard_(guard),
+      on_verified_(std::move(on_verified)),
+      tasks_(runtime_.executor) {}
+
+Task<Result<>> MetadataMonitor::load_stored_records(std::optional<ClusterId> cluster, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const Listing listing,
+                      co_await store_.list_prefix(std::string(topology::watched_prefix), stop));
+  TopologyUpdate update;
+  CO_RETURN_IF_ERROR(co_await topology::append_records(listing, update));
+  if (cluster && update.cluster && update.cluster->id != *cluster) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the data directory belongs to cluster {}, but etcd holds cluster {}", *cluster,
+                         update.cluster->id);
+  }
+  view_.apply(update);
+  co_await spread_view();
+  co_return {};
+}
+
+Task<Result<>> MetadataMonitor::consult_peers(rpc::RpcService& rpc, NodeId local_node, std::stop_token stop) {
+  const rpc::CallOptions options{.timeout = boot_call_timeout, .stop = stop};
+  const auto statuses = co_await call_peers(rpc, list_peers(*view_.get_snapshot(), local_node),
+                                            topology::MetadataStatusRequest{}, options);
+  CO_ASSIGN_OR_RETURN(const Listing listing,
+                      co_await store_.list_prefix(std::string(topology::recovery_prefix), stop));
+  const auto is_ahead = [&](const topology::MetadataStatus& status) {
+    return !status.freeze_reason.empty() || status.revision > listing.revision;
+  };
+  if (is_frozen() || std::ranges::any_of(statuses, is_ahead)) {
+    std::vector<VersionBound> bounds;
+    CO_RETURN_IF_ERROR(co_await fetch_records(rpc, local_node, options, bounds));
+    co_return co_await verify_records(stop);
+  }
+  co_return {};
+}
+
+Task<Result<>> MetadataMonitor::verify_records(std::stop_token stop) {
+  is_comparison_due_ = true;
+  return poll(std::move(stop));
+}
+
+void MetadataMonitor::register_handlers(rpc::RpcService& rpc) {
+  rpc.register_handler<topology::MetadataStatusRequest>(
+      [this](auto /*request*/, rpc::CallContext) -> Task<Result<topology::MetadataStatus>> {
+        co_return topology::MetadataStatus{guard_.get_revision(), freeze_reason_};
+      });
+  rpc.register_handler<topology::KnownRecordsRequest>(
+      [this](auto /*request*/, rpc::CallContext) -> Task<Result<topology::KnownRecords>> {
+        topology::KnownRecords known;
+        known.bounds = co_await gather_shards();
+        known.entries = co_await topology::encode_records(topology::list_records(*view_.get_snapshot()));
+        co_return known;
+      });
+  rpc.register_handler<topology::RebuildMetadataRequest>(std::bind_front(&MetadataMonitor::rebuild, this));
+}
+
+void MetadataMonitor::start() { tasks_.spawn(run_polls()); }
+
+Task<> MetadataMonitor::close() { return tasks_.close(); }
+
+Task<> MetadataMonitor::run_polls() {
+  while (co_await sleep_for(poll_interval, tasks_.get_stop_token())) {
+    if (const Result<> result = co_await poll(tasks_.get_stop_token()); !result) {
+      runtime_.logger.debug("cannot poll etcd: {}", result.error());
+    }
+  }
+}
+
+Task<Result<>> MetadataMonitor::poll(std::stop_token stop) {
+  const topology::Revision minimum = guard_.get_revision();
+  Result<Listing> listing = co_await store_.list_prefix(std::string(topology::recovery_prefix), stop);
+  if (!listing) {
+    is_comparison_due_ = true;  // A restore may also set a higher revision.
+    co_return std::unexpected(std::move(listing).error());
+  }
+  guard_.observe_revision(listing->revision, minimum);
+  if (const KeyValue marker = find_entry(listing->entries, topology::freeze_key); marker.value) {
+    set_freeze_reason(topology::decode_entry<std::string>(marker).value_or("the freeze marker is malformed"));
+    co_return {};
+  }
+  const std::optional<Bytes> rebuild_id = find_entry(listing->entries, topology::rebuild_key).value;
+  is_comparison_due_ |=
+      std::exchange(rebuild_id_, rebuild_id) != rebuild_id || is_frozen() || guard_.has_revision_decreased();
+  co_return is_comparison_due_ ? co_await compare_records(std::move(listing->entries), stop) : Result<>();
+}
+
+// The listing is linearizable and begins after the snapshot, so a healthy etcd is never behind it.
+Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_entries,
+                                                std::stop_token stop) {
+  const std::vector<VersionBound> bounds = co_await gather_shards();
+  const std::shared_ptr<const Topology> known = view_.get_snapshot();
+  CO_ASSIGN_OR_RETURN(const Listing listing,
+                      co_await store_.list_prefix(std::string(topology::watched_prefix), stop));
+  TopologyUpdate update;
+  for (const KeyValue& entry : listing.entries) {
+    std::ignore = topology::append_record(entry, update);  // A malformed record counts as lost.
+    co_await maybe_yield();
+  }
+  if (update.cluster && known->get_cluster().version > 0 && update.cluster->id != known->get_cluster().id) {
+    set_freeze_reason(fmt::format("etcd holds the other cluster {}", update.cluster->id));
+    co_return {};
+  }
+  Topology stored;
+  stored.apply(update);
+  set_freeze_reason(topology::find_lost_change(*known, bounds, std::move(stored)));
+  if (!is_frozen()) {
+    guard_.set_verified(listing.revision);
+    is_comparison_due_ = false;
+    on_verified_();
+    co_return {};
+  }
+  // Loses against another node's marker, and against a rebuild that has made the verdict obsolete.
+  topology::Transaction transaction{
+      {find_entry(recovery_entries, topology::freeze_key),
+       find_entry(recovery_entries, topology::rebuild_key)},
+      {topology::encode_entry(std::string(topology::freeze_key), freeze_reason_)}};
+  const auto revision = co_await store_.commit(std::move(transaction), stop);
+  if (!revision && revision.error().code != ErrorCode::conflict) {
+    co_return std::unexpected(revision.error());
+  }
+  co_return {};
+}
+
+void MetadataMonitor::set_freeze_reason(std::string reason) {
+  if (!reason.empty() && !is_frozen()) {
+    guard_.set_frozen();
+    runtime_.sync_points.mark("server.metadata_frozen");
+    runtime_.logger.error("the metadata is frozen until `tabletdb metadata rebuild`: {}", reason);
+  } else if (reason.empty() && is_frozen()) {
+    runtime_.logger.info("the metadata is no longer frozen");
+  }
+  freeze_reason_ = std::move(reason);
+  changed_.notify_all();
+}
+
+Task<std::vector<VersionBound>> MetadataMonitor::gather_shards() {
+  std::vector<VersionBound> bounds;
+  for (const auto& shard : shards_) {
+    const TopologyUpdate records = co_await run_on(shard->runtime.executor, [&]() -> Task<TopologyUpdate> {
+      if (shard->storage) {
+        for (const auto& replica : shard->storage->list_replicas()) {
+          const storage::ReplicaDescriptor& descriptor = replica->get_descriptor();
+          bounds.push_back(
+              {descriptor.table, descriptor.range, std::max(descriptor.record_version, descriptor.fence)});
+        }
+      }
+      co_return topology::list_records(*shard->view.get_snapshot());
+    });
+    view_.apply(records);
+  }
+  co_return bounds;
+}
+
+Task<> MetadataMonitor::spread_view() {
+  const TopologyUpdate records = topology::list_records(*view_.get_snapshot());
+  for (const auto& shard : shards_ | std::views::drop(1)) {
+    co_await run_on(shard->runtime.executor, [&]() -> Task<> {
+      shard->view.apply(records);
+      co_return;
+    });
+  }
+}
+
+Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcService& rpc, NodeId local_node,
+                                                                      rpc::CallOptions options,
+                                                                      std::vector<VersionBound>& bounds) {
+  std::set<NodeId> answered;
+  const auto fetch_from_peer = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
+    auto known = co_await rpc.call(peer.get_address(0), topology::KnownRecordsRequest{}, options);
+    if (known) {
+      TopologyUpdate update;
+      CO_RETURN_IF_ERROR(co_await topology::append_records({.entries = std::move(known->entries)}, update));
+      view_.apply(update);
+      std::ranges::move(known->bounds, std::back_inserter(bounds));
+      answered.insert(peer.id);
+    }
+    co_return {};
+  };
+  const auto list_silent_peers = [&] {
+    auto peers = list_peers(*view_.get_snapshot(), local_node);
+    std::erase_if(peers, [&](const topology::NodeRecord& peer) { return answered.contains(peer.id); });
+    return peers;
+  };
+  std::vector<topology::NodeRecord> peers;
+  while (peers != list_silent_peers()) {
+    peers = list_silent_peers();
+    CO_RETURN_IF_ERROR(co_await for_each_concurrently(peers, fetch_concurrency, fetch_from_peer));
+    std::erase_if(peers, [&](const topology::NodeRecord& peer) { return answered.contains(peer.id); });
+  }
+  co_await spread_view();
+  co_return peers | std::views::transform(&topology::NodeRecord::name) | std::ranges::to<std::vector>();
+}
+
+Task<Result<topology::RebuildReport>> MetadataMonitor::rebuild(topology::RebuildMetadataRequest request,
+                                                               rpc::CallContext context) {
+  const std::stop_token stop = context.stop;
+  CO_ASSIGN_OR_RETURN(const auto marker, co_await store_.get_value(std::string(topology::freeze_key), stop));
+  if (!marker && !is_frozen()) {
+    co_return topology::RebuildReport{};
+  }
+  CO_RETURN_IF_ERROR(co_await load_stored_records(view_.get_snapshot()->get_cluster().id, stop));
+  rpc::RpcService& rpc = *shards_.front()->rpc;
+  std::vector<VersionBound> bounds = co_await gather_shards();
+  topology::RebuildReport report{.was_frozen = true};
+  CO_ASSIGN_OR_RETURN(report.skipped_nodes,
+                      co_await fetch_records(rpc, rpc.get_local_address().node,
+                                             {.timeout = fetch_timeout, .stop = stop}, bounds));
+  if (!report.skipped_nodes.empty() && !request.skip_unreachable) {
+    co_return make_error(ErrorCode::unavailable,
+                         "{} did not answer and may have the newest records; start every node, or pass "
+                         "--skip-unreachable for nodes that are lost",
+                         fmt::join(report.skipped_nodes, ", "));
+  }
+  CO_ASSIGN_OR_RETURN(report.record_count, co_await topology::rebuild_metadata(
+                                               runtime_, store_, *view_.get_snapshot(), bounds, stop));
+  runtime_.logger.info("rebuilt {} records in etcd", report.record_count);
+  co_await changed_.wait_until([this] { return !is_frozen(); }, stop,
+                               runtime_.executor.get_deadline(fetch_timeout));
+  co_return report;
+}
+
+}  // namespace tabletdb::server

@@ -1,0 +1,50 @@
+// The node's durable copy of its boot count and of the newest records that it has seen. Two preallocated
+// files are overwritten in turn, so a torn write leaves the previous copy, and a full disk accepts a new one.
+// Runs on shard 0.
+#pragma once
+
+#include <array>
+#include <variant>
+
+#include "runtime/runtime.h"
+#include "storage/group_committer.h"
+#include "topology/topology_view.h"
+
+namespace tabletdb::server {
+
+class RecordFiles {
+ public:
+  RecordFiles(Runtime& runtime, topology::TopologyView& view, std::string directory);
+
+  // Applies the saved records, if any, to the view. Creates no file.
+  Task<Result<>> load();
+  // Saves the view in the background after each change.
+  void start();
+  Task<> close();
+
+  [[nodiscard]] std::uint64_t get_boot_count() const { return saved_boot_count_; }
+  // These return when the view is durable. They also succeed, and save nothing, if the records have outgrown
+  // the files on a full disk: the work that waits for them is what frees space.
+  Task<Result<>> save_boot_count(std::uint64_t boot_count);
+  Task<Result<>> save_view();
+
+ private:
+  [[nodiscard]] std::string get_path(std::size_t slot) const;
+  Task<> save_changes();
+  Task<Result<>> write_next_slot();
+  Task<Result<>> write_slot(std::size_t slot, Bytes contents);
+
+  Runtime& runtime_;
+  topology::TopologyView& view_;
+  std::string directory_;
+  std::array<std::uint64_t, 2> slot_bytes_{};
+  std::array<bool, 2> is_name_durable_{};
+  std::uint64_t sequence_ = 0;  // Of the newest copy, which is in slot sequence_ % 2.
+  std::uint64_t boot_count_ = 0;
+  std::uint64_t saved_boot_count_ = 0;
+  std::shared_ptr<const topology::Topology> saved_snapshot_;
+  storage::GroupCommitter<std::monostate> committer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::server

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "admin/shard_service.h"
+#include "backup/backup_service.h"
+#include "coordinator/coordinator.h"
+#include "cql/cql_server.h"
+#include "repair/repair_service.h"
+#include "replica/replica_service.h"
+
+namespace tabletdb::server {
+
+// The services of one shard, in the order of their creation. Used only on that shard.
+struct Shard {
+  Runtime& runtime;
+  ShardIndex index = 0;
+  topology::TopologyView view;
+  std::unique_ptr<topology::MetadataStore> unguarded_metadata_store;
+  std::unique_ptr<topology::MetadataStore> metadata_store;
+  std::unique_ptr<topology::Catalog> catalog;
+  std::unique_ptr<storage::ShardStorage> storage;
+  rpc::RpcService* rpc = nullptr;
+  std::unique_ptr<replica::ReplicaService> replicas;
+  std::unique_ptr<coordinator::Coordinator> coordinator;
+  std::unique_ptr<repair::RepairService> repair;
+  std::unique_ptr<backup::BackupService> backup;
+  std::unique_ptr<admin::ShardService> admin;
+  std::unique_ptr<cql::CqlServer> cql;
+};
+
+using ShardList = std::vector<std::unique_ptr<Shard>>;
+
+}  // namespace tabletdb::server

@@ -1,0 +1,35 @@
+// Keeps a node from acting on an etcd that has lost changes. While the metadata is frozen, calls fail with
+// `unavailable`, as in an outage. One guard is shared by all shards of a node; it is thread-safe.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "topology/metadata_store.h"
+
+namespace tabletdb::topology {
+
+class MetadataGuard {
+ public:
+  // Every commit through the result is also conditional on the absence of freeze_key.
+  // REQUIRES: the guard and `store` outlive the result.
+  [[nodiscard]] std::unique_ptr<MetadataStore> wrap_store(MetadataStore& store);
+
+  void set_frozen() { is_frozen_ = true; }
+  // The records at `revision` are at least as new as all that this node knows.
+  void set_verified(Revision revision);
+  [[nodiscard]] Result<> check_usable() const;
+
+  // `minimum` is the value of get_revision() before the request whose response has `revision`.
+  void observe_revision(Revision revision, Revision minimum);
+  [[nodiscard]] Revision get_revision() const { return revision_; }
+  // True from a response with a revision below its minimum until set_verified().
+  [[nodiscard]] bool has_revision_decreased() const { return has_revision_decreased_; }
+
+ private:
+  std::atomic<bool> is_frozen_ = false;
+  std::atomic<bool> has_revision_decreased_ = false;
+  std::atomic<Revision> revision_ = 0;
+};
+
+}  // namespace tabletdb::topology

@@ -1,0 +1,52 @@
+// The calls that shard 0 of every node serves for the recovery of disks and of etcd.
+#pragma once
+
+#include "model/durable_position.h"
+#include "topology/metadata_recovery.h"
+
+namespace tabletdb::topology {
+
+struct MetadataStatus {
+  Revision revision = 0;      // The highest that the node has seen.
+  std::string freeze_reason;  // Empty unless the metadata is frozen.
+};
+
+struct MetadataStatusRequest {
+  static constexpr std::string_view verb = "server.get_metadata_status";
+  using Response = MetadataStatus;
+};
+
+struct KnownRecords {
+  std::vector<KeyValue> entries;
+  std::vector<VersionBound> bounds;
+};
+
+// Of all shards of the node.
+struct KnownRecordsRequest {
+  static constexpr std::string_view verb = "server.get_known_records";
+  using Response = KnownRecords;
+};
+
+struct RebuildReport {
+  bool was_frozen = false;  // Otherwise nothing was changed.
+  std::uint64_t record_count = 0;
+  std::vector<std::string> skipped_nodes;
+};
+
+struct RebuildMetadataRequest {
+  static constexpr std::string_view verb = "server.rebuild_metadata";
+  using Response = RebuildReport;
+
+  bool skip_unreachable = false;
+};
+
+// Records `positions`, one for each shard of `node`, and returns the highest that the receiver has seen.
+struct ExchangePositionsRequest {
+  static constexpr std::string_view verb = "server.exchange_positions";
+  using Response = std::vector<DurablePosition>;
+
+  NodeId node;
+  std::vector<DurablePosition> positions;
+};
+
+}  // namespace tabletdb::topology

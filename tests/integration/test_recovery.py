@@ -1,0 +1,172 @@
+"""Empty and rolled-back disks, the loss of etcd and other shard counts, on real processes."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from tests.integration.conftest import open_session
+from tools.local_cluster import BINARY, CommandError, is_process_running, wait_until
+
+BATCH_ROW_COUNT = 100
+
+
+class Table:
+    """Remembers how many rows were acknowledged. Each step has its own session, since nodes restart."""
+
+    def __init__(self, cluster, name="fleet", replication_factor=3):
+        self.cluster = cluster
+        self.name = f"{name}.rows"
+        self.row_count = 0
+        with open_session(cluster) as session:
+            session.execute(
+                f"CREATE KEYSPACE {name} WITH replication = "
+                f"{{'class': 'SimpleStrategy', 'replication_factor': {replication_factor}}}"
+            )
+            session.execute(f"CREATE TABLE {self.name} (key int PRIMARY KEY, value int)")
+        self.append_and_check_rows()
+
+    def append_and_check_rows(self):
+        with open_session(self.cluster) as session:
+            for key in range(self.row_count, self.row_count + BATCH_ROW_COUNT):
+                session.execute(f"INSERT INTO {self.name} (key, value) VALUES ({key}, {-key})")
+            self.row_count += BATCH_ROW_COUNT
+            rows = session.execute(f"SELECT key, value FROM {self.name}")
+            assert sorted(map(tuple, rows)) == [(key, -key) for key in range(self.row_count)]
+
+
+def get_node_id(cluster, name):
+    return next(
+        node["id"] for node in cluster.run("status")["nodes"] if node["name"] == name and node["is_up"]
+    )
+
+
+def get_etcd_members(cluster):
+    return json.loads((cluster.directory / "cluster.json").read_text())["etcd_members"]
+
+
+def kill_etcd_member(member):
+    os.kill(member["pid"], signal.SIGKILL)
+    wait_until(lambda: not is_process_running(member["pid"]), "etcd has exited")
+
+
+def replace_directory(directory, image=None):
+    shutil.rmtree(directory)
+    if image:
+        shutil.copytree(image, directory)
+
+
+@contextlib.contextmanager
+def pause_process(pid):
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("has_image", [False, True], ids=["empty", "rolled_back"])
+def test_lost_disk_is_rebuilt_under_a_new_id(start_cluster, tmp_path, has_image):
+    cluster = start_cluster()
+    table = Table(cluster)
+    node = cluster.get_nodes()[2]
+    old_id = get_node_id(cluster, node.name)
+    with pause_process(node.pid):
+        shutil.copytree(node.data_directory, tmp_path / "image")
+    table.append_and_check_rows()
+    cluster.kill_nodes(node.name)
+    replace_directory(node.data_directory, tmp_path / "image" if has_image else None)
+    cluster.restart_nodes(node.name)
+    assert get_node_id(cluster, node.name) != old_id
+    cluster.run("wait", "--timeout", 120)
+    cluster.kill_nodes("node1")
+    table.append_and_check_rows()
+
+    cluster.kill_nodes(node.name)
+    replace_directory(node.data_directory, tmp_path / "image")
+    with pytest.raises(CommandError, match="was removed from the cluster"):
+        cluster.restart_nodes(node.name)
+
+
+def test_only_replica_is_kept_after_a_rollback(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    table = Table(cluster, replication_factor=1)
+    cluster.kill_nodes()
+    shutil.copytree(cluster.get_nodes()[0].data_directory, tmp_path / "image")
+    cluster.restart_nodes()
+    node = cluster.get_nodes()[0]
+    with open(f"/proc/{node.pid}/cmdline") as command_line:
+        arguments = command_line.read().split("\0")[1:-1]
+    cluster.kill_nodes()
+    for image, message in [(None, "lacks the data"), (tmp_path / "image", "was rolled back")]:
+        replace_directory(node.data_directory, image)
+        with pytest.raises(CommandError, match=f"{message}.*has no other replica"):
+            cluster.restart_nodes()
+
+    with subprocess.Popen(
+        [BINARY, *arguments, "--accept-rollback"], stderr=subprocess.PIPE, text=True
+    ) as server:
+        try:
+            assert any("serves CQL" in line for line in server.stderr)
+        finally:
+            server.terminate()
+    cluster.restart_nodes()
+    table.append_and_check_rows()
+
+
+def test_service_goes_on_without_etcd(start_cluster):
+    cluster = start_cluster(etcd_member_count=3)
+    first, *others = get_etcd_members(cluster)
+    kill_etcd_member(first)
+    table = Table(cluster)
+    for member in others:
+        kill_etcd_member(member)
+    table.append_and_check_rows()
+    cluster.restart_nodes()
+    Table(cluster, "later")
+    assert cluster.run("status")["metadata_freeze_reason"] == ""
+
+
+@pytest.mark.parametrize("is_running", [True, False], ids=["running", "down"])
+@pytest.mark.parametrize("has_image", [False, True], ids=["wiped", "restored"])
+def test_etcd_is_rebuilt_from_the_nodes(start_cluster, tmp_path, has_image, is_running):
+    cluster = start_cluster(node_count=2)
+    table = Table(cluster, replication_factor=1)
+    (etcd,) = get_etcd_members(cluster)
+    with pause_process(etcd["pid"]):
+        shutil.copytree(etcd["data_directory"], tmp_path / "image")
+    cluster.add_nodes(1)
+    cluster.run("wait", "--timeout", 120)
+    later_table = Table(cluster, "later")
+    if not is_running:
+        cluster.stop()
+    else:
+        kill_etcd_member(etcd)
+    replace_directory(etcd["data_directory"], tmp_path / "image" if has_image else None)
+    cluster.restart_nodes()
+    wait_until(lambda: cluster.run("status")["metadata_freeze_reason"], "the metadata is frozen")
+    table.append_and_check_rows()
+    later_table.append_and_check_rows()
+
+    assert cluster.run("metadata", "rebuild")["was_frozen"]
+    assert cluster.run("status")["metadata_freeze_reason"] == ""
+    cluster.add_nodes(1)
+    cluster.run("wait", "--timeout", 120)
+    Table(cluster, "latest")
+    table.append_and_check_rows()
+    later_table.append_and_check_rows()
+
+
+def test_restart_with_other_shard_counts(start_cluster):
+    cluster = start_cluster(node_count=1, shard_count=2)
+    table = Table(cluster, replication_factor=1)
+    for event_loop_count, shard_count in [(1, 2), (3, 3), (2, 3)]:
+        cluster.kill_nodes()
+        cluster.run("cluster", "start", "--shards", event_loop_count)
+        table.append_and_check_rows()
+        cluster.run("wait", "--timeout", 120)
+        assert len(cluster.run("status")["nodes"][0]["shards"]) == shard_count

@@ -1,0 +1,1 @@
+add_module_test(server tabletdb_test_support)

@@ -1,0 +1,215 @@
+#include "tests/server/recovery_fixture.h"
+
+namespace tabletdb::test {
+
+namespace {
+
+using testing::HasSubstr;
+using Image = simulation::SimulatedDisk::Image;
+
+class DiskRecoveryTest : public RecoveryFixture {
+ protected:
+  Image create_image(std::size_t node_index) { return cluster_->get_disk(node_index).create_image(); }
+
+  topology::NodeRecord get_record(NodeId node) {
+    return cluster_->run([&](server::Shard& shard) -> Task<topology::NodeRecord> {
+      require(co_await shard.catalog->refresh_schema({}));
+      co_return *shard.view.get_snapshot()->find_node(node);
+    });
+  }
+
+  // Starts node 2 from `image`, and expects a new id whose replicas are rebuilt.
+  void expect_replacement(const Image& image) {
+    const NodeId old_id = cluster_->get_node_id(2);
+    cluster_->replace_disk(2, image);
+    cluster_->restart_node(2);
+    expect_rebuild(old_id);
+  }
+
+  void expect_rebuild(NodeId old_id) {
+    ASSERT_NE(cluster_->get_node_id(2), old_id);
+    EXPECT_TRUE(get_record(old_id).is_removed());
+    expect_rows_on_every_node();
+    write_new_rows();
+    ASSERT_TRUE(cluster_->run_until_settled());
+    for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+      EXPECT_TRUE(tablet.has_only_voters());
+      EXPECT_FALSE(std::ranges::contains(tablet.replicas, old_id, &topology::ReplicaLocation::node));
+    }
+    cluster_->crash_node(0);
+    expect_rows_on_every_node();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DiskRecoveryTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(DiskRecoveryTest, EmptyDiskGetsNewIdAndOldDiskIsRefused) {
+  create_cluster(3, 3);
+  cluster_->crash_node(2);
+  const Image old_disk = create_image(2);
+  expect_replacement({});
+  cluster_->replace_disk(2, old_disk);
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(2)), HasSubstr("was removed from the cluster"));
+}
+
+TEST_P(DiskRecoveryTest, EmptyDiskOfOnlyReplicaChangesNothing) {
+  create_cluster(3, 1);
+  cluster_->crash_node(2);
+  const Image old_disk = create_image(2);
+  cluster_->replace_disk(2);
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(2)), HasSubstr("has no other replica"));
+  EXPECT_THAT(cluster_->get_disk(2).list_files("/data"), testing::IsEmpty());
+  cluster_->replace_disk(2, old_disk);
+  cluster_->restart_node(2);
+  expect_rows_on_every_node();
+}
+
+TEST_P(DiskRecoveryTest, TwoEmptyDisksAreRefusedAndCanReturn) {
+  create_cluster(3, 3);
+  crash_all_nodes();
+  const std::array old_disks{create_image(0), create_image(1)};
+  const std::array old_ids{cluster_->get_node_id(0), cluster_->get_node_id(1)};
+  cluster_->replace_disk(0);
+  cluster_->replace_disk(1);
+  restart_all_nodes();
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_THAT(cluster_->get_start_error(index).value_or(Error{}).message,
+                HasSubstr("needs 2 intact replicas"));
+    cluster_->replace_disk(index, old_disks[index]);
+    cluster_->restart_node(index);
+    EXPECT_EQ(cluster_->get_node_id(index), old_ids[index]);
+  }
+  expect_rows_on_every_node();
+}
+
+TEST_P(DiskRecoveryTest, EmptyDiskWaitsForPeersThatStartLater) {
+  create_cluster(3, 3);
+  const NodeId old_id = cluster_->get_node_id(2);
+  crash_all_nodes();
+  cluster_->replace_disk(2);
+  cluster_->begin_restart_node(2);
+  run_for(5s);
+  cluster_->restart_node(0);
+  EXPECT_FALSE(cluster_->is_serving(2));
+  cluster_->restart_node(1);
+  run_for(5s);
+  expect_rebuild(old_id);
+}
+
+TEST_P(DiskRecoveryTest, BootCountRevealsImageOfEarlierBoot) {
+  create_cluster(3, 3);
+  cluster_->crash_node(2);
+  const Image image = create_image(2);
+  cluster_->restart_node(2);
+  expect_replacement(image);
+}
+
+TEST_P(DiskRecoveryTest, WriteResponsesRevealImageTakenJustBefore) {
+  create_cluster(3, 3);
+  const Image image = create_image(2);
+  // The write needs node 2, which has no time to publish its position.
+  cluster_->get_process(1).set_paused(true);
+  write_new_rows();
+  cluster_->crash_node(2);
+  cluster_->get_process(1).set_paused(false);
+  expect_replacement(image);
+}
+
+TEST_P(DiskRecoveryTest, EtcdRevealsImageAfterAllNodesRestart) {
+  create_cluster(3, 3);
+  const NodeId old_id = cluster_->get_node_id(2);
+  const Image image = create_image(2);
+  write_new_rows();
+  run_for(2s);
+  crash_all_nodes();
+  cluster_->replace_disk(2, image);
+  restart_all_nodes();
+  expect_rebuild(old_id);
+}
+
+TEST_P(DiskRecoveryTest, RollbackOfAllNodesDeletesNothing) {
+  create_cluster(3, 3);
+  run_for(1s);
+  const std::array images{create_image(0), create_image(1), create_image(2)};
+  write_new_rows();
+  run_for(2s);
+  for (const std::size_t index : {0, 1, 2}) {
+    cluster_->replace_disk(index, images[index]);
+  }
+  const auto list_shard_files = [&] { return cluster_->get_disk(1).list_files("/data/shard-0"); };
+  const auto files = list_shard_files();
+  restart_all_nodes();
+  for (const std::size_t index : {0, 1, 2}) {
+    EXPECT_THAT(cluster_->get_start_error(index).value_or(Error{}).message, HasSubstr("was rolled back"));
+  }
+  EXPECT_THAT(list_shard_files(), testing::IsSupersetOf(files));
+}
+
+TEST_P(DiskRecoveryTest, CrashesDuringReplacementNeverServeStaleData) {
+  create_cluster(3, 3);
+  const NodeId old_id = cluster_->get_node_id(2);
+  const Image image = create_image(2);
+  write_new_rows();
+  cluster_->replace_disk(2, image);
+  for (Duration delay = 1ms; !cluster_->is_serving(2); delay += 1ms) {
+    cluster_->begin_restart_node(2);
+    run_for(delay);
+    ASSERT_LT(delay, 5s);
+  }
+  run_for(1s);
+  expect_rebuild(old_id);
+}
+
+TEST_P(DiskRecoveryTest, UnreadableManifestIsReplaced) {
+  create_cluster(3, 3);
+  cluster_->crash_node(2);
+  for (const char* name : {"manifest-0", "manifest-1"}) {
+    for (std::uint64_t offset = 0; offset < 8 * kibibyte; offset += 16) {
+      cluster_->get_disk(2).flip_bit(fmt::format("/data/shard-1/{}", name), offset);
+    }
+  }
+  expect_replacement(create_image(2));
+}
+
+TEST_P(DiskRecoveryTest, PowerLossUnderLoadIsNoRollback) {
+  create_cluster(3, 3);
+  const NodeId id = cluster_->get_node_id(2);
+  server::Shard& client = cluster_->get_shard(0);
+  TaskGroup writers(client.runtime.executor);
+  for (std::int64_t key = 0; key < 4; ++key) {
+    writers.spawn([&, key]() -> Task<> {
+      for (std::int64_t position = 0; co_await sleep_for(1ms, writers.get_stop_token()); ++position) {
+        std::ignore = co_await write_row(client, table_, key, position, Bytes(2000, 'v'));
+      }
+    });
+  }
+  for (int round = 0; round < 30; ++round) {
+    run_for(Duration(cluster_->get_simulation().get_random()() % Duration(200ms).count()));
+    if (round % 3 == 0) {
+      cluster_->kill_node(2);
+    }
+    cluster_->begin_restart_node(2);
+  }
+  cluster_->run_on_shard(client, [&](server::Shard&) { return writers.close(); });
+  cluster_->restart_node(2);
+  EXPECT_EQ(cluster_->get_node_id(2), id);
+}
+
+TEST_P(DiskRecoveryTest, RemovedNodeStopsServing) {
+  create_cluster(4, 3);
+  require(cluster_->run([&](server::Shard& shard) {
+    const auto remove = [](topology::NodeRecord& node) -> Result<> {
+      node.state = topology::NodeState::removed;
+      return {};
+    };
+    return shard.catalog->update_node(cluster_->get_node_id(3), remove, {});
+  }));
+  run_for(1s);
+  EXPECT_FALSE(cluster_->is_serving(3));
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(3)), HasSubstr("was removed from the cluster"));
+  expect_rows_on_every_node();
+}
+
+}  // namespace
+
+}  // namespace tabletdb::test

@@ -1,0 +1,230 @@
+#include "tests/server/recovery_fixture.h"
+
+namespace tabletdb::test {
+
+namespace {
+
+using testing::HasSubstr;
+using Snapshot = topology::SimulatedMetadataServer::Snapshot;
+
+class MetadataRecoveryTest : public RecoveryFixture {
+ protected:
+  Snapshot create_snapshot() { return cluster_->get_metadata_server().create_snapshot(); }
+  void restore_snapshot(const Snapshot& snapshot) {
+    cluster_->get_metadata_server().restore_snapshot(snapshot);
+  }
+
+  template <typename Request>
+  Result<typename Request::Response> call_node(std::size_t node_index, const Request& request) {
+    return cluster_->run_on_shard(cluster_->get_shard(node_index), [&](server::Shard& shard) {
+      return shard.rpc->call(shard.rpc->get_local_address(), request, {.timeout = 60s});
+    });
+  }
+
+  void expect_frozen(bool is_frozen) {
+    run_for(1500ms);
+    for (std::size_t index = 0; index < cluster_->get_node_count(); ++index) {
+      if (cluster_->is_serving(index)) {
+        EXPECT_EQ(!require(call_node(index, topology::MetadataStatusRequest{})).freeze_reason.empty(),
+                  is_frozen)
+            << index;
+      }
+    }
+  }
+
+  // Moves the first replica of a tablet to the next node that has none.
+  void begin_move(const topology::TabletRecord& tablet) {
+    std::size_t destination = cluster_->get_node_index(tablet.replicas.front().node);
+    while (std::ranges::contains(tablet.replicas, cluster_->get_node_id(destination),
+                                 &topology::ReplicaLocation::node)) {
+      destination = (destination + 1) % cluster_->get_node_count();
+    }
+    cluster_->begin_move(table_.id, tablet.range, 0, destination);
+  }
+
+  // Moves every tablet, splits one, and creates a table.
+  void change_topology() {
+    for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+      begin_move(tablet);
+    }
+    ASSERT_TRUE(cluster_->run_until_settled());
+    cluster_->begin_split(table_.id, cluster_->list_tablets(table_.id).front().range);
+    ASSERT_TRUE(cluster_->run_until_settled());
+    cluster_->create_table(fmt::format("table{}", rows_.size()), 1, 2);
+    write_new_rows();
+  }
+
+  Result<> drop_table(TableId table) {
+    return cluster_->run([&](server::Shard& shard) { return shard.catalog->drop_table(table, {}); });
+  }
+
+  void expect_service_and_rebuild() {
+    expect_frozen(true);
+    expect_rows_on_every_node();
+    write_new_rows();
+    EXPECT_THAT(get_error_message(drop_table(table_.id)), HasSubstr("metadata rebuild"));
+    EXPECT_TRUE(require(call_node(1, topology::RebuildMetadataRequest{})).was_frozen);
+    expect_frozen(false);
+    expect_rows_on_every_node();
+    change_topology();
+    restart_all_nodes();
+    expect_frozen(false);
+    expect_rows_on_every_node();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MetadataRecoveryTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(MetadataRecoveryTest, OutagesFreezeNothing) {
+  create_cluster(4, 3);
+  for (int round = 0; round < 3; ++round) {
+    cluster_->get_metadata_server().set_available(false);
+    run_for(3s);
+    write_new_rows();
+    cluster_->get_metadata_server().set_available(true);
+    change_topology();
+  }
+  expect_frozen(false);
+  EXPECT_FALSE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+}
+
+TEST_P(MetadataRecoveryTest, RestoreWithoutLostRecordsFreezesNothing) {
+  create_cluster(4, 3);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  const Snapshot snapshot = create_snapshot();
+  run_for(10s);
+  restore_snapshot(snapshot);
+  expect_frozen(false);
+  change_topology();
+  expect_rows_on_every_node();
+}
+
+TEST_P(MetadataRecoveryTest, RestoreWhileRunning) {
+  create_cluster(4, 3);
+  const Snapshot snapshot = create_snapshot();
+  change_topology();
+  restore_snapshot(snapshot);
+  expect_service_and_rebuild();
+}
+
+TEST_P(MetadataRecoveryTest, WipeWhileRunning) {
+  create_cluster(4, 3);
+  change_topology();
+  restore_snapshot({});
+  expect_service_and_rebuild();
+}
+
+// The restored records call the replicas that have moved away initial, and with one replica nothing masks
+// that.
+TEST_P(MetadataRecoveryTest, RestoreWhileDownRecreatesNoReplica) {
+  create_cluster(3, 1);
+  const Snapshot snapshot = create_snapshot();
+  change_topology();
+  crash_all_nodes();
+  restore_snapshot(snapshot);
+  restart_all_nodes();
+  expect_service_and_rebuild();
+}
+
+TEST_P(MetadataRecoveryTest, WipeWhileDown) {
+  create_cluster(4, 3);
+  change_topology();
+  crash_all_nodes();
+  restore_snapshot({});
+  restart_all_nodes();
+  expect_service_and_rebuild();
+}
+
+TEST_P(MetadataRecoveryTest, SchemaChangeCannotForkBeforeTheFreeze) {
+  create_cluster(3, 3);
+  const Snapshot snapshot = create_snapshot();
+  cluster_->create_table("later", 3, 2);
+  restore_snapshot(snapshot);
+  EXPECT_THAT(get_error_message(drop_table(table_.id)), HasSubstr("metadata rebuild"));
+  expect_rows_on_every_node();
+}
+
+TEST_P(MetadataRecoveryTest, DroppedTableStaysDropped) {
+  create_cluster(3, 3);
+  const TableSchema dropped = cluster_->create_table("dropped", 3, 2);
+  const Snapshot snapshot = create_snapshot();
+  require(drop_table(dropped.id));
+  run_for(1s);
+  restore_snapshot(snapshot);
+  expect_frozen(true);
+  require(call_node(0, topology::RebuildMetadataRequest{}));
+  expect_frozen(false);
+  EXPECT_EQ(drop_table(dropped.id).error_or(Error{}).code, ErrorCode::not_found);
+  EXPECT_NE(cluster_->create_table("dropped", 3, 2).id, dropped.id);
+}
+
+TEST_P(MetadataRecoveryTest, NodeThatMissedTheChangesLearnsThemFromPeers) {
+  create_cluster(4, 3);
+  cluster_->crash_node(3);
+  const Snapshot snapshot = create_snapshot();
+  table_ = cluster_->create_table("later", 3, 8);
+  rows_.clear();
+  write_new_rows();
+  restore_snapshot(snapshot);
+  expect_frozen(true);
+  EXPECT_THAT(get_error_message(call_node(0, topology::RebuildMetadataRequest{})),
+              HasSubstr("node3 did not answer"));
+  cluster_->restart_node(3);
+  expect_service_and_rebuild();
+}
+
+TEST_P(MetadataRecoveryTest, RebuildCanSkipNodeAndResumeAfterCrash) {
+  create_cluster(4, 3);
+  change_topology();
+  cluster_->crash_node(3);
+  restore_snapshot({});
+  expect_frozen(true);
+  const topology::RebuildMetadataRequest request{.skip_unreachable = true};
+  server::Shard& first = cluster_->get_shard(0);
+  first.runtime.sync_points.hold("topology.rebuild.before_unfreeze");
+  EXPECT_FALSE(call_node(0, request));
+  cluster_->restart_node(0);
+  expect_frozen(true);
+  EXPECT_THAT(require(call_node(2, request)).skipped_nodes, testing::ElementsAre("node3"));
+  cluster_->restart_node(3);
+  expect_frozen(false);
+  expect_rows_on_every_node();
+}
+
+TEST_P(MetadataRecoveryTest, SourcesOfPendingMovesStartWhileFrozen) {
+  create_cluster(4, 3);
+  for (std::size_t index = 0; index < 8; ++index) {
+    cluster_->get_shard(index / 2, index % 2).runtime.sync_points.hold("replica.move.before_commit");
+  }
+  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+    begin_move(tablet);
+  }
+  run_for(500ms);
+  crash_all_nodes();
+  restore_snapshot({});
+  restart_all_nodes();
+  expect_frozen(true);
+  require(call_node(0, topology::RebuildMetadataRequest{}));
+  expect_frozen(false);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  expect_rows_on_every_node();
+}
+
+TEST_P(MetadataRecoveryTest, RebuildRaisesVersionsAboveFences) {
+  create_cluster(3, 3);
+  const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
+  require(cluster_->run_on_shard(cluster_->get_shard(tablet.replicas[1]), [&](server::Shard& shard) {
+    return shard.storage->find_replica(tablet.replicas[1].incarnation, tablet.range.get_first_token())
+        ->raise_fence(100);
+  }));
+  restore_snapshot({});
+  expect_frozen(true);
+  require(call_node(0, topology::RebuildMetadataRequest{}));
+  expect_frozen(false);
+  EXPECT_GT(cluster_->list_tablets(table_.id).front().version, 100);
+  expect_rows_on_every_node();
+}
+
+}  // namespace
+
+}  // namespace tabletdb::test
