@@ -118,12 +118,16 @@ Task<Result<>> MetadataMonitor::poll(std::stop_token stop) {
   const std::optional<Bytes> rebuild_id = find_entry(listing->entries, topology::rebuild_key).value;
   is_comparison_due_ |=
       std::exchange(rebuild_id_, rebuild_id) != rebuild_id || is_frozen() || guard_.has_revision_decreased();
-  co_return is_comparison_due_ ? co_await compare_records(std::move(listing->entries), stop) : Result<>();
+  if (!is_comparison_due_) {
+    co_return {};
+  }
+  co_return co_await compare_records(std::move(listing->entries), stop);
 }
 
 // The listing is linearizable and begins after the snapshot, so a healthy etcd is never behind it.
 Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_entries,
                                                 std::stop_token stop) {
+  runtime_.sync_points.mark("server.records_compared");
   const std::vector<VersionBound> bounds = co_await gather_shards();
   const std::shared_ptr<const Topology> known = view_.get_snapshot();
   CO_ASSIGN_OR_RETURN(const Listing listing,

@@ -150,9 +150,11 @@ Task<Result<>> RecordFiles::write_slot(std::size_t slot, Bytes contents) {
   }
   // A file grows before it must, so that a full disk finds unused space in it.
   const std::uint64_t preferred_bytes = std::max(min_slot_bytes, std::bit_ceil(contents.size() * 3 / 2));
-  if (slot_bytes_[slot] < preferred_bytes &&
-      co_await (*file)->write(slot_bytes_[slot], Bytes(preferred_bytes - slot_bytes_[slot], '\0'))) {
-    slot_bytes_[slot] = preferred_bytes;
+  if (slot_bytes_[slot] < preferred_bytes) {
+    const Bytes padding(preferred_bytes - slot_bytes_[slot], '\0');
+    if (co_await (*file)->write(slot_bytes_[slot], padding)) {
+      slot_bytes_[slot] = preferred_bytes;
+    }
   }
   CO_RETURN_IF_ERROR(co_await (*file)->write(0, contents));
   CO_RETURN_IF_ERROR(co_await (*file)->sync());

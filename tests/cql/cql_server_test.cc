@@ -278,6 +278,7 @@ TEST_F(Server, LongScanEndsWithAShortPage) {
 }
 
 TEST_F(Server, AnnouncesNodesWhenTheyServe) {
+  simulation.run_for(1s);  // The first nodes have announced each other.
   client.send_frames(Opcode::register_events, "\x00\x02"s + encode_short_string("TOPOLOGY_CHANGE") +
                                                   encode_short_string("STATUS_CHANGE"));
   ASSERT_TRUE(client.receive_response());

@@ -77,6 +77,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MetadataRecoveryTest, testing::Range<std::uint64
 
 TEST_P(MetadataRecoveryTest, OutagesFreezeNothing) {
   create_cluster(4, 3);
+  const std::size_t comparison_count = cluster_->get_hit_counts()["server.records_compared"];
+  run_for(5s);
+  EXPECT_EQ(cluster_->get_hit_counts()["server.records_compared"], comparison_count);
   for (int round = 0; round < 3; ++round) {
     cluster_->get_metadata_server().set_available(false);
     run_for(3s);
