@@ -39,10 +39,8 @@ class Table:
             assert sorted(map(tuple, rows)) == [(key, -key) for key in range(self.row_count)]
 
 
-def get_node_id(cluster, name):
-    return next(
-        node["id"] for node in cluster.run("status")["nodes"] if node["name"] == name and node["is_up"]
-    )
+def list_running_node_ids(cluster):
+    return {node["id"] for node in cluster.run("status")["nodes"] if node["is_up"]}
 
 
 def get_etcd_members(cluster):
@@ -74,15 +72,16 @@ def test_lost_disk_is_rebuilt_under_a_new_id(start_cluster, tmp_path, has_image)
     cluster = start_cluster()
     table = Table(cluster)
     node = cluster.get_nodes()[2]
-    old_id = get_node_id(cluster, node.name)
+    cluster.run("wait", "--timeout", 120)
+    old_ids = list_running_node_ids(cluster)
     with pause_process(node.pid):
         shutil.copytree(node.data_directory, tmp_path / "image")
     table.append_and_check_rows()
     cluster.kill_nodes(node.name)
     replace_directory(node.data_directory, tmp_path / "image" if has_image else None)
     cluster.restart_nodes(node.name)
-    assert get_node_id(cluster, node.name) != old_id
     cluster.run("wait", "--timeout", 120)
+    assert len(old_ids) == 3 and len(list_running_node_ids(cluster) - old_ids) == 1
     cluster.kill_nodes("node1")
     table.append_and_check_rows()
 

@@ -31,10 +31,13 @@ class DiskRecoveryTest : public RecoveryFixture {
     EXPECT_TRUE(get_record(old_id).is_removed());
     expect_rows_on_every_node();
     write_new_rows();
-    ASSERT_TRUE(cluster_->run_until_settled());
-    for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
-      EXPECT_TRUE(tablet.has_only_voters());
-      EXPECT_FALSE(std::ranges::contains(tablet.replicas, old_id, &topology::ReplicaLocation::node));
+    const auto is_rebuilt = [&](const topology::TabletRecord& tablet) {
+      return tablet.has_only_voters() &&
+             !std::ranges::contains(tablet.replicas, old_id, &topology::ReplicaLocation::node);
+    };
+    for (int second = 0; !std::ranges::all_of(cluster_->list_tablets(table_.id), is_rebuilt); ++second) {
+      ASSERT_LT(second, 30);
+      run_for(1s);
     }
     cluster_->crash_node(0);
     expect_rows_on_every_node();
