@@ -148,6 +148,16 @@ std::optional<topology::TabletChange> make_merge(const topology::TabletRecord& l
 }
 
 testing::AssertionResult run_until_merged(SimulatedCluster& cluster, TableId table) {
+  // A shard whose view lags behind the merge also looks clean.
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(table)) {
+    for (const topology::ReplicaLocation& location : tablet.replicas) {
+      const topology::TopologyView& view = cluster.get_shard(location).view;
+      std::ignore = cluster.get_simulation().run_until([&] {
+        return view.get_snapshot()->find_tablet(table, tablet.range.get_first_token())->version >=
+               tablet.version;
+      });
+    }
+  }
   const testing::AssertionResult result = run_until_clean(cluster);
   for (const topology::TabletRecord& tablet : cluster.list_tablets(table)) {
     topology::TabletChange change{tablet, {tablet}};
