@@ -82,7 +82,8 @@ def test_repair_needs_every_replica_and_makes_them_equal(start_cluster, connect)
         cluster.run("repair")
     with pytest.raises(CommandError, match="timed out after 1 s"):
         cluster.run("wait", "--timeout", 1)
-    cluster.restart_nodes("node3")
+    cluster.kill_nodes()  # Otherwise the coordinators' catch-up races with the repair.
+    cluster.restart_nodes()
     cluster.run("wait", "--timeout", 60)
     assert cluster.run("repair") == {"tablet_count": 2, "repaired_partition_count": ROW_COUNT}
     assert cluster.run("repair")["repaired_partition_count"] == 0
