@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from tools.faults.checker import report_verdict
+from tools.faults.damage import DAMAGE_FAULTS
 from tools.faults.environment import Environment, NodeExitError
 from tools.faults.injection import FAULTS
 from tools.faults.isolation import is_isolated, run_isolated
@@ -39,7 +40,7 @@ def run_scenario(settings: Settings, output_directory: Path) -> NoReturn:
 
 
 def main() -> int:
-    settings = parse_settings(FAULTS)
+    settings = parse_settings(FAULTS, DAMAGE_FAULTS)
     if is_isolated() and settings.output_directory:
         run_scenario(settings, settings.output_directory)
     output_directory = (

@@ -12,7 +12,13 @@ from cassandra.cluster import Cluster
 from tools.faults.checker import HISTORY_DIRECTORY_NAME
 from tools.faults.disks import Disk, mount_tmpfs
 from tools.faults.history import Fault, HistoryWriter, Operation, Violation
-from tools.faults.settings import NODE_COUNT, PROGRESS_TIMEOUT_SECONDS, SHARD_COUNT, Settings
+from tools.faults.settings import (
+    ETCD_MEMBER_COUNT,
+    NODE_COUNT,
+    PROGRESS_TIMEOUT_SECONDS,
+    SHARD_COUNT,
+    Settings,
+)
 from tools.local_cluster import CommandError, LocalCluster, Node, wait_until
 from tools.minio_server import MinioServer
 
@@ -43,14 +49,21 @@ class Environment:
         self.cluster = LocalCluster(output_directory / "cluster", self.store.get_client_environment())
         # By node name, for the nodes that have not been decommissioned.
         self.disks: dict[str, Disk] = {}
-        self.leaving_node_name: str | None = None
+        self.leaving_node_names: set[str] = set()
+        self.damaged_node_name: str | None = None
         self._created_disk_count = 0
 
     def start_cluster(self) -> None:
         self.store.start()
         self.cluster.directory.mkdir()
         self._create_disks(NODE_COUNT)
-        self.cluster.start(NODE_COUNT, SHARD_COUNT, self.settings.get_capacity_bytes())
+        options = {
+            "nodes": NODE_COUNT,
+            "shards": SHARD_COUNT,
+            "etcd-members": ETCD_MEMBER_COUNT,
+            "disk-capacity": self.settings.get_capacity_bytes(),
+        }
+        self.cluster.run("cluster", "up", *(f"--{name}={value}" for name, value in options.items()))
 
     def add_nodes(self, node_count: int) -> None:
         self._create_disks(node_count)
@@ -67,6 +80,7 @@ class Environment:
     def remove_disk(self, name: str) -> None:
         disk = self.disks[name]
         self.disks = {other: value for other, value in self.disks.items() if other != name}
+        self.leaving_node_names = self.leaving_node_names - {name}
         disk.remove()
 
     def list_nodes(self) -> list[Node]:
@@ -76,14 +90,22 @@ class Environment:
         self.require_running_nodes()
         self.cluster.kill_nodes(*(node.name for node in nodes))
 
+    def restart_nodes(self, nodes: list[Node]) -> None:
+        """Also starts etcd. A node whose decommissioning has ended refuses to start."""
+        names = {node.name for node in nodes}
+        if staying_names := names - self.leaving_node_names:
+            self.cluster.restart_nodes(*staying_names)
+        for name in names & self.leaving_node_names:
+            self.try_command("cluster", "start", name)
+
     def require_running_nodes(self) -> None:
         """Only a node that is being decommissioned may exit by itself."""
         for node in self.list_nodes():
-            if not node.is_running() and node.name != self.leaving_node_name:
+            if not node.is_running() and node.name not in self.leaving_node_names:
                 raise NodeExitError(f"{node.name} has exited; see {node.log_file}")
 
     def list_etcd_members(self) -> list[dict[str, Any]]:
-        return [json.loads((self.cluster.directory / "cluster.json").read_text())["etcd"]]
+        return list(json.loads((self.cluster.directory / "cluster.json").read_text())["etcd_members"])
 
     def print_event(self, message: str) -> None:
         print(f"{time.time():.3f} {message}", flush=True)
@@ -94,7 +116,9 @@ class Environment:
 
     @contextlib.contextmanager
     def record_fault(self, name: str, nodes: list[Node]) -> Iterator[None]:
-        fault = Fault(start_time=time.time(), name=name, hosts=[node.host for node in nodes])
+        # With one replica, any fault can make requests fail at every node.
+        affected_nodes = nodes if self.settings.replication_factor > 1 else self.list_nodes()
+        fault = Fault(start_time=time.time(), name=name, hosts=[node.host for node in affected_nodes])
         self.print_event(f"fault {name} {' '.join(node.name for node in nodes)}")
         try:
             yield

@@ -1,4 +1,4 @@
-"""The faults. Each function injects one, holds it, and returns when the cluster has recovered."""
+"""The faults. Each function injects one, holds it, and ends it."""
 
 import contextlib
 import os
@@ -34,7 +34,7 @@ class Injector:
     ) -> None:
         self.environment = environment
         self.random = generator
-        self.nodes = environment.list_nodes()
+        self.nodes = [node for node in environment.list_nodes() if node.is_running()]
         self.random.shuffle(self.nodes)
         self.victim = self.nodes[0]
         self._name = name
@@ -48,10 +48,9 @@ class Injector:
 
     @contextlib.contextmanager
     def kill_and_restart(self, nodes: list[Node]) -> Iterator[None]:
-        names = [node.name for node in nodes]
         self.environment.kill_nodes(nodes)
         yield
-        self.environment.cluster.restart_nodes(*names)
+        self.environment.restart_nodes(nodes)
 
     def choose_etcd_members(self) -> list[dict[str, Any]]:
         members = self.environment.list_etcd_members()
@@ -89,7 +88,7 @@ def kill_etcd(injector: Injector) -> None:
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(map(is_process_running, pids)), "etcd has exited")
         injector.hold_fault()
-        injector.environment.cluster.restart_nodes(injector.victim.name)
+        injector.environment.restart_nodes([injector.victim])
 
 
 def _partition_nodes(injector: Injector, node_count: int) -> None:

@@ -1,4 +1,4 @@
-"""The operator's work that runs during the faults: moves, splits, compactions, flushes and repairs."""
+"""The operator's work that runs during the faults: moves, splits, merges, compactions and flushes."""
 
 import random
 
@@ -6,7 +6,7 @@ from tools.faults import schema
 from tools.faults.environment import Environment
 
 # The relative frequencies of the commands, of which one runs at a time.
-COMMAND_WEIGHTS = {"move": 60, "flush": 12, "split": 3, "compact_history": 4, "compact_all": 0.3}
+COMMAND_WEIGHTS = {"move": 60, "flush": 12, "split": 3, "merge": 2, "compact_history": 4, "compact_all": 0.3}
 MAX_TABLET_COUNT = 96
 
 
@@ -27,8 +27,8 @@ class Maintenance:
         elif listing := environment.try_command("tablet", "list", schema.KEYSPACE):
             tablets = listing["tablets"]
             tablet = self._random.choice(tablets)
-            if kind == "split" and len(tablets) < MAX_TABLET_COUNT:
-                environment.try_operation("tablet split", tablet["table"], tablet["range"])
+            if kind == "merge" or (kind == "split" and len(tablets) < MAX_TABLET_COUNT):
+                environment.try_operation(f"tablet {kind}", tablet["table"], tablet["range"])
             elif kind == "move":
                 source = self._random.choice(tablet["replicas"])["node"]
                 holders = {replica["node"] for replica in tablet["replicas"]} - {source}

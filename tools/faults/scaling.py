@@ -1,22 +1,78 @@
-"""Adds nodes while the faults go on."""
+"""Alternates between adding nodes to the full cluster and decommissioning as many."""
 
+import random
 import time
 
 from tools.faults.environment import Environment
-from tools.faults.settings import ADDED_NODE_COUNT
+from tools.faults.history import Fault
+from tools.faults.settings import ADDED_NODE_COUNT, NODE_COUNT, PROGRESS_TIMEOUT_SECONDS
+
+MAX_IMBALANCE_FRACTION = 0.03
 
 
 class Scaler:
+    """The main thread calls advance() between faults. Another thread calls watch_leaving_nodes()."""
+
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
-        self._has_scaled_out = False
+        self._random = random.Random(f"{environment.settings.seed}/scaling")
+        self._step: tuple[str, float] | None = None
+        self._last_member_times: dict[str, float] = {}
+        self._removed_names: set[str] = set()
 
     def advance(self) -> None:
-        if not self._has_scaled_out:
-            self._has_scaled_out = True
-            start_time = time.time()
-            self._environment.add_nodes(ADDED_NODE_COUNT)
-            self._environment.record_operation("scale_out", start_time)
+        if not self.poll_step():
+            return
+        environment = self._environment
+        start_time = time.time()
+        if len(environment.disks) == NODE_COUNT:
+            environment.print_event("scale_out starts")
+            environment.add_nodes(ADDED_NODE_COUNT)
+            self._step = "scale_out", start_time
+            return
+        candidates = sorted(environment.disks.keys() - {environment.damaged_node_name})
+        names = self._random.sample(candidates, ADDED_NODE_COUNT)
+        environment.print_event(f"scale_in of {names} starts")
+        environment.leaving_node_names = set(names)
+        for name in names:
+            environment.cluster.run("node", "decommission", name, "--detach")
+        self._step = "scale_in", start_time
 
-    def finish(self) -> None:
-        pass
+    def poll_step(self) -> bool:
+        """Returns true if no scale-out or scale-in is in progress."""
+        if self._step is None:
+            return True
+        environment = self._environment
+        name, start_time = self._step
+        for node_name in environment.leaving_node_names & self._removed_names:
+            environment.remove_disk(node_name)
+        if self._is_balanced() if name == "scale_out" else not environment.leaving_node_names:
+            environment.print_event(f"{name} took at most {time.time() - start_time:.0f} s")
+            environment.record_operation(name, start_time)
+            self._step = None
+        elif time.time() > start_time + PROGRESS_TIMEOUT_SECONDS:
+            raise TimeoutError(f"{name} has not ended after {PROGRESS_TIMEOUT_SECONDS} s")
+        return self._step is None
+
+    def _is_balanced(self) -> bool:
+        used_bytes = [disk.measure_used_bytes() for disk in self._environment.disks.values()]
+        excess_bytes = max(used_bytes) - sum(used_bytes) / len(used_bytes)
+        return excess_bytes <= MAX_IMBALANCE_FRACTION * self._environment.settings.get_capacity_bytes()
+
+    def watch_leaving_nodes(self) -> None:
+        """A decommissioned node stops by itself. Requests that are sent to it then may fail."""
+        environment = self._environment
+        names = environment.leaving_node_names - self._removed_names
+        poll_time = time.time()
+        if not names or not (status := environment.try_command("status")):
+            return
+        members = {node["name"] for node in status["nodes"] if node["state"] != "removed"}
+        for node in (node for node in environment.list_nodes() if node.name in names):
+            start_time = self._last_member_times.setdefault(node.name, poll_time)
+            if node.name in members and node.is_running():
+                self._last_member_times[node.name] = poll_time
+            elif node.name not in members and not node.is_running():
+                environment.history.append(
+                    Fault(start_time=start_time, end_time=time.time(), name="decommission", hosts=[node.host])
+                )
+                self._removed_names = self._removed_names | {node.name}

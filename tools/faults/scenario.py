@@ -2,7 +2,6 @@
 
 import contextlib
 import multiprocessing
-import random
 import time
 from collections.abc import Iterator
 
@@ -12,10 +11,10 @@ from tools.faults.availability import RECOVERY_SECONDS
 from tools.faults.backups import BackupChecker, record_full_scans
 from tools.faults.bulk import BulkData
 from tools.faults.client import run_client
-from tools.faults.environment import Environment, open_session
-from tools.faults.injection import FAULTS, MIN_HOLD_SECONDS, Injector
+from tools.faults.environment import POLL_INTERVAL_SECONDS, Environment, open_session
 from tools.faults.maintenance import Maintenance
 from tools.faults.scaling import Scaler
+from tools.faults.schedule import FaultSchedule
 from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
 from tools.faults.space import DiskBoundChecker, check_orphan_files
 from tools.local_cluster import wait_until
@@ -24,7 +23,7 @@ DISK_SAMPLE_INTERVAL_SECONDS = 0.05
 COMMAND_INTERVAL_SECONDS = 0.1
 BACKUP_INTERVAL_SECONDS = 45
 # The throttles let each node transfer or compact its whole capacity in these times, so that faults overlap.
-THROTTLE_SECONDS = {"--stream": 40, "--upload": 30, "--compaction": 30}
+THROTTLE_SECONDS = {"--stream": 20, "--upload": 30, "--compaction": 30}
 MAX_COMPACTION_WAIT_SECONDS = 60
 
 
@@ -42,7 +41,7 @@ class Scenario:
         disk_checker = DiskBoundChecker(environment)
         disk_thread = PeriodicThread(disk_checker.sample_disks, DISK_SAMPLE_INTERVAL_SECONDS)
         with open_session(environment.list_nodes()) as session:
-            for statement in schema.list_create_statements():
+            for statement in schema.list_create_statements(self._settings.replication_factor):
                 session.execute(statement)
         self._bulk_data.fill_disks()
         self._set_throttles(is_enabled=True)
@@ -94,37 +93,31 @@ class Scenario:
                     )
 
     def _run_faults(self) -> None:
-        environment, settings = self._environment, self._settings
-        generator = random.Random(settings.seed)
+        environment = self._environment
         scaler = Scaler(environment)
+        backup_checker = BackupChecker(environment, self._bulk_data)
+        watcher = PeriodicThread(scaler.watch_leaving_nodes, POLL_INTERVAL_SECONDS)
         threads = [
             PeriodicThread(Maintenance(environment).run_random_command, COMMAND_INTERVAL_SECONDS),
-            PeriodicThread(
-                BackupChecker(environment, self._bulk_data).check_next_backup, BACKUP_INTERVAL_SECONDS
-            ),
+            PeriodicThread(backup_checker.check_next_backup, BACKUP_INTERVAL_SECONDS),
         ]
-        end_time = time.monotonic() + settings.duration
+        end_time = time.monotonic() + self._settings.duration
         time.sleep(RECOVERY_SECONDS)
-        names: list[str] = []
-        while (start_time := time.monotonic()) < end_time:
-            # Every fault occurs once before any occurs again.
-            names = names or generator.sample(settings.faults or list(FAULTS), len(settings.faults or FAULTS))
-            name = names.pop()
-            interval_seconds = generator.uniform(settings.min_fault_interval, settings.max_fault_interval)
-            scaler.advance()
-            max_seconds = max(MIN_HOLD_SECONDS, interval_seconds - RECOVERY_SECONDS - 1)
-            FAULTS[name](Injector(environment, generator, name, max_seconds))
-            time.sleep(max(RECOVERY_SECONDS, start_time + interval_seconds - time.monotonic()))
-            environment.require_running_nodes()
+        with FaultSchedule(environment) as schedule:
+            while time.monotonic() < end_time:
+                scaler.advance()
+                schedule.inject_next_fault()
+                environment.require_running_nodes()
+                for thread in (watcher, *threads):
+                    thread.raise_if_failed()
+            environment.print_event("the faults have ended")
             for thread in threads:
-                thread.raise_if_failed()
-        environment.print_event("the faults have ended")
-        for thread in threads:
-            thread.request_stop()
-        self._set_throttles(is_enabled=False)
-        for thread in threads:
+                thread.request_stop()
+            self._set_throttles(is_enabled=False)
+            environment.wait_for_progress(schedule.poll_rebuild, "the rebuild has ended")
+        environment.wait_for_progress(scaler.poll_step, "the scale-out or scale-in has ended")
+        for thread in (watcher, *threads):
             thread.stop()
-        scaler.finish()
 
     def _check_final_state(self) -> None:
         environment = self._environment

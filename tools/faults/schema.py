@@ -23,10 +23,10 @@ _TABLE_OPTIONS = [
 INITIAL_TABLET_COUNT = 8
 
 
-def list_create_statements() -> list[str]:
+def list_create_statements(replication_factor: int) -> list[str]:
     return [
         f"CREATE KEYSPACE {KEYSPACE}"
-        " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
+        f" WITH replication = {{'class': 'SimpleStrategy', 'replication_factor': {replication_factor}}}",
         *(
             f"CREATE TABLE {KEYSPACE}.{name} (p int, r int, a text, b text, PRIMARY KEY (p, r))"
             f" WITH {options} AND gc_grace_seconds = {GC_GRACE_SECONDS}"

@@ -2,13 +2,14 @@
 
 import argparse
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 MEBIBYTE = 2**20
 NODE_COUNT = 6
 ADDED_NODE_COUNT = 2
 SHARD_COUNT = 2
+ETCD_MEMBER_COUNT = 3
 MAX_CLIENT_COUNT = 16
 # How long a backup, a rebuild or the balancer may take before that counts as a hang.
 PROGRESS_TIMEOUT_SECONDS = 300
@@ -19,10 +20,11 @@ class Settings:
     duration: float = 90
     seed: int = 1
     output_directory: Path | None = None
-    faults: list[str] | None = None
+    faults: list[str] = field(default_factory=list)
     min_fault_interval: float = 10
     max_fault_interval: float = 20
     disk_mebibytes: int = 128
+    replication_factor: int = 3
     clients: int = 4
     rate: float = 1200
 
@@ -30,7 +32,8 @@ class Settings:
         return self.disk_mebibytes * MEBIBYTE
 
 
-def parse_settings(fault_names: Collection[str]) -> Settings:
+def parse_settings(transient_names: Collection[str], damage_names: Collection[str]) -> Settings:
+    fault_names = [*transient_names, *damage_names]
     parser = argparse.ArgumentParser(
         prog="python -m tools.faults", description="Checks a cluster of real processes under faults."
     )
@@ -45,6 +48,11 @@ def parse_settings(fault_names: Collection[str]) -> Settings:
         ("--min-fault-interval", float, "Seconds from the start of one fault to the start of the next"),
         ("--max-fault-interval", float, "The upper bound of that interval"),
         ("--disk-mebibytes", int, "Capacity of each node"),
+        (
+            "--replication-factor",
+            int,
+            "Of the checked tables, 1 or 3. With 1, no quorum hides a replica's error",
+        ),
         ("--clients", int, "Number of client processes"),
         ("--rate", float, "Queries per second of all clients"),
     ]:
@@ -60,4 +68,10 @@ def parse_settings(fault_names: Collection[str]) -> Settings:
     for name in ("duration", "min_fault_interval", "max_fault_interval", "disk_mebibytes", "rate"):
         if getattr(settings, name) <= 0:
             parser.error(f"--{name.replace('_', '-')} is {getattr(settings, name)}, but must be positive")
+    if settings.replication_factor not in (1, 3):
+        parser.error(f"--replication-factor is {settings.replication_factor}, but must be 1 or 3")
+    allowed_names = fault_names if settings.replication_factor == 3 else list(transient_names)
+    if refused_names := set(settings.faults) - set(allowed_names):
+        parser.error(f"--replication-factor 1 cannot survive the faults {sorted(refused_names)}")
+    settings.faults = settings.faults or allowed_names
     return settings

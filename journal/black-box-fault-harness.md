@@ -1,0 +1,23 @@
+# The black-box fault harness
+
+**Problem.** The promises must be checked from outside, on real processes, by code that shares nothing with the server.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to check a history | A linearizability search; last write wins with unique client timestamps | The second. CQL orders writes by timestamp, so each cell of each read has a small set of legal values, and one pass by start time checks them |
+| How to cut the network | A proxy for each pair of nodes; a namespace for each node; one namespace with nftables | The last: no change to addresses or data paths. Nodes must bind their source address, because every loopback connection otherwise comes from 127.0.0.1. A partition that drops no packet fails the run |
+| How to leave nothing behind | Track every process and mount; a PID and a mount namespace | The namespaces, which also work after SIGKILL of the harness |
+| How to lose unsynced writes | SIGKILL keeps the page cache, so it cannot show a missing sync | ext4 on a loop device, and `EXT4_IOC_SHUTDOWN` without a journal flush |
+
+**Does it find bugs?** The checker's tests plant each violation in a history. Three bugs were also planted in the server, and
+each ran once for 90 s with 400 to 600 queries per second:
+
+| Planted bug | Result |
+|---|---|
+| The log and the manifest are never synced | Caught at the first power loss: the node does not start |
+| Compaction purges tombstones without the repair horizon | Caught: 30 `deleted_data`, and 10 more in restored backups |
+| A move's source does not forward writes | **Missed** at RF 3, in 301 moves. The other two replicas have the write, and read repair or the repair every 20 s heals the third |
+| The same with `--replication-factor 1`, added for this reason | Caught: 1,072 `lost_write`, 176 `stale_read` and 158 `deleted_data` |
+
+Reading at `ONE` what was written at `ALL` would also expose single replicas, but needs a table that gives up the promises, and
+driver settings that users do not have.
