@@ -37,6 +37,7 @@ class Disk:
 
     def __init__(self, mount_point: Path, capacity_bytes: int) -> None:
         self.data_directory = mount_point / "data"
+        self.capacity_bytes = capacity_bytes
         self._mount_point = mount_point
         self._image = mount_point.with_suffix(".ext4")
         self._filler = mount_point / "filler"

@@ -13,7 +13,9 @@ from tools.faults.checker import HISTORY_DIRECTORY_NAME
 from tools.faults.disks import Disk, mount_tmpfs
 from tools.faults.history import Fault, HistoryWriter, Operation, Violation
 from tools.faults.settings import (
+    ADDED_NODE_CAPACITY_FACTOR,
     ETCD_MEMBER_COUNT,
+    MEBIBYTE,
     NODE_COUNT,
     PROGRESS_TIMEOUT_SECONDS,
     SHARD_COUNT,
@@ -56,7 +58,7 @@ class Environment:
     def start_cluster(self) -> None:
         self.store.start()
         self.cluster.directory.mkdir()
-        self._create_disks(NODE_COUNT)
+        self._create_disks(NODE_COUNT, self.settings.get_capacity_bytes())
         options = {
             "nodes": NODE_COUNT,
             "shards": SHARD_COUNT,
@@ -66,14 +68,15 @@ class Environment:
         self.cluster.run("cluster", "up", *(f"--{name}={value}" for name, value in options.items()))
 
     def add_nodes(self, node_count: int) -> None:
-        self._create_disks(node_count)
-        self.cluster.add_nodes(node_count)
+        capacity_bytes = round(self.settings.disk_mebibytes * ADDED_NODE_CAPACITY_FACTOR) * MEBIBYTE
+        self._create_disks(node_count, capacity_bytes)
+        self.cluster.run("cluster", "add", "--nodes", node_count, "--disk-capacity", capacity_bytes)
 
-    def _create_disks(self, count: int) -> None:
+    def _create_disks(self, count: int, capacity_bytes: int) -> None:
         for _ in range(count):
             self._created_disk_count += 1
             name = f"node{self._created_disk_count}"
-            disk = Disk(self.scratch_directory / name, self.settings.get_capacity_bytes())
+            disk = Disk(self.scratch_directory / name, capacity_bytes)
             (self.cluster.directory / name).symlink_to(disk.data_directory)
             self.disks = self.disks | {name: disk}
 

@@ -1,11 +1,11 @@
 """Alternates between adding nodes to the full cluster and decommissioning as many."""
 
-import random
 import time
 
 from tools.faults.environment import Environment
 from tools.faults.history import Fault
 from tools.faults.settings import ADDED_NODE_COUNT, NODE_COUNT, PROGRESS_TIMEOUT_SECONDS
+from tools.local_cluster import CommandError
 
 MAX_IMBALANCE_FRACTION = 0.03
 
@@ -15,7 +15,6 @@ class Scaler:
 
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
-        self._random = random.Random(f"{environment.settings.seed}/scaling")
         self._step: tuple[str, float] | None = None
         self._last_member_times: dict[str, float] = {}
         self._removed_names: set[str] = set()
@@ -25,18 +24,31 @@ class Scaler:
             return
         environment = self._environment
         start_time = time.time()
-        if len(environment.disks) == NODE_COUNT:
-            environment.print_event("scale_out starts")
-            environment.add_nodes(ADDED_NODE_COUNT)
+        node_count = len(environment.disks)
+        if node_count > NODE_COUNT and self._start_decommissions(node_count - NODE_COUNT):
+            self._step = "scale_in", start_time
+        elif node_count < NODE_COUNT + ADDED_NODE_COUNT:
+            environment.print_event(f"scale_out starts at {max(self._measure_used_fractions()):.1%}")
+            environment.add_nodes(NODE_COUNT + ADDED_NODE_COUNT - node_count)
             self._step = "scale_out", start_time
-            return
-        candidates = sorted(environment.disks.keys() - {environment.damaged_node_name})
-        names = self._random.sample(candidates, ADDED_NODE_COUNT)
-        environment.print_event(f"scale_in of {names} starts")
-        environment.leaving_node_names = set(names)
-        for name in names:
-            environment.cluster.run("node", "decommission", name, "--detach")
-        self._step = "scale_in", start_time
+
+    def _start_decommissions(self, node_count: int) -> bool:
+        """Chooses the oldest nodes. Returns false if the data would not fit without even one of them."""
+        environment = self._environment
+        for name in [name for name in environment.disks if name != environment.damaged_node_name][
+            :node_count
+        ]:
+            environment.leaving_node_names = environment.leaving_node_names | {name}
+            try:
+                environment.cluster.run("node", "decommission", name, "--detach")
+                environment.print_event(f"scale_in of {name} starts")
+            except CommandError as error:
+                if "cannot leave" not in str(error):
+                    raise
+                environment.print_event(str(error).strip())
+                environment.record_operation("node decommission", time.time(), error)
+                environment.leaving_node_names = environment.leaving_node_names - {name}
+        return bool(environment.leaving_node_names)
 
     def poll_step(self) -> bool:
         """Returns true if no scale-out or scale-in is in progress."""
@@ -54,10 +66,12 @@ class Scaler:
             raise TimeoutError(f"{name} has not ended after {PROGRESS_TIMEOUT_SECONDS} s")
         return self._step is None
 
+    def _measure_used_fractions(self) -> list[float]:
+        return [disk.measure_used_bytes() / disk.capacity_bytes for disk in self._environment.disks.values()]
+
     def _is_balanced(self) -> bool:
-        used_bytes = [disk.measure_used_bytes() for disk in self._environment.disks.values()]
-        excess_bytes = max(used_bytes) - sum(used_bytes) / len(used_bytes)
-        return excess_bytes <= MAX_IMBALANCE_FRACTION * self._environment.settings.get_capacity_bytes()
+        fractions = self._measure_used_fractions()
+        return max(fractions) - sum(fractions) / len(fractions) <= MAX_IMBALANCE_FRACTION
 
     def watch_leaving_nodes(self) -> None:
         """A decommissioned node stops by itself. Requests that are sent to it then may fail."""

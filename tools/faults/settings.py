@@ -8,6 +8,8 @@ from pathlib import Path
 MEBIBYTE = 2**20
 NODE_COUNT = 6
 ADDED_NODE_COUNT = 2
+# Moves fill a node to 92% at most, reservations included, so a scale-in cannot end at 90% under load.
+ADDED_NODE_CAPACITY_FACTOR = 1.06
 SHARD_COUNT = 2
 ETCD_MEMBER_COUNT = 3
 MAX_CLIENT_COUNT = 16

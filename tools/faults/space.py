@@ -21,7 +21,7 @@ class DiskBoundChecker:
 
     def sample_disks(self) -> None:
         for name, disk in self._environment.disks.items():
-            fraction = disk.measure_used_bytes() / self._environment.settings.get_capacity_bytes()
+            fraction = disk.measure_used_bytes() / disk.capacity_bytes
             if fraction > max(MAX_USED_FRACTION, self.peak_fraction):
                 self._environment.report_violation("disk_bound", f"{name} is {fraction:.2%} full")
             self.peak_fraction = max(self.peak_fraction, fraction)
