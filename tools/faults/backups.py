@@ -15,7 +15,7 @@ from tools.local_cluster import LocalCluster
 RESTORE_NODE_COUNT = 4
 # The later backups of a location are incremental. Then it is deleted, which bounds the store's size.
 BACKUPS_PER_LOCATION = 2
-END_STATES = ("complete", "failed")
+END_STATES = ("complete", "failed", "cancelled")
 
 
 def record_full_scans(
