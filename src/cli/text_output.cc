@@ -40,7 +40,7 @@ std::string format_value(std::string_view key, const json::value& value) {
     const std::chrono::seconds seconds(static_cast<std::int64_t>(value.to_number<double>()));
     return seconds.count() == 0 ? "-" : fmt::format("{:%FT%TZ}", std::chrono::sys_seconds(seconds));
   }
-  return json::serialize(value);
+  return value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value);
 }
 
 std::string format_heading(std::string_view key) {
