@@ -153,6 +153,7 @@ TEST_P(DiskRecoveryTest, CrashesDuringReplacementNeverServeStaleData) {
   const NodeId old_id = cluster_->get_node_id(2);
   const Image image = create_image(2);
   write_new_rows();
+  run_for(100ms);  // Until node 2 has acknowledged a write, the image equals a power loss.
   cluster_->replace_disk(2, image);
   for (Duration delay = 1ms; !cluster_->is_serving(2); delay += 1ms) {
     cluster_->begin_restart_node(2);
