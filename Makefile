@@ -38,6 +38,7 @@ models: toolchain
 	python -m tools.check_models --jobs $(JOBS)
 
 lint: configure
+	@cmake --build --preset $(PRESET) --target build.ninja >/dev/null
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	@python -m tools.check_co_await $(CXX_FILES)
 	ruff format --check .

@@ -10,6 +10,7 @@
 #include <boost/process/v2/process.hpp>
 #include <boost/process/v2/stdio.hpp>
 #include <fmt/format.h>
+#include <sys/wait.h>
 #include <sys/prctl.h>
 
 namespace tabletdb::topology {
@@ -81,7 +82,13 @@ void EtcdCluster::start_member(std::size_t index) {
 void EtcdCluster::kill_member(std::size_t index) { processes_->members.erase(index); }
 
 void EtcdCluster::set_member_paused(std::size_t index, bool is_paused) {
-  kill(processes_->members.at(index).id(), is_paused ? SIGSTOP : SIGCONT);
+  const pid_t pid = processes_->members.at(index).id();
+  kill(pid, is_paused ? SIGSTOP : SIGCONT);
+  if (is_paused) {
+    // Until all its threads have stopped, the member can still answer a request.
+    siginfo_t status{};
+    waitid(P_PID, pid, &status, WSTOPPED);
+  }
 }
 
 }  // namespace tabletdb::topology
