@@ -39,7 +39,7 @@ def _replace_disk(injector: Injector, image: Path | None) -> IsRebuilt:
     with injector.kill_and_restart([injector.victim]):
         environment.disks[name].replace_contents(image)
         injector.hold_fault()
-        replicas = _list_replicas(environment.cluster.run("tablet", "list"))
+        replicas = _list_replicas(environment.retry_command("tablet", "list"))
     lost = frozenset(replica["incarnation"] for replica in replicas)
     return lambda: _are_all_replicas_voters(environment, name, lost)
 
@@ -76,7 +76,7 @@ def corrupt_files(injector: Injector) -> IsRebuilt:
             environment.print_event(f"inverted byte {offset} of {path.name}")
     injector.hold_fault()
     for command in (["flush"], ["compact", "--detach"]):
-        environment.cluster.run(*command)
+        environment.retry_command(*command)
 
     def is_rebuilt() -> bool:
         has_corrupt_file = any(path.name in names for path in directory.glob("shard-*/data/*.sst"))

@@ -25,6 +25,7 @@ from tools.local_cluster import CommandError, LocalCluster, Node, wait_until
 from tools.minio_server import MinioServer
 
 POLL_INTERVAL_SECONDS = 0.3
+COMMAND_RETRY_SECONDS = 30
 
 
 class NodeExitError(Exception):
@@ -140,6 +141,15 @@ class Environment:
             return self.cluster.run(*arguments)
         except CommandError:
             return None
+
+    def retry_command(self, *arguments: object) -> Any:
+        """For an idempotent command between faults, when a node can still be recovering or just leaving."""
+        deadline = time.monotonic() + COMMAND_RETRY_SECONDS
+        while time.monotonic() < deadline:
+            if (result := self.try_command(*arguments)) is not None:
+                return result
+            time.sleep(POLL_INTERVAL_SECONDS)
+        return self.cluster.run(*arguments)
 
     def try_operation(self, name: str, *arguments: object) -> Any:
         """Like try_command() for the command `name`, and records the outcome."""

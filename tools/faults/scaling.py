@@ -44,7 +44,8 @@ class Scaler:
                 environment.print_event(f"scale_in of {name} starts")
             except CommandError as error:
                 if "cannot leave" not in str(error):
-                    raise
+                    environment.retry_command("node", "decommission", name, "--detach")
+                    continue
                 environment.print_event(str(error).strip())
                 environment.record_operation("node decommission", time.time(), error)
                 environment.leaving_node_names = environment.leaving_node_names - {name}

@@ -58,7 +58,7 @@ class Scenario:
     def _set_throttles(self, is_enabled: bool) -> None:
         capacity_bytes = self._settings.get_capacity_bytes() if is_enabled else 0
         rates = [f"{flag}={capacity_bytes // seconds}" for flag, seconds in THROTTLE_SECONDS.items()]
-        self._cluster.run("throttle", *rates)
+        self._environment.retry_command("throttle", *rates)
 
     @contextlib.contextmanager
     def _run_clients(self) -> Iterator[None]:
