@@ -258,6 +258,38 @@ TEST_P(ReplicationPlannerTest, RepairsRacksBeyondWhatBalancesBytes) {
   expect_settled(3, 3);
 }
 
+// Events overlap, because each one arrives after only a few plans.
+TEST_P(ReplicationPlannerTest, SettlesAfterRandomEvents) {
+  Random& random = cluster.get_random();
+  const std::size_t rack_count = 1 + (random() % 3);
+  create_cluster(18, rack_count, 3, 0.1);
+  cluster.are_all_splits_ready = true;
+  std::uint32_t replication_factor = 3;
+  for (std::size_t step = 0; step < 90; ++step) {
+    const auto tablets = cluster.list_tablets();
+    const TabletRecord& tablet = *tablets[random() % tablets.size()];
+    if (step % 15 == 0) {
+      cluster.update_node(nodes[step / 15], [&](topology::NodeRecord& record) {
+        record.state = random() % 2 == 0 ? removed : decommissioning;
+        record.is_data_loss_accepted = true;
+      });
+    } else if (random() % 20 == 0) {
+      cluster.set_replication_factor(table, replication_factor = 1 + (random() % 5));
+    } else if (random() % 20 == 0) {
+      cluster.add_nodes(1, {fmt::format("rack{}", random() % rack_count)});
+    } else {
+      cluster.update_tablet(tablet, [&](TabletRecord& record) {
+        (random() % 4 == 0 ? record.is_splitting : record.is_merge_requested) = true;
+      });
+    }
+    poll_and_plan();
+    cluster.commit_moves(0.5);
+    cluster.finish_rebuilds(0.5);
+  }
+  expect_settled(replication_factor, std::min<std::size_t>(replication_factor, rack_count));
+  EXPECT_GT(cluster.statistics.merge_count, 0);
+}
+
 TEST_P(ReplicationPlannerTest, DoesNotFillARackThatIsTooSmall) {
   create_cluster(9, 1, 3, 0.5);
   const NodeId node = cluster.add_nodes(1, {"second"})[0];
