@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t node_concurrency = 64;
 constexpr Duration node_check_timeout = 2s;
+constexpr Duration reconnection_timeout = 1s;
+constexpr Duration reconnection_retry_delay = 50ms;
 constexpr Duration probe_timeout = 20s;
 // The checks of a location end this long before the call's deadline, so that their error reaches the caller.
 constexpr Duration response_margin = 500ms;
@@ -34,11 +36,16 @@ Task<Result<>> check_location_on_all_nodes(BackupContext& context, CheckLocation
                                            std::stop_token stop) {
   const auto nodes = context.list_nodes();
   const auto check_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
-    if (!context.rpc.is_responsive(node.id)) {
-      co_return {};
+    // A node that has just started can still count as unreachable here.
+    const TimePoint retry_deadline = context.get_time() + reconnection_timeout;
+    const rpc::CallOptions options{
+        .timeout = context.rpc.is_responsive(node.id) ? node_check_timeout : reconnection_timeout,
+        .stop = stop};
+    auto check = co_await context.call_shard(node.id, 0, request, options);
+    while (!check && context.get_time() < retry_deadline && !stop.stop_requested()) {
+      co_await sleep_for(reconnection_retry_delay, stop);
+      check = co_await context.call_shard(node.id, 0, request, options);
     }
-    const rpc::CallOptions options{.timeout = node_check_timeout, .stop = stop};
-    const auto check = co_await context.call_shard(node.id, 0, request, options);
     if (check && check->error) {
       co_return make_error(ErrorCode::invalid_argument,
                            "every node must reach the location, but node {} cannot: {}", node.name,
