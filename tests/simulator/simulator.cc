@@ -15,8 +15,7 @@ constexpr std::uint64_t min_shard_capacity_bytes = 16 * mebibyte;
 constexpr std::size_t fill_concurrency = 8;
 
 // These need features that the database does not have yet.
-const std::set<std::string> unsupported_actions = {
-    "merge", "decommission", "change_rf", "remove_node", "empty_disk", "roll_back_disk", "corrupt_file"};
+const std::set<std::string> unsupported_actions = {"empty_disk", "roll_back_disk"};
 
 // Swarm testing: a seed leaves out many actions altogether, so that the others reach deeper states.
 Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>& disabled_actions) {
