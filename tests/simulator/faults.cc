@@ -3,6 +3,7 @@
 
 #include "runtime/system_error.h"
 #include "tests/simulator/operations.h"
+#include "topology/metadata_keys.h"
 
 namespace tabletdb::simulator {
 
@@ -249,13 +250,39 @@ void empty_disk(RunState& state) {
   }
 }
 
+// A rollback is always detectable once etcd has a position beyond the image (docs/recovery.md). The second
+// position that changes after the image was sampled after it, so the third is beyond it.
+struct PendingRollback {
+  RunState& state;
+  std::size_t node;
+  std::shared_ptr<simulation::SimulatedDisk::Image> image;
+  Bytes position = get_published_position();
+  int change_count = 0;
+  int remaining_poll_count = 50;
+
+  [[nodiscard]] Bytes get_published_position() const {
+    const std::string key = topology::format_key(topology::position_prefix, state.cluster.get_node_id(node));
+    return state.cluster.get_metadata_server().create_snapshot().values[key];
+  }
+
+  void operator()() {
+    const Bytes previous_position = std::exchange(position, get_published_position());
+    change_count += position == previous_position ? 0 : 1;
+    if (change_count == 3) {
+      state.log_event(fmt::format("the disk of node {} is rolled back", node));
+      state.count("nodes.rolled_back");
+      state.cluster.replace_disk(node, *image);
+    } else if (--remaining_poll_count > 0) {
+      state.add_timer(300ms, *this);
+    }
+  }
+};
+
 void roll_back_disk(RunState& state) {
   if (try_spend_loss(state)) {
     const std::size_t node = draw_node(state);
-    end_later(state, [&state, node, image = state.cluster.get_disk(node).create_image()] {
-      state.log_event(fmt::format("the disk of node {} is rolled back", node));
-      state.cluster.replace_disk(node, image);
-    });
+    auto image = std::make_shared<simulation::SimulatedDisk::Image>(state.cluster.get_disk(node).create_image());
+    PendingRollback{state, node, std::move(image)}();
   }
 }
 
@@ -294,6 +321,7 @@ constexpr auto faults = std::to_array<Action>({
     {"empty_disk", 3, empty_disk},
     {"roll_back_disk", 3, roll_back_disk},
     {"corrupt_file", 3, corrupt_file},
+    {"etcd_restore", 0, nullptr},  // A phase of its own.
 });
 
 }  // namespace

@@ -197,17 +197,21 @@ constexpr auto operations = std::to_array<Action>({
     {"repair", 5, repair_table},
     {"toggle_balancer", 4, toggle_balancer},
     {"throttle", 4, set_throughput_limit},
-    {"add_node", 3, add_node},
     {"create_table", 3, create_table},
     {"drop_table", 4, drop_table},
+    {"change_rf", 3, change_replication_factor},
+    {"add_node", 3, add_node},
     {"backup", 4, start_limited_backup},
     {"decommission", 2, decommission_node},
-    {"change_rf", 3, change_replication_factor},
 });
 
 }  // namespace
 
 std::span<const Action> list_operations() { return operations; }
+
+std::span<const Action> list_tablet_operations() {
+  return {operations.begin(), std::ranges::find(operations, "add_node", &Action::name)};
+}
 
 topology::KeyspaceRecord make_keyspace(std::string_view name, std::uint32_t replication_factor) {
   return {.name = std::string(name),

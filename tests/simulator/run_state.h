@@ -101,7 +101,6 @@ class RunState {
   bool may_requests_fail = false;
   bool may_read_repairs_fail = false;  // A read then returns data that no quorum has.
   std::size_t permanent_loss_count = 0;
-  std::optional<topology::SimulatedMetadataServer::Snapshot> metadata_snapshot;
 
  private:
   Task<> run_task(std::function<Task<>()> function);
@@ -125,6 +124,8 @@ struct Action {
 };
 
 [[nodiscard]] std::span<const Action> list_operations();
+// Those that neither change the set of nodes nor start a job.
+[[nodiscard]] std::span<const Action> list_tablet_operations();
 [[nodiscard]] std::span<const Action> list_faults();
 
 }  // namespace tabletdb::simulator

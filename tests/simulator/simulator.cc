@@ -6,6 +6,7 @@
 #include "tests/simulator/operations.h"
 #include "tests/simulator/timing_checks.h"
 #include "tests/simulator/workload.h"
+#include "topology/recovery_messages.h"
 
 namespace tabletdb::simulator {
 
@@ -14,8 +15,6 @@ namespace {
 constexpr std::uint64_t min_shard_capacity_bytes = 16 * mebibyte;
 constexpr std::size_t fill_concurrency = 8;
 
-// These need features that the database does not have yet.
-const std::set<std::string> unsupported_actions = {"empty_disk", "roll_back_disk"};
 
 // Swarm testing: a seed leaves out many actions altogether, so that the others reach deeper states.
 Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>& disabled_actions) {
@@ -46,9 +45,7 @@ Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>
       configuration.actions.emplace(fault.name);
     }
   }
-  std::erase_if(configuration.actions, [&](const std::string& name) {
-    return disabled_actions.contains(name) || unsupported_actions.contains(name);
-  });
+  std::erase_if(configuration.actions, [&](const std::string& name) { return disabled_actions.contains(name); });
   return configuration;
 }
 
@@ -122,18 +119,39 @@ void run_random_action(RunState& state, std::span<const Action> actions, std::st
   }
 }
 
-// Each step sends one request. One step in 3 starts an operation, and one in `fault_period` a fault.
-void run_steps(RunState& state, std::size_t step_count, Duration mean_interval, std::size_t fault_period) {
+// Each step sends one request. One step in 3 starts an operation, and one in `fault_period` a fault, if set.
+void run_steps(RunState& state, std::size_t step_count, Duration mean_interval,
+               std::optional<std::size_t> fault_period) {
   for (std::size_t step = 0; step < step_count && !state.report.violation; ++step) {
     send_random_request(state);
     if (state.draw_one_in(3)) {
-      run_random_action(state, list_operations(), "operations");
+      run_random_action(state, fault_period ? list_operations() : list_tablet_operations(), "operations");
     }
-    if (state.draw_one_in(fault_period)) {
+    if (fault_period && state.draw_one_in(*fault_period)) {
       run_random_action(state, list_faults(), "faults");
     }
     state.run_for(Duration(state.draw(2 * mean_interval.count())));
   }
+}
+
+// Under load, but apart from other faults, node changes and backups, which docs/recovery.md excludes.
+void restore_metadata(RunState& state) {
+  if (!state.configuration.actions.contains("etcd_restore")) {
+    return;
+  }
+  state.count("faults.etcd_restore");
+  state.may_requests_fail = true;
+  topology::SimulatedMetadataServer& server = state.cluster.get_metadata_server();
+  run_steps(state, 100, 1ms, std::nullopt);
+  const auto snapshot = state.draw_one_in(4) ? decltype(server.create_snapshot())() : server.create_snapshot();
+  run_steps(state, 200, state.draw_value<Duration>({1ms, 5ms}), std::nullopt);
+  state.log_event("etcd is restored");
+  server.restore_snapshot(snapshot);
+  run_steps(state, 100, 20ms, std::nullopt);
+  wait_until_satisfied(state, 60s, [&]() -> std::optional<Violation> {
+    const auto report = call_node(state, topology::RebuildMetadataRequest{});
+    return report ? std::nullopt : std::optional(Violation{"progress", report.error().message});
+  });
 }
 
 // A move takes milliseconds and a purge takes tens of seconds, so dense and sparse periods alternate.
@@ -212,7 +230,7 @@ SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_ac
   state.log_event(state.report.configuration);
   const TimePoint start_time = state.get_time();
   for (const auto run_phase :
-       {create_tables, run_rounds, end_faults, check_settled, check_replicas_equal, check_tables,
+       {create_tables, restore_metadata, run_rounds, end_faults, check_settled, check_replicas_equal, check_tables,
         run_timing_phase, check_settled, restart_all_nodes, check_settled, check_tables, check_restore}) {
     if (!state.report.violation) {
       run_phase(state);
