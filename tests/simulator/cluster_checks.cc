@@ -18,14 +18,12 @@ Finding make_stall(fmt::format_string<Arguments...> format, Arguments&&... argum
   return Violation{"progress", fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
-// An operator stops restarting a node once it is removed, and repeats a removal that did not reach etcd.
+// An operator repeats a removal that did not reach etcd.
 Finding find_unready_node(RunState& state, const Topology& topology) {
   for (std::size_t index = 0; index < state.nodes.size(); ++index) {
     const topology::NodeRecord* record = topology.find_node(state.cluster.get_node_id(index));
     const auto& error = state.cluster.get_start_error(index);
-    NodeState& node = state.nodes[index];
-    node.is_retired |= record != nullptr && record->is_removed() && error.has_value() &&
-                       error->code == ErrorCode::invalid_argument;
+    const NodeState& node = state.nodes[index];
     if (node.is_retired && record != nullptr && !record->is_removed()) {
       update_node(state, record->id, [](auto& removed) { removed.state = topology::NodeState::removed; });
       return make_stall("node {} is not removed", index);

@@ -68,6 +68,13 @@ void RunState::run_for(Duration duration) {
   }
 }
 
+bool RunState::is_removed(NodeId node) {
+  return std::ranges::any_of(list_shards(), [node](const server::Shard* shard) {
+    const topology::NodeRecord* record = shard->view.get_snapshot()->find_node(node);
+    return record != nullptr && record->is_removed();
+  });
+}
+
 void RunState::restart_due_nodes() {
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     NodeState& node = nodes[index];
@@ -78,6 +85,10 @@ void RunState::restart_due_nodes() {
     log_event(fmt::format("node {} restarts{}", index, error ? " after: " + error->message : ""));
     if (error) {
       count("nodes.failed_starts");
+      if (error->code == ErrorCode::invalid_argument && is_removed(cluster.get_node_id(index))) {
+        node.is_retired = true;
+        continue;
+      }
     }
     cluster.begin_restart_node(index);
     cluster.get_process(index).set_wall_clock_offset(node.clock_offset);

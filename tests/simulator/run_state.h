@@ -104,6 +104,7 @@ class RunState {
 
  private:
   Task<> run_task(std::function<Task<>()> function);
+  [[nodiscard]] bool is_removed(NodeId node);
   void restart_due_nodes();
 
   ChangeCounter change_counter_;
