@@ -18,6 +18,18 @@ Finding make_stall(fmt::format_string<Arguments...> format, Arguments&&... argum
   return Violation{"progress", fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+Finding find_balancer_work(RunState& state) {
+  for (server::Shard* candidate : state.list_shards()) {
+    const auto status = state.cluster.run_on_shard(*candidate, [](server::Shard& shard) {
+      return shard.rpc->call(shard.rpc->get_local_address(), balancer::BalancerStatusRequest{});
+    });
+    if (status && status->is_leader) {
+      return status->is_settled ? std::nullopt : make_stall("the balancer waits for {}", status->waiting_for);
+    }
+  }
+  return make_stall("no node leads");
+}
+
 // An operator repeats a removal that did not reach etcd.
 Finding find_unready_node(RunState& state, const Topology& topology) {
   for (std::size_t index = 0; index < state.nodes.size(); ++index) {
@@ -34,7 +46,7 @@ Finding find_unready_node(RunState& state, const Topology& topology) {
                         error ? ": " + error->message : "");
     }
     if (!node.is_retired && (record == nullptr || !record->is_active())) {
-      return make_stall("node {} is not active", index);
+      return make_stall("node {} is not active; {}", index, find_balancer_work(state).value_or(Violation()).message);
     }
   }
   return std::nullopt;
@@ -134,23 +146,11 @@ Finding find_running_job(RunState& state) {
   }
   jobs->backups.append_range(jobs->restores);
   for (const backup::JobStatus& job : jobs->backups) {
-    if (job.state == backup::JobState::preparing || job.state == backup::JobState::transferring) {
+    if (!job.is_finished()) {
       return make_stall("job {} stays in state {}: {}", job.id, std::to_underlying(job.state), job.message);
     }
   }
   return std::nullopt;
-}
-
-Finding find_balancer_work(RunState& state) {
-  for (server::Shard* candidate : state.list_shards()) {
-    const auto status = state.cluster.run_on_shard(*candidate, [](server::Shard& shard) {
-      return shard.rpc->call(shard.rpc->get_local_address(), balancer::BalancerStatusRequest{});
-    });
-    if (status && status->is_leader) {
-      return status->is_settled ? std::nullopt : make_stall("the balancer waits for {}", status->waiting_for);
-    }
-  }
-  return make_stall("no node leads");
 }
 
 std::shared_ptr<const Topology> read_topology(RunState& state) {
