@@ -237,7 +237,7 @@ void remove_node(RunState& state) {
   if (state.draw_one_in(2)) {
     state.cluster.crash_node(node);
   }
-  state.add_node();
+  state.add_rack_peer(node);
   update_node(state, state.cluster.get_node_id(node),
               [](topology::NodeRecord& record) { record.state = topology::NodeState::removed; });
 }

@@ -149,12 +149,12 @@ void drop_table(RunState& state) {
 }
 
 void decommission_node(RunState& state) {
-  // The node is replaced first, so that the data always fits.
+  // `node decommission` refuses unless the data fits in the rack, so the node is replaced first.
   if (state.report.counters["nodes.decommissioned"] == 0) {
     state.count("nodes.decommissioned");
-    const NodeId node = state.cluster.get_node_id(state.draw(state.configuration.cluster.node_count));
-    state.add_node();
-    update_node(state, node, [](topology::NodeRecord& record) {
+    const std::size_t node = state.draw(state.configuration.cluster.node_count);
+    state.add_rack_peer(node);
+    update_node(state, state.cluster.get_node_id(node), [](topology::NodeRecord& record) {
       record.state = record.is_active() ? topology::NodeState::decommissioning : record.state;
     });
   }

@@ -122,6 +122,12 @@ void RunState::add_node() {
   cluster.begin_add_node();
 }
 
+void RunState::add_rack_peer(std::size_t node_index) {
+  do {
+    add_node();
+  } while ((nodes.size() - 1 - node_index) % configuration.cluster.rack_count != 0);
+}
+
 void RunState::add_to_digest(std::uint64_t value) {
   report.digest = Random(report.digest ^ value)() + get_time().time_since_epoch().count();
 }

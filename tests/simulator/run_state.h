@@ -84,6 +84,8 @@ class RunState {
   void spawn(server::Shard& shard, std::function<Task<>()> function);
   [[nodiscard]] std::size_t get_task_count() const { return task_count_; }
   void add_node();
+  // Adds nodes until the last is in the rack of `node_index`.
+  void add_rack_peer(std::size_t node_index);
 
   void count(const std::string& counter) { ++report.counters[counter]; }
   void add_to_digest(std::uint64_t value);
