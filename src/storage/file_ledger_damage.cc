@@ -61,20 +61,33 @@ Result<Bytes> FileLedger::check_read(LedgerEntry& entry, std::uint64_t offset, s
   return bytes;
 }
 
-// Tells a bad sector from a transient error. The file is not held between the attempts.
+// Tells a bad sector from a transient error, which may outlast the attempts: two replicas that stayed
+// corrupt for that reason could never be rebuilt. The file is not held between the attempts.
 Task<> FileLedger::probe_extent(FileId file, std::uint64_t offset, std::size_t size) {
-  for (std::size_t attempt_count = 1; attempt_count <= probe_attempt_count; ++attempt_count) {
-    const bool is_running = co_await sleep_for(get_backoff_delay(attempt_count), tasks_.get_stop_token());
+  const std::stop_token stop = tasks_.get_stop_token();
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    const bool is_running = co_await sleep_for(get_backoff_delay(attempt_count), stop);
     const std::optional<FilePin> pin = try_pin(file, FileHolder::reader);
     if (!is_running || !pin) {
       break;
     }
     const Result<Bytes> bytes = co_await pin->read(offset, size);
-    if (bytes) {
+    if (!bytes) {
+      if (attempt_count == probe_attempt_count) {
+        mark_damaged(file, bytes.error());
+      }
+      continue;
+    }
+    if (attempt_count <= probe_attempt_count) {
       break;
     }
-    if (attempt_count == probe_attempt_count) {
-      mark_damaged(file, bytes.error());
+    const Result<> verified = co_await pin->verify(stop);
+    if (verified) {
+      runtime_.logger.warn("{} is readable again and matches its checksum", get_path(file));
+      damaged_files_.erase(file);
+    }
+    if (verified || verified.error().code != ErrorCode::io) {
+      break;
     }
   }
   probed_files_.erase(file);

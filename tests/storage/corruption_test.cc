@@ -115,15 +115,31 @@ TEST_F(Corruption, BootFindsATruncatedFile) {
 }
 
 TEST_F(Corruption, OnlyAPersistentReadErrorCounts) {
-  for (const Duration duration : {5s, 15s}) {
-    EXPECT_FALSE(replica->is_corrupt());
-    node.fail_operations("read", path);
-    EXPECT_THAT(node.run(replica->read({})), FailsWith(ErrorCode::io));
-    node.run_for(duration);
-    node.clear_faults();
-    node.run_for(60s);
-  }
+  node.fail_operations("read", path);
+  EXPECT_THAT(node.run(replica->read({})), FailsWith(ErrorCode::io));
+  node.run_for(5s);
+  node.clear_faults();
+  node.run_for(60s);
+  EXPECT_FALSE(replica->is_corrupt());
+  node.fail_operations("read", path);
+  EXPECT_THAT(node.run(replica->read({})), FailsWith(ErrorCode::io));
+  node.run_for(15s);
   expect_only_replica_is_lost();
+}
+
+TEST_F(Corruption, ReplicaRecoversAndCompactsWhenReadErrorsEnd) {
+  node.fail_operations("read", path);
+  EXPECT_THAT(node.run(replica->read({})), FailsWith(ErrorCode::io));
+  node.run_for(15s);
+  ASSERT_TRUE(replica->is_corrupt());
+  replica->request_major_compaction();
+  replica->set_compaction_paused(false);
+  node.run_for(1s);
+  node.clear_faults();
+  node.run_for(30s);
+  EXPECT_FALSE(replica->is_corrupt());
+  EXPECT_FALSE(replica->is_major_compaction_pending());
+  EXPECT_TRUE(node.matches_model(replica));
 }
 
 }  // namespace

@@ -77,7 +77,11 @@ Task<> CompactionScheduler::dispatch() {
 }
 
 void CompactionScheduler::try_start(GroupHolder group, CompactionKind kind) {
-  if (!may_have_work(*group, kind) || (shard_.ledger.has_damaged_files() && group->has_damaged_file())) {
+  if (!may_have_work(*group, kind)) {
+    return;
+  }
+  if (shard_.ledger.has_damaged_files() && group->has_damaged_file()) {
+    delay(group, kind, 10s);  // A file that was only unreadable can recover.
     return;
   }
   std::optional<CompactionPlan> plan = kind == CompactionKind::split   ? plan_split(group)
