@@ -46,7 +46,8 @@ Finding find_unready_node(RunState& state, const Topology& topology) {
                         error ? ": " + error->message : "");
     }
     if (!node.is_retired && (record == nullptr || !record->is_active())) {
-      return make_stall("node {} is not active; {}", index, find_balancer_work(state).value_or(Violation()).message);
+      return make_stall("node {} is not active; {}", index,
+                        find_balancer_work(state).value_or(Violation()).message);
     }
   }
   return std::nullopt;
@@ -274,8 +275,8 @@ void check_restore(RunState& state) {
   // A backup may fail on a file that it cannot read, if it names the error.
   std::erase_if(state.backups, [&](const BackupRecord& backup) {
     const auto job = find_job(state, backup.id);
-    return job && job->state == backup::JobState::failed && state.report.counters.contains("faults.io_errors") &&
-           job->message.contains("cannot read /data/");
+    return job && job->state == backup::JobState::failed &&
+           state.report.counters.contains("faults.io_errors") && job->message.contains("cannot read /data/");
   });
   for (const BackupRecord& backup : state.backups) {
     if (!check_job_complete(state, backup.id)) {

@@ -281,7 +281,8 @@ struct PendingRollback {
 void roll_back_disk(RunState& state) {
   if (try_spend_loss(state)) {
     const std::size_t node = draw_node(state);
-    auto image = std::make_shared<simulation::SimulatedDisk::Image>(state.cluster.get_disk(node).create_image());
+    auto image =
+        std::make_shared<simulation::SimulatedDisk::Image>(state.cluster.get_disk(node).create_image());
     PendingRollback{state, node, std::move(image)}();
   }
 }

@@ -15,7 +15,6 @@ namespace {
 constexpr std::uint64_t min_shard_capacity_bytes = 16 * mebibyte;
 constexpr std::size_t fill_concurrency = 8;
 
-
 // Swarm testing: a seed leaves out many actions altogether, so that the others reach deeper states.
 Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>& disabled_actions) {
   Random random(seed);
@@ -45,7 +44,8 @@ Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>
       configuration.actions.emplace(fault.name);
     }
   }
-  std::erase_if(configuration.actions, [&](const std::string& name) { return disabled_actions.contains(name); });
+  std::erase_if(configuration.actions,
+                [&](const std::string& name) { return disabled_actions.contains(name); });
   return configuration;
 }
 
@@ -143,7 +143,8 @@ void restore_metadata(RunState& state) {
   state.may_requests_fail = true;
   topology::SimulatedMetadataServer& server = state.cluster.get_metadata_server();
   run_steps(state, 100, 1ms, std::nullopt);
-  const auto snapshot = state.draw_one_in(4) ? decltype(server.create_snapshot())() : server.create_snapshot();
+  const auto snapshot =
+      state.draw_one_in(4) ? decltype(server.create_snapshot())() : server.create_snapshot();
   run_steps(state, 200, state.draw_value<Duration>({1ms, 5ms}), std::nullopt);
   state.log_event("etcd is restored");
   server.restore_snapshot(snapshot);
@@ -229,9 +230,9 @@ SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_ac
   state.report.configuration = describe_configuration(state.configuration);
   state.log_event(state.report.configuration);
   const TimePoint start_time = state.get_time();
-  for (const auto run_phase :
-       {create_tables, restore_metadata, run_rounds, end_faults, check_settled, check_replicas_equal, check_tables,
-        run_timing_phase, check_settled, restart_all_nodes, check_settled, check_tables, check_restore}) {
+  for (const auto run_phase : {create_tables, restore_metadata, run_rounds, end_faults, check_settled,
+                               check_replicas_equal, check_tables, run_timing_phase, check_settled,
+                               restart_all_nodes, check_settled, check_tables, check_restore}) {
     if (!state.report.violation) {
       run_phase(state);
     }
