@@ -1,0 +1,14 @@
+"""A short black-box fault run; see docs/fault-testing.md."""
+
+import subprocess
+import sys
+
+from tools.local_cluster import REPOSITORY
+
+
+def test_promises_hold_under_faults(tmp_path):
+    options = ["--duration=90", "--min-fault-interval=6", "--max-fault-interval=9", "--disk-mebibytes=64"]
+    command = [sys.executable, "-m", "tools.faults", *options, "--clients=2", "--rate=400"]
+    process = subprocess.run([*command, f"--output-directory={tmp_path}"], cwd=REPOSITORY, timeout=1500)
+    assert process.returncode == 0
+    assert "rows restored" in (tmp_path / "verdict.txt").read_text()
