@@ -246,6 +246,12 @@ CASES = {
         [make_fault()],
         [OUTAGE],
     ),
+    "connection closed by a healthy node": (
+        "failed_request",
+        [],
+        [make_insert(1, failures=[CONNECTION_LOST], error=None)],
+        [make_insert(1, failures=[Attempt("host1", "ConnectionReplaced")], error=None)],
+    ),
     "failure after the recovery": (
         "failed_request",
         [make_insert(20, failures=[WRITE_TIMEOUT])],

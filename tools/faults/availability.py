@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
-from tools.faults.history import Fault, Request, Violation
+from tools.faults.history import CONNECTION_REPLACED, Fault, Request, Violation
 
 # A node counts as down for this long after its fault has ended.
 RECOVERY_SECONDS = 3
@@ -23,6 +23,8 @@ def check_failures(request: Request, faults: Sequence[Fault]) -> Iterator[Violat
         return
     was_sent_to_down_host = any(attempt.host in down_hosts for attempt in request.failed_attempts)
     for attempt in request.failed_attempts:
+        if attempt.error == CONNECTION_REPLACED:
+            continue
         # The driver's timeout covers all attempts, so an earlier one can have used it up.
         if attempt.host not in down_hosts and not (
             was_sent_to_down_host and attempt.error == "OperationTimedOut"

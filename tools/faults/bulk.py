@@ -9,7 +9,8 @@ from tools.faults.environment import Environment
 from tools.local_cluster import LocalCluster
 
 KEYSPACE = demo_settings.KEYSPACE
-FILL_PERCENT = 90
+# One large step can overshoot on a node before the balancer has evened out the tablets.
+FILL_STEP_PERCENTS = (60, 80, 87, 90)
 WRONG_ANSWER_COUNTS = ("stale_read_count", "missing_row_count", "invalid_row_count")
 
 
@@ -21,7 +22,8 @@ class BulkData:
     def fill_disks(self) -> None:
         environment = self._environment
         capacity_bytes = environment.settings.get_capacity_bytes()
-        percent = fill_cluster(environment.cluster, capacity_bytes, self._state, 1, FILL_PERCENT)
+        for min_percent in FILL_STEP_PERCENTS:
+            percent = fill_cluster(environment.cluster, capacity_bytes, self._state, 1, min_percent)
         environment.print_event(f"the disks are {percent:.1f}% full")
 
     def start_reader(self) -> BenchProcess:

@@ -9,8 +9,9 @@ from pathlib import Path
 from typing import Any
 
 from cassandra.cluster import Cluster, NoHostAvailable
+from cassandra.connection import ConnectionShutdown
 
-from tools.faults.history import Attempt, HistoryWriter, Read
+from tools.faults.history import CONNECTION_REPLACED, Attempt, HistoryWriter, Read
 from tools.faults.workload import Query, Workload
 
 MAX_QUERIES_IN_FLIGHT = 2000
@@ -77,7 +78,17 @@ def _list_failed_attempts(future: Any, final_error: Exception | None) -> list[At
     attempts = list(errors.items())
     if final_error is not None and not isinstance(final_error, NoHostAvailable):
         attempts.append((future._current_host, final_error))
-    return [Attempt(host.address, type(error).__name__, str(error)[:300]) for host, error in attempts]
+    return [
+        Attempt(host.address, _get_error_name(future.session, host, error), str(error)[:300])
+        for host, error in attempts
+    ]
+
+
+def _get_error_name(session: Any, host: Any, error: Exception) -> str:
+    """The driver has one connection to a node, and reconnects no sooner than 0.85 s after it is lost."""
+    if isinstance(error, ConnectionShutdown) and session.get_pool_state().get(host, {}).get("open_count"):
+        return CONNECTION_REPLACED
+    return type(error).__name__
 
 
 def run_client(

@@ -14,6 +14,8 @@ from typing import Any
 REFUSAL_ERRORS = frozenset({"Unavailable", "IsBootstrappingErrorMessage"})
 # The errors that are a server's reply. After any other, the request may still be in a socket buffer.
 SERVER_ERRORS = REFUSAL_ERRORS | {"WriteTimeout", "WriteFailure", "OverloadedErrorMessage"}
+# The driver has closed a connection after opening another to the same node, as it can when a node joins.
+CONNECTION_REPLACED = "ConnectionReplaced"
 
 
 @dataclass(slots=True)
