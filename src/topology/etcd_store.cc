@@ -12,6 +12,8 @@ namespace tabletdb::topology {
 namespace {
 
 constexpr Duration request_timeout = 2s;
+// The JSON gateway parses and re-encodes a request before etcd sees it.
+constexpr Duration request_timeout_per_kibibyte = 4ms;
 // Several heartbeats of the cluster leader, which every node's watch includes.
 constexpr Duration watch_idle_timeout = 2s;
 constexpr Duration watch_reconnect_delay = 50ms;
@@ -145,12 +147,13 @@ class EtcdStore final : public MetadataStore {
   enum class Repetition : std::uint8_t { safe, forbidden };
 
   [[nodiscard]] HttpRequest make_request(std::size_t index, std::string_view method, Bytes body) const {
+    const Duration timeout = request_timeout + request_timeout_per_kibibyte * std::ssize(body) / 1024;
     // With `hasleader`, a member without a leader refuses requests and ends its watches.
     return {.method = "POST",
             .url = fmt::format("{}/v3/{}", endpoint_urls_[index], method),
             .headers = {{"Content-Type", "application/json"}, {"Grpc-Metadata-hasleader", "true"}},
             .body = std::move(body),
-            .timeout = request_timeout,
+            .timeout = timeout,
             .source_host = source_host_};
   }
 
