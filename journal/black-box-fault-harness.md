@@ -21,3 +21,12 @@ each ran once for 90 s with 400 to 600 queries per second:
 
 Reading at `ONE` what was written at `ALL` would also expose single replicas, but needs a table that gives up the promises, and
 driver settings that users do not have.
+
+**A false alarm.** One write in 325,000 lost its connection to a healthy node that had joined 2 s earlier, and the driver did not
+mark that node down. The Python driver closes a node's old connection when it renews its pool, with the same error as for a
+connection that the server closes. The client now records `ConnectionReplaced` if another connection to the node is already open.
+Forced renewals gave that name to 17 of 17 failed attempts, and SIGKILL to 0 of 56.
+
+**Open.** A run under ThreadSanitizer, on 32 cores with a load average of 110, had no race report or wrong answer, but failed with 16
+timeouts at healthy nodes. They came in the seconds after the throttles were removed during a rebuild, when the median latency
+reached 4.6 s. CPU starvation is likely but not shown; the run has not been repeated on an idle machine.
