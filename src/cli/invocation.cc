@@ -1,5 +1,7 @@
 #include "cli/invocation.h"
 
+#include <iostream>
+
 #include <boost/json/serialize.hpp>
 #include <unistd.h>
 
@@ -15,11 +17,11 @@ constexpr std::string_view erase_line = "\r\033[K";
 
 void Invocation::finish(const Result<json::object>& result, const TextFormatter& format_text) {
   if (!last_progress.empty() && is_terminal()) {
-    fmt::print(stderr, erase_line);
+    std::cerr << erase_line;
   }
   if (!result) {
     exit_code = failure_exit_code;
-    fmt::print(stderr, "tabletdb: {}\n", result.error());
+    std::cerr << fmt::format("tabletdb: {}\n", result.error());
   }
   if (is_json) {
     fmt::print("{}\n", json::serialize(result ? *result : json::object{{"error", result.error().message}}));
@@ -33,7 +35,8 @@ void Invocation::report_progress(const std::string& line) {
     return;
   }
   last_progress = line;
-  fmt::print(stderr, "{}{}{}", is_terminal() ? erase_line : "", line, is_terminal() ? "" : "\n");
+  // Unlike fmt::print, std::cerr does not throw when the pipe is closed, so the operation continues.
+  std::cerr << fmt::format("{}{}{}", is_terminal() ? erase_line : "", line, is_terminal() ? "" : "\n");
 }
 
 }  // namespace tabletdb::cli

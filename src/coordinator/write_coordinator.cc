@@ -11,6 +11,11 @@ namespace {
 constexpr std::size_t max_background_bytes = 4 * mebibyte;
 constexpr std::size_t round_overhead_bytes = 2 * kibibyte;
 
+// True for a failure after which the replica does not have the write.
+bool is_rejection(ErrorCode code) {
+  return code == ErrorCode::unavailable || code == ErrorCode::overloaded || code == ErrorCode::disk_full;
+}
+
 template <typename PartitionType, typename Function>
 void for_each_purge_time(PartitionType& partition, Function function) {
   const auto visit_tombstone = [&](auto& tombstone) {
@@ -75,19 +80,15 @@ struct WriteCoordinator::Round {
   }
 
   void record_response(std::size_t slot, const Result<topology::WriteResponse>& response) {
+    may_be_written |= response || !is_rejection(response.error().code);
     if (!voting_slots[slot]) {
-      may_be_written |= response.has_value();
       return;
     }
     if (response) {
-      may_be_written = true;
       is_redirected |= response->redirect.has_value();
       acknowledged_count += response->redirect ? 0 : 1;
       return;
     }
-    const ErrorCode code = response.error().code;
-    may_be_written |=
-        code != ErrorCode::unavailable && code != ErrorCode::overloaded && code != ErrorCode::disk_full;
     if (!error || is_transient(error->code)) {
       error = response.error();
     }

@@ -36,8 +36,11 @@ class RangeRepair {
     CO_RETURN_IF_ERROR(co_await update_tablets([](TabletRecord& /*tablet*/) {}));
     CO_RETURN_IF_ERROR(co_await raise_fences());
     CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
-      tablet.purge_horizon = std::max(tablet.purge_horizon, horizon);
       tablet.repaired_version = std::max(tablet.repaired_version, fence);
+      // A replica that joined after the first fence can lack tombstones that this repair wrote to the voters.
+      if (!tablet.is_repair_required()) {
+        tablet.purge_horizon = std::max(tablet.purge_horizon, horizon);
+      }
       tablet.repair_time = start_time;
     }));
     co_return write_count;

@@ -119,6 +119,7 @@ Task<Result<RepairedPage>> repair_changed_page(coordinator::Coordinator& coordin
   ChangeList changes = unite_changes(std::move(lists));
   CO_ASSIGN_OR_RETURN(const auto differing,
                       co_await find_differing_regions(context, tablet, std::move(changes.regions), stop));
+  co_await context.runtime.sync_points.reach("repair.page.compared", stop);
   RepairedPage page{.stopped_at = std::move(changes.stopped_at)};
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       differing, region_concurrency, [&](const Region& region) -> Task<Result<>> {
@@ -127,6 +128,7 @@ Task<Result<RepairedPage>> repair_changed_page(coordinator::Coordinator& coordin
         page.write_count += write_count;
         co_return {};
       }));
+  co_await context.runtime.sync_points.reach("repair.page.written", stop);
   if (page.stopped_at && !page.stopped_at->partition_key &&
       page.stopped_at->token >= tablet.range.get_last_token()) {
     page.stopped_at.reset();

@@ -127,6 +127,60 @@ TEST_F(CoordinatorTest, AReadRepairsWhatItReturns) {
   }
 }
 
+TEST_F(CoordinatorTest, ARepairPurgesNoTombstoneThatAJoiningReplicaMissed) {
+  cluster.add_node();
+  simulation::Simulation& simulation = cluster.get_simulation();
+  SyncPoints& repair_points =
+      cluster.get_shard(cluster.list_tablets(schema.id).at(0).replicas.at(0)).runtime.sync_points;
+  const auto set_vote_held = [&](bool is_held) {
+    for (std::size_t node_index = 0; node_index < cluster.get_node_count(); ++node_index) {
+      for (const std::size_t shard_index : {0, 1}) {
+        SyncPoints& points = cluster.get_shard(node_index, shard_index).runtime.sync_points;
+        is_held ? points.hold("replica.rebuild.before_vote") : points.release("replica.rebuild.before_vote");
+      }
+    }
+  };
+  // The new replica copies two of the three voters, so it misses one of these tombstones.
+  for (std::int64_t key = 0; key < 3; ++key) {
+    ASSERT_TRUE(write(key, Consistency::all));
+    write_to_replica(key, make_row_deletion(schema, key, 0, {2, get_wall_seconds() - 1s}));
+  }
+  repair_points.hold("repair.page.compared");
+  repair_points.hold("repair.page.written");
+  set_vote_held(true);
+  ASSERT_TRUE(simulation.run_until([&] { return repair_points.get_held_count("repair.page.compared") > 0; }));
+  const auto raise_factor = [](topology::KeyspaceRecord& keyspace) -> Result<> {
+    keyspace.replication_factor = 4;
+    return {};
+  };
+  require(cluster.run(
+      [&](Shard& shard) { return shard.catalog->update_keyspace(schema.keyspace, raise_factor, {}); }));
+  simulation.run_for(10s);
+  ASSERT_EQ(cluster.get_hit_counts()["replica.rebuild.before_vote"], 1);
+
+  // The repair writes the tombstones to the voters only, and publishes its result after the vote.
+  repair_points.release("repair.page.compared");
+  ASSERT_TRUE(simulation.run_until([&] { return repair_points.get_held_count("repair.page.written") > 0; }));
+  repair_points.hold("repair.page.compared");
+  set_vote_held(false);
+  simulation.run_for(1s);
+  ASSERT_EQ(cluster.list_tablets(schema.id).at(0).get_counted_slot_count(), 4);
+  repair_points.release("repair.page.written");
+  ASSERT_TRUE(simulation.run_until([&] { return repair_points.get_hit_count("repair.scheduled") > 0; }));
+
+  compact_all_replicas();
+  const ReadCommand command{.table = schema.id};
+  const ReadResult result = require(cluster.run([&](Shard& shard) {
+    return shard.coordinator->read(schema, command, Consistency::all, get_deadline(shard));
+  }));
+  EXPECT_EQ(result.partitions.size(), 0);
+
+  repair_points.release("repair.page.compared");
+  simulation.run_for(1min);
+  compact_all_replicas();
+  EXPECT_EQ(read_from_replica(3).partitions.size(), 0);
+}
+
 TEST_F(CoordinatorTest, TombstonesArePurgedOnlyAfterARepairOfAllReplicas) {
   ASSERT_TRUE(write(1, Consistency::all));
   write_to_replica(0, make_row_deletion(schema, 1, 0, {2, get_wall_seconds()}));

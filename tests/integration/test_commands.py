@@ -1,6 +1,7 @@
 """The operator commands, the server's settings and the admin API, on real processes."""
 
 import json
+import os
 import socket
 import subprocess
 import urllib.error
@@ -103,6 +104,27 @@ def test_repair_needs_every_replica_and_makes_them_equal(start_cluster, connect)
 def test_bad_arguments_name_the_cause(cluster, arguments, message):
     with pytest.raises(CommandError, match=message):
         cluster.run(*arguments)
+
+
+@pytest.mark.parametrize("arguments", [["stauts"], ["cluster", "stauts"], ["status", "--stauts"]])
+def test_usage_error_names_the_unknown_argument(arguments):
+    process = run_binary(*arguments)
+    assert process.returncode == 2
+    assert "stauts" in process.stderr
+
+
+def test_closed_error_pipe_does_not_abort(tmp_path):
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    # The child inherits the interpreter's ignored SIGPIPE, so its write fails with EPIPE.
+    process = subprocess.run(
+        [BINARY, "status", "--directory", tmp_path],
+        stderr=write_descriptor,
+        restore_signals=False,
+        check=False,
+    )
+    os.close(write_descriptor)
+    assert process.returncode == 1
 
 
 def test_exit_codes(tmp_path):

@@ -110,6 +110,32 @@ TEST(Compaction, NewFilesAreMergedWhileAMajorCompactionIsHeld) {
 }
 
 // R37
+TEST(Compaction, FailedOutputBacksOffAndResumesWithoutARestart) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 2);
+  std::size_t failure_count = 0;
+  node.get_disk().set_fault_hook([&](std::string_view operation, const std::string&) -> Result<> {
+    if (operation != "write") {
+      return {};
+    }
+    ++failure_count;
+    return make_error(ErrorCode::io, "injected write error");
+  });
+  replica->set_compaction_paused(false);
+  replica->request_major_compaction();
+  node.run_for(60s);
+  node.clear_faults();
+  EXPECT_GT(failure_count, 1);
+  EXPECT_LT(failure_count, 100);
+  EXPECT_FALSE(replica->is_corrupt());
+  EXPECT_EQ(node.list_data_files().size(), 2);
+
+  EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }));
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+// R37
 TEST(Compaction, CorruptInputStopsCompactionUntilARestartAndLeavesNoOutput) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
