@@ -28,7 +28,7 @@ start at once, but fill a node only to a third of its target until the set has b
   A commit since the last plan now counts as in flight.
 - Moving by ring share, for small tables, undid moves for bytes: up to 13% of the moves were repeats in clusters of mixed tables
   (6 seeds in 300 above 10%). A recently moved replica now moves again only for a large imbalance of bytes, or if it is nearly empty.
-  One seed in 300 still has 13% repeats by count; the test bounds the bytes that are copied twice, at 10%.
+  One seed in 300 still has 13% repeats by count; the test bounds the bytes that are copied twice, at 5% (300 seeds reach 4.2%).
 - Holding back a shard whose sibling had twice as much left to send idled slots in mid-scale-out (5 seeds in 100). It now applies
   only to a shard's last 4 points.
 

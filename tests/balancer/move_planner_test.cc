@@ -373,7 +373,7 @@ TEST_P(RandomClusterTest, TerminatesWithAnyTables) {
   }
   add_nodes(draw_between(0, 4));
   ASSERT_TRUE(cluster.run_until_settled());
-  EXPECT_LE(cluster.statistics.repeated_bytes, 0.1 * cluster.statistics.moved_bytes);
+  EXPECT_LE(cluster.statistics.repeated_bytes, 0.05 * cluster.statistics.moved_bytes);
   cluster.poll_loads();
   EXPECT_EQ(cluster.run_planner().waiting_for, "");
 }
