@@ -271,7 +271,7 @@ void check_tables(RunState& state) {
   }
 }
 
-void check_restore(RunState& state) {
+void check_restore(RunState& state, const std::function<void()>& run_faults) {
   // A backup may fail on a file that it cannot read, if it names the error.
   std::erase_if(state.backups, [&](const BackupRecord& backup) {
     const auto job = find_job(state, backup.id);
@@ -289,7 +289,7 @@ void check_restore(RunState& state) {
   }
   const BackupRecord backup =
       state.draw_one_in(2) ? state.backups.front() : state.draw_element(state.backups);
-  // One replica, so that the copy fits beside the data.
+  // Few replicas, so that the copy fits beside the data.
   const auto keyspace =
       make_keyspace("restored", state.configuration.fill_percent > 0 ? 1 : 1 + state.draw(2));
   test::require(
@@ -303,8 +303,9 @@ void check_restore(RunState& state) {
     }
     return;
   }
-  if (!wait_until_satisfied(state, settle_timeout, [&] { return find_running_job(state); }) ||
-      !check_job_complete(state, job->id)) {
+  run_faults();
+  check_settled(state);
+  if (state.report.violation || !check_job_complete(state, job->id)) {
     return;
   }
   state.run_for(100ms);

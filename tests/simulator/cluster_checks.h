@@ -16,8 +16,8 @@ void check_settled(RunState& state);
 void check_replicas_equal(RunState& state);
 // P1, by a read of every table.
 void check_tables(RunState& state);
-// Restores a complete backup, and checks it against the history.
-void check_restore(RunState& state);
+// Restores a complete backup, and checks it against the history. Calls `run_faults` once the job has started.
+void check_restore(RunState& state, const std::function<void()>& run_faults);
 
 template <typename Request>
 Result<typename Request::Response> call_node(RunState& state, const Request& request) {

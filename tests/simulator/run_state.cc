@@ -107,6 +107,14 @@ void RunState::fire_all_timers() {
   }
 }
 
+void RunState::end_transient_faults() {
+  log_event("the faults end");
+  fire_all_timers();
+  for (NodeState& node : nodes) {
+    node.restart_time = {};
+  }
+}
+
 void RunState::spawn(server::Shard& shard, std::function<Task<>()> function) {
   ++task_count_;
   spawn_detached({&shard.runtime.executor}, run_task(std::move(function)));

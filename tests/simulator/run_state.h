@@ -81,6 +81,8 @@ class RunState {
   void run_for(Duration duration);
   void add_timer(Duration delay, std::function<void()> callback);
   void fire_all_timers();
+  // Also makes every node that is down due for a restart.
+  void end_transient_faults();
   void spawn(server::Shard& shard, std::function<Task<>()> function);
   [[nodiscard]] std::size_t get_task_count() const { return task_count_; }
   void add_node();

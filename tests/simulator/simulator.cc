@@ -185,11 +185,7 @@ void lift_limits(RunState& state) {
 }
 
 void end_faults(RunState& state) {
-  state.log_event("the faults end");
-  state.fire_all_timers();
-  for (NodeState& node : state.nodes) {
-    node.restart_time = {};
-  }
+  state.end_transient_faults();
   if (state.configuration.fill_percent > 0) {
     // Relief for every rack.
     for (std::size_t index = 0; index < state.configuration.cluster.rack_count; ++index) {
@@ -215,6 +211,21 @@ void restart_all_nodes(RunState& state) {
   state.run_for(1s);
 }
 
+// The restored keyspace tolerates no permanent loss.
+void restore_under_faults(RunState& state) {
+  check_restore(state, [&] {
+    state.may_requests_fail = true;
+    state.permanent_loss_count = SIZE_MAX;
+    for (int fault_index = 0; fault_index < 4; ++fault_index) {
+      state.run_for(state.draw_duration(100ms));
+      run_random_action(state, list_faults(), "faults");
+    }
+    state.run_for(state.draw_duration(4s));
+    state.end_transient_faults();
+    state.run_for(1s);
+  });
+}
+
 }  // namespace
 
 std::set<std::string> list_action_names() {
@@ -232,7 +243,7 @@ SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_ac
   const TimePoint start_time = state.get_time();
   for (const auto run_phase : {create_tables, restore_metadata, run_rounds, end_faults, check_settled,
                                check_replicas_equal, check_tables, run_timing_phase, check_settled,
-                               restart_all_nodes, check_settled, check_tables, check_restore}) {
+                               restart_all_nodes, check_settled, check_tables, restore_under_faults}) {
     if (!state.report.violation) {
       run_phase(state);
     }

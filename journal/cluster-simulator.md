@@ -1,0 +1,39 @@
+# The whole-cluster simulator
+
+## Problem
+
+The module tests force races that their authors thought of. The promises needed a check that knows nothing of the
+mechanisms, over enough schedules to meet the rest: 10,000 seeds and a million moves.
+
+## Decisions
+
+- **A model of single cells, not a second reconciler.** Every write has its own timestamp and a value derived from
+  it, so a returned cell names its write. A read is wrong if a newer write to that cell was acknowledged before it began, or
+  if the cell is absent without a deletion or expiry that could explain it. Replaying the history through
+  `merge_partition` would be shorter, but would share that code's bugs and cannot express an unknown outcome.
+- **One exemption, from the documented contract.** A write that is still being sent `gc_grace` after a newer deletion may
+  reappear. With `gc_grace` of 6 s and pauses of 16 s that is reachable, so the checker bounds it by the request's end.
+- **Dense and sparse periods.** A move takes about 5 ms of simulated time, and a purge needs a repair every 20 s. A
+  uniform rate either misses the races or spends its CPU time on requests.
+- **Time bounds in their own phase.** Under overlapping faults almost any delay has an excuse, and a checker that
+  tracks the excuses checks little. P4 to P6 are measured without faults, with compactions stalled for the whole phase.
+- **One process for each seed.** An abort or an endless loop costs that seed and not the run.
+- **Duplicates at the client.** TCP and the RPC layer deliver at most once, so the duplicate that can occur is a
+  driver's retry through another coordinator.
+
+A seed costs about one CPU-second, simulates about 58 s, and commits about 350 moves.
+
+## Findings
+
+| Finding | Rate | Fix |
+|---|---|---|
+| A backup failed after a nearly full disk made it drop the pin of one file three times | 1 of 1,500 seeds | Dropped pins no longer count as failed uploads |
+| After 13 s of read errors an intact file stayed marked as damaged until a restart. With a second replica being rebuilt, the tablet never recovered | 1 of 400 seeds | The probe goes on, and clears the mark when the file verifies |
+
+Three kinds of failure were the simulator's own, and changed it:
+
+- Filling the disks without waiting for responses overloaded a shard with 1 MiB of memory. The fill now keeps 8
+  writes in flight.
+- It decommissioned the only node of a rack, which `node decommission` refuses. It now adds a node to that rack first.
+- A backup failed on a file that injected errors kept unreadable. That is the documented result, and is accepted
+  only if the job names the read error.
