@@ -37,3 +37,24 @@ Three kinds of failure were the simulator's own, and changed it:
 - It decommissioned the only node of a rack, which `node decommission` refuses. It now adds a node to that rack first.
 - A backup failed on a file that injected errors kept unreadable. That is the documented result, and is accepted
   only if the job names the read error.
+
+## Planted bugs
+
+Each patch of tests/mutants was built into the simulator, and seeds 1 to 200 ran in batches of ten until one failed.
+
+| Mutant | Failing seed | Violation |
+|---|---|---|
+| `no_forwarding` | 6 | P2 |
+| `acknowledge_before_sync` | 2 | progress: a node does not start |
+| `leaked_pin` | 1 | no orphan file |
+| `move_waits_for_compaction` | 5 | P4 |
+| `release_at_end` | 2 | P6 |
+| `upload_order` | 3 | P6 |
+| `early_purge` | 9 | deleted data never returns |
+| `purge_without_overlap_check` | 1 | deleted data never returns |
+| `rebuild_from_one_survivor` | 5 | P2 |
+| `close_order` | 119 | deleted data never returns |
+| `serve_after_commit_timeout` | 185 | P1 |
+| `rebuild_without_fence` | none | |
+
+The last three need a narrow race, so the module tests that force it remain their guard.

@@ -11,4 +11,7 @@ endif()
 
 add_executable(simulator_test history_test.cc simulator_test.cc)
 target_link_libraries(simulator_test PRIVATE tabletdb_simulator GTest::gmock_main)
+if(TABLETDB_SANITIZERS)
+  target_compile_definitions(simulator_test PRIVATE TABLETDB_SANITIZED)
+endif()
 gtest_discover_tests(simulator_test TEST_PREFIX simulator. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)

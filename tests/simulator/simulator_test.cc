@@ -5,9 +5,6 @@
 namespace tabletdb::simulator {
 namespace {
 
-constexpr std::uint64_t batch_count = 20;
-constexpr std::uint64_t batch_seed_count = 10;
-
 // Adds the counters of the seeds to `totals`.
 void run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, Counters& totals) {
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
@@ -22,6 +19,21 @@ void run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, Counters& tot
 }
 
 class FixedSeeds : public testing::TestWithParam<std::uint64_t> {};
+
+#ifdef TABLETDB_SANITIZED
+
+// The sanitizers make a seed many times slower, so these are few, and none of them fills the disks.
+INSTANTIATE_TEST_SUITE_P(Single, FixedSeeds, testing::Values(1, 2, 6, 7, 8, 10, 11, 12, 14, 15));
+
+TEST_P(FixedSeeds, KeepEveryPromise) {
+  Counters totals;
+  run_seeds(GetParam(), 1, totals);
+}
+
+#else
+
+constexpr std::uint64_t batch_count = 20;
+constexpr std::uint64_t batch_seed_count = 10;
 
 INSTANTIATE_TEST_SUITE_P(Batches, FixedSeeds, testing::Range<std::uint64_t>(0, batch_count));
 
@@ -62,6 +74,8 @@ TEST(Replay, SeedGivesOneHistory) {
   }
   EXPECT_EQ(digests.size(), 4);
 }
+
+#endif
 
 }  // namespace
 }  // namespace tabletdb::simulator
