@@ -55,6 +55,7 @@ Each patch of tests/mutants was built into the simulator, and seeds 1 to 200 ran
 | `rebuild_from_one_survivor` | 5 | P2 |
 | `close_order` | 119 | deleted data never returns |
 | `serve_after_commit_timeout` | 185 | P1 |
-| `rebuild_without_fence` | none | |
+| `rebuild_without_fence`, `merge_replays_flushed_records` | none | |
+| `capture_purge_horizon` | not measured | |
 
-The last three need a narrow race, so the module tests that force it remain their guard.
+Those that fail late or not at all are guarded by the module tests that force their races.
