@@ -14,6 +14,8 @@ constexpr Duration min_hedge_delay = 2ms;
 constexpr Duration max_hedge_delay = 50ms;
 constexpr std::size_t repair_concurrency = 64;
 
+using Slots = std::bitset<topology::max_replication_factor>;
+
 Error make_redirect_error() { return {ErrorCode::closed, "the replicas redirected the read"}; }
 
 // Hides the tablet boundary: the read goes on in the next tablet, and ends only at the command's last token.
@@ -37,9 +39,10 @@ struct ReadCoordinator::Round {
   std::vector<ReadResult> answers;
   bool is_redirected = false;
   std::optional<Error> read_error;
-  std::bitset<topology::max_replication_factor> repairing_slots;
+  Slots repairing_slots;
   std::optional<Error> repair_error;
-  bool is_repair_complete = true;
+  Slots excluded_slots;  // They could not store the repair of an earlier round.
+  Slots unrepaired_slots;
   Condition changed;
 
   [[nodiscard]] bool has_quorum() const { return answered_slots.size() >= quorum.required_count; }
@@ -52,6 +55,7 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
                                                           const ReadCommand& command, Consistency consistency,
                                                           TimePoint deadline) {
   const Token token = command.get_start_token();
+  Slots excluded_slots;
   while (true) {
     const auto round = std::make_shared<Round>();
     CO_ASSIGN_OR_RETURN(round->quorum, co_await plan_quorum(context_, schema, token, consistency, deadline));
@@ -59,7 +63,19 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
     round->request.command = command;
     round->request.command.last_token = std::min(command.last_token, tablet.range.get_last_token());
     round->deadline = deadline;
+    round->excluded_slots = std::exchange(excluded_slots, {});
     Result<ReconciledRead> read = co_await run_round(round);
+    // A result that no quorum holds could be contradicted by the next read, so another quorum is tried first.
+    if (read && !read->is_repair_complete) {
+      round->excluded_slots |= round->unrepaired_slots;
+      const auto is_responsive = [&](std::size_t slot) {
+        return context_.is_responsive(tablet.replicas[slot]);
+      };
+      if (std::ranges::count_if(rank_slots(*round), is_responsive) >= round->quorum.required_count) {
+        excluded_slots = round->excluded_slots;
+        continue;
+      }
+    }
     if (read) {
       set_continuation(read->result, round->request.command.last_token, command.last_token);
       co_return *std::move(read);
@@ -96,7 +112,7 @@ Task<Result<ReconciledRead>> ReadCoordinator::run_round(std::shared_ptr<Round> r
     round->repairing_slots.set(slot);
   }
   CO_RETURN_IF_ERROR(co_await wait_for_repairs(*round));
-  read.is_repair_complete = round->is_repair_complete;
+  read.is_repair_complete = round->unrepaired_slots.none();
   co_return read;
 }
 
@@ -105,7 +121,7 @@ Task<Result<>> ReadCoordinator::collect_answers(const std::shared_ptr<Round>& ro
   const Clock& clock = context_.runtime.executor;
   const TimePoint start_time = clock.get_time();
   const Duration hedge_delay = std::clamp(4 * average_latency_, min_hedge_delay, max_hedge_delay);
-  const std::vector<std::size_t> slots = rank_slots(*round->quorum.tablet);
+  const std::vector<std::size_t> slots = rank_slots(*round);
   std::size_t sent_count = 0;
   std::size_t hedge_count = 0;
   while (!round->has_quorum()) {
@@ -137,10 +153,13 @@ Task<Result<>> ReadCoordinator::collect_answers(const std::shared_ptr<Round>& ro
 }
 
 // The voters: responsive ones first, of those the local one first, and the others in random order.
-std::vector<std::size_t> ReadCoordinator::rank_slots(const topology::TabletRecord& tablet) const {
+std::vector<std::size_t> ReadCoordinator::rank_slots(const Round& round) const {
+  const topology::TabletRecord& tablet = *round.quorum.tablet;
   std::vector<std::size_t> slots(tablet.replicas.size());
   std::ranges::iota(slots, 0);
-  std::erase_if(slots, [&](std::size_t slot) { return !tablet.replicas[slot].is_voter(); });
+  std::erase_if(slots, [&](std::size_t slot) {
+    return !tablet.replicas[slot].is_voter() || round.excluded_slots[slot];
+  });
   std::ranges::shuffle(slots, context_.runtime.random);
   const NodeId local_node = context_.rpc.get_local_address().node;
   std::ranges::sort(slots, {}, [&](std::size_t slot) {
@@ -189,7 +208,7 @@ Task<> ReadCoordinator::repair_replica(std::shared_ptr<Round> round, std::size_t
     round->repair_error = result.error();
   } else if (!result) {
     // The merged result is right without the repair, so a full disk does not stop reads.
-    round->is_repair_complete = false;
+    round->unrepaired_slots.set(slot);
   }
   round->repairing_slots.reset(slot);
   round->changed.notify_all();

@@ -27,7 +27,7 @@ class ReadCoordinator {
 
   Task<Result<ReconciledRead>> run_round(std::shared_ptr<Round> round);
   Task<Result<>> collect_answers(const std::shared_ptr<Round>& round);
-  [[nodiscard]] std::vector<std::size_t> rank_slots(const topology::TabletRecord& tablet) const;
+  [[nodiscard]] std::vector<std::size_t> rank_slots(const Round& round) const;
   Task<> read_from_replica(std::shared_ptr<Round> round, std::size_t slot);
   Task<> repair_replica(std::shared_ptr<Round> round, std::size_t slot, std::vector<Partition> differences);
   Task<Result<>> wait_for_repairs(Round& round);

@@ -181,6 +181,25 @@ TEST_F(CoordinatorTest, ARepairPurgesNoTombstoneThatAJoiningReplicaMissed) {
   EXPECT_EQ(read_from_replica(3).partitions.size(), 0);
 }
 
+TEST_F(CoordinatorTest, ADeletionThatWasReadStaysVisibleWhileOneDiskFails) {
+  constexpr std::int64_t key_count = 20;
+  const auto replicas = cluster.list_tablets(schema.id).at(0).replicas;
+  for (std::int64_t key = 0; key < key_count; ++key) {
+    ASSERT_TRUE(write(key, Consistency::all));
+    write_to_replica(0, make_row_deletion(schema, key, 0, {2, get_wall_seconds()}));
+  }
+  cluster.get_disk(cluster.get_node_index(replicas[1].node))
+      .set_fault_hook([](std::string_view operation, const std::string&) -> Result<> {
+        return operation == "write" ? make_error(ErrorCode::disk_full, "no space") : Result<>();
+      });
+  for (std::int64_t key = 0; key < key_count; ++key) {
+    const auto read_key = [&](Shard& shard) { return read_rows(shard, schema, key); };
+    ASSERT_THAT(require(cluster.run_on_shard(cluster.get_shard(replicas[0]), read_key)), testing::IsEmpty());
+    EXPECT_THAT(require(cluster.run_on_shard(cluster.get_shard(replicas[2]), read_key)), testing::IsEmpty())
+        << key;
+  }
+}
+
 TEST_F(CoordinatorTest, TombstonesArePurgedOnlyAfterARepairOfAllReplicas) {
   ASSERT_TRUE(write(1, Consistency::all));
   write_to_replica(0, make_row_deletion(schema, 1, 0, {2, get_wall_seconds()}));
