@@ -33,3 +33,9 @@ p99 too. Neither has been profiled.
 **One unexplained failure.** One of the first twenty runs, on a machine with a load average above 70, failed near the end of the
 fill, and its message was lost. The node logs showed no error. The guess is a disk stall beyond the 5 s write timeout. The demo
 has kept the cause with its logs since.
+
+**On 2 cores** (`small`, six runs, the machine otherwise busy): 154 to 180 s, no violation, P4 0.03 to 0.25 s, P5 1.3 to 4.2 s,
+P6 1.7 to 4.1 s, time to relief 18 to 26 s.
+
+**After rebuild, merge, repair and recovery were added** (`8311a49`), alternately with the baseline: time to relief 30.5, 6.5 and
+5.9 s against 6.1, 19.0 and 7.8 s. The host starved the machine in the two slow runs. No difference is measurable.

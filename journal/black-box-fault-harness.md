@@ -30,3 +30,15 @@ Forced renewals gave that name to 17 of 17 failed attempts, and SIGKILL to 0 of 
 **Open.** A run under ThreadSanitizer, on 32 cores with a load average of 110, had no race report or wrong answer, but failed with 16
 timeouts at healthy nodes. They came in the seconds after the throttles were removed during a rebuild, when the median latency
 reached 4.6 s. CPU starvation is likely but not shown; the run has not been repeated on an idle machine.
+
+## The first long run failed
+
+A 25-minute run at `fd54f3c` (966,230 acknowledged writes, 642,467 checked reads, 26 scale-outs and scale-ins) ended with four
+`deleted_data` violations, all of one row. One node's disk was full. A deletion was in flight for 102 ms; one read returned it
+after 49 ms, and two reads that began just afterwards, still before its acknowledgement, returned the row.
+
+The coordinator returned a result whose read repair had failed for lack of space, so that a full disk would not stop reads.
+No quorum held that result. `ADeletionThatWasReadStaysVisibleWhileOneDiskFails` reproduces it; the logs do not show which replicas
+the reads used, so the match with the run is an inference. Failing the read would break availability with one full disk. It now
+leaves that replica out and uses another quorum, and returns an unrepaired result only if there is none. The long run has not
+been repeated, and the simulator had missed this in 4,000 seeds.
