@@ -10,12 +10,16 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-o
 # GCC reports false positives for these in optimized coroutine frames and std::optional.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-array-bounds;-Wno-stringop-overflow>")
 
+# In a unity build, GCC takes source files for headers and reports their types with internal linkage.
+add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>")
+
 set(TABLETDB_SANITIZERS "" CACHE STRING "Value of -fsanitize=")
 if(TABLETDB_SANITIZERS)
   add_compile_options(-fsanitize=${TABLETDB_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${TABLETDB_SANITIZERS})
 endif()
 
+find_package(aws-c-auth CONFIG REQUIRED)
 find_package(Boost 1.91 CONFIG REQUIRED COMPONENTS json url)
 find_package(CLI11 CONFIG REQUIRED)
 find_package(CURL REQUIRED)

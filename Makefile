@@ -25,7 +25,7 @@ package: binary
 	mkdir -p build/package
 	packaging/create_package.sh $(TABLETDB_BINARY) build/package/tabletdb.tar.gz
 
-# Measures tabletdb beside Apache Cassandra, which needs Java 17 and Maven. See docs/bench.md.
+# Measures tabletdb beside Apache Cassandra, which needs Java 17 and Maven. See docs/testing/bench.md.
 bench: binary
 	python -m tools.bench $(ARGUMENTS)
 
@@ -63,8 +63,8 @@ mutants: toolchain
 models: toolchain
 	python -m tools.check_models --jobs $(JOBS)
 
-lint: configure
-	@cmake --build --preset $(PRESET) --target build.ninja >/dev/null
+lint: toolchain
+	@cmake --preset lint >/dev/null
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	@python -m tools.check_co_await $(CXX_FILES)
 	ruff format --check .

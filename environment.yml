@@ -28,6 +28,7 @@ dependencies:
   - openssl
   - libcurl
   - pugixml
+  - aws-c-auth
   - gtest
   - gmock
   - benchmark

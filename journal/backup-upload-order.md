@@ -55,3 +55,9 @@ ignores them.
 The first version of the ten-minute test overwrote 32 KB/s on three 16 MiB disks at 90%, and a write was refused after
 about 25 s. The same happened, at the same time, with no backup: size-tiered compaction does not merge a small overwrite
 into a large file, so overwrites fill the disk like new rows. The test now uses a rate that passes without a backup.
+
+## Spare files during their first offer
+
+A cleaned-up file of a spare capture waited for the answer to its first offer, to save an upload that the new replica would not need. On 24 machines
+3 of 3,043 cleaned-up files then had 15 to 18 other uploads end ahead of them, against P6's limit of 4. By reading, the cause is an offer that fails
+slowly. The exception is gone; that run has not been repeated.

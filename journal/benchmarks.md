@@ -1,7 +1,7 @@
 # The benchmark suite, and its first figures
 
 **Problem.** The speed targets need one command that measures them, beside Cassandra and the baseline, with every answer checked.
-`tools/bench` is that command; docs/bench.md has the method.
+`tools/bench` is that command; docs/testing/bench.md has the method.
 
 ## Decisions
 
@@ -102,7 +102,7 @@ as long as for a tenth of the rows. Cassandra's `write-variants` and `operations
 agreement above, and a call to a removed node); at this scale it is also barely warm. The worst gaps are large blobs (26 ns for each byte),
 batches (8.6 µs for each row), and uncached reads with little memory.
 
-The current table is in docs/performance.md.
+The current table is in docs/reference/performance.md.
 
 ## Soak
 

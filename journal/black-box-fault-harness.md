@@ -72,3 +72,61 @@ each, and 56 restores, with no wrong answer, abort or orphan file. It **failed**
 etcd. The harness counts such a node as down only from the last `status` that lists it, which was 1.2 s later. The likely cause is that
 the driver got `REMOVED_NODE` from one node and closed the connection, while `status` came from another with an older view. That is not
 shown: no node logs when it learns of a removal. The checker is unchanged, and the run has to be repeated.
+
+That cause was later reproduced and removed; see [Closing client connections](client-drain.md).
+
+## Degraded nodes
+
+`starve_cpu` stops a node for 42 ms of every 50, `lossy_link` drops packets at random, and `slow_disk` throttles the node's loop device
+through a control group. Freezing the file system in pulses would work without control groups, but a harness that is killed meanwhile would
+leave processes that cannot be killed. Two runs with only these faults and `fill_disk`, of 130 and 240 s (the second without `slow_disk`), had 33
+faults, 12 of them during a scale-out, and 214,268 requests. None failed.
+
+A fifth 60-minute run, at `def5922` with seed 12, **failed** within its first 20 minutes: two backups ended with "replicas may have been rebuilt".
+That rule distrusted every moved replica once any node had been removed; `cbcdaf6` replaced it. The run was stopped before its history was checked,
+and has to be repeated. Eight runs of 90 s passed at `499ec38`.
+
+## Repeating the short run
+
+The 90 s run of `make test` failed once because a node never finished [waiting for its peers' checksums](damage-and-clones.md). After that fix it ran 116 times
+between `a955a21` and `f72cd63`: 75 times with its own seed, and mostly two at a time on 8-core VMs. Six runs were under ASan and UBSan, and two under
+ThreadSanitizer, the last of each at `4064caa`; no sanitizer reported anything. Six runs failed. The last 12, on the binary of `f72cd63`, passed.
+
+| Runs | Violation | Cause | Change |
+|---|---|---|---|
+| 2, one under ASan | `disk_bound`, 98.13% and 98.41% | [Uncounted blocks](file-system-overhead.md), on a node that [rebuilds had filled](rebuild-space.md) | Both fixed. None in 69 later runs |
+| 2 | `incomplete_run` | `damage_log` found no used file on a node that had just joined | The harness waits for one |
+| 2 | `backup_failed` | Two nodes lost their disks during one backup. A rebuild does not bring back pins | **The check is weaker:** it allows this, since a backup is promised to survive one loss |
+
+Uploading the spare captures as soon as a node is removed would shorten the time in which a second loss fails a backup. That was not tried.
+
+## Three more long runs
+
+Each had seed 101 and an 8-core VM of its own. Checking the history of an hour takes another 9 minutes.
+
+| Code | Result |
+|---|---|
+| `a955a21` | **Stopped** after 24 minutes by the error in `damage_log`. Its 940,712 writes and 627,471 reads had no violation |
+| `428adc4` with the fixes of the blocks and of `damage_log` | **Failed** with one `backup_failed` and one `orphan_file`. 2,335,405 writes, 1,555,621 reads, 243 faults, 70 scale-outs, 69 scale-ins and 64 restores had no wrong answer, failed request or abort |
+| `f72cd63` | **Failed** with one `backup_failed`, after one disk was rolled back during that backup, and was stopped after 54 minutes. A copy of the first 45 minutes of its history, with 1.8 million writes, had no other violation up to the end of its shortest file. The files were copied seconds apart, so the checker's reports after that point mean nothing |
+
+The backup was still taking its first captures when all nodes were killed, and failed 1.3 s after their restart. Its record in etcd had no snapshot time, so
+the new leader can have judged the captures late only for lack of the cluster time, which `c0ae8b5` fixed. My first guess was that the snapshot time had been
+stored before the list of captures. That was not the cause, but a test showed that it fails a backup in the same way, and `1d75a80` fixed it. Two other backups of that run
+failed after dropped pins, which the check allows.
+
+There was no stray file. After 708 truncations and 138 decommissions, the two files of saved records took up to 968 KiB and the directories up to 164 KiB, against
+the check's limit of 1 MiB for both. The records of dropped tables and removed nodes are never deleted. I first doubled the limit for long runs; a review noted that the
+growth is real, so the limit stays. A run with the doubled limit was stopped after 5 minutes. The check now also refuses any file with an unexpected name.
+
+## Ten minutes without the backup store
+
+`TABLETDB_STALL_SECONDS=600 pytest tests/integration/test_full_disks.py -k stalled_store` at `f72cd63`, with three nodes of 64 MiB that start 90% full. Both loads
+also insert 20 rows a second with a TTL of 5 s. In both, pins were dropped, no write failed, and the backup completed and restored.
+
+| Load | Writes | Peak use | Replicas captured again | Complete after the stall |
+|---|---|---|---|---|
+| New rows for 3% of each disk, and a major compaction | 12,507 | 97.2% | 14 | 19 s |
+| Rewrites of the same values | 48,040 | 97.8% | 131 | 20 s |
+
+If clients change more values than the disks can hold twice, no write fails either, but the backup does.

@@ -143,3 +143,16 @@ My first version of the last fix ended the snapshots of every voter. But a voter
 seed in eight stalled. An unclosed snapshot of that kind still lasts 20 s.
 
 With these fixes, seeds 1 to 10,000 pass at 6ae463b.
+
+## Sweeps after the space work
+
+| Commit | Seed | Cause | Fix |
+|---|---|---|---|
+| `8ef184b` | 496 | The saved records doubled their files on a full disk | See [disk-space-allocator.md](disk-space-allocator.md) |
+| Just before `1b7f318` | 2289 | A node was killed in its first start, between writing a manifest slot and syncing it. The next start saw the full size and did not sync. 45 s later a power loss emptied the still unused slot, and the node never started again | A start also syncs unused slots and log segments |
+| | 2025 | With one of three nodes down and another's clock wrong, the leader lacked the cluster time for a moment. It took the backup's first captures for late ones, found overwrites and failed it. I first suspected a lost pin, but no capture had been repeated | It waits for the time before it judges a capture |
+| `c45339d` | 30731 | As 2289, with a log segment | The same |
+| | 4752 | A read repair ended its batch after 64 KiB instead of before, and a log that takes 95 KB at once refused it | It ends before |
+| `4064caa` | 7432 | A backup's file lists passed a quarter of a 1 MiB shard while the leader's file system was full | Open. `Spool::spill()` should retry for a while |
+
+About 12,000 seeds ran on eight builds, at 4 to 6 CPU-seconds each on virtual machines. None passed 98% after the first fix. Seeds 1 to 2,000 pass at `f72cd63`.

@@ -33,3 +33,5 @@ catches up.
 
 A retried `DROP TABLE IF EXISTS` first succeeded without checking the replicas again;
 [outside-assumptions.md](outside-assumptions.md) has the fix.
+
+[atomic-schema-changes.md](atomic-schema-changes.md) replaces that fix, and closes the first gap for the options that affect results.

@@ -32,6 +32,12 @@ instead of alternately. The percentages compare medians.
 | Joining a batch's rows; freeing them early | None; 9% less | 3, loaded | **Not stated** |
 | One sync for a large frame | 25% more blobs/s in short runs, none in long ones | 3 each, loaded | A p99 of 239-348 ms instead of 162-185 |
 | Unpacking with constant shifts | An uncached block 26% less | 3, loaded | None in compaction |
+| **[Large clusters](write-batching.md)** | | | |
+| Direct I/O for the log | Routed peak 90% more | **1**, idle | 6% more CPU at the reference load |
+| Paced sends | Unrouted peak 26% more | 3 paired seconds, idle | None at the routed peak or the reference load |
+| Direct connections; ring tokens | 17% more; 32% less CPU with the Java driver | **1** each, idle | More sockets |
+| [Replica groups](replica-groups.md); the memtable scan | **Not timed alone** | | Fewer rebuild sources |
+| [Five changes of the catch-up](catch-up-by-files.md) | Each against its predecessor, two together | 1 to 6, idle | Duplicate rows until a compaction |
 | **Moves** | | | |
 | [Seven changes of the scale-out](scale-out-speed.md) | **Only together:** 1.2 s instead of 2.0 | 3, idle | Five times the worst p99 |
 | [Pacing](stream-pacing.md) | A worst p99 of 7 ms instead of 20 | **1**, idle | A third more time |

@@ -38,8 +38,8 @@ cost 15 µs among 33,000 and 46 µs among 525,000. A range now ends a few charac
 In two simultaneous pairs of runs the listing fell from 38.4 and 42.7 CPU-seconds to 21.2 and 23.3. The index is now 11% of the profile, the
 gateway's JSON encoder 42% and Go's collector 27%. A bound for each table was rejected, because one table may have nearly all tablets.
 
-An outage of etcd no longer causes a listing; see [disk-and-etcd-recovery.md](disk-and-etcd-recovery.md). Still open: a boot does. Saving the
-checkpoint with the records would cover a short power loss, and a listing from a peer the rest.
+An outage of etcd no longer causes a listing; see [disk-and-etcd-recovery.md](disk-and-etcd-recovery.md). For many starts at once, see
+[power-loss-boot.md](power-loss-boot.md).
 
 ## Second moves
 

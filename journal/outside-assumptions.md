@@ -30,7 +30,10 @@ This audit compared the code with their documents and with real servers. etcd is
 | Directory syncs after create, rename and link | Read | Holds |
 | Parents of the data directory | Read | **Fixed.** The server command created them without syncs, and only the last was synced |
 | Unwritten extents under `RWF_DSYNC` | Read | Holds: a data sync includes the metadata that reading the data needs |
-| `O_DIRECT` alignment | Read | Not used |
+| `O_DIRECT` alignment | `open(2)` | Holds: the log writes whole 4 KiB blocks from aligned memory, and uses the page cache after `EINVAL` |
+| `O_DIRECT` alone is not durable | `open(2)` | Holds: the descriptor also has `O_DSYNC` |
+| Direct and buffered writes to one log segment | Read | Holds: one operation runs at a time, and each buffered write of a header or frame is synced before the next direct one |
+| The loop's cached time is not before the arrival of a message | Read | Holds: it is read after completions are reaped and between tasks. The bounds of cluster time depend on that |
 | A torn sector beside acknowledged frames | Read | **Assumed.** Frames are not aligned, so a write rewrites the end of the previous frame with the same bytes. Any mix of old and new sectors is safe; a device that destroys a sector on power loss is not. Padding would cost up to 4 KiB for each sync, in logs as small as 2 MiB |
 | `EMFILE` on accept | 50 connections to a node with 5 spare descriptors | Holds: 40 ms of CPU in 3 s, and it serves afterwards. It logs nothing for the accept |
 | `SIGPIPE` | Read | Holds: `MSG_NOSIGNAL`, blocked in every thread, and ignored |
@@ -51,7 +54,11 @@ This audit compared the code with their documents and with real servers. etcd is
 | Wrong region | MinIO, scripted 301 | Refused. **Changed**: the message now names the bucket's region |
 | Abandoned multipart uploads | Reference, MinIO | **Fixed**, see below |
 | A deletion frees space | Reference | Not with bucket versioning; now in the manual |
-| An object does not change between range reads | Read | **Open.** A pending manifest above 4 MiB can. Its checksum then fails a deletion before it removes a file that the manifest lists |
+| An object does not change between range reads | Read | **Fixed.** A large pending manifest can. After a wrong checksum the reader compares the header, and starts again if that has changed |
+| A lifecycle rule selects by `Prefix`, `Tag`, size or `And`, and acts by `Days` or `Date` | Reference | Holds. A size filter counts as a match, which at worst uploads files again |
+| Without the permission to read the rules, any object's `x-amz-expiration` shows them | Reference | **Fixed.** Not under a size filter: an uploader could reuse an object that the leader refused. All nodes now sample the same smallest and largest object |
+| Status 200 for `?lifecycle` carries a configuration | Read, scripted test | **Fixed.** Any other body counted as "no rule" |
+| A listing continues after its earlier keys are deleted | Read | Assumed. A skipped key is only left for the next deletion |
 
 **`DELETE` is not idempotent over time.** A deletion keeps its marker after a failed request, because the store may still apply
 it. But the store client and libcurl both repeated the request and reported the second answer. The marker ended, a backup
@@ -62,6 +69,11 @@ that has no answer, or has 502 or 504.
 when the store has just failed. Aborting a key's other uploads before each upload was rejected: two nodes that hold the same file
 would abort each other. Each backup and deletion now lists the location's uploads at its end. MinIO lists only one key or the whole bucket,
 so the test on MinIO uses an empty prefix, and paging and prefixes are scripted.
+
+## etcd since 0.1.0
+
+The client changed in one point: etcd 3.6 has no `error` field in a failure. That agrees with etcd's own account (etcd-io/website pull request 1110).
+A start now also watches the heartbeat key from a past revision. A compacted or future revision ends that watch, which refuses the peer's records.
 
 ## Protocol v4
 
@@ -77,6 +89,7 @@ consistency levels, booleans other than 1, padded varints, negative lengths in t
 | Bound values after a table is created again with other types of the same width | **Open**, see below |
 | Bytes after a request's last field are an error | Kept: stricter, and no tested driver sends any |
 | A negative default timestamp, and a bound `time` beyond one day, are accepted | Kept |
+| A warning must precede a custom payload in the body | No mismatch: it is inserted last, at the front |
 | `THROW_ON_OVERLOAD` is ignored; `'now'` is no timestamp literal | Kept |
 
 **Stale result columns.** The server answered `Unprepared` after a change of the columns, but only until *any* client prepared the

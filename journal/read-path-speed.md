@@ -5,7 +5,7 @@ of uncached data with little memory 416 µs.
 
 ## Result
 
-docs/performance.md has the table. Three of the four ratios meet the target; **the uncached latest position misses it, at 2.1**. That run is of `990c890`,
+docs/reference/performance.md has the table. Three of the four ratios meet the target; **the uncached latest position misses it, at 2.1**. That run is of `990c890`,
 without the last two changes below. The baseline `276bb43` was measured on another day beside other cases, so it is only a rough comparison:
 
 | Reads for each CPU-second | Baseline | `990c890` |

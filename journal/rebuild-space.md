@@ -22,3 +22,8 @@ It keeps no state for this. Each eviction makes that node a better choice, and t
 model, so nothing flows back. Drains and splits use the same pass. So do restores: two seeds in about 1,700
 failed one that had been admitted on the free space of the whole cluster, because one node lacked the space for a download.
  Moves abort on a full disk, and merges are withdrawn.
+
+**Rebuilds that left an empty successor.** In two fault runs a healthy node went past 96% while the node that had lost its disk still had space. In one,
+89 of 153 rebuilds ran on other nodes, and the balancer meanwhile moved their tablets to the successor. The successor's used bytes include the reservations of
+its running transfers, and the planner subtracts their sizes again, so with tablets of 0.7% of a disk the end of its queue did not seem to fit. A rebuild now waits for
+a successor on which its bytes fit, for as long as that node runs other rebuilds. The fullest disk of a run had reached up to 97.4% even in runs that passed, and reached up to 96.2% afterwards.

@@ -39,4 +39,4 @@ With 256 in flight the profile was flat, except for about 20% in glibc's allocat
 replaces nothing unless `mimalloc-new-delete.h` is included. With it the cost did not change beyond the noise
 (0.70-0.71 µs before). Smaller batches are dominated by sleeping and waking, which is expensive on this VM. A hop
 costs more than the rest of a batched call; a connection for each pair of shards would avoid it, but would divide
-each batch by the number of shards.
+each batch by the number of shards. Busy pairs have since got one: see [write batching](write-batching.md).

@@ -1,7 +1,7 @@
-# The first scale-outs on separate machines
+# Scale-outs on separate machines
 
 **Problem.** Everything had run as at most eight processes of one machine, with equal speeds and a few hundred tablets.
-[docs/scale-out.md](../docs/scale-out.md) has the setup and a later run.
+[docs/reference/scale-out.md](../docs/reference/scale-out.md) has the current result. This file has the earlier runs, oldest first.
 
 ## The driver
 
@@ -9,7 +9,7 @@ A driver that starts remote processes needs a remote shell and its credentials. 
 and the report merges them into the demo's observations, so one set of checks judges both. Each load machine has its own vehicles
 and checks its own rows. Latency histograms are not merged; the worst machine's p99 is an upper bound.
 
-## Runs
+## The first runs
 
 | Nodes | Load | Outcome |
 |---|---|---|
@@ -37,7 +37,7 @@ only the effects in the next table belong to one change.
 **Wrong guess.** Moves started in waves 2.5 s apart, and I took fault 3 for the cause, since the planner shares shard 0. After its fix
 the waves were 1.2 to 2.4 s apart, and the first minute moved about the same bytes (93 and 96 GiB).
 
-## Why the targets are missed
+## Why those runs missed the targets
 
 - **Single rows.** On three nodes, 30,000 writes/s already used 70% of each machine, and a core of that was the tunnels. A
   coordinator shard with 1,000 writes/s and 177 peer shards has nothing to batch. Batches of 12 rows raised the server's CPU for a
@@ -48,9 +48,152 @@ the waves were 1.2 to 2.4 s apart, and the first minute moved about the same byt
   [A later analysis](time-to-relief.md) found further causes.
 - **Latency.** The steady p99 varies from 146 to at least 398 ms between seconds in the second large run, before any background work.
 
-## Not done
+## Not done at that time
 
 - A coordinator shard lets a slow replica fall behind by a fixed number of bytes, so the backlog of that replica grows with the
   cluster. Under an unlimited fill it exceeded the 5 s timeout, and writes to tablets with two such replicas failed. A limit that
   shrinks with the node count would make every client wait for the slowest machine sooner; the two were not compared.
 - The backup had 144,000 objects of about 50 KiB. A shard with an upload limit sends one at a time, so it ended 70 s after relief.
+
+## 60 to 81 nodes, with batches
+
+21 nodes joined 60 that were 89% full and held 99,078 tablet replicas, under 2.06 million acknowledged rows/s. Every hard limit held in
+the first run, and the second violated two. [time-to-relief.md](time-to-relief.md) calls them the second and the third run. They
+had three allowances: the rate needed batches, 93% of the bytes took no load and were not backed up, and the slowest machines were left out.
+
+| | |
+|---|---|
+| Nodes | 4 AMD EPYC cores, 3 shards of 2 GiB, and a 7.8 GiB ext4 file system on a loop device. No TLS. Three racks, which is why 21 nodes join and not 20. They are the 81 of 89 machines with the fastest links |
+| Other machines | 3 etcd members, one MinIO server on ext4 and 8 load machines |
+| Network | User-space tunnels with a round trip of 2 ms or more, which take about one core of each node. An idle node sent 126 to 628 MiB/s before run 1, and 96 to 387 before run 2. Speeds vary between runs, and machines lose up to a third of their CPU time to other guests |
+| Load | 182,000 write requests/s, mostly unlogged batches of 12 rows of one partition, and 9,600 checked reads/s, on 800,000 vehicles with the Zipf exponent 0.7. Another 3,800 writes/s have a TTL of 20 s |
+| Data | RF 3. An archive table of 16,384 tablets has 93% of the bytes and takes no load. The load goes to two tables of 8,192 tablets |
+| Background work | A backup (13.4 to 13.8 GiB in 185,000 objects) and a major compaction of those two tables, and splits of the archive's largest tablets. Uploads and compaction are limited to 16 MiB/s for each node. The archive is not backed up, because it does not fit in the store |
+
+The runs had different machines, and run 1 an earlier version, in which a shard with an upload limit sent one file at a time.
+[The demo](../docs/testing/demo.md#figures) defines the figures. Disk use comes from `statvfs` twice a second, and a p99 is that of the
+worst load machine. The fill before a run has no rate limit; before run 1, 1,024 of its 10 million writes timed out.
+
+| Figure | Run 1 | Run 2 | Limit | Target |
+|---|---|---|---|---|
+| P1: acknowledged rows missing | 0 of 679,270,835 | 0 of 504,736,637 | 0 | |
+| P2: stale reads | 0 of 3,122,569 | 0 of 2,298,103 | 0 | |
+| P3: node aborts | 0 | 0 | 0 | |
+| P4: longest wait on a compaction | 0.12 s | 0.16 s | 60 s | 0.25 s |
+| P5: commit until space is free | 2.24 s | 19.6 s | 300 s | 2 s: missed |
+| P6: uploads ahead of a held file | 2 | 4 | 4 | |
+| P6: upload until space is free | 1.58 s | **12.8 s** | 5 s | 1 s: missed |
+| Failed requests | 0 of 63,680,682 | **1,809** of 46,888,587 | 0 | |
+| Restored rows missing | 0 of 16,723,148 | 0 of 16,507,030 | 0 | |
+| Expired rows returned | 0 of 1,245,786 | 0 of 916,488 | 0 | |
+| Peak disk use | 91.0% | 91.2% | 98% | |
+| Moves; most in flight; aborted | 25,442; 2,203; 1 | 25,550; 2,210; 38 | | |
+| Splits | 1,812 | 4,041 | | |
+| Moved bytes, and times the minimum | 106 GiB, 1.00 | 106 GiB, 1.00 | | 1.05 |
+| Time until the new nodes are filled | 70 s | 135 s | | |
+| Time to relief, and times the floor | 208 s, 12 | 160 s, 5.4 | | 1.25: missed |
+| Write p99 before; in the median and the worst second | 158; 193, 847 ms | 129; 178, 738 ms | | 1.5 times: missed |
+| Read p99, likewise | 174; 200, 478 ms | 151; 193, 2,315 ms | | 1.5 times: missed |
+| Server CPU for each write request, reads included | 356 µs | 352 µs | | Twice that of 3 nodes with the same load for each, which was 374-386 µs in an earlier version |
+
+**The violations.** From 18 to 38 s of run 2, one initial node had 2-4% of its CPU time idle and lost 18% to other guests. It missed
+heartbeats, its connection attempts failed, and its cleanups waited. Requests failed only in that interval. On the other nodes,
+P5 and P6 were at most 2.9 s.
+
+**Relief.** The floors are 17 s and 30 s: the idle new machines took 6,354 and 3,644 MiB/s together, each counted with the lower of its
+`iperf3` and direct `dd` rates. For run 2, all machines sent and received at once, so its floor is probably too high.
+
+| Seconds of run 2 | What happened |
+|---|---|
+| 3 | The first move started |
+| 33 | 90% of the bytes had moved, as in run 1 |
+| 130 | All but three initial nodes had uploaded enough of the files that only the backup held |
+| 160 | The last move ended. Most moves after 70 s had one source, which lost up to 43% of its CPU time and sent under 10 MB/s |
+
+The one MinIO server bounds the uploads, at about 1,150 objects/s. With files of 76 KiB that is 1.4 MiB/s for each node, of the 16 that the
+limit allows. Logs and other files that are not live take up to 2 of the 3 points that relief allows.
+
+**Write rate.** A request costs about five packets on the nodes, because 60 nodes leave little to batch between two of them. With
+single-row inserts and no rate limit, the 81 nodes of an earlier run took 500,000 to 700,000 writes/s. Each then sent 22,000 to
+32,000 packets/s, and the tunnels used as much CPU as the server, about 1.2 cores.
+
+## 15 to 21 nodes, with faults
+
+In a smaller run, of an earlier version, 6 nodes joined 15 that were 87% full, under 20,000 single-row requests/s and the clients of the
+[fault harness](../docs/testing/fault-testing.md). Streaming was limited to 10 MiB/s, so that about 200 moves were in flight during each fault.
+
+| Fault | Duration |
+|---|---|
+| Power loss of an initial node, then of a new node | 6 s and 5 s until it serves |
+| Pause of a node | 8 s |
+| Partition of a node, later of half of the nodes with one etcd member | 8 s each |
+| SIGKILL of the etcd leader | 13 s |
+| A disk limited to 100 operations/s | 18 s |
+| Power loss of every node and etcd member at once | 8 s until all serve |
+| A machine destroyed with its disk, and `node remove` | 45 s until the cluster has settled |
+
+The checker found no violation in the history of 290,637 requests. None of 6,781,139 acknowledged rows was missing, and the backup
+restored completely.
+
+## 18 to 24 nodes, with single rows
+
+These runs have none of the three allowances. They have links capped at 400 Mbit/s, and 156,000 requests/s.
+
+| Version | Outcome |
+|---|---|
+| `3a6f077`, with the old transfer protocol | The disks were level after about 50 s. Read p99 rose from 45 ms to 400-800 ms, and 173 requests of one client failed as `Unavailable` |
+| `119015f`, with the first [delay window](receiver-scheduled-transfers.md) | Only 5 MB/s moved into each new node |
+| `359f778`, with disks of 3 GiB | The new nodes were filled after 42.5 s, with 1.00 times the minimum bytes. Relief took 103 s, 2.8 times the floor. Write p99 rose from 59 ms to 579 ms in the worst second. None of 79 million requests failed. Three of 3,043 held files had 15 to 18 uploads ahead, which violates P6. After the upload limit was removed at 80 s, one node uploaded only 3-4 MB/s, and ended over 150 s after the others |
+
+The last run has no read-back. Its load started before the fill had saved its state, so 820 reads reported filled rows as never sent. The steps of a client
+now lock its state. The next run, of `359f778` too, had disks of 2 GiB to save time. None of its 42 million requests failed and its backup restored, but 8 of
+4,823 held files violated P6's order, P5 was 32.8 s, and the moved bytes were 1.19 times the minimum. Its moves ended at 47 s, and relief came at 115 s, 4.7 times
+the floor. With uncapped links, 24 nodes then took 835,000 writes/s and 3 nodes 135,000.
+
+The report did not know two effects of [handing over pins](backup-pin-handover.md), and counted up to 1,267 uploads ahead of a held file instead of 8.
+A source can adopt a file again long after it has removed it. And two nodes can upload one file, of which the store keeps only the later time.
+
+## The faults of that run
+
+The changes ran together, so an effect belongs to one change only where the symptom is its own.
+
+| Symptom | Cause | Change | Effect |
+|---|---|---|---|
+| 1,672 late moves | A regrouping. Moves that start while nodes still join leave single tablets between groups, and each counted as a whole peer | Peers are weighted by their common tablets | A model of the scale-out has 8.1 peers, and 2.5 weighted ones. Moved bytes: 1.19 to 0.99-1.01 times the minimum |
+| Relief waited for uploads | Splits and compactions turned 10 points of every disk into held files. Copying those elsewhere cannot help, because the new nodes would pass 98% | While moves free a disk, and as long again, splits and major compactions rewrite pinned files only for a twentieth of the moved bytes, or as uploads make room. Regular compactions leave pinned files out | The median source has relief when its moves end. Splits end later |
+| One cleaned-up file in six was not handed over | Mostly, by reading, the destination had split or compacted it before the offer came | It waits 2 s | Little or none: 11-23% were still uploaded by the source, often because that upload ends first |
+| 35 files uploaded twice | The source had sent its last chunk when the pin was handed over | An adopted file waits 2 s | 3 of 497,000; 29 of 85,000 in the overloaded run |
+| P6's order | Besides `9835698`: short uploads could pass between a cleanup and the next ranking | They pause meanwhile | At most 3 ahead, except on a restarted node before the report knew of restarts |
+| P6's release took 4.4 s on the leader, in a run from 3 to 6 nodes | Its saturated shard made 35 deletions a second, because each step queued behind the requests | Deletions run in the flush class | 0.9-1.2 s |
+| One node uploaded 3-4 MB/s without a limit | The pacer took missing samples for a delay of zero, and so a standing 4 ms for a queue | They no longer lower its base | Only a unit test shows it. Later runs set a limit after 15 s, and their last uploads still took one to three minutes |
+
+The first rule for held files stopped all splits while 0.5% of the disk was held, and only during moves. Regular compactions kept more than that held, so no split
+would have run. With the twentieth, but with regular compactions exempt, 3 points stayed held, and the deferred splits added 3 more as soon as the moves ended: relief
+took 68 s although the moves had ended at 40 s.
+
+Two definitions changed, so relief and P5 do not compare exactly with the runs above. The final level now leaves out held files and keeps the logs, which do not
+move. Files whose pin is handed over have their own row beside P5.
+
+| 18 to 24 nodes | Outcome |
+|---|---|
+| 302,000 writes/s | 420,033 of 66 million requests failed; no row was lost or stale. Three new nodes fell behind by 1.4 to 3 million writes and caught up only when the load ended. One spent a quarter of its shards' time scanning its pending writes for each flush and compaction step. Those are now indexed by token; that load was not tried again. The backup was not restored |
+| 151,000 writes/s, a power loss and a slow disk | No failed request of 27 million, no violation in the history, and the backup restored. The two nodes with faults released a file up to 18 s late, and the others 0.9 s; the report has judged them separately since. The fill overshot its limit of 90%, to 90.6% |
+
+## 60 to 80 nodes, with single rows
+
+**First attempt: the backup failed.** The new nodes started 16 s after the backup, while it was still capturing. The captures took 146 s, so some came after the
+snapshot time of 60 s, and a table with a TTL had purged by then. No request failed until the servers were stopped. Nothing split, so the attempt was abandoned.
+
+A round of captures waits for its slowest shard, and each of the 180 shards had 11 captures in flight. The leader's shard, which also plans, answered clients in
+up to 2 s. That explanation comes from reading and from a profile without any capture code. The shards now share the 2,048 permits, and captures and their planning
+run in the flush class. In both later runs the new nodes started after the captures, which took about 50 s with the indexing that follows. **A backup that starts
+during a scale-out of this size was not tried again.**
+
+**Second attempt.** Abandoned before the new nodes started, at 85% full. Two slow machines shared tablets and timed out 22 writes of the fill, and each client with
+a timeout stopped filling. The first attempt had had 14. The fill now counts them and goes on. Run 1 continued on this data, after a restart of all nodes.
+
+**Slow parts.** In run 1 the last 2% of the files took three minutes to upload, at about 45 a second, mostly from the slowest machines and the leader's shard. A restore waits for its slowest node, and for the slowest MinIO server.
+In the restore of run 1, most nodes had ended after four minutes, and one had two thirds of its data after five and a half. It was stopped at 98% because run 2
+needed the machines, and a mistake in a script then deleted that backup. The restore of run 2 went into 16 nodes, lost one of their machines, and
+went on after `node remove`. It was at 99.9% after 515 s when the machine time ran out. In its last seconds it was waiting for a MinIO server that refused connections,
+for an unknown reason. Neither was read back.

@@ -11,11 +11,17 @@ On the idle machine, 22 million writes ran at 439,000 and 440,000 a second, with
 left for a third pair. So there is no alternating comparison of the whole. In a run of 60 s, before the longer time slices and with huge
 pages, the rate fell from 505,000 to 341,000 once compactions ran, under `perf record`.
 
-The soak (docs/performance.md) ran on the loaded machine at 174,000 writes/s, with no failure. Its memory rose in steps during the first
+The soak ran on the loaded machine at 174,000 writes/s, with no failure. Its memory rose in steps during the first
 compactions of each tier, and by 5 MiB in the last 18 minutes. The SSTables for each replica rose and fell between 2.8 and 9.9.
 Compaction was last seen idle in the 22nd minute, before the second round of merges of the second tier; at the end, 2 of its
 24 slots were in use. In the fourth minute the nodes used only 4.2 of their 6 cores and fell behind; other load on the disk is the suspected cause.
-The soak has to be repeated on an idle machine, at about 280,000 writes/s.
+
+On an idle 8-core virtual machine, `8ef184b` later ran the soak at 196,000 writes/s with no failure. The CPU time for a write stayed between 26.8 and 27.9 µs.
+Memory rose from 335 to 377 MiB, by 5 MiB of that in the last ten minutes, and the worst second's p99 was 352 ms.
+
+On another such machine `f72cd63` had a higher peak, and **failed** the soak at 300,000 writes/s: 612,292 writes, or 0.11%, failed, the first with "Too many requests are in
+flight". The machine was 90% busy, and the running compactions rose from 9 to 18. The run does not record when the failures came, and it was not repeated, so it is not known
+whether the higher rate or a change between the two commits is the cause.
 
 ## The stalls
 

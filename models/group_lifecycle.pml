@@ -1,5 +1,5 @@
 /*
- * The removal of one replica against its background work (docs/storage.md): a split that adds two child groups,
+ * The removal of one replica against its background work (docs/internals/storage.md): a split that adds two child groups,
  * a split compaction from the parent into the children, a flush, and a major compaction of several steps. A
  * compaction can be throttled for any time, so only its cancellation is certain to end it.
  *

@@ -1,5 +1,5 @@
 /*
- * One replica of one tablet moves from a source to a destination (docs/migration.md).
+ * One replica of one tablet moves from a source to a destination (docs/internals/migration.md).
  * Data is a bit set with one bit per write. Forwards, confirmations and the commit request can be
  * delayed, reordered or lost; the source can crash; a move can be aborted and retried under a new id.
  *

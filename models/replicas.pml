@@ -1,6 +1,6 @@
 /*
  * One row on three replicas, with quorum writes, read repair, fences, a rebuild, a repair that advances the
- * purge horizon, the purge, a split and a merge (docs/replication.md). A request can be delayed for any time or
+ * purge horizon, the purge, a split and a merge (docs/internals/replication.md). A request can be delayed for any time or
  * lost. The replica that is rebuilt is only cut off: it keeps answering coordinators with an old record.
  * A split and a merge are seen from this row's token; the sibling tablet is arbitrary.
  *

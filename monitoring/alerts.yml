@@ -1,4 +1,4 @@
-# Prometheus alert rules for the scrape job "tabletdb". See docs/monitoring.md.
+# Prometheus alert rules for the scrape job "tabletdb". See docs/reference/metrics.md.
 groups:
   - name: tabletdb-promises
     rules:
@@ -8,11 +8,27 @@ groups:
         labels: {severity: critical, promise: P1}
         annotations:
           summary: "{{ $labels.node }} has missing or corrupt replicas. `tabletdb wait` says what their rebuild waits for."
+      - alert: TabletdbDiskFailing
+        expr: tabletdb_disk_failing == 1 or increase(tabletdb_disk_errors_total[10m]) > 0
+        labels: {severity: critical, promise: P1}
+        annotations:
+          summary: "Writes to the disk of {{ $labels.node }} fail or stall. Its log has the error."
       - alert: TabletdbMetadataFrozen
         expr: tabletdb_metadata_frozen == 1
         labels: {severity: critical, promise: P1}
         annotations:
           summary: "{{ $labels.node }} found that etcd has lost changes. Run `tabletdb metadata rebuild`."
+      - alert: TabletdbReplicasBehind
+        expr: max by (replica_node) (tabletdb_replica_lag_seconds) > 3600
+        labels: {severity: warning, promise: P1}
+        annotations:
+          summary: "Replicas on {{ $labels.replica_node }} have lacked writes for over an hour. See `tabletdb status`."
+      - alert: TabletdbQuorumLost
+        expr: sum by (job) (tabletdb_unavailable_tablets) > 0
+        for: 1m
+        labels: {severity: critical, promise: P2}
+        annotations:
+          summary: "{{ $value }} tablets have no quorum. Start the nodes that are down."
       - alert: TabletdbRequestsFailing
         expr: rate(tabletdb_request_failures_total[5m]) > 0.001 * rate(tabletdb_request_duration_seconds_count[5m])
         for: 2m
@@ -76,3 +92,37 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} is within 1% of refusing writes. Add nodes; see `tabletdb space`."
+  - name: tabletdb-maintenance
+    rules:
+      - alert: TabletdbBackupOld
+        # Two intervals of the schedule, or two days without a schedule.
+        expr: >-
+          min by (job) (tabletdb_backup_age_seconds)
+          > 2 * max by (job) (tabletdb_backup_interval_seconds + 86400 * (tabletdb_backup_interval_seconds == bool 0))
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has no recent complete backup. See `tabletdb backup status`."
+      - alert: TabletdbRepairOld
+        expr: tabletdb_repair_age_max_seconds > 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A tablet on {{ $labels.node }} has had no repair for a day, so its tombstones stay. Run `tabletdb repair`."
+      - alert: TabletdbClockSkewed
+        expr: abs(tabletdb_clock_skew_seconds) > 0.1 + tabletdb_clock_uncertainty_seconds
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.node }} differs from the cluster time by more than 100 ms. Check NTP."
+      - alert: TabletdbClusterTimeUnknown
+        expr: tabletdb_clock_synchronized == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} refuses requests that need the time. Start more nodes, or correct their clocks."
+      - alert: TabletdbCertificateExpiring
+        expr: tabletdb_certificate_expiry_time_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires within 30 days. Renew it, and restart the node."

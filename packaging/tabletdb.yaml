@@ -1,4 +1,4 @@
-# The settings of one node. docs/cli.md lists all of them.
+# The settings of one node. docs/reference/cli.md lists all of them.
 host: 10.0.0.1
 rack: rack1
 etcd: [https://10.0.0.1:2379, https://10.0.0.2:2379, https://10.0.0.3:2379]

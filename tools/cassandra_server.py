@@ -16,9 +16,9 @@ import sys
 import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Self
 
 from tools.local_cluster import REPOSITORY, CommandError, wait_until
+from tools.server_process import ServerProcess
 
 POM_FILE = REPOSITORY / "tools/cassandra/pom.xml"
 LOGBACK_FILE = REPOSITORY / "tools/cassandra/logback.xml"
@@ -88,7 +88,7 @@ def generate_loopback_address() -> str:
     return f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"
 
 
-class CassandraServer:
+class CassandraServer(ServerProcess):
     """Serves CQL on `host`:9042 while it is entered as a context manager.
 
     Data and cassandra.log are kept below `directory`; a restart keeps the data. Nodes with the same `seeds`
@@ -120,17 +120,6 @@ class CassandraServer:
         self.command_prefix = command_prefix
         self.log_file = directory / "cassandra.log"
         self._process: subprocess.Popen[bytes] | None = None
-
-    def __enter__(self) -> Self:
-        try:
-            self.start()
-        except BaseException:
-            self.stop()
-            raise
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.stop()
 
     def start(self, timeout_seconds: float = START_TIMEOUT_SECONDS) -> None:
         """Returns when the node accepts CQL connections."""

@@ -36,6 +36,18 @@ class Node:
     def is_running(self) -> bool:
         return is_process_running(self.pid)
 
+    def read_settings(self) -> dict[str, str]:
+        """Returns the settings of the running process."""
+        arguments = Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")
+        settings = dict(argument[2:].split("=", 1) for argument in arguments if "=" in argument)
+        return settings | {"data-directory": str(self.data_directory)}
+
+
+def build_server_command(settings: Mapping[str, object]) -> list[str]:
+    """Leaves out the settings that are None."""
+    flags = [f"--{name}={value}" for name, value in settings.items() if value is not None]
+    return [str(BINARY), "server", *flags]
+
 
 def is_process_running(pid: int) -> bool:
     """A zombie counts as ended once all its threads have exited."""
@@ -109,7 +121,7 @@ class LocalCluster:
         self.binary = binary
         self.directory = directory
         self.client_secrets = directory / "secrets/client"  # Exists only in a secure cluster.
-        self.environment = {**os.environ, **(environment or {})}
+        self.environment = {**os.environ, "AWS_EC2_METADATA_DISABLED": "true", **(environment or {})}
 
     def __enter__(self) -> Self:
         return self

@@ -1,5 +1,6 @@
-"""python -m tools.measure_sizing: prints the costs of one node on which docs/sizing.md is based."""
+"""python -m tools.measure_sizing: prints the costs of one node on which docs/reference/sizing.md is based."""
 
+import contextlib
 import shutil
 import tempfile
 import time
@@ -8,7 +9,7 @@ from pathlib import Path
 from tools.demo.bench_process import count_failed_requests, run_bench
 from tools.demo.fill import format_tablets_option
 from tools.demo.settings import MEBIBYTE
-from tools.local_cluster import CommandError, LocalCluster, open_driver_session
+from tools.local_cluster import CommandError, LocalCluster, open_driver_session, wait_until
 
 SHARD_COUNT = 16
 CAPACITY_BYTES = 2048 * MEBIBYTE
@@ -41,7 +42,10 @@ def measure_restarts(cluster: LocalCluster, description: str) -> None:
     status = next(entry for entry in cluster.run("status")["nodes"] if entry["name"] == node.name)
     print(f"  {status['replica_count']} replicas")
     for pattern in ("*.sst", "manifest-*", "records-*"):
-        sizes = [path.stat().st_size for path in node.data_directory.rglob(pattern)]
+        sizes = []
+        for path in node.data_directory.rglob(pattern):
+            with contextlib.suppress(FileNotFoundError):  # A compaction can delete it.
+                sizes.append(path.stat().st_size)
         print(f"  {pattern}: {len(sizes)} files with {sum(sizes) / MEBIBYTE:.1f} MiB", flush=True)
 
 
@@ -61,6 +65,9 @@ def write_payloads(cluster: LocalCluster, byte_count: int) -> None:
     if failed_count := count_failed_requests(summary):
         raise CommandError(f"{failed_count} writes failed: {summary['first_failure']}")
     cluster.run("flush")
+    wait_until(
+        lambda: not cluster.run("status")["nodes"][0]["running_compaction_count"], "no compaction is running"
+    )
 
 
 def create_empty_table(cluster: LocalCluster, tablet_count: int) -> None:

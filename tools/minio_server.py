@@ -1,4 +1,4 @@
-"""A private MinIO server on loopback, for the demo and the tests."""
+"""A private MinIO server, by default on loopback, for the demo and the tests."""
 
 import os
 import secrets
@@ -7,7 +7,8 @@ import subprocess
 import time
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
-from typing import Self
+
+from tools.server_process import ServerProcess
 
 HOST = "127.0.0.1"
 BUCKET = "backups"
@@ -25,32 +26,22 @@ def list_bucket_objects(bucket_directory: Path) -> dict[str, float]:
     }
 
 
-class MinioServer:
+class MinioServer(ServerProcess):
     """Serves one empty bucket with random credentials while it is entered as a context manager.
 
     Data and minio.log are kept below `directory`. A restart keeps the data and the port.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, host: str = HOST) -> None:
         self.directory = directory
+        self.host = host
         self.bucket_directory = directory / "data" / BUCKET
         self.log_path = directory / "minio.log"
         self.access_key_id = secrets.token_hex(10)
         self.secret_access_key = secrets.token_hex(20)
-        with socket.create_server((HOST, 0)) as listener:
+        with socket.create_server((host, 0)) as listener:
             self.port: int = listener.getsockname()[1]
         self._process: subprocess.Popen[bytes] | None = None
-
-    def __enter__(self) -> Self:
-        try:
-            self.start()
-        except BaseException:
-            self.stop()
-            raise
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        self.stop()
 
     def get_client_environment(self) -> dict[str, str]:
         """Returns the variables from which a node takes its S3 credentials."""
@@ -58,7 +49,7 @@ class MinioServer:
 
     def get_location(self, prefix: str) -> str:
         """Returns the backup location of `prefix` in the bucket."""
-        return f"s3://{BUCKET}/{prefix}?endpoint=http://{HOST}:{self.port}&region=us-east-1"
+        return f"s3://{BUCKET}/{prefix}?endpoint=http://{self.host}:{self.port}&region=us-east-1"
 
     def list_objects(self) -> dict[str, float]:
         return list_bucket_objects(self.bucket_directory)
@@ -81,7 +72,7 @@ class MinioServer:
         }
         with self.log_path.open("ab") as log:
             self._process = subprocess.Popen(
-                ["minio", "server", "--address", f"{HOST}:{self.port}", self.bucket_directory.parent],
+                ["minio", "server", "--address", f"{self.host}:{self.port}", self.bucket_directory.parent],
                 env=environment,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -101,7 +92,7 @@ class MinioServer:
             self._process = None
 
     def _is_ready(self) -> bool:
-        connection = HTTPConnection(HOST, self.port, timeout=5)
+        connection = HTTPConnection(self.host, self.port, timeout=5)
         try:
             connection.request("GET", "/minio/health/cluster")
             return connection.getresponse().status == 200

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/coordinator.h"
+#include "runtime/process_statistics.h"
 #include "topology/catalog.h"
 
 namespace tabletdb::admin {
@@ -12,6 +13,9 @@ struct AdminContext {
   rpc::RpcService& rpc;
   coordinator::Coordinator& coordinator;
   std::string token;  // A secret that requests must present, unless it is empty.
+  std::optional<WallSeconds> certificate_expiry_time;
+  std::string advertised_host;
+  std::function<ProcessStatistics()> read_process_statistics;  // Empty in the simulator.
 };
 
 }  // namespace tabletdb::admin

@@ -1,4 +1,7 @@
 // Commands that pass to the backup service of this node.
+#include <boost/json/value_to.hpp>
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+
 #include "admin/command.h"
 #include "admin/json_conversion.h"
 
@@ -32,18 +35,52 @@ Result<std::optional<BackupId>> get_optional_id(const Command& command, std::str
   return get_id(command, name);
 }
 
+Result<std::vector<std::string>> get_strings(const Command& command, std::string_view name) {
+  const json::value* value = command.arguments.if_contains(name);
+  if (value == nullptr) {
+    return {};
+  }
+  auto strings = json::try_value_to<std::vector<std::string>>(*value);
+  if (!strings || strings->empty()) {
+    return make_error(ErrorCode::invalid_argument, "argument '{}' must be a non-empty list of strings", name);
+  }
+  return *std::move(strings);
+}
+
+// A token is a string, because many JSON libraries round a number of 64 bits.
+Result<Token> get_token(const Command& command, std::string_view name, Token default_token) {
+  ASSIGN_OR_RETURN(const std::string text, command.get_string(name));
+  Token token = default_token;
+  if (!text.empty() && !boost::conversion::try_lexical_convert(text, token)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "argument '{}' is '{}', but must be a signed integer of 64 bits", name, text);
+  }
+  return token;
+}
+
+template <typename Request>
+Result<Request> create_table_request(const Command& command) {
+  Request request;
+  ASSIGN_OR_RETURN(request.location, command.get_string("location"));
+  ASSIGN_OR_RETURN(request.keyspace, command.get_string("keyspace"));
+  ASSIGN_OR_RETURN(request.tables, get_strings(command, "table"));
+  return request;
+}
+
 }  // namespace
 
 CommandResult start_backup(const Command& command) {
-  backup::StartBackupRequest request;
-  CO_ASSIGN_OR_RETURN(request.location, command.get_string("location"));
-  CO_ASSIGN_OR_RETURN(request.keyspace, command.get_string("keyspace"));
+  CO_ASSIGN_OR_RETURN(auto request, create_table_request<backup::StartBackupRequest>(command));
   co_return co_await call_backup_service(command, std::move(request));
 }
 
 CommandResult start_restore(const Command& command) {
-  backup::StartRestoreRequest request;
-  CO_ASSIGN_OR_RETURN(request.location, command.get_string("location"));
+  CO_ASSIGN_OR_RETURN(auto request, create_table_request<backup::StartRestoreRequest>(command));
+  CO_ASSIGN_OR_RETURN(request.partitions, get_strings(command, "partition"));
+  CO_ASSIGN_OR_RETURN(request.first_token, get_token(command, "first_token", min_token));
+  CO_ASSIGN_OR_RETURN(request.last_token, get_token(command, "last_token", max_token));
+  CO_ASSIGN_OR_RETURN(request.includes_roles, command.get_flag("roles"));
+  CO_ASSIGN_OR_RETURN(request.target_table, command.get_string("target_table"));
   CO_ASSIGN_OR_RETURN(request.target_keyspace, command.get_string("target_keyspace"));
   CO_ASSIGN_OR_RETURN(request.backup, get_optional_id(command, "backup"));
   co_return co_await call_backup_service(command, std::move(request));
@@ -79,9 +116,7 @@ CommandResult cancel_job(const Command& command) {
 }
 
 CommandResult set_schedule(const Command& command) {
-  backup::SetScheduleRequest request;
-  CO_ASSIGN_OR_RETURN(request.location, command.get_string("location"));
-  CO_ASSIGN_OR_RETURN(request.keyspace, command.get_string("keyspace"));
+  CO_ASSIGN_OR_RETURN(auto request, create_table_request<backup::SetScheduleRequest>(command));
   CO_ASSIGN_OR_RETURN(const auto interval_seconds, command.get_number("every"));
   CO_ASSIGN_OR_RETURN(const auto retained_count, command.get_number("keep"));
   if (interval_seconds > max_interval_seconds) {

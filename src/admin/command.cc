@@ -23,6 +23,10 @@ Result<CommandHandler> find_command(std::string_view name) {
   static constexpr auto commands = std::to_array<std::pair<std::string_view, CommandHandler>>({
       {"status", get_status},
       {"overview", get_overview},
+      {"top", get_top_load},
+      {"large-partitions", list_large_partitions},
+      {"slow-queries", list_slow_queries},
+      {"clients", list_clients},
       {"space", get_space},
       {"settlement", get_settlement},
       {"tablet/list", list_tablets},
@@ -35,7 +39,7 @@ Result<CommandHandler> find_command(std::string_view name) {
       {"node/plan", plan_scale_out},
       {"node/remove", remove_node},
       {"node/decommission", decommission_node},
-      {"node/progress", get_departure_progress},
+      {"node/progress", get_removal_progress},
       {"tablet/repair", repair_tablet},
       {"metadata/rebuild", rebuild_metadata},
       {"flush", flush_tables},
@@ -109,9 +113,13 @@ Result<topology::NodeRecord> Command::get_node(std::string_view name) const {
 }
 
 Task<Result<std::vector<topology::TablePointer>>> Command::get_target_tables() const {
-  CO_ASSIGN_OR_RETURN(const std::string target, get_string("target"));
   // Sees a table that was just created through another node. Without etcd the local view has to do.
   std::ignore = co_await context.catalog.refresh_schema(stop);
+  co_return get_known_target_tables();
+}
+
+Result<std::vector<topology::TablePointer>> Command::get_known_target_tables() const {
+  ASSIGN_OR_RETURN(const std::string target, get_string("target"));
   const auto topology = get_topology();
   std::vector<topology::TablePointer> tables;
   for (const auto& [id, table] : topology->get_tables()) {
@@ -122,9 +130,9 @@ Task<Result<std::vector<topology::TablePointer>>> Command::get_target_tables() c
     }
   }
   if (tables.empty() && !target.empty() && topology->find_keyspace(target) == nullptr) {
-    co_return make_error(ErrorCode::not_found, "no keyspace or table is named '{}'", target);
+    return make_error(ErrorCode::not_found, "no keyspace or table is named '{}'", target);
   }
-  co_return tables;
+  return tables;
 }
 
 NodeCounts count_nodes(const Command& command) {
@@ -144,14 +152,8 @@ std::string get_table_name(const topology::Topology& topology, TableId table) {
   return record ? record->schema.keyspace + "." + record->schema.name : table.to_string();
 }
 
-std::string get_node_name(const topology::Topology& topology, NodeId node) {
-  const topology::NodeRecord* record = topology.find_node(node);
-  return record != nullptr ? record->name : node.to_string();
-}
-
 std::vector<topology::NodeRecord> list_nodes(const topology::Topology& topology) {
-  auto nodes = std::ranges::to<std::vector>(topology.get_nodes() | std::views::values);
-  std::erase_if(nodes, std::mem_fn(&topology::NodeRecord::is_removed));
+  auto nodes = list_member_nodes(topology);
   std::ranges::sort(nodes, {}, [](const auto& node) { return std::pair(node.name.size(), node.name); });
   return nodes;
 }

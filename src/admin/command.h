@@ -7,6 +7,7 @@
 #include "balancer/cluster_loads.h"
 #include "replica/move_report.h"
 #include "runtime/task_group.h"
+#include "topology/node_list.h"
 
 namespace tabletdb::admin {
 
@@ -29,6 +30,8 @@ struct Command {
   [[nodiscard]] Result<topology::NodeRecord> get_node(std::string_view name) const;
   // The serving tables that the argument "target" selects: all, "keyspace" or "keyspace.table".
   Task<Result<std::vector<topology::TablePointer>>> get_target_tables() const;
+  // The same without asking etcd for new tables.
+  [[nodiscard]] Result<std::vector<topology::TablePointer>> get_known_target_tables() const;
 };
 
 using CommandResult = Task<Result<json::object>>;
@@ -45,7 +48,6 @@ struct NodeCounts {
 
 [[nodiscard]] NodeCounts count_nodes(const Command& command);
 [[nodiscard]] std::string get_table_name(const topology::Topology& topology, TableId table);
-[[nodiscard]] std::string get_node_name(const topology::Topology& topology, NodeId node);
 // Those that are not removed, by name; "node10" follows "node9".
 [[nodiscard]] std::vector<topology::NodeRecord> list_nodes(const topology::Topology& topology);
 
@@ -97,6 +99,12 @@ CommandResult list_moves(const Command& command);
 // overview_command.cc
 CommandResult get_overview(const Command& command);
 
+// diagnostics/diagnostics_commands.cc
+CommandResult get_top_load(const Command& command);
+CommandResult list_large_partitions(const Command& command);
+CommandResult list_slow_queries(const Command& command);
+CommandResult list_clients(const Command& command);
+
 // tablet_commands.cc
 CommandResult list_tablets(const Command& command);
 CommandResult show_tablet(const Command& command);
@@ -108,7 +116,7 @@ CommandResult repair_tablet(const Command& command);
 // node_commands.cc
 CommandResult remove_node(const Command& command);
 CommandResult decommission_node(const Command& command);
-CommandResult get_departure_progress(const Command& command);
+CommandResult get_removal_progress(const Command& command);
 CommandResult accept_data_loss(const Command& command);
 // Omits the nodes that do not respond.
 Task<balancer::ClusterLoads> collect_loads(const Command& command);

@@ -27,4 +27,13 @@ void add_counters(Counters& total, const Counters& addend) {
   }
 }
 
+template <std::ranges::range Range>
+auto sum_counters(Range&& addends) {
+  std::ranges::range_value_t<Range> total{};
+  for (const auto& addend : addends) {
+    add_counters(total, addend);
+  }
+  return total;
+}
+
 }  // namespace tabletdb::admin

@@ -5,6 +5,7 @@
 
 #include "admin/metrics.h"
 #include "admin/request_authorization.h"
+#include "admin/shard_service.h"
 #include "admin/static_files.h"
 
 namespace tabletdb::admin {
@@ -54,32 +55,44 @@ HttpResponse create_refusal_response(const Refusal& refusal) {
   return response;
 }
 
-// Ignores etcd and the disk, because a node serves without the first and with the second full.
-Result<> check_readiness(const Command& command) {
+// Ignores etcd and free space, because a node serves without either.
+Task<Result<>> check_readiness(const Command& command) {
   const auto topology = command.get_topology();
   const topology::NodeRecord* node = topology->find_node(command.context.rpc.get_local_address().node);
   if (node == nullptr || !node->is_active()) {
-    return make_error(ErrorCode::unavailable, "this node is leaving the cluster");
+    co_return make_error(ErrorCode::unavailable, "this node is leaving the cluster");
   }
   if (const NodeCounts nodes = count_nodes(command); nodes.unresponsive_count * 2 > nodes.total_count) {
-    return make_error(ErrorCode::unavailable, "{} of {} nodes do not respond", nodes.unresponsive_count,
-                      nodes.total_count);
+    co_return make_error(ErrorCode::unavailable, "{} of {} nodes do not respond", nodes.unresponsive_count,
+                         nodes.total_count);
   }
-  return {};
+  const rpc::CallOptions options{.stop = command.stop};
+  for (ShardIndex shard = 0; shard < node->shard_count; ++shard) {
+    CO_ASSIGN_OR_RETURN(
+        const std::string failure,
+        co_await command.context.rpc.call(node->get_address(shard), DiskFailureRequest{}, options));
+    if (!failure.empty()) {
+      co_return make_error(ErrorCode::unavailable, "the disk is failing; `tabletdb status` shows the error");
+    }
+  }
+  co_return {};
 }
 
 // Answers the GET requests that need no token.
-std::optional<HttpResponse> find_public_response(const Command& command, std::string_view path) {
+Task<std::optional<HttpResponse>> find_public_response(const Command& command, std::string_view path) {
   if (path == "/healthz" || path == "/readyz") {
-    const Result<> result = path == "/readyz" ? check_readiness(command) : Result<>();
-    return result ? create_json_response({{"status", "ok"}}) : create_error_response(result.error());
+    Result<> result;
+    if (path == "/readyz") {
+      result = co_await check_readiness(command);
+    }
+    co_return result ? create_json_response({{"status", "ok"}}) : create_error_response(result.error());
   }
   for (const StaticFile& file : list_static_files()) {
     if (file.path == (path == "/" ? "/index.html" : path)) {
-      return create_response(file.content_type, std::string(file.content));
+      co_return create_response(file.content_type, std::string(file.content));
     }
   }
-  return std::nullopt;
+  co_return std::nullopt;
 }
 
 Task<Result<HttpResponse>> run_authorized_request(Command& command, const HttpRequest& request,
@@ -114,11 +127,13 @@ Task<HttpResponse> route_request(AdminContext& context, const HttpRequest& reque
   const std::string_view path = target.substr(0, target.find('?'));
   Command command{context, {}, std::move(stop)};
   if (request.method() == http::verb::get) {
-    if (std::optional<HttpResponse> response = find_public_response(command, path)) {
+    std::optional<HttpResponse> response = co_await find_public_response(command, path);
+    if (response) {
       co_return *std::move(response);
     }
   }
-  if (const std::optional<Refusal> refusal = authorize_request(request, context.token)) {
+  if (const std::optional<Refusal> refusal =
+          authorize_request(request, context.token, context.advertised_host)) {
     co_return create_refusal_response(*refusal);
   }
   Result<HttpResponse> response = co_await run_authorized_request(command, request, path);

@@ -17,12 +17,19 @@ CommandResult run_maintenance(const Command& command, Maintenance operation,
     request.tables.push_back(table->schema.id);
   }
   std::uint64_t replica_count = 0;
+  json::array skipped_nodes;
   for (const auto& node : co_await call_all_nodes(command, std::move(request), maintenance_timeout)) {
+    if (!node.shards && (node.shards.error().code == ErrorCode::unavailable ||
+                         !command.context.rpc.is_responsive(node.node.id))) {
+      skipped_nodes.emplace_back(node.node.name);
+      continue;
+    }
     CO_RETURN_IF_ERROR(node.shards);
     replica_count = std::ranges::fold_left(*node.shards, replica_count, std::plus{});
   }
   json::object result;
   result["replica_count"] = replica_count;
+  result["skipped_nodes"] = std::move(skipped_nodes);
   co_return result;
 }
 

@@ -1,6 +1,9 @@
 #include "admin/metrics.h"
 
+#include "admin/counters.h"
+#include "admin/diagnostics/diagnostics_metrics.h"
 #include "admin/node_monitor.h"
+#include "admin/replication_report.h"
 
 namespace tabletdb::admin {
 
@@ -8,51 +11,25 @@ namespace {
 
 constexpr std::chrono::minutes recent_move_window{5};
 
-std::string format_label(std::string_view name, std::string_view value) {
-  std::string label = fmt::format("{}=\"", name);
-  for (const char character : value) {
-    if (character == '\\' || character == '"' || character == '\n') {
-      label += '\\';
-    }
-    label += character == '\n' ? 'n' : character;
-  }
-  return label + '"';
-}
-
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
-// Gives every sample the label `node`.
-class MetricWriter {
- public:
-  explicit MetricWriter(std::string_view node_name) : node_label_(format_label("node", node_name)) {}
-
-  void start_family(std::string_view name, std::string_view type, std::string_view help) {
-    family_ = fmt::format("tabletdb_{}", name);
-    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", family_, help, type);
-  }
-  void add_sample(auto value, std::string_view labels = "", std::string_view suffix = "") {
-    text_ += fmt::format("{}{}{{{}{}{}}} {}\n", family_, suffix, node_label_, labels.empty() ? "" : ",",
-                         labels, +value);
-  }
-  void add_metric(std::string_view name, auto value, std::string_view help) {
-    start_family(name, name.ends_with("_total") ? "counter" : "gauge", help);
-    add_sample(value);
-  }
-  std::string take_text() { return std::move(text_); }
-
- private:
-  std::string node_label_;
-  std::string family_;
-  std::string text_;
-};
-
 void add_disk_metrics(MetricWriter& writer, const ShardReport& report, const topology::Topology& topology) {
   writer.add_metric("disk_used_bytes", report.status.node_used_bytes, "Bytes written and reserved.");
   writer.add_metric("disk_write_limit_bytes", report.node_write_limit_bytes,
                     "Used bytes at which the node refuses client writes.");
+  writer.add_metric("disk_failing", !report.status.disk_failure.empty(),
+                    "1 while disk writes fail or stall.");
+  writer.add_metric("disk_errors_total", report.status.disk_error_count, "Failed or stalled disk writes.");
+  writer.add_metric("disk_writable_bytes", report.node_writable_bytes,
+                    "Bytes that client writes can add before they are refused.");
   writer.start_family("disk_held_bytes", "gauge", "Used bytes, by what holds them.");
   for (const auto& [holder, bytes] : list_space_holders(report.status)) {
     writer.add_sample(bytes, format_label("holder", holder));
+  }
+  writer.add_metric("disk_unexpired_bytes", get_unexpired_bytes(report.status),
+                    "Estimated bytes of live files without expired data and tombstones.");
+  writer.start_family("disk_reclaimable_bytes", "gauge",
+                      "Estimated bytes of expired data and tombstones, by what prevents reclaiming them.");
+  for (const auto& [blocker, bytes] : list_reclaim_blockers(report.status)) {
+    writer.add_sample(bytes, format_label("blocker", blocker));
   }
   std::map<std::string, std::uint64_t> table_bytes;  // After TRUNCATE, two table ids have one name.
   for (const auto& [table, bytes] : report.table_bytes) {
@@ -69,16 +46,7 @@ void add_request_metrics(MetricWriter& writer, const ShardReport& report) {
                               std::pair{R"(operation="write")", &report.requests.writes}};
   writer.start_family("request_duration_seconds", "histogram", "Execution time of coordinated requests.");
   for (const auto& [label, histogram] : operations) {
-    std::uint64_t count = 0;
-    for (std::size_t index = 0; index + 1 < histogram->counts.size(); ++index) {
-      count += histogram->counts[index];
-      const double bound = to_seconds(cql::LatencyHistogram::get_upper_bound(index));
-      writer.add_sample(count, fmt::format(R"({},le="{}")", label, bound), "_bucket");
-    }
-    count += histogram->counts.back();
-    writer.add_sample(count, fmt::format(R"({},le="+Inf")", label), "_bucket");
-    writer.add_sample(to_seconds(histogram->total_duration), label, "_sum");
-    writer.add_sample(count, label, "_count");
+    writer.add_histogram(*histogram, label);
   }
   writer.start_family("request_failures_total", "counter",
                       "Requests that ended as unavailable, overloaded, timed out or failed on replicas.");
@@ -86,7 +54,11 @@ void add_request_metrics(MetricWriter& writer, const ShardReport& report) {
     writer.add_sample(histogram->failure_count, label);
   }
   const cql::ClientStatistics& clients = report.status.clients;
+  writer.add_metric("commit_waits_total", clients.commit_wait_count,
+                    "Responses that waited for the cluster time after their replication had ended.");
   writer.add_metric("client_connections", clients.connection_count, "Open CQL connections.");
+  writer.add_metric("shed_requests_total", clients.shed_request_count,
+                    "Requests refused with Overloaded because too many were in flight.");
   writer.add_metric("misrouted_requests_total", clients.misrouted_request_count,
                     "Routable requests that arrived at a shard without a replica of their partition.");
 }
@@ -133,14 +105,57 @@ void add_storage_metrics(MetricWriter& writer, const ShardReport& report) {
       "P6: longest time from the end of an upload until its file was released, since the node started.");
 }
 
+void add_read_metrics(MetricWriter& writer, const storage::PartitionReadStatistics& reads) {
+  writer.add_metric("partition_read_files_total", reads.file_count,
+                    "SSTables whose index a read of one partition has consulted.");
+  writer.add_metric("partition_read_blocks_total", reads.block_count,
+                    "Data blocks that such reads have used, cached or not.");
+  writer.add_metric("partition_read_disk_reads_total", reads.disk_read_count,
+                    "Calls of such reads to the file system.");
+  writer.add_metric("partition_read_disk_bytes_total", reads.disk_bytes, "Bytes of those calls.");
+}
+
+void add_process_metrics(MetricWriter& writer, const ProcessStatistics& process) {
+  writer.add_metric("process_cpu_seconds_total", to_seconds(process.cpu_time), "User and system time.");
+  writer.add_metric("process_resident_bytes", process.resident_bytes, "Resident memory.");
+  writer.add_metric("process_descriptors", process.descriptor_count, "Open file descriptors.");
+  writer.start_family("event_loop_stall_seconds", "histogram",
+                      "Periods of 2 ms or more in which a shard was awake and handled no new event.");
+  const StallStatistics stalls = sum_counters(process.stalls);
+  writer.add_histogram(stalls.wall_times, R"(clock="wall")");
+  writer.add_histogram(stalls.cpu_times, R"(clock="cpu")");
+}
+
+void add_replication_metrics(MetricWriter& writer, const ReplicationReport& report,
+                             const topology::Topology& topology) {
+  writer.add_metric(
+      "under_replicated_tablets", report.counts.under_replicated_tablet_count,
+      "Tablets with a replica that is behind, down or without a vote. One node counts each tablet.");
+  writer.add_metric("unavailable_tablets", report.counts.unavailable_tablet_count,
+                    "Tablets without a responding majority. One node counts each tablet.");
+  const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.start_family(name, "gauge", help);
+    for (const auto& [node, lag] : report.lagging_nodes) {
+      writer.add_sample(std::invoke(get_value, lag),
+                        format_label("replica_node", get_node_name(topology, node)));
+    }
+  };
+  add_family("lagging_replicas", "Replicas on replica_node that this node knows to be behind.",
+             &NodeLag::lagging_replica_count);
+  add_family("missed_writes", "Writes that those replicas have missed.", &NodeLag::missed_write_count);
+  add_family("replica_lag_seconds", "Time since the first of those replicas fell behind.",
+             [](const NodeLag& lag) { return to_seconds(lag.lag); });
+}
+
 }  // namespace
 
 Task<Result<std::string>> format_metrics(const Command& command) {
   rpc::RpcService& rpc = command.context.rpc;
-  const WallTime now = command.context.runtime.executor.get_wall_time();
-  const NodeReportRequest request{now - recent_move_window, recent_move_window};
+  const WallTime now = command.context.runtime.cluster_clock.get_upper_bound();
+  const NodeReportRequest request{now - recent_move_window, recent_move_window, now};
   const rpc::CallOptions options{.stop = command.stop};
   CO_ASSIGN_OR_RETURN(const NodeReport report, co_await rpc.call(rpc.get_local_address(), request, options));
+  const ReplicationReport replication = co_await collect_local_replication_report(command);
   const std::string freeze_reason = co_await get_freeze_reason(command);
   const auto topology = command.get_topology();
   const topology::NodeRecord* node = topology->find_node(rpc.get_local_address().node);
@@ -154,10 +169,20 @@ Task<Result<std::string>> format_metrics(const Command& command) {
                     "1 while the balancer is paused.");
   writer.add_metric("disk_capacity_bytes", node != nullptr ? node->capacity_bytes : 0,
                     "Capacity of the disk.");
+  if (const auto& expiry_time = command.context.certificate_expiry_time) {
+    writer.add_metric("certificate_expiry_time_seconds", expiry_time->time_since_epoch().count(),
+                      "Unix time at which the node's certificate or one of its issuers expires.");
+  }
   add_disk_metrics(writer, report.totals, *topology);
   add_request_metrics(writer, report.totals);
   add_move_metrics(writer, report.totals, now);
   add_storage_metrics(writer, report.totals);
+  add_read_metrics(writer, report.totals.partition_reads);
+  if (command.context.read_process_statistics) {
+    add_process_metrics(writer, command.context.read_process_statistics());
+  }
+  add_replication_metrics(writer, replication, *topology);
+  CO_RETURN_IF_ERROR(co_await add_diagnostics_metrics(writer, command));
   co_return writer.take_text();
 }
 

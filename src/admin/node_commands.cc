@@ -2,7 +2,7 @@
 // the balancer does the work.
 #include "admin/command.h"
 #include "admin/json_conversion.h"
-#include "balancer/departure_check.h"
+#include "balancer/decommission_check.h"
 #include "topology/placement.h"
 
 namespace tabletdb::admin {
@@ -34,7 +34,7 @@ CommandResult store_node(const Command& command, NodeRecord node) {
 
 CommandResult check_and_store_node(const Command& command, NodeRecord node, balancer::ClusterLoads loads) {
   const Result<> allowed =
-      co_await balancer::check_departure(*command.get_topology(), std::move(loads), node);
+      co_await balancer::check_decommission(*command.get_topology(), std::move(loads), node);
   if (!allowed) {
     co_return make_error(allowed.error().code, "node {} cannot leave: {}", node.name,
                          allowed.error().message);
@@ -127,7 +127,7 @@ CommandResult decommission_node(const Command& command) {
   co_return co_await check_and_store_node(command, std::move(node), std::move(loads));
 }
 
-CommandResult get_departure_progress(const Command& command) {
+CommandResult get_removal_progress(const Command& command) {
   CO_RETURN_IF_ERROR(co_await command.context.catalog.refresh_schema(command.stop));
   CO_ASSIGN_OR_RETURN(const std::string id, command.get_string("id"));
   const auto topology = command.get_topology();

@@ -6,21 +6,19 @@ namespace tabletdb::admin {
 
 namespace {
 
-using cql::LatencyHistogram;
+constexpr std::chrono::seconds latest_window{5};
+// A short window shows a burst at once, but also the noise of flushes, so it predicts only this many times
+// its own length.
+constexpr int max_extrapolation_factor = 15;
+constexpr std::chrono::seconds min_growth_window{20};
+// Growth that has slowed down by more than this factor has ended.
+constexpr int max_slowdown_factor = 4;
 
-// Interpolates the p99 inside its bucket.
 RequestSample summarize_difference(const LatencyHistogram& current, const LatencyHistogram& previous) {
-  const auto counts = std::views::zip_transform(std::minus{}, current.counts, previous.counts);
-  RequestSample sample{.request_count = std::ranges::fold_left(counts, 0UL, std::plus{}),
-                       .failure_count = current.failure_count - previous.failure_count};
-  double rank = 0.99 * static_cast<double>(sample.request_count);
-  for (std::size_t index = 0; rank > 0 && index < counts.size(); ++index) {
-    const auto count = static_cast<double>(counts[index]);
-    const Duration width = LatencyHistogram::get_upper_bound(index) - sample.p99;
-    sample.p99 += rank < count ? std::chrono::duration_cast<Duration>(width * (rank / count)) : width;
-    rank -= count;
-  }
-  return sample;
+  const LatencyHistogram difference{
+      std::ranges::to<std::vector>(std::views::zip_transform(std::minus{}, current.counts, previous.counts))};
+  return {difference.get_request_count(), current.failure_count - previous.failure_count,
+          difference.compute_p99()};
 }
 
 void merge_requests(RequestSample& merged, const RequestSample& sample) {
@@ -36,14 +34,12 @@ auto select_samples(const std::deque<HistorySample>& samples, WallTime start_tim
 
 }  // namespace
 
-void NodeHistory::add_sample(WallTime time, std::uint64_t used_bytes, const cql::RequestStatistics& totals) {
-  // The wall clock can be set back.
-  while (!samples_.empty() && samples_.back().time >= time) {
-    samples_.pop_back();
-  }
+void NodeHistory::add_sample(WallTime time, std::uint64_t used_bytes, const cql::RequestStatistics& totals,
+                             std::uint64_t writable_bytes, std::uint64_t backup_bytes) {
   samples_.push_back({time, std::max<Duration>(time - last_time_, sample_interval), used_bytes,
                       summarize_difference(totals.reads, last_totals_.reads),
-                      summarize_difference(totals.writes, last_totals_.writes)});
+                      summarize_difference(totals.writes, last_totals_.writes), writable_bytes,
+                      backup_bytes});
   last_time_ = time;
   last_totals_ = totals;
   while (time - samples_.front().time > retention) {
@@ -61,23 +57,61 @@ std::vector<HistorySample> NodeHistory::list_samples(WallTime start_time, Durati
     merged.time = sample.time;
     merged.duration += sample.duration;
     merged.used_bytes = sample.used_bytes;
+    merged.backup_bytes = sample.backup_bytes;
     merge_requests(merged.reads, sample.reads);
     merge_requests(merged.writes, sample.writes);
   }
   return result;
 }
 
-std::int64_t NodeHistory::compute_growth_rate() const {
-  if (samples_.empty()) {
-    return 0;
+HistorySample NodeHistory::merge_latest_samples() const {
+  return samples_.empty() ? HistorySample() : list_samples(last_time_ - latest_window, retention).front();
+}
+
+bool NodeHistory::is_gaining_space() const {
+  return !samples_.empty() &&
+         select_samples(samples_, last_time_ - 15s).front().writable_bytes < samples_.back().writable_bytes;
+}
+
+std::optional<std::chrono::seconds> NodeHistory::compute_runway(std::uint64_t writable_bytes) const {
+  if (writable_bytes == 0 || samples_.empty()) {
+    return writable_bytes == 0 ? std::optional(0s) : std::nullopt;
   }
-  const auto compute_rate = [this](std::chrono::minutes window) {
-    const HistorySample& last = samples_.back();
-    const HistorySample first = select_samples(samples_, last.time - window).front();
-    const double bytes = static_cast<double>(last.used_bytes) - static_cast<double>(first.used_bytes);
-    return last.time > first.time ? static_cast<std::int64_t>(bytes * (1.0s / (last.time - first.time))) : 0;
+  const HistorySample& last = samples_.back();
+  const auto get_first_sample = [&](std::chrono::seconds window) {
+    return select_samples(samples_, last.time - window).front();
   };
-  return std::min(compute_rate(1min), compute_rate(5min));
+  const auto extrapolate_window = [&](std::chrono::seconds window) -> std::optional<std::chrono::seconds> {
+    const HistorySample first = get_first_sample(window);
+    if (first.writable_bytes <= last.writable_bytes) {
+      return std::nullopt;
+    }
+    const double factor =
+        static_cast<double>(writable_bytes) / static_cast<double>(first.writable_bytes - last.writable_bytes);
+    return std::chrono::ceil<std::chrono::seconds>((last.time - first.time) * factor);
+  };
+  // An estimate says that the remaining bytes last for some time. As many must then have been used up in the
+  // same time before now, unless the window's growth has ended.
+  const auto estimate_runway = [&](std::chrono::seconds window) {
+    const auto estimate = extrapolate_window(window);
+    if (!estimate || *estimate >= window) {
+      return estimate;
+    }
+    const auto recent_estimate = extrapolate_window(std::max(*estimate, min_growth_window));
+    return recent_estimate && *recent_estimate <= *estimate * max_slowdown_factor ? estimate
+                                                                                  : recent_estimate;
+  };
+  if (get_first_sample(1min).writable_bytes == last.writable_bytes) {
+    return std::nullopt;
+  }
+  std::optional<std::chrono::seconds> runway = estimate_runway(1h);
+  for (const std::chrono::seconds window : {min_growth_window, 60s, 300s}) {
+    if (const auto estimate = estimate_runway(window);
+        estimate && *estimate <= window * max_extrapolation_factor) {
+      runway = std::min(runway.value_or(*estimate), *estimate);
+    }
+  }
+  return runway;
 }
 
 }  // namespace tabletdb::admin

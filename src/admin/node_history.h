@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "cql/request_statistics.h"
 
@@ -20,6 +21,8 @@ struct HistorySample {
   std::uint64_t used_bytes = 0;  // At `time`.
   RequestSample reads;
   RequestSample writes;
+  std::uint64_t writable_bytes = 0;  // At `time`.
+  std::uint64_t backup_bytes = 0;    // At `time`, of the files that only backups hold.
 };
 
 class NodeHistory {
@@ -30,12 +33,17 @@ class NodeHistory {
   explicit NodeHistory(WallTime start_time) : last_time_(start_time) {}
 
   // `totals` count from the start of the node.
-  void add_sample(WallTime time, std::uint64_t used_bytes, const cql::RequestStatistics& totals);
+  void add_sample(WallTime time, std::uint64_t used_bytes, const cql::RequestStatistics& totals,
+                  std::uint64_t writable_bytes = 0, std::uint64_t backup_bytes = 0);
   // Merges the samples of each `step` from `start_time` on. A merged sample has the highest p99 of its parts.
   // REQUIRES: step > 0.
   [[nodiscard]] std::vector<HistorySample> list_samples(WallTime start_time, Duration step) const;
-  // In bytes per second: the lower of the rates over the last minute and over the last 5 minutes.
-  [[nodiscard]] std::int64_t compute_growth_rate() const;
+  // The last few seconds, whatever the step of a chart.
+  [[nodiscard]] HistorySample merge_latest_samples() const;
+  // The time in which the recent growth uses up `writable_bytes`; nothing if the disk is not filling.
+  [[nodiscard]] std::optional<std::chrono::seconds> compute_runway(std::uint64_t writable_bytes) const;
+  // True if writable bytes have increased in the last seconds.
+  [[nodiscard]] bool is_gaining_space() const;
 
  private:
   std::deque<HistorySample> samples_;  // Sorted by time.

@@ -1,34 +1,19 @@
 #include "admin/node_monitor.h"
 
 #include "admin/counters.h"
+#include "admin/local_shards.h"
 #include "runtime/condition.h"
 
 namespace tabletdb::admin {
 
 namespace {
 
-template <typename Request>
-Task<Result<std::vector<typename Request::Response>>> call_local_shards(AdminContext& context,
-                                                                        Request request,
-                                                                        std::stop_token stop) {
-  const std::shared_ptr<const topology::Topology> topology = context.catalog.get_view().get_snapshot();
-  const topology::NodeRecord* node = topology->find_node(context.rpc.get_local_address().node);
-  if (node == nullptr) {
-    co_return make_error(ErrorCode::unavailable, "the cluster metadata has no record of this node");
-  }
-  std::vector<typename Request::Response> responses(node->shard_count);
-  const rpc::CallOptions options{.stop = std::move(stop)};
-  for (ShardIndex shard = 0; shard < node->shard_count; ++shard) {
-    CO_ASSIGN_OR_RETURN(responses[shard],
-                        co_await context.rpc.call(node->get_address(shard), request, options));
-  }
-  co_return responses;
-}
-
 void add_shard_report(ShardReport& total, const ShardReport& shard) {
   const Duration max_release_delay =
       std::max(total.status.uploads.max_release_delay, shard.status.uploads.max_release_delay);
+  const std::string disk_failure = std::max(total.status.disk_failure, shard.status.disk_failure);
   add_counters(total.status, shard.status);
+  total.status.disk_failure = disk_failure;
   total.status.uploads.max_release_delay = max_release_delay;
   total.status.node_used_bytes = shard.status.node_used_bytes;
   total.node_write_limit_bytes = shard.node_write_limit_bytes;
@@ -36,6 +21,9 @@ void add_shard_report(ShardReport& total, const ShardReport& shard) {
   total.rebuilding_replica_count += shard.rebuilding_replica_count;
   add_counters(total.requests, shard.requests);
   add_counters(total.table_bytes, shard.table_bytes);
+  total.node_writable_bytes = shard.node_writable_bytes;
+  add_counters(total.backup_bytes, shard.backup_bytes);
+  add_counters(total.partition_reads, shard.partition_reads);
   total.moves.add_summary(shard.moves);
 }
 
@@ -48,6 +36,11 @@ NodeMonitor::NodeMonitor(AdminContext& context)
   });
 }
 
+WallTime NodeMonitor::get_history_time() const {
+  return start_time_ +
+         std::chrono::floor<WallTime::duration>(context_.runtime.executor.get_time() - monotonic_start_time_);
+}
+
 Task<> NodeMonitor::record_history(std::stop_token stop) {
   while (co_await sleep_for(NodeHistory::sample_interval, stop)) {
     const auto shards = co_await call_local_shards(context_, ShardSampleRequest{}, stop);
@@ -58,16 +51,25 @@ Task<> NodeMonitor::record_history(std::stop_token stop) {
     for (const ShardSample& shard : *shards) {
       add_counters(requests, shard.requests);
     }
-    history_.add_sample(context_.runtime.executor.get_wall_time(), shards->back().node_used_bytes, requests);
+    history_.add_sample(get_history_time(), shards->back().node_used_bytes, requests,
+                        shards->back().node_writable_bytes, shards->back().node_backup_bytes);
   }
 }
 
 Task<Result<NodeReport>> NodeMonitor::create_report(NodeReportRequest request, std::stop_token stop) {
   const ShardReportRequest shard_request{request.start_time};
   CO_ASSIGN_OR_RETURN(const auto shards, co_await call_local_shards(context_, shard_request, stop));
-  NodeReport report{.start_time = start_time_, .growth_bytes_per_second = history_.compute_growth_rate()};
+  NodeReport report{.start_time = start_time_,
+                    .runway = history_.compute_runway(shards.back().node_writable_bytes),
+                    .is_gaining_space = history_.is_gaining_space(),
+                    .latest = history_.merge_latest_samples(),
+                    .clock = get_clock_status(context_.runtime)};
+  const WallTime::duration shift = request.now - get_history_time();
   report.history =
-      history_.list_samples(request.start_time, std::max(request.step, NodeHistory::sample_interval));
+      history_.list_samples(request.start_time - shift, std::max(request.step, NodeHistory::sample_interval));
+  for (HistorySample& sample : report.history) {
+    sample.time += shift;
+  }
   for (const ShardReport& shard : shards) {
     add_shard_report(report.totals, shard);
   }

@@ -5,12 +5,13 @@
 #include "admin/counters.h"
 #include "admin/json_conversion.h"
 #include "admin/node_monitor.h"
+#include "admin/replication_report.h"
 
 namespace tabletdb::admin {
 
 namespace {
 
-constexpr Duration report_timeout = 5s;
+constexpr Duration overview_timeout = 5s;
 constexpr std::uint64_t default_window_seconds = 300;
 constexpr std::uint64_t min_window_seconds = 60;
 constexpr std::uint64_t max_window_seconds = NodeHistory::retention / 1s;
@@ -28,7 +29,6 @@ struct TimeAxis {
   std::chrono::seconds step;
   std::size_t step_count = 0;
 
-  // The clock of another node can be ahead.
   [[nodiscard]] std::size_t get_index(WallTime time) const {
     return std::min<std::size_t>((time - start_time) / step, step_count - 1);
   }
@@ -45,6 +45,13 @@ struct RequestPoint {
   double requests_per_second = 0;
   std::uint64_t failure_count = 0;
   Duration p99{};  // The highest of any node and sample.
+
+  void add_sample(const RequestSample& requests, Duration duration) {
+    requests_per_second +=
+        static_cast<double>(requests.request_count) * (1.0s / std::max<Duration>(duration, 1s));
+    failure_count += requests.failure_count;
+    p99 = std::max(p99, requests.p99);
+  }
 };
 
 json::value describe_requests(const NodeReports& nodes, const TimeAxis& axis,
@@ -55,20 +62,31 @@ json::value describe_requests(const NodeReports& nodes, const TimeAxis& axis,
       continue;
     }
     for (const HistorySample& sample : node.shards->front().history) {
-      const RequestSample& requests = sample.*member;
-      RequestPoint& point = points[axis.get_index(sample.time)];
-      point.requests_per_second += static_cast<double>(requests.request_count) * (1.0s / sample.duration);
-      point.failure_count += requests.failure_count;
-      point.p99 = std::max(point.p99, requests.p99);
+      points[axis.get_index(sample.time)].add_sample(sample.*member, sample.duration);
     }
   }
   return to_json(points);
 }
 
+json::value describe_latest_requests(const NodeReports& nodes, RequestSample HistorySample::* member) {
+  RequestPoint point;
+  for (const auto& node : nodes) {
+    if (node.shards) {
+      point.add_sample(node.shards->front().latest.*member, node.shards->front().latest.duration);
+    }
+  }
+  return to_json(point);
+}
+
 struct ClusterBalance {
   double level = 0;  // The fraction of its capacity that every active node uses once the disks are level.
-  std::set<NodeId> destinations;  // Of moves from other nodes, now or in the last minute.
+  double max_source_used_fraction = -1;  // Of the nodes that are not in `destinations`.
+  std::set<NodeId> destinations;         // Of moves from other nodes, now or in the last minute.
 };
+
+double compute_used_fraction(const topology::NodeRecord& node, const NodeReport& report) {
+  return static_cast<double>(report.totals.status.node_used_bytes) / static_cast<double>(node.capacity_bytes);
+}
 
 ClusterBalance compute_balance(const NodeReports& nodes) {
   ClusterBalance balance;
@@ -88,6 +106,12 @@ ClusterBalance compute_balance(const NodeReports& nodes) {
       }
     }
   }
+  for (const auto& [node, reports] : nodes) {
+    if (reports && !balance.destinations.contains(node.id)) {
+      balance.max_source_used_fraction =
+          std::max(balance.max_source_used_fraction, compute_used_fraction(node, reports->front()));
+    }
+  }
   balance.level =
       capacity_bytes > 0 ? static_cast<double>(used_bytes) / static_cast<double>(capacity_bytes) : 0;
   return balance;
@@ -95,9 +119,24 @@ ClusterBalance compute_balance(const NodeReports& nodes) {
 
 struct Forecast {
   std::int64_t excess_bytes = 0;
+  std::int64_t backup_bytes = 0;               // The part of the excess that only backups hold.
   std::optional<std::int64_t> relief_seconds;  // Until there is no excess.
   std::optional<std::int64_t> runway_seconds;  // Until client writes are refused.
 };
+
+// The bytes per second that backups have released over the last steps of `history`, unless the space was used
+// again.
+std::int64_t compute_release_rate(std::span<const HistorySample> history) {
+  constexpr std::size_t step_count = 10;
+  if (history.size() < 2) {
+    return 0;
+  }
+  const HistorySample& first = history.last(std::min(history.size(), step_count)).front();
+  const auto released_bytes =
+      std::min(static_cast<std::int64_t>(first.used_bytes - history.back().used_bytes),
+               static_cast<std::int64_t>(first.backup_bytes - history.back().backup_bytes));
+  return released_bytes / std::max<std::int64_t>((history.back().time - first.time) / 1s, 1);
+}
 
 Forecast compute_forecast(const topology::NodeRecord& node, const NodeReport& report,
                           const ClusterBalance& balance) {
@@ -105,18 +144,24 @@ Forecast compute_forecast(const topology::NodeRecord& node, const NodeReport& re
   const auto level_bytes =
       static_cast<std::int64_t>((balance.level + level_tolerance) * static_cast<double>(node.capacity_bytes));
   Forecast forecast{.excess_bytes = std::max<std::int64_t>(used_bytes - level_bytes, 0)};
-  const std::int64_t send_rate = report.totals.moves.compute_send_rate(node.id);
-  if (forecast.excess_bytes > 0 && send_rate > 0) {
-    forecast.relief_seconds = (forecast.excess_bytes / send_rate) + 1;
+  const auto backup_bytes = static_cast<std::int64_t>(report.totals.status.space.backup_bytes);
+  forecast.backup_bytes = std::min(forecast.excess_bytes, backup_bytes);
+  // Once backups hold more than the tolerance, sent bytes are not freed bytes.
+  const std::int64_t release_rate = backup_bytes > level_tolerance * static_cast<double>(node.capacity_bytes)
+                                        ? compute_release_rate(report.history)
+                                        : report.totals.moves.compute_send_rate(node.id);
+  if (forecast.excess_bytes > 0 && release_rate > 0) {
+    forecast.relief_seconds = (forecast.excess_bytes / release_rate) + 1;
   }
-  const std::int64_t free_bytes =
-      static_cast<std::int64_t>(report.totals.node_write_limit_bytes) - used_bytes;
-  if (free_bytes <= 0) {
-    forecast.runway_seconds = 0;
-  } else if (!forecast.relief_seconds && report.growth_bytes_per_second > 0 &&
-             !balance.destinations.contains(node.id)) {
-    // Incoming moves stop before the limit, so their growth does not count.
-    forecast.runway_seconds = free_bytes / report.growth_bytes_per_second;
+  // Incoming moves stop at the level, so their growth does not count while a node that is as full has a
+  // forecast.
+  const bool is_filled_by_moves =
+      balance.destinations.contains(node.id) && report.runway != 0s &&
+      compute_used_fraction(node, report) < balance.max_source_used_fraction + level_tolerance;
+  const bool is_relieved_by_moves =
+      report.totals.moves.compute_send_rate(node.id) > 0 && report.is_gaining_space && report.runway != 0s;
+  if (report.runway && !is_filled_by_moves && !is_relieved_by_moves) {
+    forecast.runway_seconds = report.runway->count();
   }
   return forecast;
 }
@@ -158,6 +203,17 @@ json::object describe_node(const NodeResponses<NodeReport>& entry, const TimeAxi
   for (const auto& [holder, bytes] : list_space_holders(status)) {
     holders[holder] = bytes;
   }
+  object["writable_bytes"] = report.totals.node_writable_bytes;
+  object["unexpired_bytes"] = get_unexpired_bytes(status);
+  json::object& blockers = object["reclaimable_bytes"].emplace_object();
+  for (const auto& [blocker, bytes] : list_reclaim_blockers(status)) {
+    blockers[blocker] = bytes;
+  }
+  json::array& backups = object["backups"].emplace_array();
+  for (const auto& [backup, bytes] : report.totals.backup_bytes) {
+    backups.push_back({{"id", to_json(backup)}, {"held_bytes", bytes}});
+  }
+  object["clock"] = to_json(report.clock);
   object["counts"] = to_json(status.counts);
   object["uploads"] = to_json(status.uploads);
   object["forecast"] = to_json(compute_forecast(entry.node, report, balance));
@@ -196,16 +252,18 @@ CommandResult get_overview(const Command& command) {
     co_return make_error(ErrorCode::invalid_argument, "argument 'window_seconds' is {}, but must be {} to {}",
                          window_seconds, min_window_seconds, max_window_seconds);
   }
-  const WallTime now = command.context.runtime.executor.get_wall_time();
+  const WallTime now = command.context.runtime.cluster_clock.get_upper_bound();
   const TimeAxis axis = create_axis(now, std::chrono::seconds(window_seconds));
-  const NodeReportRequest request{axis.start_time, axis.step};
-  const NodeReports nodes = co_await call_all_nodes(command, request, report_timeout, 1);
+  const NodeReportRequest request{axis.start_time, axis.step, now};
+  const NodeReports nodes = co_await call_all_nodes(command, request, overview_timeout, 1);
+  ReplicationReport replication = co_await collect_replication_report(command);
   const std::string freeze_reason = co_await get_freeze_reason(command);
   const auto topology = command.get_topology();
   const ClusterBalance balance = compute_balance(nodes);
   json::array descriptions;
   for (const auto& node : nodes) {
-    descriptions.emplace_back(describe_node(node, axis, balance, *topology));
+    descriptions.emplace_back(describe_node(node, axis, balance, *topology)).get_object()["lag"] =
+        to_json(replication.lagging_nodes[node.node.id]);
     co_await maybe_yield();
   }
   json::object overview = to_json_object(axis);
@@ -215,6 +273,9 @@ CommandResult get_overview(const Command& command) {
   overview["level_fraction"] = balance.level;
   overview["nodes"] = std::move(descriptions);
   overview["tables"] = describe_tables(nodes, *topology);
+  overview["replication"] = to_json(replication.counts);
+  overview["latest_reads"] = describe_latest_requests(nodes, &HistorySample::reads);
+  overview["latest_writes"] = describe_latest_requests(nodes, &HistorySample::writes);
   overview["reads"] = describe_requests(nodes, axis, &HistorySample::reads);
   overview["writes"] = describe_requests(nodes, axis, &HistorySample::writes);
   co_return overview;

@@ -4,6 +4,7 @@
 #include "admin/shard_service.h"
 #include "admin/stream_rate.h"
 #include "balancer/balancer_service.h"
+#include "topology/rack_warning.h"
 
 namespace tabletdb::admin {
 
@@ -22,6 +23,8 @@ struct NodePlan {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t resulting_bytes = 0;
+  std::uint64_t backup_bytes = 0;  // Held only by backups. Part of used_bytes and resulting_bytes.
+  bool is_up = true;
 };
 
 struct ScaleOutPlan {
@@ -30,6 +33,7 @@ struct ScaleOutPlan {
   std::uint64_t node_bytes_per_second = 0;
   std::chrono::duration<double> duration{};
   std::vector<NodePlan> nodes;
+  std::string warning;
 };
 
 // A rate of 0 is unlimited.
@@ -44,14 +48,32 @@ std::chrono::duration<double> add_registration_wait(std::chrono::duration<double
                               duration, balancer::node_set_stability_timeout + (duration * 2 / 3));
 }
 
-// A new node starts with a log like that of the present ones, of at most 2% of its capacity.
-Task<std::uint64_t> get_max_log_bytes(const Command& command) {
-  std::uint64_t log_bytes = 0;
-  for (const auto& [node, shards] :
-       co_await call_all_nodes(command, ShardStatusRequest{}, status_timeout, 1)) {
-    log_bytes = std::max(log_bytes, shards ? shards->front().storage.log_bytes * node.shard_count : 0);
+// The space that belongs to no replica.
+struct SpaceOverhead {
+  std::uint64_t max_log_bytes = 0;
+  std::map<NodeId, std::uint64_t> backup_bytes;
+};
+
+Task<SpaceOverhead> collect_space_overhead(const Command& command) {
+  SpaceOverhead overhead;
+  for (const auto& [node, shards] : co_await call_all_nodes(command, ShardStatusRequest{}, status_timeout)) {
+    for (const ShardStatus& shard : shards.value_or(std::vector<ShardStatus>())) {
+      overhead.max_log_bytes = std::max(overhead.max_log_bytes, shard.storage.log_bytes * node.shard_count);
+      overhead.backup_bytes[node.id] += shard.space.backup_bytes;
+    }
   }
-  co_return log_bytes;
+  co_return overhead;
+}
+
+topology::Topology remove_down_nodes(topology::Topology topology, const balancer::ClusterLoads& loads) {
+  for (NodeRecord node : list_nodes(topology)) {
+    if (!loads.contains(node.id)) {
+      node.state = topology::NodeState::removed;
+      ++node.version;
+      topology.apply({.nodes = {node}});
+    }
+  }
+  return topology;
 }
 
 // By default each is like the largest node, and joins the rack with the least capacity.
@@ -104,9 +126,12 @@ CommandResult plan_scale_out(const Command& command) {
   ScaleOutPlan plan{preview.move_count, preview.moved_bytes};
   // Without new nodes the moves are running already, and a trial would only slow them down.
   if (!bandwidth && !new_nodes.empty()) {
-    CO_ASSIGN_OR_RETURN(const auto cluster_rate, co_await measure_stream_rate(command, *topology, preview));
+    const topology::Topology running_nodes = remove_down_nodes(*topology, loads);
+    CO_ASSIGN_OR_RETURN(const auto cluster_rate,
+                        co_await measure_stream_rate(command, running_nodes, preview));
     plan.duration = add_registration_wait(compute_duration(plan.moved_bytes, cluster_rate));
   }
+  SpaceOverhead overhead = co_await collect_space_overhead(command);
   std::uint64_t max_node_bytes = 0;
   std::vector<NodeRecord> nodes = list_nodes(*topology);
   nodes.append_range(new_nodes);
@@ -114,17 +139,22 @@ CommandResult plan_scale_out(const Command& command) {
     const auto [sent_bytes, received_bytes] = preview.nodes[node.id];
     const auto shards = loads.find(node.id);
     const std::uint64_t used_bytes =
-        shards == loads.end() ? 0 : shards->second.front().report->load.node_used_bytes;
+        shards == loads.end()
+            ? 0
+            : shards->second.front().report->load.node_used_bytes + overhead.backup_bytes[node.id];
     plan.nodes.push_back({node.name, node.rack, node.capacity_bytes, used_bytes, sent_bytes, received_bytes,
-                          std::max(used_bytes + received_bytes, sent_bytes) - sent_bytes});
+                          std::max(used_bytes + received_bytes, sent_bytes) - sent_bytes,
+                          overhead.backup_bytes[node.id],
+                          shards != loads.end() || topology->find_node(node.id) == nullptr});
     max_node_bytes = std::max({max_node_bytes, sent_bytes, received_bytes});
     plan.duration = std::max({plan.duration, compute_duration(max_node_bytes, bandwidth.value_or(0)),
                               compute_duration(sent_bytes, topology->get_cluster().stream_bytes_per_second)});
   }
   if (!new_nodes.empty()) {
-    const std::uint64_t log_bytes = co_await get_max_log_bytes(command);
+    plan.warning = topology::describe_new_rack(*topology, new_nodes.front().rack);
+    // A new node starts with a log like that of the present ones, of at most 2% of its capacity.
     for (NodePlan& node : std::span(plan.nodes).last(new_nodes.size())) {
-      node.resulting_bytes += std::min(log_bytes, node.capacity_bytes / 50);
+      node.resulting_bytes += std::min(overhead.max_log_bytes, node.capacity_bytes / 50);
     }
   }
   if (plan.duration > 0s) {

@@ -2,6 +2,7 @@
 #include "admin/command.h"
 #include "admin/counters.h"
 #include "admin/json_conversion.h"
+#include "admin/replication_report.h"
 #include "admin/shard_service.h"
 #include "balancer/balancer_service.h"
 #include "topology/batch_log_table.h"
@@ -11,6 +12,8 @@ namespace tabletdb::admin {
 namespace {
 
 constexpr Duration report_timeout = 5s;
+// While a backup runs, compactions always leave it a few files. `wait` ignores this fraction of a disk.
+constexpr double max_settled_backup_fraction = 0.01;
 
 using NodeStatus = NodeResponses<ShardStatus>;
 
@@ -36,6 +39,10 @@ json::object describe_node(const NodeStatus& node, Counters ShardStatus::* membe
   return object;
 }
 
+std::string get_disk_failure(const NodeStatus& node) {
+  return node.shards ? std::ranges::max(*node.shards, {}, &ShardStatus::disk_failure).disk_failure : "";
+}
+
 struct TabletCounts {
   std::uint64_t tablet_count = 0;
   std::uint64_t moving_tablet_count = 0;
@@ -59,33 +66,45 @@ TabletCounts count_tablets(const topology::Topology& topology) {
   return counts;
 }
 
-// Returns an empty string if the balancer has nothing to do.
-Task<std::string> describe_balancer_work(const Command& command) {
-  std::string work = "the election of a leader";
-  for (const auto& node :
-       co_await call_all_nodes(command, balancer::BalancerStatusRequest{}, report_timeout, 1)) {
-    if (node.shards && node.shards->front().is_leader) {
-      const balancer::BalancerStatus& status = node.shards->front();
-      if (!status.is_settled) {
-        co_return status.waiting_for.empty() ? "the balancer" : status.waiting_for;
-      }
-      work.clear();
+// Returns an empty string if every node that answers can write.
+Task<std::string> describe_failing_disk(const Command& command) {
+  for (const auto& [node, failures] :
+       co_await call_all_nodes(command, DiskFailureRequest{}, report_timeout)) {
+    if (failures && !std::ranges::max(*failures).empty()) {
+      co_return fmt::format("the failing disk of {}: {}", node.name, std::ranges::max(*failures));
     }
   }
-  co_return work;
+  co_return "";
+}
+
+Task<balancer::BalancerStatus> get_balancer_status(const Command& command) {
+  balancer::BalancerStatus status{.waiting_for = "the election of a leader"};
+  for (const auto& node :
+       co_await call_all_nodes(command, balancer::BalancerStatusRequest{}, report_timeout, 1)) {
+    if (node.shards && node.shards->front().is_leader && (!status.is_leader || status.is_settled)) {
+      status = node.shards->front();
+    }
+  }
+  co_return status;
 }
 
 // Returns an empty string if every node is up and has released the space of the tablets that left it.
-Task<std::string> describe_cleanup_work(const Command& command) {
+Task<std::string> describe_cleanup_work(const Command& command, bool is_regrouping) {
   for (const NodeStatus& node : co_await call_all_nodes(command, ShardStatusRequest{}, report_timeout)) {
     if (!node.shards) {
       co_return node.shards.error().message;
     }
     const ReplicaCounts counts = sum_over_shards(node, &ShardStatus::counts);
-    if (counts.pending_cleanup_count + counts.outgoing_move_count + counts.incoming_move_count > 0) {
+    if (!is_regrouping &&
+        counts.pending_cleanup_count + counts.outgoing_move_count + counts.incoming_move_count > 0) {
       co_return fmt::format("{}: {} cleanups, {} outgoing and {} incoming moves", node.node.name,
                             counts.pending_cleanup_count, counts.outgoing_move_count,
                             counts.incoming_move_count);
+    }
+    const auto held_bytes = static_cast<double>(sum_over_shards(node, &ShardStatus::space).backup_bytes);
+    if (held_bytes > max_settled_backup_fraction * static_cast<double>(node.node.capacity_bytes)) {
+      co_return fmt::format("{}: the upload of {:.1f} MiB that only a backup holds", node.node.name,
+                            held_bytes / mebibyte);
     }
   }
   co_return "";
@@ -111,19 +130,27 @@ Task<json::array> list_backup_space(const Command& command) {
 }  // namespace
 
 CommandResult get_status(const Command& command) {
+  ReplicationReport replication = co_await collect_replication_report(command);
   json::array nodes;
   for (const NodeStatus& node : co_await call_all_nodes(command, ShardStatusRequest{}, report_timeout)) {
     json::object object = describe_node(node, &ShardStatus::counts);
+    for (const auto& field : to_json_object(replication.lagging_nodes[node.node.id])) {
+      object.insert(field);
+    }
     object["id"] = to_json(node.node.id);
     object["host"] = node.node.host;
     object["state"] = to_json(node.node.state);
     object["rack"] = node.node.rack;
+    object["disk_failure"] = get_disk_failure(node);
     object["clients"] = to_json(sum_over_shards(node, &ShardStatus::clients));
     object["shards"] = node.shards ? to_json(*node.shards) : json::array();
     nodes.emplace_back(std::move(object));
   }
   const auto topology = command.get_topology();
   json::object status = to_json_object(count_tablets(*topology));
+  for (const auto& field : to_json_object(replication.counts)) {
+    status.insert(field);
+  }
   status["cluster"] = to_public_json(topology->get_cluster());
   status["nodes"] = std::move(nodes);
   const std::string freeze_reason = co_await get_freeze_reason(command);
@@ -137,9 +164,18 @@ CommandResult get_space(const Command& command) {
     json::object object = describe_node(node, &ShardStatus::space);
     const ShardStatus total{.node_used_bytes = object.at("used_bytes").to_number<std::uint64_t>(),
                             .space = sum_over_shards(node, &ShardStatus::space),
+                            .reclaimable = sum_over_shards(node, &ShardStatus::reclaimable),
                             .storage = sum_over_shards(node, &ShardStatus::storage)};
     for (const auto& [holder, byte_count] : list_space_holders(total)) {
       object[fmt::format("{}_bytes", holder)] = byte_count;
+    }
+    object["unexpired_bytes"] = get_unexpired_bytes(total);
+    object["reclaimable_bytes"] = total.space.live_bytes - get_unexpired_bytes(total);
+    json::array& blockers = object["reclaim_blockers"].emplace_array();
+    for (const auto& [blocker, byte_count] : list_reclaim_blockers(total)) {
+      if (byte_count > 0) {
+        blockers.push_back(json::object{{"blocker", blocker}, {"reclaimable_bytes", byte_count}});
+      }
     }
     nodes.emplace_back(std::move(object));
   }
@@ -161,10 +197,17 @@ CommandResult get_settlement(const Command& command) {
     work = fmt::format("new nodes: {} of {} have joined", node_count, expected_node_count.value_or(0));
   }
   if (work.empty()) {
-    work = co_await describe_balancer_work(command);
+    work = co_await describe_failing_disk(command);
   }
   if (work.empty()) {
-    work = co_await describe_cleanup_work(command);
+    const balancer::BalancerStatus status = co_await get_balancer_status(command);
+    work = status.waiting_for;
+    if (work.empty()) {
+      work = co_await describe_cleanup_work(command, status.is_regrouping);
+    }
+  }
+  if (work.empty()) {
+    work = co_await describe_catch_up_work(command);
   }
   json::object settlement;
   settlement["is_settled"] = work.empty();

@@ -16,10 +16,11 @@ bool is_same_origin(std::string_view origin, std::string_view host) {
 }
 
 // The owner of a DNS name can point it at this node (DNS rebinding), which makes their page same-origin.
-bool is_independent_of_dns(std::string_view host) {
+bool is_trusted_host(std::string_view host, std::string_view advertised_host) {
   const auto authority = boost::urls::parse_authority(host);
   return authority && !authority->has_userinfo() &&
-         (authority->host_type() != boost::urls::host_type::name || authority->host() == "localhost");
+         (authority->host_type() != boost::urls::host_type::name || authority->host() == "localhost" ||
+          authority->host() == advertised_host);
 }
 
 bool has_token(std::string_view authorization, std::string_view token) {
@@ -31,16 +32,18 @@ bool has_token(std::string_view authorization, std::string_view token) {
 
 }  // namespace
 
-std::optional<Refusal> authorize_request(const http::fields& headers, std::string_view token) {
+std::optional<Refusal> authorize_request(const http::fields& headers, std::string_view token,
+                                         std::string_view advertised_host) {
   const std::string_view host = headers[http::field::host];
   // Browsers attach Origin to every POST, and to every cross-origin request whose response a page can read.
   if (headers.count(http::field::origin) != 0 && !is_same_origin(headers[http::field::origin], host)) {
     return Refusal{http::status::forbidden,
                    "the Origin header names a web page that this node did not serve"};
   }
-  if (token.empty() && !host.empty() && !is_independent_of_dns(host)) {
-    return Refusal{http::status::forbidden,
-                   "a node without an admin token requires an IP address or localhost in the Host header"};
+  if (token.empty() && !host.empty() && !is_trusted_host(host, advertised_host)) {
+    return Refusal{
+        http::status::forbidden,
+        "a node without an admin token requires its own name, an IP address or localhost in the Host header"};
   }
   if (!token.empty() && !has_token(headers[http::field::authorization], token)) {
     return Refusal{http::status::unauthorized,

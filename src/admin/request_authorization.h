@@ -16,6 +16,7 @@ struct Refusal {
 
 // Returns nothing if the request is allowed. `token` is empty if the node has none.
 [[nodiscard]] std::optional<Refusal> authorize_request(const boost::beast::http::fields& headers,
-                                                       std::string_view token);
+                                                       std::string_view token,
+                                                       std::string_view advertised_host);
 
 }  // namespace tabletdb::admin

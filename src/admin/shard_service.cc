@@ -9,6 +9,32 @@ namespace {
 constexpr std::size_t flush_concurrency = 8;
 constexpr std::size_t max_compaction_id_count = 1024;
 
+std::uint64_t compute_writable_bytes(const storage::DiskBudget& budget) {
+  const std::uint64_t limit_bytes = budget.get_limit_bytes(storage::SpacePriority::write);
+  const std::uint64_t remaining_bytes = limit_bytes - std::min(limit_bytes, budget.get_retained_bytes());
+  // A write is refused whole, so a disk that refuses every write still has a small remainder.
+  return remaining_bytes < std::min(limit_bytes / 1000, mebibyte) ? 0 : remaining_bytes;
+}
+
+// Its retries have reached the longest backoff.
+constexpr std::size_t max_compaction_failure_count = 9;
+
+Result<> check_compaction_progress(const storage::TabletReplica& replica) {
+  for (const storage::GroupHolder& group : replica.list_groups()) {
+    const storage::CompactionState& state = group->compaction;
+    const auto kind =
+        group->children.empty() ? storage::CompactionKind::major : storage::CompactionKind::split;
+    if (state.major_error && state.failure_counts[kind] >= max_compaction_failure_count) {
+      return make_error(ErrorCode::io, "the compaction of tablet {} has failed {} times: {}{}",
+                        replica.get_descriptor().range, state.failure_counts[kind], *state.major_error,
+                        state.major_error->code == ErrorCode::disk_full
+                            ? "; it needs free space for what remains of the tablet's largest partition"
+                            : "");
+    }
+  }
+  return {};
+}
+
 bool is_running(const replica::MoveReport& move) {
   return move.stage != replica::MoveStage::done && move.stage != replica::MoveStage::aborted;
 }
@@ -29,9 +55,23 @@ std::vector<std::pair<std::string_view, std::uint64_t>> list_space_holders(const
   return holders;
 }
 
+std::vector<std::pair<std::string_view, std::uint64_t>> list_reclaim_blockers(const ShardStatus& status) {
+  const storage::ReclaimableSpace& space = status.reclaimable;
+  return {{"compaction", space.compaction_bytes}, {"low_yield", space.low_yield_bytes},
+          {"repair", space.repair_bytes},         {"overlap", space.overlap_bytes},
+          {"backup", space.backup_bytes},         {"paused", space.paused_bytes}};
+}
+
+std::uint64_t get_unexpired_bytes(const ShardStatus& status) {
+  const std::uint64_t reclaimable_bytes =
+      std::ranges::fold_left(list_reclaim_blockers(status) | std::views::values, 0UL, std::plus{});
+  return status.space.live_bytes - std::min(status.space.live_bytes, reclaimable_bytes);
+}
+
 ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaService& replicas,
                            backup::BackupService& backup, const cql::ClientStatistics& clients,
-                           const cql::RequestStatistics& requests, const Clock& clock, rpc::RpcService& rpc)
+                           const cql::RequestStatistics& requests, const ClusterClock& clock,
+                           rpc::RpcService& rpc)
     : storage_(storage),
       replicas_(replicas),
       backup_(backup),
@@ -42,11 +82,17 @@ ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaServi
       [this](ShardStatusRequest, rpc::CallContext) -> Task<Result<ShardStatus>> { co_return get_status(); });
   rpc.register_handler<BackupSpaceRequest>(
       [this](BackupSpaceRequest, rpc::CallContext) -> Task<Result<BackupSpaceRequest::Response>> {
-        co_return storage_.get_ledger().get_backup_space_usage();
+        co_return storage_.get_file_registry().get_backup_space_usage();
+      });
+  rpc.register_handler<DiskFailureRequest>(
+      [this](DiskFailureRequest, rpc::CallContext) -> Task<Result<std::string>> {
+        co_return storage_.get_disk_health().get_failure();
       });
   rpc.register_handler<ShardSampleRequest>(
       [this](ShardSampleRequest, rpc::CallContext) -> Task<Result<ShardSample>> {
-        co_return ShardSample{storage_.get_budget().get_used_bytes(), requests_};
+        co_return ShardSample{storage_.get_budget().get_used_bytes(), requests_,
+                              compute_writable_bytes(storage_.get_budget()),
+                              storage_.get_budget().get_backup_bytes()};
       });
   rpc.register_handler<ShardReportRequest>(
       [this](ShardReportRequest request, rpc::CallContext) -> Task<Result<ShardReport>> {
@@ -63,10 +109,13 @@ ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaServi
 
 ShardStatus ShardService::get_status() const {
   ShardStatus status{.node_used_bytes = storage_.get_budget().get_used_bytes(),
-                     .space = storage_.get_ledger().get_space_usage(),
+                     .space = storage_.get_file_registry().get_space_usage(),
+                     .reclaimable = storage_.get_reclaimable_space(),
                      .storage = storage_.get_statistics(),
                      .uploads = backup_.get_statistics(),
                      .clients = clients_};
+  status.disk_error_count = storage_.get_disk_health().get_error_count();
+  status.disk_failure = storage_.get_disk_health().get_failure();
   ReplicaCounts& counts = status.counts;
   for (const auto& replica : storage_.list_replicas()) {
     ++counts.replica_count;
@@ -85,14 +134,17 @@ ShardReport ShardService::create_report(WallTime start_time) const {
   const replica::ReplicaStatus replica_status = replicas_.get_status();
   ShardReport report{
       .status = get_status(),
-      .node_write_limit_bytes = storage_.get_budget().get_limit_bytes(storage::SpaceClass::client_write),
+      .node_write_limit_bytes = storage_.get_budget().get_limit_bytes(storage::SpacePriority::write),
       .lost_replica_count = replica_status.lost_replica_count,
       .rebuilding_replica_count = replica_status.rebuild_count,
       .requests = requests_};
   for (const auto& replica : storage_.list_replicas()) {
     report.table_bytes[replica->get_descriptor().table] += replica->get_live_bytes();
   }
-  const WallTime now = clock_.get_wall_time();
+  report.node_writable_bytes = compute_writable_bytes(storage_.get_budget());
+  report.partition_reads = storage_.get_partition_read_statistics();
+  report.backup_bytes = storage_.get_file_registry().get_backup_space_usage();
+  const WallTime now = clock_.get_upper_bound();
   for (const replica::MoveReport& move : replica_status.moves) {
     if (is_running(move) || move.end_time >= start_time) {
       report.moves.add_move(move, now);
@@ -134,6 +186,9 @@ Task<Result<std::uint64_t>> ShardService::run_maintenance(MaintenanceRequest req
         start_major_compaction(request.compaction_id, selected);
       }
       std::erase_if(selected, [](const auto& replica) { return !replica->is_major_compaction_pending(); });
+      for (const auto& replica : selected) {
+        CO_RETURN_IF_ERROR(check_compaction_progress(*replica));
+      }
       break;
   }
   co_return selected.size();

@@ -26,18 +26,32 @@ struct ShardStatus {
   std::uint64_t node_used_bytes = 0;
   ReplicaCounts counts;
   storage::SpaceUsage space;
+  storage::ReclaimableSpace reclaimable;
   storage::StorageStatistics storage;
   backup::UploadStatistics uploads;
   cql::ClientStatistics clients;
+  std::uint64_t disk_error_count = 0;
+  std::string disk_failure;  // Empty unless a write has failed recently.
 };
 
 // Divides `node_used_bytes` among its holders. REQUIRES: `status` is the sum over the shards of a node.
 [[nodiscard]] std::vector<std::pair<std::string_view, std::uint64_t>> list_space_holders(
     const ShardStatus& status);
 
+// Divides the reclaimable part of the live bytes by what prevents reclaiming it.
+[[nodiscard]] std::vector<std::pair<std::string_view, std::uint64_t>> list_reclaim_blockers(
+    const ShardStatus& status);
+[[nodiscard]] std::uint64_t get_unexpired_bytes(const ShardStatus& status);
+
 struct ShardStatusRequest {
   static constexpr std::string_view verb = "admin.get_status";
   using Response = ShardStatus;
+};
+
+// Returns ShardStatus::disk_failure.
+struct DiskFailureRequest {
+  static constexpr std::string_view verb = "admin.get_disk_failure";
+  using Response = std::string;
 };
 
 struct BackupSpaceRequest {
@@ -49,6 +63,8 @@ struct BackupSpaceRequest {
 struct ShardSample {
   std::uint64_t node_used_bytes = 0;
   cql::RequestStatistics requests;
+  std::uint64_t node_writable_bytes = 0;  // Until client writes are refused.
+  std::uint64_t node_backup_bytes = 0;
 };
 
 struct ShardSampleRequest {
@@ -64,6 +80,9 @@ struct ShardReport {
   cql::RequestStatistics requests;
   std::map<TableId, std::uint64_t> table_bytes;
   MoveSummary moves;
+  std::uint64_t node_writable_bytes = 0;
+  std::map<BackupId, std::uint64_t> backup_bytes;  // Of the dropped files that each backup holds.
+  storage::PartitionReadStatistics partition_reads;
 };
 
 struct ShardReportRequest {
@@ -100,7 +119,7 @@ class ShardService {
   // Registers the RPC handlers.
   ShardService(storage::ShardStorage& storage, replica::ReplicaService& replicas,
                backup::BackupService& backup, const cql::ClientStatistics& clients,
-               const cql::RequestStatistics& requests, const Clock& clock, rpc::RpcService& rpc);
+               const cql::RequestStatistics& requests, const ClusterClock& clock, rpc::RpcService& rpc);
 
  private:
   [[nodiscard]] ShardStatus get_status() const;
@@ -115,7 +134,7 @@ class ShardService {
   std::deque<std::uint64_t> compaction_ids_;  // The most recently started.
   const cql::ClientStatistics& clients_;
   const cql::RequestStatistics& requests_;
-  const Clock& clock_;
+  const ClusterClock& clock_;
 };
 
 }  // namespace tabletdb::admin

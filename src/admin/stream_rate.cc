@@ -1,6 +1,6 @@
 #include "admin/stream_rate.h"
 
-#include "replica/stream_trial.h"
+#include "replica/transfer/bandwidth_probe.h"
 
 namespace tabletdb::admin {
 
@@ -9,10 +9,10 @@ namespace {
 using balancer::MoveRoute;
 using topology::NodeRecord;
 
-constexpr double trial_seconds = std::chrono::duration<double>(replica::stream_trial_duration).count();
+constexpr double probe_seconds = std::chrono::duration<double>(replica::bandwidth_probe_duration).count();
 
 // Redirects the first moves to existing nodes. Omits those that a node would send to itself.
-std::vector<MoveRoute> select_trials(const topology::Topology& topology, balancer::MovePreview& preview) {
+std::vector<MoveRoute> select_probes(const topology::Topology& topology, balancer::MovePreview& preview) {
   const auto is_new = [&](NodeId node) { return topology.find_node(node) == nullptr; };
   const auto new_nodes =
       preview.nodes | std::views::keys | std::views::filter(is_new) | std::ranges::to<std::vector>();
@@ -22,7 +22,7 @@ std::vector<MoveRoute> select_trials(const topology::Topology& topology, balance
   const bool is_single_node = substitutes.size() == 1;
   substitutes.resize(std::min(substitutes.size(), new_nodes.size()));
 
-  std::vector<MoveRoute> trials;
+  std::vector<MoveRoute> probes;
   for (MoveRoute route : preview.first_moves) {
     if (NodeId& destination = route.destination.node; is_new(destination)) {
       std::size_t index = std::ranges::find(new_nodes, destination) - new_nodes.begin();
@@ -30,36 +30,37 @@ std::vector<MoveRoute> select_trials(const topology::Topology& topology, balance
       destination = substitutes[index % substitutes.size()].id;
     }
     if (route.destination.node != route.source.node || is_single_node) {
-      trials.push_back(route);
+      probes.push_back(route);
     }
   }
-  return trials;
+  return probes;
 }
 
-bool is_at_stream_limit(const topology::Topology& topology, const std::vector<MoveRoute>& trials,
+bool is_at_stream_limit(const topology::Topology& topology, const std::vector<MoveRoute>& probes,
                         std::uint64_t sent_bytes) {
   std::set<NodeId> sources;
-  for (const MoveRoute& trial : trials) {
-    sources.insert(trial.source.node);
+  for (const MoveRoute& probe : probes) {
+    sources.insert(probe.source.node);
   }
   const std::uint64_t limit = topology.get_cluster().stream_bytes_per_second * sources.size();
-  // The last call of a trial is cancelled, and does not count.
-  const std::uint64_t max_bytes = sent_bytes + (trials.size() * mebibyte);
-  return limit > 0 && static_cast<double>(max_bytes) > 0.9 * trial_seconds * static_cast<double>(limit);
+  // The last call of a probe is cancelled, and does not count.
+  const std::uint64_t max_bytes = sent_bytes + (probes.size() * mebibyte);
+  return limit > 0 && static_cast<double>(max_bytes) > 0.9 * probe_seconds * static_cast<double>(limit);
 }
 
 }  // namespace
 
 Task<Result<std::uint64_t>> measure_stream_rate(const Command& command, const topology::Topology& topology,
                                                 balancer::MovePreview preview) {
-  const std::vector<MoveRoute> trials = select_trials(topology, preview);
+  const std::vector<MoveRoute> probes = select_probes(topology, preview);
   std::uint64_t sent_bytes = 0;
-  const auto run_trial = [&](const MoveRoute& trial) -> Task<Result<>> {
-    const NodeRecord& source = *topology.find_node(trial.source.node);
-    const replica::StreamTrialRequest request{trial.destination.node, trial.destination.shard};
-    const rpc::CallOptions options{.timeout = replica::move_call_timeout, .stop = command.stop};
-    const Result<std::uint64_t> byte_count =
-        co_await command.context.rpc.call(source.get_address(trial.source.shard), request, options);
+  const auto run_probe = [&](const MoveRoute& probe) -> Task<Result<>> {
+    const NodeRecord& source = *topology.find_node(probe.source.node);
+    const NodeRecord& destination = *topology.find_node(probe.destination.node);
+    const replica::BandwidthProbeRequest request{source.get_address(probe.source.shard)};
+    const rpc::CallOptions options{.timeout = replica::transfer_call_timeout, .stop = command.stop};
+    const Result<std::uint64_t> byte_count = co_await command.context.rpc.call(
+        destination.get_address(probe.destination.shard % destination.shard_count), request, options);
     if (!byte_count) {
       co_return make_error(byte_count.error().code,
                            "node {} cannot measure its stream rate: {}; --bandwidth skips the measurement",
@@ -68,14 +69,14 @@ Task<Result<std::uint64_t>> measure_stream_rate(const Command& command, const to
     sent_bytes += *byte_count;
     co_return {};
   };
-  CO_RETURN_IF_ERROR(co_await for_each_concurrently(trials, trials.size(), run_trial));
-  if (sent_bytes == 0 || is_at_stream_limit(topology, trials, sent_bytes)) {
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(probes, probes.size(), run_probe));
+  if (sent_bytes == 0 || is_at_stream_limit(topology, probes, sent_bytes)) {
     co_return 0;
   }
   // An omitted move adds a full share if the sources are the bottleneck, and nothing if the destination is.
-  const double move_count = static_cast<double>(trials.size() + preview.first_moves.size()) / 2;
-  co_return static_cast<std::uint64_t>(static_cast<double>(sent_bytes) / trial_seconds * move_count /
-                                       static_cast<double>(trials.size()));
+  const double move_count = static_cast<double>(probes.size() + preview.first_moves.size()) / 2;
+  co_return static_cast<std::uint64_t>(static_cast<double>(sent_bytes) / probe_seconds * move_count /
+                                       static_cast<double>(probes.size()));
 }
 
 }  // namespace tabletdb::admin

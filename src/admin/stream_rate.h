@@ -1,5 +1,5 @@
 // Measures the rate of a planned scale-out. The moves with which it would begin run as trials
-// (replica/stream_trial.h), and an existing node substitutes for each new one.
+// (replica/transfer/bandwidth_probe.h), and an existing node substitutes for each new one.
 #pragma once
 
 #include "admin/command.h"

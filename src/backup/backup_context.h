@@ -1,31 +1,46 @@
 // The services of one shard that the parts of this module use.
 #pragma once
 
-#include "backup/job_store.h"
+#include <set>
+
+#include "backup/jobs/job_store.h"
 #include "backup/store/store_factory.h"
 #include "replica/replica_service.h"
+#include "topology/node_list.h"
+
+namespace tabletdb::coordinator {
+class Coordinator;
+}  // namespace tabletdb::coordinator
 
 namespace tabletdb::backup {
+
+using ShardKey = std::pair<NodeId, ShardIndex>;
 
 struct BackupContext {
   Runtime& runtime;
   storage::ShardStorage& storage;
   replica::ReplicaService& replicas;
+  coordinator::Coordinator& coordinator;
   topology::Catalog& catalog;
   rpc::RpcService& rpc;
   StoreFactory stores;
   JobStore jobs;
   // By directory and key; see deletion_marker.h.
   std::map<std::string, std::map<std::string, TimePoint>> marker_discovery_times;
+  // The pinned files of spare captures. The driver sends them again after a restart or an adoption.
+  std::map<BackupId, std::set<FileId>> spare_files;
 
+  [[nodiscard]] bool is_spare(const storage::BackupPin& pin) const {
+    const auto files = spare_files.find(pin.backup);
+    return files != spare_files.end() && files->second.contains(pin.file.id);
+  }
   [[nodiscard]] TimePoint get_time() const { return runtime.executor.get_time(); }
-  [[nodiscard]] WallTime get_wall_time() const { return runtime.executor.get_wall_time(); }
+  [[nodiscard]] WallTime get_wall_time() const { return runtime.cluster_clock.get_lower_bound(); }
   [[nodiscard]] std::shared_ptr<const topology::Topology> get_topology() const {
     return catalog.get_view().get_snapshot();
   }
   [[nodiscard]] std::string get_node_name(NodeId node) const {
-    const topology::NodeRecord* record = get_topology()->find_node(node);
-    return record != nullptr ? record->name : node.to_string();
+    return topology::get_node_name(*get_topology(), node);
   }
   [[nodiscard]] bool is_removed(NodeId node) const {
     const topology::NodeRecord* record = get_topology()->find_node(node);
@@ -33,10 +48,16 @@ struct BackupContext {
   }
   // Without the removed ones.
   [[nodiscard]] std::vector<topology::NodeRecord> list_nodes() const {
-    std::vector<topology::NodeRecord> nodes(std::from_range,
-                                            get_topology()->get_nodes() | std::views::values);
-    std::erase_if(nodes, std::mem_fn(&topology::NodeRecord::is_removed));
-    return nodes;
+    return list_member_nodes(*get_topology());
+  }
+  [[nodiscard]] std::vector<ShardKey> list_shards() const {
+    std::vector<ShardKey> shards;
+    for (const topology::NodeRecord& node : list_nodes()) {
+      for (ShardIndex shard = 0; shard < node.shard_count; ++shard) {
+        shards.emplace_back(node.id, shard);
+      }
+    }
+    return shards;
   }
 
   template <typename Request>

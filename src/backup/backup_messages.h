@@ -2,6 +2,7 @@
 // background and survives restarts.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "base/time.h"
 #include "model/ids.h"
 #include "model/shard_address.h"
+#include "model/token.h"
 
 namespace tabletdb::backup {
 
@@ -37,6 +39,7 @@ struct StartBackupRequest {
 
   std::string location;  // "s3://bucket/prefix?endpoint=URL&region=NAME", or an absolute directory path.
   std::string keyspace;  // Empty: all.
+  std::vector<std::string> tables;  // "keyspace.table", or a table of `keyspace`. Empty: all.
 };
 
 struct StartRestoreRequest {
@@ -46,6 +49,15 @@ struct StartRestoreRequest {
   std::string location;
   std::optional<BackupId> backup;  // Absent: the newest complete backup at the location.
   std::string target_keyspace;     // Empty: the original names.
+  // As in StartBackupRequest.
+  std::string keyspace;
+  std::vector<std::string> tables;
+  std::string target_table;       // Empty: the original name.
+  Token first_token = min_token;  // Inclusive.
+  Token last_token = max_token;
+  std::vector<std::string> partitions;  // JSON objects of the partition key columns. Empty: all.
+  // With `keyspace` or `tables`, also restores the grants on them. Otherwise restores all roles and no table.
+  bool includes_roles = false;
 };
 
 struct StartVerificationRequest {
@@ -105,7 +117,10 @@ struct Schedule {
   WallTime next_start_time;
   std::optional<BackupId> running_backup;
   std::optional<BackupId> last_complete_backup;
-  std::string message;  // Why the last backup or its retention did not succeed.
+  std::string message;              // Why the last backup or its retention did not succeed.
+  std::vector<std::string> tables;  // Empty: all.
+
+  static constexpr std::array earlier_field_counts{8};
 
   friend bool operator==(const Schedule&, const Schedule&) = default;
 };
@@ -123,6 +138,9 @@ struct SetScheduleRequest {
   std::string keyspace;
   Duration interval{};
   std::uint64_t retained_count = 0;
+  std::vector<std::string> tables;
+
+  static constexpr std::array earlier_field_counts{4};
 };
 
 struct GetScheduleRequest {
@@ -133,6 +151,18 @@ struct GetScheduleRequest {
 struct ClearScheduleRequest {
   static constexpr std::string_view verb = "backup.clear_schedule";
   using Response = ScheduleResponse;
+};
+
+struct BackupAge {
+  // Since the start of the newest complete and undeleted backup of the table for which that is longest. Only
+  // the tables of the schedule count, or all without one. Absent: one of them has no backup.
+  std::optional<Duration> age;
+  Duration schedule_interval{};  // 0 without a schedule.
+};
+
+struct BackupAgeRequest {
+  static constexpr std::string_view verb = "backup.get_age";
+  using Response = BackupAge;
 };
 
 struct JobList {

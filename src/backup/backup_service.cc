@@ -1,37 +1,45 @@
 #include "backup/backup_service.h"
 
-#include "backup/backup_schedule.h"
-#include "backup/importer.h"
-#include "backup/job_admission.h"
-#include "backup/job_scheduler.h"
-#include "backup/replica_capture.h"
-#include "backup/uploader.h"
-#include "backup/verification.h"
+#include "backup/capture/batch_recorder.h"
+#include "backup/capture/late_capture_check.h"
+#include "backup/capture/replica_capture.h"
+#include "backup/jobs/backup_age.h"
+#include "backup/jobs/backup_schedule.h"
+#include "backup/jobs/job_admission.h"
+#include "backup/jobs/job_scheduler.h"
+#include "backup/maintenance/verification.h"
+#include "backup/restore/importer.h"
+#include "backup/upload/uploader.h"
 
 namespace tabletdb::backup {
 
 struct BackupService::Parts {
   BackupContext context;
-  Uploader uploader{context};
+  PinReceiver pin_receiver{context};
+  Uploader uploader{context, pin_receiver};
   Importer importer{context};
   std::optional<JobScheduler> scheduler;
 };
 
 BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
-                             replica::ReplicaService& replicas, topology::Catalog& catalog,
-                             rpc::RpcService& rpc, StoreAccess store_access,
+                             replica::ReplicaService& replicas, coordinator::Coordinator& coordinator,
+                             topology::Catalog& catalog, rpc::RpcService& rpc, StoreAccess store_access,
                              topology::LeaderElection* election) {
   const ShardAddress& address = rpc.get_local_address();
   StoreFactory stores(std::move(store_access), {.name = fmt::format("{}-{}", address.node, address.shard),
                                                 .run_id = runtime.random()});
-  parts_ = std::make_unique<Parts>(BackupContext{runtime, storage, replicas, catalog, rpc, std::move(stores),
-                                                 JobStore(runtime, catalog.get_store())});
+  parts_ = std::make_unique<Parts>(BackupContext{runtime, storage, replicas, coordinator, catalog, rpc,
+                                                 std::move(stores), JobStore(runtime, catalog.get_store())});
   const auto context = std::ref(parts_->context);
-  rpc.register_handler<CaptureRequest>(std::bind_front(capture_replica, context));
-  rpc.register_handler<UploadProgressRequest>([this](UploadProgressRequest request, const rpc::CallContext&) {
-    return parts_->uploader.get_progress(std::move(request));
-  });
-  rpc.register_handler<ImportRequest>(std::bind_front(&Importer::request_import, &parts_->importer));
+  // In the foreground class of a saturated shard, each step would wait behind all queued requests.
+  rpc.register_handler<CaptureRequest>(std::bind_front(capture_replica, context), SchedulingClass::flush);
+  rpc.register_handler<RetainBatchesRequest>(std::bind_front(retain_batches, context));
+  rpc.register_handler<OverwriteScanRequest>(std::bind_front(scan_for_overwrites, context));
+  rpc.register_handler<UploadProgressRequest>(std::bind_front(&Uploader::get_progress, &parts_->uploader));
+  rpc.register_handler<ReleasePinsRequest>(std::bind_front(&Uploader::release_pins, &parts_->uploader));
+  rpc.register_handler<AdoptPinsRequest>(std::bind_front(&PinReceiver::adopt_pins, &parts_->pin_receiver));
+  rpc.register_handler<ImportRequest>(std::bind_front(&Importer::start_import, &parts_->importer));
+  rpc.register_handler<ImportProgressRequest>(std::bind_front(&Importer::get_progress, &parts_->importer));
   rpc.register_handler<VerifyFileRequest>(std::bind_front(verify_file, context));
   if (election != nullptr) {
     parts_->scheduler.emplace(parts_->context, *election);
@@ -45,6 +53,7 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
     rpc.register_handler<GetScheduleRequest>(std::bind_front(get_schedule, context));
     rpc.register_handler<ClearScheduleRequest>(std::bind_front(clear_schedule, context));
     rpc.register_handler<ListJobsRequest>(std::bind_front(list_jobs, context));
+    rpc.register_handler<BackupAgeRequest>(std::bind_front(get_backup_age, context));
     rpc.register_handler<CheckLocationRequest>(std::bind_front(check_location, context));
   }
 }

@@ -6,6 +6,10 @@
 #include "replica/replica_service.h"
 #include "topology/leader_election.h"
 
+namespace tabletdb::coordinator {
+class Coordinator;
+}  // namespace tabletdb::coordinator
+
 namespace tabletdb::backup {
 
 // Counters are since the start of the process.
@@ -23,8 +27,8 @@ class BackupService {
   // Registers the RPC handlers. `election` is set on shard 0, which also serves the operator's calls and,
   // while its node leads, drives the jobs.
   BackupService(Runtime& runtime, storage::ShardStorage& storage, replica::ReplicaService& replicas,
-                topology::Catalog& catalog, rpc::RpcService& rpc, StoreAccess store_access,
-                topology::LeaderElection* election);
+                coordinator::Coordinator& coordinator, topology::Catalog& catalog, rpc::RpcService& rpc,
+                StoreAccess store_access, topology::LeaderElection* election);
   ~BackupService();
 
   void start();

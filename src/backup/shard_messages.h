@@ -1,7 +1,8 @@
 // The calls that the driver of a job makes to shards. All are idempotent.
 #pragma once
 
-#include "backup/backup_manifest.h"
+#include "backup/objects/backup_manifest.h"
+#include "backup/selection.h"
 #include "topology/replica_messages.h"
 
 namespace tabletdb::backup {
@@ -23,6 +24,8 @@ struct CaptureResponse {
   // Absent: the replica has moved or split, or its basis has changed; the sender tries again.
   std::optional<Capture> capture;
   std::optional<topology::TabletRecord> tablet;  // Without a capture, the receiver's record.
+  // Without a capture: the replica's history_start_time is after CaptureRequest::max_history_start_time.
+  bool is_history_missing = false;
 };
 
 // Flushes the replica that covers the first token of `tablet`, and pins its files durably. Around a split
@@ -34,17 +37,50 @@ struct CaptureRequest {
   BackupId backup;
   topology::TabletRecord tablet;
   std::uint8_t slot = 0;
+  bool is_spare = false;  // Its files are uploaded only if they are dropped.
+  WallTime max_history_start_time = WallTime::max();
 };
 
+struct BatchActivity {
+  Duration idle_duration{};  // Since the shard started, or could last write a logged batch.
+};
+
+// Delays the shard's deletions from the batch log for `duration`. Zero ends the delay.
+struct RetainBatchesRequest {
+  static constexpr std::string_view verb = "backup.retain_batches";
+  using Response = BatchActivity;
+
+  BackupId backup;
+  Duration duration{};
+};
+
+struct OverwriteScan {
+  bool has_overwrites = false;
+};
+
+// Merges stored files, to find out whether a late file hides a value of any other, or has one that is hidden.
+struct OverwriteScanRequest {
+  static constexpr std::string_view verb = "backup.scan_for_overwrites";
+  using Response = OverwriteScan;
+
+  std::string location;
+  TabletRange range;
+  std::vector<storage::FileInfo> snapshot_files;
+  std::vector<storage::FileInfo> late_files;
+};
+
+// The counts leave out spare files.
 struct UploadProgress {
   std::uint64_t pinned_file_count = 0;
   bool is_uploading = false;  // An upload can outlast its pin.
   std::uint64_t remaining_bytes = 0;
   // Of the pins that ended without an upload since the previous response.
   std::uint64_t abandoned_bytes = 0;
-  bool has_dropped_pins = false;  // To free disk space.
-  std::string store_error;        // Why uploads are failing now.
-  std::string read_error;         // Why the last unreadable file was abandoned.
+  bool has_dropped_pins = false;      // To free disk space.
+  std::string store_error;            // Why uploads are failing now.
+  std::string read_error;             // Why the last unreadable file was abandoned.
+  std::uint64_t adoption_number = 0;  // Changes when the shard adopts a pin or restarts.
+  std::vector<FileId> pinned_files;   // If requested.
 };
 
 struct UploadProgressRequest {
@@ -52,8 +88,38 @@ struct UploadProgressRequest {
   using Response = UploadProgress;
 
   BackupId backup;
-  // If set, the shard first releases its other pins of this backup. Sorted.
-  std::optional<std::vector<FileId>> retained_files;
+  bool lists_files = false;
+};
+
+struct ReleasedPins {};
+
+struct ReleasePinsRequest {
+  static constexpr std::string_view verb = "backup.release_pins";
+  using Response = ReleasedPins;
+
+  BackupId backup;
+  std::optional<std::vector<FileId>> files;  // Sorted. Absent: all.
+  std::vector<FileId> spare_files;           // The shard uploads all others.
+};
+
+struct AdoptedPins {
+  std::vector<FileId> files;  // Their pins are durable.
+};
+
+// The receiver pins those of the files that are live in one of its replicas; see upload/pin_sender.h.
+struct AdoptPinsRequest {
+  static constexpr std::string_view verb = "backup.adopt_pins";
+  using Response = AdoptedPins;
+
+  BackupId backup;
+  TableId table;
+  std::string location;
+  std::vector<storage::FileInfo> files;
+  // If set, a receiver whose disk is emptier fetches the other files from this shard.
+  std::optional<ShardAddress> copy_source;
+  double sender_used_fraction = 0;  // Without the files.
+  std::vector<FileId> spare_files;
+  std::map<FileId, std::vector<NodeId>> earlier_holders;  // Including the sender.
 };
 
 struct FileVerification {
@@ -73,19 +139,34 @@ struct VerifyFileRequest {
 struct ImportProgress {
   bool is_complete = false;
   std::uint64_t downloaded_bytes = 0;
-  std::optional<Error> error;  // The import has ended; the next request starts it again.
+  std::optional<Error> error;  // The import has ended; the next ImportRequest starts it again.
 };
 
-// Starts to import the files into the replica unless that is running or complete, and waits briefly.
+// Waits briefly for the end of the import. Fails with `closed` if none has started, or its end has been
+// reported.
+struct ImportProgressRequest {
+  static constexpr std::string_view verb = "backup.get_import_progress";
+  using Response = ImportProgress;
+
+  IncarnationId incarnation;
+  TabletRange range;
+};
+
+struct StartedImport {};
+
+// Starts to import the files into the replica unless that is running.
 struct ImportRequest {
   static constexpr std::string_view verb = "backup.import";
-  using Response = ImportProgress;
+  using Response = StartedImport;
 
   std::string location;
   TableId table;
   IncarnationId incarnation;
   TabletRange range;
-  std::vector<storage::FileInfo> files;
+  FileList files;
+  std::vector<Partition> batch_partitions;
+  RowSelection rows;
+  std::uint32_t slot_count = 1;  // Of the captures that `files` come from. They have mostly the same rows.
 };
 
 }  // namespace tabletdb::backup

@@ -4,18 +4,20 @@
 
 #include "balancer/load_poller.h"
 #include "balancer/planner.h"
+#include "topology/drain_messages.h"
 #include "topology/placement.h"
 
 namespace tabletdb::balancer {
 
 namespace {
 
+constexpr Duration client_drain_timeout = 30s;
 using topology::TabletChange;
 
 constexpr Duration leadership_check_interval = 50ms;
 constexpr Duration recent_registration_timeout = 250ms;
-// A leader resigns when its polls of most nodes have failed for this long, before it would abort their moves.
-constexpr Duration isolation_timeout = move_abort_timeout / 2;
+// A leader resigns when its polls of most nodes have failed for this long, before it would plan without them.
+constexpr Duration isolation_timeout = node_stall_timeout / 2;
 // If most nodes are really down, the leadership returns. It then stays long enough to exclude them.
 constexpr Duration resignation_interval = 4 * node_exclusion_timeout;
 constexpr Duration first_poll_timeout = 500ms;
@@ -78,6 +80,8 @@ class BalancerService::Term {
         [&] { return completed_plan_count_ > plan_count; }, stop, deadline);
     co_return status == WaitStatus::ready ? waiting_for_ : "the next plan";
   }
+
+  [[nodiscard]] bool is_regrouping() const { return history_.get_schedule().is_regrouping; }
 
  private:
   void request_plan() {
@@ -143,6 +147,13 @@ class BalancerService::Term {
                            max_planning_time_per_replica * poller_.get_replica_count());
     moves_ = std::move(plan.moves);
     history_.record_merge_candidates(plan.merge_candidates, start_time);
+    history_.record_request_moves(plan.request_moves, start_time);
+    if (plan.schedule.is_regrouping && !is_regrouping()) {
+      runtime_.sync_points.mark("balancer.regrouping_started");
+      runtime_.logger.info("moving {} replicas in the background, so that each shard has fewer peers",
+                           plan.schedule.moves->size());
+    }
+    history_.record_schedule(std::move(plan.schedule));
     waiting_for_ = std::move(plan.waiting_for);
     completed_plan_count_ = started_plan_count_;
     plan_completed_.notify_all();
@@ -170,6 +181,11 @@ class BalancerService::Term {
     CO_RETURN_IF_ERROR(co_await catalog_.refresh(stop));
     if (topology::count_node_replicas(*view_.get_snapshot(), node) > 0) {
       co_return {};
+    }
+    if (service_.rpc_.is_responsive(node)) {
+      const rpc::CallOptions options{.timeout = client_drain_timeout, .stop = stop};
+      const topology::DrainClientsRequest request{*view_.get_snapshot()->find_node(node)};
+      std::ignore = co_await service_.rpc_.call(request.node.get_address(0), request, options);
     }
     const auto remove_unless_cancelled = [](topology::NodeRecord& record) -> Result<> {
       if (record.state == topology::NodeState::decommissioning) {
@@ -275,8 +291,10 @@ Task<Result<BalancerStatus>> BalancerService::get_status(rpc::CallContext contex
   const TimePoint now = runtime_.executor.get_time();
   std::string waiting_for = co_await term->describe_wait(
       context.stop, now + std::min(max_status_delay, (context.deadline - now) / 2));
-  co_return BalancerStatus{
-      .is_leader = true, .is_settled = waiting_for.empty(), .waiting_for = std::move(waiting_for)};
+  co_return BalancerStatus{.is_leader = true,
+                           .is_settled = waiting_for.empty(),
+                           .is_regrouping = term->is_regrouping(),
+                           .waiting_for = std::move(waiting_for)};
 }
 
 }  // namespace tabletdb::balancer

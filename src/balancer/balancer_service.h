@@ -15,7 +15,8 @@ struct BalancerStatus {
   bool is_leader = false;  // The other fields are set only on the leader.
   // With loads polled after the request arrived, no change is in flight or worth planning.
   bool is_settled = false;
-  std::string waiting_for;  // Why it is not settled, for an operator.
+  bool is_regrouping = false;  // Its moves do not count as changes.
+  std::string waiting_for;     // Why it is not settled, for an operator.
 };
 
 // Served on shard 0.

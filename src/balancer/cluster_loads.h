@@ -18,11 +18,21 @@ struct ShardReport {
   topology::ShardLoad load;  // The replicas are in the order of tables and tokens.
 };
 
-// A replica that takes too many of its shard's requests to be merged.
-struct BusyReplica {
+struct ReplicaRate {
   TableId table;
   TabletRange range;
-  bool is_hot = false;  // It takes so many that it should split.
+  double requests_per_second = 0;
+  bool is_busy = false;  // It takes too many of its shard's requests to be merged.
+  bool is_hot = false;   // It takes so many that it should split.
+};
+
+// Of one window. Omits the replicas that were created, resized or reopened in it.
+struct ShardRates {
+  TimePoint start_time;
+  double requests_per_second = 0;
+  double growth_bytes_per_second = 0;         // Smoothed over several windows.
+  std::vector<ReplicaRate> busiest_replicas;  // The busiest first. Includes every busy one.
+  bool has_omitted_requests = false;
 };
 
 struct ShardStatus {
@@ -32,7 +42,7 @@ struct ShardStatus {
   std::shared_ptr<const ShardReport> report;  // The newest, if any.
   std::optional<TimePoint> failure_time;      // Every poll has failed since then.
   std::shared_ptr<const ShardReport> window_start_report;
-  std::vector<BusyReplica> busy_replicas;  // In the last complete window.
+  std::shared_ptr<const ShardRates> rates;  // Of the last complete window, if any.
 };
 
 // Indexed by shard. A missing node or shard has not been polled yet.

@@ -7,6 +7,7 @@
 #include <boost/container/static_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "balancer/move_slots.h"
 #include "balancer/planner.h"
 #include "topology/placement.h"
 
@@ -14,6 +15,11 @@ namespace tabletdb::balancer {
 
 // One quantity, measured in both ways in which the planner balances.
 struct Load {
+  void add_load(Load other, int sign) {
+    bytes += sign * other.bytes;
+    ring_share += sign * other.ring_share;
+  }
+
   double bytes = 0;
   double ring_share = 0;  // The sum of the token ring fractions of the replicas of small tables.
 
@@ -29,31 +35,19 @@ struct ReplicaReference {
   std::uint8_t slot = 0;
 };
 
-// The moves from or to one shard.
-class MoveSlots {
- public:
-  explicit MoveSlots(std::uint32_t slot_count) : slot_count_(slot_count) {}
-
-  [[nodiscard]] bool is_open() const {
-    return move_count_ < slot_count_ ||
-           (move_count_ < slot_count_ * max_moves_per_slot && byte_count_ < slot_count_ * move_slot_bytes);
-  }
-  void add_move(double byte_count) {
-    ++move_count_;
-    byte_count_ += static_cast<std::uint64_t>(byte_count);
-  }
-
- private:
-  std::uint32_t slot_count_;
-  std::uint32_t move_count_ = 0;
-  std::uint64_t byte_count_ = 0;
+struct ScheduledReplica {
+  ReplicaReference replica;
+  ShardKey destination;
+  ShardIndex source_shard = 0;
+  bool is_retry = false;
 };
 
 struct ShardModel {
   const ShardStatus* status = nullptr;
   Load load;
-  MoveSlots outgoing{max_outgoing_moves_per_shard};
-  MoveSlots incoming{max_incoming_moves_per_shard};
+  Load scheduled_load;  // What the scheduled moves bring, less what they take.
+  MoveSlots outgoing{outgoing_shard_limits};
+  MoveSlots incoming{incoming_shard_limits};
   std::uint32_t rebuild_count = 0;
   std::vector<ReplicaReference> replicas;  // Those that could move when the model was built.
 };
@@ -64,15 +58,27 @@ struct NodeModel {
   // Eligible, or worth waiting for.
   [[nodiscard]] bool is_available() const { return !is_excluded && record->is_active(); }
   [[nodiscard]] double get_byte_level() const { return load.bytes / capacity; }
+  // The load above the target after the scheduled moves. A node that is leaving has a target of 0.
+  [[nodiscard]] double get_unscheduled_excess(Metric metric) const {
+    return is_counted || !record->is_active() ? load.*metric + scheduled_load.*metric - target.*metric : 0;
+  }
+  // `source` is as for MoveSlots::is_open().
+  [[nodiscard]] bool can_receive(ShardIndex shard, std::optional<std::uint32_t> source = {}) const {
+    return incoming.is_open(source) && shards[shard].incoming.is_open(source);
+  }
 
   const topology::NodeRecord* record = nullptr;
   topology::FailureDomain domain;
   double capacity = 0;
   bool is_reachable = false;
   bool is_excluded = false;  // Removed, or unreachable for node_exclusion_timeout.
+  bool is_stalled = false;   // Unreachable for node_stall_timeout.
   bool is_counted = false;   // Takes part in the targets: it can move replicas, and its load is known.
   bool is_sending = false;   // To another node.
   bool is_receiving = false;
+  bool has_unfinished_replica =
+      false;  // One is to be rebuilt here, so the loads of the shards are estimates.
+  MoveSlots incoming{get_incoming_node_limits(record->shard_count)};
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> outgoing_move_counts;  // By destination node.
   bool can_send_to_other_racks = false;    // False only if the placement rule forbids it.
   std::optional<std::uint32_t> successor;  // The node that replaces a removed one.
@@ -84,11 +90,20 @@ struct NodeModel {
   double restore_bytes = 0;         // The most that one import of a restore waits for.
   Load load;
   Load target;
+  Load scheduled_load;                               // As in ShardModel.
+  std::vector<ScheduledReplica> scheduled_replicas;  // Outgoing; those that had not started before this plan.
+  std::size_t scheduled_arrival_count = 0;           // Likewise, but incoming.
+  double growth_bytes_per_second = 0;
+  std::uint32_t first_shard_index = 0;  // In ClusterModel::shard_keys.
   std::vector<ShardModel> shards;
 };
 
 struct TableModel {
   [[nodiscard]] bool is_serving() const { return record->state == topology::TableState::serving; }
+  // Beyond an even spread of the table.
+  [[nodiscard]] double get_ring_share_excess(const NodeModel& node) const {
+    return ring_shares[node.domain.node] - (ring_share_per_byte * node.capacity);
+  }
 
   const topology::TableRecord* record = nullptr;
   std::size_t replication_factor = 0;
@@ -105,16 +120,21 @@ struct TableModel {
 struct ReplicaModel {
   [[nodiscard]] bool is_intact() const { return is_voter && !is_failed; }
   [[nodiscard]] bool needs_replacement() const { return is_failed && !is_corrupt; }
+  [[nodiscard]] ShardKey get_shard() const { return {domain.node, shard}; }
+  [[nodiscard]] ShardKey get_scheduled_shard() const { return scheduled_destination.value_or(get_shard()); }
 
   double bytes = 0;  // What it will have, unless it is intact.
   topology::FailureDomain domain;
+  std::optional<ShardKey> scheduled_destination;
   ShardIndex shard = 0;
-  bool is_reported = false;
-  bool has_moved = false;
-  bool is_voter = false;
-  bool is_failed = false;   // Lost, or on a removed node.
-  bool is_corrupt = false;  // Failed, but it keeps its slot and replaces its damaged files.
-  bool is_blocked = false;  // Its rebuild does not fit on its disk.
+  bool is_reported : 1 = false;
+  bool is_moving : 1 = false;
+  bool is_retry : 1 = false;  // A move to scheduled_destination has aborted.
+  bool has_moved : 1 = false;
+  bool is_voter : 1 = false;
+  bool is_failed : 1 = false;   // Lost, or on a removed node.
+  bool is_corrupt : 1 = false;  // Failed, but it keeps its slot and replaces its damaged files.
+  bool is_blocked : 1 = false;  // Its rebuild does not fit on its disk.
 };
 
 struct TabletModel {
@@ -130,28 +150,41 @@ struct TabletModel {
   [[nodiscard]] std::size_t count_rack_peers(std::size_t slot) const;
 
   const topology::TabletRecord* record = nullptr;
+  TabletRange range;
   std::uint32_t table = 0;
   std::uint8_t replica_count = 0;
   bool is_intact = false;    // Every replica is.
   bool is_reported = false;  // Every replica is reachable, and has reported exactly this range.
   bool is_claimed = false;   // It moves, is about to merge, or already has a change in this plan.
-  bool is_busy = false;      // Some replica is; see BusyReplica.
+  bool is_busy = false;      // Some replica is; see ReplicaRate.
   bool is_hot = false;       // Most replicas are.
   bool is_movable = false;
   bool is_split_ready = false;
   bool should_abort_move = false;
+  bool has_stalled_move = false;  // From or to a stalled node. Its replica still counts at the source.
   double ring_share = 0;
   double reported_bytes = 0;  // The mean of the intact replicas that reported exactly this range.
   std::array<ReplicaModel, topology::max_replication_factor> replicas;
 };
 
 struct ClusterModel {
+  [[nodiscard]] const ShardModel& get_shard(ShardKey key) const { return nodes[key.node].shards[key.shard]; }
+  [[nodiscard]] std::uint32_t get_shard_index(ShardKey key) const {
+    return nodes[key.node].first_shard_index + key.shard;
+  }
+  [[nodiscard]] std::span<const ShardKey> list_shards(const NodeModel& node) const {
+    return std::span(shard_keys).subspan(node.first_shard_index, node.shards.size());
+  }
+  // True for a replica of a small table that counts as empty.
+  [[nodiscard]] bool is_negligible(Load load) const {
+    return load.ring_share > 0 && load.bytes < negligible_bytes;
+  }
   [[nodiscard]] Load get_load(const TabletModel& tablet, std::size_t slot) const {
     return {tablet.replicas[slot].bytes,
             tables[tablet.table].is_small ? tablet.ring_share * tables[tablet.table].ring_share_weight : 0};
   }
-  [[nodiscard]] topology::PlacementVerdict judge_move(ReplicaReference reference,
-                                                      topology::FailureDomain destination) const;
+  [[nodiscard]] topology::PlacementResult check_placement(ReplicaReference reference,
+                                                          topology::FailureDomain destination) const;
   [[nodiscard]] std::string describe_tablet(const TabletModel& tablet) const;
   // Puts a new replica in `slot`, which is replica_count for an added one, and updates the loads.
   void assign_replica(TabletModel& tablet, std::size_t slot, NodeModel& node, ShardIndex shard);
@@ -159,21 +192,26 @@ struct ClusterModel {
   void move_replica(ReplicaReference reference, NodeModel& destination, ShardIndex destination_shard);
   // Adds (`sign` 1) or removes (-1) the load of a replica where it now is.
   void account_replica(const TabletModel& tablet, std::size_t slot, int sign);
+  // Replaces the scheduled destination of a replica, and updates the scheduled loads.
+  void schedule_move(ReplicaReference reference, std::optional<ShardKey> destination);
+  void clear_scheduled_moves();
 
-  std::vector<NodeModel> nodes;  // Indexed by FailureDomain::node.
+  std::vector<NodeModel> nodes;      // Indexed by FailureDomain::node.
+  std::vector<ShardKey> shard_keys;  // Of all nodes, in order.
   std::size_t rack_count = 0;
   std::size_t active_rack_count = 0;  // With an active node.
   std::size_t active_shard_count = 0;
   std::vector<TableModel> tables;
   std::vector<TabletModel> tablets;
-  std::string missing_report;  // Describes one report that a reachable shard has not sent yet, if any.
+  std::vector<std::pair<ReplicaReference, ShardKey>> aborted_moves;  // Those that are worth a retry.
+  std::size_t scheduled_move_count = 0;
+  double negligible_bytes = 0;
+  bool is_fully_replicated = true;  // Every tablet is intact, and has its table's replication factor.
+  std::string missing_report;       // Describes one report that a reachable shard has not sent yet, if any.
 };
 
 // For loops over all tablets. maybe_yield() reads the clock, which also keeps their cache misses from
 // overlapping.
 [[nodiscard]] inline bool is_yield_due(std::size_t tablet_index) { return tablet_index % 64 == 0; }
-
-// Leaves the targets at zero.
-Task<ClusterModel> build_cluster_model(PlannerInput input);
 
 }  // namespace tabletdb::balancer

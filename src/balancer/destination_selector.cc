@@ -10,7 +10,7 @@ std::optional<ShardIndex> find_open_shard(const NodeModel& node, TransferKind ki
   std::optional<ShardIndex> best_index;
   for (const auto& [index, shard] : std::views::enumerate(node.shards)) {
     const bool is_open =
-        kind == TransferKind::move ? shard.incoming.is_open() : shard.rebuild_count < max_rebuilds_per_shard;
+        kind == TransferKind::move ? node.can_receive(index) : shard.rebuild_count < max_rebuilds_per_shard;
     if (is_open && (!best_index || shard.load < node.shards[*best_index].load)) {
       best_index = index;
     }
@@ -62,6 +62,17 @@ NodeModel* DestinationSelector::select_node(
     }
   }
   return best_node;
+}
+
+NodeModel* DestinationSelector::find_scheduled_node(const TabletModel& tablet, std::size_t slot) const {
+  const ReplicaModel& replica = tablet.replicas[slot];
+  NodeModel& node = model_.nodes[replica.get_scheduled_shard().node];
+  if (!replica.scheduled_destination || !node.is_eligible() || replica.bytes > node.admissible_bytes) {
+    return nullptr;
+  }
+  const FailureDomains others = tablet.list_other_domains(slot);
+  const std::optional<std::size_t> peer_count = topology::count_rack_peers(others, node.domain);
+  return peer_count && peer_count == count_min_rack_peers(others) ? &node : nullptr;
 }
 
 void DestinationSelector::update_node(const NodeModel& node) {

@@ -27,6 +27,9 @@ class DestinationSelector {
   // of `others`, or null.
   [[nodiscard]] NodeModel* select_node(OtherReplicas others, std::size_t peer_count, double byte_count,
                                        const std::function<bool(const NodeModel&)>& is_acceptable = {}) const;
+  // Returns the replica's scheduled destination if that is reachable, has the space, and is in a rack with
+  // the fewest other replicas. It can be busy.
+  [[nodiscard]] NodeModel* find_scheduled_node(const TabletModel& tablet, std::size_t slot) const;
   // Must follow every transfer to `node`.
   void update_node(const NodeModel& node);
 

@@ -2,13 +2,21 @@
 
 #include <ranges>
 
+#include "base/backoff.h"
+
 namespace tabletdb::balancer {
 
 namespace {
 
 constexpr Duration min_interval = 100ms;
 constexpr Duration interval_per_replica = 2us;
+// Plans follow the records and need no new report, so a large cluster is polled only as often as the
+// detection of failures needs.
+constexpr Duration interval_per_shard = 2ms;
+constexpr Duration max_interval_for_shards = 2s;
 constexpr Duration poll_timeout = 2s;
+// A new node registers shortly before it listens, and its first moves wait for its first report.
+constexpr Backoff failed_poll_backoff(5ms, min_interval);
 constexpr Duration completion_check_interval = 5ms;
 
 }  // namespace
@@ -25,6 +33,7 @@ void LoadPoller::update_shards() {
   for (const auto& [id, node] : view_.get_snapshot()->get_nodes()) {
     const std::size_t shard_count = node.is_removed() ? 0 : node.shard_count;
     std::vector<ShardStatus>& shards = loads_[id];
+    shard_count_ += shard_count - shards.size();
     for (; shards.size() > shard_count; shards.pop_back()) {
       replica_count_ -= shards.back().report ? shards.back().report->load.replicas.size() : 0;
     }
@@ -56,11 +65,14 @@ Task<WaitStatus> LoadPoller::poll_now(std::stop_token stop, TimePoint deadline) 
 Task<> LoadPoller::close() { return tasks_.close(); }
 
 Duration LoadPoller::get_interval() const {
-  return std::max<Duration>(min_interval, interval_per_replica * replica_count_);
+  return std::max<Duration>(
+      std::clamp<Duration>(interval_per_shard * shard_count_, min_interval, max_interval_for_shards),
+      interval_per_replica * replica_count_);
 }
 
 Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
   const std::stop_token stop = tasks_.get_stop_token();
+  Backoff backoff = failed_poll_backoff;
   while (!stop.stop_requested() && shard < loads_[node].size()) {
     const TimePoint request_time = runtime_.executor.get_time();
     const ShardAddress address = view_.get_snapshot()->find_node(node)->get_address(shard);
@@ -71,6 +83,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
     ShardStatus& status = loads_[node][shard];
     const TimePoint now = runtime_.executor.get_time();
     if (load) {
+      backoff.reset();
       store_report(status, std::make_shared<ShardReport>(request_time, *std::move(load)));
     } else if (!status.failure_time) {
       runtime_.logger.debug("cannot poll the load of shard {} at {}: {}", shard, address.endpoint,
@@ -78,7 +91,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
       status.failure_time = now;
     }
     if (demand_time_ <= request_time) {
-      co_await poll_demanded_.wait(stop, now + (status.failure_time ? min_interval : get_interval()));
+      co_await poll_demanded_.wait(stop, now + (status.failure_time ? backoff.take_delay() : get_interval()));
     }
   }
 }

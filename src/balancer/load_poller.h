@@ -22,7 +22,7 @@ class LoadPoller {
   Task<> close();
 
   [[nodiscard]] const ClusterLoads& get_loads() const { return loads_; }
-  // Grows with the number of replicas, to bound the cost of reports.
+  // Grows with the number of shards and replicas, to bound the cost of reports.
   [[nodiscard]] Duration get_interval() const;
   [[nodiscard]] std::size_t get_replica_count() const { return replica_count_; }
 
@@ -36,6 +36,7 @@ class LoadPoller {
   std::function<void()> on_first_report_;
   ClusterLoads loads_;
   std::size_t replica_count_ = 0;
+  std::size_t shard_count_ = 0;
   TimePoint demand_time_ = TimePoint::min();  // Of the last poll_now().
   Condition poll_demanded_;
   TaskGroup tasks_;

@@ -1,20 +1,22 @@
 #include "balancer/load_targets.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
+
+#include "topology/load_distribution.h"
 
 namespace tabletdb::balancer {
 
 namespace {
 
-struct Rack {
-  std::vector<NodeModel*> nodes;  // The counted ones.
-  double min_load = 0;
-  double max_load = 0;
-};
-
 struct Limits {
-  std::vector<Rack> racks;
+  [[nodiscard]] bool includes_load(const NodeModel& node) const {
+    return node.is_counted || (leaving_load == LeavingLoad::all && !node.record->is_active());
+  }
+
+  LeavingLoad leaving_load;
+  std::vector<topology::RackCapacity> racks;
   double max_node_load = 0;
   double max_empty_rack_load = 0;  // Every rack's max_load is relative to this until all tablets are added.
 };
@@ -34,29 +36,18 @@ void add_tablet_limits(const ClusterModel& model, const TabletModel& tablet, Met
     const topology::FailureDomain domain = tablet.replicas[slot].domain;
     const std::size_t count = std::ranges::count(
         tablet.get_replicas(), domain.rack, [](const ReplicaModel& replica) { return replica.domain.rack; });
-    const double load = model.nodes[domain.node].is_counted ? model.get_load(tablet, slot).*metric : 0;
-    Rack& rack = limits.racks[domain.rack];
+    const double load =
+        limits.includes_load(model.nodes[domain.node]) ? model.get_load(tablet, slot).*metric : 0;
+    topology::RackCapacity& rack = limits.racks[domain.rack];
     rack.min_load += load * std::min(count, min_count) / count;
     rack.max_load += load - (mean_load * std::min(count, max_count) / count);
   }
 }
 
-// Returns the least level in [0, max_level] at which the nondecreasing `compute_load` reaches `load`.
-template <typename Function>
-double find_level(double max_level, double load, Function compute_load) {
-  constexpr int iteration_count = 50;
-  double min_level = 0;
-  for (int iteration = 0; iteration < iteration_count; ++iteration) {
-    const double level = (min_level + max_level) / 2;
-    (compute_load(level) < load ? min_level : max_level) = level;
-  }
-  return max_level;
-}
-
 }  // namespace
 
-Task<> assign_targets(ClusterModel& model, Metric metric) {
-  Limits limits{.racks = std::vector<Rack>(model.rack_count)};
+Task<> assign_targets(ClusterModel& model, Metric metric, LeavingLoad leaving_load) {
+  Limits limits{.leaving_load = leaving_load, .racks = std::vector<topology::RackCapacity>(model.rack_count)};
   for (const auto& [index, tablet] : std::views::enumerate(model.tablets)) {
     add_tablet_limits(model, tablet, metric, limits);
     if (is_yield_due(index)) {
@@ -64,39 +55,32 @@ Task<> assign_targets(ClusterModel& model, Metric metric) {
     }
   }
   double total_load = 0;
-  double max_level = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_counted) {
+      limits.racks[node.domain.rack].node_capacities.push_back(node.capacity);
+    }
+    total_load += limits.includes_load(node) ? node.load.*metric : 0;
+  }
+  for (topology::RackCapacity& rack : limits.racks) {
+    rack.max_load += limits.max_empty_rack_load;
+  }
+  const auto loads = topology::distribute_load(limits.racks, total_load, limits.max_node_load);
+  std::vector<std::size_t> next_indexes(model.rack_count);
   for (NodeModel& node : model.nodes) {
     if (node.is_counted) {
-      limits.racks[node.domain.rack].nodes.push_back(&node);
-      total_load += node.load.*metric;
-      max_level = std::max(max_level, limits.max_node_load / node.capacity);
+      node.target.*metric = loads[node.domain.rack][next_indexes[node.domain.rack]++];
     }
   }
+}
 
-  const auto compute_node_load = [&](const NodeModel& node, double level) {
-    return std::min(level * node.capacity, limits.max_node_load);
-  };
-  const auto compute_free_load = [&](const Rack& rack, double level) {
-    return std::ranges::fold_left(rack.nodes, 0.0, [&](double sum, const NodeModel* node) {
-      return sum + compute_node_load(*node, level);
-    });
-  };
-  const auto compute_rack_load = [&](const Rack& rack, double level) {
-    return std::max(rack.min_load,
-                    std::min(compute_free_load(rack, level), rack.max_load + limits.max_empty_rack_load));
-  };
-  const double cluster_level = find_level(max_level, total_load, [&](double level) {
-    return std::ranges::fold_left(limits.racks, 0.0, [&](double sum, const Rack& rack) {
-      return sum + compute_rack_load(rack, level);
-    });
-  });
-  for (const Rack& rack : limits.racks) {
-    const double rack_level = find_level(max_level, compute_rack_load(rack, cluster_level),
-                                         [&](double level) { return compute_free_load(rack, level); });
-    for (NodeModel* node : rack.nodes) {
-      node->target.*metric = compute_node_load(*node, rack_level);
+double compute_scheduled_deviation(const ClusterModel& model) {
+  double deviation = 0;
+  for (const NodeModel& node : model.nodes) {
+    if (node.is_counted) {
+      deviation = std::max(deviation, std::abs(node.get_unscheduled_excess(&Load::bytes)) / node.capacity);
     }
   }
+  return deviation;
 }
 
 }  // namespace tabletdb::balancer

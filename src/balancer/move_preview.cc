@@ -19,7 +19,7 @@ class Previewer {
     for (Random random;;) {
       CO_RETURN_IF_ERROR(check_stop(stop));
       const Plan plan = co_await compute_plan({topology_, loads_, history_, now_}, random);
-      if (plan.moves.empty()) {
+      if (plan.moves.empty() || plan.schedule.is_regrouping) {
         co_return std::move(preview_);
       }
       for (const ActiveMove& move : plan.moves) {
@@ -27,6 +27,7 @@ class Previewer {
         co_await maybe_yield();
       }
       history_.record_moves(plan.moves, topology_, now_);
+      history_.record_schedule(plan.schedule);
       now_ += 1ms;
       publish_loads();
     }
@@ -36,10 +37,16 @@ class Previewer {
   void complete_move(const ActiveMove& move) {
     auto tablet = std::make_shared<topology::TabletRecord>(move.tablet);
     const ReplicaLocation destination = tablet->move->destination;
-    const ReplicaLocation source = std::exchange(tablet->replicas[tablet->move->slot], destination);
+    const ReplicaLocation source = tablet->replicas[tablet->move->slot];
+    const bool is_aborted =
+        !loads_.at(source.node).front().report || !loads_.at(destination.node).front().report;
+    tablet->replicas[tablet->move->slot] = is_aborted ? source : destination;
     tablet->move.reset();
     ++tablet->version;
     topology_.apply({.tablets = {tablet}});
+    if (is_aborted) {
+      return;
+    }
 
     std::erase_if(edit_load(source).replicas, [&](const topology::ReplicaLoad& load) {
       return load.incarnation == source.incarnation && load.range.overlaps(tablet->range);
@@ -109,8 +116,8 @@ Task<Result<MovePreview>> preview_moves(topology::Topology topology, ClusterLoad
       continue;
     }
     if (!node.is_removed() && !std::ranges::contains(new_nodes, id, &NodeRecord::id)) {
-      co_return make_error(ErrorCode::unavailable, "node {} does not report its load; start it or remove it",
-                           node.name);
+      loads[id].assign(node.shard_count, {.failure_time = TimePoint() - node_exclusion_timeout});
+      continue;
     }
     const ShardLoad empty_load{.node_stream_limit_bytes = node.capacity_bytes,
                                .node_rebuild_limit_bytes = node.capacity_bytes};

@@ -25,7 +25,7 @@ struct MovePreview {
 };
 
 // The moves in flight, and those that follow until the cluster is balanced, even if the balancer is paused.
-// Tablets keep their present ranges and sizes. Fails with `unavailable` if `loads` lacks a node.
+// Tablets keep their present ranges and sizes. A node that `loads` lacks keeps its replicas and gets none.
 Task<Result<MovePreview>> preview_moves(topology::Topology topology, ClusterLoads loads,
                                         std::vector<topology::NodeRecord> new_nodes, std::stop_token stop);
 

@@ -13,17 +13,39 @@ namespace {
 constexpr double max_rack_repair_level = 0.7;
 
 // A node that has reported no replica has also finished its cleanups.
+// A backup can fail if it loses the files that it still holds on the node.
 bool is_drained(const NodeModel& node) {
-  const auto is_empty = [](const ShardModel& shard) { return shard.status->report->load.replicas.empty(); };
+  const auto is_empty = [](const ShardModel& shard) {
+    const topology::ShardLoad& load = shard.status->report->load;
+    return load.replicas.empty() && load.node_backup_bytes == 0;
+  };
   return node.location_count == 0 &&
          (node.is_excluded || (node.is_reachable && std::ranges::all_of(node.shards, is_empty)));
+}
+
+// Returns false if the replica needs another destination. It waits for one that is only busy.
+bool follow_schedule(PlanDraft& draft, DestinationSelector& selector, ReplicaReference reference) {
+  const TabletModel& tablet = draft.model.tablets[reference.tablet];
+  const ReplicaModel& replica = tablet.replicas[reference.slot];
+  NodeModel* node = selector.find_scheduled_node(tablet, reference.slot);
+  if (node == nullptr || !topology::is_allowed(draft.model.check_placement(reference, node->domain)) ||
+      draft.input.history.is_route_failing(draft.model.nodes[replica.domain.node].record->id,
+                                           node->record->id)) {
+    return false;
+  }
+  if (draft.can_start_move(replica.get_shard(), replica.get_scheduled_shard())) {
+    draft.add_move(reference, *node, replica.get_scheduled_shard().shard);
+    selector.update_node(*node);
+  }
+  return true;
 }
 
 Task<> drain_node(PlanDraft& draft, DestinationSelector& selector, const NodeModel& node) {
   std::string_view reason = node.is_reachable ? "" : ", but it is unreachable";
   for (const ShardModel& shard : node.shards) {
     for (const ReplicaReference replica : shard.replicas) {
-      if (node.is_reachable && shard.outgoing.is_open() && draft.model.tablets[replica.tablet].is_movable) {
+      if (node.is_reachable && draft.model.tablets[replica.tablet].is_movable &&
+          !follow_schedule(draft, selector, replica) && shard.outgoing.is_open()) {
         const TabletModel& tablet = draft.model.tablets[replica.tablet];
         const std::size_t peer_count = compute_max_drain_peer_count(draft.model, tablet, replica.slot);
         const MoveResult result = move_to_best_rack(draft, selector, replica, peer_count + 1);
@@ -38,9 +60,9 @@ Task<> drain_node(PlanDraft& draft, DestinationSelector& selector, const NodeMod
       }
     }
   }
-  if (draft.obstacle.empty()) {
-    draft.obstacle = fmt::format("the decommissioning of node {}: it has {} replicas{}", node.record->name,
-                                 node.location_count, reason);
+  if (draft.blocked_reason.empty()) {
+    draft.blocked_reason = fmt::format("the decommissioning of node {}: it has {} replicas{}",
+                                       node.record->name, node.location_count, reason);
   }
 }
 

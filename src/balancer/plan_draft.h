@@ -38,14 +38,31 @@ struct PlanDraft {
     moves.push_back(replica);
   }
 
+  [[nodiscard]] bool is_route_backed_off(const NodeModel& source, const NodeModel& destination) const {
+    return input.history.is_route_backed_off(source.record->id, destination.record->id, input.now);
+  }
+
+  // Checks the limits on moves in flight, and the backoff after aborted ones.
+  [[nodiscard]] bool can_start_move(ShardKey source, ShardKey destination) const {
+    return model.get_shard(source).outgoing.is_open(destination.node) &&
+           model.nodes[destination.node].can_receive(destination.shard) &&
+           !is_route_backed_off(model.nodes[source.node], model.nodes[destination.node]);
+  }
+
+  [[nodiscard]] bool has_moved_within(ReplicaReference replica, Duration duration) const {
+    const TabletModel& tablet = model.tablets[replica.tablet];
+    const Arrival* arrival = input.history.find_arrival(tablet.record->replicas[replica.slot].incarnation);
+    return arrival != nullptr && arrival->commit_time > input.now - duration;
+  }
+
   const PlannerInput& input;
   Random& random;
   ClusterModel model;
   Plan plan;
   std::vector<ReplicaReference> moves;       // New ones, which are in `model` but not yet in `plan`.
   std::vector<SpaceRequest> space_requests;  // The most urgent first.
-  std::string data_loss_obstacle;            // A rebuild that only an operator can release.
-  std::string obstacle;                      // Some work that cannot start.
+  std::string data_loss_reason;              // A rebuild that only an operator can release.
+  std::string blocked_reason;                // Some work that cannot start.
   // In flight, with the new ones.
   std::size_t rebuild_count = 0;
   std::size_t split_count = 0;

@@ -2,10 +2,13 @@
 
 #include <ranges>
 
+#include "balancer/model_builder.h"
 #include "balancer/move_planner.h"
 #include "balancer/placement_planner.h"
 #include "balancer/replication_planner.h"
+#include "balancer/request_planner.h"
 #include "balancer/resize_planner.h"
+#include "balancer/schedule_planner.h"
 #include "balancer/space_planner.h"
 
 namespace tabletdb::balancer {
@@ -59,18 +62,36 @@ void start_move(PlanDraft& draft, ReplicaReference reference) {
   draft.plan.moves.push_back({record, static_cast<std::uint64_t>(replica.bytes)});
 }
 
+// Returns false while relief has priority over all other moves.
+Task<bool> plan_balance(PlanDraft& draft) {
+  if (draft.plan.schedule.is_regrouping) {
+    co_await plan_regrouping(draft);
+    co_return true;
+  }
+  const bool is_balanced = co_await plan_moves(draft);
+  if (is_balanced) {
+    co_await plan_rack_repairs(draft);
+    co_await plan_request_moves(draft);
+  } else {
+    draft.plan.schedule.next_regroup_time = draft.input.now + regroup_delay;
+  }
+  co_return is_balanced;
+}
+
 std::string describe_work_in_flight(const PlanDraft& draft) {
-  if (draft.plan.moves.size() + draft.split_count + draft.merge_count + draft.rebuild_count == 0) {
+  const std::size_t move_count = std::ranges::count_if(
+      draft.plan.moves, [&](const ActiveMove& move) { return !is_regrouping_move(draft, move.tablet); });
+  if (move_count + draft.split_count + draft.merge_count + draft.rebuild_count == 0) {
     return "";
   }
-  return fmt::format("{} moves and {} splits{}{} in flight", draft.plan.moves.size(), draft.split_count,
+  return fmt::format("{} moves and {} splits{}{} in flight", move_count, draft.split_count,
                      draft.merge_count > 0 ? fmt::format(" and {} merges", draft.merge_count) : "",
                      draft.rebuild_count > 0 ? fmt::format(" and {} rebuilds", draft.rebuild_count) : "");
 }
 
 std::string describe_wait(const PlanDraft& draft, bool has_withheld_moves) {
-  if (!draft.data_loss_obstacle.empty()) {
-    return draft.data_loss_obstacle;
+  if (!draft.data_loss_reason.empty()) {
+    return draft.data_loss_reason;
   }
   for (const NodeModel& node : draft.model.nodes) {
     if (!node.is_reachable && !node.is_excluded) {
@@ -80,14 +101,17 @@ std::string describe_wait(const PlanDraft& draft, bool has_withheld_moves) {
   if (std::string work = describe_work_in_flight(draft); !work.empty()) {
     return work;
   }
-  if (!draft.plan.changes.empty()) {
+  const auto is_background = [&](const topology::TabletChange& change) {
+    return is_regrouping_move(draft, change.replacements.front());
+  };
+  if (!std::ranges::all_of(draft.plan.changes, is_background)) {
     return fmt::format("{} changes of tablet records", draft.plan.changes.size());
   }
   if (draft.input.history.has_backoff(draft.input.now)) {
     return "the retry of aborted moves";
   }
-  if (!draft.obstacle.empty()) {
-    return draft.obstacle;
+  if (!draft.blocked_reason.empty()) {
+    return draft.blocked_reason;
   }
   if (has_withheld_moves) {
     return "the balancer to be resumed: it is paused, and the cluster is not balanced";
@@ -107,7 +131,7 @@ std::string describe_wait(const PlanDraft& draft, bool has_withheld_moves) {
       return fmt::format("the repair of {}", draft.model.describe_tablet(tablet));
     }
   }
-  return draft.model.missing_report;
+  return draft.plan.schedule.is_regrouping ? "" : draft.model.missing_report;
 }
 
 }  // namespace
@@ -120,15 +144,14 @@ Task<Plan> compute_plan(PlannerInput input, Random& random) {
       co_await maybe_yield();
     }
   }
+  co_await update_schedule(draft);
   co_await plan_replication(draft);
   co_await plan_drains(draft);
   co_await plan_evictions(draft);
+  reserve_import_space(draft.model);
   co_await advance_merges(draft);
   const std::size_t requested_move_count = draft.moves.size();
-  const bool is_balanced = co_await plan_moves(draft);
-  if (is_balanced) {
-    co_await plan_rack_repairs(draft);
-  }
+  const bool is_balanced = co_await plan_balance(draft);
   const bool is_paused = input.topology.get_cluster().is_balancer_paused;
   const std::size_t move_count = is_paused ? requested_move_count : draft.moves.size();
   for (const auto& [index, move] : std::views::enumerate(draft.moves)) {

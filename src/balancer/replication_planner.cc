@@ -42,7 +42,7 @@ class ReplicationPlanner {
       if (tablet.is_intact) {
         change_slot_count(tablet);
       } else if (needs_loss_acceptance(tablet)) {
-        draft_.data_loss_obstacle = fmt::format(
+        draft_.data_loss_reason = fmt::format(
             "`tabletdb tablet accept-data-loss`: {} has lost a replica, which with consistency_floor ONE can "
             "have had the only copy of an acknowledged write",
             model_.describe_tablet(tablet));
@@ -81,9 +81,9 @@ class ReplicationPlanner {
     }
   }
 
-  void set_obstacle(const TabletModel& tablet, std::string_view missing_resource) {
-    if (draft_.obstacle.empty()) {
-      draft_.obstacle = fmt::format("{} for {}", missing_resource, model_.describe_tablet(tablet));
+  void set_blocked_reason(const TabletModel& tablet, std::string_view missing_resource) {
+    if (draft_.blocked_reason.empty()) {
+      draft_.blocked_reason = fmt::format("{} for {}", missing_resource, model_.describe_tablet(tablet));
     }
   }
 
@@ -122,7 +122,7 @@ class ReplicationPlanner {
           tablet.get_replicas(),
           [this](const ReplicaModel& replica) { return get_node(replica).record->is_data_loss_accepted; });
       if (!record.is_data_loss_accepted) {
-        draft_.data_loss_obstacle = fmt::format(
+        draft_.data_loss_reason = fmt::format(
             "`tabletdb tablet accept-data-loss`: {} has {} intact replicas, but a rebuild that loses no "
             "acknowledged write needs {}",
             model_.describe_tablet(tablet), intact_count, record.get_required_source_count());
@@ -130,14 +130,14 @@ class ReplicationPlanner {
       }
     }
     if (!are_sources_reachable(tablet)) {
-      set_obstacle(tablet, "a reachable source of the rebuild");
+      set_blocked_reason(tablet, "a reachable source of the rebuild");
       return;
     }
     for (std::size_t slot = 0; slot < tablet.replica_count; ++slot) {
       const ReplicaModel& replica = tablet.replicas[slot];
       if (replica.is_corrupt) {
-        set_obstacle(tablet,
-                     fmt::format("node {} to replace a damaged file", get_node(replica).record->name));
+        set_blocked_reason(tablet,
+                           fmt::format("node {} to replace a damaged file", get_node(replica).record->name));
       } else if (replica.is_failed || replica.is_blocked ||
                  (!replica.is_voter && !get_node(replica).is_available())) {
         const ReplicaRole role = replica.is_voter ? ReplicaRole::rebuilding : record.replicas[slot].role;
@@ -156,20 +156,47 @@ class ReplicationPlanner {
     return replica.is_failed && preferred->is_available() ? preferred : nullptr;
   }
 
+  // admissible_bytes counts a running transfer twice once it has reserved its space. Rebuilds that went
+  // elsewhere for that reason would fill other nodes until they refuse writes.
+  [[nodiscard]] static bool may_fit_after_rebuilds(const NodeModel& node, double byte_count) {
+    return node.load.bytes + byte_count <= node.stream_limit_bytes &&
+           std::ranges::any_of(node.shards, [](const ShardModel& shard) { return shard.rebuild_count > 0; });
+  }
+
+  // A node with as many shards as its predecessor takes over their loads and replica groups.
+  [[nodiscard]] ShardIndex select_shard(const TabletModel& tablet, std::size_t slot,
+                                        const NodeModel& node) const {
+    if (slot < tablet.replica_count && find_preferred_node(tablet.replicas[slot]) == &node &&
+        get_node(tablet.replicas[slot]).shards.size() == node.shards.size()) {
+      return tablet.replicas[slot].shard;
+    }
+    if (const auto scheduled = tablet.replicas[slot].scheduled_destination;
+        scheduled && scheduled->node == node.domain.node) {
+      return scheduled->shard;
+    }
+    return find_open_shard(node, TransferKind::rebuild)
+        .value_or(std::ranges::min_element(node.shards, {}, &ShardModel::load) - node.shards.begin());
+  }
+
   // Returns a new location for `slot`, which is replica_count for an added one.
   std::optional<ReplicaLocation> place_replica(TabletModel& tablet, std::size_t slot, ReplicaRole role) {
     const FailureDomains others = tablet.list_other_domains(slot);
     const std::optional<std::size_t> peer_count = selector_->count_min_rack_peers(others);
     if (!peer_count) {
-      set_obstacle(tablet, "a node that can take one more replica");
+      set_blocked_reason(tablet, "a node that can take one more replica");
       return std::nullopt;
     }
     const bool is_added = slot == tablet.replica_count;
     const double byte_count = tablet.replicas[is_added ? 0 : slot].bytes;
     NodeModel* node = is_added ? nullptr : find_preferred_node(tablet.replicas[slot]);
-    if (node == nullptr || topology::count_rack_peers(others, node->domain) != peer_count ||
-        (node->is_reachable && byte_count > node->admissible_bytes)) {
-      node = selector_->select_node(others, *peer_count, byte_count);
+    if (node != nullptr && topology::count_rack_peers(others, node->domain) != peer_count) {
+      node = nullptr;
+    }
+    const bool lacks_space = node != nullptr && node->is_reachable && byte_count > node->admissible_bytes;
+    const bool awaits_space = lacks_space && may_fit_after_rebuilds(*node, byte_count);
+    if (node == nullptr || (lacks_space && !awaits_space)) {
+      node = is_added ? nullptr : selector_->find_scheduled_node(tablet, slot);
+      node = node != nullptr ? node : selector_->select_node(others, *peer_count, byte_count);
     }
     const auto fits_once_idle = [&](const NodeModel& candidate) {
       return candidate.is_eligible() && byte_count <= candidate.admissible_bytes &&
@@ -182,12 +209,14 @@ class ReplicationPlanner {
       node = selector_->select_node(others, *peer_count, std::numeric_limits<double>::lowest(),
                                     fits_with_margin);
     }
-    const std::optional<ShardIndex> shard =
-        node != nullptr && node->is_reachable ? find_open_shard(*node, TransferKind::rebuild) : std::nullopt;
+    std::optional<ShardIndex> shard;
     if (node != nullptr) {
+      const ShardIndex index = select_shard(tablet, slot, *node);
       // Also while the preferred node is busy, so that moves do not fill it meanwhile.
-      const auto emptiest_shard = std::ranges::min_element(node->shards, {}, &ShardModel::load);
-      model_.assign_replica(tablet, slot, *node, shard.value_or(emptiest_shard - node->shards.begin()));
+      model_.assign_replica(tablet, slot, *node, index);
+      if (node->is_reachable && !awaits_space && node->shards[index].rebuild_count < max_rebuilds_per_shard) {
+        shard = index;
+      }
     }
     if (node == nullptr) {
       const bool is_blocked = !is_added && tablet.replicas[slot].is_blocked;
@@ -195,7 +224,7 @@ class ReplicationPlanner {
                             is_blocked ? std::optional(tablet.replicas[slot].domain.node) : std::nullopt});
     }
     if (!shard) {
-      set_obstacle(tablet, "a reachable node with free disk space");
+      set_blocked_reason(tablet, "a reachable node with free disk space");
       return std::nullopt;
     }
     ++node->shards[*shard].rebuild_count;
@@ -213,11 +242,11 @@ class ReplicationPlanner {
     if (tablet.replica_count <= replication_factor && record.is_shrinking) {
       draft_.edit_tablet(tablet).is_shrinking = false;
     } else if (record.is_repair_required() || record.has_unmerged_replica()) {
-      set_obstacle(tablet, "the repair or merge that precedes a change of the replication factor");
+      set_blocked_reason(tablet, "the repair or merge that precedes a change of the replication factor");
     } else if (tablet.replica_count < replication_factor) {
       add_slot(tablet);
     } else if (!tablet.is_reported) {
-      set_obstacle(tablet, "reports from all replicas");
+      set_blocked_reason(tablet, "reports from all replicas");
     } else if (!record.is_shrinking) {
       TabletRecord& replacement = draft_.edit_tablet(tablet);
       replacement.is_shrinking = true;
@@ -229,7 +258,7 @@ class ReplicationPlanner {
 
   void add_slot(TabletModel& tablet) {
     if (!are_sources_reachable(tablet)) {
-      set_obstacle(tablet, "a reachable source of the new replica");
+      set_blocked_reason(tablet, "a reachable source of the new replica");
     } else if (const auto location = place_replica(tablet, tablet.replica_count, ReplicaRole::joining)) {
       draft_.edit_tablet(tablet).replicas.push_back(*location);
     }

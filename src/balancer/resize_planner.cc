@@ -9,7 +9,6 @@ namespace tabletdb::balancer {
 
 namespace {
 
-using topology::PlacementVerdict;
 using topology::TabletRecord;
 
 // Both relative to the table's target. A merged tablet has to quadruple before it splits again.
@@ -77,7 +76,8 @@ class SiblingPair {
 
  private:
   struct Candidate {
-    double gain = 0;
+    // A sibling that has begun to move goes on, so that the parent is on the replica group of the other.
+    std::pair<bool, double> gain;
     ReplicaReference replica;
     const ReplicaModel* peer = nullptr;
   };
@@ -106,8 +106,9 @@ class SiblingPair {
         continue;
       }
       has_space = true;
-      const double gain = get_level(replica) - get_level(peer);
-      if (can_start_move(replica, peer) && (!best || gain > best->gain)) {
+      const std::pair gain(has_begun_to_join(model_.tablets[reference.tablet], sibling),
+                           get_level(replica) - get_level(peer));
+      if (draft_.can_start_move(replica.get_shard(), peer.get_shard()) && (!best || gain > best->gain)) {
         best = {gain, reference, &peer};
       }
     }
@@ -126,19 +127,18 @@ class SiblingPair {
     const auto is_on_same_node = [&](const ReplicaModel& other) {
       return other.domain.node == replica.domain.node;
     };
-    const PlacementVerdict verdict = model_.judge_move(reference, peer.domain);
+
     return std::ranges::none_of(sibling.get_replicas(), is_on_same_node) &&
-           verdict != PlacementVerdict::node_conflict && verdict != PlacementVerdict::rack_conflict &&
+           topology::is_allowed(model_.check_placement(reference, peer.domain)) &&
            replica.bytes <= model_.nodes[peer.domain.node].admissible_bytes;
   }
 
-  [[nodiscard]] bool can_start_move(const ReplicaModel& replica, const ReplicaModel& peer) const {
-    const NodeModel& source = model_.nodes[replica.domain.node];
-    const NodeModel& destination = model_.nodes[peer.domain.node];
-    return source.shards[replica.shard].outgoing.is_open() &&
-           destination.shards[peer.shard].incoming.is_open() &&
-           !draft_.input.history.is_route_backed_off(source.record->id, destination.record->id,
-                                                     draft_.input.now);
+  // True if a replica of `tablet` has moved to a shard of `sibling`.
+  [[nodiscard]] static bool has_begun_to_join(const TabletModel& tablet, const TabletModel& sibling) {
+    return std::ranges::any_of(tablet.get_replicas(), [&](const ReplicaModel& replica) {
+      return replica.has_moved &&
+             std::ranges::contains(sibling.get_replicas(), replica.get_shard(), &ReplicaModel::get_shard);
+    });
   }
 
   // The mean of the levels of the replica's node and shard, by the metric that balances the table.

@@ -170,4 +170,32 @@ Task<> plan_evictions(PlanDraft& draft) {
   co_await planner.plan_evictions();
 }
 
+void reserve_import_space(ClusterModel& model) {
+  struct TableImports {
+    double filled_bytes = 0;
+    double filled_count = 0;
+    std::vector<std::uint32_t> pending_nodes;  // Once for each empty replica.
+  };
+  std::map<std::size_t, TableImports> imports_by_table;
+  for (const TabletModel& tablet : model.tablets) {
+    if (model.tables[tablet.table].record->state != topology::TableState::restoring) {
+      continue;
+    }
+    TableImports& imports = imports_by_table[tablet.table];
+    for (const ReplicaModel& replica : tablet.get_replicas()) {
+      if (replica.bytes > 0) {
+        imports.filled_bytes += replica.bytes;
+        ++imports.filled_count;
+      } else if (!replica.is_failed) {
+        imports.pending_nodes.push_back(replica.domain.node);
+      }
+    }
+  }
+  for (const TableImports& imports : imports_by_table | std::views::values) {
+    for (const std::uint32_t node : imports.pending_nodes) {
+      model.nodes[node].admissible_bytes -= imports.filled_bytes / std::max(imports.filled_count, 1.0);
+    }
+  }
+}
+
 }  // namespace tabletdb::balancer

@@ -20,9 +20,18 @@ inline constexpr std::uint64_t gibibyte = 1024 * mebibyte;
 
 static_assert(std::endian::native == std::endian::little);
 
+// The newest layout of encoded structs; see base/codec.h.
+inline constexpr std::uint32_t newest_format_version = 2;
+
 class ByteWriter {
  public:
-  explicit ByteWriter(Bytes& output) : output_(output) {}
+  explicit ByteWriter(Bytes& output, std::uint32_t format_version = newest_format_version)
+      : output_(output), format_version_(format_version) {}
+
+  [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
+  // True if a value had a non-default field that the format version lacks.
+  [[nodiscard]] bool has_omitted_field() const { return has_omitted_field_; }
+  void set_omitted_field() { has_omitted_field_ = true; }
 
   void write_raw(BytesView bytes) { output_.append(bytes); }
   template <std::integral T>
@@ -51,6 +60,8 @@ class ByteWriter {
 
  private:
   Bytes& output_;
+  std::uint32_t format_version_;
+  bool has_omitted_field_ = false;
 };
 
 // Failure is sticky: a read past the end returns zero or an empty view, as does every later read.
@@ -59,6 +70,8 @@ class ByteReader {
  public:
   explicit ByteReader(BytesView input) : input_(input) {}
 
+  [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
+  void set_format_version(std::uint32_t format_version) { format_version_ = format_version; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] BytesView get_remaining() const { return input_; }
   void set_failed() {
@@ -119,6 +132,7 @@ class ByteReader {
 
  private:
   BytesView input_;
+  std::uint32_t format_version_ = newest_format_version;
   bool has_failed_ = false;
 };
 

@@ -1,5 +1,5 @@
 // The shares of a shard's memory for requests in flight. Memtables and the block cache have 1/3
-// (storage/storage_sizes.h). docs/memory.md says what happens at each limit.
+// (storage/space/storage_sizes.h). docs/reference/memory.md says what happens at each limit.
 #pragma once
 
 #include <algorithm>
@@ -24,7 +24,7 @@ struct RequestMemoryLimits {
   std::size_t background_write_bytes = scale_bytes / 16;
 
   // Replica.
-  std::size_t replica_request_bytes = scale_bytes / 16;  // For each of three verbs.
+  std::size_t replica_request_bytes = scale_bytes / 16;  // For writes, and for reads.
   std::size_t replica_read_bytes = shard_bytes / 32;
   std::size_t unsent_response_bytes = scale_bytes / 32;
 };

@@ -5,6 +5,7 @@ namespace tabletdb::bench {
 namespace {
 
 constexpr std::size_t initial_input_bytes = 256 * kibibyte;
+constexpr Duration min_expiry_interval = 1ms;
 
 }  // namespace
 
@@ -12,6 +13,7 @@ CqlConnection::CqlConnection(Executor& executor, std::unique_ptr<Connection> con
     : connection_(std::move(connection)), peer_(connection_->get_peer()), tasks_(executor) {
   tasks_.spawn(shut_down_on_error(send_requests()));
   tasks_.spawn(shut_down_on_error(receive_responses()));
+  tasks_.spawn(expire_calls());
 }
 
 Task<Result<Bytes>> CqlConnection::call(Opcode opcode, BytesView body, TimePoint deadline,
@@ -36,13 +38,35 @@ Task<Result<Bytes>> CqlConnection::call(Opcode opcode, BytesView body, TimePoint
   append_frame(output_, {.version = request_version, .stream = stream, .opcode = opcode, .body = body});
   has_output_.notify_one();
 
-  co_await call.answered.wait({}, deadline);
-  if (call.response) {
-    co_return *std::move(call.response);
+  call.deadline = deadline;
+  if (deadline < earliest_deadline_) {
+    earliest_deadline_ = deadline;
+    deadline_changed_.notify_one();
   }
-  // The stream stays in use, because its response can still arrive.
-  calls_[stream] = nullptr;
-  co_return make_error(ErrorCode::timeout, "{} did not respond before the timeout", peer_);
+  co_await call.answered.wait();
+  co_return *std::move(call.response);
+}
+
+Task<> CqlConnection::expire_calls() {
+  const Clock& clock = *(co_await get_task_context()).executor;
+  while (is_open()) {
+    if (const WaitStatus status = co_await deadline_changed_.wait({}, earliest_deadline_);
+        status != WaitStatus::timed_out) {
+      continue;
+    }
+    const TimePoint now = clock.get_time();
+    earliest_deadline_ = no_deadline;
+    for (PendingCall*& slot : calls_) {
+      if (slot != nullptr && slot->deadline > now) {
+        earliest_deadline_ =
+            std::min(earliest_deadline_, std::max(slot->deadline, now + min_expiry_interval));
+      } else if (PendingCall* call = std::exchange(slot, nullptr)) {
+        // The stream stays in use, because its response can still arrive.
+        call->response = make_error(ErrorCode::timeout, "{} did not respond before the timeout", peer_);
+        call->answered.notify_one();
+      }
+    }
+  }
 }
 
 void CqlConnection::shut_down(Error cause) {
@@ -51,6 +75,7 @@ void CqlConnection::shut_down(Error cause) {
   }
   failure_ = {ErrorCode::connection_lost, fmt::format("connection to {}: {}", peer_, cause)};
   connection_->shut_down();
+  deadline_changed_.notify_one();
   has_output_.notify_one();
   for (PendingCall*& slot : calls_) {
     if (PendingCall* call = std::exchange(slot, nullptr)) {

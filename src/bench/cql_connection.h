@@ -34,12 +34,15 @@ class CqlConnection {
  private:
   struct PendingCall {
     Bytes* tablet_payload = nullptr;
+    TimePoint deadline;
     std::optional<Result<Bytes>> response;
     Condition answered;
   };
 
   Task<Result<>> send_requests();
   Task<Result<>> receive_responses();
+  // One timer serves all calls; one for each would take a tenth of the generator's time.
+  Task<> expire_calls();
   Task<> shut_down_on_error(Task<Result<>> task);
   Result<> deliver_responses(BytesView& input);
 
@@ -50,6 +53,8 @@ class CqlConnection {
   std::vector<std::int16_t> free_streams_;
   Bytes output_;
   Condition has_output_;
+  TimePoint earliest_deadline_ = no_deadline;  // Its call may have ended.
+  Condition deadline_changed_;
   std::optional<Error> failure_;
   TaskGroup tasks_;
 };

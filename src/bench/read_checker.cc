@@ -26,14 +26,14 @@ void ReadChecker::check_page(BytesView rows, std::uint32_t row_count) {
       read_value(reader);
     }
     const BytesView row = row_start.substr(0, row_start.size() - reader.get_remaining().size());
-    ++verdict_.returned_row_count;
+    ++result_.returned_row_count;
     if (const auto problem = check_row(timestamp_ms, row)) {
-      ++verdict_.invalid_row_count;
+      ++result_.invalid_row_count;
       record_error(fmt::format("the row with ts={} {}", timestamp_ms, *problem));
     }
   }
   if (!reader.get_remaining().empty()) {
-    ++verdict_.invalid_row_count;
+    ++result_.invalid_row_count;
     record_error(fmt::format("{} bytes follow the last row", reader.get_remaining().size()));
   }
 }
@@ -44,7 +44,7 @@ std::optional<std::string_view> ReadChecker::check_row(std::int64_t timestamp_ms
       *sequence - request_.first.sequence >= request_.row_count) {
     return "is outside the requested range";
   }
-  if (request_.is_latest && verdict_.returned_row_count > 1) {
+  if (request_.is_latest && result_.returned_row_count > 1) {
     return "exceeds LIMIT 1";
   }
   const std::uint32_t offset = *sequence - request_.first.sequence;
@@ -66,20 +66,20 @@ std::optional<std::string_view> ReadChecker::check_row(std::int64_t timestamp_ms
   return std::nullopt;
 }
 
-ReadVerdict ReadChecker::finish() {
-  verdict_.missing_row_count = std::ranges::count(is_outstanding_, true);
-  if (verdict_.missing_row_count > 0) {
+ReadCheckResult ReadChecker::finish() {
+  result_.missing_row_count = std::ranges::count(is_outstanding_, true);
+  if (result_.missing_row_count > 0) {
     RowKey missing = request_.first;
     missing.sequence += std::ranges::find(is_outstanding_, true) - is_outstanding_.begin();
-    record_error(fmt::format("{} acknowledged rows are missing; the first is {}", verdict_.missing_row_count,
+    record_error(fmt::format("{} acknowledged rows are missing; the first is {}", result_.missing_row_count,
                              workload_.format_key(missing)));
   }
-  return verdict_;
+  return result_;
 }
 
 void ReadChecker::record_error(std::string_view problem) {
-  if (verdict_.first_error.empty()) {
-    verdict_.first_error =
+  if (result_.first_error.empty()) {
+    result_.first_error =
         fmt::format("read of {} {} rows from {}: {}", request_.is_latest ? "the latest of" : "up to",
                     request_.row_count, workload_.format_key(request_.first), problem);
   }

@@ -1,4 +1,4 @@
-// Judges the answer to one read. It must hold every row that was acknowledged before the read was sent, and
+// Checks the answer to one read. It must hold every row that was acknowledged before the read was sent, and
 // only rows that were sent before the answer arrived: each once, in order, with the right values.
 // Belongs to the thread that owns the series.
 #pragma once
@@ -17,7 +17,7 @@ struct ReadRequest {
   bool is_latest = false;  // Only the last row of the range, which is the whole partition.
 };
 
-struct ReadVerdict {
+struct ReadCheckResult {
   std::uint64_t returned_row_count = 0;
   std::uint64_t missing_row_count = 0;  // Acknowledged before the read was sent, and not returned.
   std::uint64_t invalid_row_count = 0;  // Never sent, out of range or order, repeated, or with a wrong value.
@@ -32,9 +32,9 @@ class ReadChecker {
   // `rows` holds the values of `row_count` rows: ts and then the value columns.
   void check_page(BytesView rows, std::uint32_t row_count);
   // REQUIRES: every page was checked.
-  [[nodiscard]] ReadVerdict finish();
+  [[nodiscard]] ReadCheckResult finish();
   // Without the missing rows; for a read that failed before its last page.
-  [[nodiscard]] const ReadVerdict& get_partial_verdict() const { return verdict_; }
+  [[nodiscard]] const ReadCheckResult& get_partial_result() const { return result_; }
 
  private:
   // Returns what is wrong with the row.
@@ -47,7 +47,7 @@ class ReadChecker {
   std::vector<bool> is_outstanding_;  // By offset in the range: required, and not yet returned.
   std::uint32_t min_next_offset_ = 0;
   Bytes expected_row_;
-  ReadVerdict verdict_;
+  ReadCheckResult result_;
 };
 
 }  // namespace tabletdb::bench

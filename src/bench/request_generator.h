@@ -42,6 +42,7 @@ class RequestGenerator {
   // Marks a write as sent.
   Request generate_request();
   void record_acknowledgement(RowKey key);
+  bool draw_boolean(double probability);
 
  private:
   // Rows that a vehicle recorded while it was offline.
@@ -50,7 +51,6 @@ class RequestGenerator {
     std::uint32_t row_count = 0;
   };
 
-  bool draw_boolean(double probability);
   SeriesKey draw_series();
   WriteRequest generate_write();
   ReadRequest generate_read();

@@ -10,6 +10,9 @@ namespace {
 
 // At high rates the requests of this period are sent together. It counts toward their latency.
 constexpr Duration min_wakeup_interval = 100us;
+// A worker that is behind its schedule must still read responses, and send requests while they are in the
+// cache.
+constexpr std::uint64_t request_burst_count = 64;
 constexpr std::uint16_t partition_key_value_count = 2;
 
 }  // namespace
@@ -51,8 +54,15 @@ Task<> Worker::run_load() {
     if (intended_time >= end_time || stop_source_.stop_requested()) {
       break;
     }
-    start_request(generator_.generate_request(), intended_time);
-    co_await maybe_yield();
+    // Otherwise a worker that stays behind its schedule would send only requests that have no time left.
+    if (now - intended_time > options_.session.timeout / 2) {
+      fail_late_request(now - intended_time);
+    } else {
+      start_request(generator_.generate_request(), intended_time);
+    }
+    if (index % request_burst_count == 0) {
+      co_await yield();
+    }
   }
   co_await requests_.join();
 }
@@ -90,6 +100,15 @@ std::optional<Route> Worker::compute_route(Table table, BytesView values) const 
 
 Task<> Worker::wait_for_capacity() {
   co_await request_ended_.wait_until([this] { return in_flight_count_ < get_concurrency_limit(); });
+}
+
+void Worker::fail_late_request(Duration delay) {
+  const bool is_read = generator_.draw_boolean(options_.mix.read_fraction);
+  (is_read ? statistics_.read_latency : statistics_.write_latency).record(delay);
+  ++(is_read ? statistics_.failed_read_count : statistics_.failed_write_count);
+  if (statistics_.first_failure.empty()) {
+    statistics_.first_failure = "a request was not sent, because it was late by half of its timeout";
+  }
 }
 
 void Worker::start_request(const Request& request, TimePoint intended_time) {
@@ -138,14 +157,14 @@ Task<> Worker::run_write(WriteRequest request, TimePoint intended_time) {
 Task<> Worker::run_read(ReadRequest request, TimePoint intended_time) {
   ReadChecker checker(history_, request);
   const Result<> outcome = co_await read_pages(request, checker, intended_time + options_.session.timeout);
-  const ReadVerdict verdict = outcome ? checker.finish() : checker.get_partial_verdict();
+  const ReadCheckResult result = outcome ? checker.finish() : checker.get_partial_result();
   statistics_.read_latency.record(get_time() - intended_time);
-  statistics_.returned_row_count += verdict.returned_row_count;
-  statistics_.stale_read_count += verdict.missing_row_count > 0 ? 1 : 0;
-  statistics_.missing_row_count += verdict.missing_row_count;
-  statistics_.invalid_row_count += verdict.invalid_row_count;
+  statistics_.returned_row_count += result.returned_row_count;
+  statistics_.stale_read_count += result.missing_row_count > 0 ? 1 : 0;
+  statistics_.missing_row_count += result.missing_row_count;
+  statistics_.invalid_row_count += result.invalid_row_count;
   if (statistics_.first_wrong_answer.empty()) {
-    statistics_.first_wrong_answer = verdict.first_error;
+    statistics_.first_wrong_answer = result.first_error;
   }
   end_request(outcome, statistics_.failed_read_count);
 }

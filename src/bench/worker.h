@@ -47,6 +47,7 @@ class Worker {
   [[nodiscard]] std::size_t get_concurrency_limit() const;
   [[nodiscard]] std::optional<Route> compute_route(Table table, BytesView values) const;
   Task<> wait_for_capacity();
+  void fail_late_request(Duration delay);
   void start_request(const Request& request, TimePoint intended_time);
   Task<> run_write(WriteRequest request, TimePoint intended_time);
   Task<> run_read(ReadRequest request, TimePoint intended_time);

@@ -1,4 +1,4 @@
-add_module(cli tabletdb_server tabletdb_bench CLI11::CLI11 CURL::libcurl yaml-cpp::yaml-cpp)
+add_module(cli tabletdb_server tabletdb_bench AWS::aws-c-auth CLI11::CLI11 CURL::libcurl yaml-cpp::yaml-cpp)
 
 add_executable(tabletdb main.cc)
 target_compile_definitions(tabletdb PRIVATE TABLETDB_VERSION="${PROJECT_VERSION}")

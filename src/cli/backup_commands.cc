@@ -31,6 +31,26 @@ std::string format_schedule(const json::object& result) {
   return schedule.is_null() ? "There is no schedule." : format_fields(schedule.as_object());
 }
 
+void add_table_selection(OperatorCommand& command) {
+  command.add_argument("--keyspace", "Only this keyspace [all]");
+  command.add_list("--table", "Only this KEYSPACE.TABLE; may be repeated [all]");
+}
+
+void add_restore_command(CLI::App& app, Invocation& invocation) {
+  OperatorCommand restore(app, invocation, "restore", "Restore a backup, or a part of one",
+                          follow_job("restore"), format_fields);
+  restore.add_location().add_detach_flag().add_argument("--backup", "Backup id [the newest]");
+  add_table_selection(restore);
+  restore.add_list("--partition", R"(Only this partition, as in '{"id": 7}'; may be repeated)");
+  restore.add_argument("--first-token", "Only the partitions from this token on");
+  restore.add_argument("--last-token", "Only the partitions up to and including this token");
+  restore.add_argument("--target-keyspace", "Restore under this keyspace name");
+  restore.add_argument("--target-table", "Restore one table under this name");
+  restore.add_flag(
+      "--roles",
+      "Restore the roles and grants, and no table; with --keyspace or --table, those and the grants on them");
+}
+
 void add_schedule_commands(CLI::App& backup, Invocation& invocation) {
   CLI::App& schedule = add_group(backup, "schedule", "Take backups at an interval");
   OperatorCommand set(schedule, invocation, "set", "Replace the schedule and start its first backup",
@@ -40,7 +60,7 @@ void add_schedule_commands(CLI::App& backup, Invocation& invocation) {
       CLI::AsNumberWithUnit::UNIT_REQUIRED)
       ->required();
   set.add_argument<std::uint64_t>("--keep", "Number of complete scheduled backups to keep")->required();
-  set.add_argument("--keyspace", "[all keyspaces]");
+  add_table_selection(set);
   const OperatorCommand show(schedule, invocation, "show", "Show the schedule",
                              call_command("backup/schedule/show"), format_schedule);
   const OperatorCommand clear(schedule, invocation, "clear", "Remove the schedule and keep its backups",
@@ -51,10 +71,10 @@ void add_schedule_commands(CLI::App& backup, Invocation& invocation) {
 
 void add_backup_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& backup = add_group(app, "backup", "Take, check and delete backups");
-  OperatorCommand(backup, invocation, "create", "Take a backup", follow_job("backup/create"), format_fields)
-      .add_location()
-      .add_detach_flag()
-      .add_argument("--keyspace", "[all keyspaces]");
+  add_table_selection(OperatorCommand(backup, invocation, "create", "Take a backup",
+                                      follow_job("backup/create"), format_fields)
+                          .add_location()
+                          .add_detach_flag());
   OperatorCommand(backup, invocation, "status", "Show running and recent jobs", get_job_status, format_jobs)
       .add_argument("id", "One job [all]");
   OperatorCommand(backup, invocation, "list", "List the backups at a location", call_command("backup/list"),
@@ -79,10 +99,7 @@ void add_backup_commands(CLI::App& app, Invocation& invocation) {
       ->required();
   add_pause_commands(backup, invocation, "the uploads of all backups");
   add_schedule_commands(backup, invocation);
-  OperatorCommand restore(app, invocation, "restore", "Restore a backup", follow_job("restore"),
-                          format_fields);
-  restore.add_location().add_detach_flag().add_argument("--backup", "Backup id [the newest]");
-  restore.add_argument("--target-keyspace", "Restore under this keyspace name");
+  add_restore_command(app, invocation);
 }
 
 }  // namespace tabletdb::cli

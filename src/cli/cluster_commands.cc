@@ -300,8 +300,17 @@ Result<json::object> change_cluster(const ClusterArguments& arguments,
 }
 
 std::string format_cluster(const json::object& cluster) {
-  return format_table(cluster.at("nodes"),
-                      {"name", "pid", "host", "cql_port", "admin_port", "data_directory"});
+  const json::value& node = cluster.at("nodes").at(0);
+  const bool is_secure = cluster.at("etcd").at("url").as_string().starts_with("https:");
+  std::string text =
+      format_table(cluster.at("nodes"), {"name", "pid", "host", "cql_port", "admin_port", "data_directory"});
+  text += fmt::format("\n\nDashboard: {}://{}:{}/", is_secure ? "https" : "http",
+                      node.at("host").as_string().c_str(), node.at("admin_port").to_number<int>());
+  if (is_secure) {
+    text += fmt::format(" (sign in with the token in {}/client/admin.token of the cluster's directory)",
+                        ClusterFile::secrets_directory_name);
+  }
+  return text;
 }
 
 void add_node_options(CLI::App& command, ClusterArguments& arguments) {

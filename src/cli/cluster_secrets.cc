@@ -18,24 +18,6 @@ constexpr std::size_t token_bytes = 32;
 constexpr std::size_t password_bytes = 16;
 constexpr auto lock_timeout = 30s;
 
-Result<> validate_hosts(const std::vector<std::string>& node_hosts,
-                        const std::vector<std::string>& etcd_hosts) {
-  for (const std::string& host : node_hosts) {
-    RETURN_IF_ERROR(real::SocketAddress::parse({host, 0}));
-  }
-  const auto is_name_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '-' || character == '.';
-  };
-  for (const std::string& host : etcd_hosts) {
-    if (host.empty() ||
-        !(real::SocketAddress::parse({host, 0}) || std::ranges::all_of(host, is_name_character))) {
-      return make_error(ErrorCode::invalid_argument, "etcd host '{}' is not an IP address or a DNS name",
-                        host);
-    }
-  }
-  return {};
-}
-
 // The directory appears with all its files, so an interrupted run can be repeated.
 Result<> write_new_authority(const SecretsDirectory& directory) {
   const SecretsDirectory staged{directory.path.string() + ".tmp"};
@@ -51,6 +33,18 @@ Result<> write_new_authority(const SecretsDirectory& directory) {
 
 }  // namespace
 
+Result<> validate_host(const std::string& host) {
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-' || character == '.' || character == '_';
+  };
+  const bool is_name = host.find_first_not_of("0123456789.") != std::string::npos &&
+                       std::ranges::all_of(host, is_name_character);
+  if (!is_name && !real::SocketAddress::parse({host, 0})) {
+    return make_error(ErrorCode::invalid_argument, "host '{}' is not an IP address or a DNS name", host);
+  }
+  return {};
+}
+
 Result<std::string> read_admin_token(const SecretsDirectory& directory) {
   ASSIGN_OR_RETURN(std::string token, directory.read_secret(SecretsDirectory::token_file));
   if (token.size() < token_bytes) {
@@ -61,8 +55,14 @@ Result<std::string> read_admin_token(const SecretsDirectory& directory) {
 }
 
 Result<> ClusterSecrets::generate_files(const std::vector<std::string>& node_hosts,
-                                        const std::vector<std::string>& etcd_hosts) const {
-  RETURN_IF_ERROR(validate_hosts(node_hosts, etcd_hosts));
+                                        const std::vector<std::string>& etcd_hosts,
+                                        const std::vector<std::string>& alternative_names) const {
+  for (const auto* hosts : {&node_hosts, &etcd_hosts, &alternative_names}) {
+    for (const std::string& host : *hosts) {
+      const bool is_wildcard = hosts == &alternative_names && host.starts_with("*.");
+      RETURN_IF_ERROR(validate_host(host.substr(is_wildcard ? 2 : 0)));
+    }
+  }
   std::filesystem::create_directories(path);
   ASSIGN_OR_RETURN(const auto lock, lock_directory(path, lock_timeout));
   const SecretsDirectory source = get_authority();
@@ -82,7 +82,8 @@ Result<> ClusterSecrets::generate_files(const std::vector<std::string>& node_hos
   ASSIGN_OR_RETURN(const std::string password, source.read_secret(SecretsDirectory::password_file));
   ASSIGN_OR_RETURN(const std::string password_hash, real::compute_password_hash(password));
   for (const std::string& host : node_hosts) {
-    RETURN_IF_ERROR(write_certificate(get_node(host), authority, host));
+    RETURN_IF_ERROR(write_certificate(get_node(host), authority, host, alternative_names));
+    RETURN_IF_ERROR(write_rsa_certificate(get_node(host), authority, host, alternative_names));
     RETURN_IF_ERROR(get_node(host).write_secret(SecretsDirectory::token_file, token));
     RETURN_IF_ERROR(get_node(host).write_secret(SecretsDirectory::password_hash_file, password_hash));
   }

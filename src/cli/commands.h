@@ -11,6 +11,7 @@ void add_server_command(CLI::App& app, Invocation& invocation);
 void add_cluster_commands(CLI::App& app, Invocation& invocation);
 void add_secrets_command(CLI::App& app, Invocation& invocation);
 void add_operator_commands(CLI::App& app, Invocation& invocation);
+void add_diagnostics_commands(CLI::App& app, Invocation& invocation);
 void add_backup_commands(CLI::App& app, Invocation& invocation);
 // REQUIRES: all commands have been added.
 void add_help_examples(CLI::App& app);

@@ -111,8 +111,22 @@ Result<json::object> run_major_compaction(Operation& operation) {
   operation.arguments["compaction_id"] = started.at("compaction_id");
   started.erase("compaction_id");
   ProgressEstimator estimator;
+  const json::array down_nodes = started.at("skipped_nodes").as_array();
+  auto outage_deadline = steady_clock::now() + max_outage;
   while (!operation.is_detached) {
     ASSIGN_OR_RETURN(const json::object pending, poll_command(operation, "compact/status"));
+    // A node that goes down during the compaction may be restarting, and then starts it again.
+    const json::array& skipped_nodes = pending.at("skipped_nodes").as_array();
+    const auto lost_node = std::ranges::find_if(
+        skipped_nodes, [&](const json::value& node) { return !std::ranges::contains(down_nodes, node); });
+    if (lost_node == skipped_nodes.end()) {
+      outage_deadline = steady_clock::now() + max_outage;
+    } else if (steady_clock::now() < outage_deadline) {
+      operation.invocation.report_progress(
+          fmt::format("retrying after: node {} does not respond", std::string_view(lost_node->as_string())));
+      continue;
+    }
+    started["skipped_nodes"] = skipped_nodes;
     const auto pending_count = pending.at("replica_count").to_number<std::uint64_t>();
     if (pending_count == 0) {
       break;
@@ -159,7 +173,7 @@ Result<json::object> run_repair(Operation& operation) {
   return json::object{{"tablet_count", tablets.size()}, {"repaired_partition_count", *partition_count}};
 }
 
-Result<json::object> run_node_departure(Operation& operation, std::string_view command) {
+Result<json::object> run_node_removal(Operation& operation, std::string_view command) {
   ASSIGN_OR_RETURN(json::object node, operation.client.call(command, operation.arguments));
   operation.arguments = {{"id", node.at("id")}};
   ProgressEstimator estimator;

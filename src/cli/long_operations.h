@@ -17,7 +17,7 @@ Result<json::object> wait_until_settled(Operation& operation);
 Result<json::object> run_major_compaction(Operation& operation);
 Result<json::object> run_repair(Operation& operation);
 // Starts to remove or decommission a node with `command`, and waits until its replicas are elsewhere.
-Result<json::object> run_node_departure(Operation& operation, std::string_view command);
+Result<json::object> run_node_removal(Operation& operation, std::string_view command);
 // Calls `command`, which returns a job, and follows that to its end. Fails on a final state other than
 // `expected_state`.
 Result<json::object> run_job(Operation& operation, std::string_view command, std::string_view expected_state);

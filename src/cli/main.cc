@@ -33,6 +33,7 @@ int main(int argument_count, char** arguments) {
   cli::add_cluster_commands(app, invocation);
   cli::add_secrets_command(app, invocation);
   cli::add_operator_commands(app, invocation);
+  cli::add_diagnostics_commands(app, invocation);
   cli::add_backup_commands(app, invocation);
   bench::add_bench_command(app, invocation.is_json, invocation.exit_code);
   cli::add_help_examples(app);

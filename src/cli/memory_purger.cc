@@ -1,9 +1,8 @@
 #include "cli/memory_purger.h"
 
-#include <fstream>
-
 #include <mimalloc.h>
-#include <unistd.h>
+
+#include "runtime/real/process_usage.h"
 
 namespace tabletdb::cli {
 
@@ -14,20 +13,13 @@ namespace {
 constexpr std::chrono::milliseconds min_poll_interval{10};
 constexpr std::chrono::milliseconds max_poll_interval{100};
 
-std::uint64_t read_resident_bytes() {
-  std::uint64_t virtual_page_count = 0;
-  std::uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  return resident_page_count * getpagesize();
-}
-
 }  // namespace
 
 std::jthread start_memory_purger(std::uint64_t limit_bytes) {
   return std::jthread([limit_bytes](const std::stop_token& stop) {
     const long default_delay_ms = mi_option_get(mi_option_purge_delay);
     while (!stop.stop_requested()) {
-      const std::uint64_t resident_bytes = read_resident_bytes();
+      const std::uint64_t resident_bytes = real::read_resident_bytes();
       if (resident_bytes > limit_bytes / 4 * 3) {
         mi_collect(true);
         mi_option_set(mi_option_purge_delay, 0);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/algorithm/string.hpp>
+#include <boost/json/value_from.hpp>
 
 #include "cli/cluster_file.h"
 #include "cli/cluster_secrets.h"
@@ -49,6 +50,15 @@ class OperatorCommand {
     return command_.add_option_function<Value>(
         name, [state = state_, key = format_key(name)](const Value& value) { state->arguments[key] = value; },
         description);
+  }
+
+  // An option that may be repeated, with one value each time.
+  void add_list(const std::string& name, const std::string& description) {
+    const auto set_values = [state = state_, key = format_key(name)](const std::vector<std::string>& values) {
+      state->arguments[key] = json::value_from(values);
+    };
+    command_.add_option_function<std::vector<std::string>>(name, set_values, description)
+        ->allow_extra_args(false);
   }
 
   void add_flag(const std::string& name, const std::string& description) {

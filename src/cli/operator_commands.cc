@@ -41,20 +41,21 @@ void add_node_commands(CLI::App& app, Invocation& invocation) {
   const OperatorCommand list(
       node, invocation, "list", "List the nodes", call_command("status"),
       format_list("nodes", {"name", "is_up", "state", "host", "rack", "capacity_bytes", "id"}));
-  const auto add_departure = [&](const std::string& name, const std::string& description,
-                                 std::string_view command) {
-    OperatorCommand departure(
+  const auto add_removal_command = [&](const std::string& name, const std::string& description,
+                                       std::string_view command) {
+    OperatorCommand removal(
         node, invocation, name, description,
-        [command](Operation& operation) { return run_node_departure(operation, command); }, format_fields);
-    departure.add_detach_flag().add_argument("name", "The node that leaves")->required();
-    return departure;
+        [command](Operation& operation) { return run_node_removal(operation, command); }, format_fields);
+    removal.add_detach_flag().add_argument("name", "The node that leaves")->required();
+    return removal;
   };
-  add_departure("decommission", "Move all replicas off a running node, then remove it", "node/decommission")
+  add_removal_command("decommission", "Move all replicas off a running node, then remove it",
+                      "node/decommission")
       .add_flag("--cancel", "Keep a decommissioning node");
   OperatorCommand remove =
-      add_departure("remove", "Rebuild the replicas of a dead node on the others", "node/remove");
+      add_removal_command("remove", "Rebuild the replicas of a dead node on the others", "node/remove");
   OperatorCommand replace =
-      add_departure("replace", "Rebuild the replicas of a dead node on a new one", "node/remove");
+      add_removal_command("replace", "Rebuild the replicas of a dead node on a new one", "node/remove");
   replace.add_argument("--with", "A running node")->required();
   for (OperatorCommand* command : {&remove, &replace}) {
     command->add_flag("--accept-data-loss", "Go on even if acknowledged writes can be lost");
@@ -101,9 +102,10 @@ void add_maintenance_commands(CLI::App& app, Invocation& invocation) {
     accept_rate(throttle.add_argument<std::uint64_t>(name, "0 removes the limit"));
   }
   OperatorCommand(app, invocation, "flush", "Write memtables to SSTables", call_command("flush"),
-                  format_fields)
+                  format_maintenance)
       .add_target();
-  OperatorCommand(app, invocation, "compact", "Run a major compaction", run_major_compaction, format_fields)
+  OperatorCommand(app, invocation, "compact", "Run a major compaction", run_major_compaction,
+                  format_maintenance)
       .add_target()
       .add_detach_flag();
   OperatorCommand(app, invocation, "repair", "Make all replicas equal", run_repair, format_fields)

@@ -11,11 +11,13 @@ struct SecretsArguments {
   std::string directory;
   std::vector<std::string> node_hosts;
   std::vector<std::string> etcd_hosts;
+  std::vector<std::string> alternative_names;
 };
 
 Result<json::object> generate_secrets(const SecretsArguments& arguments) {
   const ClusterSecrets secrets{arguments.directory};
-  RETURN_IF_ERROR(secrets.generate_files(arguments.node_hosts, arguments.etcd_hosts));
+  RETURN_IF_ERROR(
+      secrets.generate_files(arguments.node_hosts, arguments.etcd_hosts, arguments.alternative_names));
   json::array directories;
   const auto add_directory = [&](const SecretsDirectory& directory, std::string_view usage) {
     directories.push_back(json::object{{"directory", directory.path.string()}, {"usage", usage}});
@@ -26,7 +28,8 @@ Result<json::object> generate_secrets(const SecretsArguments& arguments) {
   for (const std::string& host : arguments.etcd_hosts) {
     add_directory(secrets.get_etcd(host), "copy to that host for etcd");
   }
-  add_directory(secrets.get_client(), "for --secrets of operator commands, and for cqlsh");
+  add_directory(secrets.get_client(),
+                "for --secrets of operator commands, for cqlsh, and admin.token for https://HOST:9180/");
   add_directory(secrets.get_authority(), "keep private; needed to add hosts and to renew certificates");
   return json::object{{"directories", std::move(directories)}};
 }
@@ -39,7 +42,11 @@ void add_secrets_command(CLI::App& app, Invocation& invocation) {
                            ->require_subcommand(1)
                            ->add_subcommand("generate", "Create a cluster's secrets, or add or renew hosts");
   command.add_option("--directory", arguments->directory, "Receives the secrets")->required();
-  command.add_option("--hosts", arguments->node_hosts, "IP addresses of nodes")->delimiter(',');
+  command.add_option("--hosts", arguments->node_hosts, "IP addresses or DNS names of nodes")->delimiter(',');
+  command
+      .add_option("--alternative-names", arguments->alternative_names,
+                  "More addresses, names or *.DOMAIN for which each node's certificate is valid")
+      ->delimiter(',');
   command.add_option("--etcd-hosts", arguments->etcd_hosts, "IP addresses or DNS names of etcd members")
       ->delimiter(',');
   command.callback([&invocation, arguments] {

@@ -4,25 +4,25 @@
 #include <cstdlib>
 #include <ranges>
 
-#include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/replace.hpp>
 #include <execinfo.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
-#include <yaml-cpp/yaml.h>
 
-#include "cli/aws_credentials.h"
+#include "cli/cluster_secrets.h"
 #include "cli/commands.h"
+#include "cli/config_file.h"
 #include "cli/memory_purger.h"
 #include "cli/process.h"
+#include "cli/resource_limits.h"
+#include "cli/s3_client.h"
 #include "cli/server_security.h"
 #include "cli/text_output.h"
+#include "runtime/real/host_resolver.h"
 #include "runtime/real/scrypt_hasher.h"
 #include "runtime/real/socket_address.h"
 #include "runtime/real_machine.h"
 #include "server/node.h"
-#include "topology/etcd_store.h"
+#include "topology/etcd/etcd_store.h"
 
 namespace tabletdb::cli {
 
@@ -31,6 +31,7 @@ namespace {
 // The lock of a process that was just killed lasts until the kernel has ended its I/O.
 constexpr auto directory_lock_timeout = 3s;
 constexpr std::uint64_t min_shard_memory_bytes = 8 * mebibyte;
+constexpr std::uint64_t min_default_shard_memory_bytes = 256 * mebibyte;
 
 struct ServerArguments {
   std::string config_file;
@@ -38,19 +39,65 @@ struct ServerArguments {
   server::NodeOptions node;
   RealMachineOptions machine;
   SecuritySettings security;
+  std::optional<std::size_t> shard_count;
+  std::optional<std::uint64_t> shard_memory_bytes;
   LogLevel log_level = LogLevel::info;
   bool is_check_only = false;
 };
 
-std::size_t count_available_cpus() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+// Sets the shard count and the shard memory, unless they are given.
+void apply_resource_limits(ServerArguments& arguments, const Logger& logger) {
+  const ResourceLimits limits = read_resource_limits();
+  // The rest is for requests in flight, the allocator and the page cache (docs/reference/memory.md).
+  const std::uint64_t available_bytes = limits.memory_bytes / 2;
+  std::size_t& shard_count = arguments.machine.shard_count;
+  std::uint64_t& shard_bytes = arguments.node.shard_memory_bytes;
+  const std::size_t affordable_count = std::clamp<std::size_t>(
+      available_bytes / arguments.shard_memory_bytes.value_or(min_default_shard_memory_bytes), 1,
+      limits.cpu_count);
+  shard_count = arguments.shard_count.value_or(
+      arguments.machine.pinned_cpus.empty() ? affordable_count : arguments.machine.pinned_cpus.size());
+  shard_bytes = arguments.shard_memory_bytes.value_or(
+      std::clamp(available_bytes / shard_count, min_shard_memory_bytes, shard_bytes));
+  if (shard_bytes > limits.memory_bytes / shard_count) {
+    logger.warn("{} shards with a shard-memory of {} exceed the cgroup's memory limit of {}", shard_count,
+                format_bytes(shard_bytes), format_bytes(limits.memory_bytes));
+  }
+}
+
+Result<> resolve_addresses(server::NodeOptions& node) {
+  ASSIGN_OR_RETURN(const std::string address, real::look_up_host(node.host));
+  if (address == "0.0.0.0" || address == "::") {
+    return make_error(ErrorCode::invalid_argument,
+                      "host is {}, but must be an address that other nodes can call; set listen-address to "
+                      "listen on all interfaces",
+                      node.host);
+  }
+  node.resolved_address = real::SocketAddress::parse({node.host, 0}) ? "" : address;
+  if (node.listen_address.empty()) {
+    node.listen_address = node.resolved_address;
+  } else {
+    ASSIGN_OR_RETURN(node.listen_address, real::look_up_host(node.listen_address));
+  }
+  return {};
 }
 
 // These return the error message, or an empty string.
 std::string check_address(const std::string& host) {
   const auto address = real::SocketAddress::parse({host, 0});
   return address ? "" : address.error().message;
+}
+
+std::string check_host(const std::string& host) { return validate_host(host).error_or(Error{}).message; }
+
+std::string check_datacenter(const std::string& name) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("-_.").contains(static_cast<char>(character));
+  };
+  const bool is_valid =
+      std::ranges::all_of(name, is_allowed) && name != "class" && name != "replication_factor";
+  return is_valid ? ""
+                  : "expected letters, digits, '-', '_' and '.', and not the name of a replication option";
 }
 
 std::string check_path(const std::string& path) {
@@ -62,47 +109,6 @@ std::string check_shard_memory(const std::string& byte_count) {
              ? fmt::format("{} bytes are below the minimum of {}", byte_count,
                            format_bytes(min_shard_memory_bytes))
              : "";
-}
-
-// Sets the options that the command line did not set.
-Result<> apply_config_file(CLI::App& command, const std::string& path) {
-  int line = 1;
-  std::string key;
-  try {
-    const std::vector<YAML::Node> documents = YAML::LoadAllFromFile(path);
-    const YAML::Node config = documents.empty() ? YAML::Node() : documents.front();
-    if ((!config.IsMap() && !config.IsNull()) ||
-        !std::ranges::all_of(documents | std::views::drop(1), &YAML::Node::IsNull)) {
-      return make_error(ErrorCode::invalid_argument,
-                        "{}: expected one document with lines of the form `key: value`", path);
-    }
-    std::set<std::string> flags;
-    for (const auto& entry : config) {
-      line = entry.first.Mark().line + 1;
-      key = entry.first.as<std::string>();
-      const std::string flag = "--" + boost::replace_all_copy(boost::to_lower_copy(key), "_", "-");
-      CLI::Option* option = command.get_option_no_throw(flag);
-      if (option == nullptr || !option->get_configurable() || !flags.insert(flag).second) {
-        return make_error(ErrorCode::invalid_argument, "{}:{}: unknown or repeated key '{}'", path, line,
-                          key);
-      }
-      if (entry.second.IsNull() || entry.second.IsMap() ||
-          (entry.second.IsScalar() && entry.second.Scalar().empty())) {
-        return make_error(ErrorCode::invalid_argument, "{}:{}: key '{}' needs a value or a list", path, line,
-                          key);
-      }
-      if (option->empty()) {
-        option->add_result(entry.second.IsSequence() ? entry.second.as<std::vector<std::string>>()
-                                                     : std::vector{entry.second.as<std::string>()});
-        option->run_callback();
-      }
-    }
-  } catch (const YAML::Exception& error) {
-    return make_error(ErrorCode::invalid_argument, "{}: {}", path, error.what());
-  } catch (const CLI::Error& error) {
-    return make_error(ErrorCode::invalid_argument, "{}:{}: key '{}': {}", path, line, key, error.what());
-  }
-  return {};
 }
 
 [[maybe_unused]] void report_fatal_signal(int signal) {
@@ -121,6 +127,12 @@ sigset_t prepare_process() {
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
   std::signal(SIGPIPE, SIG_IGN);
+  // aws-c-auth would take an empty value for a name.
+  for (const char* name : {"AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_PROFILE"}) {
+    if (const char* value = std::getenv(name); value != nullptr && *value == '\0') {
+      unsetenv(name);
+    }
+  }
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
   for (const int signal : {SIGSEGV, SIGABRT, SIGBUS, SIGILL, SIGFPE}) {
     std::signal(signal, report_fatal_signal);
@@ -134,14 +146,9 @@ sigset_t prepare_process() {
   return stop_signals;
 }
 
-server::NodeEnvironment create_environment(RealMachine& machine, const ServerArguments& arguments,
-                                           const Logger& logger) {
+server::NodeEnvironment create_environment(RealMachine& machine, const ServerArguments& arguments) {
   HttpClient* http_client = &machine.get_http_client();
   const auto etcd_client = std::make_shared<ClusterHttpClient>(*http_client, arguments.machine.tls);
-  const auto s3_credentials = read_aws_credentials();
-  if (!s3_credentials) {
-    logger.warn("this node has no S3 credentials: {}", s3_credentials.error());
-  }
   return {
       .runtimes = machine.get_runtimes(),
       .connect_metadata_store =
@@ -150,11 +157,12 @@ server::NodeEnvironment create_environment(RealMachine& machine, const ServerArg
                                                arguments.machine.source_host);
           },
       .get_store_access =
-          [s3_client = create_renewing_s3_client(*http_client),
-           credentials = s3_credentials.value_or(std::nullopt)](Runtime& runtime) {
+          [s3_client = create_s3_client(*http_client),
+           credentials = AwsCredentials{read_aws_region()}](Runtime& runtime) {
             return backup::StoreAccess{s3_client.get(), credentials, &runtime.file_system};
           },
       .password_hasher = arguments.machine.tls ? std::make_shared<real::ScryptHasher>() : nullptr,
+      .read_process_statistics = [&machine] { return machine.read_statistics(); },
   };
 }
 
@@ -163,18 +171,17 @@ Result<json::object> check_settings(ServerArguments& arguments) {
   if (arguments.etcd_urls.empty() || arguments.node.data_directory.empty()) {
     return make_error(ErrorCode::invalid_argument, "the settings etcd and data-directory are required");
   }
-  if (arguments.node.host == "0.0.0.0" || arguments.node.host == "::") {
-    return make_error(ErrorCode::invalid_argument,
-                      "host is {}, but must be an address that other nodes can call", arguments.node.host);
-  }
-  RETURN_IF_ERROR(apply_security_settings(arguments.security, arguments.etcd_urls,
-                                          Logger::create_synchronous(arguments.log_level), arguments.node,
+  RETURN_IF_ERROR(resolve_addresses(arguments.node));
+  const Logger logger = Logger::create_synchronous(arguments.log_level);
+  apply_resource_limits(arguments, logger);
+  RETURN_IF_ERROR(apply_security_settings(arguments.security, arguments.etcd_urls, logger, arguments.node,
                                           arguments.machine));
   const server::NodeOptions& node = arguments.node;
   return json::object{{"name", node.name.empty() ? node.host : node.name},
                       {"cluster_name", node.cluster_name},
                       {"rack", node.rack},
                       {"host", node.host},
+                      {"listen_address", node.get_listen_endpoint(0).host},
                       {"etcd", json::array(arguments.etcd_urls.begin(), arguments.etcd_urls.end())},
                       {"is_secure", arguments.machine.tls.has_value()},
                       {"data_directory", std::filesystem::absolute(node.data_directory).string()},
@@ -193,11 +200,13 @@ Result<json::object> run_server(ServerArguments arguments) {
   arguments.node.data_directory = std::filesystem::canonical(arguments.node.data_directory);
   ASSIGN_OR_RETURN(const auto lock, lock_directory(arguments.node.data_directory, directory_lock_timeout));
   const sigset_t stop_signals = prepare_process();
+  // The rest of the descriptors are for connections.
+  arguments.node.max_open_file_count = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX)) / 4;
   const Logger logger = Logger::create_asynchronous(arguments.log_level);
   ASSIGN_OR_RETURN(const auto machine, RealMachine::create(arguments.machine, logger));
   const std::jthread purger = start_memory_purger(
       RequestMemoryLimits{arguments.node.shard_memory_bytes}.scale_bytes * arguments.machine.shard_count);
-  server::Node node(create_environment(*machine, arguments, logger), arguments.node);
+  server::Node node(create_environment(*machine, arguments), arguments.node);
 
   Result<> outcome;
   TaskGroup starter(machine->get_runtimes().front()->executor);
@@ -230,7 +239,6 @@ Result<json::object> run_server(ServerArguments arguments) {
 
 void add_server_command(CLI::App& app, Invocation& invocation) {
   const auto arguments = std::make_shared<ServerArguments>();
-  arguments->machine.shard_count = count_available_cpus();
   server::NodeOptions& node = arguments->node;
   CLI::App& command = *app.add_subcommand("server", "Run one node");
   command.option_defaults()->always_capture_default();
@@ -240,7 +248,12 @@ void add_server_command(CLI::App& app, Invocation& invocation) {
       ->configurable(false);
   command.add_option("--etcd", arguments->etcd_urls, "Client URLs of the etcd members")->delimiter(',');
   command.add_option("--data-directory", node.data_directory, "Holds this node's data")->check(check_path);
-  command.add_option("--host", node.host, "IP address to listen on and to advertise")->check(check_address);
+  command.add_option("--host", node.host, "IP address or DNS name at which others reach this node")
+      ->check(check_host);
+  command
+      .add_option("--listen-address", node.listen_address,
+                  "Local address to listen on; 0.0.0.0: all [the host]")
+      ->check(check_host);
   command
       .add_option("--source-host", arguments->machine.source_host,
                   "IP address to call other nodes and etcd from [chosen by the kernel]")
@@ -264,19 +277,30 @@ void add_server_command(CLI::App& app, Invocation& invocation) {
   command.add_option("--name", node.name, "Unique name of this node [the host]");
   command.add_option("--cluster-name", node.cluster_name, "Must match the cluster in etcd");
   command.add_option("--rack", node.rack, "Failure domain of this node");
-  command.add_option("--shards", arguments->machine.shard_count, "Event loops")->check(CLI::Range(1, 1024));
+  command
+      .add_option("--datacenter", node.datacenter,
+                  "Name that drivers see [that of the cluster; datacenter1 for a new one]")
+      ->check(check_datacenter);
+  command.add_option("--replaces", node.replaces, "Name of a dead node whose replicas this new node takes");
+  command.add_flag("--accept-new-rack", node.accept_new_rack,
+                   "Join a new rack without the warning and its delay");
+  command
+      .add_flag("--accept-new-address", node.accept_new_address,
+                "Confirm that this node no longer runs at its previous address")
+      ->configurable(false);
+  command.add_option("--shards", arguments->shard_count, "Event loops [the available CPUs]")
+      ->check(CLI::Range(1, 1024));
   command.add_option("--cpus", arguments->machine.pinned_cpus, "CPU of each shard")->delimiter(',');
   command.add_flag("--idle-polling", arguments->machine.polls_when_idle,
                    "Poll before sleeping: lower latency, more CPU time");
   accept_size(
       command.add_option("--disk-capacity", node.disk_capacity_bytes, "0: the size of the file system"));
-  accept_size(
-      command.add_option("--shard-memory", node.shard_memory_bytes, "For memtables, caches and requests"))
-      ->check(check_shard_memory)
-      ->default_str("512MiB");
+  accept_size(command.add_option("--shard-memory", arguments->shard_memory_bytes,
+                                 "For memtables, caches and requests [512MiB, or less under a cgroup limit]"))
+      ->check(check_shard_memory);
   command
       .add_flag("--accept-rollback", node.accept_rollback,
-                "Serve from a data directory that was rolled back; its later writes may be lost")
+                "Serve from a data directory that was rolled back or damaged; writes may be lost")
       ->configurable(false);
   const std::map<std::string, LogLevel> log_levels{{"debug", LogLevel::debug},
                                                    {"info", LogLevel::info},

@@ -61,15 +61,22 @@ Result<> apply_security_settings(const SecuritySettings& settings, const std::ve
     RETURN_IF_ERROR(check_etcd_url(url, !secrets.path.empty() && !settings.is_insecure_allowed));
   }
   if (secrets.path.empty()) {
-    return settings.is_insecure_allowed ? Result<>() : check_loopback(node.host);
+    return settings.is_insecure_allowed ? Result<>() : check_loopback(node.get_listen_endpoint(0).host);
   }
   RETURN_IF_ERROR(secrets.read_secret(SecretsDirectory::private_key_file));  // Checks the file mode.
   machine.tls = secrets.get_server_files();
+  if (std::filesystem::exists(secrets.path / SecretsDirectory::rsa_private_key_file)) {
+    RETURN_IF_ERROR(secrets.read_secret(SecretsDirectory::rsa_private_key_file));
+    machine.tls->rsa_certificate = secrets.path / SecretsDirectory::rsa_certificate_file;
+    machine.tls->rsa_private_key = secrets.path / SecretsDirectory::rsa_private_key_file;
+  }
   machine.tls_client_ports = {node.cql_port, node.shard_aware_port, node.admin_port};
   if (machine.tls_client_ports.contains(node.rpc_port)) {
     return make_error(ErrorCode::invalid_argument, "rpc-port {} is also a port for clients", node.rpc_port);
   }
-  ASSIGN_OR_RETURN(const std::chrono::days validity, real::check_certificate(*machine.tls, node.host));
+  ASSIGN_OR_RETURN(node.certificate_expiry_time, real::check_certificate(*machine.tls, node.host));
+  const auto validity =
+      std::chrono::floor<std::chrono::days>(*node.certificate_expiry_time - std::chrono::system_clock::now());
   if (validity < expiry_warning_period) {
     logger.warn("{} expires in {} days", machine.tls->certificate, validity.count());
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <ranges>
 
 #include <boost/algorithm/string/case_conv.hpp>
@@ -176,6 +177,25 @@ std::string format_paused_work(const json::value& cluster) {
   return text;
 }
 
+// Empty while every tablet has all its copies.
+std::string format_replication(const json::object& status) {
+  if (status.at("under_replicated_tablet_count") == 0) {
+    return "";
+  }
+  std::string text = fmt::format("{} tablets are under-replicated, {} of them without a quorum\n",
+                                 format_value("", status.at("under_replicated_tablet_count")),
+                                 format_value("", status.at("unavailable_tablet_count")));
+  for (const json::value& node : status.at("nodes").as_array()) {
+    if (node.at("lagging_replica_count") != 0) {
+      text += fmt::format(
+          "{}: {} replicas are behind, by up to {:.0f} s and {} writes in total\n",
+          format_value("", node.at("name")), format_value("", node.at("lagging_replica_count")),
+          node.at("lag_seconds").to_number<double>(), format_value("", node.at("missed_write_count")));
+    }
+  }
+  return text;
+}
+
 std::string format_status(const json::object& status) {
   json::value nodes = clear_unknown_figures(status.at("nodes"));
   for (json::value& node : nodes.as_array()) {
@@ -183,10 +203,16 @@ std::string format_status(const json::object& status) {
     node.as_object()["disk"] = disk_bar;
   }
   const std::string freeze_reason = escape_text(status.at("metadata_freeze_reason").as_string());
-  const std::string warning =
+  std::string warning =
       freeze_reason.empty()
           ? ""
           : fmt::format("The metadata is frozen until `tabletdb metadata rebuild`: {}\n", freeze_reason);
+  for (const json::value& node : status.at("nodes").as_array()) {
+    if (const json::string& failure = node.at("disk_failure").as_string(); !failure.empty()) {
+      warning += fmt::format("The disk of {} is failing: {}\n", escape_text(node.at("name").as_string()),
+                             escape_text(failure));
+    }
+  }
   return fmt::format(
       "{}{}\n{} tablets, {} moving, {} splitting, {} rebuilding{}{}\n{}", warning,
       format_table(nodes, {"name", "rack", "state", "disk", "live_bytes", "replica_count",
@@ -194,7 +220,8 @@ std::string format_status(const json::object& status) {
       format_value("", status.at("tablet_count")), format_value("", status.at("moving_tablet_count")),
       format_value("", status.at("splitting_tablet_count")),
       format_value("", status.at("rebuilding_tablet_count")), format_paused_work(status.at("cluster")),
-      format_limits(status.at("cluster")), format_move_stages(status.at("moves").as_array()));
+      format_limits(status.at("cluster")),
+      format_replication(status) + format_move_stages(status.at("moves").as_array()));
 }
 
 std::string format_background_work(const json::object& result) {
@@ -202,27 +229,63 @@ std::string format_background_work(const json::object& result) {
 }
 
 std::string format_space(const json::object& space) {
-  std::string text = format_table(
-      clear_unknown_figures(space.at("nodes")),
-      {"name", "is_up", "capacity_bytes", "used_bytes", "live_bytes", "log_bytes", "backup_bytes",
-       "stream_bytes", "compaction_bytes", "reader_bytes", "deleting_bytes", "reserved_bytes"});
+  std::string text =
+      format_table(clear_unknown_figures(space.at("nodes")),
+                   {"name", "is_up", "capacity_bytes", "used_bytes", "live_bytes", "log_bytes",
+                    "backup_bytes", "stream_bytes", "compaction_bytes", "reader_bytes", "deleting_bytes",
+                    "reserved_bytes", "unexpired_bytes", "reclaimable_bytes"});
+  const std::map<std::string_view, std::string_view> explanations{
+      {"compaction", "a compaction that is running or queued"},
+      {"low_yield", "more of their files to expire"},
+      {"repair", "gc_grace_seconds, and then a repair with every replica up"},
+      {"overlap", "a merge with older files, whose data they may hide"},
+      {"backup", "a backup that holds their files"},
+      {"paused", "compaction, which the operator, a move, a rebuild or a damaged file has paused"}};
+  json::array blockers;
+  for (const json::value& node : space.at("nodes").as_array()) {
+    for (const json::value& blocker : node.at("reclaim_blockers").as_array()) {
+      blockers.push_back(json::object{{"node", node.at("name")},
+                                      {"reclaimable_bytes", blocker.at("reclaimable_bytes")},
+                                      {"waiting_for", explanations.at(blocker.at("blocker").as_string())}});
+    }
+  }
+  if (!blockers.empty()) {
+    text += "\n\n" + format_table(blockers, {"node", "reclaimable_bytes", "waiting_for"});
+  }
   if (!space.at("backups").as_array().empty()) {
     text += "\n\n" + format_table(space.at("backups"), {"backup", "node", "held_bytes"});
   }
   return text;
 }
 
+std::string format_maintenance(const json::object& result) {
+  std::string text = "replica_count: " + format_value("replica_count", result.at("replica_count"));
+  for (const json::value& node : result.at("skipped_nodes").as_array()) {
+    text += fmt::format("\nSkipped node {}, which is down.", std::string_view(node.as_string()));
+  }
+  return text;
+}
+
 std::string format_plan(const json::object& plan) {
   json::value nodes = plan.at("nodes");
+  std::string notes;
   for (json::value& node : nodes.as_array()) {
     node.as_object().insert({{"disk_now", format_disk_bar(node, "used_bytes")},
                              {"disk_after", format_disk_bar(node, "resulting_bytes")}});
+    if (!node.at("is_up").as_bool()) {
+      notes += fmt::format("\n{} is down: the plan leaves it out", format_value("name", node.at("name")));
+    } else if (node.at("backup_bytes").to_number<std::uint64_t>() > 0) {
+      notes += fmt::format("\n{}: a backup holds {} until it has uploaded them",
+                           format_value("name", node.at("name")),
+                           format_value("backup_bytes", node.at("backup_bytes")));
+    }
   }
   const std::chrono::duration<double> duration(plan.at("duration_seconds").to_number<double>());
   const std::string rate = format_value("node_bytes_per_second", plan.at("node_bytes_per_second"));
+  const std::string warning = escape_text(plan.at("warning").as_string());
   return fmt::format(
-      "{}\n{} moves of {} in total{}",
-      format_table(nodes, {"name", "rack", "disk_now", "disk_after", "sent_bytes", "received_bytes"}),
+      "{}{}\n{} moves of {} in total{}", warning.empty() ? "" : fmt::format("Warning: {}.\n", warning),
+      format_table(nodes, {"name", "rack", "disk_now", "disk_after", "sent_bytes", "received_bytes"}) + notes,
       format_value("", plan.at("move_count")), format_value("moved_bytes", plan.at("moved_bytes")),
       duration.count() == 0
           ? ""

@@ -29,6 +29,7 @@ namespace json = boost::json;
 // The pauses and limits in the field "cluster".
 [[nodiscard]] std::string format_background_work(const json::object& result);
 [[nodiscard]] std::string format_space(const json::object& space);
+[[nodiscard]] std::string format_maintenance(const json::object& result);
 [[nodiscard]] std::string format_plan(const json::object& plan);
 [[nodiscard]] std::string format_tablet(json::object tablet);
 [[nodiscard]] std::string format_tablets(const json::object& listing);

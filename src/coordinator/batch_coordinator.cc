@@ -1,5 +1,6 @@
 #include "coordinator/batch_coordinator.h"
 
+#include "model/lifetime.h"
 #include "topology/batch_log_table.h"
 
 namespace tabletdb::coordinator {
@@ -64,6 +65,7 @@ Task<RequestResult<>> BatchCoordinator::write_unlogged(std::span<const Mutation>
 Task<BatchResult> BatchCoordinator::write_logged(topology::Catalog& catalog,
                                                  std::span<const Mutation> mutations, Consistency consistency,
                                                  TimePoint deadline) {
+  last_logged_batch_deadline_ = std::max(last_logged_batch_deadline_, deadline);
   const RequestResult<bool> is_durable = co_await check_tablets(mutations, consistency, deadline);
   if (!is_durable) {
     co_return make_batch_error(is_durable.error(), false);
@@ -138,7 +140,7 @@ Task<RequestResult<bool>> BatchCoordinator::check_tablets(std::span<const Mutati
                         co_await plan_quorum(context_, *mutation.table, key.token, consistency, deadline));
     is_durable &= quorum.required_count >= quorum.tablet->get_majority_count();
     const std::pair tablet_key(quorum.tablet->table, quorum.tablet->range);
-    if (!full_tablets_.contains(tablet_key)) {
+    if (!full_tablets_.contains(tablet_key) || has_only_deletions(mutation.partition)) {
       continue;
     }
     // An empty write changes nothing, but needs space like any other.
@@ -193,6 +195,9 @@ Token BatchCoordinator::select_log_token(TableId log) const {
 Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_entry(
     const TableSchema& log, std::span<const Mutation> mutations, TimePoint deadline) {
   const Bytes batch_id = encode(TableId::generate(context_.runtime.random));
+  const auto origin = std::ranges::all_of(mutations, has_only_deletions, &Mutation::partition)
+                          ? topology::WriteOrigin::logged_deletion
+                          : topology::WriteOrigin::client;
   bool may_be_written = false;
   // A replica that has the entry can have it replayed, so the outcome is then unknown.
   const auto report = [&](RequestError failure) {
@@ -212,8 +217,7 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
     EntryLocation location{compute_batch_log_partition_key(tablet->range), {tablet->version, batch_id}};
     Partition partition{location.partition};
     partition.rows.push_back(create_entry_row({location.key, encode_logged_mutations(mutations)}));
-    auto result =
-        co_await writes_.write_once(tablet, std::move(partition), topology::WriteOrigin::client, deadline);
+    auto result = co_await writes_.write_once(tablet, std::move(partition), origin, deadline);
     if (result) {
       co_return location;
     }
@@ -231,10 +235,12 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
 
 // A failure costs only a redundant replay.
 Task<> BatchCoordinator::delete_entry(TableId log, EntryLocation location) {
+  const auto permit = co_await log_retention_.begin_deletion(deletions_.get_stop_token());
   Executor& executor = context_.runtime.executor;
   if (const auto tablet = context_.view.get_snapshot()->find_tablet(log, location.partition.token)) {
     Partition deletion{location.partition};
-    deletion.rows.push_back(create_entry_deletion(location.key, executor.get_wall_seconds()));
+    deletion.rows.push_back(
+        create_entry_deletion(location.key, context_.runtime.cluster_clock.get_upper_bound_seconds()));
     std::ignore = co_await writes_.write_once(tablet, std::move(deletion), topology::WriteOrigin::repair,
                                               executor.get_deadline(deletion_timeout));
   }

@@ -1,10 +1,11 @@
 // Writes the partitions of a batch: directly, or first to the batch log, from which
-// repair/batch_replayer.h completes it if this shard does not (docs/batches.md). Single shard.
+// repair/batch_replayer.h completes it if this shard does not (docs/reference/batches.md). Single shard.
 #pragma once
 
 #include <set>
 
 #include "coordinator/batch_log_entry.h"
+#include "coordinator/batch_log_retention.h"
 #include "coordinator/read_coordinator.h"
 #include "coordinator/write_coordinator.h"
 #include "runtime/semaphore.h"
@@ -30,6 +31,10 @@ class BatchCoordinator {
   // Creates the log through `catalog` if this is the first logged batch of the cluster.
   Task<BatchResult> write_logged(topology::Catalog& catalog, std::span<const Mutation> mutations,
                                  Consistency consistency, TimePoint deadline);
+
+  [[nodiscard]] BatchLogRetention& get_log_retention() { return log_retention_; }
+  // Before the first logged batch, the start of the shard.
+  [[nodiscard]] TimePoint get_last_logged_batch_deadline() const { return last_logged_batch_deadline_; }
 
  private:
   struct EntryLocation {
@@ -58,6 +63,8 @@ class BatchCoordinator {
   Semaphore creation_mutex_{1};
   // Tablets that refused a write for lack of space. Their batches are refused before they enter the log.
   std::set<std::pair<TableId, TabletRange>> full_tablets_;
+  BatchLogRetention log_retention_{context_.runtime.executor};
+  TimePoint last_logged_batch_deadline_ = context_.runtime.executor.get_time();
   TaskGroup deletions_;
 };
 

@@ -1,6 +1,6 @@
-// How logged batches are stored (docs/batches.md). Each tablet of the log has one partition, and each batch
-// is one row of it. The row's clustering key starts with the version of the tablet record under which it was
-// written, which is also its timestamp. Pure functions.
+// How logged batches are stored (docs/reference/batches.md). Each tablet of the log has one partition, and
+// each batch is one row of it. The row's clustering key starts with the version of the tablet record under
+// which it was written, which is also its timestamp. Pure functions.
 #pragma once
 
 #include <span>

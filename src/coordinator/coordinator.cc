@@ -1,7 +1,9 @@
 #include "coordinator/coordinator.h"
 
+#include "coordinator/read_time.h"
 #include "model/dropped_columns.h"
 #include "model/reconcile.h"
+#include "runtime/cluster_clock_wait.h"
 
 namespace tabletdb::coordinator {
 
@@ -19,26 +21,45 @@ Task<> Coordinator::close() {
   co_await reads_.close();
 }
 
+Task<RequestResult<ReconciledRead>> Coordinator::read_packed(const TableSchema& schema,
+                                                             const ReadCommand& command,
+                                                             Consistency consistency, TimePoint deadline) {
+  if (const auto record = context_.view.get_snapshot()->get_tables().find(schema.id);
+      record != context_.view.get_snapshot()->get_tables().end() && record->second->is_floor_repair_due) {
+    consistency = Consistency::all;  // An acknowledged write can still be on one replica only.
+  }
+  return reads_.read(schema, command, consistency, deadline);
+}
+
 Task<RequestResult<ReadResult>> Coordinator::read(const TableSchema& schema, const ReadCommand& command,
                                                   Consistency consistency, TimePoint deadline) {
-  CO_ASSIGN_OR_RETURN(ReconciledRead read, co_await reads_.read(schema, command, consistency, deadline));
+  CO_ASSIGN_OR_RETURN(ReconciledRead read, co_await read_packed(schema, command, consistency, deadline));
+  const Result<WallSeconds> now = co_await wait_for_read_time(context_.runtime, read.result);
+  if (!now) {
+    co_return std::unexpected(RequestError{now.error(), consistency});
+  }
   Result<ReadResult> result = unpack_result(std::move(read.result));
   if (!result) {
     co_return std::unexpected(RequestError{std::move(result).error(), consistency});
   }
-  const WallSeconds now = context_.runtime.executor.get_wall_seconds();
   const topology::TablePointer& table = context_.view.get_snapshot()->get_tables().at(schema.id);
   for (Partition& partition : result->partitions) {
     remove_dropped_cells(partition, table->schema.dropped_column_ids);
-    remove_dead_data(partition, now);
+    remove_dead_data(partition, *now);
   }
   std::erase_if(result->partitions, [](const Partition& partition) { return partition.is_empty(); });
   co_return *std::move(result);
 }
 
 Timestamp Coordinator::generate_timestamp() {
-  last_timestamp_ =
-      std::max(last_timestamp_ + 1, context_.runtime.executor.get_wall_time().time_since_epoch().count());
+  const ClockBounds bounds = context_.runtime.cluster_clock.get_bounds();
+  const Timestamp now = bounds.upper.time_since_epoch().count();
+  if (!bounds.is_synchronized) {
+    return now;
+  }
+  // The time of a cluster without tables can be set back.
+  const bool is_set_back = last_timestamp_ > now + max_clock_uncertainty.count();
+  last_timestamp_ = is_set_back ? now : std::max(last_timestamp_ + 1, now);
   return last_timestamp_;
 }
 

@@ -31,8 +31,12 @@ class Coordinator {
   // absent.
   Task<RequestResult<ReadResult>> read(const TableSchema& schema, const ReadCommand& command,
                                        Consistency consistency, TimePoint deadline);
+  // The same, but undecoded and with dead data.
+  Task<RequestResult<ReconciledRead>> read_packed(const TableSchema& schema, const ReadCommand& command,
+                                                  Consistency consistency, TimePoint deadline);
 
-  // A write timestamp for a client that sent none: the wall clock, but strictly increasing on this shard.
+  // A write timestamp for a client that sent none: the upper bound of the cluster time, but strictly
+  // increasing on this shard. It must not be stored unless the cluster clock is synchronized.
   [[nodiscard]] Timestamp generate_timestamp();
 
   [[nodiscard]] const RequestContext& get_context() const { return context_; }

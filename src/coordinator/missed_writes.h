@@ -1,76 +1,81 @@
-// The keys of the writes that some replica has not acknowledged. It holds no values: a catch-up reads the
-// current data from all replicas, so it can never bring back something that was deleted since. The set is
-// only an accelerator, and is lost with the process; scheduled repair finds the same differences. Single
+// The writes of this coordinator that a replica has not acknowledged, until they are reported to the tablet's
+// other replicas (repair/catch_up/backlog_reporter.h). It keeps a few token ranges for each replica and no
+// values, so its size follows the number of tablets, and a catch-up cannot bring back deleted data. Single
 // shard.
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <map>
-#include <set>
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
-#include "model/partition.h"
-#include "topology/topology.h"
+#include "model/dirty_ranges.h"
+#include "topology/replica_messages.h"
 
 namespace tabletdb::coordinator {
 
-// Selects some rows of a partition, and with them its tombstone and static cells.
-struct Region {
-  PartitionKey key;
-  std::vector<ClusteringRange> ranges;
-  Timestamp min_timestamp = no_timestamp;  // Older data is not selected.
-};
-
-// The ranges of the rows and range tombstones, unsorted. Never empty.
-[[nodiscard]] std::vector<ClusteringRange> list_written_ranges(const Partition& partition);
-// Makes them ascending and disjoint.
-void normalize_ranges(std::vector<ClusteringRange>& ranges);
-// REQUIRES: `ranges` is not empty.
-[[nodiscard]] ClusteringRange compute_hull(const std::vector<ClusteringRange>& ranges);
-
 class MissedWrites {
  public:
-  // Above half of this, the ranges of a partition are widened to one. Above it, only tablets are recorded.
-  static constexpr std::size_t max_bytes = 16 * mebibyte;
-
-  using TabletKey = std::pair<TableId, TabletRange>;
-  struct Entry {
+  struct Key {
+    TabletRange range;
     TableId table;
-    Region region;
+    std::uint8_t slot = 0;
+    NodeId node;  // That held the slot.
+
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
+  struct Writes {
+    DirtyRanges ranges;
+    std::uint64_t count = 0;
+    bool has_minority_write = false;  // One that no majority has acknowledged.
+    std::uint64_t row_count = 0;      // A write without rows counts as one.
+
+    void add(const Writes& other, TabletRange bounds = {}) {
+      ranges.add(other.ranges, bounds);
+      count += ranges.ranges.empty() ? 0 : other.count;
+      row_count += ranges.ranges.empty() ? 0 : other.row_count;
+      has_minority_write |= other.has_minority_write;
+    }
   };
 
-  void add(const topology::TabletRecord& tablet, const Partition& partition);
-  // REQUIRES: `encoded_partition` is a result of encode(Partition).
-  void add(const topology::TabletRecord& tablet, BytesView encoded_partition);
-  void add(const topology::TabletRecord& tablet, Region region);
+  explicit MissedWrites(std::uint64_t sender_id = 0) : progress_{sender_id} {}
 
-  // Removes and returns up to `count` entries of tablets for which `is_ready` holds. Discards those of
-  // dropped tables.
-  [[nodiscard]] std::vector<Entry> take_entries(
-      const topology::Topology& topology, std::size_t count,
-      const std::function<bool(const topology::TabletRecord&)>& is_ready);
-  // The tablets that have missed writes that did not fit in max_bytes.
-  [[nodiscard]] std::set<TabletKey>& get_overflowed_tablets() { return overflowed_tablets_; }
-  [[nodiscard]] std::size_t get_partition_count() const { return partitions_.size(); }
+  // Returns the interval of the write. REQUIRES: end_write() follows, after any add() for that write.
+  [[nodiscard]] std::uint64_t begin_write() {
+    ++running_counts_.front();
+    return progress_.interval;
+  }
+  void end_write(std::uint64_t interval) { --running_counts_[progress_.interval - interval]; }
+
+  // Begins the next interval, and returns the first one whose writes can still add to the entries.
+  [[nodiscard]] std::uint64_t advance_interval() {
+    while (!running_counts_.empty() && running_counts_.back() == 0) {
+      running_counts_.pop_back();
+    }
+    running_counts_.push_front(0);
+    return ++progress_.interval - (running_counts_.size() - 1);
+  }
+  // Call once the entries of all intervals before `interval` have been reported.
+  void set_first_unfinished_interval(std::uint64_t interval) {
+    progress_.first_unfinished_interval = interval;
+  }
+  [[nodiscard]] const topology::WriteProgress& get_progress() const { return progress_; }
+
+  // The replica in `slot` has not acknowledged a write that another replica may have.
+  void add(const topology::TabletRecord& tablet, std::size_t slot, Token token, TimestampRange timestamps,
+           std::size_t acknowledged_count, std::size_t row_count = 1) {
+    Writes& writes =
+        entries_[{tablet.range, tablet.table, static_cast<std::uint8_t>(slot), tablet.replicas[slot].node}];
+    writes.ranges.add({token, token, timestamps.min, timestamps.max});
+    ++writes.count;
+    writes.row_count += std::max(row_count, 1UZ);
+    writes.has_minority_write |= 2 * acknowledged_count <= tablet.replicas.size();
+  }
+
+  [[nodiscard]] std::map<Key, Writes>& get_entries() { return entries_; }
 
  private:
-  struct Rows {
-    std::vector<ClusteringRange> ranges;
-    Timestamp min_timestamp = std::numeric_limits<Timestamp>::max();
-  };
-
-  using Partitions = std::map<std::pair<TableId, PartitionKey>, Rows>;
-
-  // Returns null if the tablet is recorded instead.
-  Rows* find_or_add_rows(const topology::TabletRecord& tablet, Token token, BytesView key);
-  void add_range(Rows& rows, ClusteringRange range);
-
-  Partitions partitions_;
-  // While a replica is down, every write looks up its partition. Has one partition of each token at most.
-  boost::unordered_flat_map<Token, Partitions::iterator> partitions_by_token_;
-  std::size_t used_bytes_ = 0;
-  std::set<TabletKey> overflowed_tablets_;
+  std::map<Key, Writes> entries_;
+  topology::WriteProgress progress_;
+  std::deque<std::size_t> running_counts_{0};  // Of the writes of each interval, the current one first.
 };
 
 }  // namespace tabletdb::coordinator

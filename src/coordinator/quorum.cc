@@ -7,7 +7,6 @@ namespace tabletdb::coordinator {
 namespace {
 
 constexpr Duration max_availability_wait = 1s;
-constexpr Duration retry_delay = 20ms;
 
 std::uint32_t get_required_count(Consistency consistency, std::uint32_t replica_count) {
   switch (consistency) {
@@ -96,6 +95,22 @@ void RequestContext::apply_redirect(const topology::Redirect& redirect) const {
   }
 }
 
+Task<Result<topology::WriteResponse>> RequestContext::call_replica(const topology::TabletRecord& tablet,
+                                                                   std::size_t slot,
+                                                                   topology::WriteRequest& request,
+                                                                   TimePoint deadline,
+                                                                   std::stop_token stop) const {
+  CO_ASSIGN_OR_RETURN(ShardAddress address, find_address(tablet.replicas[slot]));
+  request.target = {tablet.replicas[slot].incarnation, tablet.version};
+  auto call = rpc.call(std::move(address), topology::make_single_write_batch(request),
+                       {.timeout = deadline - runtime.executor.get_time(), .stop = std::move(stop)});
+  auto response = (co_await call).and_then(topology::summarize_write_batch);
+  if (response && response->redirect) {
+    apply_redirect(*response->redirect);
+  }
+  co_return response;
+}
+
 std::optional<Quorum> try_plan_quorum(const RequestContext& context, TableId table, Token token,
                                       Consistency consistency) {
   std::optional<Quorum> quorum = find_quorum(context, table, token, consistency);
@@ -136,20 +151,25 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
   }
 }
 
+bool is_rejection(ErrorCode code) {
+  return code == ErrorCode::unavailable || code == ErrorCode::overloaded || code == ErrorCode::disk_full ||
+         code == ErrorCode::conflict;
+}
+
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::unavailable || code == ErrorCode::connection_lost || code == ErrorCode::timeout ||
          code == ErrorCode::closed || code == ErrorCode::cancelled || code == ErrorCode::overloaded;
 }
 
 Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,
-                          TimePoint deadline, std::stop_token stop) {
+                          TimePoint deadline, std::stop_token stop, Duration delay) {
   const Clock& clock = context.runtime.executor;
   co_await context.view.get_change_condition().wait_until(
       [&] {
         const auto newest = context.view.get_snapshot()->find_tablet(tablet.table, token);
         return !newest || newest->version > tablet.version;
       },
-      stop, std::min(deadline, clock.get_time() + retry_delay));
+      stop, std::min(deadline, clock.get_time() + delay));
   co_return clock.get_time() < deadline && !stop.stop_requested();
 }
 

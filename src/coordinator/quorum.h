@@ -1,6 +1,7 @@
 // What reads and writes share: how many replicas a request needs, and when it is retried.
 #pragma once
 
+#include "base/recent_window.h"
 #include "base/request_memory_limits.h"
 #include "rpc/rpc_service.h"
 #include "topology/replica_messages.h"
@@ -28,6 +29,15 @@ struct RequestContext {
   topology::TopologyView& view;
   rpc::RpcService& rpc;
   RequestMemoryLimits memory_limits;
+  // For monitoring: the number and total duration of the reads and write batches sent to each node.
+  mutable RecentWindow<std::map<NodeId, std::pair<std::uint64_t, Duration>>> response_times{};
+
+  void record_response(NodeId node, TimePoint start_time) const {
+    const TimePoint now = runtime.executor.get_time();
+    auto& [count, duration] = response_times.get_current(now)[node];
+    ++count;
+    duration += now - start_time;
+  }
 
   [[nodiscard]] bool is_responsive(const topology::ReplicaLocation& replica) const {
     return rpc.is_responsive(replica.node);
@@ -53,6 +63,10 @@ struct RequestContext {
     }
     co_return response;
   }
+  // The same for a write, which travels as a batch of one.
+  Task<Result<topology::WriteResponse>> call_replica(const topology::TabletRecord& tablet, std::size_t slot,
+                                                     topology::WriteRequest& request, TimePoint deadline,
+                                                     std::stop_token stop = {}) const;
 };
 
 // The tablet record and the number of its replicas that one round of a request uses. Responses are counted
@@ -80,12 +94,15 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
 [[nodiscard]] std::optional<Quorum> try_plan_quorum(const RequestContext& context, TableId table, Token token,
                                                     Consistency consistency);
 
+// True for a failure after which a replica does not have the write, and which drivers retry even if the
+// request is not idempotent.
+[[nodiscard]] bool is_rejection(ErrorCode code);
 // True for a failure that a later round may not have.
 [[nodiscard]] bool is_transient(ErrorCode code);
 
 // Waits before another round: not at all if a newer record than `tablet` is known for `token`. Returns false
 // if no time is left or `stop` was requested.
 Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,
-                          TimePoint deadline, std::stop_token stop);
+                          TimePoint deadline, std::stop_token stop, Duration delay = 20ms);
 
 }  // namespace tabletdb::coordinator

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <bitset>
-#include <numeric>
+#include <ranges>
 
-#include "coordinator/reconcile_answers.h"
+#include "coordinator/reconcile_responses.h"
+#include "coordinator/replica_writes.h"
+#include "model/partition_split.h"
 
 namespace tabletdb::coordinator {
 
@@ -12,7 +14,7 @@ namespace {
 
 constexpr Duration min_hedge_delay = 2ms;
 constexpr Duration max_hedge_delay = 50ms;
-constexpr std::size_t repair_concurrency = 64;
+constexpr Duration latency_probe_timeout = 1s;
 
 using Slots = std::bitset<topology::max_replication_factor>;
 
@@ -37,19 +39,22 @@ struct ReadCoordinator::Round {
   Slots pending_slots;
   // Cancels the reads that lost, which would otherwise keep the round in memory while a replica is paused.
   std::stop_source collection_stop;
-  std::vector<std::size_t> answered_slots;
-  std::vector<PackedResult> answers;
+  std::vector<std::size_t> responding_slots;
+  std::vector<PackedResult> responses;
   bool is_redirected = false;
   std::optional<Error> read_error;
   Slots repairing_slots;
   std::optional<Error> repair_error;
-  topology::WriteOrigin repair_origin = topology::WriteOrigin::read_repair;
+  std::stop_source repair_stop;
+  ReadResult merged;
+  Slots holding_slots;  // Their replicas durably hold all of `merged`, or newer data.
   Slots unrepaired_slots;
   std::optional<Error> storage_error;  // Of one of unrepaired_slots.
   bool asks_all_replicas = false;      // Because a replica could not store the repair of an earlier round.
   Condition changed;
 
-  [[nodiscard]] bool has_quorum() const { return answered_slots.size() >= quorum.required_count; }
+  [[nodiscard]] bool has_quorum() const { return responding_slots.size() >= quorum.required_count; }
+  [[nodiscard]] bool is_repaired() const { return holding_slots.count() >= quorum.required_count; }
 };
 
 ReadCoordinator::ReadCoordinator(const RequestContext& context)
@@ -57,8 +62,7 @@ ReadCoordinator::ReadCoordinator(const RequestContext& context)
 
 Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& schema,
                                                           const ReadCommand& command, Consistency consistency,
-                                                          TimePoint deadline,
-                                                          topology::WriteOrigin repair_origin) {
+                                                          TimePoint deadline) {
   const Token token = command.get_start_token();
   bool asks_all_replicas = false;
   while (true) {
@@ -69,11 +73,9 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
     round->request.command.last_token = std::min(command.last_token, tablet.range.get_last_token());
     round->request.table_version = round->quorum.table_version;
     round->deadline = deadline;
-    round->repair_origin = repair_origin;
     round->asks_all_replicas = asks_all_replicas;
     Result<ReconciledRead> read = co_await run_round(round);
-    if (read && !read->is_repair_complete && repair_origin == topology::WriteOrigin::read_repair &&
-        !std::exchange(asks_all_replicas, true)) {
+    if (read && !read->is_repair_complete && !std::exchange(asks_all_replicas, true)) {
       context_.runtime.sync_points.mark("coordinator.read.asked_all_replicas");
       continue;
     }
@@ -90,22 +92,23 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
       error.code = ErrorCode::timeout;
     }
     co_return round->quorum.make_failure(std::move(error),
-                                         static_cast<std::uint32_t>(round->answered_slots.size()));
+                                         static_cast<std::uint32_t>(round->responding_slots.size()));
   }
 }
 
 Task<Result<ReconciledRead>> ReadCoordinator::run_round(std::shared_ptr<Round> round) {
-  Task<Result<>> collection = round->asks_all_replicas ? collect_all_answers(round) : collect_answers(round);
+  Task<Result<>> collection =
+      round->asks_all_replicas ? collect_all_responses(round) : collect_responses(round);
   const Result<> collected = co_await collection;
   round->collection_stop.request_stop();
   CO_RETURN_IF_ERROR(collected);
-  if (const auto& largest = *std::ranges::max_element(round->answers, {}, &PackedResult::refused_bytes);
+  if (const auto& largest = *std::ranges::max_element(round->responses, {}, &PackedResult::refused_bytes);
       largest.refused_bytes > 0) {
     co_return ReconciledRead{.result = largest};
   }
-  if (PackedResult* answer = find_unanimous_answer(round->answers)) {
-    ReconciledRead read{.result = std::move(*answer)};
-    round->answers.clear();
+  if (PackedResult* response = find_unanimous_response(round->responses)) {
+    ReconciledRead read{.result = std::move(*response)};
+    round->responses.clear();
     co_return read;
   }
   co_return co_await reconcile_round(std::move(round));
@@ -113,52 +116,52 @@ Task<Result<ReconciledRead>> ReadCoordinator::run_round(std::shared_ptr<Round> r
 
 Task<Result<ReconciledRead>> ReadCoordinator::reconcile_round(std::shared_ptr<Round> round) {
   const bool is_reversed = round->request.command.is_reversed;
-  std::vector<ReadResult> answers;
-  for (PackedResult& packed : std::exchange(round->answers, {})) {
-    CO_ASSIGN_OR_RETURN(answers.emplace_back(), unpack_result(std::move(packed)));
+  std::vector<ReadResult> responses;
+  for (PackedResult& packed : std::exchange(round->responses, {})) {
+    CO_ASSIGN_OR_RETURN(responses.emplace_back(), unpack_result(std::move(packed)));
   }
   auto [merged, differences] =
-      reconcile_answers(round->asks_all_replicas ? answers : std::exchange(answers, {}), is_reversed,
-                        context_.runtime.executor.get_wall_seconds());
-  ReconciledRead read;
+      reconcile_responses(round->asks_all_replicas ? responses : std::exchange(responses, {}), is_reversed,
+                          context_.runtime.cluster_clock.get_lower_bound_seconds());
+  round->merged = std::move(merged);
   for (std::size_t index = 0; index < differences.size(); ++index) {
-    if (differences[index].empty()) {
-      continue;
+    const std::size_t slot = round->responding_slots[index];
+    round->holding_slots[slot] = differences[index].empty();
+    if (!round->holding_slots[slot]) {
+      context_.runtime.sync_points.mark("coordinator.read.repaired");
+      round->repairing_slots[slot] =
+          senders_.spawn(repair_replica(round, slot, std::move(differences[index])));
     }
-    context_.runtime.sync_points.mark("coordinator.read.repaired");
-    read.repaired_partition_count += differences[index].size();
-    const std::size_t slot = round->answered_slots[index];
-    if (!senders_.spawn(repair_replica(round, slot, std::move(differences[index])))) {
-      co_return make_error(ErrorCode::closed, "this node is shutting down");
-    }
-    round->repairing_slots.set(slot);
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_repairs(*round));
-  read.is_repair_complete = round->unrepaired_slots.none();
+  const Result<> repaired = co_await wait_for_repairs(round);
+  round->repair_stop.request_stop();
+  merged = std::move(round->merged);
+  CO_RETURN_IF_ERROR(repaired);
+  ReconciledRead read{.is_repair_complete = round->is_repaired()};
   if (!read.is_repair_complete && round->asks_all_replicas) {
-    CO_ASSIGN_OR_RETURN(merged, select_result(*round, std::move(answers), merged));
+    CO_ASSIGN_OR_RETURN(merged, select_result(*round, std::move(responses), merged));
   }
   read.result = pack_result(std::move(merged), is_reversed);
   co_return read;
 }
 
-Result<ReadResult> ReadCoordinator::select_result(const Round& round, std::vector<ReadResult> all_answers,
+Result<ReadResult> ReadCoordinator::select_result(const Round& round, std::vector<ReadResult> all_responses,
                                                   const ReadResult& merged) {
-  std::vector<std::optional<ReadResult>> answers(all_answers.size());
-  for (std::size_t index = 0; index < answers.size(); ++index) {
-    if (round.unrepaired_slots[round.answered_slots[index]]) {
-      answers[index] = std::move(all_answers[index]);
+  std::vector<std::optional<ReadResult>> responses(all_responses.size());
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    if (round.unrepaired_slots[round.responding_slots[index]]) {
+      responses[index] = std::move(all_responses[index]);
     }
   }
   const topology::TabletRecord& tablet = *round.quorum.tablet;
   const std::size_t holder_count =
       std::min<std::size_t>(round.quorum.required_count, tablet.get_majority_count());
-  if (answers.size() - round.unrepaired_slots.count() >= holder_count) {
+  if (responses.size() - round.unrepaired_slots.count() >= holder_count) {
     return merged;
   }
-  if (auto result = select_replicated_result(merged, std::move(answers), round.quorum.required_count,
+  if (auto result = select_replicated_result(merged, std::move(responses), round.quorum.required_count,
                                              holder_count, round.request.command.is_reversed,
-                                             context_.runtime.executor.get_wall_seconds())) {
+                                             context_.runtime.cluster_clock.get_lower_bound_seconds())) {
     context_.runtime.sync_points.mark("coordinator.read.selected_replicated_result");
     return *std::move(result);
   }
@@ -166,21 +169,25 @@ Result<ReadResult> ReadCoordinator::select_result(const Round& round, std::vecto
                     "the replicas of tablet {} differ, and {} of the {} that answered cannot store their "
                     "read repair, so the result would have fewer than {} copies and a later read could "
                     "contradict it: {}",
-                    tablet.range, round.unrepaired_slots.count(), all_answers.size(), holder_count,
+                    tablet.range, round.unrepaired_slots.count(), all_responses.size(), holder_count,
                     round.storage_error->message);
 }
 
 // Asks as few replicas as the quorum needs, and one more for each failure and each hedge delay that passes.
-Task<Result<>> ReadCoordinator::collect_answers(const std::shared_ptr<Round>& round) {
+Task<Result<>> ReadCoordinator::collect_responses(const std::shared_ptr<Round>& round) {
   const Clock& clock = context_.runtime.executor;
   const TimePoint start_time = clock.get_time();
-  const Duration hedge_delay = std::clamp(4 * average_latency_, min_hedge_delay, max_hedge_delay);
-  const std::vector<std::size_t> slots = rank_slots(*round);
+  const Duration hedge_delay = get_hedge_delay();
+  const ReplicaRanking::SlotList slots = ranking_.rank_slots(*round->quorum.tablet);
+  if (const auto slot =
+          ranking_.take_probe_slot(*round->quorum.tablet, slots, round->quorum.required_count)) {
+    senders_.spawn(probe_replica(round->quorum.tablet, *slot, round->request));
+  }
   std::size_t sent_count = 0;
   std::size_t hedge_count = 0;
   while (!round->has_quorum()) {
     const auto get_possible_count = [&] {
-      return round->answered_slots.size() + round->pending_slots.count();
+      return round->responding_slots.size() + round->pending_slots.count();
     };
     if (round->is_redirected) {
       co_return std::unexpected(make_redirect_error());
@@ -205,13 +212,12 @@ Task<Result<>> ReadCoordinator::collect_answers(const std::shared_ptr<Round>& ro
   // bound.
   const Duration latency = hedge_count == 0 ? clock.get_time() - start_time : hedge_delay / 2;
   average_latency_ += (latency - average_latency_) / 32;
-  context_.runtime.stream_pacer.record_request(start_time);
   co_return {};
 }
 
 // Asks every voter, and waits for a quorum and for the others that are responsive.
-Task<Result<>> ReadCoordinator::collect_all_answers(const std::shared_ptr<Round>& round) {
-  const std::vector<std::size_t> slots = rank_slots(*round);
+Task<Result<>> ReadCoordinator::collect_all_responses(const std::shared_ptr<Round>& round) {
+  const ReplicaRanking::SlotList slots = ranking_.rank_slots(*round->quorum.tablet);
   for (const std::size_t slot : slots) {
     round->pending_slots[slot] = senders_.spawn(read_from_replica(round, slot));
   }
@@ -232,24 +238,41 @@ Task<Result<>> ReadCoordinator::collect_all_answers(const std::shared_ptr<Round>
   co_return {};
 }
 
-// The voters: responsive ones first, of those the local one first, and the others in random order.
-std::vector<std::size_t> ReadCoordinator::rank_slots(const Round& round) const {
-  const topology::TabletRecord& tablet = *round.quorum.tablet;
-  std::vector<std::size_t> slots(tablet.replicas.size());
-  std::ranges::iota(slots, 0);
-  std::erase_if(slots, [&](std::size_t slot) { return !tablet.replicas[slot].is_voter(); });
-  std::ranges::shuffle(slots, context_.runtime.random);
-  const NodeId local_node = context_.rpc.get_local_address().node;
-  std::ranges::sort(slots, {}, [&](std::size_t slot) {
-    return std::pair(!context_.is_responsive(tablet.replicas[slot]),
-                     tablet.replicas[slot].node != local_node);
-  });
-  return slots;
+Duration ReadCoordinator::get_hedge_delay() const {
+  return std::clamp(4 * average_latency_, min_hedge_delay, max_hedge_delay);
+}
+
+Task<Result<topology::PackedReadResponse>> ReadCoordinator::send_read(const topology::TabletRecord& tablet,
+                                                                      std::size_t slot,
+                                                                      topology::PackedReadRequest& request,
+                                                                      TimePoint deadline,
+                                                                      std::stop_token stop) {
+  const TimePoint start_time = context_.runtime.executor.get_time();
+  auto response = co_await context_.call_replica(tablet, slot, request, deadline, stop);
+  const Duration latency = context_.runtime.executor.get_time() - start_time;
+  context_.record_response(tablet.replicas[slot].node, start_time);
+  if (response) {
+    ranking_.record_latency(tablet.replicas[slot], latency);
+  } else {
+    ranking_.record_min_latency(tablet.replicas[slot], latency);
+  }
+  if (!response && !stop.stop_requested()) {
+    ranking_.record_lag(tablet.replicas[slot]);
+  }
+  co_return response;
+}
+
+Task<> ReadCoordinator::probe_replica(topology::TabletPointer tablet, std::size_t slot,
+                                      topology::PackedReadRequest request) {
+  context_.runtime.sync_points.mark("coordinator.read.probed");
+  request.command.row_limit = 1;
+  const TimePoint deadline = context_.runtime.executor.get_deadline(latency_probe_timeout);
+  std::ignore = co_await send_read(*tablet, slot, request, deadline, senders_.get_stop_token());
 }
 
 Task<> ReadCoordinator::read_from_replica(std::shared_ptr<Round> round, std::size_t slot) {
-  auto response = co_await context_.call_replica(*round->quorum.tablet, slot, round->request, round->deadline,
-                                                 round->collection_stop.get_token());
+  auto response = co_await send_read(*round->quorum.tablet, slot, round->request, round->deadline,
+                                     round->collection_stop.get_token());
   if (round->collection_stop.stop_requested()) {
     co_return;
   }
@@ -261,53 +284,99 @@ Task<> ReadCoordinator::read_from_replica(std::shared_ptr<Round> round, std::siz
   } else if (response->redirect) {
     round->is_redirected = true;
   } else if (round->asks_all_replicas || !round->has_quorum()) {
-    round->answered_slots.push_back(slot);
-    round->answers.push_back(std::move(response->result));
+    round->responding_slots.push_back(slot);
+    round->responses.push_back(std::move(response->result));
   }
   round->changed.notify_all();
 }
 
-// A repair is sent only under the record version of its read, never redirected: a fence that was raised in
-// between may stand for the purge of a tombstone that covers this data.
+Task<Result<>> ReadCoordinator::write_differences(Round& round, std::size_t slot,
+                                                  std::optional<std::vector<Partition>> differences) {
+  const topology::TabletRecord& tablet = *round.quorum.tablet;
+  const std::stop_token stop = round.repair_stop.get_token();
+  if (!differences) {
+    CO_ASSIGN_OR_RETURN(auto response, co_await send_read(tablet, slot, round.request, round.deadline, stop));
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    if (response.redirect) {
+      co_return std::unexpected(make_redirect_error());
+    }
+    CO_ASSIGN_OR_RETURN(const ReadResult held, unpack_result(std::move(response.result)));
+    differences =
+        list_differences(round.merged, held, context_.runtime.cluster_clock.get_lower_bound_seconds());
+  }
+  std::vector<Bytes> mutations;
+  for (const Partition& difference : *differences) {
+    mutations.push_back(encode(difference));
+  }
+  differences.reset();
+  const Result<> written = co_await write_to_replica(
+      context_, tablet, slot, mutations, topology::WriteOrigin::read_repair, round.deadline, stop);
+  if (written || written.error().code != ErrorCode::invalid_argument) {
+    co_return written;
+  }
+  // A partition is repaired atomically unless it exceeds the replica's largest write.
+  for (const Bytes& mutation : std::exchange(mutations, {})) {
+    mutations.append_range(split_partition(*decode<Partition>(mutation)) |
+                           std::views::transform(encode<Partition>));
+  }
+  co_return co_await write_to_replica(context_, tablet, slot, mutations, topology::WriteOrigin::read_repair,
+                                      round.deadline, stop);
+}
+
 Task<> ReadCoordinator::repair_replica(std::shared_ptr<Round> round, std::size_t slot,
-                                       std::vector<Partition> differences) {
-  const topology::TabletRecord& tablet = *round->quorum.tablet;
-  const Result<> result = co_await for_each_concurrently(
-      differences, repair_concurrency, [&](const Partition& difference) -> Task<Result<>> {
-        topology::WriteRequest request{.table = tablet.table,
-                                       .token = difference.key.token,
-                                       .origin = round->repair_origin,
-                                       .partition = encode(difference)};
-        CO_ASSIGN_OR_RETURN(const auto response,
-                            co_await context_.call_replica(tablet, slot, request, round->deadline));
-        if (response.redirect) {
-          co_return std::unexpected(make_redirect_error());
-        }
-        co_return {};
-      });
-  if (!result && is_transient(result.error().code)) {
+                                       std::optional<std::vector<Partition>> differences) {
+  const Result<> result = co_await write_differences(*round, slot, std::move(differences));
+  if (result) {
+    round->holding_slots.set(slot);
+  } else if (is_transient(result.error().code)) {
     round->repair_error = result.error();
-  } else if (!result) {
+  } else {
     round->storage_error = result.error();
     round->unrepaired_slots.set(slot);
+  }
+  if (!result && result.error().code != ErrorCode::closed) {
+    ranking_.record_lag(round->quorum.tablet->replicas[slot]);
   }
   round->repairing_slots.reset(slot);
   round->changed.notify_all();
 }
 
-Task<Result<>> ReadCoordinator::wait_for_repairs(Round& round) {
-  const auto& replicas = round.quorum.tablet->replicas;
-  while (round.repairing_slots.any() && !round.repair_error) {
-    co_await round.changed.wait({}, context_.runtime.executor.get_time() + responsiveness_poll_interval);
-    for (std::size_t slot = 0; slot < replicas.size(); ++slot) {
-      if (round.repairing_slots[slot] && !context_.is_responsive(replicas[slot])) {
-        co_return make_error(ErrorCode::timeout, "node {} stopped responding during a read repair",
-                             replicas[slot].node);
-      }
-    }
+// Any quorum of voters may hold the result, so one more voter is repaired for each failure and each hedge
+// delay that passes. Also succeeds if no quorum could store it, and the caller must ask all replicas or
+// select a result.
+Task<Result<>> ReadCoordinator::wait_for_repairs(const std::shared_ptr<Round>& round) {
+  const topology::TabletRecord& tablet = *round->quorum.tablet;
+  ReplicaRanking::SlotList spare_slots;
+  if (!round->is_repaired() && !round->asks_all_replicas) {
+    std::ranges::copy_if(ranking_.rank_slots(tablet), std::back_inserter(spare_slots), [&](std::size_t slot) {
+      return !std::ranges::contains(round->responding_slots, slot);
+    });
   }
-  if (round.repair_error) {
-    co_return std::unexpected(*round.repair_error);
+  auto spare = spare_slots.begin();
+  for (std::size_t target_count = round->quorum.required_count; !round->is_repaired();) {
+    for (;
+         spare != spare_slots.end() && (round->holding_slots | round->repairing_slots).count() < target_count;
+         ++spare) {
+      context_.runtime.sync_points.mark("coordinator.read.repair_hedged");
+      round->repairing_slots[*spare] = senders_.spawn(repair_replica(round, *spare, std::nullopt));
+    }
+    const auto is_awaited = [&](std::size_t slot) {
+      return round->repairing_slots[slot] && context_.is_responsive(tablet.replicas[slot]);
+    };
+    const bool is_redirected = round->repair_error && round->repair_error->code == ErrorCode::closed;
+    if (is_redirected || std::ranges::none_of(std::views::iota(0UZ, tablet.replicas.size()), is_awaited)) {
+      const bool has_only_storage_errors = !round->repair_error && round->repairing_slots.none();
+      if (round->storage_error && (has_only_storage_errors || !round->asks_all_replicas)) {
+        co_return {};
+      }
+      co_return std::unexpected(round->repair_error.value_or(
+          Error{ErrorCode::timeout, "a replica stopped responding during a read repair"}));
+    }
+    const Duration timeout = spare != spare_slots.end() ? get_hedge_delay() : responsiveness_poll_interval;
+    if (co_await round->changed.wait({}, context_.runtime.executor.get_deadline(timeout)) ==
+        WaitStatus::timed_out) {
+      ++target_count;
+    }
   }
   co_return {};
 }

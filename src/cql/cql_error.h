@@ -40,6 +40,7 @@ struct CqlError {
   std::string message;
   Bytes details;                     // The encoded fields that follow the message in an ERROR frame.
   bool may_be_stale_schema = false;  // The request can succeed after a schema refresh.
+  bool is_awaiting_fence = false;    // See Topology::has_unfenced_drop().
   bool has_newer_schema = false;     // Nothing was written, and the request must be analyzed again.
 };
 

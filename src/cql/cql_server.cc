@@ -2,11 +2,13 @@
 
 #include <list>
 
+#include "cql/execution/schema_completion.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "cql/server/client_connection.h"
-#include "cql/server/event_publisher.h"
+#include "cql/server/client_drain.h"
 #include "cql/system/system_tables.h"
 #include "runtime/run_on.h"
+#include "topology/drain_messages.h"
 
 namespace tabletdb::cql {
 
@@ -24,9 +26,11 @@ struct CqlServer::State {
               memory_limits},
         events(
             runtime, catalog.get_view(), rpc,
-            [this](EventType type, const Response& event) {
+            [this](EventType type, const Response& event, std::optional<DriverKind> driver_kind) {
               for (ClientConnection& connection : connections) {
-                connection.send_event(type, event);
+                if (!driver_kind || driver_kind == connection.get_driver_kind()) {
+                  connection.send_event(type, event);
+                }
               }
             },
             [this] {
@@ -34,6 +38,7 @@ struct CqlServer::State {
                 return connection.is_registered_for(EventType::status_change);
               });
             }),
+        drain(runtime.executor, catalog.get_view(), rpc, connections, events),
         tasks(runtime.executor) {}
 
   SystemTables system_tables;
@@ -43,6 +48,7 @@ struct CqlServer::State {
   ShardContext shard;
   std::list<ClientConnection> connections;
   EventPublisher events;
+  ClientDrain drain;
   ListenOptions listen_options;
   std::vector<CqlServer*> shard_servers;
   std::vector<std::unique_ptr<Listener>> listeners;
@@ -52,7 +58,12 @@ struct CqlServer::State {
 CqlServer::CqlServer(Runtime& runtime, topology::Catalog& catalog, coordinator::Coordinator& coordinator,
                      rpc::RpcService& rpc, PreparedStatementRegistry& registry,
                      const RequestMemoryLimits& memory_limits)
-    : state_(std::make_unique<State>(runtime, catalog, coordinator, rpc, registry, memory_limits)) {}
+    : state_(std::make_unique<State>(runtime, catalog, coordinator, rpc, registry, memory_limits)) {
+  rpc.register_handler<topology::DrainClientsRequest>(
+      [this](topology::DrainClientsRequest request, const rpc::CallContext&) {
+        return drain_all_shards(std::move(request.node));
+      });
+}
 
 CqlServer::~CqlServer() = default;
 
@@ -71,22 +82,51 @@ Result<> CqlServer::listen() {
     RETURN_IF_ERROR(listen_on_port(options.shard_aware_port));
   }
   RETURN_IF_ERROR(listen_on_port(options.endpoint.port));
-  state_->events.set_serving();
+  state_->events.set_serving(true);
   return {};
+}
+
+void CqlServer::start_schema_completion(const topology::LeaderElection& election) {
+  TaskGroup& tasks = state_->schema_synchronizer->get_tasks();
+  tasks.spawn(complete_schema_changes(state_->shard.services, election, tasks.get_stop_token()));
 }
 
 Task<> CqlServer::close() {
   for (const auto& listener : state_->listeners) {
     listener->shut_down();
   }
+  co_await state_->drain.close();
   co_await state_->events.close();
   co_await state_->tasks.close();
   co_await state_->schema_synchronizer->close();
 }
 
+Task<Result<Acknowledgement>> CqlServer::drain_all_shards(topology::NodeRecord node) {
+  state_->shard.services.runtime.logger.info("closing the client connections, because this node leaves");
+  std::vector<Task<Result<>>> drains;
+  for (CqlServer* server : state_->shard_servers) {
+    drains.push_back(
+        run_on(server->state_->shard.services.runtime.executor, [server, &node]() -> Task<Result<>> {
+          topology::TopologyView& view = server->state_->shard.services.catalog.get_view();
+          view.apply({.nodes = {node}});
+          co_await server->state_->drain.drain_connections();
+          co_return {};
+        }));
+  }
+  std::ignore = co_await wait_for_all(std::move(drains));
+  co_return Acknowledgement{};
+}
+
 const ClientStatistics& CqlServer::get_statistics() const { return state_->shard.statistics; }
 
 const RequestStatistics& CqlServer::get_request_statistics() const { return state_->shard.requests; }
+
+const SlowQueryLog& CqlServer::get_slow_query_log() const { return state_->shard.slow_queries; }
+
+std::vector<std::pair<ClientIdentity, ClientLoad>> CqlServer::list_connections() {
+  return std::ranges::to<std::vector>(
+      std::views::transform(state_->connections, &ClientConnection::describe_client));
+}
 
 Result<> CqlServer::listen_on_port(std::uint16_t port) {
   Transport& transport = state_->shard.services.runtime.transport;
@@ -116,6 +156,10 @@ Task<> CqlServer::accept_connections(Listener& listener) {
 
 Task<> CqlServer::serve_connection(std::unique_ptr<Connection> socket) {
   auto& connections = state_->connections;
+  if (state_->drain.get_stop_token().stop_requested()) {
+    socket->shut_down();
+    co_return;
+  }
   if (connections.size() >= max_shard_connection_count) {
     // Stream 0 is that of a driver's first request. The write fits into the empty socket buffer.
     const auto error = make_cql_error(CqlErrorCode::overloaded, "The shard already has {} client connections",
@@ -128,9 +172,10 @@ Task<> CqlServer::serve_connection(std::unique_ptr<Connection> socket) {
   }
   const auto connection = connections.emplace(connections.end(), state_->shard, std::move(socket));
   ++state_->shard.statistics.connection_count;
-  co_await connection->run(state_->tasks.get_stop_token());
+  co_await connection->run(state_->drain.get_stop_token());
   --state_->shard.statistics.connection_count;
   connections.erase(connection);
+  state_->drain.notify_connection_closed();
 }
 
 }  // namespace tabletdb::cql

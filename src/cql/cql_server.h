@@ -7,11 +7,14 @@
 #include <memory>
 
 #include "coordinator/coordinator.h"
+#include "cql/client_description.h"
 #include "cql/client_statistics.h"
 #include "cql/request_statistics.h"
 #include "cql/server/prepared_statement_registry.h"
+#include "cql/slow_query_log.h"
 #include "runtime/password_hasher.h"
 #include "topology/catalog.h"
+#include "topology/leader_election.h"
 
 namespace tabletdb::cql {
 
@@ -24,7 +27,7 @@ struct ListenOptions {
 
 class CqlServer {
  public:
-  // Registers RPC handlers, which may outlive this object. REQUIRES: RpcNode::start() was not yet called.
+  // Registers RPC handlers. REQUIRES: RpcNode::start() was not yet called.
   CqlServer(Runtime& runtime, topology::Catalog& catalog, coordinator::Coordinator& coordinator,
             rpc::RpcService& rpc, PreparedStatementRegistry& registry,
             const RequestMemoryLimits& memory_limits);
@@ -35,15 +38,20 @@ class CqlServer {
   void start(const ListenOptions& options, std::vector<CqlServer*> shard_servers);
   // Accepts the connections for all shards. REQUIRES: start() has run on every shard; one shard calls this.
   Result<> listen();
+  // Runs complete_schema_changes() until close(). One shard calls this.
+  void start_schema_completion(const topology::LeaderElection& election);
   // Stops accepting, answers the requests in flight, and closes the connections.
   Task<> close();
 
   [[nodiscard]] const ClientStatistics& get_statistics() const;
   [[nodiscard]] const RequestStatistics& get_request_statistics() const;
+  [[nodiscard]] const SlowQueryLog& get_slow_query_log() const;
+  [[nodiscard]] std::vector<std::pair<ClientIdentity, ClientLoad>> list_connections();
 
  private:
   struct State;
 
+  Task<Result<Acknowledgement>> drain_all_shards(topology::NodeRecord node);
   Result<> listen_on_port(std::uint16_t port);
   Task<> accept_connections(Listener& listener);
   Task<> serve_connection(std::unique_ptr<Connection> socket);

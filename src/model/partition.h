@@ -68,6 +68,9 @@ struct Cell {
   Bytes path;
   Bytes value;
 
+  [[nodiscard]] bool is_tombstone() const {
+    return kind == CellKind::deleted || kind == CellKind::collection_deleted;
+  }
   // The time from which the cell is dead: its deletion or expiry time, or WallSeconds::max().
   [[nodiscard]] WallSeconds get_end_time() const {
     return kind == CellKind::value ? liveness.get_end_time() : liveness.expiry_time;

@@ -309,6 +309,12 @@ void encode_row_body(ByteWriter& writer, const Row& row) { Encoder(writer).write
 
 void decode_row_body(ByteReader& reader, Row& row) { Decoder(reader).read_row_body(row); }
 
+[[gnu::flatten]] TimeBounds skip_row_body(ByteReader& reader) {
+  TimeBounds bounds;
+  Decoder(reader).skip_row_body(bounds);
+  return bounds;
+}
+
 [[gnu::flatten]] bool parse_inserted_row(BytesView body, InsertedRow& row) {
   ByteReader reader(body);
   return Decoder(reader).read_inserted_row(row);
@@ -331,6 +337,22 @@ void encode_custom(ByteWriter& writer, const Partition& partition) {
     writer.write_length_prefixed(row.clustering_key);
     encode_row_body(writer, row);
   }
+}
+
+Bytes encode_packed_rows(const PartitionKey& key, std::span<const BytesView> rows) {
+  constexpr std::size_t max_prefix_bytes = 24;
+  Bytes encoded;
+  encoded.reserve(std::ranges::fold_left(rows, max_prefix_bytes + key.bytes.size(),
+                                         [](std::size_t size, BytesView row) { return size + row.size(); }));
+  ByteWriter writer(encoded);
+  writer.write_little_endian(key.token);
+  writer.write_length_prefixed(key.bytes);
+  encode_partition_header(writer, {});
+  writer.write_varint(rows.size());
+  for (const BytesView row : rows) {
+    writer.write_raw(row);
+  }
+  return encoded;
 }
 
 void decode_custom(ByteReader& reader, Partition& partition) {

@@ -1,6 +1,8 @@
 // The parts of the Partition encoding (model/partition.h), for storage that keeps single rows encoded.
 #pragma once
 
+#include <span>
+
 #include <boost/container/small_vector.hpp>
 
 #include "base/result.h"
@@ -25,11 +27,16 @@ struct EncodedPartition {
 // Accepts exactly what decode<Partition>() does, but builds no cell of a row.
 [[nodiscard]] Result<EncodedPartition> parse_partition(BytesView encoded);
 
+// The encode(Partition) of a partition that has only `rows`, each as in PackedPartition::rows.
+[[nodiscard]] Bytes encode_packed_rows(const PartitionKey& key, std::span<const BytesView> rows);
+
 // Encodes everything but the clustering key, independently of other rows.
 void encode_row_body(ByteWriter& writer, const Row& row);
 // Leaves the clustering key unchanged. Sets the reader's failure flag on malformed input.
 // REQUIRES: row.is_empty().
 void decode_row_body(ByteReader& reader, Row& row);
+// Passes a row body without building its cells. Sets the reader's failure flag on malformed input.
+[[nodiscard]] TimeBounds skip_row_body(ByteReader& reader);
 
 // A row with a marker and no deletion, whose cells are non-empty values with the marker's liveness and no
 // path.

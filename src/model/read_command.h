@@ -45,7 +45,8 @@ struct ReadCommand {
   // counts as one row, and dead rows count, so a result can hold fewer live rows and still have a successor.
   std::uint32_t row_limit = 5000;
   std::uint32_t byte_limit = mebibyte;
-  // Leaves out the data and tombstones with a lower timestamp, and so the files that hold nothing else.
+  // Leaves out the data and tombstones with a lower timestamp, and so the files and blocks that hold nothing
+  // else.
   Timestamp min_timestamp = no_timestamp;
   // One large row can exceed byte_limit. A replica does not send a result above this size, but refuses it.
   std::uint64_t max_result_bytes = std::numeric_limits<std::uint64_t>::max();

@@ -15,20 +15,21 @@ auto get_key(const Cell& cell) { return std::pair(cell.column, BytesView(cell.pa
 BytesView get_key(const Row& row) { return row.clustering_key; }
 constexpr auto project_key = [](const auto& element) { return get_key(element); };
 
-// Of two versions, the one with the greater rank wins. The TTL comes last only to make the order total.
+// Of two versions, the one with the greater rank wins. Of two with one expiry time, that with the smaller
+// TTL was written later.
 auto get_rank(const Liveness& marker) {
-  return std::tuple(marker.timestamp, marker.ttl_seconds > 0, marker.expiry_time, marker.ttl_seconds);
+  return std::tuple(marker.timestamp, marker.ttl_seconds > 0, marker.expiry_time, ~marker.ttl_seconds);
 }
 
 // The part of a cell's rank that compaction does not change.
 auto get_lifetime_rank(const Cell& cell) {
-  const bool is_tombstone = cell.kind == CellKind::deleted || cell.kind == CellKind::collection_deleted;
   const Liveness& liveness = cell.liveness;
-  return std::tuple(liveness.timestamp, is_tombstone, liveness.ttl_seconds > 0, liveness.expiry_time);
+  return std::tuple(liveness.timestamp, cell.is_tombstone(), liveness.ttl_seconds > 0, liveness.expiry_time,
+                    ~liveness.ttl_seconds);
 }
 
 auto get_rank(const Cell& cell) {
-  return std::tuple(get_lifetime_rank(cell), cell.kind, BytesView(cell.value), cell.liveness.ttl_seconds);
+  return std::tuple(get_lifetime_rank(cell), cell.kind, BytesView(cell.value));
 }
 
 void merge_versions(Cell& target, Cell&& source) {
@@ -185,7 +186,12 @@ struct Purger {
   Timestamp max_purged_timestamp = no_timestamp;
 
   // Returns true if the caller is to remove the element.
-  bool try_purge(Timestamp timestamp, WallSeconds end_time) {
+  bool try_purge(Timestamp timestamp, WallSeconds end_time, bool is_tombstone) {
+    const LifetimeHorizon& horizon = limits.lifetime_horizon;
+    if (is_tombstone ? horizon.covers_tombstone(timestamp, end_time)
+                     : horizon.covers_expired(timestamp, end_time)) {
+      return true;
+    }
     if (end_time >= limits.purge_horizon || end_time > limits.now ||
         timestamp >= limits.min_overlapping_timestamp) {
       return false;
@@ -195,7 +201,7 @@ struct Purger {
   }
 
   void compact_tombstone(Tombstone& tombstone) {
-    if (try_purge(tombstone.timestamp, tombstone.deletion_time)) {
+    if (try_purge(tombstone.timestamp, tombstone.deletion_time, true)) {
       tombstone = {};
     }
   }
@@ -207,8 +213,9 @@ struct Purger {
         cell.value.clear();
       }
     }
-    std::erase_if(cells,
-                  [&](const Cell& cell) { return try_purge(cell.liveness.timestamp, cell.get_end_time()); });
+    std::erase_if(cells, [&](const Cell& cell) {
+      return try_purge(cell.liveness.timestamp, cell.get_end_time(), cell.is_tombstone());
+    });
   }
 };
 
@@ -302,11 +309,11 @@ Timestamp compact_partition(Partition& partition, const PurgeLimits& limits) {
   purger.compact_tombstone(partition.deletion);
   purger.compact_cells(partition.static_cells);
   std::erase_if(partition.range_tombstones, [&](const RangeTombstone& tombstone) {
-    return purger.try_purge(tombstone.deletion.timestamp, tombstone.deletion.deletion_time);
+    return purger.try_purge(tombstone.deletion.timestamp, tombstone.deletion.deletion_time, true);
   });
   for (Row& row : partition.rows) {
     purger.compact_tombstone(row.deletion);
-    if (purger.try_purge(row.marker.timestamp, row.marker.get_end_time())) {
+    if (purger.try_purge(row.marker.timestamp, row.marker.get_end_time(), false)) {
       row.marker = {};
     }
     purger.compact_cells(row.cells);

@@ -1,6 +1,7 @@
 // Last-write-wins reconciliation with Cassandra's tie rules. Pure functions.
 #pragma once
 
+#include "model/lifetime.h"
 #include "model/partition.h"
 
 namespace tabletdb {
@@ -37,12 +38,14 @@ struct PurgeLimits {
   WallSeconds purge_horizon;  // The default purges nothing.
   // The least timestamp of any data outside the compaction that may belong to the same partition.
   Timestamp min_overlapping_timestamp = std::numeric_limits<Timestamp>::max();
+  LifetimeHorizon lifetime_horizon;
 };
 
 // For compaction. Turns the cells that are expired at `now` into CellKind::expired, without a value. Removes
 // the tombstones and expired data whose deletion or expiry time is before `purge_horizon` and whose timestamp
 // is below `min_overlapping_timestamp`. The result can be empty. REQUIRES: `partition` is normalized.
-// Returns the greatest timestamp of what it removed, or no_timestamp.
+// Returns the greatest timestamp of what it removed, or no_timestamp. What `lifetime_horizon` covers hides
+// nothing, so it is removed unconditionally and does not count for that.
 Timestamp compact_partition(Partition& partition, const PurgeLimits& limits);
 
 // Keeps the partition tombstone, the static cells, and the rows and range tombstone parts within `range`.

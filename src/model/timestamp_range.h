@@ -14,11 +14,17 @@ struct TimestampRange {
   Timestamp min = max_timestamp;
   Timestamp max = no_timestamp;
 
+  [[nodiscard]] bool is_empty() const { return min > max; }
+
   void add(Timestamp timestamp) {
     if (timestamp != no_timestamp) {
       min = std::min(min, timestamp);
       max = std::max(max, timestamp);
     }
+  }
+  void add(const TimestampRange& other) {
+    min = std::min(min, other.min);
+    max = std::max(max, other.max);
   }
   void add(const std::vector<Cell>& cells) {
     for (const Cell& cell : cells) {

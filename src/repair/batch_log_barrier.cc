@@ -49,6 +49,9 @@ Task<Result<>> wait_for_logged_batches(coordinator::Coordinator& coordinator, to
     CO_RETURN_IF_ERROR(co_await catalog.refresh_schema(stop));
   }
   const topology::TablePointer log = context.view.get_snapshot()->find_batch_log();
+  if (log && log->schema.id == table && coordinator.get_batch_coordinator().get_log_retention().is_active()) {
+    co_return make_error(ErrorCode::unavailable, "a backup needs the tombstones of the batch log");
+  }
   if (!log || log->schema.id == table) {
     co_return log ? Result<>() : make_error(ErrorCode::unavailable, "the batch log is not known yet");
   }

@@ -1,5 +1,5 @@
 // Has every tablet of the batch log sealed by its BatchReplayer, so that a repair can advance a purge horizon
-// (docs/batches.md). Single shard.
+// (docs/reference/batches.md). Single shard.
 #pragma once
 
 #include "coordinator/coordinator.h"

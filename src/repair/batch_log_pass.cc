@@ -1,6 +1,6 @@
 #include "repair/batch_log_pass.h"
 
-#include "coordinator/reconcile_answers.h"
+#include "coordinator/reconcile_responses.h"
 
 namespace tabletdb::repair {
 
@@ -9,8 +9,8 @@ namespace {
 using coordinator::BatchLogEntry;
 using coordinator::LoggedMutation;
 
-constexpr Duration call_timeout = 5s;
-constexpr std::uint32_t page_bytes = 256 * kibibyte;
+constexpr Duration batch_log_call_timeout = 5s;
+constexpr std::uint32_t batch_log_page_bytes = 256 * kibibyte;
 constexpr std::size_t entry_concurrency = 32;
 constexpr std::size_t mutation_concurrency = 32;
 constexpr std::size_t max_replay_attempt_count = 3;
@@ -24,7 +24,7 @@ ReadCommand create_entry_read(const topology::TabletRecord& tablet, topology::Re
           .last_token = key.token,
           .partition_key = std::move(key.bytes),
           .clustering_ranges = {{.start = coordinator::encode_version_bound(first_version)}},
-          .byte_limit = page_bytes};
+          .byte_limit = batch_log_page_bytes};
 }
 
 BatchLogPass::BatchLogPass(coordinator::Coordinator& coordinator, topology::Catalog& catalog,
@@ -36,7 +36,9 @@ BatchLogPass::BatchLogPass(coordinator::Coordinator& coordinator, topology::Cata
       stop_(std::move(stop)),
       key_(coordinator::compute_batch_log_partition_key(tablet_->range)) {}
 
-TimePoint BatchLogPass::get_deadline() const { return context_.runtime.executor.get_deadline(call_timeout); }
+TimePoint BatchLogPass::get_deadline() const {
+  return context_.runtime.executor.get_deadline(batch_log_call_timeout);
+}
 
 Task<Result<>> BatchLogPass::raise_fence() {
   const auto too_few_replicas =
@@ -78,7 +80,7 @@ Task<Result<SealedTablet>> BatchLogPass::seal(topology::RecordVersion first_vers
   CO_RETURN_IF_ERROR(co_await replay_entries(std::move(command)));
   co_await context_.runtime.sync_points.reach("batch.pass.scanned", stop_);
   const Tombstone deletion{static_cast<Timestamp>(tablet_->version - 1),
-                           context_.runtime.executor.get_wall_seconds()};
+                           context_.runtime.cluster_clock.get_upper_bound_seconds()};
   CO_RETURN_IF_ERROR(co_await write_to_log({.key = key_, .deletion = deletion}));
   context_.runtime.sync_points.mark("batch.pass.sealed");
   co_return SealedTablet{{std::from_range, pending_tables_}};
@@ -110,21 +112,21 @@ Task<Result<>> BatchLogPass::replay_entries(ReadCommand command) {
 
 // Not any quorum: a replica that is not fenced can receive an entry after it has answered.
 Task<Result<ReadResult>> BatchLogPass::read_page(const ReadCommand& command) {
-  std::vector<ReadResult> answers;
+  std::vector<ReadResult> responses;
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       source_slots_, source_slots_.size(), [&](std::size_t slot) -> Task<Result<>> {
         topology::ReadRequest request{.command = command};
         auto response = co_await context_.call_replica(*tablet_, slot, request, get_deadline());
         if (response && !response->redirect) {
-          answers.push_back(std::move(response->result));
+          responses.push_back(std::move(response->result));
         }
         co_return {};
       }));
-  if (answers.size() < tablet_->get_majority_count()) {
+  if (responses.size() < tablet_->get_majority_count()) {
     co_return make_error(ErrorCode::unavailable, "{} replicas of tablet {} of the batch log served its scan",
-                         answers.size(), tablet_->range);
+                         responses.size(), tablet_->range);
   }
-  co_return coordinator::reconcile_answers(std::move(answers), false, WallSeconds()).merged;
+  co_return coordinator::reconcile_responses(std::move(responses), false, WallSeconds()).merged;
 }
 
 Task<Result<>> BatchLogPass::replay_entry(const BatchLogEntry& entry, TopologyPointer topology) {
@@ -154,7 +156,7 @@ Task<Result<>> BatchLogPass::replay_entry(const BatchLogEntry& entry, TopologyPo
     co_return {};
   }
   co_await sync_points.reach("batch.replay.applied", stop_);
-  const WallSeconds now = context_.runtime.executor.get_wall_seconds();
+  const WallSeconds now = context_.runtime.cluster_clock.get_upper_bound_seconds();
   Partition deletion{.key = key_, .rows = {coordinator::create_entry_deletion(entry.key, now)}};
   if (entry.key.version != new_key.version) {
     deletion.rows.push_back(coordinator::create_entry_deletion(new_key, now));

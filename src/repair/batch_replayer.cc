@@ -154,6 +154,8 @@ Task<> BatchReplayer::run_pass(TabletState& state, TabletPointer tablet) {
       co_await state.changed.wait_until([&] { return state.is_seal_requested; }, stop,
                                         context_.runtime.executor.get_deadline(replay_delay));
     }
+    const auto permit =
+        co_await coordinator_.get_batch_coordinator().get_log_retention().begin_deletion(stop);
     state.last_result = co_await pass.seal(state.first_version);
   } else {
     state.last_result = std::unexpected(fenced.error());

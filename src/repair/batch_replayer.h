@@ -1,5 +1,5 @@
 // Completes the logged batches that their coordinators left in the batch log, and empties the log. Each shard
-// watches its own replicas of the log. docs/batches.md has the protocol. Single shard.
+// watches its own replicas of the log. docs/reference/batches.md has the protocol. Single shard.
 #pragma once
 
 #include "repair/batch_log_pass.h"

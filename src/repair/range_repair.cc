@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "repair/batch_log_barrier.h"
-#include "repair/region_repair.h"
+#include "repair/tablet_sync.h"
 
 namespace tabletdb::repair {
 
@@ -25,14 +25,18 @@ class RangeRepair {
         stop_(std::move(stop)) {}
 
   Task<Result<std::uint64_t>> run() {
-    const WallSeconds start_time = context_.runtime.executor.get_wall_seconds();
+    if (!context_.runtime.cluster_clock.get_bounds().is_synchronized) {
+      co_return make_error(ErrorCode::unavailable,
+                           "repair needs the cluster time, which this node does not know yet");
+    }
+    const WallSeconds start_time = context_.runtime.cluster_clock.get_lower_bound_seconds();
     const WallSeconds horizon = start_time - table_->schema.options.gc_grace;
     // After this fence, no tombstone from before the horizon can reach a replica except by repair.
     CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
       tablet.next_purge_horizon = std::max(tablet.next_purge_horizon, horizon);
     }));
     CO_ASSIGN_OR_RETURN(const topology::RecordVersion fence, co_await raise_fences());
-    CO_ASSIGN_OR_RETURN(const std::uint64_t write_count, co_await repair_changes());
+    CO_RETURN_IF_ERROR(co_await for_each_tablet(std::bind_front(&RangeRepair::sync_tablet, this), true));
     // A logged batch from before the tombstones must not be replayed after their purge.
     const Result<> batches =
         co_await wait_for_logged_batches(coordinator_, catalog_, table_->schema.id, stop_);
@@ -53,7 +57,7 @@ class RangeRepair {
       }
       tablet.repair_time = start_time;
     }));
-    co_return write_count;
+    co_return sync_.get_partition_count();
   }
 
  private:
@@ -64,8 +68,8 @@ class RangeRepair {
   // Calls `step` with the newest record for `token`, again after a transient failure. Returns the last token
   // of the record with which it succeeded.
   template <typename Step>
-  Task<Result<Token>> run_step(Token token, Step& step) {
-    const TimePoint deadline = get_step_deadline();
+  Task<Result<Token>> run_step(Token token, Step& step, bool allows_joining_replica) {
+    TimePoint deadline = get_step_deadline();
     while (true) {
       CO_RETURN_IF_ERROR(check_stop(stop_));
       const auto tablet = context_.view.get_snapshot()->find_tablet(table_->schema.id, token);
@@ -73,13 +77,15 @@ class RangeRepair {
         co_return make_error(ErrorCode::not_found, "table {}.{} has no tablet {}", table_->schema.keyspace,
                              table_->schema.name, range_);
       }
-      if (!can_repair(context_, *tablet)) {
+      if (!can_repair(context_, *tablet, allows_joining_replica)) {
         co_return make_error(
             ErrorCode::unavailable,
             "repair needs every replica, but one of tablet {} of {}.{} is down or being rebuilt",
             tablet->range, table_->schema.keyspace, table_->schema.name);
       }
+      const std::uint64_t page_count = sync_.get_page_count();
       const Result<> result = co_await step(*tablet);
+      deadline = sync_.get_page_count() > page_count ? get_step_deadline() : deadline;
       if (result) {
         co_return tablet->range.get_last_token();
       }
@@ -94,9 +100,9 @@ class RangeRepair {
   }
 
   template <typename Step>
-  Task<Result<>> for_each_tablet(Step step) {
+  Task<Result<>> for_each_tablet(Step step, bool allows_joining_replica = false) {
     for (Token token = range_.get_first_token();; ++token) {
-      CO_ASSIGN_OR_RETURN(token, co_await run_step(token, step));
+      CO_ASSIGN_OR_RETURN(token, co_await run_step(token, step, allows_joining_replica));
       if (token == range_.get_last_token()) {
         co_return {};
       }
@@ -136,21 +142,11 @@ class RangeRepair {
         });
   }
 
-  Task<Result<std::uint64_t>> repair_changes() {
-    ReadCommand progress{.first_token = range_.get_first_token(), .last_token = range_.get_last_token()};
-    std::uint64_t write_count = 0;
-    auto repair_page = [&](const TabletRecord& tablet) -> Task<Result<>> {
-      CO_ASSIGN_OR_RETURN(
-          RepairedPage page,
-          co_await repair_changed_page(coordinator_, table_->schema, tablet, progress.resume_after, stop_));
-      write_count += page.write_count;
-      progress.resume_after = page.stopped_at.value_or(ReadPosition{tablet.range.get_last_token()});
-      co_return {};
-    };
-    while (progress.resume_after != ReadPosition{range_.get_last_token()}) {
-      CO_RETURN_IF_ERROR(co_await run_step(progress.get_start_token(), repair_page));
-    }
-    co_return write_count;
+  Task<Result<>> sync_tablet(const TabletRecord& tablet) {
+    co_await context_.runtime.sync_points.reach("repair.before_sync", stop_);
+    CO_RETURN_IF_ERROR(co_await sync_.run(context_, tablet, stop_));
+    co_await context_.runtime.sync_points.reach("repair.after_sync", stop_);
+    co_return {};
   }
 
   coordinator::Coordinator& coordinator_;
@@ -159,14 +155,17 @@ class RangeRepair {
   topology::TablePointer table_;
   TabletRange range_;
   std::stop_token stop_;
+  TabletSync sync_;
 };
 
 }  // namespace
 
-bool can_repair(const coordinator::RequestContext& context, const TabletRecord& tablet) {
-  return tablet.has_only_voters() && std::ranges::all_of(tablet.replicas, [&](const auto& replica) {
-           return context.is_responsive(replica);
-         });
+bool can_repair(const coordinator::RequestContext& context, const TabletRecord& tablet,
+                bool allows_joining_replica) {
+  return std::ranges::all_of(tablet.replicas, [&](const topology::ReplicaLocation& replica) {
+    return replica.is_voter() ? context.is_responsive(replica)
+                              : allows_joining_replica && replica.role == topology::ReplicaRole::joining;
+  });
 }
 
 Task<Result<std::uint64_t>> repair_range(coordinator::Coordinator& coordinator, topology::Catalog& catalog,

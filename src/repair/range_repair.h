@@ -1,5 +1,5 @@
 // Makes all replicas of a token range equal, and then advances its purge horizon. It takes no lock: the
-// tablets may move and split meanwhile, and repairs may overlap. See docs/replication.md.
+// tablets may move and split meanwhile, and repairs may overlap. See docs/internals/replication.md.
 #pragma once
 
 #include "coordinator/coordinator.h"
@@ -9,7 +9,7 @@ namespace tabletdb::repair {
 
 // True if every slot of the tablet has a voter that responds.
 [[nodiscard]] bool can_repair(const coordinator::RequestContext& context,
-                              const topology::TabletRecord& tablet);
+                              const topology::TabletRecord& tablet, bool allows_joining_replica = false);
 
 // Returns the number of partitions that were sent to a replica. Needs every replica.
 Task<Result<std::uint64_t>> repair_range(coordinator::Coordinator& coordinator, topology::Catalog& catalog,

@@ -1,19 +1,12 @@
 #include "repair/repair_service.h"
 
 #include "repair/range_repair.h"
-#include "repair/region_repair.h"
-#include "repair/repair_handlers.h"
-#include "topology/placement.h"
+#include "repair/replica_pull.h"
 
 namespace tabletdb::repair {
 
 namespace {
 
-constexpr Duration catch_up_poll_interval = 200ms;
-constexpr std::size_t catch_up_batch_size = 256;
-// Every node catches up the same lagging node, so they share this limit, which is for each shard index.
-constexpr std::size_t cluster_catch_up_concurrency = 192;
-constexpr std::size_t max_catch_up_concurrency = 32;
 constexpr Duration schedule_poll_interval = 2s;
 constexpr std::chrono::seconds min_repair_interval = 20s;
 constexpr std::chrono::seconds max_repair_interval = 1h;
@@ -21,128 +14,95 @@ constexpr std::chrono::seconds max_repair_interval = 1h;
 }  // namespace
 
 RepairService::RepairService(coordinator::Coordinator& coordinator, topology::Catalog& catalog,
-                             replica::ReplicaService& replicas)
+                             replica::ReplicaService& replicas, storage::ShardStorage& storage)
     : coordinator_(coordinator),
       context_(coordinator.get_context()),
       catalog_(catalog),
-      start_time_(context_.runtime.executor.get_wall_seconds()),
-      catch_up_backoffs_(context_.runtime.executor, catch_up_poll_interval),
-      repair_backoffs_(context_.runtime.executor, schedule_poll_interval),
+      storage_(storage),
+      start_time_(context_.runtime.executor.get_time()),
+      tablets_(context_.runtime.executor, context_.view, context_.rpc.get_local_address()),
+      sync_source_(context_.runtime, context_.rpc, replicas, storage.get_memory_limit_bytes()),
+      backlog_reporter_(coordinator, tablets_, replicas.get_recent_writes()),
+      catch_up_runner_(context_, replicas, tablets_),
       tasks_(context_.runtime.executor, SchedulingClass::compaction) {
-  register_repair_handlers(context_.rpc, replicas);
+  context_.rpc.register_handler<PullPageRequest>(
+      [this, &replicas](PullPageRequest request, rpc::CallContext call) {
+        const SchedulingClass scheduling_class =
+            std::min(request.scheduling_class, SchedulingClass::catch_up);
+        return run_in_class(scheduling_class,
+                            pull_replica_page(context_, replicas, std::move(request), std::move(call)));
+      },
+      SchedulingClass::streaming);
 }
 
 void RepairService::start() {
-  tasks_.spawn(run_catch_up());
+  tablets_.start();
+  tasks_.spawn(backlog_reporter_.run(tasks_.get_stop_token()), SchedulingClass::foreground);
+  tasks_.spawn(catch_up_runner_.run(tasks_.get_stop_token()), SchedulingClass::streaming);
   tasks_.spawn(run_schedule());
-}
-
-Task<> RepairService::run_catch_up() {
-  while (co_await sleep_for(catch_up_poll_interval, tasks_.get_stop_token())) {
-    while (co_await catch_up_batch()) {
-    }
-  }
-}
-
-Task<bool> RepairService::catch_up_batch() {
-  const auto topology = context_.view.get_snapshot();
-  coordinator::MissedWrites& missed_writes = coordinator_.get_missed_writes();
-  auto entries =
-      missed_writes.take_entries(*topology, catch_up_batch_size, [&](const topology::TabletRecord& tablet) {
-        return can_repair(context_, tablet) && !catch_up_backoffs_.is_delayed({tablet.table, tablet.range});
-      });
-  const auto concurrency = std::clamp<std::size_t>(
-      cluster_catch_up_concurrency / std::max<std::size_t>(topology::count_active_nodes(*topology), 1), 1,
-      max_catch_up_concurrency);
-  std::map<TabletKey, bool> has_failed;
-  std::ignore = co_await for_each_concurrently(entries, concurrency, [&](auto& entry) -> Task<Result<>> {
-    const topology::TabletPointer tablet = topology->find_tablet(entry.table, entry.region.key.token);
-    bool& has_tablet_failed = has_failed[{tablet->table, tablet->range}];
-    if (!has_tablet_failed) {
-      const topology::TablePointer table = topology->find_table(entry.table);
-      if (co_await repair_region(coordinator_, table->schema, entry.region, tasks_.get_stop_token())) {
-        context_.runtime.sync_points.mark("repair.caught_up");
-        co_return {};
-      }
-      context_.runtime.sync_points.mark("repair.catch_up_failed");
-    }
-    has_tablet_failed = true;
-    missed_writes.add(*tablet, std::move(entry.region));
-    co_return {};
-  });
-  for (const auto& [key, has_tablet_failed] : has_failed) {
-    catch_up_backoffs_.record_outcome(key, !has_tablet_failed);
-  }
-  co_return entries.size() == catch_up_batch_size && !tasks_.get_stop_token().stop_requested();
+  tasks_.spawn(publish_repaired_versions());
 }
 
 Task<> RepairService::run_schedule() {
   while (co_await sleep_for(schedule_poll_interval, tasks_.get_stop_token())) {
-    for (const TabletKey& key : co_await list_due_tablets()) {
-      if (!is_repair_possible(key)) {
-        continue;
-      }
-      const bool had_overflowed = coordinator_.get_missed_writes().get_overflowed_tablets().erase(key) > 0;
-      const Result<> result = co_await repair_tablet(key);
-      repair_backoffs_.record_outcome(key, result.has_value());
-      if (!result && had_overflowed && result.error().code != ErrorCode::not_found) {
-        coordinator_.get_missed_writes().get_overflowed_tablets().insert(key);
+    for (const auto& tablet : tablets_.list_tablets()) {
+      if (tablet->record && is_due(*tablet) && can_repair(context_, *tablet->record)) {
+        co_await repair_tablet(*tablet);
       }
     }
   }
 }
 
-bool RepairService::is_repair_possible(TabletKey key) const {
-  const auto tablet = context_.view.get_snapshot()->find_tablet(key.first, key.second.get_first_token());
-  return !repair_backoffs_.is_delayed(key) && (!tablet || can_repair(context_, *tablet));
-}
-
-Task<std::vector<RepairService::TabletKey>> RepairService::list_due_tablets() {
-  const auto topology = context_.view.get_snapshot();
-  const ShardAddress& local = context_.rpc.get_local_address();
-  std::set<TabletKey> due = coordinator_.get_missed_writes().get_overflowed_tablets();
-  for (const auto& [id, table] : topology->get_tables()) {
-    if (table->state != topology::TableState::serving) {
-      continue;
-    }
-    for (const auto& tablet : topology->list_tablets(id)) {
-      const topology::ReplicaLocation& first = tablet->replicas.front();
-      if (first.is_on_shard(local) && is_due(*tablet, table->schema.options)) {
-        due.emplace(id, tablet->range);
+Task<> RepairService::publish_repaired_versions() {
+  do {
+    for (const auto& tablet : tablets_.list_tablets()) {
+      const topology::TabletRecord& record = *tablet->record;
+      const auto replica =
+          storage_.find_replica(record.replicas[tablet->slot].incarnation, record.range.get_first_token());
+      if (replica && replica->get_descriptor().range == record.range) {
+        replica->set_repaired_version(record.repaired_version);
       }
-      co_await maybe_yield();
     }
-  }
-  co_return std::vector(std::from_range, due);
+  } while (co_await sleep_for(schedule_poll_interval, tasks_.get_stop_token()));
 }
 
-bool RepairService::is_due(const topology::TabletRecord& tablet, const TableOptions& options) const {
+bool RepairService::is_due(const LocalTablet& local) const {
+  const TimePoint now = context_.runtime.executor.get_time();
+  if (local.slot != 0 || now < local.next_repair_time ||
+      !context_.runtime.cluster_clock.get_bounds().is_synchronized) {
+    return false;
+  }
+  const topology::TabletRecord& tablet = *local.record;
+  const TableOptions& options = context_.view.get_snapshot()->get_tables().at(tablet.table)->schema.options;
   const std::chrono::seconds interval =
       std::clamp(options.gc_grace / 3, min_repair_interval, max_repair_interval);
   // Spreads the first repairs of a table over one interval. A time from a fast clock counts as long ago.
   const std::chrono::seconds offset(tablet.replicas.front().incarnation.low % interval.count());
-  const WallSeconds last_time =
-      tablet.repair_time == WallSeconds() ? start_time_ + offset : tablet.repair_time;
-  const auto age = context_.runtime.executor.get_wall_seconds() - last_time;
-  return tablet.is_repair_required() || std::chrono::abs(age) >= interval;
+  const auto age =
+      tablet.repair_time == WallSeconds()
+          ? std::chrono::floor<std::chrono::seconds>(now - start_time_) - offset
+          : std::chrono::abs(context_.runtime.cluster_clock.get_lower_bound_seconds() - tablet.repair_time);
+  return tablet.is_repair_required() || age >= interval;
 }
 
-Task<Result<>> RepairService::repair_tablet(TabletKey key) {
-  const auto& [table, range] = key;
-  const Result<std::uint64_t> write_count =
+Task<> RepairService::repair_tablet(LocalTablet& tablet) {
+  const TableId table = tablet.record->table;
+  const TabletRange range = tablet.record->range;
+  const Result<std::uint64_t> partition_count =
       co_await repair_range(coordinator_, catalog_, table, range, tasks_.get_stop_token());
-  if (!write_count) {
+  if (!partition_count) {
     context_.runtime.sync_points.mark("repair.scheduled_failed");
     context_.runtime.logger.debug("repair of tablet {} of table {} is postponed: {}", range, table,
-                                  write_count.error());
-    co_return std::unexpected(write_count.error());
+                                  partition_count.error());
+    tablet.next_repair_time = context_.runtime.executor.get_deadline(tablet.repair_backoff.take_delay());
+    co_return;
   }
+  tablet.repair_backoff.reset();
   context_.runtime.sync_points.mark("repair.scheduled");
-  if (*write_count > 0) {
+  if (*partition_count > 0) {
     context_.runtime.logger.info("repair of tablet {} of table {} sent {} partitions", range, table,
-                                 *write_count);
+                                 *partition_count);
   }
-  co_return {};
 }
 
 }  // namespace tabletdb::repair

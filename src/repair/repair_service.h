@@ -1,10 +1,10 @@
-// The background work that makes replicas equal: catching up on the writes that this shard coordinated and a
-// replica missed, and the scheduled repair of the tablets whose first replica is on this shard. Single shard.
+// The background work that makes replicas equal: the catch-up of this shard's replicas, and the scheduled
+// repair of the tablets whose first replica is on this shard. Single shard.
 #pragma once
 
-#include "coordinator/coordinator.h"
-#include "repair/tablet_backoffs.h"
-#include "replica/replica_service.h"
+#include "repair/catch_up/backlog_reporter.h"
+#include "repair/catch_up/catch_up_runner.h"
+#include "replica/sync/sync_source.h"
 
 namespace tabletdb::repair {
 
@@ -12,30 +12,28 @@ class RepairService {
  public:
   // Registers the RPC handlers.
   RepairService(coordinator::Coordinator& coordinator, topology::Catalog& catalog,
-                replica::ReplicaService& replicas);
+                replica::ReplicaService& replicas, storage::ShardStorage& storage);
 
   void start();
   Task<> close() { return tasks_.close(); }
 
- private:
-  using TabletKey = coordinator::MissedWrites::TabletKey;
+  [[nodiscard]] std::vector<ReplicaLag> list_replica_lags() { return backlog_reporter_.list_replica_lags(); }
 
-  Task<> run_catch_up();
-  // Returns false if there is nothing more to do for now.
-  Task<bool> catch_up_batch();
+ private:
   Task<> run_schedule();
-  // False if the repair would fail at once, or has failed recently.
-  [[nodiscard]] bool is_repair_possible(TabletKey key) const;
-  Task<std::vector<TabletKey>> list_due_tablets();
-  [[nodiscard]] bool is_due(const topology::TabletRecord& tablet, const TableOptions& options) const;
-  Task<Result<>> repair_tablet(TabletKey key);
+  Task<> publish_repaired_versions();
+  [[nodiscard]] bool is_due(const LocalTablet& local) const;
+  Task<> repair_tablet(LocalTablet& tablet);
 
   coordinator::Coordinator& coordinator_;
   const coordinator::RequestContext& context_;
   topology::Catalog& catalog_;
-  WallSeconds start_time_;
-  TabletBackoffs catch_up_backoffs_;
-  TabletBackoffs repair_backoffs_;
+  storage::ShardStorage& storage_;
+  TimePoint start_time_;
+  LocalTablets tablets_;
+  replica::SyncSource sync_source_;
+  BacklogReporter backlog_reporter_;
+  CatchUpRunner catch_up_runner_;
   TaskGroup tasks_;
 };
 

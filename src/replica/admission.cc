@@ -16,7 +16,7 @@ bool has_older_table(const ReplicaQuery& query, const topology::TableRecord& tab
 
 }  // namespace
 
-Admission::Admission(ShardContext shard)
+Admission::Admission(ReplicaContext shard)
     : shard_(shard), subscription_(shard.get_view().subscribe([this](const topology::TopologyUpdate&) {
         update_node_state();
         changed_.notify_all();
@@ -34,20 +34,20 @@ void Admission::update_node_state() {
   is_node_removed_ = is_node_removed(shard_.get_topology(), shard_.rpc.get_local_address().node);
 }
 
-Admission::Verdict Admission::evaluate_replica(const ReplicaQuery& query,
-                                               const topology::TabletRecord* tablet,
-                                               const storage::ReplicaDescriptor& replica) {
+Admission::Decision Admission::evaluate_replica(const ReplicaQuery& query,
+                                                const topology::TabletRecord* tablet,
+                                                const storage::ReplicaDescriptor& replica) {
   if (query.target.version < replica.fence || replica.table != query.table) {
-    return Verdict::redirected;
+    return Decision::redirected;
   }
   if (query.range && *query.range != replica.range) {
-    return query.target.version > replica.record_version ? Verdict::not_ready : Verdict::redirected;
+    return query.target.version > replica.record_version ? Decision::not_ready : Decision::redirected;
   }
   // A replica that awaits cleanup can have the incarnation of a merged record.
-  return tablet != nullptr && is_dropped_by(*tablet, replica) ? Verdict::not_ready : Verdict::serving;
+  return tablet != nullptr && is_dropped_by(*tablet, replica) ? Decision::not_ready : Decision::serving;
 }
 
-Admission::Verdict Admission::evaluate_record(const ReplicaQuery& query, ServingReplica& serving) const {
+Admission::Decision Admission::evaluate_record(const ReplicaQuery& query, ServingReplica& serving) const {
   const topology::Topology& topology = shard_.get_topology();
   // An older record decides nothing. If it shows the incarnation as a destination, the request proves that
   // the move has committed since. If it shows it without a vote, the request proves nothing.
@@ -56,15 +56,15 @@ Admission::Verdict Admission::evaluate_record(const ReplicaQuery& query, Serving
       tablet ? find_location(*tablet, query.target.incarnation) : nullptr;
   const bool lacks_vote = query.needs_vote && location != nullptr && !location->is_voter();
   if (tablet && tablet->version >= query.target.version && (location == nullptr || lacks_vote)) {
-    return Verdict::redirected;
+    return Decision::redirected;
   }
   if (is_node_removed_) {
-    return Verdict::node_removed;
+    return Decision::node_removed;
   }
   serving.replica = location != nullptr ? shard_.find_replica(*tablet, *location, query.token)
                                         : shard_.storage.find_replica(query.target.incarnation, query.token);
   if (!is_open_ || !serving.replica || lacks_vote) {
-    return Verdict::not_ready;
+    return Decision::not_ready;
   }
   const storage::ReplicaDescriptor& descriptor = serving.replica->get_descriptor();
   if (location != nullptr && location->is_voter() && !location->merged_incarnation &&
@@ -88,37 +88,38 @@ ReplicaPointer Admission::find_confirmed_replica(const ReplicaQuery& query) cons
   const bool is_serving = descriptor.incarnation == query.target.incarnation &&
                           confirmed_replicas_.contains(
                               {descriptor.incarnation, descriptor.range.depth, descriptor.range.index}) &&
-                          evaluate_replica(query, nullptr, descriptor) == Verdict::serving;
+                          evaluate_replica(query, nullptr, descriptor) == Decision::serving;
   return is_serving ? std::move(replica) : nullptr;
 }
 
-Admission::Verdict Admission::evaluate(const ReplicaQuery& query, ServingReplica& serving) const {
+Admission::Decision Admission::evaluate(const ReplicaQuery& query, ServingReplica& serving) const {
   const topology::Topology& topology = shard_.get_topology();
   if (const auto found = topology.get_tables().find(query.table); found != topology.get_tables().end()) {
     if (found->second->state == topology::TableState::dropped) {
-      return Verdict::dropped;
+      return Decision::dropped;
     }
     if (has_older_table(query, *found->second)) {
-      return Verdict::redirected;
+      return Decision::redirected;
     }
   }
   serving.replica = find_confirmed_replica(query);
-  if (const Verdict verdict = serving.replica ? Verdict::serving : evaluate_record(query, serving);
-      verdict != Verdict::serving) {
-    return verdict;
+  if (const Decision decision = serving.replica ? Decision::serving : evaluate_record(query, serving);
+      decision != Decision::serving) {
+    return decision;
   }
   if (query.needs_vote && !query.range && std::ranges::contains(suspended_replicas_, serving.replica.get())) {
-    return Verdict::reads_suspended;
+    return Decision::reads_suspended;
   }
   const auto found = forward_queues_.find(serving.replica.get());
   serving.forwards = found == forward_queues_.end() ? nullptr : found->second;
-  return serving.forwards != nullptr && serving.forwards->is_sealed() ? Verdict::in_handoff
-                                                                      : Verdict::serving;
+  const bool is_held = serving.forwards != nullptr &&
+                       (serving.forwards->is_sealed() || (!query.needs_vote && serving.forwards->is_full()));
+  return is_held ? Decision::in_handoff : Decision::serving;
 }
 
 std::optional<ServingReplica> Admission::try_admit(const ReplicaQuery& query) const {
   ServingReplica serving;
-  return evaluate(query, serving) == Verdict::serving ? std::optional(std::move(serving)) : std::nullopt;
+  return evaluate(query, serving) == Decision::serving ? std::optional(std::move(serving)) : std::nullopt;
 }
 
 Task<Result<ServingReplica>> Admission::admit(ReplicaQuery query, rpc::CallContext context) {
@@ -126,29 +127,29 @@ Task<Result<ServingReplica>> Admission::admit(ReplicaQuery query, rpc::CallConte
   const TimePoint missing_deadline = std::min(context.deadline, shard_.get_time() + missing_replica_timeout);
   while (true) {
     ServingReplica serving;
-    const Verdict verdict = evaluate(query, serving);
-    if (verdict == Verdict::serving) {
+    const Decision decision = evaluate(query, serving);
+    if (decision == Decision::serving) {
       co_return serving;
     }
-    if (verdict == Verdict::redirected) {
+    if (decision == Decision::redirected) {
       co_return make_error(ErrorCode::closed, "replica {} does not serve record version {}", incarnation,
                            query.target.version);
     }
-    if (verdict == Verdict::dropped) {
+    if (decision == Decision::dropped) {
       co_return make_error(ErrorCode::not_found, "table {} has been dropped", query.table);
     }
-    if (verdict == Verdict::node_removed) {
+    if (decision == Decision::node_removed) {
       co_return make_error(ErrorCode::unavailable, "node {} has been removed from the cluster",
                            shard_.rpc.get_local_address().node);
     }
-    if (verdict == Verdict::reads_suspended) {
+    if (decision == Decision::reads_suspended) {
       co_return make_error(ErrorCode::unavailable, "replica {} is replacing a damaged file", incarnation);
     }
     if (waiter_count_ >= max_waiter_count) {
       co_return make_error(ErrorCode::overloaded, "{} requests are waiting for replicas of this shard",
                            waiter_count_);
     }
-    const bool is_in_handoff = verdict == Verdict::in_handoff;
+    const bool is_in_handoff = decision == Decision::in_handoff;
     shard_.runtime.sync_points.mark(is_in_handoff ? "replica.request.held" : "replica.request.early");
     ++waiter_count_;
     const WaitStatus status =

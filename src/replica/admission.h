@@ -10,8 +10,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "replica/forward_queue.h"
-#include "replica/shard_context.h"
+#include "replica/activity_recorder.h"
+#include "replica/move/forward_queue.h"
+#include "replica/replica_context.h"
 #include "topology/replica_messages.h"
 
 namespace tabletdb::replica {
@@ -36,7 +37,7 @@ class Admission {
   // Ends the forwarding, and the handoff if there is one, when destroyed.
   using Forwarding = std::shared_ptr<void>;
 
-  explicit Admission(ShardContext shard);
+  explicit Admission(ReplicaContext shard);
 
   // Nothing is admitted before open() or after close().
   void open();
@@ -61,11 +62,13 @@ class Admission {
   // Call once `replica` has been removed or replaced.
   void erase_request_count(const storage::TabletReplica& replica) { request_counts_.erase(&replica); }
 
+  [[nodiscard]] ActivityRecorder& get_activity() { return activity_; }
+
   // Call after a replica was created, split or merged.
   void notify_replicas_changed() { changed_.notify_all(); }
 
  private:
-  enum class Verdict : std::uint8_t {
+  enum class Decision : std::uint8_t {
     serving,
     in_handoff,
     not_ready,
@@ -75,17 +78,17 @@ class Admission {
     reads_suspended
   };
 
-  // Sets `serving` if the verdict is Verdict::serving.
-  Verdict evaluate(const ReplicaQuery& query, ServingReplica& serving) const;
-  // The same for the part of the verdict that depends on the tablet record.
-  Verdict evaluate_record(const ReplicaQuery& query, ServingReplica& serving) const;
-  // Returns null unless confirmed_replicas_ shows that evaluate_record() would give Verdict::serving.
+  // Sets `serving` if the decision is Decision::serving.
+  Decision evaluate(const ReplicaQuery& query, ServingReplica& serving) const;
+  // The same for the part of the decision that depends on the tablet record.
+  Decision evaluate_record(const ReplicaQuery& query, ServingReplica& serving) const;
+  // Returns null unless confirmed_replicas_ shows that evaluate_record() would give Decision::serving.
   [[nodiscard]] ReplicaPointer find_confirmed_replica(const ReplicaQuery& query) const;
-  static Verdict evaluate_replica(const ReplicaQuery& query, const topology::TabletRecord* tablet,
-                                  const storage::ReplicaDescriptor& replica);
+  static Decision evaluate_replica(const ReplicaQuery& query, const topology::TabletRecord* tablet,
+                                   const storage::ReplicaDescriptor& replica);
   void update_node_state();
 
-  ShardContext shard_;
+  ReplicaContext shard_;
   bool is_open_ = false;
   bool is_node_removed_ = false;
   // A cache: the incarnation, depth and index of replicas whose whole range has one record in the snapshot,
@@ -97,6 +100,7 @@ class Admission {
   boost::unordered_flat_map<const storage::TabletReplica*, ForwardQueue*> forward_queues_;
   boost::unordered_flat_map<const storage::TabletReplica*, std::uint64_t> request_counts_;
   std::vector<const storage::TabletReplica*> suspended_replicas_;
+  ActivityRecorder activity_;
   std::size_t waiter_count_ = 0;
   Condition changed_;
   topology::TopologyView::Subscription subscription_;

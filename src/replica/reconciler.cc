@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
-#include "replica/backoff.h"
-#include "replica/outgoing_move.h"
-#include "replica/partial_rebuild.h"
-#include "replica/snapshot_io.h"
+#include "base/backoff.h"
+#include "replica/move/outgoing_move.h"
+#include "replica/rebuild/partial_rebuild.h"
 #include "replica/tablet_records.h"
 
 namespace tabletdb::replica {
@@ -28,7 +27,7 @@ double to_milliseconds(Duration duration) {
 }
 
 // False if the shard has no data for a part of the slot's range. Halves are the most that it can be cut into.
-bool has_data(const ShardContext& shard, const TabletRecord& tablet, const ReplicaLocation& location) {
+bool has_data(const ReplicaContext& shard, const TabletRecord& tablet, const ReplicaLocation& location) {
   return std::ranges::all_of(std::array{tablet.range.get_first_token(), tablet.range.get_last_token()},
                              [&](Token token) {
                                const ReplicaPointer replica = shard.find_replica(tablet, location, token);
@@ -38,8 +37,14 @@ bool has_data(const ShardContext& shard, const TabletRecord& tablet, const Repli
 
 }  // namespace
 
-Reconciler::Reconciler(ShardContext shard, Admission& admission, StreamLimiter& stream_limiter)
-    : shard_(shard), admission_(admission), stream_limiter_(stream_limiter), tasks_(shard.runtime.executor) {}
+Reconciler::Reconciler(ReplicaContext shard, Admission& admission, StreamLimiter& stream_limiter,
+                       MoveServer& move_server, Receiver& receiver)
+    : shard_(shard),
+      admission_(admission),
+      stream_limiter_(stream_limiter),
+      move_server_(move_server),
+      receiver_(receiver),
+      tasks_(shard.runtime.executor) {}
 
 void Reconciler::start() {
   subscription_ = shard_.get_view().subscribe(std::bind_front(&Reconciler::handle_update, this));
@@ -205,7 +210,7 @@ Task<> Reconciler::watch_corruption() {
 
 Task<> Reconciler::run_entry(Key key, Entry& entry) {
   const std::stop_token stop = tasks_.get_stop_token();
-  Backoff backoff(max_retry_delay);
+  Backoff backoff(2ms, max_retry_delay);
   std::string logged_message;
   while (entry.is_dirty && !stop.stop_requested()) {
     entry.is_dirty = false;
@@ -258,7 +263,8 @@ Task<Result<>> Reconciler::reconcile(const Key& key, Entry& entry) {
   if (!location->is_voter()) {
     co_return co_await run_rebuild(entry);
   }
-  if (std::exchange(entry.rebuild, nullptr)) {
+  if (const std::unique_ptr<Rebuild> rebuild = std::move(entry.rebuild)) {
+    rebuild->release_files();
     ++completed_rebuild_count_;
     shard_.runtime.logger.info("rebuild {}: tablet {} of table {} has its vote", key.incarnation, key.range,
                                key.table);
@@ -291,7 +297,7 @@ Task<Result<>> Reconciler::create_replica(const Key& key, Entry& entry) {
                                               .record_version = tablet->version};
   CO_ASSIGN_OR_RETURN(entry.replica, co_await shard_.storage.create_replica(descriptor));
   if (!location->is_voter()) {
-    entry.rebuild = std::make_unique<Rebuild>(shard_, rebuild_limits_, entry.replica, true);
+    entry.rebuild = std::make_unique<Rebuild>(shard_, receiver_, entry.replica, true);
   }
   entry.is_dirty = true;
   admission_.notify_replicas_changed();
@@ -301,7 +307,7 @@ Task<Result<>> Reconciler::create_replica(const Key& key, Entry& entry) {
 // The replica's compaction is paused from its creation or from boot, and stays so.
 Task<Result<>> Reconciler::run_rebuild(Entry& entry) {
   if (!entry.rebuild) {
-    entry.rebuild = std::make_unique<Rebuild>(shard_, rebuild_limits_, entry.replica, false);
+    entry.rebuild = std::make_unique<Rebuild>(shard_, receiver_, entry.replica, false);
   }
   co_return co_await entry.rebuild->run(tasks_.get_stop_token());
 }
@@ -310,7 +316,7 @@ Task<Result<>> Reconciler::reconcile_voter(Entry& entry, TabletPointer tablet) {
   storage::TabletReplica& replica = *entry.replica;
   const ReplicaLocation* source = find_move_source(*tablet);
   const bool is_source = source != nullptr && source->incarnation == replica.get_descriptor().incarnation;
-  if (is_source && !(entry.last_move && entry.last_move->id == tablet->move->id)) {
+  if (is_source && entry.last_destination != tablet->move->destination.incarnation) {
     co_await move_out(entry, tablet);
     entry.is_dirty = true;
     co_return {};
@@ -321,8 +327,8 @@ Task<Result<>> Reconciler::reconcile_voter(Entry& entry, TabletPointer tablet) {
   replica.set_compaction_paused(false);
   if (is_source) {
     // This shard has abandoned the move.
-    CO_RETURN_IF_ERROR(co_await try_end_move(shard_.catalog, get_move_key(*tablet), MoveOutcome::aborted,
-                                             tasks_.get_stop_token()));
+    CO_RETURN_IF_ERROR(
+        co_await try_end_move(shard_, get_move_key(*tablet), MoveOutcome::aborted, tasks_.get_stop_token()));
   }
   if (tablet->is_splitting) {
     CO_RETURN_IF_ERROR(co_await replica.begin_split());
@@ -337,13 +343,13 @@ Task<Result<>> Reconciler::run_partial_rebuild(Entry& entry, TabletPointer table
     co_return {};
   }
   if (!entry.replica->is_corrupt() ||
-      (table->schema.options.consistency_floor == Consistency::one && !tablet->is_data_loss_accepted)) {
+      (table->get_stored_floor() == Consistency::one && !tablet->is_data_loss_accepted)) {
     entry.replica->set_refused_bytes(0);
     co_return {};
   }
   entry.replica->set_compaction_paused(true);
-  CO_RETURN_IF_ERROR(co_await rebuild_damaged_files(shard_, admission_, rebuild_limits_, entry.replica,
-                                                    tasks_.get_stop_token()));
+  CO_RETURN_IF_ERROR(
+      co_await rebuild_damaged_files(shard_, admission_, receiver_, entry.replica, tasks_.get_stop_token()));
   ++completed_rebuild_count_;
   entry.is_dirty = true;
   co_return {};
@@ -411,25 +417,31 @@ void Reconciler::release_replica(Entry& entry) {
 
 Task<> Reconciler::move_out(Entry& entry, TabletPointer tablet) {
   const Logger& logger = shard_.runtime.logger;
-  entry.last_move = add_move_report(*tablet);
+  if (!entry.last_move || entry.last_move->id != tablet->move->id || has_ended(entry.last_move)) {
+    std::erase_if(move_reports_, [&](const auto& report) { return report->id == tablet->move->id; });
+    entry.last_move = add_move_report(*tablet);
+  }
+  entry.last_destination = tablet->move->destination.incarnation;
   MoveReport& report = *entry.last_move;
   logger.info("move {}: sending tablet {} of table {} to shard {} of node {}", report.id, report.range,
               report.table, report.destination_shard, report.destination_node);
-  OutgoingMove move(shard_, admission_, stream_limiter_, entry.replica, tablet, report);
+  OutgoingMove move(shard_, move_server_, entry.replica, *tablet, entry.last_move);
   if (const Result<> result = co_await move.run(tasks_.get_stop_token()); !result) {
+    const TabletPointer newest =
+        shard_.get_topology().find_tablet(report.table, report.range.get_first_token());
+    if (newest && newest->move && newest->move->id == report.id && newest->move != tablet->move &&
+        !tasks_.get_stop_token().stop_requested()) {
+      report.stage = MoveStage::streaming;
+      co_return co_await move_out(entry, newest);  // The destination has restarted the move.
+    }
     report.stage = MoveStage::aborted;
     report.abort_reason = result.error().message;
-    report.end_time = shard_.runtime.executor.get_wall_time();
+    report.end_time = shard_.runtime.cluster_clock.get_upper_bound();
     logger.warn("move {}: aborted: {}", report.id, report.abort_reason);
-    const bool is_link_missing = result.error().code == ErrorCode::not_found &&
-                                 report.destination_node == shard_.rpc.get_local_address().node;
-    if (result.error().code == ErrorCode::corruption || is_link_missing) {
-      tasks_.spawn(verify_files(entry.replica, tasks_.get_stop_token()), SchedulingClass::streaming);
-    }
     co_return;
   }
   report.stage = MoveStage::cleanup;
-  report.commit_time = shard_.runtime.executor.get_wall_time();
+  report.commit_time = shard_.runtime.cluster_clock.get_upper_bound();
   logger.info("move {}: committed after {} bytes, {} forwarded writes and a handoff of {:.1f} ms", report.id,
               report.sent_bytes, report.forwarded_write_count, to_milliseconds(report.handoff_duration));
   const auto destination = shard_.get_topology().find_address(tablet->move->destination);
@@ -459,10 +471,12 @@ Task<Result<>> Reconciler::clean_up(const Key& key, Entry& entry) {
   }
   MoveReport& report = *entry.last_move;
   report.stage = MoveStage::done;
-  report.end_time = shard_.runtime.executor.get_wall_time();
+  report.end_time = shard_.runtime.cluster_clock.get_upper_bound();
   report.compaction_wait = removal.drain_duration;
   for (const storage::FileInfo& file : removal.files) {
     report.dropped_files.push_back(file.id);
+    // An interrupted attempt to receive the replica may have retained it.
+    shard_.storage.get_received_files().discard_file(file.id);
   }
   shard_.runtime.logger.info("move {}: dropped {} files after waiting {:.1f} ms for cancelled work",
                              report.id, removal.files.size(), to_milliseconds(report.compaction_wait));
@@ -481,7 +495,7 @@ std::shared_ptr<MoveReport> Reconciler::add_move_report(const TabletRecord& tabl
                                               .range = tablet.range,
                                               .destination_node = tablet.move->destination.node,
                                               .destination_shard = tablet.move->destination.shard,
-                                              .start_time = shard_.runtime.executor.get_wall_time()}));
+                                              .start_time = shard_.runtime.cluster_clock.get_upper_bound()}));
 }
 
 }  // namespace tabletdb::replica

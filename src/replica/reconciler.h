@@ -9,17 +9,18 @@
 #include <map>
 
 #include "replica/admission.h"
-#include "replica/move_messages.h"
+#include "replica/move/move_server.h"
 #include "replica/move_report.h"
-#include "replica/rebuild.h"
-#include "replica/stream_limiter.h"
+#include "replica/rebuild/rebuild.h"
+#include "replica/transfer/stream_limiter.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::replica {
 
 class Reconciler {
  public:
-  Reconciler(ShardContext shard, Admission& admission, StreamLimiter& stream_limiter);
+  Reconciler(ReplicaContext shard, Admission& admission, StreamLimiter& stream_limiter,
+             MoveServer& move_server, Receiver& receiver);
 
   // REQUIRES: the view has no move that an earlier run of this shard may have begun.
   void start();
@@ -57,7 +58,8 @@ class Reconciler {
     ReplicaPointer replica;            // Null before creation, and after cleanup, a split or a merge.
     std::unique_ptr<Rebuild> rebuild;  // Set while the replica has no vote.
     std::shared_ptr<MoveReport> last_move;
-    bool is_missing = false;  // The record has a voter for which there is no data.
+    IncarnationId last_destination;  // Of `last_move`.
+    bool is_missing = false;         // The record has a voter for which there is no data.
     bool is_dirty = false;
     bool has_task = false;
     Condition dirtied;
@@ -84,10 +86,11 @@ class Reconciler {
   Task<Result<>> clean_up(const Key& key, Entry& entry);
   std::shared_ptr<MoveReport> add_move_report(const topology::TabletRecord& tablet);
 
-  ShardContext shard_;
+  ReplicaContext shard_;
   Admission& admission_;
   StreamLimiter& stream_limiter_;
-  RebuildLimits rebuild_limits_;
+  MoveServer& move_server_;
+  Receiver& receiver_;
   std::map<Key, Entry> entries_;
   Condition entry_erased_;
   bool has_started_ = false;

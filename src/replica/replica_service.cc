@@ -1,12 +1,13 @@
 #include "replica/replica_service.h"
 
-#include "replica/backoff.h"
-#include "replica/incoming_moves.h"
-#include "replica/rebuild_source.h"
+#include "base/backoff.h"
+#include "replica/lifetime_tracker.h"
+#include "replica/move/incoming_moves.h"
 #include "replica/reconciler.h"
 #include "replica/request_handler.h"
-#include "replica/stream_trial.h"
+#include "replica/sync/file_sync.h"
 #include "replica/tablet_records.h"
+#include "replica/transfer/bandwidth_probe.h"
 
 namespace tabletdb::replica {
 
@@ -14,7 +15,7 @@ namespace {
 
 constexpr std::size_t abort_concurrency = 16;
 
-std::vector<MoveKey> list_outgoing_moves(const ShardContext& shard) {
+std::vector<MoveKey> list_outgoing_moves(const ReplicaContext& shard) {
   std::vector<MoveKey> moves;
   for (const auto& [id, table] : shard.get_topology().get_tables()) {
     for (const topology::TabletPointer& tablet : shard.get_topology().list_tablets(id)) {
@@ -27,17 +28,16 @@ std::vector<MoveKey> list_outgoing_moves(const ShardContext& shard) {
   return moves;
 }
 
-// The previous run's commit request may still be in flight. It and the abort replace the same record, so
+// The previous run's commit request may still be in flight. It and the restart replace the same record, so
 // exactly one of them is applied, and the view then shows which.
-Task<Result<>> settle_move(const ShardContext& shard, const MoveKey& move, std::stop_token stop) {
-  for (Backoff backoff(1s); is_move_pending(shard.get_topology(), move);) {
-    co_await shard.runtime.sync_points.reach("replica.start.before_abort", stop);
+Task<Result<>> restart_move(const ReplicaContext& shard, const MoveKey& move, std::stop_token stop) {
+  for (Backoff backoff(2ms, 1s); is_move_pending(shard.get_topology(), move);) {
+    co_await shard.runtime.sync_points.reach("replica.start.before_restart", stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
-    if (const Result<> result = co_await try_end_move(shard.catalog, move, MoveOutcome::aborted, stop);
-        result) {
-      shard.runtime.logger.warn("move {}: aborted: the source has restarted", move.id);
+    if (const Result<> result = co_await try_end_move(shard, move, MoveOutcome::restarted, stop); result) {
+      shard.runtime.logger.info("move {}: resuming after a restart of the source", move.id);
     } else {
-      shard.runtime.logger.warn("move {}: cannot abort after a restart: {}", move.id, result.error());
+      shard.runtime.logger.warn("move {}: cannot resume after a restart: {}", move.id, result.error());
       co_await sleep_for(backoff.take_delay(), stop);
     }
   }
@@ -47,38 +47,74 @@ Task<Result<>> settle_move(const ShardContext& shard, const MoveKey& move, std::
 }  // namespace
 
 struct ReplicaService::Components {
-  ShardContext shard;
+  ReplicaContext shard;
+  InboundLink& inbound_link;
+  TaskGroup tasks{shard.runtime.executor};
   Admission admission{shard};
   StreamLimiter stream_limiter{shard.runtime.executor};
-  Reconciler reconciler{shard, admission, stream_limiter};
+  SnapshotServer snapshot_server{shard, admission, stream_limiter};
+  MoveServer move_server{shard, admission, snapshot_server};
+  Receiver receiver{shard, {shard.runtime, inbound_link, shard.rpc.get_local_address().node}};
+  Reconciler reconciler{shard, admission, stream_limiter, move_server, receiver};
   RequestHandler request_handler{shard, admission, reconciler};
-  RebuildSource rebuild_source{shard, admission, stream_limiter};
-  IncomingMoves incoming_moves{shard, reconciler};
-  StreamTrials stream_trials{shard, stream_limiter};
+  IncomingMoves incoming_moves{receiver, reconciler};
+  BandwidthProbe bandwidth_probe{receiver};
+  FileSync file_sync{receiver, admission};
 };
 
 ReplicaService::ReplicaService(Runtime& runtime, storage::ShardStorage& storage, topology::Catalog& catalog,
-                               rpc::RpcService& rpc)
-    : components_(std::make_unique<Components>(ShardContext{runtime, storage, catalog, rpc})) {}
+                               rpc::RpcService& rpc, InboundLink& inbound_link)
+    : components_(
+          std::make_unique<Components>(ReplicaContext{runtime, storage, catalog, rpc}, inbound_link)) {}
 
 ReplicaService::~ReplicaService() = default;
 
 Task<Result<>> ReplicaService::start(std::stop_token stop) {
-  const ShardContext& shard = components_->shard;
+  const ReplicaContext& shard = components_->shard;
   const std::vector<MoveKey> moves = list_outgoing_moves(shard);
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-      moves, abort_concurrency, [&](const MoveKey& move) { return settle_move(shard, move, stop); }));
+      moves, abort_concurrency, [&](const MoveKey& move) { return restart_move(shard, move, stop); }));
   components_->reconciler.start();
+  components_->incoming_moves.start();
   components_->admission.open();
+  components_->tasks.spawn(track_lifetime_horizons(shard, components_->tasks.get_stop_token()));
   co_return {};
 }
 
 Task<> ReplicaService::close() {
   components_->admission.close();
-  components_->incoming_moves.close();
-  co_await components_->rebuild_source.close();
+  co_await components_->incoming_moves.close();
+  co_await components_->snapshot_server.close();
   co_await components_->reconciler.close();
+  co_await components_->tasks.close();
+  co_await components_->receiver.tasks.close();
 }
+
+Task<Result<std::unique_ptr<storage::StagedFile>>> ReplicaService::pull_file(ShardAddress source,
+                                                                             storage::FileInfo file,
+                                                                             std::stop_token stop) {
+  storage::ReceivedFiles& received_files = components_->shard.storage.get_received_files();
+  CO_ASSIGN_OR_RETURN(auto staged,
+                      co_await received_files.take_file(file, storage::SpacePriority::background));
+  FileFetcher fetcher(components_->receiver, TransferKind::move);
+  // The source deletes the file as soon as it has arrived, so it goes before moves of the same age.
+  fetcher.set_source_fullness(1000);
+  CO_RETURN_IF_ERROR(co_await fetcher.fetch_files(source, std::span(&staged, 1), stop));
+  CO_RETURN_IF_ERROR(co_await staged->finish());
+  co_return staged;
+}
+
+Task<std::vector<FileId>> ReplicaService::copy_missed_files(topology::TabletPointer tablet,
+                                                            std::size_t destination_slot,
+                                                            std::size_t source_slot, MissedRows missed,
+                                                            std::stop_token stop) {
+  return components_->file_sync.copy_missed_files(std::move(tablet), destination_slot, source_slot, missed,
+                                                  std::move(stop));
+}
+
+RecentWrites& ReplicaService::get_recent_writes() { return components_->request_handler.get_recent_writes(); }
+
+ActivityRecorder& ReplicaService::get_activity() { return components_->admission.get_activity(); }
 
 ReplicaStatus ReplicaService::get_status() const {
   return {.moves = components_->reconciler.list_moves(),

@@ -2,13 +2,18 @@
 // split, merge, rebuild, moves in and out, and cleanup. Single shard.
 #pragma once
 
+#include "model/dirty_ranges.h"
 #include "replica/move_report.h"
+#include "replica/sync/recent_writes.h"
+#include "replica/transfer/delay_window.h"
 #include "rpc/rpc_service.h"
 #include "storage/shard_storage.h"
 #include "topology/catalog.h"
 #include "topology/replica_messages.h"
 
 namespace tabletdb::replica {
+
+class ActivityRecorder;
 
 struct ReplicaStatus {
   std::vector<MoveReport> moves;  // Those in flight, and a bounded number of the most recent others.
@@ -23,16 +28,29 @@ class ReplicaService {
  public:
   // Registers the RPC handlers. Also applies the cluster's compaction and stream throughput limits.
   ReplicaService(Runtime& runtime, storage::ShardStorage& storage, topology::Catalog& catalog,
-                 rpc::RpcService& rpc);
+                 rpc::RpcService& rpc, InboundLink& inbound_link);
   ~ReplicaService();
 
-  // Settles the outgoing moves of the previous run in etcd, then serves.
+  // Restarts the outgoing moves of the previous run in etcd, then serves.
   // REQUIRES: the view was refreshed from etcd after this process started, and has this node's record.
   Task<Result<>> start(std::stop_token stop);
   // REQUIRES: RpcNode::close() has completed.
   Task<> close();
 
   [[nodiscard]] ReplicaStatus get_status() const;
+  [[nodiscard]] ActivityRecorder& get_activity();
+  [[nodiscard]] RecentWrites& get_recent_writes();
+
+  // Copies any file that the shard `source` has, within this node's receive window, unless this shard has it
+  // too. The result is finished. Fails with `not_found` once the source has deleted the file.
+  Task<Result<std::unique_ptr<storage::StagedFile>>> pull_file(ShardAddress source, storage::FileInfo file,
+                                                               std::stop_token stop);
+
+  // Adds to the local voter in `destination_slot` the files of the voter in `source_slot` that mostly hold
+  // `missed` rows, as far as that is possible. Returns the source's files whose data it then has.
+  Task<std::vector<FileId>> copy_missed_files(topology::TabletPointer tablet, std::size_t destination_slot,
+                                              std::size_t source_slot, MissedRows missed,
+                                              std::stop_token stop);
 
   // The admission check of reads, for backup captures too: waits out a handoff, then returns the replica if
   // it is serving in the step in which the task completes. Fails with `closed` if the caller must be

@@ -26,7 +26,10 @@ bool is_true_for_range(const Topology& topology, TableId table, TabletRange rang
   }
 }
 
-bool has_move(const TabletRecord& tablet, MoveId move) { return tablet.move && tablet.move->id == move; }
+bool has_move(const TabletRecord& tablet, const MoveKey& move) {
+  return tablet.move && tablet.move->id == move.id &&
+         tablet.move->destination.incarnation == move.destination;
+}
 
 // Always fails with `conflict`.
 Task<Result<>> refresh_after_conflict(topology::Catalog& catalog, TableId table, TabletRange range,
@@ -43,7 +46,9 @@ Task<Result<>> refresh_after_conflict(topology::Catalog& catalog, TableId table,
 
 }  // namespace
 
-MoveKey get_move_key(const TabletRecord& tablet) { return {tablet.move->id, tablet.table, tablet.range}; }
+MoveKey get_move_key(const TabletRecord& tablet) {
+  return {tablet.move->id, tablet.table, tablet.range, tablet.move->destination.incarnation};
+}
 
 const topology::ReplicaLocation* find_move_source(const TabletRecord& tablet) {
   return tablet.move && tablet.move->slot < tablet.replicas.size() ? &tablet.replicas[tablet.move->slot]
@@ -86,7 +91,7 @@ bool is_table_dropped(const Topology& topology, TableId table) {
 bool is_move_pending(const Topology& topology, const MoveKey& move) {
   return !is_table_dropped(topology, move.table) &&
          !is_true_for_range(topology, move.table, move.range,
-                            [&](const TabletRecord& tablet) { return !has_move(tablet, move.id); });
+                            [&](const TabletRecord& tablet) { return !has_move(tablet, move); });
 }
 
 bool is_obsolete(const Topology& topology, const storage::ReplicaDescriptor& replica) {
@@ -116,18 +121,22 @@ Task<Result<>> try_replace_tablet(topology::Catalog& catalog, TabletPointer expe
   co_return co_await refresh_after_conflict(catalog, expected->table, expected->range, expected, stop);
 }
 
-Task<Result<>> try_end_move(topology::Catalog& catalog, MoveKey move, MoveOutcome outcome,
-                            std::stop_token stop) {
+Task<Result<>> try_end_move(ReplicaContext shard, MoveKey move, MoveOutcome outcome, std::stop_token stop) {
+  topology::Catalog& catalog = shard.catalog;
   const TabletPointer tablet =
       catalog.get_view().get_snapshot()->find_tablet(move.table, move.range.get_first_token());
-  if (!tablet || !has_move(*tablet, move.id)) {
+  if (!tablet || !has_move(*tablet, move)) {
     co_return co_await refresh_after_conflict(catalog, move.table, move.range, tablet, stop);
   }
   TabletRecord replacement = *tablet;
   if (outcome == MoveOutcome::committed) {
     replacement.replicas[tablet->move->slot] = tablet->move->destination;
   }
-  replacement.move.reset();
+  if (outcome == MoveOutcome::restarted) {
+    replacement.move->destination.incarnation = IncarnationId::generate(shard.runtime.random);
+  } else {
+    replacement.move.reset();
+  }
   co_return co_await try_replace_tablet(catalog, tablet, std::move(replacement), stop);
 }
 

@@ -4,8 +4,7 @@
 // it holds for the newest record of every token in it.
 #pragma once
 
-#include "storage/tablet_replica.h"
-#include "topology/catalog.h"
+#include "replica/replica_context.h"
 
 namespace tabletdb::replica {
 
@@ -14,6 +13,7 @@ struct MoveKey {
   MoveId id;
   TableId table;
   TabletRange range;
+  IncarnationId destination;
 };
 
 // REQUIRES: tablet.move is set.
@@ -32,7 +32,7 @@ struct MoveKey {
 [[nodiscard]] bool is_node_removed(const topology::Topology& topology, NodeId node);
 [[nodiscard]] bool is_table_dropped(const topology::Topology& topology, TableId table);
 
-// False once the move has been committed or aborted, or its table dropped.
+// False once the move has been committed, aborted or restarted, or its table dropped.
 [[nodiscard]] bool is_move_pending(const topology::Topology& topology, const MoveKey& move);
 // True if the replica's data may be deleted: its table is dropped, or strictly newer records cover its range
 // and name it neither as a replica nor as a destination.
@@ -48,10 +48,13 @@ struct MoveKey {
 Task<Result<>> try_replace_tablet(topology::Catalog& catalog, topology::TabletPointer expected,
                                   topology::TabletRecord replacement, std::stop_token stop);
 
-enum class MoveOutcome : std::uint8_t { committed, aborted };
+enum class MoveOutcome : std::uint8_t {
+  committed,
+  aborted,
+  restarted,  // The move goes on to a new incarnation on the same shard, which reuses the received files.
+};
 
 // try_replace_tablet() against the newest record in the view, so it keeps other changes to the record.
-Task<Result<>> try_end_move(topology::Catalog& catalog, MoveKey move, MoveOutcome outcome,
-                            std::stop_token stop);
+Task<Result<>> try_end_move(ReplicaContext shard, MoveKey move, MoveOutcome outcome, std::stop_token stop);
 
 }  // namespace tabletdb::replica

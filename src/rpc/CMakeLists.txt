@@ -1,1 +1,2 @@
 add_module(rpc tabletdb_runtime tabletdb_model PkgConfig::libxxhash)
+target_compile_definitions(tabletdb_rpc PRIVATE XXH_INLINE_ALL)

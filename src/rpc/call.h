@@ -36,7 +36,8 @@ using RawHandler = std::function<Task<Result<Bytes>>(Bytes request, CallContext 
 
 using PositionSource = std::function<DurablePosition()>;
 
-// A peer is unresponsive once a heartbeat or a connection attempt has had no answer for this long.
+// A peer is unresponsive once a connection attempt has failed, or once a heartbeat or handshake has had no
+// answer for this long plus a multiple of its recent round trips.
 inline constexpr Duration responsiveness_timeout = 250ms;
 
 inline constexpr std::size_t max_message_bytes = 128 * mebibyte;

@@ -1,6 +1,5 @@
 #include "rpc/frame.h"
 
-#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "base/codec.h"

@@ -12,7 +12,7 @@
 
 namespace tabletdb::rpc {
 
-inline constexpr std::uint32_t protocol_version = 1;
+inline constexpr std::uint32_t protocol_version = 2;
 inline constexpr std::size_t frame_header_bytes = 40;
 inline constexpr std::size_t max_handshake_bytes = 4 * kibibyte;
 inline constexpr Duration handshake_timeout = 10s;
@@ -50,6 +50,9 @@ struct Handshake {
   NodeId caller;
   NodeId target;
   Channel channel = Channel::foreground;
+  // Of a direct connection, which the server hands to this shard. Otherwise any shard serves the connection.
+  // The response is the index of the shard that does.
+  std::optional<ShardIndex> shard;
 };
 
 [[nodiscard]] VerbId get_verb_id(std::string_view verb);

@@ -39,6 +39,8 @@ class FrameStream {
   Task<> run_writer(std::function<void()> refill_output);
 
   void shut_down();
+  // REQUIRES: nothing is in flight, and the stream is destroyed in this step.
+  [[nodiscard]] std::unique_ptr<Connection> take_connection() { return std::move(connection_); }
   [[nodiscard]] bool is_shut_down() const { return is_shut_down_; }
   [[nodiscard]] Endpoint get_peer() const { return connection_->get_peer(); }
 

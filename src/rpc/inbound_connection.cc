@@ -26,14 +26,10 @@ InboundConnection::InboundConnection(Runtime& runtime, const NodeIdentity& ident
       unsent_responses_(unsent_responses),
       stream_(std::move(connection), stop) {}
 
-Task<> InboundConnection::serve() {
-  const Result<Handshake> handshake = co_await accept_handshake();
-  if (!handshake) {
-    log_failure(handshake.error());
-    co_return;
-  }
-  caller_ = handshake->caller;
-  channel_ = handshake->channel;
+Task<> InboundConnection::serve(const Handshake& handshake, ShardIndex local_shard) {
+  local_shard_ = local_shard;
+  caller_ = handshake.caller;
+  channel_ = handshake.channel;
   TaskGroup tasks(runtime_.executor, get_scheduling_class(channel_));
   tasks.spawn(read_requests());
   tasks.spawn(stream_.run_writer([this] { count_unsent_bytes(); }));
@@ -42,19 +38,26 @@ Task<> InboundConnection::serve() {
   co_await running_calls_.close();
 }
 
-Task<Result<Handshake>> InboundConnection::accept_handshake() {
-  const ScopedTimer timer(runtime_.executor, runtime_.executor.get_deadline(handshake_timeout),
-                          [this] { stream_.shut_down(); });
+Task<Result<Handshake>> accept_handshake(Executor& executor, FrameStream& stream,
+                                         const NodeIdentity& identity, ShardIndex local_shard,
+                                         std::size_t shard_count) {
+  const ScopedTimer timer(executor, executor.get_deadline(handshake_timeout), [&] { stream.shut_down(); });
   Result<Handshake> handshake;
-  CO_RETURN_IF_ERROR(co_await stream_.read_first_frame([&](const Frame& frame) -> Result<> {
+  CO_RETURN_IF_ERROR(co_await stream.read_first_frame([&](const Frame& frame) -> Result<> {
     if (frame.header.type != FrameType::handshake) {
       return make_unexpected_frame_error(frame);
     }
-    handshake = validate_handshake(frame.payload, identity_);
+    handshake = validate_handshake(frame.payload, identity);
     return {};
   }));
-  stream_.send_call_result(0, handshake.transform([](const Handshake&) { return Bytes(); }));
-  CO_RETURN_IF_ERROR(co_await stream_.flush());
+  if (handshake && handshake->shard >= shard_count) {
+    handshake =
+        make_error(ErrorCode::unavailable, "{} has no shard {}", identity.endpoint, *handshake->shard);
+  }
+  stream.send_call_result(0, handshake.transform([&](const Handshake& accepted) {
+    return encode(accepted.shard.value_or(local_shard));
+  }));
+  CO_RETURN_IF_ERROR(co_await stream.flush());
   co_return handshake;
 }
 
@@ -65,7 +68,7 @@ Task<> InboundConnection::read_requests() {
     co_await stream_.wait_until_output_below(max_buffered_response_bytes);
     result = co_await stream_.read_frames(handler);
   }
-  log_failure(result.error());
+  log_connection_failure(runtime_.logger, stream_, result.error());
   stream_.shut_down();
 }
 
@@ -77,6 +80,9 @@ Result<> InboundConnection::handle_frame(const Frame& frame) {
   }
   if (header.type != FrameType::request) {
     return make_unexpected_frame_error(frame);
+  }
+  if (header.shard != local_shard_) {
+    runtime_.sync_points.mark("rpc.hop");
   }
   ResultSink& sink = *this;
   dispatchers_.submit(header.shard,
@@ -114,11 +120,11 @@ void InboundConnection::count_unsent_bytes() {
   }
 }
 
-void InboundConnection::log_failure(const Error& error) const {
+void log_connection_failure(Logger& logger, const FrameStream& stream, const Error& error) {
   if (error.code == ErrorCode::corruption) {
-    runtime_.logger.warn("closing the RPC connection from {}: {}", stream_.get_peer(), error);
+    logger.warn("closing the RPC connection from {}: {}", stream.get_peer(), error);
   } else {
-    runtime_.logger.debug("the RPC connection from {} ended: {}", stream_.get_peer(), error);
+    logger.debug("the RPC connection from {} ended: {}", stream.get_peer(), error);
   }
 }
 

@@ -16,6 +16,12 @@ struct UnsentResponses {
   std::size_t used_bytes = 0;
 };
 
+// Reads and answers the handshake on `local_shard`. No read or write is in flight afterwards.
+Task<Result<Handshake>> accept_handshake(Executor& executor, FrameStream& stream,
+                                         const NodeIdentity& identity, ShardIndex local_shard,
+                                         std::size_t shard_count);
+void log_connection_failure(Logger& logger, const FrameStream& stream, const Error& error);
+
 class InboundConnection final : private ResultSink {
  public:
   InboundConnection(Runtime& runtime, const NodeIdentity& identity, const DispatcherTable& dispatchers,
@@ -23,16 +29,14 @@ class InboundConnection final : private ResultSink {
                     const std::stop_token& stop);
 
   // Returns when the connection has ended, and so have the handlers of its calls.
-  Task<> serve();
+  Task<> serve(const Handshake& handshake, ShardIndex local_shard);
 
  private:
-  Task<Result<Handshake>> accept_handshake();
   Task<> read_requests();
   Result<> handle_frame(const Frame& frame);
   void deliver_result(IncomingCall& call) override;
   [[nodiscard]] bool can_buffer_response(std::size_t response_bytes) const;
   void count_unsent_bytes();
-  void log_failure(const Error& error) const;
 
   Runtime& runtime_;
   const NodeIdentity& identity_;
@@ -40,6 +44,7 @@ class InboundConnection final : private ResultSink {
   UnsentResponses& unsent_responses_;
   std::size_t unsent_bytes_ = 0;  // This connection's part of unsent_responses_.
   FrameStream stream_;
+  ShardIndex local_shard_ = 0;
   NodeId caller_;
   Channel channel_ = Channel::foreground;
   PositionList sent_positions_;

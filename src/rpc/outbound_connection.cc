@@ -16,6 +16,10 @@ constexpr std::size_t backlog_bytes = mebibyte;
 constexpr Duration backlog_heartbeat_interval = 10ms;
 // TCP retransmits with exponential backoff, so after a long outage a new connection works much sooner.
 constexpr Duration retirement_timeout = 2s;
+// A peer that has recently answered late gets this multiple of that delay before it counts as silent.
+constexpr int delay_allowance_factor = 4;
+constexpr Duration max_delay_allowance = 4s;
+constexpr Duration direct_idle_timeout = 10s;
 // Calls beyond this stay in the queue, from which a timeout can still remove them unsent.
 constexpr std::size_t max_buffered_request_bytes = 256 * kibibyte;
 
@@ -30,6 +34,8 @@ OutboundConnection::OutboundConnection(Executor& executor, CallQueue& unsent_cal
       stream_(std::move(connection), stop) {}
 
 Task<Result<>> OutboundConnection::perform_handshake(Handshake handshake) {
+  is_direct_ = handshake.shard.has_value();
+  const TimePoint start_time = executor_.get_time();
   bool has_timed_out = false;
   const ScopedTimer timer(executor_, executor_.get_deadline(handshake_timeout), [&] {
     has_timed_out = true;
@@ -38,12 +44,16 @@ Task<Result<>> OutboundConnection::perform_handshake(Handshake handshake) {
   stream_.send_frame({.type = FrameType::handshake}, encode_handshake(handshake));
   Result<> result = co_await stream_.flush();
   if (result) {
-    result = co_await stream_.read_first_frame(
-        [](const Frame& frame) { return decode_call_result(frame).transform([](const Bytes&) {}); });
+    result = co_await stream_.read_first_frame([this](const Frame& frame) -> Result<> {
+      ASSIGN_OR_RETURN(const Bytes response, decode_call_result(frame));
+      ASSIGN_OR_RETURN(server_shard_, decode<ShardIndex>(response));
+      return {};
+    });
   }
   if (has_timed_out) {
     co_return make_error(ErrorCode::timeout, "no handshake reply in {} s", handshake_timeout / 1s);
   }
+  record_round_trip(start_time);
   last_receive_time_ = executor_.get_time();
   co_return result;
 }
@@ -82,8 +92,14 @@ bool OutboundConnection::has_backlog() const {
 }
 
 bool OutboundConnection::is_responsive(Duration timeout) const {
-  return !retirement_cause_ &&
-         (!unanswered_ping_time_ || executor_.get_time() < *unanswered_ping_time_ + timeout);
+  return !retirement_cause_ && (!unanswered_ping_time_ ||
+                                executor_.get_time() < *unanswered_ping_time_ + timeout + delay_allowance_);
+}
+
+void OutboundConnection::record_round_trip(TimePoint start_time) {
+  std::shift_right(round_trips_.begin(), round_trips_.end(), 1);
+  round_trips_.front() = executor_.get_time() - start_time;
+  delay_allowance_ = std::min(delay_allowance_factor * std::ranges::max(round_trips_), max_delay_allowance);
 }
 
 Task<> OutboundConnection::read_results() {
@@ -92,7 +108,9 @@ Task<> OutboundConnection::read_results() {
   while (result) {
     result = co_await stream_.read_frames(handler);
     last_receive_time_ = executor_.get_time();
-    unanswered_ping_time_.reset();
+    if (const auto ping_time = std::exchange(unanswered_ping_time_, std::nullopt)) {
+      record_round_trip(*ping_time);
+    }
     unanswered_bytes_ = 0;
   }
   stream_.shut_down();
@@ -117,11 +135,21 @@ Result<> OutboundConnection::handle_frame(const Frame& frame) {
 Task<> OutboundConnection::run_heartbeats() {
   while (!stream_.is_shut_down()) {
     const TimePoint now = executor_.get_time();
+    if (is_direct_ && sent_calls_.get_call_count() == 0 && !unanswered_ping_time_) {
+      if (now >= last_receive_time_ + direct_idle_timeout) {
+        retire({ErrorCode::closed, "the connection is idle"});
+        stream_.shut_down();
+        break;
+      }
+      co_await state_changed_.wait({}, now + heartbeat_interval);
+      continue;
+    }
     const Duration interval = has_backlog() ? backlog_heartbeat_interval : heartbeat_interval;
     const TimePoint ping_time = last_receive_time_ + interval;
     if (!unanswered_ping_time_ && now >= ping_time) {
       send_ping();
-    } else if (unanswered_ping_time_ && now >= *unanswered_ping_time_ + retirement_timeout) {
+    } else if (unanswered_ping_time_ &&
+               now >= *unanswered_ping_time_ + retirement_timeout + delay_allowance_) {
       retire({ErrorCode::timeout, fmt::format("no heartbeat reply in {} s", retirement_timeout / 1s)});
     }
     if (retirement_cause_ && sent_calls_.get_call_count() == 0) {

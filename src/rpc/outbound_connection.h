@@ -24,6 +24,7 @@ class OutboundConnection {
   // Sends as many of the unsent calls as the output buffer has space for.
   void send_queued_calls();
   [[nodiscard]] std::size_t get_sent_call_count() const { return sent_calls_.get_call_count(); }
+  [[nodiscard]] ShardIndex get_server_shard() const { return server_shard_; }
   [[nodiscard]] bool is_responsive(Duration timeout) const;
 
  private:
@@ -32,6 +33,7 @@ class OutboundConnection {
   Task<> run_heartbeats();
   [[nodiscard]] bool has_backlog() const;
   void send_ping();
+  void record_round_trip(TimePoint start_time);
   void retire(Error cause);
 
   Executor& executor_;
@@ -39,9 +41,13 @@ class OutboundConnection {
   PositionList& seen_positions_;
   CallTable sent_calls_;
   FrameStream stream_;
+  bool is_direct_ = false;
+  ShardIndex server_shard_ = 0;
   TimePoint last_receive_time_;
   std::size_t unanswered_bytes_ = 0;  // Sent since then.
   std::optional<TimePoint> unanswered_ping_time_;
+  Duration delay_allowance_{};             // Extends the timeouts of a ping.
+  std::array<Duration, 4> round_trips_{};  // Of the last pings, newest first.
   std::optional<Error> retirement_cause_;
   Condition state_changed_;
 };

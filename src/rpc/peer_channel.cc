@@ -1,5 +1,7 @@
 #include "rpc/peer_channel.h"
 
+#include "base/backoff.h"
+
 namespace tabletdb::rpc {
 
 namespace {
@@ -8,6 +10,7 @@ namespace {
 constexpr Duration connect_timeout = 1500ms;
 // A refusal that comes within this time is cheap enough for each new call to wait for its own attempt.
 constexpr Duration max_refusal_latency = 100ms;
+constexpr int handshake_round_trip_count = 4;  // With TLS, and a margin.
 constexpr Duration min_retry_interval = 10ms;
 constexpr Duration max_retry_interval = 200ms;
 // Ends the probing of nodes that have left the cluster.
@@ -24,32 +27,34 @@ PeerChannel::PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoin
       endpoint_(std::move(endpoint)),
       seen_positions_(seen_positions),
       connection_tasks_(runtime.executor, get_scheduling_class(handshake.channel)),
-      last_call_time_(runtime.executor.get_time()),
-      creation_time_(last_call_time_) {}
+      last_call_time_(runtime.executor.get_time()) {}
 
 Task<> PeerChannel::run(std::stop_token stop) {
   Executor& executor = runtime_.executor;
   const auto has_unsent_calls = [this] { return unsent_calls_.get_call_count() > 0; };
-  Duration retry_interval = min_retry_interval;
+  Backoff backoff(min_retry_interval, max_retry_interval);
   while (!stop.stop_requested() &&
          (has_unsent_calls() || executor.get_time() < last_call_time_ + idle_timeout)) {
     const TimePoint attempt_time = executor.get_time();
     if (auto connection = co_await open_connection(stop)) {
       co_await use_connection(*std::move(connection), stop);
-      retry_interval = min_retry_interval;
+      backoff.reset();
     } else {
       report_failure(connection.error(), stop);
       // After a handshake timeout the peer may only be slow, so its calls wait for their own timeouts.
       if (connection.error().code != ErrorCode::timeout) {
         unsent_calls_.fail_calls(make_unavailable_error(connection.error().message));
       }
-      retry_interval = std::min(2 * retry_interval, max_retry_interval);
+    }
+    if (handshake_.shard) {
+      break;
     }
     co_await sleep_until(attempt_time + min_retry_interval, stop);
-    co_await call_queued_.wait_until(has_unsent_calls, stop, attempt_time + retry_interval);
+    co_await call_queued_.wait_until(has_unsent_calls, stop, attempt_time + backoff.take_delay());
   }
   is_closed_ = true;
-  unsent_calls_.fail_calls(make_unavailable_error("the local RPC node is closed"));
+  unsent_calls_.fail_calls(make_unavailable_error(stop.stop_requested() ? "the local RPC node is closed"
+                                                                        : "the connection has ended"));
   co_await connection_tasks_.close();
 }
 
@@ -64,6 +69,8 @@ Task<Result<std::shared_ptr<OutboundConnection>>> PeerChannel::open_connection(s
     }
     co_return std::unexpected(std::move(socket).error());
   }
+  handshake_due_time_ =
+      executor.get_deadline(handshake_round_trip_count * (executor.get_time() - start_time));
   auto connection = std::make_shared<OutboundConnection>(executor, unsent_calls_, seen_positions_,
                                                          *std::move(socket), stop);
   CO_RETURN_IF_ERROR(co_await connection->perform_handshake(handshake_));
@@ -104,7 +111,8 @@ bool PeerChannel::is_responsive(Duration timeout) const {
   if (connection_) {
     return connection_->is_responsive(timeout);
   }
-  return !has_failed_ && runtime_.executor.get_time() < creation_time_ + timeout;
+  return !has_failed_ &&
+         (!handshake_due_time_ || runtime_.executor.get_time() < *handshake_due_time_ + timeout);
 }
 
 Error PeerChannel::make_unavailable_error(std::string_view cause) const {
@@ -112,7 +120,7 @@ Error PeerChannel::make_unavailable_error(std::string_view cause) const {
 }
 
 void PeerChannel::report_failure(const Error& cause, const std::stop_token& stop) {
-  if (!std::exchange(has_failed_, true) && !stop.stop_requested()) {
+  if (!std::exchange(has_failed_, true) && !stop.stop_requested() && !handshake_.shard) {
     runtime_.logger.info("node {} at {} is unreachable: {}", handshake_.target, endpoint_, cause);
   }
 }

@@ -14,7 +14,8 @@ class PeerChannel {
  public:
   PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoint, PositionList& seen_positions);
 
-  // Connects and reconnects until `stop` is requested or the channel has had no call for minutes.
+  // Connects and reconnects until `stop` is requested or the channel has had no call for minutes. A direct
+  // channel ends with its first connection.
   Task<> run(std::stop_token stop);
   // Queues the call, or fails it at once. REQUIRES: !is_closed().
   void start_call(PendingCall& call);
@@ -24,6 +25,13 @@ class PeerChannel {
   [[nodiscard]] TimePoint get_last_call_time() const { return last_call_time_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool is_responsive(Duration timeout) const;
+  [[nodiscard]] bool is_connected() const {
+    return connection_ && connection_->is_responsive(responsiveness_timeout);
+  }
+  // True if a call would now reach `shard` without a hop between the shards of its node.
+  [[nodiscard]] bool is_connected_to(ShardIndex shard) const {
+    return is_connected() && connection_->get_server_shard() == shard;
+  }
 
  private:
   Task<Result<std::shared_ptr<OutboundConnection>>> open_connection(std::stop_token stop);
@@ -40,8 +48,8 @@ class PeerChannel {
   std::shared_ptr<OutboundConnection> connection_;
   TaskGroup connection_tasks_;  // Also those of retired connections.
   TimePoint last_call_time_;
-  TimePoint creation_time_;
-  bool has_failed_ = false;  // No handshake has succeeded since the last failure.
+  std::optional<TimePoint> handshake_due_time_;  // Absent until a socket has connected.
+  bool has_failed_ = false;                      // No handshake has succeeded since the last failure.
   // Set while connection attempts take long to fail. Calls then do not wait for them.
   std::optional<Error> unreachable_error_;
   bool is_closed_ = false;

@@ -1,5 +1,6 @@
 // Typed calls between shards, of this node or another. A request type is a plain struct (base/codec.h) with
 //   static constexpr std::string_view verb = "module.action";   using Response = ...;
+// Fields can be appended to a request or a response without a new protocol version.
 // A call is delivered at most once, and calls are not ordered. A handler's Error reaches the caller.
 #pragma once
 
@@ -31,7 +32,7 @@ class RpcService {
     register_raw_handler(
         Request::verb,
         [handler = std::move(handler)](Bytes payload, CallContext context) -> Task<Result<Bytes>> {
-          CO_ASSIGN_OR_RETURN(auto request, decode<Request>(payload));
+          CO_ASSIGN_OR_RETURN(auto request, decode_message<Request>(payload));
           Bytes().swap(payload);
           CO_ASSIGN_OR_RETURN(const auto response, co_await handler(std::move(request), std::move(context)));
           co_return encode(response);
@@ -71,7 +72,7 @@ class RpcService {
   template <typename Response>
   static Task<Result<Response>> decode_response(Task<Result<Bytes>> call) {
     CO_ASSIGN_OR_RETURN(const Bytes payload, co_await call);
-    co_return decode<Response>(payload);
+    co_return decode_message<Response>(payload);
   }
 
   RpcShard& shard_;

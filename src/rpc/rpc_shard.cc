@@ -1,16 +1,28 @@
 #include "rpc/rpc_shard.h"
 
+#include "runtime/run_on.h"
+
 namespace tabletdb::rpc {
 
+namespace {
+
+// A target that gets this many calls in one interval gets a direct channel.
+constexpr std::size_t busy_call_count = 64;
+constexpr Duration busy_interval = 1s;
+
+}  // namespace
+
 RpcShard::RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
-                   const std::shared_ptr<DispatcherTable>& dispatchers)
+                   const std::shared_ptr<DispatcherTable>& dispatchers,
+                   const std::vector<std::unique_ptr<RpcShard>>& siblings)
     : runtime_(runtime),
       identity_(std::move(identity)),
       address_{identity_.node, identity_.endpoint, index},
       tasks_(runtime.executor),
       stop_(tasks_.get_stop_token()),
       dispatcher_(runtime.executor, stop_),
-      dispatchers_(dispatchers) {
+      dispatchers_(dispatchers),
+      siblings_(siblings) {
   dispatchers->add_dispatcher(dispatcher_);
 }
 
@@ -39,14 +51,32 @@ Task<> RpcShard::finish_close() {
 
 Task<> RpcShard::accept_connections() {
   while (auto connection = co_await listener_->accept()) {
-    tasks_.spawn(serve_connection(*std::move(connection)));
+    tasks_.spawn(route_connection(*std::move(connection)));
   }
 }
 
-Task<> RpcShard::serve_connection(std::unique_ptr<Connection> connection) {
+Task<> RpcShard::route_connection(std::unique_ptr<Connection> connection) {
+  std::optional<FrameStream> stream(std::in_place, std::move(connection), stop_);
+  const Result<Handshake> handshake =
+      co_await accept_handshake(runtime_.executor, *stream, identity_, address_.shard, siblings_.size());
+  if (!handshake) {
+    log_connection_failure(runtime_.logger, *stream, handshake.error());
+    co_return;
+  }
+  connection = stream->take_connection();
+  stream.reset();
+  RpcShard& server = *siblings_[handshake->shard.value_or(address_.shard)];
+  co_await run_on(server.get_executor(), [&]() -> Task<> {
+    server.tasks_.spawn(server.serve_connection(
+        server.runtime_.transport.adopt_connection(std::move(connection)), *handshake));
+    co_return;
+  });
+}
+
+Task<> RpcShard::serve_connection(std::unique_ptr<Connection> connection, Handshake handshake) {
   InboundConnection inbound(runtime_, identity_, *dispatchers_, unsent_responses_, std::move(connection),
                             stop_);
-  co_await inbound.serve();
+  co_await inbound.serve(handshake, address_.shard);
 }
 
 void RpcShard::start_call(const ShardAddress& target, Channel channel, PendingCall& call) {
@@ -55,8 +85,38 @@ void RpcShard::start_call(const ShardAddress& target, Channel channel, PendingCa
   } else if (target.node == identity_.node) {
     start_local_call(call);
   } else {
-    get_or_create_channel(target, channel).start_call(call);
+    select_channel(target, channel).start_call(call);
   }
+}
+
+PeerChannel& RpcShard::select_channel(const ShardAddress& target, Channel channel) {
+  PeerChannel& node_channel = get_or_create_channel(target, channel);
+  if (channel != Channel::foreground || node_channel.is_connected_to(target.shard) ||
+      !node_channel.is_connected()) {
+    return node_channel;
+  }
+  DirectRoute& route = direct_routes_[{target.node, target.shard}];
+  if (route.channel) {
+    const bool is_usable =
+        route.channel->is_connected_to(target.shard) && route.channel->get_endpoint() == target.endpoint;
+    return is_usable ? *route.channel : node_channel;
+  }
+  if (const TimePoint now = runtime_.executor.get_time(); now >= route.interval_end_time) {
+    route = {.interval_end_time = now + busy_interval};
+  }
+  if (++route.indirect_call_count == busy_call_count) {
+    route.channel = std::make_unique<PeerChannel>(
+        runtime_, Handshake{identity_.cluster, identity_.node, target.node, channel, target.shard},
+        target.endpoint, seen_positions_[target.node]);
+    tasks_.spawn(run_direct_channel(route));
+  }
+  return node_channel;
+}
+
+Task<> RpcShard::run_direct_channel(DirectRoute& route) {
+  co_await route.channel->run(stop_);
+  runtime_.sync_points.mark("rpc.direct_channel_ended");
+  route.channel.reset();
 }
 
 void RpcShard::start_local_call(PendingCall& call) {

@@ -1,7 +1,13 @@
-// The RPC state of one shard: its listener, its handlers, and its channels to other nodes. Single shard.
+// The RPC state of one shard: its listener, its handlers, and its channels to other nodes.
+//
+// The channel to a node ends at any of its shards, which passes each call to its target. Foreground calls to
+// a busy target move to a direct channel, which ends at that shard. One for every pair of shards would need
+// 40,000 sockets on each of 80 nodes of 16 shards. Single shard.
 #pragma once
 
 #include <map>
+
+#include <boost/unordered/unordered_node_map.hpp>
 
 #include "rpc/inbound_connection.h"
 #include "rpc/peer_channel.h"
@@ -11,9 +17,10 @@ namespace tabletdb::rpc {
 
 class RpcShard final : private ResultSink {
  public:
-  // Adds its dispatcher to `dispatchers`, which all shards of the node share.
+  // Adds its dispatcher to `dispatchers`, which all shards of the node share, as they do `siblings`.
   RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
-           const std::shared_ptr<DispatcherTable>& dispatchers);
+           const std::shared_ptr<DispatcherTable>& dispatchers,
+           const std::vector<std::unique_ptr<RpcShard>>& siblings);
 
   [[nodiscard]] Executor& get_executor() const { return runtime_.executor; }
   [[nodiscard]] RpcService& get_service() { return service_; }
@@ -33,8 +40,18 @@ class RpcShard final : private ResultSink {
   [[nodiscard]] PositionList get_seen_positions(NodeId node) const;
 
  private:
+  struct DirectRoute {
+    std::unique_ptr<PeerChannel> channel;
+    TimePoint interval_end_time = TimePoint::min();
+    std::size_t indirect_call_count = 0;  // In this interval.
+  };
+
   Task<> accept_connections();
-  Task<> serve_connection(std::unique_ptr<Connection> connection);
+  // Answers the handshake, and starts serve_connection() on the shard that it names.
+  Task<> route_connection(std::unique_ptr<Connection> connection);
+  Task<> serve_connection(std::unique_ptr<Connection> connection, Handshake handshake);
+  PeerChannel& select_channel(const ShardAddress& target, Channel channel);
+  Task<> run_direct_channel(DirectRoute& route);
   void start_local_call(PendingCall& call);
   void deliver_result(IncomingCall& call) override;
   PeerChannel& get_or_create_channel(const ShardAddress& target, Channel channel);
@@ -48,6 +65,7 @@ class RpcShard final : private ResultSink {
   std::stop_token stop_;
   Dispatcher dispatcher_;
   std::shared_ptr<const DispatcherTable> dispatchers_;
+  const std::vector<std::unique_ptr<RpcShard>>& siblings_;
   std::unique_ptr<Listener> listener_;
   UnsentResponses unsent_responses_;
   CallTable local_calls_;
@@ -55,6 +73,7 @@ class RpcShard final : private ResultSink {
   std::map<NodeId, PositionList> seen_positions_;
   // A node has more than one for a channel only while callers disagree about its endpoint.
   boost::unordered_flat_map<NodeId, std::vector<std::unique_ptr<PeerChannel>>> channels_;
+  boost::unordered_node_map<std::pair<NodeId, ShardIndex>, DirectRoute> direct_routes_;  // Never iterated.
 };
 
 }  // namespace tabletdb::rpc

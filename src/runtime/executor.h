@@ -12,8 +12,8 @@
 namespace tabletdb {
 
 // When the core is saturated, each class that has runnable tasks gets a weighted share of it.
-enum class SchedulingClass : std::uint8_t { foreground, flush, streaming, compaction, backup };
-inline constexpr std::size_t scheduling_class_count = 5;
+enum class SchedulingClass : std::uint8_t { foreground, flush, streaming, compaction, backup, catch_up };
+inline constexpr std::size_t scheduling_class_count = 6;
 
 struct TimerId {
   TimePoint deadline;

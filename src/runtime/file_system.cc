@@ -9,6 +9,11 @@ Task<Result<>> File::write_durably(std::uint64_t offset, BytesView bytes) {
   co_return co_await sync();
 }
 
+Task<Result<>> FileSystem::visit_directory(std::string path, NameBatchVisitor visit) {
+  CO_ASSIGN_OR_RETURN(auto names, co_await list_directory(std::move(path)));
+  co_return co_await visit(std::move(names));
+}
+
 namespace {
 
 Task<Result<>> write_new_file(FileSystem& file_system, const std::string& path, BytesView contents) {

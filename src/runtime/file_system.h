@@ -5,6 +5,7 @@
 // Errors: not_found, already_exists, disk_full (ENOSPC, EDQUOT), otherwise io. Messages name the path.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -21,6 +22,8 @@ enum class PageRetention : std::uint8_t { keep, evict };
 // The destructor closes the descriptor without blocking. REQUIRES: no operation is in flight by then.
 class File {
  public:
+  static constexpr std::size_t append_block_bytes = 4 * kibibyte;
+
   virtual ~File() = default;
 
   // Returns fewer than `size` bytes only at the end of the file.
@@ -30,6 +33,8 @@ class File {
   // Appends `size` zeros, which take space but need not be written to the device.
   // REQUIRES: `offset` is the size of the file.
   virtual Task<Result<>> allocate(std::uint64_t offset, std::uint64_t size) = 0;
+  // Frees what follows `size`. Durable after the next sync(). REQUIRES: the file is at least that large.
+  virtual Task<Result<>> truncate(std::uint64_t size) = 0;
   // Sends the written pages of the range to the device and waits for them, which makes nothing durable. A
   // failure counts as one of sync(), which does not report it again.
   virtual Task<Result<>> write_back(std::uint64_t offset, std::uint32_t size, PageRetention retention) = 0;
@@ -37,6 +42,11 @@ class File {
   virtual Task<Result<>> sync() = 0;
   // write() and sync() as one operation, which need not make other parts of the file durable.
   virtual Task<Result<>> write_durably(std::uint64_t offset, BytesView bytes);
+  // write_durably() for a log: it is fastest at the end of the previous call, and may overwrite the rest of
+  // its last block of append_block_bytes with zeros. REQUIRES: the file contains that whole block.
+  virtual Task<Result<>> append_durably(std::uint64_t offset, BytesView bytes) {
+    return write_durably(offset, bytes);
+  }
   // Waits for the descriptor to close, so that the space of an unlinked file is free on return.
   virtual Task<> close() = 0;
 };
@@ -47,12 +57,16 @@ struct FileStatus {
   std::uint64_t size_bytes = 0;
   std::uint64_t inode = 0;
   std::uint32_t link_count = 0;
+  // Allocated beyond the blocks of the contents: the extent tree of a file, or all blocks of a directory.
+  std::uint64_t metadata_bytes = 0;
 };
 
 struct FileSystemSpace {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t available_bytes = 0;
 };
+
+using NameBatchVisitor = std::function<Task<Result<>>(std::vector<std::string> names)>;
 
 class FileSystem {
  public:
@@ -71,6 +85,9 @@ class FileSystem {
   virtual Task<Result<>> create_directories(std::string path) = 0;
   // Returns the entry names, sorted.
   virtual Task<Result<std::vector<std::string>>> list_directory(std::string path) = 0;
+  // For a directory of any size: passes the names in batches, in any order. An entry that is created or
+  // removed meanwhile may be skipped.
+  virtual Task<Result<>> visit_directory(std::string path, NameBatchVisitor visit);
   virtual Task<Result<>> sync_directory(std::string path) = 0;
   virtual Task<Result<FileSystemSpace>> get_space(std::string path) = 0;
 };

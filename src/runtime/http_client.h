@@ -29,6 +29,9 @@ struct HttpRequest {
   std::optional<AwsCredentials> s3_credentials;  // Signs the request with Signature Version 4.
   std::string source_host;                       // The local IP address to bind, unless empty.
   std::optional<TlsFiles> tls;                   // Without it, HTTPS trusts the authorities of the system.
+  // If set, the body yields to the machine's other traffic, and all such bodies together are sent at no more
+  // than this rate. 0 means no limit.
+  std::optional<std::uint64_t> bulk_bytes_per_second;
   // If set, receives the response body piece by piece on the caller's shard, in place of HttpResponse::body.
   std::function<void(BytesView)> on_body;
 };
@@ -46,6 +49,8 @@ class HttpClient {
   // Any HTTP status is a success. Fails with `unavailable` (no connection was made), `connection_lost`,
   // `timeout` or, without delay, `cancelled`. A POST is sent at most once.
   virtual Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) = 0;
+  // Fails if this client supplies the credentials of its requests, and finds none.
+  virtual Task<Result<>> check_credentials(std::stop_token /*stop*/) { co_return {}; }
 };
 
 }  // namespace tabletdb

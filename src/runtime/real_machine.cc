@@ -7,6 +7,7 @@
 #include <pthread.h>
 
 #include "runtime/real/curl_http_client.h"
+#include "runtime/real/process_usage.h"
 #include "runtime/real/real_file_system.h"
 #include "runtime/real/real_transport.h"
 #include "runtime/real/tls_transport.h"
@@ -54,16 +55,19 @@ class ScopedSignalBlock {
 
 class Shard {
  public:
-  Shard(real::EndpointLocks& endpoint_locks, real::BlockingThread& truncation_thread,
-        const RealMachineOptions& options, const std::optional<real::TlsContext>& tls, Logger logger)
+  Shard(real::EndpointLocks& endpoint_locks, real::HostResolver& resolver,
+        real::BlockingThread& truncation_thread, const RealMachineOptions& options,
+        const std::optional<real::TlsContext>& tls, Logger logger)
       : file_system_(loop_.get_ring(), truncation_thread),
-        transport_(loop_, endpoint_locks, options.source_host),
-        tls_transport_(tls ? std::make_unique<real::TlsTransport>(transport_, *tls, options.tls_client_ports)
-                           : nullptr),
+        transport_(loop_, endpoint_locks, resolver, options.source_host),
+        tls_transport_(
+            tls ? std::make_unique<real::TlsTransport>(transport_, *tls, options.tls_client_ports, logger)
+                : nullptr),
         runtime_{loop_, file_system_, tls ? *tls_transport_ : transport_, create_seeded_random(),
                  std::move(logger)} {}
 
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
+  [[nodiscard]] StallStatistics get_stalls() const { return loop_.get_stalls(); }
 
   Result<> start(std::string name, std::optional<int> cpu, bool polls_when_idle) {
     std::promise<Result<>> promise;
@@ -105,6 +109,7 @@ Task<> run_and_signal(std::function<Task<>()>& function, std::promise<void> has_
 
 struct RealMachine::State {
   real::EndpointLocks endpoint_locks;
+  real::HostResolver resolver;
   std::vector<std::unique_ptr<Shard>> shards;
   // These are destroyed first, because they post to the shards.
   real::CurlHttpClient http_client;
@@ -132,8 +137,9 @@ Result<std::unique_ptr<RealMachine>> RealMachine::create(const RealMachineOption
   State& state = *machine->state_;
   for (std::size_t index = 0; index < options.shard_count; ++index) {
     const std::string name = fmt::format("shard-{}", index);
-    state.shards.push_back(std::make_unique<Shard>(state.endpoint_locks, state.truncation_thread, options,
-                                                   tls, logger.create_child(name)));
+    state.shards.push_back(std::make_unique<Shard>(state.endpoint_locks, state.resolver,
+                                                   state.truncation_thread, options, tls,
+                                                   logger.create_child(name)));
     RETURN_IF_ERROR(state.shards.back()->start(
         name, is_pinned ? std::optional(options.pinned_cpus[index]) : std::nullopt, options.polls_when_idle));
   }
@@ -155,6 +161,15 @@ std::vector<Runtime*> RealMachine::get_runtimes() {
 }
 
 HttpClient& RealMachine::get_http_client() { return state_->http_client; }
+
+ProcessStatistics RealMachine::read_statistics() const {
+  ProcessStatistics statistics{real::read_process_cpu_time(), real::read_resident_bytes(),
+                               real::count_open_descriptors()};
+  for (const auto& shard : state_->shards) {
+    statistics.stalls.push_back(shard->get_stalls());
+  }
+  return statistics;
+}
 
 void RealMachine::run_blocking(std::size_t shard_index, std::function<Task<>()> function) {
   Executor& executor = state_->shards.at(shard_index)->get_runtime().executor;

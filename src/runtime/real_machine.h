@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/http_client.h"
+#include "runtime/process_statistics.h"
 #include "runtime/runtime.h"
 
 namespace tabletdb {
@@ -35,6 +36,8 @@ class RealMachine {
 
   [[nodiscard]] std::vector<Runtime*> get_runtimes();
   [[nodiscard]] HttpClient& get_http_client();
+  // Thread-safe.
+  [[nodiscard]] ProcessStatistics read_statistics() const;
   // Runs the task on a shard and blocks until it ends. REQUIRES: not called from a shard's thread.
   void run_blocking(std::size_t shard_index, std::function<Task<>()> function);
 

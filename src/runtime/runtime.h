@@ -2,11 +2,12 @@
 // network and randomness only from here, so that it also runs in the seeded simulator.
 #pragma once
 
+#include "runtime/cluster_clock.h"
 #include "runtime/executor.h"
 #include "runtime/file_system.h"
 #include "runtime/logger.h"
 #include "runtime/random.h"
-#include "runtime/stream_pacer.h"
+#include "runtime/send_pacer.h"
 #include "runtime/sync_points.h"
 #include "runtime/transport.h"
 
@@ -19,7 +20,8 @@ struct Runtime {
   Random random;
   Logger logger;
   SyncPoints sync_points;
-  StreamPacer stream_pacer{executor};
+  ClusterClock cluster_clock{executor};
+  SendPacer send_pacer{executor};
 };
 
 }  // namespace tabletdb

@@ -10,6 +10,10 @@ std::unexpected<Error> make_system_error(ErrorCode code, int error_number, std::
   return make_error(code, "cannot {} {}: {}", action, object, std::generic_category().message(error_number));
 }
 
+bool has_error_number(const Error& error, int error_number) {
+  return error.message.ends_with(std::generic_category().message(error_number));
+}
+
 std::unexpected<Error> make_file_error(int error_number, std::string_view action, std::string_view path) {
   switch (error_number) {
     case ENOENT:

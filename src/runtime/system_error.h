@@ -11,6 +11,7 @@ namespace tabletdb {
 // The message is "cannot <action> <object>: <description of error_number>".
 [[nodiscard]] std::unexpected<Error> make_system_error(ErrorCode code, int error_number,
                                                        std::string_view action, std::string_view object);
+[[nodiscard]] bool has_error_number(const Error& error, int error_number);
 // Chooses the code as FileSystem documents.
 [[nodiscard]] std::unexpected<Error> make_file_error(int error_number, std::string_view action,
                                                      std::string_view path);

@@ -87,6 +87,16 @@ Task<Result<>> for_each_concurrently(Range&& elements, std::size_t concurrency, 
   co_return outcome;
 }
 
+template <typename T>
+Task<T> run_in_class(SchedulingClass scheduling_class, Task<T> task) {
+  std::optional<T> value;
+  TaskGroup worker(co_await get_task_context());
+  const auto run_task = [&]() -> Task<> { value.emplace(co_await task); };
+  worker.spawn(run_task(), scheduling_class);
+  co_await worker.join();
+  co_return *std::move(value);
+}
+
 // Runs all tasks concurrently and returns their values in order.
 template <typename T>
 Task<std::vector<T>> wait_for_all(std::vector<Task<T>> tasks) {

@@ -48,7 +48,7 @@ class Transport {
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Endpoint endpoint, TimePoint deadline,
                                                             std::stop_token stop) = 0;
   // Moves a connection from another shard of this process to this one. The default suits a transport that
-  // all shards share. REQUIRES: no operation was started on `connection`.
+  // all shards share. REQUIRES: no operation is in flight on `connection`.
   virtual std::unique_ptr<Connection> adopt_connection(std::unique_ptr<Connection> connection) {
     return connection;
   }

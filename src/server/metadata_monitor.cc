@@ -6,7 +6,6 @@
 
 #include "runtime/run_on.h"
 #include "server/peer_calls.h"
-#include "topology/unfenced_tables.h"
 
 namespace tabletdb::server {
 
@@ -23,11 +22,6 @@ constexpr Duration fetch_timeout = 5s;
 // A response holds all records, several megabytes in a large cluster.
 constexpr std::size_t fetch_concurrency = 16;
 
-KeyValue find_entry(const std::vector<KeyValue>& entries, std::string_view key) {
-  const auto entry = std::ranges::find(entries, key, &KeyValue::key);
-  return entry != entries.end() ? *entry : KeyValue{.key = std::string(key)};
-}
-
 }  // namespace
 
 MetadataMonitor::MetadataMonitor(const ShardList& shards, topology::MetadataGuard& guard)
@@ -38,11 +32,23 @@ MetadataMonitor::MetadataMonitor(const ShardList& shards, topology::MetadataGuar
       guard_(guard),
       tasks_(runtime_.executor) {}
 
+void MetadataMonitor::set_watcher(topology::TopologyWatcher& watcher) {
+  watcher_ = &watcher;
+  watcher.set_list_function([this](std::stop_token stop) -> Task<Result<Listing>> {
+    CO_ASSIGN_OR_RETURN(FetchedListing fetched,
+                        co_await fetch_listing(runtime_, *shards_.front()->metadata_store,
+                                               *view_.get_snapshot(), ListingSource::etcd_or_peer, stop));
+    co_return std::move(fetched.listing);
+  });
+}
+
 Task<Result<>> MetadataMonitor::load_stored_records(std::optional<ClusterId> cluster, std::stop_token stop) {
   std::optional<Listing> listing = verified_listing_;
   if (!listing) {
-    runtime_.sync_points.mark("topology.all_records_listed");
-    CO_ASSIGN_OR_RETURN(listing, co_await store_.list_prefix(std::string(topology::watched_prefix), stop));
+    CO_ASSIGN_OR_RETURN(
+        FetchedListing fetched,
+        co_await fetch_listing(runtime_, store_, *view_.get_snapshot(), ListingSource::etcd_or_peer, stop));
+    listing = std::move(fetched.listing);
   }
   TopologyUpdate update;
   CO_RETURN_IF_ERROR(co_await topology::append_records(*listing, update));
@@ -52,7 +58,8 @@ Task<Result<>> MetadataMonitor::load_stored_records(std::optional<ClusterId> clu
                          update.cluster->id);
   }
   view_.apply(update);
-  co_await spread_view();
+  co_await broadcast_view();
+  co_await runtime_.sync_points.reach("server.records_loaded", stop);
   co_return {};
 }
 
@@ -67,8 +74,7 @@ Task<Result<>> MetadataMonitor::consult_peers(rpc::RpcService& rpc, NodeId local
   };
   if (is_frozen() || std::ranges::any_of(statuses, is_ahead)) {
     std::vector<VersionBound> bounds;
-    std::set<TableId> live_tables;
-    CO_RETURN_IF_ERROR(co_await fetch_records(rpc, local_node, options, bounds, live_tables));
+    CO_RETURN_IF_ERROR(co_await fetch_records(rpc, local_node, options, bounds));
     co_return co_await verify_records(stop);
   }
   co_return {};
@@ -93,17 +99,35 @@ void MetadataMonitor::register_handlers(rpc::RpcService& rpc) {
   rpc.register_handler<topology::KnownRecordsRequest>(
       [this](auto /*request*/, rpc::CallContext) -> Task<Result<topology::KnownRecords>> {
         topology::KnownRecords known;
-        known.bounds = co_await gather_shards();
+        known.bounds = co_await merge_shard_views();
         known.entries = co_await topology::encode_records(topology::list_records(*view_.get_snapshot()));
-        co_await spread_view();  // Every shard refuses the tables that the response lists as dropped.
+        co_await broadcast_view();  // Every shard refuses the tables that the response lists as dropped.
         co_return known;
       });
   rpc.register_handler<topology::RebuildMetadataRequest>(std::bind_front(&MetadataMonitor::rebuild, this));
+  rpc.register_handler<ListingPageRequest>(std::bind_front(&MetadataMonitor::read_listing_page, this),
+                                           SchedulingClass::streaming);
+}
+
+Task<Result<ListingPage>> MetadataMonitor::read_listing_page(ListingPageRequest request,
+                                                             rpc::CallContext call) {
+  if (request.page_index == 0) {
+    if (!checkpoint_ || !watcher_->get_checkpoint() || is_frozen() ||
+        checkpoint_->mirror.revision < request.min_revision) {
+      co_return make_error(ErrorCode::unavailable, "this node has no verified mirror of revision {}",
+                           request.min_revision);
+    }
+    CO_RETURN_IF_ERROR(listing_server_.begin_listing(call.caller, *checkpoint_, *watcher_));
+  }
+  co_return listing_server_.read_page(call.caller, request.page_index);
 }
 
 void MetadataMonitor::start() { tasks_.spawn(run_polls()); }
 
-Task<> MetadataMonitor::close() { return tasks_.close(); }
+Task<> MetadataMonitor::close() {
+  listing_server_.close();
+  return tasks_.close();
+}
 
 Task<> MetadataMonitor::run_polls() {
   while (co_await sleep_for(poll_interval, tasks_.get_stop_token())) {
@@ -146,14 +170,14 @@ Task<Result<>> MetadataMonitor::poll(std::stop_token stop) {
       co_return {};
     }
   }
-  co_return co_await compare_records(std::move(listing.entries), stop);
+  co_return co_await compare_records(std::move(listing.entries), ListingSource::etcd_or_peer, stop);
 }
 
 Task<Result<bool>> MetadataMonitor::compare_mirror(std::stop_token stop) {
   if (!uncompared_state_) {
     watcher_->rewind_watch(*checkpoint_);
     KnownState known;
-    known.bounds = co_await gather_shards();
+    known.bounds = co_await merge_shard_views();
     known.records = view_.get_snapshot();
     CO_ASSIGN_OR_RETURN(const Listing listing, co_await list_recovery_keys(stop));
     known.revision = listing.revision;
@@ -173,17 +197,16 @@ Task<Result<bool>> MetadataMonitor::compare_mirror(std::stop_token stop) {
 }
 
 // The listing is linearizable and begins after the snapshot, so a healthy etcd is never behind it.
-Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_entries,
+Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_entries, ListingSource source,
                                                 std::stop_token stop) {
   runtime_.sync_points.mark("server.records_compared");
   verified_listing_.reset();
   checkpoint_.reset();
   uncompared_state_.reset();
-  const std::vector<VersionBound> bounds = co_await gather_shards();
+  const std::vector<VersionBound> bounds = co_await merge_shard_views();
   const std::shared_ptr<const Topology> known = view_.get_snapshot();
-  runtime_.sync_points.mark("topology.all_records_listed");
-  CO_ASSIGN_OR_RETURN(Listing listing,
-                      co_await store_.list_prefix(std::string(topology::watched_prefix), stop));
+  CO_ASSIGN_OR_RETURN(FetchedListing fetched, co_await fetch_listing(runtime_, store_, *known, source, stop));
+  Listing& listing = fetched.listing;
   TopologyUpdate update;
   for (const KeyValue& entry : listing.entries) {
     std::ignore = topology::append_record(entry, update);  // A malformed record counts as lost.
@@ -195,7 +218,12 @@ Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_e
   }
   Topology stored;
   stored.apply(update);
-  set_freeze_reason(topology::find_lost_change(*known, bounds, std::move(stored)));
+  std::string lost_change = topology::find_lost_change(*known, bounds, std::move(stored));
+  if (!lost_change.empty() && fetched.is_from_peer) {
+    // A freeze needs an operator to end it, so only etcd's own listing may cause one.
+    co_return co_await compare_records(std::move(recovery_entries), ListingSource::etcd, stop);
+  }
+  set_freeze_reason(std::move(lost_change));
   if (!is_frozen()) {
     guard_.set_verified(listing.revision);
     is_comparison_due_ = false;
@@ -205,7 +233,7 @@ Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_e
     }
     co_return {};
   }
-  // Loses against another node's marker, and against a rebuild that has made the verdict obsolete.
+  // Loses against another node's marker, and against a rebuild that has made the result obsolete.
   topology::Transaction transaction{
       {find_entry(recovery_entries, topology::freeze_key),
        find_entry(recovery_entries, topology::rebuild_key)},
@@ -247,7 +275,7 @@ Task<std::vector<VersionBound>> MetadataMonitor::list_bounds() {
   co_return bounds;
 }
 
-Task<std::vector<VersionBound>> MetadataMonitor::gather_shards() {
+Task<std::vector<VersionBound>> MetadataMonitor::merge_shard_views() {
   // Before the records, so that those are at least as new.
   std::vector<VersionBound> bounds = co_await list_bounds();
   for (const auto& shard : shards_ | std::views::drop(1)) {
@@ -259,7 +287,7 @@ Task<std::vector<VersionBound>> MetadataMonitor::gather_shards() {
   co_return bounds;
 }
 
-Task<> MetadataMonitor::spread_view() {
+Task<> MetadataMonitor::broadcast_view() {
   const std::shared_ptr<const Topology> model = view_.get_snapshot();
   const TopologyUpdate records = topology::list_records(*model);
   TaskGroup appliers(runtime_.executor);
@@ -274,9 +302,8 @@ Task<> MetadataMonitor::spread_view() {
 
 Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcService& rpc, NodeId local_node,
                                                                       rpc::CallOptions options,
-                                                                      std::vector<VersionBound>& bounds,
-                                                                      std::set<TableId>& live_tables) {
-  std::set<NodeId> answered;
+                                                                      std::vector<VersionBound>& bounds) {
+  std::set<NodeId> responding_peers;
   const auto fetch_from_peer = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
     auto known = co_await rpc.call(peer.get_address(0), topology::KnownRecordsRequest{}, options);
     if (known) {
@@ -284,27 +311,24 @@ Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcSe
       CO_RETURN_IF_ERROR(co_await topology::append_records({.entries = std::move(known->entries)}, update));
       view_.apply(update);
       std::ranges::move(known->bounds, std::back_inserter(bounds));
-      for (const topology::TablePointer& table : update.tables) {
-        if (table->state != topology::TableState::dropped) {
-          live_tables.insert(table->schema.id);
-        }
-      }
-      answered.insert(peer.id);
+      responding_peers.insert(peer.id);
     }
     co_return {};
   };
-  const auto list_silent_peers = [&] {
+  const auto list_unresponsive_peers = [&] {
     auto peers = list_peers(*view_.get_snapshot(), local_node);
-    std::erase_if(peers, [&](const topology::NodeRecord& peer) { return answered.contains(peer.id); });
+    std::erase_if(peers,
+                  [&](const topology::NodeRecord& peer) { return responding_peers.contains(peer.id); });
     return peers;
   };
   std::vector<topology::NodeRecord> peers;
-  while (peers != list_silent_peers()) {
-    peers = list_silent_peers();
+  while (peers != list_unresponsive_peers()) {
+    peers = list_unresponsive_peers();
     CO_RETURN_IF_ERROR(co_await for_each_concurrently(peers, fetch_concurrency, fetch_from_peer));
-    std::erase_if(peers, [&](const topology::NodeRecord& peer) { return answered.contains(peer.id); });
+    std::erase_if(peers,
+                  [&](const topology::NodeRecord& peer) { return responding_peers.contains(peer.id); });
   }
-  co_await spread_view();
+  co_await broadcast_view();
   co_return peers | std::views::transform(&topology::NodeRecord::name) | std::ranges::to<std::vector>();
 }
 
@@ -318,28 +342,19 @@ Task<Result<topology::RebuildReport>> MetadataMonitor::rebuild(topology::Rebuild
   verified_listing_.reset();
   CO_RETURN_IF_ERROR(co_await load_stored_records(view_.get_snapshot()->get_cluster().id, stop));
   rpc::RpcService& rpc = *shards_.front()->rpc;
-  std::vector<VersionBound> bounds = co_await gather_shards();
+  std::vector<VersionBound> bounds = co_await merge_shard_views();
   topology::RebuildReport report{.was_frozen = true};
-  std::set<TableId> live_tables;
   CO_ASSIGN_OR_RETURN(report.skipped_nodes,
                       co_await fetch_records(rpc, rpc.get_local_address().node,
-                                             {.timeout = fetch_timeout, .stop = stop}, bounds, live_tables));
+                                             {.timeout = fetch_timeout, .stop = stop}, bounds));
   if (!report.skipped_nodes.empty() && !request.skip_unreachable) {
     co_return make_error(ErrorCode::unavailable,
                          "{} did not answer and may have the newest records; start every node, or pass "
                          "--skip-unreachable for nodes that are lost",
                          fmt::join(report.skipped_nodes, ", "));
   }
-  std::vector<topology::KeyValue> unfenced_tables;
-  for (const auto& [id, table] : view_.get_snapshot()->get_tables()) {
-    if (table->state == topology::TableState::dropped &&
-        (live_tables.contains(id) || !report.skipped_nodes.empty())) {
-      unfenced_tables.push_back(topology::encode_unfenced_table(table->schema));
-    }
-  }
-  CO_ASSIGN_OR_RETURN(report.record_count,
-                      co_await topology::rebuild_metadata(runtime_, store_, *view_.get_snapshot(), bounds,
-                                                          unfenced_tables, stop));
+  CO_ASSIGN_OR_RETURN(report.record_count, co_await topology::rebuild_metadata(
+                                               runtime_, store_, *view_.get_snapshot(), bounds, stop));
   runtime_.logger.info("rebuilt {} records in etcd", report.record_count);
   co_await changed_.wait_until([this] { return !is_frozen(); }, stop,
                                runtime_.executor.get_deadline(fetch_timeout));

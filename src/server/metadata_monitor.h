@@ -7,6 +7,8 @@
 
 #include <set>
 
+#include "server/listing_fetcher.h"
+#include "server/listing_server.h"
 #include "server/shard.h"
 #include "topology/metadata_guard.h"
 #include "topology/recovery_messages.h"
@@ -19,7 +21,7 @@ class MetadataMonitor {
   MetadataMonitor(const ShardList& shards, topology::MetadataGuard& guard);
 
   // The monitor restarts its watch whenever etcd's revisions may have changed. REQUIRES: it outlives close().
-  void set_watcher(topology::TopologyWatcher& watcher) { watcher_ = &watcher; }
+  void set_watcher(topology::TopologyWatcher& watcher);
 
   // Applies etcd's records to all views, also while frozen. Fails if it holds a cluster other than `cluster`.
   Task<Result<>> load_stored_records(std::optional<ClusterId> cluster, std::stop_token stop);
@@ -55,19 +57,19 @@ class MetadataMonitor {
   Task<Result<topology::Listing>> list_recovery_keys(std::stop_token stop);
   // Returns false if only a listing can decide. Leaves is_comparison_due_ set while the watch catches up.
   Task<Result<bool>> compare_mirror(std::stop_token stop);
-  Task<Result<>> compare_records(std::vector<topology::KeyValue> recovery_entries, std::stop_token stop);
+  Task<Result<>> compare_records(std::vector<topology::KeyValue> recovery_entries, ListingSource source,
+                                 std::stop_token stop);
+  Task<Result<ListingPage>> read_listing_page(ListingPageRequest request, rpc::CallContext call);
   void set_freeze_reason(std::string reason);
   Task<std::vector<topology::VersionBound>> list_bounds();
   // Applies the views of all shards to that of shard 0, and returns the bounds of their manifests.
-  Task<std::vector<topology::VersionBound>> gather_shards();
+  Task<std::vector<topology::VersionBound>> merge_shard_views();
   // Applies the view of shard 0 to all others.
-  Task<> spread_view();
+  Task<> broadcast_view();
   // Also asks the nodes that the responses name. Returns the names of those that did not answer.
-  // Adds to `live_tables` each table that some peer does not know as dropped.
   Task<Result<std::vector<std::string>>> fetch_records(rpc::RpcService& rpc, NodeId local_node,
                                                        rpc::CallOptions options,
-                                                       std::vector<topology::VersionBound>& bounds,
-                                                       std::set<TableId>& live_tables);
+                                                       std::vector<topology::VersionBound>& bounds);
   Task<Result<topology::RebuildReport>> rebuild(topology::RebuildMetadataRequest request,
                                                 rpc::CallContext context);
 
@@ -77,8 +79,9 @@ class MetadataMonitor {
   topology::MetadataStore& store_;  // Not guarded.
   topology::MetadataGuard& guard_;
   topology::TopologyWatcher* watcher_ = nullptr;
-  // From before the last poll that found nothing amiss. A later one could span a restore of etcd.
+  // From before the last poll that found no lost change. A later one could span a restore of etcd.
   std::optional<topology::TopologyWatcher::Checkpoint> checkpoint_;
+  ListingServer listing_server_{runtime_.executor};
   std::optional<KnownState> uncompared_state_;
   std::string freeze_reason_;
   std::optional<Bytes> rebuild_id_;

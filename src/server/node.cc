@@ -1,12 +1,14 @@
 #include "server/node.h"
 
+#include "repair/future_horizons.h"
 #include "runtime/run_on.h"
+#include "server/address_checks.h"
+#include "server/file_system_monitor.h"
 
 namespace tabletdb::server {
 
 namespace {
 
-constexpr Duration free_space_poll_interval = 1s;
 constexpr std::uint64_t min_capacity_bytes_per_shard = 16 * mebibyte;
 
 template <typename Service>
@@ -23,9 +25,6 @@ Node::Node(NodeEnvironment environment, NodeOptions options)
       options_(std::move(options)),
       runtime_(*environment_.runtimes.front()),
       background_tasks_(runtime_.executor) {
-  if (options_.name.empty()) {
-    options_.name = options_.host;
-  }
   add_shards(environment_.runtimes.size());
 }
 
@@ -37,6 +36,7 @@ void Node::add_shards(std::size_t shard_count) {
 }
 
 Task<Result<>> Node::start(std::stop_token stop) {
+  co_await time_service_.attach_clocks();
   CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(options_.data_directory));
   CO_ASSIGN_OR_RETURN(const auto stored,
                       co_await load_identity(runtime_.file_system, options_.data_directory));
@@ -48,7 +48,10 @@ Task<Result<>> Node::start(std::stop_token stop) {
   CO_RETURN_IF_ERROR(co_await create_budget());
   CO_RETURN_IF_ERROR(co_await connect_metadata());
   CO_RETURN_IF_ERROR(co_await boot(stored, stop));
-  background_tasks_.spawn(monitor_free_space());
+  for (const auto monitor : {monitor_free_space, charge_metadata_blocks}) {
+    background_tasks_.spawn(
+        monitor(runtime_.file_system, options_.data_directory, *budget_, background_tasks_.get_stop_token()));
+  }
   CO_RETURN_IF_ERROR(co_await create_services());
   monitor_->start();
   record_files_->start(*budget_);
@@ -65,11 +68,15 @@ Task<Result<>> Node::start(std::stop_token stop) {
 Task<Result<>> Node::wait_until_removed(std::stop_token stop) {
   const auto is_removed = [this] {
     const topology::NodeRecord* record = get_topology().find_node(identity_.node);
-    return record != nullptr && record->is_removed();
+    return record != nullptr && (record->is_removed() || record->boot_count > boot_count_);
   };
   if (co_await shards_.front()->view.get_change_condition().wait_until(is_removed, stop) !=
       WaitStatus::ready) {
     co_return {};
+  }
+  if (const topology::NodeRecord* record = get_topology().find_node(identity_.node); !record->is_removed()) {
+    co_return make_error(ErrorCode::invalid_argument, "another process has started as node {} at {}",
+                         record->name, record->get_address(0).endpoint);
   }
   co_return co_await report_removal();
 }
@@ -82,16 +89,20 @@ Task<> Node::close() {
   co_await background_tasks_.close();
   co_await close_if_created(position_tracker_);
   co_await close_if_created(monitor_);
+  co_await time_service_.close();
   co_await close_if_created(rpc_);
   // Before repair, whose reads would otherwise be retried until their deadline.
   co_await close_on_all_shards(&Shard::coordinator);
   co_await close_on_all_shards(&Shard::repair);
   co_await close_on_all_shards(&Shard::batch_replayer);
   co_await close_on_all_shards(&Shard::backup);
+  co_await close_if_created(verifier_);
   co_await close_on_all_shards(&Shard::replicas);
   co_await close_if_created(watcher_);
   co_await close_if_created(record_files_);
   co_await close_on_all_shards(&Shard::storage);
+  co_await time_service_.detach_clocks();
+  co_await close_if_created(position_file_);
 }
 
 template <typename Service>
@@ -100,18 +111,6 @@ Task<> Node::close_on_all_shards(std::unique_ptr<Service> Shard::* service) {
     co_await close_if_created(shard.*service);
     co_return {};
   });
-}
-
-Task<Result<>> Node::run_on_all_shards(ShardFunction function) {
-  std::vector<Task<Result<>>> tasks;
-  tasks.reserve(shards_.size());
-  for (const auto& shard : shards_) {
-    tasks.push_back(run_on(shard->runtime.executor, [&function, &shard] { return function(*shard); }));
-  }
-  for (const Result<>& result : co_await wait_for_all(std::move(tasks))) {
-    CO_RETURN_IF_ERROR(result);
-  }
-  co_return {};
 }
 
 Task<Result<>> Node::run_on_all_shards(std::stop_token stop,
@@ -185,18 +184,23 @@ Task<Result<>> Node::save_records(std::shared_ptr<const topology::Topology> topo
   return record_files_->save_view();
 }
 
-Task<Result<>> Node::open_storage() {
-  recovered_positions_.resize(shards_.size());
-  return run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
+Task<Result<>> Node::load_storage(std::size_t existing_shard_count) {
+  return run_on_all_shards([this, existing_shard_count](Shard& shard) -> Task<Result<>> {
     storage::StorageOptions options{
         .directory = get_shard_directory(options_.data_directory, shard.index),
         .shard_count = shards_.size(),
-        .memory_bytes = options_.shard_memory_bytes * environment_.runtimes.size() / shards_.size()};
+        .memory_bytes = options_.shard_memory_bytes * environment_.runtimes.size() / shards_.size(),
+        .max_open_file_count = std::max(options_.max_open_file_count / shards_.size(), 1UZ),
+        .must_exist = shard.index < existing_shard_count,
+        .accepts_damage = options_.accept_rollback};
     CO_ASSIGN_OR_RETURN(shard.storage,
-                        co_await storage::ShardStorage::open(shard.runtime, *budget_, std::move(options)));
-    recovered_positions_[shard.index] = shard.storage->get_durable_position();
+                        co_await storage::ShardStorage::load(shard.runtime, *budget_, std::move(options)));
     co_return {};
   });
+}
+
+Task<Result<>> Node::make_storage_writable() {
+  return run_on_all_shards([](Shard& shard) { return shard.storage->make_writable(); });
 }
 
 Task<> Node::close_storage() {
@@ -219,37 +223,43 @@ Task<Result<>> Node::create_services() {
     const RequestMemoryLimits memory_limits{shard.storage->get_memory_limit_bytes()};
     shard.rpc->limit_unsent_responses(memory_limits.unsent_response_bytes);
     shard.rpc->set_position_source([&shard] { return shard.storage->get_durable_position(); });
-    shard.replicas =
-        std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog, *shard.rpc);
+    shard.replicas = std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog,
+                                                               *shard.rpc, inbound_link_);
     shard.coordinator =
         std::make_unique<coordinator::Coordinator>(runtime, shard.view, *shard.rpc, memory_limits);
-    shard.repair =
-        std::make_unique<repair::RepairService>(*shard.coordinator, *shard.catalog, *shard.replicas);
+    shard.repair = std::make_unique<repair::RepairService>(*shard.coordinator, *shard.catalog,
+                                                           *shard.replicas, *shard.storage);
     shard.batch_replayer =
         std::make_unique<repair::BatchReplayer>(*shard.coordinator, *shard.catalog, *shard.storage);
     shard.backup = std::make_unique<backup::BackupService>(
-        runtime, *shard.storage, *shard.replicas, *shard.catalog, *shard.rpc,
+        runtime, *shard.storage, *shard.replicas, *shard.coordinator, *shard.catalog, *shard.rpc,
         environment_.get_store_access(runtime), shard.index == 0 ? election_.get() : nullptr);
     shard.cql = std::make_unique<cql::CqlServer>(runtime, *shard.catalog, *shard.coordinator, *shard.rpc,
                                                  prepared_statements_, memory_limits);
     shard.admin = std::make_unique<admin::ShardService>(
         *shard.storage, *shard.replicas, *shard.backup, shard.cql->get_statistics(),
-        shard.cql->get_request_statistics(), runtime.executor, *shard.rpc);
+        shard.cql->get_request_statistics(), runtime.cluster_clock, *shard.rpc);
+    shard.diagnostics = std::make_unique<admin::DiagnosticsService>(
+        shard.coordinator->get_context(), *shard.storage, shard.replicas->get_activity(), *shard.cql);
     co_return {};
   }));
+  register_probe_handler(*first.rpc);
   monitor_->register_handlers(*first.rpc);
+  time_service_.register_handlers(*first.rpc, first.view);
   watch_relay_ = std::make_unique<WatchRelay>(runtime_, *first.metadata_store, first.view, *first.rpc);
   position_tracker_ = std::make_unique<PositionTracker>(shards_);
+  verifier_ = std::make_unique<ReplicaVerifier>(shards_);
   balancer_ = std::make_unique<balancer::BalancerService>(runtime_, *first.catalog, *first.rpc, *election_);
-  admin_server_ = std::make_unique<admin::AdminServer>(
-      admin::AdminContext{runtime_, *first.catalog, *first.rpc, *first.coordinator, options_.admin_token});
+  admin_server_ = std::make_unique<admin::AdminServer>(admin::AdminContext{
+      runtime_, *first.catalog, *first.rpc, *first.coordinator, options_.admin_token,
+      options_.certificate_expiry_time, options_.host, environment_.read_process_statistics});
   co_return {};
 }
 
 Task<Result<>> Node::join_cluster() {
   const std::stop_token stop = background_tasks_.get_stop_token();
   Shard& first = *shards_.front();
-  CO_RETURN_IF_ERROR(co_await register_node(identity_.node, predecessor_, stop));
+  CO_RETURN_IF_ERROR(co_await register_node(stop));
   std::vector<topology::TopologyWatcher::Shard> views;
   views.reserve(shards_.size());
   for (const auto& shard : shards_) {
@@ -298,29 +308,25 @@ Task<Result<>> Node::start_services(std::stop_token stop) {
   CO_RETURN_IF_ERROR(
       co_await run_until_frozen(run_on_all_shards(background_tasks_.get_stop_token(), start_replicas), stop));
   CO_RETURN_IF_ERROR(co_await rpc_->start());
+  co_await time_service_.start();
+  background_tasks_.spawn(repair::lower_future_horizons(runtime_, *shards_.front()->catalog, identity_.node,
+                                                        background_tasks_.get_stop_token()));
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
     shard.repair->start();
     shard.batch_replayer->start();
     shard.backup->start();
     const auto get_cql_server = [](const auto& entry) { return entry->cql.get(); };
-    shard.cql->start(
-        {{options_.host, options_.cql_port}, options_.shard_aware_port, environment_.password_hasher.get()},
-        shards_ | std::views::transform(get_cql_server) | std::ranges::to<std::vector>());
+    shard.cql->start({options_.get_listen_endpoint(options_.cql_port), options_.shard_aware_port,
+                      environment_.password_hasher.get()},
+                     shards_ | std::views::transform(get_cql_server) | std::ranges::to<std::vector>());
     co_return {};
   }));
   CO_RETURN_IF_ERROR(shards_.front()->cql->listen());
   position_tracker_->start();
   election_->start();
+  shards_.front()->cql->start_schema_completion(*election_);
   balancer_->start();
-  co_return admin_server_->start({options_.host, options_.admin_port});
-}
-
-Task<> Node::monitor_free_space() {
-  do {
-    if (const auto space = co_await runtime_.file_system.get_space(options_.data_directory)) {
-      budget_->set_available_bytes(space->available_bytes);
-    }
-  } while (co_await sleep_for(free_space_poll_interval, background_tasks_.get_stop_token()));
+  co_return admin_server_->start(options_.get_listen_endpoint(options_.admin_port));
 }
 
 }  // namespace tabletdb::server

@@ -8,12 +8,15 @@
 
 #include "admin/admin_server.h"
 #include "balancer/balancer_service.h"
+#include "clock/time_service.h"
 #include "runtime/task_group.h"
 #include "server/metadata_monitor.h"
 #include "server/node_identity.h"
 #include "server/node_options.h"
+#include "server/position_file.h"
 #include "server/position_tracker.h"
 #include "server/record_files.h"
+#include "server/replica_verifier.h"
 #include "server/watch_relay.h"
 #include "topology/topology_watcher.h"
 
@@ -24,7 +27,8 @@ struct NodeEnvironment {
   std::vector<Runtime*> runtimes;
   std::function<Result<std::unique_ptr<topology::MetadataStore>>(Runtime&)> connect_metadata_store;
   std::function<backup::StoreAccess(Runtime&)> get_store_access;
-  std::shared_ptr<PasswordHasher> password_hasher;  // If set, CQL clients must log in.
+  std::shared_ptr<PasswordHasher> password_hasher;             // If set, CQL clients must log in.
+  std::function<ProcessStatistics()> read_process_statistics;  // Empty in the simulator.
 };
 
 class Node {
@@ -33,8 +37,8 @@ class Node {
 
   // Waits for etcd until `stop`. REQUIRES: close() follows, also after a failure.
   Task<Result<>> start(std::stop_token stop);
-  // Returns the reason once the node is removed from the cluster, after which it must be closed; or returns
-  // success at `stop`. REQUIRES: start() has succeeded.
+  // Returns the reason once the node is removed or another process has its id, after which it must be closed;
+  // or returns success at `stop`. REQUIRES: start() has succeeded.
   Task<Result<>> wait_until_removed(std::stop_token stop);
   // REQUIRES: start() has returned.
   Task<> close();
@@ -43,12 +47,12 @@ class Node {
   [[nodiscard]] Shard& get_shard(std::size_t index) { return *shards_.at(index); }
 
  private:
-  using ShardFunction = std::function<Task<Result<>>(Shard&)>;
-
   // A data directory never loses a shard, so there can be more shards than runtimes.
   void add_shards(std::size_t shard_count);
   // Runs `function` on every shard concurrently, and returns the first error.
-  Task<Result<>> run_on_all_shards(ShardFunction function);
+  Task<Result<>> run_on_all_shards(ShardFunction function) {
+    return run_on_shards(shards_, std::move(function));
+  }
   // Stop tokens stay on their shard, so this passes each shard its own, which follows `stop`.
   Task<Result<>> run_on_all_shards(std::stop_token stop,
                                    std::function<Task<Result<>>(Shard&, std::stop_token)> function);
@@ -63,46 +67,56 @@ class Node {
   Task<Result<>> connect_metadata();
   Task<Result<>> save_records(std::shared_ptr<const topology::Topology> topology, TableId table,
                               TabletRange range);
-  Task<Result<>> open_storage();
+  // Changes no file. The first `existing_shard_count` shards are damaged if they are missing.
+  Task<Result<>> load_storage(std::size_t existing_shard_count);
+  Task<Result<>> make_storage_writable();
   Task<> close_storage();
   Task<Result<>> create_services();
   Task<Result<>> join_cluster();
   Task<Result<>> create_superuser();
   Task<Result<>> start_services(std::stop_token stop);
-  Task<> monitor_free_space();
 
   // In node_boot.cc.
   Task<Result<>> boot(const std::optional<StoredIdentity>& stored, std::stop_token stop);
   Result<> check_ports();
   Task<Result<>> load_metadata(const std::optional<StoredIdentity>& stored, std::stop_token stop);
-  Task<Result<>> open_trusted_storage(rpc::RpcService& rpc, bool has_identity, std::stop_token stop);
-  Task<Result<>> open_new_storage(rpc::RpcService& rpc, bool has_identity, std::stop_token stop);
-  // Returns why the data cannot be trusted, or opens the storage and returns an empty string.
-  Task<Result<std::string>> inspect_storage(rpc::RpcService& rpc, std::uint64_t boot_count,
-                                            std::stop_token stop);
-  [[nodiscard]] std::string describe_position_gap(const PositionList& seen) const;
-  Task<Result<>> wait_until_replaceable(rpc::RpcService& rpc, NodeId node, std::string defect,
-                                        std::stop_token stop);
+  Task<Result<>> open_trusted_storage(rpc::RpcService& rpc, std::stop_token stop);
+  [[nodiscard]] bool has_address_of(const topology::NodeRecord& record) const;
+  // Also requires that a host name resolves as it did.
+  [[nodiscard]] bool has_ip_address_of(const topology::NodeRecord& record) const;
+  // Fails if another process may serve under this node's id or at its address.
+  Task<Result<>> check_addresses(rpc::RpcService& rpc, std::stop_token stop);
+  Task<Result<>> open_new_storage(rpc::RpcService& rpc, std::stop_token stop);
+  // Returns why the data cannot be trusted, or loads the storage and returns an empty string.
+  Task<Result<std::string>> inspect_storage(rpc::RpcService& rpc, std::stop_token stop);
+  // Removes `node` and registers `successor`, once the other nodes can rebuild every replica.
+  Task<Result<>> replace_node(rpc::RpcService& rpc, topology::NodeRecord node, NodeId successor,
+                              std::string reason, std::stop_token stop);
   Task<Result<>> adopt_successor();
-  Task<Result<>> register_node(NodeId id, std::optional<NodeId> predecessor, std::stop_token stop);
+  [[nodiscard]] topology::NodeRecord create_record(NodeId id, std::uint64_t boot_count) const;
+  Task<Result<>> register_node(std::stop_token stop);
   Task<Result<>> report_removal();
 
   NodeEnvironment environment_;
   NodeOptions options_;
   Runtime& runtime_;
+  cluster_time::TimeService time_service_{environment_.runtimes};
   StoredIdentity stored_;
-  std::optional<NodeId> predecessor_;  // Had this name and address, and its data is gone.
-  PositionList recovered_positions_;
+  std::optional<topology::NodeRecord> checked_record_;  // This node's record when the boot began.
+  std::uint64_t boot_count_ = 0;
   rpc::NodeIdentity identity_;
   topology::MetadataGuard guard_;
   std::unique_ptr<storage::DiskBudget> budget_;
+  replica::InboundLink inbound_link_;
   std::unique_ptr<rpc::RpcNode> rpc_;
   cql::PreparedStatementRegistry prepared_statements_;
   std::unique_ptr<topology::LeaderElection> election_;
   ShardList shards_;
   std::unique_ptr<RecordFiles> record_files_;
   std::unique_ptr<MetadataMonitor> monitor_;
+  std::unique_ptr<PositionFile> position_file_;
   std::unique_ptr<PositionTracker> position_tracker_;
+  std::unique_ptr<ReplicaVerifier> verifier_;
   std::unique_ptr<WatchRelay> watch_relay_;
   std::unique_ptr<topology::TopologyWatcher> watcher_;
   std::unique_ptr<balancer::BalancerService> balancer_;

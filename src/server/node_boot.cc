@@ -1,7 +1,10 @@
 // The methods of Node that decide under which id it may serve, and whether its disk can be trusted.
+// No file of a shard changes before every check has passed.
 #include "runtime/run_on.h"
+#include "server/address_checks.h"
 #include "server/node.h"
 #include "server/replacement_check.h"
+#include "topology/rack_warning.h"
 
 namespace tabletdb::server {
 
@@ -10,6 +13,9 @@ namespace {
 using topology::NodeRecord;
 
 constexpr Duration retry_delay = 200ms;
+constexpr Duration new_rack_delay = 30s;
+constexpr Duration min_verification_poll_delay = 20ms;
+constexpr Duration max_verification_poll_delay = 5s;
 
 // Repeats `attempt` while it fails with a transient error.
 template <typename Attempt>
@@ -30,6 +36,23 @@ auto retry_transient_errors(Runtime& runtime, std::stop_token stop, Attempt atte
   }
 }
 
+// Returns an empty string if `positions` include what is `expected`, apart from what the operator has given
+// up.
+std::string describe_position_gap(PositionList positions, const PositionList& expected,
+                                  const PositionList& accepted) {
+  for (const auto& [index, position] : std::views::enumerate(accepted)) {
+    advance_position(positions, index, position);
+  }
+  for (std::size_t index = 0; index < std::min(positions.size(), expected.size()); ++index) {
+    if (!positions[index].includes(expected[index])) {
+      return fmt::format("shard {} is at log position {} and manifest position {}, but has synced {} and {}",
+                         index, positions[index].log, positions[index].manifest, expected[index].log,
+                         expected[index].manifest);
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop_token stop) {
@@ -38,29 +61,32 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
   stored_ = stored.value_or(StoredIdentity{.cluster = get_topology().get_cluster().id,
                                            .node = NodeId::generate(runtime_.random),
                                            .shard_count = static_cast<ShardIndex>(shards_.size())});
+  boot_count_ = record_files_->get_boot_count();
   // The node's id is not settled yet, so these calls are made under a temporary one.
   rpc::RpcNode boot_rpc({&runtime_}, {stored_.cluster, NodeId::generate(runtime_.random), {}});
-  const Result<> result = co_await open_trusted_storage(boot_rpc.get_service(0), stored.has_value(), stop);
+  const Result<> result = co_await open_trusted_storage(boot_rpc.get_service(0), stop);
   co_await boot_rpc.close();
   CO_RETURN_IF_ERROR(result);
   // After the new shards have found space for their logs, and before a replica can be placed on them.
   if (std::exchange(stored_.shard_count, shards_.size()) != shards_.size()) {
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
   }
-  identity_ = {stored_.cluster, stored_.node, {options_.host, options_.rpc_port}};
+  identity_ = {stored_.cluster, stored_.node, options_.get_listen_endpoint(options_.rpc_port)};
   CO_RETURN_IF_ERROR(
       co_await retry_transient_errors(runtime_, stop, [&] { return monitor_->verify_manifests(stop); }));
-  const NodeRecord* record = get_topology().find_node(stored_.node);
-  co_return co_await record_files_->save_boot_count(
-      std::max(record_files_->get_boot_count(), record != nullptr ? record->boot_count : 0) + 1);
+  CO_RETURN_IF_ERROR(co_await record_files_->save_boot_count(++boot_count_));
+  position_file_ =
+      std::make_unique<PositionFile>(shards_, options_.data_directory, stored_.node, boot_count_);
+  co_await position_file_->start();
+  co_return {};
 }
 
 // A node that cannot listen must not enter the records, where tablets would be placed on it. Success also
-// proves that no earlier process serves at this address.
+// proves that no earlier process serves at the listen address.
 Result<> Node::check_ports() {
   for (const std::uint16_t port :
        {options_.rpc_port, options_.cql_port, options_.shard_aware_port, options_.admin_port}) {
-    RETURN_IF_ERROR(runtime_.transport.listen({options_.host, port}));
+    RETURN_IF_ERROR(runtime_.transport.listen(options_.get_listen_endpoint(port)));
   }
   return {};
 }
@@ -75,7 +101,8 @@ Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, 
         stored.transform([](const auto& identity) { return identity.cluster; }), stop));
     if (!stored) {
       CO_RETURN_IF_ERROR(guard_.check_usable());
-      CO_RETURN_IF_ERROR(co_await shards_.front()->catalog->initialize_cluster(options_.cluster_name, stop));
+      CO_RETURN_IF_ERROR(co_await shards_.front()->catalog->initialize_cluster(options_.cluster_name, stop,
+                                                                               options_.datacenter));
     }
     co_return {};
   };
@@ -90,112 +117,241 @@ Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, 
     co_return make_error(ErrorCode::invalid_argument, "cluster-name is '{}', but etcd holds the cluster '{}'",
                          options_.cluster_name, cluster.name);
   }
+  if (!options_.datacenter.empty() && cluster.datacenter != options_.datacenter) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "datacenter is '{}', but the only datacenter of the cluster is '{}'",
+                         options_.datacenter, cluster.datacenter);
+  }
   co_return {};
 }
 
-Task<Result<>> Node::open_trusted_storage(rpc::RpcService& rpc, bool has_identity, std::stop_token stop) {
+Task<Result<>> Node::open_trusted_storage(rpc::RpcService& rpc, std::stop_token stop) {
   CO_RETURN_IF_ERROR(co_await retry_transient_errors(
       runtime_, stop, [&] { return monitor_->consult_peers(rpc, stored_.node, stop); }));
-  if (stored_.successor && get_topology().find_node(*stored_.successor) != nullptr) {
-    CO_RETURN_IF_ERROR(co_await adopt_successor());
+  const NodeRecord* successor = stored_.successor ? get_topology().find_node(*stored_.successor) : nullptr;
+  const bool has_successor = successor != nullptr;
+  if (const NodeRecord* record = has_successor ? successor : get_topology().find_node(stored_.node)) {
+    checked_record_ = *record;
   }
-  const NodeRecord* record = get_topology().find_node(stored_.node);
-  if (record == nullptr) {
-    co_return co_await open_new_storage(rpc, has_identity, stop);
+  if (options_.name.empty()) {
+    options_.name = checked_record_ ? checked_record_->name : options_.host;
   }
-  if (record->is_removed()) {
+  if (checked_record_ && checked_record_->is_removed()) {
     co_return co_await report_removal();
   }
-  CO_ASSIGN_OR_RETURN(const std::string defect, co_await inspect_storage(rpc, record->boot_count, stop));
-  if (defect.empty()) {
+  CO_RETURN_IF_ERROR(co_await check_addresses(rpc, stop));
+  if (!checked_record_) {
+    co_return co_await open_new_storage(rpc, stop);
+  }
+  if (has_successor) {
+    CO_RETURN_IF_ERROR(co_await adopt_successor());
+  }
+  CO_ASSIGN_OR_RETURN(const std::string defect, co_await inspect_storage(rpc, stop));
+  if (!defect.empty()) {
+    runtime_.logger.warn("{}", defect);
+    co_await close_storage();
+    stored_.successor = stored_.successor.value_or(NodeId::generate(runtime_.random));
+    CO_RETURN_IF_ERROR(co_await replace_node(rpc, *checked_record_, *stored_.successor, defect, stop));
+    co_await runtime_.sync_points.reach("server.boot.before_delete", stop);
+    CO_RETURN_IF_ERROR(co_await adopt_successor());
+    CO_RETURN_IF_ERROR(co_await load_storage(0));
+  }
+  co_return co_await make_storage_writable();
+}
+
+bool Node::has_address_of(const NodeRecord& record) const {
+  return record.host == options_.host && record.rpc_port == options_.rpc_port;
+}
+
+bool Node::has_ip_address_of(const NodeRecord& record) const {
+  return has_address_of(record) && record.resolved_address == options_.resolved_address;
+}
+
+Task<Result<>> Node::check_addresses(rpc::RpcService& rpc, std::stop_token stop) {
+  Shard& shard = *shards_.front();
+  const TimePoint deadline = runtime_.executor.get_deadline(options_.check_timeout);
+  const Endpoint advertised{options_.host, options_.rpc_port};
+  if (const Endpoint local = options_.get_listen_endpoint(options_.rpc_port); local != advertised) {
+    CO_RETURN_IF_ERROR(co_await retry_transient_errors(
+        runtime_, stop,
+        [&] { return check_advertised_address(shard, stored_.node, local, advertised, stop); }, deadline));
+  }
+  if (!checked_record_ || has_ip_address_of(*checked_record_)) {
     co_return {};
   }
-  runtime_.logger.warn("{}", defect);
-  co_await close_storage();
-  CO_RETURN_IF_ERROR(co_await wait_until_replaceable(rpc, stored_.node, defect, stop));
-  stored_.successor = stored_.successor.value_or(NodeId::generate(runtime_.random));
-  CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
-  CO_RETURN_IF_ERROR(co_await register_node(*stored_.successor, stored_.node, stop));
-  co_await runtime_.sync_points.reach("server.boot.before_delete", stop);
-  CO_RETURN_IF_ERROR(co_await adopt_successor());
-  co_return co_await open_storage();
+  const NodeRecord& record = *checked_record_;
+  const auto check_original_stopped = [&]() -> Task<Result<>> {
+    if (record.name != options_.name && !options_.accept_new_address) {
+      co_return make_error(ErrorCode::invalid_argument, "this node has the other name {}", options_.name);
+    }
+    CO_RETURN_IF_ERROR(co_await check_silent(shard, rpc, record, stop));
+    CO_ASSIGN_OR_RETURN(const SavedPositions saved,
+                        co_await load_positions(runtime_.file_system, options_.data_directory, record.id));
+    if (options_.accept_new_address || (saved.is_stopped && saved.boot_count >= record.boot_count)) {
+      co_return {};
+    }
+    co_return co_await check_address_vacated(shard, rpc, record, has_address_of(record), stop);
+  };
+  if (const Result<> result =
+          co_await retry_transient_errors(runtime_, stop, check_original_stopped, deadline);
+      !result) {
+    co_return make_error(
+        result.error().code,
+        "{} may be a copy of the directory of node {} at {}: {}. Nothing was changed. To add a node, start "
+        "with an empty directory. If this is that node, and its old process has ended, start once with "
+        "--accept-new-address",
+        options_.data_directory, record.name, record.get_address(0).endpoint, result.error());
+  }
+  runtime_.logger.info("this node has moved from {}", Endpoint{record.get_ip_address(), record.rpc_port});
+  co_return {};
 }
 
-Task<Result<>> Node::open_new_storage(rpc::RpcService& rpc, bool has_identity, std::stop_token stop) {
+Task<Result<>> Node::open_new_storage(rpc::RpcService& rpc, std::stop_token stop) {
+  std::optional<NodeRecord> predecessor;
+  std::optional<NodeRecord> replaced;
   for (const auto& [id, node] : get_topology().get_nodes()) {
-    if (!node.is_removed() && node.name == options_.name &&
-        node.get_address(0).endpoint == Endpoint{options_.host, options_.rpc_port}) {
-      predecessor_ = id;
+    if (!node.is_removed() && node.name == options_.name && has_address_of(node)) {
+      predecessor = node;
+    } else if (node.name == options_.replaces && (!replaced || replaced->is_removed())) {
+      replaced = node;
     }
   }
-  if (predecessor_) {
+  if (predecessor) {
     const std::string defect = fmt::format("{} lacks the data of this node", options_.data_directory);
-    CO_RETURN_IF_ERROR(co_await wait_until_replaceable(rpc, *predecessor_, defect, stop));
-  }
-  if (!has_identity) {
+    CO_RETURN_IF_ERROR(co_await replace_node(rpc, *predecessor, stored_.node, defect, stop));
+  } else if (replaced && !replaced->is_removed()) {
+    const std::string reason = fmt::format("this node is to replace {}", replaced->name);
+    if (replaced->rack != options_.rack && !options_.accept_new_rack) {
+      co_return make_error(ErrorCode::invalid_argument, "{}, whose rack is '{}', but its own rack is '{}'",
+                           reason, replaced->rack, options_.rack);
+    }
+    CO_RETURN_IF_ERROR(co_await replace_node(rpc, *replaced, stored_.node, reason, stop));
+  } else if (!replaced && !options_.replaces.empty()) {
+    co_return make_error(ErrorCode::invalid_argument, "replaces is '{}', but no node has that name",
+                         options_.replaces);
+  } else {
+    if (const std::string warning = topology::describe_new_rack(get_topology(), options_.rack);
+        !warning.empty() && !options_.accept_new_rack) {
+      runtime_.logger.warn("{}. If that is unintended, stop this node within {} s and correct its rack",
+                           warning, new_rack_delay / 1s);
+      co_await sleep_for(new_rack_delay, stop);
+      CO_RETURN_IF_ERROR(check_stop(stop));
+    }
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
   }
-  co_return co_await open_storage();
+  CO_RETURN_IF_ERROR(co_await load_storage(0));
+  co_return co_await make_storage_writable();
 }
 
-Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::uint64_t boot_count,
-                                                std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(PositionList seen, co_await retry_transient_errors(runtime_, stop, [&] {
+Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_token stop) {
+  const NodeRecord& record = *checked_record_;
+  CO_ASSIGN_OR_RETURN(const PositionList seen, co_await retry_transient_errors(runtime_, stop, [&] {
                         return fetch_seen_positions(*shards_.front(), rpc, stored_.node, stop);
                       }));
-  seen.resize(shards_.size());
-  stored_.accepted_positions.resize(shards_.size());
+  CO_ASSIGN_OR_RETURN(const SavedPositions saved,
+                      co_await load_positions(runtime_.file_system, options_.data_directory, stored_.node));
+  const std::uint64_t saved_boot_count = std::max(record_files_->get_boot_count(), saved.boot_count);
+  boot_count_ = std::max(saved_boot_count, record.boot_count);
   if (options_.accept_rollback) {
+    CO_RETURN_IF_ERROR(co_await load_storage(0));
     stored_.rollback_evidence.clear();
     stored_.accepted_positions = seen;
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
-    co_return (co_await open_storage()).transform([] { return std::string(); });
-  }
-  std::string evidence = stored_.rollback_evidence;
-  if (evidence.empty() && record_files_->get_boot_count() < boot_count) {
-    evidence =
-        fmt::format("its boot count is {}, but etcd has {}", record_files_->get_boot_count(), boot_count);
-  }
-  if (evidence.empty()) {
-    if (const Result<> opened = co_await open_storage(); !opened) {
-      if (opened.error().code != ErrorCode::corruption) {
-        co_return std::unexpected(opened.error());
-      }
-      runtime_.sync_points.mark("server.boot.corruption");
-      co_return fmt::format("{} is corrupt: {}", options_.data_directory, opened.error());
-    }
-    evidence = describe_position_gap(seen);
-  }
-  if (evidence.empty()) {
     co_return "";
   }
-  runtime_.sync_points.mark("server.boot.rollback");
-  // The peers that have seen the higher positions forget them when they restart.
-  stored_.rollback_evidence = evidence;
-  CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
-  co_return fmt::format("{} was rolled back: {}", options_.data_directory, evidence);
-}
-
-std::string Node::describe_position_gap(const PositionList& seen) const {
-  for (std::size_t index = 0; index < shards_.size(); ++index) {
-    DurablePosition position = recovered_positions_[index];
-    position.advance_to(stored_.accepted_positions[index]);
-    if (!position.includes(seen[index])) {
-      return fmt::format(
-          "shard {} is at log position {} and manifest position {}, but has reported {} and {}", index,
-          position.log, position.manifest, seen[index].log, seen[index].manifest);
+  std::string evidence = stored_.rollback_evidence;
+  if (evidence.empty() && saved_boot_count < record.boot_count) {
+    evidence = fmt::format("its boot count is {}, but etcd has {}", saved_boot_count, record.boot_count);
+  }
+  std::string damage;
+  if (evidence.empty()) {
+    // A replacement is registered with boot count 0, before it creates its shards.
+    const Result<> loaded = co_await load_storage(record.boot_count > 0 ? record.shard_count : 0);
+    if (!loaded && loaded.error().code != ErrorCode::corruption) {
+      co_return std::unexpected(loaded.error());
+    }
+    if (loaded) {
+      const PositionList positions = co_await get_local_positions(shards_);
+      damage = describe_position_gap(positions, saved.positions, {});
+      evidence = describe_position_gap(positions, seen, stored_.accepted_positions);
+    } else {
+      damage = loaded.error().message;
     }
   }
-  return "";
+  if (damage.empty() && evidence.empty()) {
+    co_return "";
+  }
+  const std::string defect = damage.empty()
+                                 ? fmt::format("{} was rolled back: {}", options_.data_directory, evidence)
+                                 : fmt::format("{} is corrupt: {}", options_.data_directory, damage);
+  if (!has_address_of(record)) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "{0}. It may be a copy, and the current data of node {1} may be at {2}. Nothing was "
+                         "changed. If that data is lost, start with an empty directory and --replaces {1}",
+                         defect, record.name, record.get_address(0).endpoint);
+  }
+  runtime_.sync_points.mark(damage.empty() ? "server.boot.rollback" : "server.boot.corruption");
+  if (damage.empty() && saved_boot_count >= record.boot_count) {
+    // The peers that have seen the higher positions forget them when they restart.
+    stored_.rollback_evidence = evidence;
+    CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
+  }
+  co_return defect;
 }
 
-Task<Result<>> Node::wait_until_replaceable(rpc::RpcService& rpc, NodeId node, std::string defect,
-                                            std::stop_token stop) {
-  const Result<> result = co_await retry_transient_errors(
-      runtime_, stop,
-      [&] { return check_replaceable(*shards_.front()->catalog, rpc, node, node == stored_.node, stop); },
-      runtime_.executor.get_deadline(options_.replacement_timeout));
+// The removal is conditional on newest_departure_key, so it fails if any node has left since the check began.
+Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId successor, std::string reason,
+                                  std::stop_token stop) {
+  Shard& shard = *shards_.front();
+  const bool has_stale_data = node.id == stored_.node;
+  // Returns the number of tablets whose verification has not finished; 0 if the node was replaced.
+  const auto check_and_replace = [&]() -> Task<Result<std::size_t>> {
+    topology::KeyValue departure{.key = std::string(topology::newest_departure_key)};
+    CO_ASSIGN_OR_RETURN(departure.value, co_await shard.metadata_store->get_value(departure.key, stop));
+    CO_RETURN_IF_ERROR(co_await shard.catalog->refresh(stop));
+    if (get_topology().find_node(successor) != nullptr) {
+      co_return 0;  // An earlier attempt with an unknown outcome was applied.
+    }
+    const NodeRecord current = *get_topology().find_node(node.id);
+    if (current.get_address(0).endpoint != node.get_address(0).endpoint) {
+      co_return make_error(ErrorCode::invalid_argument, "node {} has started at {} meanwhile", node.name,
+                           current.get_address(0).endpoint);
+    }
+    if (!has_ip_address_of(node)) {
+      CO_RETURN_IF_ERROR(co_await check_silent(shard, rpc, node, stop));
+    }
+    CO_ASSIGN_OR_RETURN(
+        const std::size_t unverified_count,
+        co_await check_replaceable(shard.view.get_snapshot(), rpc, node.id, has_stale_data, stop));
+    if (unverified_count > 0) {
+      co_return unverified_count;
+    }
+    CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
+    CO_RETURN_IF_ERROR(check_ports());
+    co_await runtime_.sync_points.reach("server.boot.replacement", stop);
+    const topology::Registration registration{.predecessor = current, .newest_departure = departure.value};
+    Result<> result = co_await shard.catalog->register_node(create_record(successor, 0), stop, registration);
+    if (!result && result.error().code == ErrorCode::conflict) {
+      result.error().code = ErrorCode::unavailable;
+    }
+    CO_RETURN_IF_ERROR(result);
+    co_return 0;
+  };
+  // check_timeout limits a series of failures, not the verification, whose duration depends on the data size.
+  Result<std::size_t> result;
+  for (Duration delay = min_verification_poll_delay;;
+       delay = std::min(2 * delay, max_verification_poll_delay)) {
+    result = co_await retry_transient_errors(runtime_, stop, check_and_replace,
+                                             runtime_.executor.get_deadline(options_.check_timeout));
+    if (!result || *result == 0) {
+      break;
+    }
+    runtime_.logger.info("waiting for other nodes to verify the checksums of {} tablets", *result);
+    co_await sleep_for(delay, stop);
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
   if (result) {
+    runtime_.logger.warn("replaced node {} by {}; its replicas will be rebuilt", node.id, successor);
     co_return {};
   }
   co_return make_error(
@@ -203,8 +359,7 @@ Task<Result<>> Node::wait_until_replaceable(rpc::RpcService& rpc, NodeId node, s
       "{}, and its replicas cannot be rebuilt safely: {}. Nothing was deleted. Provide the current data "
       "directory or start the other nodes; as a last resort, {}run `tabletdb node remove {} "
       "--accept-data-loss` and start with an empty directory",
-      defect, result.error(), stored_.rollback_evidence.empty() ? "" : "start with --accept-rollback, or ",
-      options_.name);
+      reason, result.error(), has_stale_data ? "start with --accept-rollback, or " : "", node.name);
 }
 
 Task<Result<>> Node::adopt_successor() {
@@ -215,24 +370,26 @@ Task<Result<>> Node::adopt_successor() {
   co_return co_await create_budget();
 }
 
-Task<Result<>> Node::register_node(NodeId id, std::optional<NodeId> predecessor, std::stop_token stop) {
-  const NodeRecord record{.id = id,
-                          .name = options_.name,
-                          .host = options_.host,
-                          .rpc_port = options_.rpc_port,
-                          .cql_port = options_.cql_port,
-                          .admin_port = options_.admin_port,
-                          .rack = options_.rack,
-                          .shard_count = static_cast<ShardIndex>(shards_.size()),
-                          .capacity_bytes = budget_->get_capacity_bytes(),
-                          .boot_count = record_files_->get_boot_count()};
-  if (predecessor) {
-    CO_RETURN_IF_ERROR(check_ports());
-    runtime_.sync_points.mark("server.boot.replacement");
-    runtime_.logger.warn("replacing node {} by {}; its replicas will be rebuilt", *predecessor, id);
-  }
+NodeRecord Node::create_record(NodeId id, std::uint64_t boot_count) const {
+  return {.id = id,
+          .name = options_.name,
+          .host = options_.host,
+          .rpc_port = options_.rpc_port,
+          .cql_port = options_.cql_port,
+          .admin_port = options_.admin_port,
+          .rack = options_.rack,
+          .shard_count = static_cast<ShardIndex>(shards_.size()),
+          .capacity_bytes = budget_->get_capacity_bytes(),
+          .boot_count = boot_count,
+          .resolved_address = options_.resolved_address};
+}
+
+Task<Result<>> Node::register_node(std::stop_token stop) {
+  const NodeRecord record = create_record(identity_.node, record_files_->get_boot_count());
+  const topology::Registration registration{.checked_version =
+                                                checked_record_ ? checked_record_->version : 0};
   co_return co_await retry_transient_errors(
-      runtime_, stop, [&] { return shards_.front()->catalog->register_node(record, stop, predecessor); });
+      runtime_, stop, [&] { return shards_.front()->catalog->register_node(record, stop, registration); });
 }
 
 Task<Result<>> Node::report_removal() {

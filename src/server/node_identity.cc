@@ -10,7 +10,7 @@ namespace tabletdb::server {
 
 namespace {
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t identity_format_version = 1;
 constexpr std::string_view file_name = "identity";
 constexpr std::string_view shard_prefix = "shard-";
 
@@ -48,7 +48,7 @@ Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_syste
     co_return std::nullopt;
   }
   CO_ASSIGN_OR_RETURN(const Bytes contents, co_await read_whole_file(file_system, path));
-  const auto file = decode_versioned<IdentityFile>(format_version, contents);
+  const auto file = decode_versioned<IdentityFile>(identity_format_version, contents);
   if (!file) {
     co_return make_error(file.error().code, "{}: {}", path, file.error());
   }
@@ -63,7 +63,7 @@ Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_syste
 Task<Result<>> store_identity(FileSystem& file_system, std::string data_directory, StoredIdentity identity) {
   return write_file_atomically(
       file_system, fmt::format("{}/{}", data_directory, file_name),
-      encode_versioned(format_version, IdentityFile{identity, compute_checksum(identity)}));
+      encode_versioned(identity_format_version, IdentityFile{identity, compute_checksum(identity)}));
 }
 
 Task<Result<>> delete_shard_files(FileSystem& file_system, std::string data_directory) {
@@ -74,6 +74,14 @@ Task<Result<>> delete_shard_files(FileSystem& file_system, std::string data_dire
     }
   }
   co_return {};
+}
+
+Task<Result<std::unique_ptr<File>>> open_or_create_file(FileSystem& file_system, std::string path) {
+  auto file = co_await file_system.open_file(path, OpenMode::read_write);
+  if (!file && file.error().code == ErrorCode::not_found) {
+    file = co_await file_system.open_file(path, OpenMode::create_new);
+  }
+  co_return file;
 }
 
 std::string get_shard_directory(const std::string& data_directory, ShardIndex shard) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
+#include "base/endpoint.h"
 #include "base/time.h"
 
 namespace tabletdb::server {
@@ -15,25 +17,37 @@ struct InitialSuperuser {
   bool is_reset = false;  // Creates or replaces it even if the cluster has roles.
 };
 
-// Documented in docs/cli.md.
+// Documented in docs/reference/cli.md.
 struct NodeOptions {
-  std::string name;  // Empty: the host.
+  std::string name;  // Empty: the name that the node has, or at first its host.
   std::string cluster_name = "tabletdb";
   std::string rack = "rack1";
-  std::string host = "127.0.0.1";
+  std::string datacenter;          // Empty: that of the cluster.
+  std::string host = "127.0.0.1";  // Advertised: an IP address or a name.
+  std::string resolved_address;    // If `host` is a name.
+  std::string listen_address;      // Empty: `host`.
+  std::string replaces;            // The name of a dead node whose replicas a new node takes.
   std::uint16_t cql_port = 9042;
   std::uint16_t shard_aware_port = 19042;  // 0: none.
   std::uint16_t rpc_port = 7000;
   std::uint16_t admin_port = 9180;
   std::string admin_token;  // Empty: none is required.
   InitialSuperuser superuser;
+  std::optional<WallSeconds> certificate_expiry_time;
   std::string data_directory;
   std::uint64_t disk_capacity_bytes = 0;  // 0: the size of the file system.
   std::uint64_t shard_memory_bytes = 512 * mebibyte;
-  // Serve under the old id from a disk that was rolled back, and so accept the loss of its later writes.
+  std::size_t max_open_file_count = 4096;  // The SSTable descriptors of all shards.
+  // Serve under the old id from a disk that was rolled back or damaged, and so accept the loss of writes.
   bool accept_rollback = false;
-  // How long a node without its data waits for enough other replicas before it refuses to start.
-  Duration replacement_timeout = 30s;
+  bool accept_new_address = false;  // The operator confirms that no process serves at the old one.
+  bool accept_new_rack = false;     // Joins without new_rack_delay.
+  // How long a node waits for enough other replicas, or for an address check, before it refuses to start.
+  Duration check_timeout = 30s;
+
+  [[nodiscard]] Endpoint get_listen_endpoint(std::uint16_t port) const {
+    return {listen_address.empty() ? host : listen_address, port};
+  }
 };
 
 }  // namespace tabletdb::server

@@ -5,7 +5,7 @@
 
 #include "rpc/rpc_service.h"
 #include "runtime/task_group.h"
-#include "topology/topology.h"
+#include "topology/node_list.h"
 
 namespace tabletdb::server {
 
@@ -15,12 +15,8 @@ inline constexpr std::size_t peer_call_concurrency = 256;
 // The nodes that are not removed, other than `local_node`, in the order of their ids.
 [[nodiscard]] inline std::vector<topology::NodeRecord> list_peers(const topology::Topology& topology,
                                                                   NodeId local_node) {
-  std::vector<topology::NodeRecord> peers;
-  for (const auto& [id, node] : topology.get_nodes()) {
-    if (id != local_node && !node.is_removed()) {
-      peers.push_back(node);
-    }
-  }
+  std::vector<topology::NodeRecord> peers = list_member_nodes(topology);
+  std::erase_if(peers, [local_node](const topology::NodeRecord& node) { return node.id == local_node; });
   return peers;
 }
 

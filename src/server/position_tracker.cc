@@ -64,9 +64,9 @@ void PositionTracker::start() {
 
 Task<> PositionTracker::close() { return tasks_.close(); }
 
-Task<PositionList> PositionTracker::get_local_positions() {
+Task<PositionList> get_local_positions(const ShardList& shards) {
   PositionList positions;
-  for (const auto& shard : shards_) {
+  for (const auto& shard : shards) {
     positions.push_back(co_await run_on(shard->runtime.executor, [&]() -> Task<DurablePosition> {
       co_return shard->storage->get_durable_position();
     }));
@@ -97,9 +97,9 @@ Task<Result<>> PositionTracker::publish_to_etcd(PositionList positions, std::sto
 
 Task<> PositionTracker::run_publisher(Publisher publish, Duration min_interval, Duration interval_per_node) {
   Executor& executor = first_.runtime.executor;
-  PositionList published = co_await get_local_positions();
+  PositionList published = co_await get_local_positions(shards_);
   const auto publish_if_changed = [&](std::stop_token stop) -> Task<> {
-    PositionList positions = co_await get_local_positions();
+    PositionList positions = co_await get_local_positions(shards_);
     if (positions == published) {
       co_return;
     }

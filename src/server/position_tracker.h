@@ -11,6 +11,8 @@ namespace tabletdb::server {
 Task<Result<PositionList>> fetch_seen_positions(Shard& shard, rpc::RpcService& rpc, NodeId node,
                                                 std::stop_token stop);
 
+Task<PositionList> get_local_positions(const ShardList& shards);
+
 class PositionTracker {
  public:
   // REQUIRES: the storage and the RPC service of every shard exist.
@@ -21,7 +23,6 @@ class PositionTracker {
   Task<> close();
 
  private:
-  Task<PositionList> get_local_positions();
   Task<Result<>> publish_to_peers(PositionList positions, std::stop_token stop);
   Task<Result<>> publish_to_etcd(PositionList positions, std::stop_token stop);
   using Publisher = Task<Result<>> (PositionTracker::*)(PositionList, std::stop_token);

@@ -1,21 +1,19 @@
 #include "server/record_files.h"
 
-#include <bit>
-
 #include <xxhash.h>
 
+#include "server/node_identity.h"
 #include "topology/metadata_recovery.h"
 
 namespace tabletdb::server {
 
 namespace {
 
-constexpr std::uint32_t format_version = 1;
 constexpr std::uint64_t min_slot_bytes = 16 * kibibyte;
 // Frames share no block, so a torn write damages no earlier frame.
 constexpr std::uint64_t frame_alignment = 4 * kibibyte;
 constexpr Duration save_interval = 100ms;
-constexpr Duration retry_delay = 1s;
+constexpr Duration save_retry_delay = 1s;
 
 // A frame is the header, the encoded SavedState and padding. The frames of a file have consecutive sequences.
 struct FrameHeader {
@@ -47,7 +45,7 @@ Task<> append_entries(Executor& executor, std::vector<topology::KeyValue>& entri
 Task<Bytes> encode_frame(Executor& executor, SavedState state,
                          std::vector<topology::TopologyUpdate> updates) {
   co_await append_entries(executor, state.entries, std::move(updates));
-  const Bytes payload = encode_versioned(format_version, state);
+  const Bytes payload = encode_stored(state);
   const FrameHeader header{payload.size(), XXH3_64bits(payload.data(), payload.size())};
   Bytes frame = Bytes(reinterpret_cast<const char*>(&header), sizeof header) + payload;
   frame.resize(header.get_frame_bytes());
@@ -64,7 +62,7 @@ Result<SavedState> decode_slot(BytesView contents) {
     if (header.checksum != XXH3_64bits(payload.data(), payload.size())) {
       break;
     }
-    ASSIGN_OR_RETURN(SavedState frame, decode_versioned<SavedState>(format_version, payload));
+    ASSIGN_OR_RETURN(SavedState frame, decode_stored<SavedState>(payload));
     if (state.sequence != 0 && frame.sequence != state.sequence + 1) {
       break;
     }
@@ -98,7 +96,6 @@ std::string RecordFiles::get_path(std::size_t slot) const {
 
 Task<Result<>> RecordFiles::load() {
   SavedState newest;
-  Bytes newest_contents;
   for (const std::size_t slot : {0, 1}) {
     const Result<Bytes> contents = co_await read_whole_file(runtime_.file_system, get_path(slot));
     if (!contents && contents.error().code == ErrorCode::not_found) {
@@ -111,13 +108,9 @@ Task<Result<>> RecordFiles::load() {
     slot_bytes_[slot] = contents->size();
     if (state->sequence > newest.sequence) {
       newest = *std::move(state);
-      newest_contents = *contents;
+      unsynced_contents_ = *contents;
       current_slot_ = slot;
     }
-  }
-  if (newest.sequence > 0) {
-    // The previous process may have left this copy only in the page cache, and the other is overwritten next.
-    CO_RETURN_IF_ERROR(co_await write_slot(current_slot_, 0, newest_contents));
   }
   sequence_ = newest.sequence;
   boot_count_ = saved_boot_count_ = newest.boot_count;
@@ -168,7 +161,7 @@ Task<> RecordFiles::save_changes() {
       runtime_.logger.warn("cannot save the records: {}", result.error());
     }
     co_await prepare_checkpoint_if_due();
-    if (!co_await sleep_for(result ? save_interval : retry_delay, stop)) {
+    if (!co_await sleep_for(result ? save_interval : save_retry_delay, stop)) {
       break;
     }
   }
@@ -194,6 +187,11 @@ RecordFiles::PreparedCheckpoint RecordFiles::take_checkpoint() {
 }
 
 Task<Result<>> RecordFiles::write_next_frame() {
+  if (!unsynced_contents_.empty()) {
+    // The previous process may have left this copy only in the page cache, and the other is overwritten next.
+    CO_RETURN_IF_ERROR(co_await write_slot(current_slot_, 0, unsynced_contents_));
+    Bytes().swap(unsynced_contents_);
+  }
   const std::shared_ptr<const topology::Topology> snapshot = view_.get_snapshot();
   if (snapshot == saved_snapshot_ && boot_count_ == saved_boot_count_) {
     co_return {};
@@ -225,22 +223,24 @@ Task<Result<>> RecordFiles::write_next_frame() {
 }
 
 Task<Result<>> RecordFiles::grow_slot(std::size_t slot, std::uint64_t checkpoint_bytes) {
-  FileSystem& file_system = runtime_.file_system;
-  auto file = co_await file_system.open_file(get_path(slot), OpenMode::read_write);
-  if (!file && file.error().code == ErrorCode::not_found) {
-    file = co_await file_system.open_file(get_path(slot), OpenMode::create_new);
-  }
-  if (!file) {
-    co_return std::unexpected(std::move(file).error());
-  }
+  CO_ASSIGN_OR_RETURN(const auto file, co_await open_or_create_file(runtime_.file_system, get_path(slot)));
   // A file grows before it must, so that a full disk finds unused space in it.
-  const std::uint64_t preferred_bytes = std::max(min_slot_bytes, std::bit_ceil(checkpoint_bytes * 3 / 2));
-  if (slot_bytes_[slot] < preferred_bytes) {
-    const Bytes padding(preferred_bytes - slot_bytes_[slot], '\0');
-    if (co_await (*file)->write(slot_bytes_[slot], padding)) {
-      slot_bytes_[slot] = preferred_bytes;
-      update_charge();
-    }
+  const std::uint64_t preferred_bytes = std::max(min_slot_bytes, 2 * checkpoint_bytes);
+  const bool takes_spare_space =
+      budget_ == nullptr ? slot_bytes_[slot] == 0
+                         : slot_bytes_[slot] < checkpoint_bytes * 3 / 2 &&
+                               storage::SpaceReservation(*budget_, storage::SpacePriority::recovery)
+                                   .grow(preferred_bytes - slot_bytes_[slot]);
+  const std::uint64_t size_bytes = takes_spare_space ? preferred_bytes : checkpoint_bytes;
+  if (size_bytes <= slot_bytes_[slot]) {
+    co_return {};
+  }
+  const std::uint64_t old_size_bytes = std::exchange(slot_bytes_[slot], size_bytes);
+  update_charge();
+  const Bytes padding(size_bytes - old_size_bytes, '\0');
+  if (!co_await file->write(old_size_bytes, padding)) {
+    slot_bytes_[slot] = old_size_bytes;
+    update_charge();
   }
   co_return {};
 }

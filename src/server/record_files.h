@@ -7,8 +7,8 @@
 #include <variant>
 
 #include "runtime/runtime.h"
-#include "storage/disk_budget.h"
 #include "storage/group_committer.h"
+#include "storage/space/disk_budget.h"
 #include "topology/metadata_store.h"
 #include "topology/topology_view.h"
 
@@ -18,7 +18,7 @@ class RecordFiles {
  public:
   RecordFiles(Runtime& runtime, topology::TopologyView& view, std::string directory);
 
-  // Applies the saved records, if any, to the view. Creates no file.
+  // Applies the saved records, if any, to the view. Changes no file.
   Task<Result<>> load();
   // Saves the view in the background after each change, and charges the files to `budget`, which outlives
   // this.
@@ -58,6 +58,7 @@ class RecordFiles {
   std::uint64_t sequence_ = 0;                  // Of the newest frame, whose write may have failed.
   std::size_t current_slot_ = 0;                // Has the newest durable frame.
   std::optional<std::uint64_t> append_offset_;  // Absent if the next frame must be a checkpoint.
+  Bytes unsynced_contents_;                     // Of the loaded slot, until the first save.
   std::vector<topology::TopologyUpdate> unsaved_updates_;
   std::optional<PreparedCheckpoint> next_checkpoint_;
   topology::TopologyView::Subscription subscription_;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "server/peer_calls.h"
+#include "server/replica_verifier.h"
 #include "topology/metadata_recovery.h"
 #include "topology/replica_messages.h"
 
@@ -15,6 +16,8 @@ using topology::TabletRecord;
 
 using ShardKey = std::pair<NodeId, ShardIndex>;
 using LostReplicas = std::map<ShardKey, std::optional<std::set<IncarnationId>>>;  // Absent: no answer.
+using TabletVoters = std::vector<std::pair<topology::TabletPointer, std::vector<ReplicaLocation>>>;
+using Verifications = std::map<NodeId, Result<VerifyReplicasRequest::Response>>;
 
 // A move to `node` may still commit, so its slot counts as well.
 bool is_slot_affected(const TabletRecord& tablet, std::size_t slot, NodeId node) {
@@ -52,29 +55,91 @@ Task<Result<>> fetch_lost_replicas(const topology::Topology& topology, rpc::RpcS
   });
 }
 
+std::string describe_tablet(const topology::Topology& topology, const TabletRecord& tablet) {
+  const TableSchema& schema = topology.find_table(tablet.table)->schema;
+  return fmt::format("tablet {} of table {}.{}", tablet.range, schema.keyspace, schema.name);
+}
+
+// Nodes without a voter are polled too, so that their jobs omit the files that they receive later.
+Task<Verifications> poll_verifications(std::vector<topology::NodeRecord> peers, rpc::RpcService& rpc,
+                                       const TabletVoters& tablets, std::stop_token stop) {
+  VerifyReplicasRequest request;
+  for (const auto& [tablet, voters] : tablets) {
+    request.tablets.push_back({.table = tablet->table, .range = tablet->range});
+  }
+  Verifications verifications;
+  const auto poll_node = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
+    auto response =
+        co_await rpc.call(peer.get_address(0), request, {.timeout = boot_call_timeout, .stop = stop});
+    verifications.emplace(peer.id, std::move(response));
+    co_return {};
+  };
+  std::ignore = co_await for_each_concurrently(peers, peer_call_concurrency, poll_node);
+  co_return verifications;
+}
+
+// Fails if the node's last attempt has failed. Its job can have the ranges from before a split or merge.
+Result<bool> is_tablet_verified(const TabletRecord& tablet,
+                                const Result<VerifyReplicasRequest::Response>& response) {
+  if (!response) {
+    return std::unexpected(response.error());
+  }
+  bool is_verified = true;
+  for (const UnverifiedTablet& unverified : *response) {
+    if (unverified.table == tablet.table && unverified.range.overlaps(tablet.range)) {
+      if (!unverified.failure.empty()) {
+        return make_error(ErrorCode::unavailable, "{}", unverified.failure);
+      }
+      is_verified = false;
+    }
+  }
+  return is_verified;
+}
+
+// Fails if a tablet lacks voters even if every unfinished verification succeeds.
+Result<std::size_t> count_unverified_tablets(const topology::Topology& topology, const TabletVoters& tablets,
+                                             const Verifications& verifications) {
+  std::size_t tablet_count = 0;
+  for (const auto& [tablet, voters] : tablets) {
+    const std::size_t required_count = tablet->get_required_source_count();
+    std::size_t candidate_count = voters.size();
+    std::size_t verified_count = 0;
+    for (const ReplicaLocation& voter : voters) {
+      const Result<bool> is_verified = is_tablet_verified(*tablet, verifications.at(voter.node));
+      if (is_verified) {
+        verified_count += *is_verified ? 1 : 0;
+      } else if (--candidate_count < required_count) {
+        return make_error(
+            ErrorCode::unavailable,
+            "{} needs {} intact replicas on other running nodes, but node {} cannot verify its files: {}",
+            describe_tablet(topology, *tablet), required_count, topology.find_node(voter.node)->name,
+            is_verified.error().message);
+      }
+    }
+    tablet_count += verified_count < required_count ? 1 : 0;
+  }
+  return tablet_count;
+}
+
 }  // namespace
 
-Task<Result<>> check_replaceable(topology::Catalog& catalog, rpc::RpcService& rpc, NodeId node,
-                                 bool has_stale_data, std::stop_token stop) {
-  CO_RETURN_IF_ERROR(co_await catalog.refresh(stop));
-  const std::shared_ptr<const topology::Topology> topology = catalog.get_view().get_snapshot();
-  const auto describe = [&](const TabletRecord& tablet) {
-    const TableSchema& schema = topology->find_table(tablet.table)->schema;
-    return fmt::format("tablet {} of table {}.{}", tablet.range, schema.keyspace, schema.name);
-  };
-  std::vector<std::pair<topology::TabletPointer, std::vector<ReplicaLocation>>> affected;
+Task<Result<std::size_t>> check_replaceable(std::shared_ptr<const topology::Topology> topology,
+                                            rpc::RpcService& rpc, NodeId node, bool has_stale_data,
+                                            std::stop_token stop) {
+  TabletVoters affected;
   LostReplicas lost;
   for (const topology::TabletPointer& tablet : topology::list_records(*topology).tablets) {
     if (tablet->replicas.size() == 1 && tablet->replicas.front().node == node &&
         tablet->replicas.front().is_voter()) {
-      co_return make_error(ErrorCode::invalid_argument, "{} has no other replica", describe(*tablet));
+      co_return make_error(ErrorCode::invalid_argument, "{} has no other replica",
+                           describe_tablet(*topology, *tablet));
     }
     if (auto voters = list_other_voters(*topology, *tablet, node)) {
       if (has_stale_data &&
           topology->find_table(tablet->table)->schema.options.consistency_floor == Consistency::one) {
         co_return make_error(ErrorCode::invalid_argument,
                              "{} has consistency_floor ONE, so this node can have the only copy of a write",
-                             describe(*tablet));
+                             describe_tablet(*topology, *tablet));
       }
       for (const ReplicaLocation& voter : *voters) {
         lost.try_emplace({voter.node, voter.shard});
@@ -83,19 +148,29 @@ Task<Result<>> check_replaceable(topology::Catalog& catalog, rpc::RpcService& rp
     }
   }
   CO_RETURN_IF_ERROR(co_await fetch_lost_replicas(*topology, rpc, lost, stop));
-  const auto is_intact = [&](const ReplicaLocation& voter) {
-    const auto& incarnations = lost.at({voter.node, voter.shard});
-    return incarnations && !incarnations->contains(voter.incarnation);
-  };
-  for (const auto& [tablet, voters] : affected) {
-    const std::size_t intact_count = std::ranges::count_if(voters, is_intact);
-    if (intact_count < tablet->get_required_source_count()) {
-      co_return make_error(ErrorCode::unavailable,
-                           "{} needs {} intact replicas on other running nodes, but has {}",
-                           describe(*tablet), tablet->get_required_source_count(), intact_count);
+  for (auto& [tablet, voters] : affected) {
+    std::string causes;
+    std::erase_if(voters, [&](const ReplicaLocation& voter) {
+      const auto& incarnations = lost.at({voter.node, voter.shard});
+      if (incarnations && !incarnations->contains(voter.incarnation)) {
+        return false;
+      }
+      causes += fmt::format("; node {} {}", topology->find_node(voter.node)->name,
+                            incarnations ? "has damaged or missing files" : "does not answer");
+      return true;
+    });
+    if (voters.size() < tablet->get_required_source_count()) {
+      co_return make_error(
+          ErrorCode::unavailable, "{} needs {} intact replicas on other running nodes, but has {}{}",
+          describe_tablet(*topology, *tablet), tablet->get_required_source_count(), voters.size(), causes);
     }
   }
-  co_return {};
+  if (!has_stale_data) {
+    co_return 0;
+  }
+  const Verifications verifications =
+      co_await poll_verifications(list_peers(*topology, node), rpc, affected, stop);
+  co_return count_unverified_tablets(*topology, affected, verifications);
 }
 
 }  // namespace tabletdb::server

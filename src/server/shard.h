@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
+#include "admin/diagnostics/diagnostics_service.h"
 #include "admin/shard_service.h"
 #include "backup/backup_service.h"
 #include "coordinator/coordinator.h"
@@ -30,8 +32,13 @@ struct Shard {
   std::unique_ptr<backup::BackupService> backup;
   std::unique_ptr<admin::ShardService> admin;
   std::unique_ptr<cql::CqlServer> cql;
+  std::unique_ptr<admin::DiagnosticsService> diagnostics;
 };
 
 using ShardList = std::vector<std::unique_ptr<Shard>>;
+using ShardFunction = std::function<Task<Result<>>(Shard&)>;
+
+// Runs `function` on all shards concurrently. Waits for all of them, and returns the first error.
+Task<Result<>> run_on_shards(const ShardList& shards, ShardFunction function);
 
 }  // namespace tabletdb::server

@@ -31,6 +31,15 @@ void Inode::write(std::uint64_t offset, BytesView bytes) {
   contents_.replace(offset, bytes.size(), bytes);
 }
 
+void Inode::truncate(std::uint64_t size) {
+  contents_.resize(size);
+  std::erase_if(undo_log_, [size](const WriteRecord& record) { return record.offset >= size; });
+  for (WriteRecord& record : undo_log_) {
+    record.size = std::min(record.size, size - record.offset);
+    record.old_file_size = std::min(record.old_file_size, size);
+  }
+}
+
 void Inode::complete_sync(std::uint64_t write_count) {
   for (WriteRecord& record : undo_log_) {
     if (record.index < write_count && record.state == WriteState::unsynced) {

@@ -29,6 +29,8 @@ class Inode {
   [[nodiscard]] std::uint64_t get_write_count() const { return write_count_; }
 
   void write(std::uint64_t offset, BytesView bytes);
+  // Durable at once.
+  void truncate(std::uint64_t size);
   // Makes the first `write_count` writes durable, except those that an earlier failed sync covered.
   void complete_sync(std::uint64_t write_count);
   // As in Linux, the unsynced writes stay readable, but no later sync makes them durable.

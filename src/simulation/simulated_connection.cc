@@ -16,9 +16,14 @@ std::size_t Pipe::write_some(BytesView bytes) {
     transmitted_offset_ -= read_offset_;
     read_offset_ = 0;
   }
+  // As in Linux, the buffers of a long path grow, so that they do not limit its rate.
+  if (const auto reverse = reverse_pipe.lock();
+      reverse && link_.propagation_delay + reverse->link_.propagation_delay > 0s) {
+    capacity_bytes_ = 4 * mebibyte;
+  }
   bytes = bytes.substr(0, capacity_bytes_ - (buffer_.size() - read_offset_));
   buffer_.append(bytes);
-  link_.sent_bytes += bytes.size();
+  queued_writes_.emplace_back(bytes.size(), network_.queue_bytes(link_, bytes.size()));
   start_delivery();
   return bytes.size();
 }
@@ -60,8 +65,12 @@ void Pipe::start_delivery() {
     return;
   }
   is_delivering_ = true;
-  transmitted_offset_ = buffer_.size();
-  network_.transmit(link_, [self = shared_from_this()] { self->complete_delivery(); });
+  const TimePoint start_time =
+      std::max(network_.get_time(), queued_writes_.empty() ? TimePoint() : queued_writes_.front().second);
+  for (; !queued_writes_.empty() && queued_writes_.front().second <= start_time; queued_writes_.pop_front()) {
+    transmitted_offset_ = std::min(transmitted_offset_ + queued_writes_.front().first, buffer_.size());
+  }
+  network_.transmit(link_, [self = shared_from_this()] { self->complete_delivery(); }, start_time);
 }
 
 void Pipe::complete_delivery() {

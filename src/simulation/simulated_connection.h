@@ -1,5 +1,7 @@
-// A simulated TCP connection: two bounded byte pipes with latency.
+// A simulated TCP connection: two bounded byte pipes with latency and bandwidth.
 #pragma once
+
+#include <deque>
 
 #include "runtime/transport.h"
 #include "simulation/network.h"
@@ -41,6 +43,8 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   std::size_t read_offset_ = 0;
   std::size_t arrived_offset_ = 0;
   std::size_t transmitted_offset_ = 0;
+  // The sizes of the writes after transmitted_offset_, with the times at which they have passed the link.
+  std::deque<std::pair<std::size_t, TimePoint>> queued_writes_;
   bool is_delivering_ = false;
   bool is_ended_ = false;
   bool has_end_arrived_ = false;

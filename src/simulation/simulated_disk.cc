@@ -169,6 +169,10 @@ Result<> SimulatedDisk::write_inode(Inode& inode, const std::string& path, std::
   return {};
 }
 
+void SimulatedDisk::truncate_inode(Inode& inode, std::uint64_t size) {
+  update_inode(inode, [&] { inode.truncate(size); });
+}
+
 Result<> SimulatedDisk::remove_file(const std::string& path) {
   RETURN_IF_ERROR(find_inode(path));
   ASSIGN_OR_RETURN(const Location location, find_location(path));

@@ -11,6 +11,7 @@
 
 #include "runtime/file_system.h"
 #include "runtime/random.h"
+#include "simulation/bandwidth_queue.h"
 
 namespace tabletdb::simulation {
 
@@ -38,6 +39,8 @@ class SimulatedDisk {
   [[nodiscard]] Result<Bytes> get_file_contents(const std::string& path) const;
   [[nodiscard]] Result<FileStatus> get_file_status(const std::string& path) const;
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // Shared by reads and writes. A read, sync or write-back waits for the bytes before it. 0 means unlimited.
+  void set_bandwidth(std::uint64_t bytes_per_second) { device_ = {bytes_per_second}; }
   // REQUIRES: the file has a byte at `offset`.
   void flip_bit(const std::string& path, std::uint64_t offset);
   // Called before each operation ("open", "stat", "read", "write", "write_back", "sync", "remove", "rename",
@@ -81,6 +84,7 @@ class SimulatedDisk {
   void close_inode(Inode& inode);
   // If the disk fills up, writes the prefix that fits and fails.
   Result<> write_inode(Inode& inode, const std::string& path, std::uint64_t offset, BytesView bytes);
+  void truncate_inode(Inode& inode, std::uint64_t size);
   Result<> remove_file(const std::string& path);
   Result<> rename_file(const std::string& old_path, const std::string& new_path);
   Result<> link_file(const std::string& existing_path, const std::string& new_path);
@@ -103,6 +107,7 @@ class SimulatedDisk {
 
   std::map<std::string, std::unique_ptr<Directory>> directories_;
   std::uint64_t capacity_bytes_ = 1024 * gibibyte;
+  BandwidthQueue device_;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t read_bytes_ = 0;
   std::uint64_t next_inode_number_ = 1;

@@ -17,9 +17,12 @@ constexpr Duration minimum_sync_latency = 100us;
 }  // namespace
 
 template <typename Operation>
-auto SimulatedFileSystem::execute(std::string path, Duration minimum_latency, Operation operation)
+auto SimulatedFileSystem::execute(std::string path, Duration minimum_latency, Operation operation,
+                                  DeviceUse device)
     -> Task<std::invoke_result_t<Operation&, const std::string&>> {
-  co_await sleep_for(choose_latency(random_, minimum_latency));
+  const TimePoint now = (co_await get_task_context()).executor->get_time();
+  const TimePoint served_time = disk_.device_.add_bytes(device.byte_count, now);
+  co_await sleep_until((device.is_awaited ? served_time : now) + choose_latency(random_, minimum_latency));
   if (!is_disconnected_) {
     auto result = operation(path);
     if (choose_one_in(random_, 4)) {
@@ -39,23 +42,27 @@ SimulatedFile::SimulatedFile(SimulatedFileSystem& file_system, std::string path,
 }
 
 Task<Result<Bytes>> SimulatedFile::read(std::uint64_t offset, std::size_t size) {
-  return file_system_.execute(path_, minimum_access_latency, [=, this](const auto&) -> Result<Bytes> {
-    RETURN_IF_ERROR(check_operation("read"));
-    const Bytes& contents = inode_->get_contents();
-    Bytes bytes = contents.substr(std::min(offset, contents.size()), size);
-    file_system_.disk_.count_read_bytes(bytes.size());
-    return bytes;
-  });
+  return file_system_.execute(path_, minimum_access_latency,
+                              [=, this](const auto&) -> Result<Bytes> {
+                                RETURN_IF_ERROR(check_operation("read"));
+                                const Bytes& contents = inode_->get_contents();
+                                Bytes bytes = contents.substr(std::min(offset, contents.size()), size);
+                                file_system_.disk_.count_read_bytes(bytes.size());
+                                return bytes;
+                              },
+                              {size, true});
 }
 
 Task<Result<>> SimulatedFile::write(std::uint64_t offset, BytesView bytes) {
-  return file_system_.execute(path_, minimum_access_latency, [=, this](const auto&) -> Result<> {
-    RETURN_IF_ERROR(check_operation("write"));
-    if (mode_ == OpenMode::read) {
-      return make_file_error(EBADF, "write", path_);
-    }
-    return file_system_.disk_.write_inode(*inode_, path_, offset, bytes);
-  });
+  return file_system_.execute(path_, minimum_access_latency,
+                              [=, this](const auto&) -> Result<> {
+                                RETURN_IF_ERROR(check_operation("write"));
+                                if (mode_ == OpenMode::read) {
+                                  return make_file_error(EBADF, "write", path_);
+                                }
+                                return file_system_.disk_.write_inode(*inode_, path_, offset, bytes);
+                              },
+                              {bytes.size(), false});
 }
 
 Task<Result<>> SimulatedFile::allocate(std::uint64_t offset, std::uint64_t size) {
@@ -63,29 +70,41 @@ Task<Result<>> SimulatedFile::allocate(std::uint64_t offset, std::uint64_t size)
   co_return co_await write(offset, zeros);
 }
 
+Task<Result<>> SimulatedFile::truncate(std::uint64_t size) {
+  return file_system_.execute(path_, minimum_access_latency, [=, this](const auto&) -> Result<> {
+    RETURN_IF_ERROR(check_operation("write"));
+    file_system_.disk_.truncate_inode(*inode_, size);
+    return {};
+  });
+}
+
 Task<Result<>> SimulatedFile::write_back(std::uint64_t /*offset*/, std::uint32_t /*size*/,
                                          PageRetention /*retention*/) {
-  co_return co_await file_system_.execute(path_, minimum_access_latency, [&](const auto&) {
-    Result<> result = check_operation("write_back");
-    if (!result && inode_) {
-      inode_->fail_sync();
-    }
-    return result;
-  });
+  co_return co_await file_system_.execute(path_, minimum_access_latency,
+                                          [&](const auto&) {
+                                            Result<> result = check_operation("write_back");
+                                            if (!result && inode_) {
+                                              inode_->fail_sync();
+                                            }
+                                            return result;
+                                          },
+                                          {0, true});
 }
 
 Task<Result<>> SimulatedFile::sync() {
   // Writes that take effect while the sync is in flight are not covered by it.
   const std::uint64_t write_count = inode_ ? inode_->get_write_count() : 0;
-  co_return co_await file_system_.execute(path_, minimum_sync_latency, [&](const auto&) {
-    Result<> result = check_operation("sync");
-    if (result) {
-      inode_->complete_sync(write_count);
-    } else if (inode_) {
-      inode_->fail_sync();
-    }
-    return result;
-  });
+  co_return co_await file_system_.execute(path_, minimum_sync_latency,
+                                          [&](const auto&) {
+                                            Result<> result = check_operation("sync");
+                                            if (result) {
+                                              inode_->complete_sync(write_count);
+                                            } else if (inode_) {
+                                              inode_->fail_sync();
+                                            }
+                                            return result;
+                                          },
+                                          {0, true});
 }
 
 Task<> SimulatedFile::close() {

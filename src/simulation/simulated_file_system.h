@@ -20,6 +20,7 @@ class SimulatedFile final
   Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) override;
   Task<Result<>> write(std::uint64_t offset, BytesView bytes) override;
   Task<Result<>> allocate(std::uint64_t offset, std::uint64_t size) override;
+  Task<Result<>> truncate(std::uint64_t size) override;
   Task<Result<>> write_back(std::uint64_t offset, std::uint32_t size, PageRetention retention) override;
   Task<Result<>> sync() override;
   Task<> close() override;
@@ -56,11 +57,16 @@ class SimulatedFileSystem final : public FileSystem {
  private:
   friend SimulatedFile;
 
+  struct DeviceUse {
+    std::uint64_t byte_count;
+    bool is_awaited;  // False for a write to the page cache.
+  };
+
   // Runs the fault hook, which can also crash the process.
   [[nodiscard]] Result<> check_operation(std::string_view operation, const std::string& path) const;
   // Calls `operation(path)` at a random time between the start and the end of the task.
   template <typename Operation>
-  auto execute(std::string path, Duration minimum_latency, Operation operation)
+  auto execute(std::string path, Duration minimum_latency, Operation operation, DeviceUse device = {})
       -> Task<std::invoke_result_t<Operation&, const std::string&>>;
 
   SimulatedDisk& disk_;

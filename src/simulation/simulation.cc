@@ -68,6 +68,22 @@ void Simulation::set_link_delay(const std::string& source_host, const std::strin
   world_->network.get_link(source_host, target_host).max_extra_latency = delay;
 }
 
+void Simulation::set_propagation_delay(const std::string& source_host, const std::string& target_host,
+                                       Duration delay) {
+  world_->network.get_link(source_host, target_host).propagation_delay = delay;
+}
+
+void Simulation::set_link_bandwidth(const std::string& host, std::uint64_t bytes_per_second) {
+  Interface& interface = world_->network.get_interface(host);
+  interface.inbound.bytes_per_second = interface.outbound.bytes_per_second = bytes_per_second;
+}
+
+Duration Simulation::get_link_queue_delay(const std::string& host) {
+  const Interface& interface = world_->network.get_interface(host);
+  const TimePoint now = world_->network.get_time();
+  return std::max({interface.inbound.idle_time, interface.outbound.idle_time, now}) - now;
+}
+
 std::uint64_t Simulation::get_sent_bytes(const std::string& source_host, const std::string& target_host) {
   return world_->network.get_link(source_host, target_host).sent_bytes;
 }

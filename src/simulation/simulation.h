@@ -30,6 +30,12 @@ class Simulation {
   void unblock_all_links();
   // One direction. Each transmission is delayed by a further random time below `delay`.
   void set_link_delay(const std::string& source_host, const std::string& target_host, Duration delay);
+  // One direction. Each transmission is delayed by exactly `delay`.
+  void set_propagation_delay(const std::string& source_host, const std::string& target_host, Duration delay);
+  // Of the host's interface, in each direction. 0, the default, means unlimited.
+  void set_link_bandwidth(const std::string& host, std::uint64_t bytes_per_second);
+  // How long a byte that is sent now waits at the host's interface, in the direction with the longer queue.
+  [[nodiscard]] Duration get_link_queue_delay(const std::string& host);
   [[nodiscard]] std::uint64_t get_sent_bytes(const std::string& source_host, const std::string& target_host);
   void reset_connections(const std::string& host);
 

@@ -1,6 +1,6 @@
 #include "storage/shard_storage.h"
 
-#include "storage/shard_context.h"
+#include "storage/shard_engine.h"
 
 namespace tabletdb::storage {
 
@@ -10,6 +10,7 @@ constexpr std::uint64_t min_disk_share_bytes = 4 * mebibyte;
 constexpr std::uint64_t min_memory_bytes = mebibyte;
 // A log segment has at most 64 MiB, and an entry more than 16 bytes.
 constexpr int entry_index_bits = 22;
+constexpr Duration group_check_interval = 500ms;
 
 // The manifest does not say why a file that a backup holds left the live set. Its replica is gone unless one
 // of the same table covers it.
@@ -27,13 +28,37 @@ void restore_dropped_states(const ManifestState& state, const std::map<FileId, F
   }
 }
 
+std::vector<std::shared_ptr<CompactionGroup>> list_open_groups(const ShardEngine& shard) {
+  std::vector<std::shared_ptr<CompactionGroup>> groups;
+  for (const auto& replica : shard.replicas.list_open()) {
+    groups.append_range(std::views::transform(replica->list_groups(), &GroupHolder::get_group));
+  }
+  return groups;
+}
+
+Task<> check_groups_periodically(ShardEngine& shard) {
+  while (co_await sleep_for(group_check_interval, shard.tasks.get_stop_token())) {
+    shard.compactions.check_groups(list_open_groups(shard));
+  }
+}
+
 }  // namespace
 
-ShardStorage::ShardStorage(std::unique_ptr<ShardContext> shard) : shard_(std::move(shard)) {}
+ShardStorage::ShardStorage(std::unique_ptr<ShardEngine> shard) : shard_(std::move(shard)) {}
 
 ShardStorage::~ShardStorage() = default;
 
 Task<Result<std::unique_ptr<ShardStorage>>> ShardStorage::open(Runtime& runtime, DiskBudget& budget,
+                                                               StorageOptions options) {
+  CO_ASSIGN_OR_RETURN(auto storage, co_await load(runtime, budget, std::move(options)));
+  if (Result<> result = co_await storage->make_writable(); !result) {
+    co_await storage->close();
+    co_return std::unexpected(std::move(result).error());
+  }
+  co_return storage;
+}
+
+Task<Result<std::unique_ptr<ShardStorage>>> ShardStorage::load(Runtime& runtime, DiskBudget& budget,
                                                                StorageOptions options) {
   if (options.shard_count == 0 || budget.get_capacity_bytes() / options.shard_count < min_disk_share_bytes ||
       options.memory_bytes < min_memory_bytes || options.max_open_file_count == 0) {
@@ -45,7 +70,7 @@ Task<Result<std::unique_ptr<ShardStorage>>> ShardStorage::open(Runtime& runtime,
         options.memory_bytes, options.max_open_file_count);
   }
   std::unique_ptr<ShardStorage> storage(
-      new ShardStorage(std::make_unique<ShardContext>(runtime, budget, std::move(options))));
+      new ShardStorage(std::make_unique<ShardEngine>(runtime, budget, std::move(options))));
   if (Result<> result = co_await storage->recover(); !result) {
     co_await storage->close();
     co_return std::unexpected(std::move(result).error());
@@ -54,10 +79,9 @@ Task<Result<std::unique_ptr<ShardStorage>>> ShardStorage::open(Runtime& runtime,
 }
 
 Task<Result<>> ShardStorage::recover() {
-  ShardContext& shard = *shard_;
-  CO_RETURN_IF_ERROR(co_await shard.runtime.file_system.create_directories(shard.options.directory));
-  CO_ASSIGN_OR_RETURN(const bool has_manifest, co_await shard.manifest.open(shard.options.directory));
-  CO_ASSIGN_OR_RETURN(const auto files, co_await shard.ledger.open(has_manifest));
+  ShardEngine& shard = *shard_;
+  CO_ASSIGN_OR_RETURN(const bool has_manifest, co_await shard.manifest.load(shard.options.directory));
+  CO_ASSIGN_OR_RETURN(const auto files, co_await shard.registry.load(has_manifest));
   const ManifestState& state = shard.manifest.get_state();
   restore_dropped_states(state, files);
   for (const auto& [key, descriptor] : state.replicas) {
@@ -65,12 +89,31 @@ Task<Result<>> ShardStorage::recover() {
     CO_RETURN_IF_ERROR(shard.replicas.insert(replica));
     replica->recover(files);
   }
-  CO_RETURN_IF_ERROR(co_await shard.log.open(shard.options.directory + "/log", state.get_max_log_position(),
+  CO_RETURN_IF_ERROR(co_await shard.log.load(shard.options.directory + "/log",
                                              std::bind_front(&WritePath::replay, &shard.writes)));
+  if (shard.options.accepts_damage) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(shard.manifest.check_damage());
+  if (!has_manifest && (shard.options.must_exist || shard.log.get_durable_position() != LogPosition())) {
+    co_return make_error(ErrorCode::corruption, "{} has no manifest", shard.options.directory);
+  }
+  co_return shard.log.check_damage(has_manifest);
+}
+
+Task<Result<>> ShardStorage::make_writable() {
+  ShardEngine& shard = *shard_;
+  CO_RETURN_IF_ERROR(co_await shard.runtime.file_system.create_directories(shard.options.directory));
+  CO_RETURN_IF_ERROR(co_await shard.manifest.make_writable());
+  CO_RETURN_IF_ERROR(co_await shard.registry.remove_unlisted_files());
+  CO_RETURN_IF_ERROR(co_await shard.log.make_writable());
   // The first commit writes a checkpoint, so that no SSTable ever exists without a manifest.
   CO_RETURN_IF_ERROR(co_await shard.manifest.commit({}));
-  shard.ledger.enable_deletion();
+  shard.registry.enable_deletion();
+  CO_RETURN_IF_ERROR(co_await shard.received_files.recover(shard.options.directory + "/data"));
   shard.flusher.start();
+  shard.compactions.start();
+  shard.tasks.spawn(check_groups_periodically(shard), SchedulingClass::compaction);
   co_return {};
 }
 
@@ -82,7 +125,8 @@ Task<> ShardStorage::close() {
   }
   co_await shard_->operations.close();
   co_await shard_->tasks.close();
-  co_await shard_->ledger.close();
+  co_await shard_->registry.close();
+  shard_->received_files.close();
   co_await shard_->log.close();
   co_await shard_->manifest.close();
   for (const auto& replica : shard_->replicas.list_all()) {
@@ -133,25 +177,26 @@ Task<Result<std::shared_ptr<TabletReplica>>> ShardStorage::merge_replicas(
   co_return co_await lower->merge(*upper, record_version);
 }
 
-Task<Result<LoggedWrite>> ShardStorage::log_write(IncarnationId incarnation, BytesView partition,
-                                                  SpaceClass space_class, TimePoint deadline) {
-  return shard_->writes.log_write({incarnation, partition, space_class}, deadline);
+Task<Result<std::vector<Result<LoggedWrite>>>> ShardStorage::log_writes(std::span<const WriteInput> inputs,
+                                                                        TimePoint deadline) {
+  return shard_->writes.log_writes(inputs, deadline);
 }
 
-Task<Result<std::vector<std::optional<LoggedWrite>>>> ShardStorage::log_writes(
-    std::span<const WriteInput> inputs) {
-  return shard_->writes.log_writes(inputs);
+bool ShardStorage::expects_space() const {
+  return shard_->budget.expects_space(shard_->runtime.executor.get_time());
 }
 
 std::uint64_t ShardStorage::get_max_write_bytes() const { return shard_->log.get_max_payload_bytes(); }
 
-Task<Result<std::unique_ptr<StagedFile>>> ShardStorage::stage_file(FileInfo info) {
-  return StagedFile::create(*shard_, info, std::nullopt);
+Task<Result<std::unique_ptr<StagedFile>>> ShardStorage::stage_file(FileInfo info, SpacePriority priority) {
+  return StagedFile::create(*shard_, info, {.priority = priority});
 }
 
 Task<Result<std::unique_ptr<StagedFile>>> ShardStorage::stage_link(FileInfo info, std::string path) {
-  return StagedFile::create(*shard_, info, std::move(path));
+  return StagedFile::create(*shard_, info, {.link_target = std::move(path)});
 }
+
+ReceivedFiles& ShardStorage::get_received_files() { return shard_->received_files; }
 
 DurablePosition ShardStorage::get_durable_position() const {
   const LogPosition position = shard_->log.get_durable_position();
@@ -159,9 +204,11 @@ DurablePosition ShardStorage::get_durable_position() const {
           shard_->manifest.get_edit_count()};
 }
 
-Condition& ShardStorage::get_corruption_condition() { return shard_->ledger.get_damage_condition(); }
+Condition& ShardStorage::get_corruption_condition() { return shard_->registry.get_damage_condition(); }
 
-FileLedger& ShardStorage::get_ledger() { return shard_->ledger; }
+FileRegistry& ShardStorage::get_file_registry() { return shard_->registry; }
+
+DiskHealth& ShardStorage::get_disk_health() { return shard_->health; }
 
 DiskBudget& ShardStorage::get_budget() { return shard_->budget; }
 
@@ -173,8 +220,31 @@ StorageStatistics ShardStorage::get_statistics() const {
   return statistics;
 }
 
+PartitionReadStatistics ShardStorage::get_partition_read_statistics() const {
+  return shard_->reader.get_statistics();
+}
+
+ReclaimableSpace ShardStorage::get_reclaimable_space() const {
+  ReclaimableSpace space;
+  for (const auto& group : list_open_groups(*shard_)) {
+    if (const std::optional<GroupHolder> holder = group->try_enter()) {
+      add_reclaimable_space(*shard_, **holder, space);
+    }
+  }
+  return space;
+}
+
 void ShardStorage::set_compaction_rate(std::uint64_t bytes_per_second) {
   shard_->compactions.set_rate(bytes_per_second);
+}
+
+void ShardStorage::delay_rewrites(const TabletReplica& replica, Duration duration) {
+  for (const GroupHolder& group : replica.list_groups()) {
+    for (const CompactionKind kind :
+         {CompactionKind::split, CompactionKind::major, CompactionKind::regular}) {
+      shard_->compactions.delay(group, kind, duration);
+    }
+  }
 }
 
 void ShardStorage::set_compaction_paused(bool is_paused) { shard_->compactions.set_paused(is_paused); }

@@ -1,4 +1,4 @@
-// The storage engine of one shard: its directory, commit log, manifest, file ledger and tablet replicas.
+// The storage engine of one shard: its directory, commit log, manifest, file registry and tablet replicas.
 // Single shard. Losing a race with a close is ErrorCode::closed, never an assertion.
 #pragma once
 
@@ -7,9 +7,12 @@
 
 #include "model/durable_position.h"
 #include "runtime/runtime.h"
-#include "storage/disk_budget.h"
-#include "storage/file_ledger.h"
-#include "storage/tablet_replica.h"
+#include "storage/disk_health.h"
+#include "storage/files/file_registry.h"
+#include "storage/files/received_files.h"
+#include "storage/space/disk_budget.h"
+#include "storage/space/reclaimable_space.h"
+#include "storage/tablet/tablet_replica.h"
 
 namespace tabletdb::storage {
 
@@ -19,6 +22,8 @@ struct StorageOptions {
   std::size_t shard_count = 1;
   std::uint64_t memory_bytes = 512 * mebibyte;  // Of this shard; memtables and the cache use a third.
   std::size_t max_open_file_count = 256;        // The SSTable descriptors that stay open between reads.
+  bool must_exist = false;                      // A directory without a manifest is damaged, not new.
+  bool accepts_damage = false;                  // Keeps the readable part of a damaged log or manifest.
 };
 
 // Counters are since the start of the process.
@@ -35,8 +40,14 @@ struct StorageStatistics {
 
 class ShardStorage {
  public:
-  // Recovers: loads the manifest, deletes the files that it does not list, and replays the log.
+  // Loads the manifest and replays the log, and changes no file. Fails with `corruption` if either is
+  // damaged. A loss at the very end of either shows only in get_durable_position().
+  static Task<Result<std::unique_ptr<ShardStorage>>> load(Runtime& runtime, DiskBudget& budget,
+                                                          StorageOptions options);
+  // Follows load(), and precedes every change. Deletes the files that the manifest does not list.
   // Every replica starts with compaction paused.
+  Task<Result<>> make_writable();
+  // load() and make_writable().
   static Task<Result<std::unique_ptr<ShardStorage>>> open(Runtime& runtime, DiskBudget& budget,
                                                           StorageOptions options);
   // Cancels background work and waits for it; flushes nothing.
@@ -49,6 +60,9 @@ class ShardStorage {
   // of that half, at least until the next merge. The result's descriptor then has another incarnation.
   [[nodiscard]] std::shared_ptr<TabletReplica> find_replica(IncarnationId incarnation, Token token) const;
   [[nodiscard]] std::vector<std::shared_ptr<TabletReplica>> list_replicas() const;
+
+  // Starts no compaction that would rewrite files of `replica` for `duration`.
+  void delay_rewrites(const TabletReplica& replica, Duration duration);
 
   // Durably adds an empty replica, with compaction paused. Concurrent calls share one manifest sync.
   Task<Result<std::shared_ptr<TabletReplica>>> create_replica(ReplicaDescriptor descriptor);
@@ -70,21 +84,24 @@ class ShardStorage {
                                                               std::shared_ptr<TabletReplica> upper,
                                                               std::uint64_t record_version);
 
-  // The first half of a write: validates `partition` (encode(Partition)), waits for log and memory space,
-  // and returns when the record is durable. TabletReplica::apply() makes it visible. A write that is never
-  // applied can surface on replay. Fails before anything is logged with `disk_full`, `overloaded`,
-  // `invalid_argument` (malformed or too large) or `closed` (no replica covers it).
-  Task<Result<LoggedWrite>> log_write(IncarnationId incarnation, BytesView partition, SpaceClass space_class,
-                                      TimePoint deadline);
-  // As log_write(), with one wait for all the records. A write that would wait for space or be refused is
-  // not logged, and has no value in the result. REQUIRES: the partitions of `inputs` outlive the result.
-  Task<Result<std::vector<std::optional<LoggedWrite>>>> log_writes(std::span<const WriteInput> inputs);
+  // The first half of independent writes: validates them, waits for log and memory space, and returns when
+  // the records are durable. TabletReplica::apply() makes each visible. A write that is never applied can
+  // surface on replay, and so can any of them if the whole call fails. One write fails, and is then not
+  // logged, with `disk_full` (without a wait), `overloaded`, `invalid_argument` (malformed or too large) or
+  // `closed` (no replica covers it). REQUIRES: the partitions of `inputs` outlive the result.
+  Task<Result<std::vector<Result<LoggedWrite>>>> log_writes(std::span<const WriteInput> inputs,
+                                                            TimePoint deadline);
+  // True while backups, compactions or moves are about to free disk space.
+  [[nodiscard]] bool expects_space() const;
   [[nodiscard]] std::uint64_t get_max_write_bytes() const;
 
   // Reserves the space for an SSTable that is received by a move or a restore.
-  Task<Result<std::unique_ptr<StagedFile>>> stage_file(FileInfo info);
+  Task<Result<std::unique_ptr<StagedFile>>> stage_file(FileInfo info,
+                                                       SpacePriority priority = SpacePriority::background);
   // The same by a hard link to `path`, a pinned file of another shard of this node; already finished.
   Task<Result<std::unique_ptr<StagedFile>>> stage_link(FileInfo info, std::string path);
+  // Stages files that can be resumed after an interruption.
+  [[nodiscard]] ReceivedFiles& get_received_files();
 
   // Counts only what is synced, and includes every acknowledged write and manifest edit. Each of those raises
   // its field; open() alone raises none.
@@ -93,21 +110,24 @@ class ShardStorage {
   // Damage that open() finds is visible on its return.
   [[nodiscard]] Condition& get_corruption_condition();
 
-  [[nodiscard]] FileLedger& get_ledger();
+  [[nodiscard]] FileRegistry& get_file_registry();
   [[nodiscard]] DiskBudget& get_budget();
-  // StorageOptions::memory_bytes. docs/memory.md divides it between storage and requests.
+  [[nodiscard]] DiskHealth& get_disk_health();
+  // StorageOptions::memory_bytes. docs/reference/memory.md divides it between storage and requests.
   [[nodiscard]] std::uint64_t get_memory_limit_bytes() const;
   [[nodiscard]] StorageStatistics get_statistics() const;
+  [[nodiscard]] PartitionReadStatistics get_partition_read_statistics() const;
+  [[nodiscard]] ReclaimableSpace get_reclaimable_space() const;
   // For this shard; 0 means unlimited. Flushes are never throttled.
   void set_compaction_rate(std::uint64_t bytes_per_second);
   void set_compaction_paused(bool is_paused);
 
  private:
-  explicit ShardStorage(std::unique_ptr<ShardContext> shard);
+  explicit ShardStorage(std::unique_ptr<ShardEngine> shard);
 
   Task<Result<>> recover();
 
-  std::unique_ptr<ShardContext> shard_;
+  std::unique_ptr<ShardEngine> shard_;
 };
 
 }  // namespace tabletdb::storage

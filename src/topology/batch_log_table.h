@@ -1,5 +1,6 @@
-// The identity and layout of the internal table that holds logged batches (docs/batches.md). It exists only
-// after the first logged batch, and lookups by name and listings of keyspaces leave it out. Pure functions.
+// The identity and layout of the internal table that holds logged batches (docs/reference/batches.md). It
+// exists only after the first logged batch, and lookups by name and listings of keyspaces leave it out. Pure
+// functions.
 #pragma once
 
 #include <bit>

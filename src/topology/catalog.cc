@@ -15,21 +15,32 @@ std::array<std::string, 2> list_node_keys(const NodeRecord& node) {
           format_key(node_address_prefix, node.get_address(0).endpoint)};
 }
 
+// Another node may have taken the address.
+Task<Result<>> release_node_keys(TransactionBuilder& transaction, const NodeRecord& node) {
+  for (const std::string& key : list_node_keys(node)) {
+    CO_ASSIGN_OR_RETURN(const auto owner, co_await transaction.read<NodeId>(key));
+    if (owner == node.id) {
+      transaction.erase(key);
+    }
+  }
+  co_return {};
+}
+
 // Reserves the name and the address for `node`, and releases the others of `previous`.
 Task<Result<>> claim_node_keys(TransactionBuilder& transaction, const NodeRecord& node,
                                const NodeRecord& previous) {
   const std::array descriptions{"node name " + node.name,
                                 fmt::format("address {}", node.get_address(0).endpoint)};
   const auto keys = list_node_keys(node);
-  const auto previous_keys = list_node_keys(previous);
-  for (const auto& [key, previous_key, description] : std::views::zip(keys, previous_keys, descriptions)) {
+  if (keys != list_node_keys(previous)) {
+    CO_RETURN_IF_ERROR(co_await release_node_keys(transaction, previous));
+  }
+  for (const auto& [key, description] : std::views::zip(keys, descriptions)) {
     CO_ASSIGN_OR_RETURN(const auto owner, co_await transaction.read<NodeId>(key));
-    if (owner && *owner != node.id && *owner != previous.id) {
+    const bool may_take_key = node.version > 1 && key.starts_with(node_address_prefix);
+    if (owner && *owner != node.id && *owner != previous.id && !may_take_key) {
       co_return make_error(ErrorCode::already_exists, "{} belongs to node {}, not to this node {}",
                            description, *owner, node.id);
-    }
-    if (previous_key != key) {
-      transaction.erase(previous_key);
     }
     transaction.write(encode_entry(key, node.id));
   }
@@ -40,18 +51,22 @@ void write_departure(TransactionBuilder& transaction, Random& random) {
   transaction.write(encode_entry(std::string(newest_departure_key), NodeId::generate(random)));
 }
 
-// Returns the record as it was, unless it is absent or was already removed.
-Task<Result<std::optional<NodeRecord>>> remove_predecessor(TransactionBuilder& transaction, NodeId node) {
-  const std::string key = format_key(node_prefix, node);
+Task<Result<>> remove_predecessor(TransactionBuilder& transaction, const Registration& registration,
+                                  NodeId successor) {
+  NodeRecord node = *registration.predecessor;
+  const std::string key = format_key(node_prefix, node.id);
   CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
-  if (!stored || stored->is_removed()) {
-    co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const auto departure,
+                      co_await transaction.read<NodeId>(std::string(newest_departure_key)));
+  if (stored != node || departure.transform(encode_stored<NodeId>) != registration.newest_departure) {
+    co_return make_error(ErrorCode::conflict, "node {} has changed, or another has left, during the check",
+                         node.name);
   }
-  NodeRecord removed = *stored;
-  ++removed.version;
-  removed.state = NodeState::removed;
-  transaction.write(encode_entry(key, removed));
-  co_return stored;
+  ++node.version;
+  node.state = NodeState::removed;
+  node.replacement = node.replacement.value_or(successor);
+  transaction.write(encode_entry(key, node));
+  co_return {};
 }
 
 Result<> validate_node(const NodeRecord& node, const NodeRecord& previous) {
@@ -196,7 +211,8 @@ Task<Result<>> Catalog::run_transaction(MetadataClient::Body body, std::stop_tok
   co_return {};
 }
 
-Task<Result<ClusterRecord>> Catalog::initialize_cluster(std::string name, std::stop_token stop) {
+Task<Result<ClusterRecord>> Catalog::initialize_cluster(std::string name, std::stop_token stop,
+                                                        std::string datacenter) {
   ClusterRecord cluster;
   const auto create_if_absent = [&](TransactionBuilder& transaction) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(const auto stored,
@@ -204,6 +220,7 @@ Task<Result<ClusterRecord>> Catalog::initialize_cluster(std::string name, std::s
     cluster = stored.value_or(
         ClusterRecord{.version = 1, .id = ClusterId::generate(runtime_.random), .name = name});
     if (!stored) {
+      cluster.datacenter = datacenter.empty() ? cluster.datacenter : datacenter;
       transaction.write(encode_entry(std::string(cluster_key), cluster));
     }
     co_return {};
@@ -228,19 +245,25 @@ Task<Result<>> Catalog::update_cluster(std::function<Result<>(ClusterRecord&)> u
   co_return co_await run_transaction(write_update, stop);
 }
 
-Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop,
-                                      std::optional<NodeId> predecessor) {
+Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop, Registration registration) {
   const auto write_node = [&](TransactionBuilder& transaction) -> Task<Result<>> {
     const std::string key = format_key(node_prefix, node.id);
     CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
     NodeRecord previous = stored.value_or(node);
     CO_RETURN_IF_ERROR(validate_node(node, previous));
+    if (stored && stored->get_address(0).endpoint != node.get_address(0).endpoint &&
+        registration.checked_version.value_or(stored->version) != stored->version) {
+      co_return make_error(ErrorCode::already_exists,
+                           "the record of node {} at {} has changed during this start; another process may "
+                           "use a copy of this data directory",
+                           stored->name, stored->get_address(0).endpoint);
+    }
     node.version = stored ? stored->version + 1 : 1;
     node.state = previous.state;
     node.boot_count = std::max(node.boot_count, previous.boot_count);
-    if (predecessor) {
-      CO_ASSIGN_OR_RETURN(const auto removed, co_await remove_predecessor(transaction, *predecessor));
-      previous = removed.value_or(previous);
+    if (registration.predecessor) {
+      CO_RETURN_IF_ERROR(co_await remove_predecessor(transaction, registration, node.id));
+      previous = *registration.predecessor;
       write_departure(transaction, runtime_.random);
     }
     CO_RETURN_IF_ERROR(co_await claim_node_keys(transaction, node, previous));
@@ -263,13 +286,11 @@ Task<Result<>> Catalog::update_node(NodeId node, std::function<Result<>(NodeReco
     if (stored->is_removed() && !record.is_removed()) {
       co_return make_error(ErrorCode::invalid_argument, "node {} is removed, which is final", stored->name);
     }
-    if (stored->is_active() && !record.is_active()) {
+    if (stored->state != record.state && !record.is_active()) {
       write_departure(transaction, runtime_.random);
     }
     if (!stored->is_removed() && record.is_removed()) {
-      for (const std::string& owned_key : list_node_keys(*stored)) {
-        transaction.erase(owned_key);
-      }
+      CO_RETURN_IF_ERROR(co_await release_node_keys(transaction, *stored));
     }
     record.version = stored->version + 1;
     transaction.write(encode_entry(key, record));

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "runtime/runtime.h"
+#include "runtime/semaphore.h"
 #include "topology/metadata_client.h"
 #include "topology/topology_view.h"
 
@@ -22,6 +23,15 @@ struct TabletChange {
   std::optional<TabletRecord> expected_sibling;
 };
 
+// What a node has checked before it registers. Catalog::register_node() fails if that has changed.
+struct Registration {
+  // Of the node's own record, or 0 if it had none. Matters if the stored record has another address.
+  std::optional<RecordVersion> checked_version;
+  // Is removed by the same transaction. The node takes its replicas, and may take its name and address.
+  std::optional<NodeRecord> predecessor;
+  std::optional<Bytes> newest_departure;  // With a predecessor: the value of newest_departure_key.
+};
+
 class Catalog {
  public:
   Catalog(Runtime& runtime, MetadataStore& store, TopologyView& view);
@@ -33,18 +43,20 @@ class Catalog {
   Task<Result<>> refresh(std::stop_token stop);
   // Reads the cluster, node, keyspace and table records linearizably; cheap with many tablets.
   Task<Result<>> refresh_schema(std::stop_token stop);
+  // Reads linearizably a table of the view. Fails with `not_found` if it has been dropped.
+  Task<Result<TablePointer>> refresh_table(TableId id, std::stop_token stop);
   // Reads linearizably the tablet records that now cover `range`.
   Task<Result<>> refresh_tablets(TableId table, TabletRange range, std::stop_token stop);
 
   // Creates the cluster record unless one exists, and returns the stored one.
-  Task<Result<ClusterRecord>> initialize_cluster(std::string name, std::stop_token stop);
+  Task<Result<ClusterRecord>> initialize_cluster(std::string name, std::stop_token stop,
+                                                 std::string datacenter = "");
   // The update functions are called again after a conflict; their error ends the call.
   Task<Result<>> update_cluster(std::function<Result<>(ClusterRecord&)> update, std::stop_token stop);
   // Adds the node, or updates its settings and keeps its state. Fails if it is removed, if another node has
-  // its name or address, or if its rack changes or its shard count decreases. The same transaction removes
-  // `predecessor`, whose name and address the node may take.
-  Task<Result<>> register_node(NodeRecord node, std::stop_token stop,
-                               std::optional<NodeId> predecessor = std::nullopt);
+  // its name, or if its rack changes or its shard count decreases. Only a node that has a record may take the
+  // address of another.
+  Task<Result<>> register_node(NodeRecord node, std::stop_token stop, Registration registration = {});
   // Fails with `not_found` for an unknown node. A removed node stays removed, and its name and address are
   // free for a new node.
   Task<Result<>> update_node(NodeId node, std::function<Result<>(NodeRecord&)> update, std::stop_token stop);
@@ -61,13 +73,18 @@ class Catalog {
   // Also drops its tables.
   Task<Result<>> drop_keyspace(std::string name, std::stop_token stop);
   // Assigns the table id and places the tablets: `ranges` if given, which must tile the ring.
-  // A restoring table reserves its name.
+  // A restoring table reserves its name. `placement`, if given, has the replicas of each of `ranges`.
+  using Placement = std::vector<std::vector<ReplicaLocation>>;
   Task<Result<TableId>> create_table(TableSchema schema, TableState state, std::vector<TabletRange> ranges,
-                                     std::stop_token stop);
+                                     std::stop_token stop, Placement placement = {});
+  // On success the stored lifetime_bound is at least `lifetime`. Concurrent calls share a transaction.
+  Task<Result<>> raise_lifetime_bound(TableId id, Lifetime lifetime, std::stop_token stop);
   // `update` may not rename or drop the table, or make a serving table restoring.
   Task<Result<>> update_table(TableId table, std::function<Result<>(TableRecord&)> update,
                               std::stop_token stop);
   Task<Result<>> drop_table(TableId table, std::stop_token stop);
+  // REQUIRES: all but TableRecord::fence_tolerance nodes have confirmed the drop.
+  Task<Result<>> mark_table_fenced(TableId table, std::stop_token stop);
   // Drops the table and gives its name and definition to an empty one with a new id, in one transaction.
   Task<Result<>> truncate_table(TableId table, std::stop_token stop);
 
@@ -91,15 +108,18 @@ class Catalog {
   Task<Result<>> write_new_tablets(const std::vector<TabletPointer>& tablets, std::stop_token stop);
   // `replaced` is the table that has the name and is dropped by the same transaction, or null.
   Task<Result<TableId>> add_table(TableSchema schema, TableState state, std::vector<TabletRange> ranges,
-                                  TablePointer replaced, std::stop_token stop);
-  Task<Result<>> commit_new_table(const TableRecord& table, const std::vector<TabletPointer>& tablets,
-                                  const TablePointer& replaced, std::stop_token stop);
+                                  TablePointer replaced, std::stop_token stop, Placement placement = {});
+  // Returns the table records that it wrote.
+  Task<Result<TopologyUpdate>> commit_new_table(const TableRecord& table,
+                                                const std::vector<TabletPointer>& tablets,
+                                                const TablePointer& replaced, std::stop_token stop);
 
   Runtime& runtime_;
   MetadataStore& store_;
   TopologyView& view_;
   MetadataClient client_;
   RecordSaver record_saver_;
+  Semaphore lifetime_bound_lock_{1};
   std::optional<NodeId> refreshed_departure_;  // A value of newest_departure_key that the view reflects.
 };
 

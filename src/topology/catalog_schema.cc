@@ -2,6 +2,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "topology/catalog.h"
 #include "topology/garbage_collector.h"
 #include "topology/placement.h"
@@ -83,9 +85,10 @@ Result<std::vector<TableRecord>> decode_live_tables(const Listing& listing, std:
 }
 
 bool are_on_active_nodes(const std::vector<TabletPointer>& tablets, const Topology& topology) {
+  boost::unordered_flat_set<NodeId> checked_nodes;
   return std::ranges::all_of(tablets, [&](const TabletPointer& tablet) {
     return std::ranges::all_of(tablet->replicas, [&](const ReplicaLocation& replica) {
-      return topology.find_node(replica.node)->is_active();
+      return !checked_nodes.insert(replica.node).second || topology.find_node(replica.node)->is_active();
     });
   });
 }
@@ -119,6 +122,13 @@ Result<std::size_t> write_changed_tables(TransactionBuilder& transaction, const 
 
 Task<Result<>> Catalog::create_keyspace(KeyspaceRecord keyspace, std::stop_token stop) {
   CO_RETURN_IF_ERROR(validate_keyspace(keyspace));
+  // A restored keyspace can name the datacenter of another cluster.
+  if (const auto strategy = keyspace.replication.find("class");
+      strategy != keyspace.replication.end() && strategy->second.ends_with("NetworkTopologyStrategy")) {
+    keyspace.replication = {
+        *strategy,
+        {view_.get_snapshot()->get_cluster().datacenter, std::to_string(keyspace.replication_factor)}};
+  }
   const auto write_keyspace = [&](TransactionBuilder& transaction) -> Task<Result<>> {
     const std::string key = format_key(keyspace_prefix, keyspace.name);
     CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<KeyspaceRecord>(key));
@@ -127,7 +137,7 @@ Task<Result<>> Catalog::create_keyspace(KeyspaceRecord keyspace, std::stop_token
     }
     if (stored) {
       // The tables of an interrupted drop must not reappear, in etcd or in the view.
-      CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, *stored, stop));
+      CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, *view_.get_snapshot(), *stored, stop));
       CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
     }
     keyspace.version = stored ? stored->version + 1 : 1;
@@ -210,18 +220,20 @@ Task<Result<>> Catalog::drop_keyspace(std::string name, std::stop_token stop) {
   };
   CO_RETURN_IF_ERROR(co_await run_transaction(write_marker, stop));
   co_await runtime_.sync_points.reach("topology.keyspace_marked_dropped", stop);
-  CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, keyspace, stop));
+  CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, *view_.get_snapshot(), keyspace, stop));
   co_return co_await refresh_schema(stop);
 }
 
 Task<Result<TableId>> Catalog::create_table(TableSchema schema, TableState state,
-                                            std::vector<TabletRange> ranges, std::stop_token stop) {
+                                            std::vector<TabletRange> ranges, std::stop_token stop,
+                                            Placement placement) {
   if (schema.name.empty() || state == TableState::dropped) {
     co_return make_error(ErrorCode::invalid_argument, "a new table must have a name and must not be dropped");
   }
   CO_RETURN_IF_ERROR(check_record_size(schema, schema.name));
   CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
-  co_return co_await add_table(std::move(schema), state, std::move(ranges), nullptr, stop);
+  co_return co_await add_table(std::move(schema), state, std::move(ranges), nullptr, stop,
+                               std::move(placement));
 }
 
 Task<Result<>> Catalog::truncate_table(TableId table, std::stop_token stop) {
@@ -231,12 +243,12 @@ Task<Result<>> Catalog::truncate_table(TableId table, std::stop_token stop) {
     co_return make_error(ErrorCode::not_found, "table {} does not exist", table);
   }
   CO_RETURN_IF_ERROR(co_await add_table(replaced->schema, TableState::serving, {}, replaced, stop));
-  co_return co_await refresh_schema(stop);
+  co_return {};
 }
 
 Task<Result<TableId>> Catalog::add_table(TableSchema schema, TableState state,
                                          std::vector<TabletRange> ranges, TablePointer replaced,
-                                         std::stop_token stop) {
+                                         std::stop_token stop, Placement placement) {
   const std::shared_ptr<const Topology> topology = view_.get_snapshot();
   const KeyspaceRecord* keyspace = topology->find_keyspace(schema.keyspace);
   if (keyspace == nullptr) {
@@ -246,19 +258,35 @@ Task<Result<TableId>> Catalog::add_table(TableSchema schema, TableState state,
     co_return make_existing_table_error(schema);
   }
   schema.id = TableId::generate(runtime_.random);
-  const TableRecord table{.version = 1, .state = state, .schema = std::move(schema)};
-  CO_ASSIGN_OR_RETURN(auto tablets, place_tablets(*topology, table.schema, keyspace->replication_factor,
-                                                  ranges, runtime_.random));
+  // A restored table is not empty, and its data can outlive its default TTL.
+  const std::chrono::seconds ttl = state == TableState::serving ? schema.options.default_ttl : 0s;
+  const TableRecord table{.version = 1,
+                          .state = state,
+                          .schema = std::move(schema),
+                          .lifetime_bound = choose_lifetime_bound(ttl, ttl)};
+  CO_ASSIGN_OR_RETURN(
+      auto tablets,
+      co_await place_tablets(*topology, table.schema, keyspace->replication_factor, ranges, runtime_.random));
+  for (auto&& [tablet, replicas] : std::views::zip(tablets, placement)) {
+    auto placed = std::make_shared<TabletRecord>(*tablet);
+    placed->replicas = std::move(replicas);
+    // All replicas import the same files and then raise their fences, so no repair has to compare that data.
+    placed->repaired_version = state == TableState::restoring ? placed->version : 0;
+    tablet = std::move(placed);
+    co_await maybe_yield();
+  }
   CO_RETURN_IF_ERROR(co_await write_new_tablets(tablets, stop));
   co_await runtime_.sync_points.reach("topology.tablets_written", stop);
-  const Result<> committed = co_await commit_new_table(table, tablets, replaced, stop);
+  Result<TopologyUpdate> committed = co_await commit_new_table(table, tablets, replaced, stop);
   if (!committed && committed.error().code == ErrorCode::conflict &&
       !are_on_active_nodes(tablets, *view_.get_snapshot())) {
     co_return co_await add_table(table.schema, state, std::move(ranges), std::move(replaced), stop);
   }
-  CO_RETURN_IF_ERROR(committed);
-  view_.apply(
-      TopologyUpdate{.tables = {std::make_shared<TableRecord>(table)}, .tablets = std::move(tablets)});
+  CO_ASSIGN_OR_RETURN(TopologyUpdate update, std::move(committed));
+  update.tablets = std::move(tablets);
+  co_await maybe_yield();
+  view_.apply(update);
+  co_await maybe_yield();
   co_return table.schema.id;
 }
 
@@ -279,8 +307,9 @@ Task<Result<>> Catalog::write_new_tablets(const std::vector<TabletPointer>& tabl
   co_return {};
 }
 
-Task<Result<>> Catalog::commit_new_table(const TableRecord& table, const std::vector<TabletPointer>& tablets,
-                                         const TablePointer& replaced, std::stop_token stop) {
+Task<Result<TopologyUpdate>> Catalog::commit_new_table(const TableRecord& table,
+                                                       const std::vector<TabletPointer>& tablets,
+                                                       const TablePointer& replaced, std::stop_token stop) {
   const TableSchema& schema = table.schema;
   const auto write_table = [&](TransactionBuilder& transaction) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(const KeyspaceRecord keyspace,
@@ -293,7 +322,7 @@ Task<Result<>> Catalog::commit_new_table(const TableRecord& table, const std::ve
         co_return make_error(ErrorCode::conflict, "table {}.{} was altered during its truncation",
                              schema.keyspace, schema.name);
       }
-      write_table_drop(transaction, std::move(stored));
+      write_table_drop(transaction, *view_.get_snapshot(), std::move(stored));
     } else if (owner) {
       co_return make_existing_table_error(schema);
     } else {
@@ -328,9 +357,13 @@ Task<Result<>> Catalog::commit_new_table(const TableRecord& table, const std::ve
   // Not run_transaction(): the view must receive the table record together with the tablets.
   const Result<Transaction> transaction = co_await client_.run_transaction(write_table, stop);
   if (!transaction) {
-    co_return co_await refresh_after_error(transaction.error(), stop);
+    co_return std::unexpected((co_await refresh_after_error(transaction.error(), stop)).error());
   }
-  co_return {};
+  TopologyUpdate update;
+  for (const KeyValue& entry : transaction->changes) {
+    CO_RETURN_IF_ERROR(append_record(entry, update));
+  }
+  co_return update;
 }
 
 Task<Result<>> Catalog::update_table(TableId table, std::function<Result<>(TableRecord&)> update,
@@ -351,6 +384,9 @@ Task<Result<>> Catalog::update_table(TableId table, std::function<Result<>(Table
     }
     CO_RETURN_IF_ERROR(check_record_size(record.schema, record.schema.name));
     record.version = stored.version + 1;
+    if (stored.schema.options.consistency_floor != record.schema.options.consistency_floor) {
+      record.is_floor_repair_due = stored.schema.options.consistency_floor == Consistency::one;
+    }
     transaction.write(encode_entry(format_key(table_prefix, table), record));
     co_return {};
   };
@@ -360,10 +396,24 @@ Task<Result<>> Catalog::update_table(TableId table, std::function<Result<>(Table
 Task<Result<>> Catalog::drop_table(TableId table, std::stop_token stop) {
   const auto write_drop = [&](TransactionBuilder& transaction) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(TableRecord stored, co_await read_live_table(transaction, table));
-    write_table_drop(transaction, std::move(stored));
+    write_table_drop(transaction, *view_.get_snapshot(), std::move(stored));
     co_return {};
   };
   co_return co_await run_transaction(write_drop, stop);
+}
+
+Task<Result<>> Catalog::mark_table_fenced(TableId table, std::stop_token stop) {
+  const auto write_update = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    const std::string key = format_key(table_prefix, table);
+    CO_ASSIGN_OR_RETURN(auto record, co_await transaction.read<TableRecord>(key));
+    if (record && record->fence_tolerance) {
+      ++record->version;
+      record->fence_tolerance.reset();
+      transaction.write(encode_entry(key, *record));
+    }
+    co_return {};
+  };
+  co_return co_await run_transaction(write_update, stop);
 }
 
 }  // namespace tabletdb::topology

@@ -3,9 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "topology/fence_tolerance.h"
+
 namespace tabletdb::topology {
 
-void write_table_drop(TransactionBuilder& transaction, TableRecord table) {
+void write_table_drop(TransactionBuilder& transaction, const Topology& topology, TableRecord table) {
+  if (table.state == TableState::serving) {
+    table.fence_tolerance = compute_fence_tolerance(topology, table);
+  }
   ++table.version;
   table.state = TableState::dropped;
   transaction.write(encode_entry(format_key(table_prefix, table.schema.id), table));
@@ -13,7 +18,8 @@ void write_table_drop(TransactionBuilder& transaction, TableRecord table) {
   transaction.write(encode_tablet_set(table.schema.id, {.state = TabletSet::State::garbage}));
 }
 
-Task<Result<>> drop_keyspace_tables(MetadataClient& client, KeyspaceRecord keyspace, std::stop_token stop) {
+Task<Result<>> drop_keyspace_tables(MetadataClient& client, Topology topology, KeyspaceRecord keyspace,
+                                    std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const Listing names,
                       co_await client.list_prefix(format_table_name_key(keyspace.name, ""), stop));
   for (const KeyValue& name : names.entries) {
@@ -24,7 +30,7 @@ Task<Result<>> drop_keyspace_tables(MetadataClient& client, KeyspaceRecord keysp
       CO_ASSIGN_OR_RETURN(const auto table,
                           co_await transaction.read<TableRecord>(format_key(table_prefix, table_id)));
       if (current == keyspace && table && table->state != TableState::dropped) {
-        write_table_drop(transaction, *table);
+        write_table_drop(transaction, topology, *table);
       }
       co_return {};
     };
@@ -49,7 +55,7 @@ Task<Result<>> GarbageCollector::collect_keyspaces(std::stop_token stop) {
     const std::string prefix = format_table_name_key(keyspace.name, "");
     const auto name = std::ranges::lower_bound(names.entries, prefix, {}, &KeyValue::key);
     if (keyspace.is_dropped && name != names.entries.end() && name->key.starts_with(prefix)) {
-      CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, keyspace, stop));
+      CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, Topology(), keyspace, stop));
     }
   }
   co_return {};

@@ -9,11 +9,12 @@
 namespace tabletdb::topology {
 
 // Adds the writes that drop `table`: the drop marker, the release of its name, and its tablets as garbage.
-void write_table_drop(TransactionBuilder& transaction, TableRecord table);
+void write_table_drop(TransactionBuilder& transaction, const Topology& topology, TableRecord table);
 
 // Drops the remaining tables of `keyspace`, for as long as that is its current record.
 // REQUIRES: keyspace.is_dropped.
-Task<Result<>> drop_keyspace_tables(MetadataClient& client, KeyspaceRecord keyspace, std::stop_token stop);
+Task<Result<>> drop_keyspace_tables(MetadataClient& client, Topology topology, KeyspaceRecord keyspace,
+                                    std::stop_token stop);
 
 class GarbageCollector {
  public:

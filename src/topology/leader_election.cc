@@ -69,7 +69,7 @@ Task<> LeaderElection::observe_heartbeat() {
     takeover_time_ = now + leadership_timeout;
   }
   const auto is_local = [this](const Bytes& value) {
-    const auto decoded = decode_versioned<Heartbeat>(metadata_format_version, value);
+    const auto decoded = decode_stored<Heartbeat>(value);
     return decoded && decoded->node == local_node_;
   };
   if (now >= candidacy_time_ && (!heartbeat_ || is_local(*heartbeat_) || now >= takeover_time_)) {

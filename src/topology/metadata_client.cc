@@ -1,5 +1,7 @@
 #include "topology/metadata_client.h"
 
+#include "base/backoff.h"
+
 namespace tabletdb::topology {
 
 Task<Result<KeyValue>> TransactionBuilder::read_entry(std::string key) {
@@ -71,7 +73,7 @@ Task<Result<>> MetadataClient::commit(Transaction transaction, std::stop_token s
 
 Task<Result<Transaction>> MetadataClient::run_transaction(Body body, std::stop_token stop) {
   const TimePoint deadline = runtime_.executor.get_time() + retry_timeout;
-  for (Duration max_delay = 4ms;; max_delay = std::min<Duration>(max_delay * 2, 200ms)) {
+  for (Backoff backoff(4ms, 200ms);;) {
     TransactionBuilder builder(*this, stop);
     CO_RETURN_IF_ERROR(co_await body(builder));
     Transaction transaction = builder.take_transaction();
@@ -85,7 +87,7 @@ Task<Result<Transaction>> MetadataClient::run_transaction(Body body, std::stop_t
     if (result.error().code != ErrorCode::conflict || runtime_.executor.get_time() >= deadline) {
       co_return std::unexpected(std::move(result).error());
     }
-    CO_RETURN_IF_ERROR(co_await back_off(max_delay, stop));
+    CO_RETURN_IF_ERROR(co_await back_off(backoff.take_delay(), stop));
   }
 }
 

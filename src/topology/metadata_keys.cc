@@ -1,5 +1,7 @@
 #include "topology/metadata_keys.h"
 
+#include <algorithm>
+
 namespace tabletdb::topology {
 
 std::string format_table_name_key(std::string_view keyspace, std::string_view table) {
@@ -20,6 +22,11 @@ KeyValue encode_tablet(const TabletRecord& tablet) {
 
 KeyValue encode_tablet_set(TableId table, TabletSet tablet_set) {
   return encode_entry(format_key(tablet_set_prefix, table), tablet_set);
+}
+
+KeyValue find_entry(const std::vector<KeyValue>& entries, std::string_view key) {
+  const auto entry = std::ranges::find(entries, key, &KeyValue::key);
+  return entry != entries.end() ? *entry : KeyValue{.key = std::string(key)};
 }
 
 Result<> append_record(const KeyValue& entry, TopologyUpdate& update) {

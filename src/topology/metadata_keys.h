@@ -24,6 +24,8 @@ inline constexpr std::string_view freeze_key = "tabletdb/recovery/freeze";
 inline constexpr std::string_view rebuild_key = "tabletdb/recovery/rebuild";
 // For each node, the DurablePosition of each shard.
 inline constexpr std::string_view position_prefix = "tabletdb/positions/";
+// A random number for each node that is listing all records; see server/listing_fetcher.h.
+inline constexpr std::string_view listing_slot_prefix = "tabletdb/listing_slots/";
 
 // These keys exist only to be conditions of transactions.
 inline constexpr std::string_view catalog_prefix = "tabletdb/catalog/";
@@ -55,19 +57,20 @@ template <typename Name>
 // Ends in the bits of the range's index, so it is a prefix of the keys of all subranges.
 [[nodiscard]] std::string format_tablet_key(TableId table, TabletRange range);
 
-inline constexpr std::uint32_t metadata_format_version = 1;
-
 template <typename T>
 [[nodiscard]] KeyValue encode_entry(std::string key, const T& value) {
-  return {std::move(key), encode_versioned(metadata_format_version, value)};
+  return {std::move(key), encode_stored(value)};
 }
 [[nodiscard]] KeyValue encode_tablet(const TabletRecord& tablet);
 [[nodiscard]] KeyValue encode_tablet_set(TableId table, TabletSet tablet_set);
 
+// The result has no value if `entries` lacks the key.
+[[nodiscard]] KeyValue find_entry(const std::vector<KeyValue>& entries, std::string_view key);
+
 // REQUIRES: the entry has a value.
 template <typename T>
 [[nodiscard]] Result<T> decode_entry(const KeyValue& entry) {
-  Result<T> value = decode_versioned<T>(metadata_format_version, *entry.value);
+  Result<T> value = decode_stored<T>(*entry.value);
   if (!value) {
     return make_error(value.error().code, "cannot decode etcd key {}: {}", entry.key, value.error());
   }

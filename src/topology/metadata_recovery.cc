@@ -115,36 +115,47 @@ KeyValue create_rebuild_entry(Runtime& runtime) {
 
 }  // namespace
 
-TopologyUpdate list_records(const Topology& topology) {
+TopologyUpdate list_schema_records(const Topology& topology) {
   TopologyUpdate records{.nodes = topology.get_nodes() | std::views::values | std::ranges::to<std::vector>(),
                          .keyspaces = topology.list_keyspace_records()};
   if (topology.get_cluster().version > 0) {
     records.cluster = topology.get_cluster();
   }
-  for (const auto& [id, table] : topology.get_tables()) {
-    records.tables.push_back(table);
-    std::ranges::move(topology.list_tablets(id), std::back_inserter(records.tablets));
+  records.tables.assign_range(topology.get_tables() | std::views::values);
+  return records;
+}
+
+TopologyUpdate list_records(const Topology& topology) {
+  TopologyUpdate records = list_schema_records(topology);
+  for (const TableId table : topology.get_tables() | std::views::keys) {
+    std::ranges::move(topology.list_tablets(table), std::back_inserter(records.tablets));
   }
   return records;
 }
 
-Task<std::vector<KeyValue>> encode_records(TopologyUpdate records) {
-  std::vector<KeyValue> entries;
+std::generator<KeyValue> generate_entries(TopologyUpdate records) {
   if (records.cluster) {
-    entries.push_back(encode_entry(std::string(cluster_key), *records.cluster));
+    co_yield encode_entry(std::string(cluster_key), *records.cluster);
   }
   for (const NodeRecord& node : records.nodes) {
-    entries.push_back(encode_entry(format_key(node_prefix, node.id), node));
+    co_yield encode_entry(format_key(node_prefix, node.id), node);
   }
   for (const KeyspaceRecord& keyspace : records.keyspaces) {
-    entries.push_back(encode_entry(format_key(keyspace_prefix, keyspace.name), keyspace));
+    co_yield encode_entry(format_key(keyspace_prefix, keyspace.name), keyspace);
   }
   for (const TabletPointer& tablet : records.tablets) {
-    entries.push_back(encode_tablet(*tablet));
-    co_await maybe_yield();
+    co_yield encode_tablet(*tablet);
   }
   for (const TablePointer& table : records.tables) {
-    entries.push_back(encode_entry(format_key(table_prefix, table->schema.id), *table));
+    co_yield encode_entry(format_key(table_prefix, table->schema.id), *table);
+  }
+}
+
+Task<std::vector<KeyValue>> encode_records(TopologyUpdate records) {
+  std::vector<KeyValue> entries;
+  for (KeyValue&& entry : generate_entries(std::move(records))) {
+    entries.push_back(std::move(entry));
+    co_await maybe_yield();
   }
   co_return entries;
 }
@@ -178,8 +189,7 @@ std::string find_lost_change(const Topology& known, const std::vector<VersionBou
 }
 
 Task<Result<std::size_t>> rebuild_metadata(Runtime& runtime, MetadataStore& store, Topology known,
-                                           std::vector<VersionBound> bounds,
-                                           std::vector<KeyValue> other_entries, std::stop_token stop) {
+                                           std::vector<VersionBound> bounds, std::stop_token stop) {
   raise_versions(known, bounds);
   TopologyUpdate records = list_records(known);
   records.tablets.clear();
@@ -189,7 +199,6 @@ Task<Result<std::size_t>> rebuild_metadata(Runtime& runtime, MetadataStore& stor
   std::vector<KeyValue> entries = co_await encode_records(std::move(records));
   const std::size_t record_count = entries.size();
   append_catalog_entries(known, entries);
-  entries.append_range(other_entries);
 
   MetadataClient client(runtime, store);
   const KeyValue ownership = create_rebuild_entry(runtime);

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <ranges>
-#include <set>
+
+#include "topology/replica_allocator.h"
 
 namespace tabletdb::topology {
 
@@ -50,106 +51,6 @@ Result<std::vector<TabletRange>> divide_ring(const Topology& topology, std::uint
   return ranges;
 }
 
-// Hands out the least loaded shard that the placement rule allows.
-class ReplicaAllocator {
- public:
-  ReplicaAllocator(const Topology& topology, Random& random) : random_(random) {
-    const auto domains = map_failure_domains(topology);
-    for (const auto& [id, record] : topology.get_nodes()) {
-      nodes_.push_back({&record, domains.at(id), {}, std::vector<ReplicaCounts>(record.shard_count)});
-    }
-    for (const TableId table : topology.get_tables() | std::views::keys) {
-      for (const TabletPointer& tablet : topology.list_tablets(table)) {
-        count_existing_replicas(*tablet, domains);
-      }
-    }
-    for (const Node& node : nodes_) {
-      racks_.resize(std::max<std::size_t>(racks_.size(), node.domain.rack + 1));
-      if (node.record->is_active()) {
-        racks_[node.domain.rack].insert(compute_priority(node));
-      }
-    }
-  }
-
-  // REQUIRES: there are at least `replica_count` active nodes.
-  std::vector<ReplicaLocation> allocate_replicas(std::size_t replica_count) {
-    std::vector<FailureDomain> domains;
-    std::vector<ReplicaLocation> replicas;
-    while (replicas.size() < replica_count) {
-      const Priority priority = select_node(domains);
-      Node& node = nodes_[priority.node_index];
-      const auto shard = std::ranges::min_element(node.shards);
-      ++shard->new_count;
-      ++node.counts.new_count;
-      racks_[node.domain.rack].erase(priority);
-      racks_[node.domain.rack].insert(compute_priority(node));
-      domains.push_back(node.domain);
-      replicas.push_back({node.record->id, static_cast<ShardIndex>(shard - node.shards.begin()),
-                          IncarnationId::generate(random_), /*is_initial=*/true});
-    }
-    std::ranges::shuffle(replicas, random_);
-    return replicas;
-  }
-
- private:
-  struct ReplicaCounts {
-    std::uint64_t new_count = 0;
-    std::uint64_t existing_count = 0;
-
-    friend auto operator<=>(const ReplicaCounts&, const ReplicaCounts&) = default;
-  };
-  struct Node {
-    const NodeRecord* record;
-    FailureDomain domain;
-    ReplicaCounts counts;
-    std::vector<ReplicaCounts> shards;
-  };
-  // The least is allocated first.
-  struct Priority {
-    double new_replicas_per_byte = 0;
-    double existing_replicas_per_byte = 0;
-    std::uint64_t random_rank = 0;  // Varies the sets of nodes that share tablets.
-    std::uint32_t node_index = 0;
-
-    friend auto operator<=>(const Priority&, const Priority&) = default;
-  };
-
-  void count_existing_replicas(const TabletRecord& tablet, const std::map<NodeId, FailureDomain>& domains) {
-    for (const ReplicaLocation& replica : tablet.replicas) {
-      const auto domain = domains.find(replica.node);
-      if (domain != domains.end() && replica.shard < nodes_[domain->second.node].shards.size()) {
-        Node& node = nodes_[domain->second.node];
-        ++node.counts.existing_count;
-        ++node.shards[replica.shard].existing_count;
-      }
-    }
-  }
-
-  Priority compute_priority(const Node& node) {
-    const auto capacity = static_cast<double>(node.record->capacity_bytes);
-    return {node.counts.new_count / capacity, node.counts.existing_count / capacity, random_(),
-            node.domain.node};
-  }
-
-  [[nodiscard]] Priority select_node(std::span<const FailureDomain> other_replicas) const {
-    std::optional<std::pair<std::size_t, Priority>> best;
-    for (const std::set<Priority>& rack : racks_) {
-      for (const Priority& priority : rack) {
-        if (const auto peer_count = count_rack_peers(other_replicas, nodes_[priority.node_index].domain)) {
-          const std::pair candidate(*peer_count, priority);
-          best = std::min(best.value_or(candidate), candidate);
-          break;
-        }
-      }
-    }
-    return best->second;
-  }
-
-  Random& random_;
-  std::vector<Node> nodes_;
-  std::vector<std::set<Priority>> racks_;
-};
-
 // REQUIRES: `slot` is valid.
 Result<> check_failure_domains(const Topology& topology, const TabletRecord& tablet, std::size_t slot,
                                const NodeRecord& destination) {
@@ -164,11 +65,11 @@ Result<> check_failure_domains(const Topology& topology, const TabletRecord& tab
   }
   const FailureDomain source = replicas[slot];
   replicas.erase(replicas.begin() + slot);
-  switch (judge_move(replicas, source, domains.at(destination.id))) {
-    case PlacementVerdict::node_conflict:
+  switch (check_placement(replicas, source, domains.at(destination.id))) {
+    case PlacementResult::node_conflict:
       return make_error(ErrorCode::invalid_argument, "node {} already has a replica of tablet {}",
                         destination.name, tablet.range);
-    case PlacementVerdict::rack_conflict:
+    case PlacementResult::rack_conflict:
       return make_error(ErrorCode::invalid_argument,
                         "a move to node {} would concentrate the replicas of tablet {} in rack {}",
                         destination.name, tablet.range, destination.rack);
@@ -189,17 +90,17 @@ std::vector<FailureDomain> list_failure_domains(const Topology& topology) {
   return domains;
 }
 
-PlacementVerdict judge_move(std::span<const FailureDomain> other_replicas, FailureDomain source,
-                            FailureDomain destination) {
+PlacementResult check_placement(std::span<const FailureDomain> other_replicas, FailureDomain source,
+                                FailureDomain destination) {
   const auto new_peer_count = count_rack_peers(other_replicas, destination);
   if (!new_peer_count) {
-    return PlacementVerdict::node_conflict;
+    return PlacementResult::node_conflict;
   }
   const std::size_t old_peer_count = count_rack_peers(other_replicas, source).value_or(SIZE_MAX);
   if (*new_peer_count > old_peer_count) {
-    return PlacementVerdict::rack_conflict;
+    return PlacementResult::rack_conflict;
   }
-  return *new_peer_count < old_peer_count ? PlacementVerdict::improves_racks : PlacementVerdict::keeps_racks;
+  return *new_peer_count < old_peer_count ? PlacementResult::improves_racks : PlacementResult::keeps_racks;
 }
 
 Result<TabletRecord> add_move(const Topology& topology, TabletRecord tablet, std::size_t slot,
@@ -297,29 +198,29 @@ std::size_t count_node_replicas(const Topology& topology, NodeId node) {
   return replica_count;
 }
 
-Result<std::vector<TabletPointer>> place_tablets(const Topology& topology, const TableSchema& table,
-                                                 std::uint32_t replication_factor,
-                                                 std::vector<TabletRange> ranges, Random& random) {
+Task<Result<std::vector<TabletPointer>>> place_tablets(const Topology& topology, const TableSchema& table,
+                                                       std::uint32_t replication_factor,
+                                                       std::vector<TabletRange> ranges, Random& random) {
   if (replication_factor == 0 || replication_factor > count_active_nodes(topology)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "keyspace {} has replication factor {}, but the number of nodes is {}", table.keyspace,
-                      replication_factor, count_active_nodes(topology));
+    co_return make_error(ErrorCode::invalid_argument,
+                         "keyspace {} has replication factor {}, but the number of nodes is {}",
+                         table.keyspace, replication_factor, count_active_nodes(topology));
   }
   if (ranges.empty()) {
-    ASSIGN_OR_RETURN(ranges, divide_ring(topology, table.options.initial_tablet_count, replication_factor));
+    CO_ASSIGN_OR_RETURN(ranges,
+                        divide_ring(topology, table.options.initial_tablet_count, replication_factor));
   }
-  RETURN_IF_ERROR(sort_and_validate_ranges(ranges));
-  ReplicaAllocator allocator(topology, random);
+  CO_RETURN_IF_ERROR(sort_and_validate_ranges(ranges));
+  co_await maybe_yield();
+  auto replica_sets = co_await allocate_replicas(topology, ranges.size(), replication_factor, random);
   std::vector<TabletPointer> tablets;
   tablets.reserve(ranges.size());
-  for (const TabletRange range : ranges) {
+  for (auto&& [range, replicas] : std::views::zip(ranges, replica_sets)) {
     tablets.push_back(std::make_shared<TabletRecord>(
-        TabletRecord{.version = 1,
-                     .table = table.id,
-                     .range = range,
-                     .replicas = allocator.allocate_replicas(replication_factor)}));
+        TabletRecord{.version = 1, .table = table.id, .range = range, .replicas = std::move(replicas)}));
+    co_await maybe_yield();
   }
-  return tablets;
+  co_return tablets;
 }
 
 }  // namespace tabletdb::topology

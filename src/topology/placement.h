@@ -7,6 +7,7 @@
 #include <span>
 
 #include "runtime/random.h"
+#include "runtime/task.h"
 #include "topology/topology.h"
 
 namespace tabletdb::topology {
@@ -35,11 +36,15 @@ struct FailureDomain {
   return peer_count;
 }
 
-enum class PlacementVerdict : std::uint8_t { improves_racks, keeps_racks, node_conflict, rack_conflict };
+enum class PlacementResult : std::uint8_t { improves_racks, keeps_racks, node_conflict, rack_conflict };
 
-// Judges a move of the replica on `source`; `other_replicas` excludes it.
-[[nodiscard]] PlacementVerdict judge_move(std::span<const FailureDomain> other_replicas, FailureDomain source,
-                                          FailureDomain destination);
+[[nodiscard]] inline bool is_allowed(PlacementResult result) {
+  return result == PlacementResult::improves_racks || result == PlacementResult::keeps_racks;
+}
+
+// Checks a move of the replica on `source`; `other_replicas` excludes it.
+[[nodiscard]] PlacementResult check_placement(std::span<const FailureDomain> other_replicas,
+                                              FailureDomain source, FailureDomain destination);
 
 // Returns `tablet` with a new move of the replica in `slot`, for Catalog::change_tablets. Fails with
 // `invalid_argument` if the move is impossible or breaks the rule, and `conflict` if the tablet is moving,
@@ -62,11 +67,10 @@ enum class PlacementVerdict : std::uint8_t { improves_racks, keeps_racks, node_c
 
 // The first tablet records of `table`, in token order: one for each of `ranges`, or for the table's
 // initial_tablet_count (rounded up to a power of two) if `ranges` is empty. The table is spread over the
-// active nodes by capacity and evenly over their shards; the replicas of other tables break ties.
-[[nodiscard]] Result<std::vector<TabletPointer>> place_tablets(const Topology& topology,
-                                                               const TableSchema& table,
-                                                               std::uint32_t replication_factor,
-                                                               std::vector<TabletRange> ranges,
-                                                               Random& random);
+// active nodes by capacity and evenly over their shards, on the replica groups of the other tables.
+// REQUIRES: the references stay valid until the task ends.
+Task<Result<std::vector<TabletPointer>>> place_tablets(const Topology& topology, const TableSchema& table,
+                                                       std::uint32_t replication_factor,
+                                                       std::vector<TabletRange> ranges, Random& random);
 
 }  // namespace tabletdb::topology

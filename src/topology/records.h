@@ -3,12 +3,14 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
+#include "model/lifetime.h"
 #include "model/schema.h"
 #include "model/shard_address.h"
 #include "model/token.h"
@@ -20,6 +22,8 @@ using RecordVersion = std::uint64_t;
 
 // Throughput limits are for each node, and 0 means unlimited.
 struct ClusterRecord {
+  static constexpr std::array earlier_field_counts{11};
+
   RecordVersion version = 0;
   ClusterId id;
   std::string name;
@@ -31,6 +35,7 @@ struct ClusterRecord {
   std::uint64_t upload_bytes_per_second = 0;
   RoleMap roles;          // Empty unless a node with authentication has started.
   Bytes backup_schedule;  // An encoded backup::SetScheduleRequest, or empty.
+  std::string datacenter = "datacenter1";
 
   friend bool operator==(const ClusterRecord&, const ClusterRecord&) = default;
 };
@@ -42,6 +47,8 @@ enum class NodeState : std::uint8_t {
 };
 
 struct NodeRecord {
+  static constexpr std::array earlier_field_counts{14};
+
   RecordVersion version = 0;
   NodeId id;
   std::string name;
@@ -59,7 +66,11 @@ struct NodeRecord {
   std::optional<NodeId> replacement;
   // Written to the node's disk first, so a disk with a lower count was rolled back.
   std::uint64_t boot_count = 0;
+  std::string resolved_address;  // If `host` is a name: its IP address when the node started.
 
+  [[nodiscard]] const std::string& get_ip_address() const {
+    return resolved_address.empty() ? host : resolved_address;
+  }
   [[nodiscard]] bool is_active() const { return state == NodeState::active; }
   [[nodiscard]] bool is_removed() const { return state == NodeState::removed; }
   [[nodiscard]] ShardAddress get_address(ShardIndex shard) const { return {id, {host, rpc_port}, shard}; }
@@ -67,7 +78,6 @@ struct NodeRecord {
 };
 
 inline constexpr std::uint32_t max_replication_factor = 5;
-inline constexpr std::string_view datacenter_name = "datacenter1";
 
 using UserTypes = std::map<std::string, DataType>;  // By name; not frozen.
 
@@ -91,10 +101,23 @@ enum class TableState : std::uint8_t {
 
 // The commit point of a table: tablet records without it are ignored.
 struct TableRecord {
+  static constexpr std::array earlier_field_counts{3};
+
   RecordVersion version = 0;
   TableState state = TableState::serving;
   TableSchema schema;
+  // Set from a drop until all but this many nodes have confirmed it. Until then, nodes that are cut off can
+  // still serve the table, so no other node serves its name.
+  std::optional<std::uint32_t> fence_tolerance;
+  // Set from a raise of consistency_floor until a later repair of all tablets.
+  bool is_floor_repair_due = false;
+  // No value that was ever written to the table has a longer lifetime. It only rises.
+  Lifetime lifetime_bound = unbounded_lifetime;
 
+  // The level at which every acknowledged write is stored. With `one`, any voter can have the only copy.
+  [[nodiscard]] Consistency get_stored_floor() const {
+    return is_floor_repair_due ? Consistency::one : schema.options.consistency_floor;
+  }
   friend bool operator==(const TableRecord&, const TableRecord&) = default;
 };
 

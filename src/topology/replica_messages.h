@@ -2,9 +2,11 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "model/packed_result.h"
+#include "model/timestamp_range.h"
 #include "topology/records.h"
 
 namespace tabletdb::topology {
@@ -29,13 +31,10 @@ struct WriteResponse {
 };
 
 // Each may use disk space that the previous one may not.
-enum class WriteOrigin : std::uint8_t { client, repair, read_repair };
+enum class WriteOrigin : std::uint8_t { catch_up, client, repair, read_repair, logged_deletion };
 
-// Fails with `disk_full` or `overloaded` if nothing was written, and `not_found` if the table is dropped.
+// One write of a WriteBatchRequest.
 struct WriteRequest {
-  static constexpr std::string_view verb = "replica.write";
-  using Response = WriteResponse;
-
   TableId table;
   ReplicaTarget target;
   Token token = 0;
@@ -44,25 +43,75 @@ struct WriteRequest {
   RecordVersion table_version = 0;  // Unless 0, a receiver with a newer table record redirects.
 };
 
-struct UnappliedWrite {
-  std::uint32_t index = 0;
-  bool is_logged = false;  // It can surface on replay.
+// Consecutive writes of a batch that were not applied.
+struct UnappliedWrites {
+  // Their replica cannot admit them at once. The sender repeats them with `can_wait`.
+  struct Deferral {};
+  // The error is `not_found` if the table is dropped.
+  using Cause = std::variant<Deferral, Redirect, Error>;
+
+  std::uint32_t first_index = 0;
+  std::uint32_t end_index = 0;
+  bool is_logged = false;  // They can surface on replay.
+  Cause cause;
 };
 
 struct WriteBatchResponse {
-  std::vector<UnappliedWrite> unapplied_writes;  // Ascending. The other writes are durable and visible.
+  std::vector<UnappliedWrites> unapplied_writes;  // Ascending. The other writes are durable and visible.
+  bool expects_space = false;                     // A retry after `disk_full` can succeed soon.
 };
 
-// Independent writes to one shard. So that none delays the others, a write that would wait, fail or be
-// redirected is left unapplied, and the sender repeats it as a WriteRequest.
+// A coordinator shard divides its writes into short, numbered intervals by their start. A write is finished
+// when each replica has acknowledged it or has been reported as having missed it.
+struct WriteProgress {
+  std::uint64_t sender_id = 0;  // Differs between the shards and the processes of a node.
+  std::uint64_t interval = 0;   // The current one.
+  std::uint64_t first_unfinished_interval = 0;
+};
+
+// Independent writes to one shard, which share a sync. A request that has timed out is not executed.
 struct WriteBatchRequest {
-  static constexpr std::string_view verb = "replica.write_batch";
+  static constexpr std::string_view verb = "replica.write";
   using Response = WriteBatchResponse;
+  // Senders end a batch at about this size, which bounds the step in which a replica logs or applies it.
+  static constexpr std::size_t target_bytes = 64 * kibibyte;
 
-  std::vector<WriteRequest>
-      writes;        // Without their partitions, so that a write needs no allocation of its own.
-  Bytes partitions;  // That of each write, length-prefixed.
+  // Without their partitions, so that a write needs no allocation of its own.
+  std::vector<WriteRequest> writes;
+  // A write may wait for its replica, for example until a handoff ends, and so delay the others.
+  bool can_wait = false;
+  TimestampRange timestamps;  // Of the writes that their coordinator tracks as missed.
+  WriteProgress progress;
+  // That of each write, length-prefixed. It is last, so that the encoder never reallocates it.
+  Bytes partitions;
+
+  void add_write(const WriteRequest& write, ReplicaTarget target) {
+    add_write(write, target, write.partition);
+  }
+  void add_write(const WriteRequest& write, ReplicaTarget target, BytesView partition) {
+    writes.emplace_back(write.table, target, write.token, write.origin, Bytes(), write.table_version);
+    ByteWriter(partitions).write_length_prefixed(partition);
+  }
 };
+
+[[nodiscard]] inline WriteBatchRequest make_single_write_batch(const WriteRequest& write) {
+  WriteBatchRequest batch{.can_wait = true};
+  batch.add_write(write, write.target);
+  return batch;
+}
+
+// Success if all writes were applied, and otherwise the outcome of the first one that was not.
+[[nodiscard]] inline Result<WriteResponse> summarize_write_batch(const WriteBatchResponse& response) {
+  if (response.unapplied_writes.empty()) {
+    return WriteResponse{};
+  }
+  const UnappliedWrites::Cause& cause = response.unapplied_writes.front().cause;
+  if (const auto* error = std::get_if<Error>(&cause)) {
+    return std::unexpected(*error);
+  }
+  const auto* redirect = std::get_if<Redirect>(&cause);
+  return WriteResponse{redirect != nullptr ? *redirect : Redirect()};
+}
 
 template <typename Rows>
 struct BasicReadResponse {
@@ -128,6 +177,7 @@ struct ShardLoad {
   std::vector<ReplicaLoad> lost_replicas;
   // Replicas whose rebuild or restore waits for disk space; live_bytes is the space that it needs.
   std::vector<ReplicaLoad> blocked_replicas;
+  std::uint64_t node_backup_bytes = 0;  // Dropped files that a backup still holds.
 };
 
 struct LoadRequest {

@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t max_request_bytes = 1536 * kibibyte;
 constexpr Duration min_latency = 100us;  // Of one direction.
 constexpr Duration max_latency = 1500us;
-constexpr Duration request_timeout = 1s;
+constexpr Duration simulated_request_timeout = 1s;
 constexpr Duration max_late_commit_delay = 4s;
 
 Result<> validate_transaction(const Transaction& transaction) {
@@ -167,7 +167,7 @@ class SimulatedMetadataStore final : public MetadataStore {
       if (!changes.entries.empty()) {
         on_changes(std::move(changes));
       }
-      co_await server_->changed.wait(stop, runtime_.executor.get_time() + request_timeout);
+      co_await server_->changed.wait(stop, runtime_.executor.get_time() + simulated_request_timeout);
     }
     co_return check_stop(stop).error();
   }
@@ -184,7 +184,7 @@ class SimulatedMetadataStore final : public MetadataStore {
   }
 
   Task<Error> time_out(std::stop_token stop) {
-    co_await sleep_for(request_timeout, stop);
+    co_await sleep_for(simulated_request_timeout, stop);
     co_return check_stop(stop).error_or(Error{ErrorCode::timeout, "the simulated etcd did not respond"});
   }
 

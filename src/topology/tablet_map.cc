@@ -1,7 +1,9 @@
 #include "topology/tablet_map.h"
 
+#include <algorithm>
 #include <array>
 #include <ranges>
+#include <span>
 
 namespace tabletdb::topology {
 
@@ -116,6 +118,35 @@ void share_subtree(std::shared_ptr<RangeNode>& node, const std::shared_ptr<Range
   }
 }
 
+bool are_ordered_and_disjoint(std::span<const TabletPointer> tablets) {
+  return std::ranges::adjacent_find(tablets, [](const TabletPointer& left, const TabletPointer& right) {
+           return left->table != right->table ||
+                  left->range.get_last_token() >= right->range.get_first_token();
+         }) == tablets.end();
+}
+
+// Returns `model` where that has the same records. REQUIRES: are_ordered_and_disjoint(tablets), and they are
+// in one range of `depth`.
+std::shared_ptr<RangeNode> build_subtree(std::span<const TabletPointer> tablets, std::uint8_t depth,
+                                         const std::shared_ptr<RangeNode>& model) {
+  if (tablets.empty()) {
+    return nullptr;
+  }
+  RangeNode node;
+  if (tablets.front()->range.depth == depth) {
+    node.record = tablets.front();
+  } else {
+    const auto middle = std::ranges::partition_point(
+        tablets, [depth](const TabletPointer& tablet) { return get_side(tablet->range, depth) == 0; });
+    node.children = {build_subtree({tablets.begin(), middle}, depth + 1, model ? model->children[0] : model),
+                     build_subtree({middle, tablets.end()}, depth + 1, model ? model->children[1] : model)};
+  }
+  update_coverage(node);
+  return model && model->record == node.record && model->children == node.children
+             ? model
+             : std::make_shared<RangeNode>(std::move(node));
+}
+
 void append_records(const RangeNode* node, std::vector<TabletPointer>& tablets) {
   if (node == nullptr) {
     return;
@@ -132,6 +163,13 @@ void append_records(const RangeNode* node, std::vector<TabletPointer>& tablets) 
 std::vector<TabletPointer> TabletMap::insert_tablets(std::vector<TabletPointer> tablets,
                                                      const TabletMap* model) {
   const TabletMap original = *this;  // For make_exclusive.
+  // A new table arrives whole, and inserting its tablets one by one would stall the shard.
+  if (!tablets.empty() && find_root(tablets.front()->table) == nullptr && are_ordered_and_disjoint(tablets)) {
+    const TableNode* model_node = model != nullptr ? model->find_table(tablets.front()->table) : nullptr;
+    get_mutable_root(tablets.front()->table) =
+        build_subtree(tablets, 0, model_node != nullptr ? model_node->root : nullptr);
+    return tablets;
+  }
   std::vector<TabletPointer> inserted;
   for (const auto batch : tablets | std::views::chunk(unshared_tablet_count)) {
     for (TabletPointer& tablet : batch) {

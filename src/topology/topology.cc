@@ -16,10 +16,11 @@ struct Topology::Schema {
   std::map<TableId, TablePointer> tables;
   // The keys point into the records.
   std::map<std::pair<std::string_view, std::string_view>, TablePointer> serving_tables;
+  std::vector<TablePointer> unfenced_tables;
   TablePointer batch_log;
   Bytes version;
 
-  // Derives serving_tables and version.
+  // Derives the members after `tables`.
   void rebuild_index() {
     constexpr std::size_t version_size = 16;
     Bytes definitions;
@@ -29,6 +30,7 @@ struct Topology::Schema {
       }
     }
     serving_tables.clear();
+    unfenced_tables.clear();
     for (const TablePointer& table : tables | std::views::values) {
       const auto keyspace = keyspaces.find(table->schema.keyspace);
       if (is_batch_log(table->schema)) {
@@ -37,6 +39,9 @@ struct Topology::Schema {
                  (keyspace == keyspaces.end() || !keyspace->second.is_dropped)) {
         serving_tables[{table->schema.keyspace, table->schema.name}] = table;
         definitions += encode(*table);
+      } else if (table->state == TableState::serving || table->fence_tolerance) {
+        unfenced_tables.push_back(table);
+        definitions += encode(table->schema.id);
       }
     }
     std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
@@ -192,6 +197,14 @@ TablePointer Topology::find_table(std::string_view keyspace, std::string_view na
   const auto entry = schema_->serving_tables.find({keyspace, name});
   return entry != schema_->serving_tables.end() ? entry->second : nullptr;
 }
+
+bool Topology::has_unfenced_drop(std::string_view keyspace, std::string_view name) const {
+  return std::ranges::any_of(schema_->unfenced_tables, [&](const TablePointer& table) {
+    return table->schema.keyspace == keyspace && table->schema.name == name;
+  });
+}
+
+const std::vector<TablePointer>& Topology::get_unfenced_tables() const { return schema_->unfenced_tables; }
 
 const TablePointer& Topology::find_batch_log() const { return schema_->batch_log; }
 

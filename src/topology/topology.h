@@ -54,6 +54,10 @@ class Topology {
   [[nodiscard]] TablePointer find_table(TableId table) const;
   // Only a serving table whose keyspace is not dropped.
   [[nodiscard]] TablePointer find_table(std::string_view keyspace, std::string_view name) const;
+  // True while nodes that have missed the drop of a table with this name may still serve that table.
+  [[nodiscard]] bool has_unfenced_drop(std::string_view keyspace, std::string_view name) const;
+  // Those tables. One whose keyspace is dropped may not be marked as dropped yet.
+  [[nodiscard]] const std::vector<TablePointer>& get_unfenced_tables() const;
   // The internal table of topology/batch_log_table.h, which a lookup by name does not find.
   [[nodiscard]] const TablePointer& find_batch_log() const;
 

@@ -25,9 +25,9 @@ void append_update(TopologyUpdate update, TopologyUpdate& output) {
 
 TopologyWatcher::TopologyWatcher(Runtime& runtime, MetadataStore& store, std::vector<Shard> shards)
     : runtime_(runtime),
-      store_(store),
       shards_(std::move(shards)),
       watch_records_(std::bind_front(&MetadataStore::watch_prefix, &store, std::string(watched_prefix))),
+      list_records_(std::bind_front(&MetadataStore::list_prefix, &store, std::string(watched_prefix))),
       tasks_(runtime.executor) {}
 
 Task<Result<>> TopologyWatcher::start(std::stop_token stop, std::optional<Listing> listing) {
@@ -62,6 +62,16 @@ std::optional<TopologyWatcher::Checkpoint> TopologyWatcher::get_checkpoint() con
   return is_mirror_valid() ? checkpoint_ : std::nullopt;
 }
 
+std::vector<TabletPointer> TopologyWatcher::list_tablets_of_other_tables(const Topology& records) const {
+  std::vector<TabletPointer> tablets(std::from_range, withheld_tablets_ | std::views::values);
+  for (const TableId table : mirror_.records.get_tables() | std::views::keys) {
+    if (!records.find_table(table)) {
+      tablets.append_range(mirror_.records.list_tablets(table));
+    }
+  }
+  return tablets;
+}
+
 Task<std::optional<Topology>> TopologyWatcher::wait_for_records(Revision revision, std::stop_token stop,
                                                                 TimePoint deadline) {
   const auto has_revision = [&] { return is_mirror_valid() && mirror_.revision >= revision; };
@@ -74,14 +84,14 @@ Task<Result<Listing>> TopologyWatcher::fetch_listing(std::stop_token stop) {
     co_return *std::exchange(next_listing_, std::nullopt);
   }
   runtime_.sync_points.mark("topology.all_records_listed");
-  Result<Listing> listing = co_await store_.list_prefix(std::string(watched_prefix), stop);
+  Result<Listing> listing = co_await list_records_(stop);
   if (!listing && !stop.stop_requested()) {
     runtime_.logger.warn("waiting for etcd: {}", listing.error());
   }
   while (!listing) {
     co_await sleep_for(retry_delay, stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
-    listing = co_await store_.list_prefix(std::string(watched_prefix), stop);
+    listing = co_await list_records_(stop);
   }
   co_return listing;
 }

@@ -35,10 +35,14 @@ class TopologyWatcher {
 
   using WatchFunction = std::function<Task<Error>(Revision, std::function<void(Listing)>, std::stop_token)>;
 
+  using ListFunction = std::function<Task<Result<Listing>>(std::stop_token)>;
+
   TopologyWatcher(Runtime& runtime, MetadataStore& store, std::vector<Shard> shards);
 
   // Replaces the store's watch of watched_prefix. REQUIRES: before start().
   void set_watch_function(WatchFunction watch_records) { watch_records_ = std::move(watch_records); }
+  // Replaces the store's listing of watched_prefix. REQUIRES: before start().
+  void set_list_function(ListFunction list_records) { list_records_ = std::move(list_records); }
   // Returns when every view has `listing`, or else a new one; retries until then or until `stop`. Fails if a
   // record cannot be decoded.
   Task<Result<>> start(std::stop_token stop, std::optional<Listing> listing = std::nullopt);
@@ -52,6 +56,8 @@ class TopologyWatcher {
   void rewind_watch(Checkpoint checkpoint);
   // The newest one since the watch was last replaced.
   [[nodiscard]] std::optional<Checkpoint> get_checkpoint() const;
+  // The tablets, as they are now, of the tables that `records` lacks, also of those that are being created.
+  [[nodiscard]] std::vector<TabletPointer> list_tablets_of_other_tables(const Topology& records) const;
   // Returns etcd's records at `revision` or later, or nothing after `stop` or `deadline`.
   Task<std::optional<Topology>> wait_for_records(Revision revision, std::stop_token stop, TimePoint deadline);
 
@@ -70,9 +76,9 @@ class TopologyWatcher {
   Task<> apply_to_views();
 
   Runtime& runtime_;
-  MetadataStore& store_;
   std::vector<Shard> shards_;
   WatchFunction watch_records_;
+  ListFunction list_records_;
   Mirror mirror_;
   std::optional<Checkpoint> checkpoint_;
   std::optional<Checkpoint> next_checkpoint_;         // Where the next watch begins.

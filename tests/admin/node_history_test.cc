@@ -5,8 +5,6 @@
 namespace tabletdb::admin {
 namespace {
 
-using cql::LatencyHistogram;
-
 constexpr WallTime start_time{1000h};
 
 TEST(LatencyHistogram, CountsEachDurationBelowItsUpperBound) {
@@ -51,22 +49,47 @@ TEST(NodeHistory, ComputesP99OfEachIntervalAndKeepsTheHighest) {
 
 TEST(NodeHistory, ReportsOnlyGrowthThatContinues) {
   NodeHistory history(start_time);
-  history.add_sample(start_time + 10s, 1000, {});
-  history.add_sample(start_time + 20s, 2000, {});
-  EXPECT_NEAR(history.compute_growth_rate(), 100, 1);
-  history.add_sample(start_time + 80s, 2000, {});
-  EXPECT_EQ(history.compute_growth_rate(), 0);
+  history.add_sample(start_time + 10s, 0, {}, 9000);
+  history.add_sample(start_time + 20s, 0, {}, 8000);
+  EXPECT_EQ(history.compute_runway(8000), 80s);
+  history.add_sample(start_time + 80s, 0, {}, 8000);
+  EXPECT_EQ(history.compute_runway(8000), std::nullopt);
+  EXPECT_EQ(history.compute_runway(0), 0s);
 }
 
-TEST(NodeHistory, DropsExpiredSamplesAndThoseAfterAClockReset) {
+TEST(NodeHistory, BulkLoadThatHasEndedDoesNotCount) {
+  for (const std::uint64_t later_bytes_per_second : {0, 1}) {
+    NodeHistory history(start_time);
+    for (int age = 90; age >= 0; age -= 2) {
+      history.add_sample(start_time + 90s - (age * 1s), 0, {},
+                         6000 + (later_bytes_per_second * age) + (3000UL * std::max(age - 44, 0)));
+    }
+    EXPECT_EQ(history.compute_runway(6000),
+              later_bytes_per_second == 0 ? std::nullopt : std::optional(6000s));
+  }
+}
+
+TEST(NodeHistory, BurstShortensOnlyARunwayThatItCanSoonUseUp) {
+  for (const std::uint64_t writable_bytes : {6000, 6'000'000}) {
+    NodeHistory history(start_time);
+    for (int age = 3600; age >= 0; age -= 2) {
+      history.add_sample(start_time + 1h - (age * 1s), 0, {},
+                         writable_bytes + age + (99UL * std::min(age, 20)));
+    }
+    const std::chrono::seconds runway = history.compute_runway(writable_bytes).value_or(0s);
+    EXPECT_TRUE(writable_bytes == 6000 ? runway == 60s : runway > 40 * 24h) << runway;
+  }
+}
+
+TEST(NodeHistory, DropsExpiredSamples) {
   NodeHistory history(start_time);
-  for (const auto offset : {1h, 20h, 30h, 25h}) {
+  for (const auto offset : {1h, 20h, 30h}) {
     history.add_sample(start_time + offset, offset.count(), {});
   }
   const auto samples = history.list_samples(start_time, 1h);
   ASSERT_EQ(samples.size(), 2);
   EXPECT_EQ(samples[0].used_bytes, 20);
-  EXPECT_EQ(samples[1].used_bytes, 25);
+  EXPECT_EQ(samples[1].used_bytes, 30);
 }
 
 }  // namespace

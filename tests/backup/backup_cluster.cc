@@ -154,16 +154,27 @@ std::string BackupCluster::get_object_path(FileId file) { return test_location +
 
 std::vector<storage::FileInfo> BackupCluster::list_newest_files() {
   const BackupManifest manifest = read_newest_manifest();
-  return run([&](server::Shard&) { return list_files(manifest); });
+  std::set<FileId> ids;
+  std::vector<storage::FileInfo> files;
+  for (const Capture& capture :
+       manifest.tables | std::views::transform(&TableBackup::captures) | std::views::join) {
+    std::ranges::copy_if(capture.files.decode_files(), std::back_inserter(files),
+                         [&](const storage::FileInfo& file) { return ids.insert(file.id).second; });
+  }
+  return files;
 }
 
-BackupManifest BackupCluster::read_newest_manifest() {
+BackupManifest BackupCluster::read_newest_manifest(std::optional<BackupId> running_backup) {
   const std::size_t node_index = get_node_index(list_serving_shards().front()->rpc->get_local_address().node);
   WriterIdentity writer;
   DirectoryStore store(get_process(node_index).mount_disk(get_store_disk()), test_location, writer);
   return run_on_shard(get_shard(node_index), [&](server::Shard&) -> Task<BackupManifest> {
+    if (running_backup) {
+      co_return require(
+          co_await read_manifest(store, get_pending_manifest_key(*running_backup), nullptr, {}));
+    }
     const std::string key = require(co_await find_manifest_key(store, std::nullopt, {}));
-    co_return require(co_await read_manifest(store, key, {}));
+    co_return require(co_await read_manifest(store, key, nullptr, {}));
   });
 }
 
@@ -182,7 +193,7 @@ std::vector<server::Shard*> BackupCluster::list_serving_shards() {
 std::vector<storage::BackupPin> BackupCluster::list_pins() {
   std::vector<storage::BackupPin> pins;
   for (server::Shard* shard : list_serving_shards()) {
-    pins.append_range(shard->storage->get_ledger().list_backup_pins());
+    pins.append_range(shard->storage->get_file_registry().list_backup_pins());
   }
   return pins;
 }
@@ -234,6 +245,33 @@ std::size_t BackupCluster::run_until_held(const std::string& sync_point) {
   return get_node_index((*std::ranges::find_if(shards, has_held_task))->rpc->get_local_address().node);
 }
 
+void BackupCluster::release_pins(server::Shard& shard) {
+  for (const storage::BackupPin& pin : shard.storage->get_file_registry().list_backup_pins()) {
+    require(run_on_shard(shard, [&](server::Shard&) {
+      return shard.storage->get_file_registry().release_backup_pins(pin.backup, {pin.file.id});
+    }));
+  }
+}
+
+void BackupCluster::release_all_pins() {
+  for (server::Shard* shard : list_serving_shards()) {
+    release_pins(*shard);
+  }
+}
+
+void BackupCluster::write_logged_batch(const TableSchema& schema, const RowMap& rows) {
+  std::vector<coordinator::Mutation> mutations;
+  for (const auto& [key, value] : rows) {
+    mutations.push_back({&schema, test::make_row_write(schema, key.first, key.second, value,
+                                                       get_wall_time().time_since_epoch().count())});
+  }
+  const auto result = run([&](server::Shard& shard) {
+    return shard.coordinator->get_batch_coordinator().write_logged(*shard.catalog, mutations,
+                                                                   Consistency::quorum, get_time() + 5s);
+  });
+  EXPECT_TRUE(result.has_value()) << result.error().error.message;
+}
+
 void BackupCluster::flush_all_replicas() {
   for (server::Shard* serving_shard : list_serving_shards()) {
     run_on_shard(*serving_shard, [](server::Shard& shard) -> Task<> {
@@ -262,9 +300,9 @@ void BackupCluster::write_to_slots(TableId table, const Partition& partition,
                                            .target = {tablet->replicas[slot].incarnation, tablet->version},
                                            .token = partition.key.token,
                                            .partition = encode(partition)};
-      const auto response =
-          require(co_await shard.rpc->call(*topology->find_address(tablet->replicas[slot]), request));
-      EXPECT_FALSE(response.redirect);
+      const auto response = require(co_await shard.rpc->call(*topology->find_address(tablet->replicas[slot]),
+                                                             topology::make_single_write_batch(request)));
+      EXPECT_TRUE(response.unapplied_writes.empty());
     }
   });
 }

@@ -5,7 +5,7 @@
 
 #include <gmock/gmock.h>
 
-#include "backup/backup_manifest.h"
+#include "backup/objects/backup_manifest.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::backup {
@@ -66,7 +66,8 @@ class BackupCluster : public test::SimulatedCluster {
   // REQUIRES: the seeds differ, or the two clusters generate the same file ids.
   void copy_store_from(BackupCluster& other);
   [[nodiscard]] static std::string get_object_path(FileId file);
-  [[nodiscard]] BackupManifest read_newest_manifest();
+  // With `running_backup`, its pending manifest.
+  [[nodiscard]] BackupManifest read_newest_manifest(std::optional<BackupId> running_backup = std::nullopt);
   [[nodiscard]] std::vector<storage::FileInfo> list_newest_files();
 
   [[nodiscard]] std::vector<server::Shard*> list_serving_shards();
@@ -80,6 +81,11 @@ class BackupCluster : public test::SimulatedCluster {
   // Returns the node of the first task that is held there.
   std::size_t run_until_held(const std::string& sync_point);
 
+  // These lose every capture that has not been uploaded, as a full disk would.
+  void release_pins(server::Shard& shard);
+  void release_all_pins();
+
+  void write_logged_batch(const TableSchema& schema, const RowMap& rows);
   void flush_all_replicas();
   // Returns when the compaction has finished.
   void compact_replica(const topology::TabletRecord& tablet, std::size_t slot);

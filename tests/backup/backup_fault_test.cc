@@ -29,9 +29,10 @@ class BackupFault : public testing::Test {
     return message;
   }
 
-  void corrupt_pinned_file(std::size_t node_index) {
-    const storage::FileInfo file =
-        cluster.get_shard(node_index).storage->get_ledger().list_backup_pins().at(0).file;
+  void corrupt_pinned_file(BackupId backup) {
+    const Capture capture = cluster.read_newest_manifest(backup).tables.at(0).captures.at(0);
+    const std::size_t node_index = cluster.get_node_index(capture.node);
+    const storage::FileInfo file = capture.files.decode_files().at(0);
     cluster.get_disk(node_index).flip_bit(cluster.find_file_path(node_index, file.id), file.size_bytes - 1);
     corrupt_file = file.id;
   }
@@ -73,7 +74,7 @@ TEST_F(BackupFault, CapturesOtherReplicasWhenANodeStaysDown) {
   const BackupId backup = start_stalled_backup();
   cluster.crash_node(1);
   cluster.run_until_job(backup, [](const JobStatus& job) { return job.message.contains("does not answer"); });
-  EXPECT_THAT(expect_restorable(backup), HasSubstr("replicas were captured again"));
+  EXPECT_THAT(expect_restorable(backup), HasSubstr("were replaced by spare ones"));
   EXPECT_GT(cluster.count_hits("backup.pins_of_finished_job"), 0);
 }
 
@@ -114,16 +115,29 @@ TEST_F(BackupFault, AnOutageOfOneLocationDoesNotStopAnother) {
 
 TEST_F(BackupFault, UsesAnotherReplicaInPlaceOfACorruptFile) {
   const BackupId backup = start_stalled_backup();
-  corrupt_pinned_file(0);
-  EXPECT_THAT(expect_restorable(backup), HasSubstr("1 replicas were captured again"));
+  corrupt_pinned_file(backup);
+  EXPECT_THAT(expect_restorable(backup), HasSubstr("1 lost captures were replaced by spare ones"));
   EXPECT_FALSE(cluster.get_store_disk().has_file(BackupCluster::get_object_path(corrupt_file)));
+}
+
+TEST_F(BackupFault, UsesAnotherReplicaInPlaceOfAFileThatIsMissingAtARestart) {
+  const BackupId backup = start_stalled_backup();
+  const Capture capture = cluster.read_newest_manifest(backup).tables.at(0).captures.at(0);
+  const std::size_t node_index = cluster.get_node_index(capture.node);
+  const std::string path = cluster.find_file_path(node_index, capture.files.decode_files().at(0).id);
+  require(cluster.run_on_shard(cluster.get_shard(node_index), [&](server::Shard& shard) {
+    return shard.runtime.file_system.remove_file(path);
+  }));
+  cluster.kill_node(node_index);
+  cluster.restart_node(node_index);
+  EXPECT_THAT(expect_restorable(backup), HasSubstr("1 lost captures were replaced by spare ones"));
 }
 
 TEST_F(BackupFault, FailsIfTheOnlyCopyOfAFileIsCorrupt) {
   require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(schema.id, {}); }));
   cluster.write_rows(cluster.create_table("single", 1, 8, make_unsplit_options()), rows);
   const BackupId backup = start_stalled_backup();
-  corrupt_pinned_file(0);
+  corrupt_pinned_file(backup);
   cluster.set_upload_rate(0);
   const JobStatus job = cluster.run_until_finished(backup);
   EXPECT_EQ(job.state, JobState::failed);
@@ -138,7 +152,7 @@ class UnreadableOnlyCopy : public BackupFault {
     schema = cluster.create_table("events", 1, 8, make_unsplit_options());
     cluster.write_rows(schema, rows);
     backup = start_stalled_backup();
-    const FileId file = cluster.get_shard(0).storage->get_ledger().list_backup_pins().at(0).file.id;
+    const FileId file = cluster.get_shard(0).storage->get_file_registry().list_backup_pins().at(0).file.id;
     cluster.get_disk(0).set_fault_hook([this, unreadable_path = cluster.find_file_path(0, file)](
                                            std::string_view operation, const std::string& path) {
       const bool is_failing = operation == "read" && path == unreadable_path && is_unreadable;
@@ -164,6 +178,11 @@ class UnreadableOnlyCopy : public BackupFault {
 TEST_F(UnreadableOnlyCopy, ShortFaultDelaysTheUpload) {
   expect_wait_and_recovery(8s);
   EXPECT_EQ(job.state, JobState::transferring);
+}
+
+TEST_F(UnreadableOnlyCopy, ShortFaultLosesNoCapture) {
+  expect_wait_and_recovery(8s);
+  EXPECT_EQ(cluster.count_hits("backup.captures_lost"), 0);
 }
 
 TEST_F(UnreadableOnlyCopy, LongFaultDelaysTheCapture) {
@@ -194,11 +213,12 @@ TEST_F(BackupFault, ReleasesThePinsOfEachLateCaptureWithinASecond) {
       for (const auto& replica : shard.storage->list_replicas()) {
         const auto snapshot = require(replica->take_snapshot(storage::FileHolder::backup));
         if (!snapshot.files.empty()) {
-          require(co_await shard.storage->get_ledger().add_backup_pins(backup, schema.id, snapshot.files));
+          require(
+              co_await shard.storage->get_file_registry().add_backup_pins(backup, schema.id, snapshot.files));
           break;
         }
       }
-      EXPECT_FALSE(shard.storage->get_ledger().list_backup_pins().empty());
+      EXPECT_FALSE(shard.storage->get_file_registry().list_backup_pins().empty());
     });
     cluster.get_simulation().run_for(1s);
     EXPECT_EQ(cluster.list_pins().size(), 0) << "capture_index " << capture_index;
@@ -216,11 +236,12 @@ TEST(BackupDiskSpace, DropsPinsBeforeClientWritesAreRefused) {
   cluster.run_until_transferring(backup);
   const TableSchema growing = cluster.create_table("growing", 1, 32, make_unsplit_options());
   cluster.add_node();
+  cluster.hold_everywhere("backup.handover.before_offer");
   for (const topology::TabletRecord& tablet : cluster.list_tablets(leaving.id)) {
     cluster.begin_move(leaving.id, tablet.range, 0, 1);
   }
   ASSERT_TRUE(cluster.run_until_settled());
-  EXPECT_GT(cluster.get_shard(0).storage->get_ledger().get_space_usage().backup_bytes, 11 * mebibyte);
+  EXPECT_GT(cluster.get_shard(0).storage->get_file_registry().get_space_usage().backup_bytes, 11 * mebibyte);
 
   for (std::int64_t first_key = 0; first_key < 6000; first_key += 50) {
     // Aborts if a write is refused.

@@ -172,7 +172,7 @@ TEST(Backup, FailsAndEndsItsPinsIfEveryTableIsDroppedBeforeItsCapture) {
 
   const JobStatus job = cluster.run_until_finished(backup);
   EXPECT_EQ(job.state, JobState::failed);
-  EXPECT_THAT(job.message, HasSubstr("every table was dropped before it was captured: test_rf1.events"));
+  EXPECT_THAT(job.message, HasSubstr("test_rf1.events can no longer be captured"));
   cluster.get_simulation().run_for(1s);
   EXPECT_EQ(cluster.list_pins().size(), 0);
   EXPECT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());

@@ -1,4 +1,4 @@
-#include "backup/capture_set.h"
+#include "backup/objects/capture_set.h"
 
 #include <gtest/gtest.h>
 

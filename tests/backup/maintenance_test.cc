@@ -1,5 +1,5 @@
 // List, verify, cancel, delete and the schedule.
-#include "backup/deletion_marker.h"
+#include "backup/objects/deletion_marker.h"
 #include "tests/backup/backup_cluster.h"
 
 namespace tabletdb::backup {
@@ -158,7 +158,7 @@ TEST_F(BackupMaintenance, ABackupThatIsCancelledAtItsLastCheckGetsNoManifest) {
 
 TEST_F(BackupMaintenance, CancellingARestoreFreesItsStagedFilesAndItsNames) {
   const BackupId backup = take_backup();
-  for (const std::string sync_point : {"backup.table_created", "backup.files_downloaded"}) {
+  for (const std::string sync_point : {"backup.table_created", "backup.import_started"}) {
     cluster.hold_everywhere(sync_point);
     const BackupId restore = cluster.start_restore();
     cluster.run_until_held(sync_point);
@@ -167,7 +167,7 @@ TEST_F(BackupMaintenance, CancellingARestoreFreesItsStagedFilesAndItsNames) {
     expect_cancelled(restore);
     cluster.get_simulation().run_for(1s);
     for (server::Shard* shard : cluster.list_serving_shards()) {
-      EXPECT_EQ(shard->storage->get_ledger().get_space_usage().stream_bytes, 0);
+      EXPECT_EQ(shard->storage->get_file_registry().get_space_usage().stream_bytes, 0);
       for (const auto& replica : shard->storage->list_replicas()) {
         EXPECT_EQ(replica->get_descriptor().table, schema.id);
       }

@@ -1,8 +1,8 @@
 // The contract of ObjectStore, on a real directory and on a real MinIO.
 #include <cstdlib>
 
-#include "backup/abandoned_uploads.h"
-#include "backup/backup_manifest.h"
+#include "backup/maintenance/abandoned_uploads.h"
+#include "backup/objects/backup_manifest.h"
 #include "backup/store/s3_store.h"
 #include "runtime/real_machine.h"
 #include "tests/backup/backup_cluster.h"

@@ -1,5 +1,4 @@
 #include "tests/backup/backup_cluster.h"
-#include "topology/unfenced_tables.h"
 
 namespace tabletdb::backup {
 namespace {
@@ -62,7 +61,7 @@ class Restore : public testing::Test {
 
   [[nodiscard]] std::string get_last_object_path() {
     return BackupCluster::get_object_path(
-        cluster.read_newest_manifest().tables.back().captures.back().files.at(0).id);
+        cluster.read_newest_manifest().tables.back().captures.back().files.decode_files().at(0).id);
   }
 
   // Without `contents`, removes the object.
@@ -113,16 +112,16 @@ TEST_F(Restore, SelectsTheNamedOrTheNewestBackup) {
 TEST_F(Restore, FencesAnEarlierTableWhoseDropTimedOut) {
   const std::size_t stale_node = cluster.add_node();
   cluster.set_metadata_reachable(stale_node, false);
-  require(cluster.run([&](server::Shard& shard) -> Task<Result<>> {
-    topology::UnfencedTableStore store(shard.runtime, *shard.catalog);
-    CO_RETURN_IF_ERROR(co_await store.prepare_drop({events.keyspace}));
-    co_return co_await shard.catalog->drop_keyspace(events.keyspace, {});
-  }));
+  require(
+      cluster.run([&](server::Shard& shard) { return shard.catalog->drop_keyspace(events.keyspace, {}); }));
   const auto get_state = [&] {
     return cluster.get_shard(stale_node).view.get_snapshot()->find_table(events.id)->state;
   };
   ASSERT_EQ(get_state(), topology::TableState::serving);
   const BackupId restore = cluster.run_until_transferring(cluster.start_restore("")).id;
+  ASSERT_TRUE(cluster.get_simulation().run_until([&] {
+    return !cluster.get_shard(0).view.get_snapshot()->has_unfenced_drop(events.keyspace, events.name);
+  }));
   EXPECT_EQ(get_state(), topology::TableState::dropped);
   cluster.set_metadata_reachable(stale_node, true);
   cluster.expect_complete(restore);
@@ -152,14 +151,15 @@ TEST_F(Restore, RefusesWithTheNumbersIfTheDataCannotFit) {
   target.copy_store_from(cluster);
   target.write_rows(target.create_table("filler", 3, 64, make_unsplit_options()),
                     generate_rows(0, 6300, 4096));
-  EXPECT_THAT(get_start_error(target, "restored"),
-              testing::ContainsRegex(
-                  "needs 12[0-9]{6} bytes for all replicas .* 3 nodes have [0-9]+ bytes available"));
+  EXPECT_THAT(
+      get_start_error(target, "restored"),
+      testing::ContainsRegex(
+          "needs (13[5-9]|14[0-4])[0-9]{5} bytes for all replicas .* 3 nodes have [0-9]+ bytes available"));
 }
 
-TEST_F(Restore, ServesOnlyWhenEveryReplicaIsCompleteAndBoundsItsStaging) {
+TEST_F(Restore, ServesOnlyWhenEveryReplicaIsComplete) {
   server::Shard& slow_shard = cluster.get_shard(2, 1);
-  slow_shard.runtime.sync_points.hold("backup.files_downloaded");
+  slow_shard.runtime.sync_points.hold("backup.import_started");
   const BackupId restore = cluster.start_restore();
   cluster.get_simulation().run_for(30s);
   const JobStatus job = cluster.get_job(restore);
@@ -169,30 +169,25 @@ TEST_F(Restore, ServesOnlyWhenEveryReplicaIsCompleteAndBoundsItsStaging) {
   for (const topology::TablePointer& table : list_restored_tables()) {
     EXPECT_EQ(table->state, topology::TableState::restoring);
   }
-  EXPECT_THAT(slow_shard.storage->get_ledger().get_space_usage().stream_bytes,
-              AllOf(testing::Gt(0), testing::Le(64 * mebibyte / 100 * 105 / 100)));
-  cluster.release_everywhere("backup.files_downloaded");
+  cluster.release_everywhere("backup.import_started");
   expect_restored(restore);
 }
 
-TEST_F(Restore, ReportsTheSpaceThatAMergeOfDownloadedFilesLacks) {
+TEST_F(Restore, ReportsTheSpaceThatAnImportLacks) {
   server::Shard& shard = cluster.get_shard(2, 1);
   const auto count_blocked_replicas = [&] {
     return std::ranges::count_if(shard.storage->list_replicas(),
                                  [](const auto& replica) { return replica->get_refused_bytes() > 0; });
   };
-  shard.runtime.sync_points.hold("backup.files_downloaded");
+  shard.runtime.sync_points.hold("backup.import_started");
   const BackupId restore = cluster.start_restore();
   cluster.get_simulation().run_for(5s);
   {
     storage::DiskBudget& budget = shard.storage->get_budget();
-    storage::SpaceReservation filler(budget, storage::SpaceClass::concurrent_compaction);
-    require(filler.grow(budget.get_limit_bytes(storage::SpaceClass::concurrent_compaction) -
-                        budget.get_used_bytes()));
-    cluster.release_everywhere("backup.files_downloaded");
+    storage::SpaceReservation filler(budget, storage::SpacePriority::recovery);
+    require(filler.grow(budget.get_limit_bytes(storage::SpacePriority::recovery) - budget.get_used_bytes()));
+    cluster.release_everywhere("backup.import_started");
     cluster.get_simulation().run_for(100ms);
-    // No import has been retried, so none has failed to download.
-    EXPECT_GE(count_blocked_replicas(), shard.runtime.sync_points.get_hit_count("backup.files_downloaded"));
     EXPECT_GT(count_blocked_replicas(), 0);
   }
   expect_restored(restore);
@@ -200,7 +195,7 @@ TEST_F(Restore, ReportsTheSpaceThatAMergeOfDownloadedFilesLacks) {
 }
 
 TEST_F(Restore, ResumesAfterAPowerLossWithoutImportingAReplicaTwice) {
-  cluster.get_shard(2, 1).runtime.sync_points.hold("backup.files_downloaded");
+  cluster.get_shard(2, 1).runtime.sync_points.hold("backup.import_started");
   const std::size_t file_count = count_data_files();
   const BackupId restore = cluster.start_restore();
   cluster.get_simulation().run_for(5s);
@@ -209,7 +204,7 @@ TEST_F(Restore, ResumesAfterAPowerLossWithoutImportingAReplicaTwice) {
     cluster.restart_node(node_index);
   }
   expect_restored(restore);
-  EXPECT_EQ(cluster.get_shard(0).runtime.sync_points.get_hit_count("backup.files_downloaded"), 0);
+  EXPECT_EQ(cluster.get_shard(0).runtime.sync_points.get_hit_count("backup.import_started"), 0);
 }
 
 TEST_F(Restore, AnotherLeaderAdoptsATableThatIsNotInTheRecordYet) {
@@ -231,11 +226,11 @@ TEST_F(Restore, AnotherLeaderCarriesOutTheDecision) {
 }
 
 TEST_F(Restore, WaitsOutAStoreOutage) {
-  cluster.hold_everywhere("backup.files_downloaded");
+  cluster.hold_everywhere("backup.import_started");
   const BackupId restore = cluster.start_restore();
-  cluster.run_until_held("backup.files_downloaded");
+  cluster.run_until_held("backup.import_started");
   cluster.set_store_down(true);
-  cluster.release_everywhere("backup.files_downloaded");
+  cluster.release_everywhere("backup.import_started");
   cluster.get_simulation().run_for(60s);
   EXPECT_THAT(cluster.get_job(restore).message, HasSubstr("injected outage"));
   cluster.set_store_down(false);
@@ -257,6 +252,17 @@ TEST_F(Restore, NamesACorruptObject) {
   expect_failure(path + " is corrupt");
   replace_object(path, "truncated");
   expect_failure(path + " is corrupt: it ends at byte 9");
+}
+
+TEST(RestoredTable, HasTheLifetimeBoundOfItsSource) {
+  BackupCluster cluster;
+  const TableSchema schema = cluster.create_table("events", 3, 2, {.default_ttl = 1h});
+  cluster.expect_complete(cluster.start_backup());
+  EXPECT_THAT(cluster.restore_rows("events"), testing::IsEmpty());
+  const auto topology = cluster.get_shard(0).view.get_snapshot();
+  EXPECT_NE(topology->find_table(schema.id)->lifetime_bound, unbounded_lifetime);
+  EXPECT_EQ(topology->find_table("restored", "events")->lifetime_bound,
+            topology->find_table(schema.id)->lifetime_bound);
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // Backups and restores while tables, slots, nodes and etcd change.
-#include "backup/capture_set.h"
+#include "backup/objects/capture_set.h"
 #include "tests/backup/backup_cluster.h"
 
 namespace tabletdb::backup {
@@ -8,15 +8,6 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-// Loses every capture that has not been uploaded, as a full disk would.
-void release_pins(BackupCluster& cluster, server::Shard& shard) {
-  for (const storage::BackupPin& pin : shard.storage->get_ledger().list_backup_pins()) {
-    require(cluster.run_on_shard(shard, [&](server::Shard&) {
-      return shard.storage->get_ledger().release_backup_pins(pin.backup, {pin.file.id});
-    }));
-  }
-}
 
 class BackupTopology : public testing::Test {
  protected:
@@ -60,28 +51,50 @@ class BackupTopology : public testing::Test {
   RowMap rows = generate_rows(0, 200, 1000);
 };
 
-TEST_F(BackupTopology, CompletesAroundDropAndTruncateAndSaysSo) {
-  const TableSchema dropped = cluster.create_table("dropped", 2, 2, make_unsplit_options());
-  const TableSchema truncated = cluster.create_table("truncated", 3, 2, make_unsplit_options());
-  cluster.write_rows(truncated, rows);
-  cluster.hold_everywhere("backup.capture_flushed");
-  cluster.set_upload_rate(stalled_rate);
-  const BackupId backup = cluster.start_backup();
-  cluster.run_until_held("backup.capture_flushed");
-  require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(dropped.id, {}); }));
-  require(cluster.run([&](server::Shard& shard) { return shard.catalog->truncate_table(truncated.id, {}); }));
-  cluster.release_everywhere("backup.capture_flushed");
-  cluster.run_until_transferring(backup);
+TEST_F(BackupTopology, FailsIfATableIsDroppedOrTruncatedBeforeItsCapture) {
+  for (const auto remove_rows : {&topology::Catalog::drop_table, &topology::Catalog::truncate_table}) {
+    const TableSchema removed = cluster.create_table("removed", 3, 2, make_unsplit_options());
+    cluster.write_rows(removed, rows);
+    cluster.hold_everywhere("backup.capture_flushed");
+    const BackupId backup = cluster.start_backup();
+    cluster.run_until_held("backup.capture_flushed");
+    require(cluster.run([&](server::Shard& shard) { return (*shard.catalog.*remove_rows)(removed.id, {}); }));
+    cluster.release_everywhere("backup.capture_flushed");
+    const JobStatus job = cluster.run_until_finished(backup);
+    EXPECT_EQ(job.state, JobState::failed);
+    EXPECT_THAT(job.message, AllOf(HasSubstr("test_rf3.removed"), HasSubstr("dropped or truncated")));
+  }
+}
+
+TEST_F(BackupTopology, ADecommissionWaitsUntilTheNodeHoldsNoFile) {
+  const BackupId backup = start_stalled_backup();
+  cluster.hold_everywhere("backup.handover.before_offer");
+  const NodeId node = cluster.get_node_id(3);
+  const auto set_decommissioning = [](topology::NodeRecord& record) {
+    record.state = topology::NodeState::decommissioning;
+    return Result<>();
+  };
+  require(cluster.run(
+      [&](server::Shard& shard) { return shard.catalog->update_node(node, set_decommissioning, {}); }));
+  const auto is_removed = [&] {
+    return cluster.get_shard(0).view.get_snapshot()->find_node(node)->is_removed();
+  };
+  cluster.get_simulation().run_for(30s);
+  ASSERT_FALSE(is_removed());
+  EXPECT_THAT(cluster.get_shard(3).storage->list_replicas(), IsEmpty());
+  cluster.release_everywhere("backup.handover.before_offer");
+  cluster.set_upload_rate(0);
+  cluster.expect_complete(backup);
+  EXPECT_TRUE(cluster.get_simulation().run_until(is_removed));
+}
+
+TEST_F(BackupTopology, KeepsTheRowsOfATableThatIsDroppedAfterItsCapture) {
+  const BackupId backup = start_stalled_backup();
   require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(schema.id, {}); }));
   cluster.get_simulation().run_for(1s);
   cluster.set_upload_rate(0);
-
-  EXPECT_THAT(cluster.expect_complete(backup).message,
-              AllOf(HasSubstr("test_rf2.dropped was dropped before its capture and is left out"),
-                    HasSubstr("test_rf3.events was truncated or dropped, and the backup has its earlier"),
-                    HasSubstr("test_rf3.truncated was truncated or dropped, and the backup has its later")));
+  cluster.expect_complete(backup);
   EXPECT_EQ(cluster.restore_rows("events"), rows);
-  EXPECT_EQ(cluster.read_table("restored", "truncated"), RowMap());
 }
 
 TEST_F(BackupTopology, ReplacesTheCapturesOfARemovedNodeAtOnce) {
@@ -89,7 +102,7 @@ TEST_F(BackupTopology, ReplacesTheCapturesOfARemovedNodeAtOnce) {
   remove_node(3);
   cluster.set_upload_rate(0);
   const TimePoint start_time = cluster.get_time();
-  EXPECT_THAT(cluster.expect_complete(backup).message, HasSubstr("captured again"));
+  EXPECT_THAT(cluster.expect_complete(backup).message, HasSubstr("replaced by spare ones"));
   EXPECT_LT(cluster.get_time() - start_time, 30s);
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
@@ -114,9 +127,7 @@ TEST(BackupSlots, DoesNotCountACaptureFromBeforeAChangeOfTheReplicationFactor) {
   require(cluster.run(
       [&](server::Shard& shard) { return shard.catalog->update_keyspace("test_rf3", update, {}); }));
   cluster.run_until([&] { return cluster.list_replicas(schema.id).size() == 2; }, "two replicas remain");
-  for (server::Shard* shard : cluster.list_serving_shards()) {
-    release_pins(cluster, *shard);
-  }
+  cluster.release_all_pins();
   cluster.set_upload_rate(0);
   cluster.expect_complete(backup);
   const BackupManifest manifest = cluster.read_newest_manifest();
@@ -131,9 +142,9 @@ TEST(BackupSlots, DoesNotCountACaptureFromBeforeAChangeOfTheReplicationFactor) {
 TEST_F(BackupTopology, CapturesOnlyVotersAndWaitsIfTheyAreNoMajority) {
   const TableSchema pairs = cluster.create_table("pairs", 2, 8, make_unsplit_options());
   cluster.write_rows(pairs, rows);
-  cluster.hold_everywhere("replica.rebuild.before_files");
+  cluster.hold_everywhere("replica.transfer.before_attach");
   remove_node(3);
-  cluster.run_until_held("replica.rebuild.before_files");
+  cluster.run_until_held("replica.transfer.before_attach");
   cluster.expect_complete(require(cluster.call_operator(StartBackupRequest{test_location, "test_rf3"})).id);
   const auto tablets = cluster.list_tablets(schema.id);
   EXPECT_FALSE(std::ranges::all_of(tablets, &topology::TabletRecord::has_only_voters));
@@ -141,7 +152,7 @@ TEST_F(BackupTopology, CapturesOnlyVotersAndWaitsIfTheyAreNoMajority) {
   const BackupId backup = require(cluster.call_operator(StartBackupRequest{"/pairs", "test_rf2"})).id;
   cluster.run_until_job(backup,
                         [](const JobStatus& job) { return job.message.contains("until its rebuild ends"); });
-  cluster.release_everywhere("replica.rebuild.before_files");
+  cluster.release_everywhere("replica.transfer.before_attach");
   cluster.expect_complete(backup);
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
@@ -156,17 +167,18 @@ TEST_F(BackupTopology, DoesNotCombineCapturesFromBeforeAndAfterAMerge) {
       [&](server::Shard& shard) { return shard.catalog->change_tablets({{lower, {requested}}}, {}); }));
   cluster.run_until_held("replica.merge.before_merge");
   const topology::TabletRecord merged = cluster.list_tablets(schema.id).at(0);
-  const std::vector<server::Shard*> shards = cluster.list_serving_shards();
-  release_pins(cluster, **std::ranges::find_if(shards, [](server::Shard* shard) {
-                 return !shard->storage->get_ledger().list_backup_pins().empty();
-               }));
+  // Only one capture of the lower half survives, spare or not.
+  cluster.release_pins(cluster.get_shard(merged.replicas[0]));
+  cluster.release_pins(cluster.get_shard(merged.replicas[1]));
   cluster.set_upload_rate(0);
   // The replicas serve only halves, and the upper one cannot be captured.
   cluster.get_simulation().run_for(5s);
   EXPECT_EQ(cluster.get_job(backup).state, JobState::transferring);
   cluster.release_everywhere("replica.merge.before_merge");
   cluster.expect_complete(backup);
-  const CaptureSet captures(cluster.read_newest_manifest().tables.at(0).captures);
+  const BackupManifest manifest = cluster.read_newest_manifest();
+  const CaptureSet captures =
+      cluster.run([&](server::Shard&) { return build_capture_set(manifest.tables.at(0).captures); });
   EXPECT_EQ(std::ranges::count(captures.find_overlapping(merged.range), merged.range, &Capture::range), 2);
   for (const Capture* capture : captures.find_overlapping(merged.range)) {
     EXPECT_EQ(capture->basis.slot_version, merged.version);
@@ -177,9 +189,7 @@ TEST_F(BackupTopology, DoesNotCombineCapturesFromBeforeAndAfterAMerge) {
 TEST_F(BackupTopology, OutlastsAnyNumberOfDroppedPins) {
   const BackupId backup = start_stalled_backup();
   for (int round = 0; round < 8; ++round) {
-    for (server::Shard* shard : cluster.list_serving_shards()) {
-      release_pins(cluster, *shard);
-    }
+    cluster.release_all_pins();
     cluster.get_simulation().run_for(1s);
   }
   cluster.set_upload_rate(0);
@@ -189,23 +199,23 @@ TEST_F(BackupTopology, OutlastsAnyNumberOfDroppedPins) {
 
 TEST_F(BackupTopology, ARestoreGoesOnWithoutARemovedNode) {
   cluster.expect_complete(cluster.start_backup());
-  cluster.hold_everywhere("backup.files_downloaded");
+  cluster.hold_everywhere("backup.import_started");
   const BackupId restore = cluster.start_restore();
-  cluster.run_until_held("backup.files_downloaded");
+  cluster.run_until_held("backup.import_started");
   remove_node(3);
-  cluster.release_everywhere("backup.files_downloaded");
+  cluster.release_everywhere("backup.import_started");
   cluster.expect_complete(restore);
   EXPECT_EQ(cluster.read_table("restored", "events"), rows);
 }
 
 TEST_F(BackupTopology, ARestoreFailsIfATabletLosesItsQuorum) {
   cluster.expect_complete(cluster.start_backup());
-  cluster.hold_everywhere("backup.files_downloaded");
+  cluster.hold_everywhere("backup.import_started");
   const BackupId restore = cluster.start_restore();
-  cluster.run_until_held("backup.files_downloaded");
+  cluster.run_until_held("backup.import_started");
   remove_node(2);
   remove_node(3);
-  cluster.release_everywhere("backup.files_downloaded");
+  cluster.release_everywhere("backup.import_started");
   const JobStatus job = cluster.run_until_finished(restore);
   EXPECT_EQ(job.state, JobState::failed);
   EXPECT_THAT(job.message, HasSubstr("has only 1 of its 3 replicas"));
@@ -223,19 +233,19 @@ TEST_F(BackupTopology, NoPinOutlivesTheRecordOfItsJob) {
 
 TEST_F(BackupTopology, NoRestoringTableOutlivesTheRecordOfItsJob) {
   cluster.expect_complete(cluster.start_backup());
-  cluster.hold_everywhere("backup.files_downloaded");
+  cluster.hold_everywhere("backup.import_started");
   cluster.start_restore();
-  cluster.run_until_held("backup.files_downloaded");
+  cluster.run_until_held("backup.import_started");
   cluster.get_simulation().run_for(1min);
   replace_job_keys({});
   cluster.get_simulation().run_for(35s);
   for (server::Shard* shard : cluster.list_serving_shards()) {
-    EXPECT_EQ(shard->storage->get_ledger().get_space_usage().stream_bytes, 0);
+    EXPECT_EQ(shard->storage->get_file_registry().get_space_usage().stream_bytes, 0);
     for (const auto& replica : shard->storage->list_replicas()) {
       EXPECT_EQ(replica->get_descriptor().table, schema.id);
     }
   }
-  cluster.release_everywhere("backup.files_downloaded");
+  cluster.release_everywhere("backup.import_started");
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
 
@@ -248,10 +258,10 @@ TEST_F(BackupTopology, OldRecordsOfFinishedJobsChangeNeitherTheBackupNorTheResto
   replace_job_keys(running_backup_keys);
   cluster.expect_complete(backup);
 
-  cluster.hold_everywhere("backup.files_downloaded");
+  cluster.hold_everywhere("backup.import_started");
   const BackupId restore = cluster.run_until_transferring(cluster.start_restore()).id;
   const auto running_restore_keys = read_job_keys();
-  cluster.release_everywhere("backup.files_downloaded");
+  cluster.release_everywhere("backup.import_started");
   cluster.expect_complete(restore);
   replace_job_keys(running_restore_keys);
   cluster.expect_complete(restore);
@@ -275,7 +285,7 @@ TEST_F(BackupTopology, RestoredFilesDoNotKeepTheEpochsOfTheirSource) {
     const auto snapshot = require(replica->take_snapshot(storage::FileHolder::reader));
     ASSERT_FALSE(snapshot.files.empty());
     for (const storage::FilePin& file : snapshot.files) {
-      EXPECT_EQ(file.get_info().epoch, replica->get_descriptor().fence);
+      EXPECT_EQ(file.get_info().epoch, 0);
     }
   }
 }

@@ -6,6 +6,7 @@ namespace {
 using testing::UnorderedElementsAreArray;
 
 // One node holds eight tablets of three files each, and a backup pins them all. A second node is empty.
+// The pins stay on the first, as they do if no other node adopts them.
 class UploadOrder : public testing::Test {
  protected:
   static constexpr std::size_t files_for_each_tablet = 3;
@@ -19,6 +20,7 @@ class UploadOrder : public testing::Test {
       rows.merge(batch);
     }
     cluster.add_node();
+    cluster.hold_everywhere("backup.handover.files_present");
     cluster.set_upload_rate(stalled_rate);
     backup = cluster.start_backup();
     cluster.run_until_transferring(backup);

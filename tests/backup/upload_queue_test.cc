@@ -1,4 +1,4 @@
-#include "backup/upload_queue.h"
+#include "backup/upload/upload_queue.h"
 
 #include "tests/backup/backup_cluster.h"
 
@@ -53,6 +53,7 @@ class ThrottledUploadQueue : public testing::Test {
       .runtime = shard.runtime,
       .storage = *shard.storage,
       .replicas = *shard.replicas,
+      .coordinator = *shard.coordinator,
       .catalog = *shard.catalog,
       .rpc = *shard.rpc,
       .stores = {{.http_client = &bucket,
@@ -79,18 +80,41 @@ TEST_F(ThrottledUploadQueue, FileLargerThanTheWindowUploadsAlone) {
       1);
 }
 
+// P6. The queue is not told of the cleanup, as in the pause between two rankings.
+TEST_F(ThrottledUploadQueue, NoUploadSendsDataBetweenACleanupAndTheNextRanking) {
+  run_queue(0, 100ms);
+  cluster.add_node();
+  cluster.hold_everywhere("backup.handover.before_offer");
+  const TableId table = cluster.list_pins().front().table;
+  cluster.begin_move(table, cluster.list_tablets(table).front().range, 0, 1);
+  cluster.run_until_held("backup.handover.before_offer");
+  const std::size_t stored_count = bucket.stored_urls.size();
+  ASSERT_LE(stored_count, 9);
+  cluster.get_simulation().run_for(10s);
+  EXPECT_LE(bucket.stored_urls.size(), stored_count + 3);
+  run_queue(0, 10s);
+  EXPECT_GE(bucket.stored_urls.size(), files.size());
+  cluster.release_everywhere("backup.handover.before_offer");
+}
+
+// The parameter is the upload limit.
+class SlowStoreUploadQueue : public ThrottledUploadQueue,
+                             public testing::WithParamInterface<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Limits, SlowStoreUploadQueue, testing::Values(mebibyte, 0));
+
 // P6.
-TEST_F(ThrottledUploadQueue, AtMostThreeUploadsEndAheadOfACleanedUpFile) {
-  run_queue(mebibyte, 100ms);
+TEST_P(SlowStoreUploadQueue, AtMostThreeUploadsEndAheadOfACleanedUpFile) {
+  run_queue(GetParam(), 100ms);
   auto file = files.begin();
   for (const UploadRank rank : {UploadRank::moving, UploadRank::compacted}) {
     for (int index = 0; index < 4; ++index, ++file) {
       file->second.rank = rank;
     }
-    run_queue(mebibyte, 100ms);
+    run_queue(GetParam(), 100ms);
   }
   file->second.rank = UploadRank::cleaned_up;
-  run_queue(mebibyte, 1200ms);
+  run_queue(GetParam(), 1200ms);
   ASSERT_EQ(bucket.stored_urls.size(), 4);
   EXPECT_THAT(bucket.stored_urls.back(), testing::EndsWith(get_file_key(file->first)));
 }

@@ -160,7 +160,7 @@ TEST_P(BalancerServiceTest, AbortsTheMovesOfADeadSource) {
   };
   ASSERT_TRUE(std::ranges::any_of(cluster.list_tablets(schema.id), is_source_dead));
   cluster.crash_node(2);
-  simulation.run_for(6s);
+  simulation.run_for(node_exclusion_timeout + 3s);
   EXPECT_FALSE(std::ranges::any_of(cluster.list_tablets(schema.id), is_source_dead));
   EXPECT_GT(get_leader_sync_points().get_hit_count("balancer.move_aborted"), 0);
   cluster.restart_node(2);
@@ -173,7 +173,7 @@ TEST_P(BalancerServiceTest, APausedNodeDelaysNoOtherMove) {
   set_stream_rate(0);
   const std::size_t other_index = cluster.add_node();
   simulation.run_for(8s);
-  EXPECT_EQ(count_moves_to(paused_index), 0);
+  EXPECT_EQ(count_moves_to(other_index), 0);
   EXPECT_GE(count_replicas(other_index), 55);
   cluster.get_process(paused_index).set_paused(false);
   expect_balanced_and_intact();
@@ -185,8 +185,12 @@ TEST_P(BalancerServiceTest, ADeadSourceDelaysNoOtherMoveOfItsTablets) {
   const std::size_t dead_count = count_replicas(2);
   const std::size_t node_index = cluster.begin_add_node();
   simulation.run_for(8s);
-  EXPECT_EQ(count_moves_to(node_index), 0);
+  for (const TabletRecord& tablet : cluster.list_tablets(schema.id)) {
+    EXPECT_TRUE(!tablet.move || tablet.replicas[tablet.move->slot].node == cluster.get_node_id(2));
+  }
   EXPECT_GE(count_replicas(node_index), 50);
+  simulation.run_for(node_exclusion_timeout);
+  EXPECT_EQ(count_moves_to(node_index), 0);
   EXPECT_EQ(count_replicas(2), dead_count);
   EXPECT_TRUE(cluster.read_all_rows(schema) == rows);
 }

@@ -8,7 +8,7 @@
 namespace tabletdb::balancer {
 namespace {
 
-using storage::SpaceClass;
+using storage::SpacePriority;
 using test::require;
 using topology::TabletRecord;
 
@@ -39,9 +39,9 @@ class RebuildSpaceTest : public testing::Test {
   // Another program takes the disk, except for `free_bytes` below the stream limit.
   void limit_free_space(std::size_t node, std::uint64_t free_bytes) {
     storage::DiskBudget& budget = cluster.get_shard(node).storage->get_budget();
-    cluster.get_disk(node).set_capacity((budget.get_used_bytes() + free_bytes) * 1000 / 920);
+    cluster.get_disk(node).set_capacity((budget.get_used_bytes() + free_bytes) * 1000 / 930);
     cluster.get_simulation().run_for(5s);
-    ASSERT_NEAR(budget.get_limit_bytes(SpaceClass::stream) - budget.get_used_bytes(), free_bytes,
+    ASSERT_NEAR(budget.get_limit_bytes(SpacePriority::background) - budget.get_used_bytes(), free_bytes,
                 64 * kibibyte);
   }
 
@@ -124,7 +124,7 @@ TEST_F(RebuildSpaceTest, EvictsReplicasForAnImportThatWaitsForSpace) {
   other_replica->set_refused_bytes(mebibyte);
   cluster.get_simulation().run_for(5s);
   const storage::DiskBudget& budget = cluster.get_shard(0).storage->get_budget();
-  EXPECT_NEAR(budget.get_limit_bytes(SpaceClass::stream) - budget.get_used_bytes(), 1200 * kibibyte,
+  EXPECT_NEAR(budget.get_limit_bytes(SpacePriority::background) - budget.get_used_bytes(), 1200 * kibibyte,
               200 * kibibyte);
 }
 
@@ -229,6 +229,26 @@ TEST(EvictionPlanner, FreesSpaceForASplitWhilePaused) {
   for (const NodeId node : nodes) {
     EXPECT_NEAR(cluster.compute_levels()[node], 0.945, 0.006);
   }
+}
+
+TEST(RestoreSpaceTest, MovesNothingIntoSpaceThatImportsWillFill) {
+  PlannedCluster cluster(1);
+  const NodeId slow_node = cluster.add_nodes(2, {.shard_count = 1}).front();
+  cluster.add_table(1, 64, 0.4, 1);
+  const TableId restored_table = cluster.add_table(1, 64, 0.55, 1);
+  cluster.update_table(restored_table,
+                       [](topology::TableRecord& record) { record.state = topology::TableState::restoring; });
+  for (const topology::TabletPointer& tablet : cluster.list_tablets()) {
+    if (tablet->table == restored_table && tablet->replicas[0].node == slow_node) {
+      cluster.tablet_bytes[{tablet->table, tablet->range}] = 0;
+    }
+  }
+  cluster.poll_loads();
+  EXPECT_TRUE(cluster.run_planner().changes.empty());
+
+  cluster.add_nodes(1, {.shard_count = 1});
+  cluster.poll_loads();
+  EXPECT_FALSE(cluster.run_planner().changes.empty());
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace tabletdb::balancer {
 namespace {
 
-constexpr std::uint64_t capacity_bytes = 32 * mebibyte;
+constexpr std::uint64_t node_capacity_bytes = 32 * mebibyte;
 
 class FullClusterTest : public testing::Test {
  protected:
@@ -36,7 +36,7 @@ class FullClusterTest : public testing::Test {
     const auto load = cluster.run_on_shard(cluster.get_shard(node_index), [](server::Shard& shard) {
       return shard.rpc->call(shard.rpc->get_local_address(), topology::LoadRequest{});
     });
-    return static_cast<double>(test::require(load).node_used_bytes) / capacity_bytes;
+    return static_cast<double>(test::require(load).node_used_bytes) / node_capacity_bytes;
   }
 
   // Stops when `level` is reached, or when writes are still refused after flushes and compactions have ended.
@@ -60,7 +60,7 @@ class FullClusterTest : public testing::Test {
     EXPECT_TRUE(std::ranges::includes(stored_rows, rows));
   }
 
-  test::SimulatedCluster cluster{{.disk_capacity_bytes = capacity_bytes, .is_balancer_paused = false}};
+  test::SimulatedCluster cluster{{.disk_capacity_bytes = node_capacity_bytes, .is_balancer_paused = false}};
   simulation::Simulation& simulation = cluster.get_simulation();
   TableSchema schema = cluster.create_table("trips", 3, 128);
   test::RowMap rows;

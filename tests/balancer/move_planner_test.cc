@@ -44,35 +44,41 @@ TEST_P(ScaleOutTest, SixToEightNodesConvergeWithMinimalMoves) {
   EXPECT_EQ(cluster.statistics.shard_move_count, 0);
 }
 
-TEST_P(ScaleOutTest, KeepsEverySourceAndDestinationBusy) {
+TEST_P(ScaleOutTest, KeepsEveryDestinationBusyFromSeveralSources) {
   cluster.add_nodes(2);
   // About 384 moves are needed. Each one that ends is replaced at once.
   while (cluster.statistics.move_count < 144) {
     cluster.poll_loads();
-    ASSERT_EQ(cluster.run_planner().moves.size(), 12 * max_outgoing_moves_per_shard);
+    std::map<NodeId, std::multiset<NodeId>> sources;
+    for (const auto& [tablet, byte_count] : cluster.run_planner().moves) {
+      sources[tablet.move->destination.node].insert(tablet.replicas[tablet.move->slot].node);
+    }
+    ASSERT_EQ(sources.size(), 2);
+    for (const std::multiset<NodeId>& nodes : sources | std::views::values) {
+      ASSERT_GE(nodes.size(), get_incoming_node_limits(2).move_count);
+      ASSERT_GE(std::set(nodes.begin(), nodes.end()).size(), min_move_partner_count);
+    }
     cluster.commit_moves(0.2);
   }
 }
 
-TEST_P(ScaleOutTest, StalledDestinationLeavesEverySourceASlot) {
-  const NodeId stalled_node = cluster.add_nodes(2).front();
-  std::map<NodeId, std::size_t> stalled_counts;
-  for (int round = 0; round < 8; ++round) {
+TEST_P(ScaleOutTest, ASlowNodeDelaysNoOtherDestination) {
+  const std::vector<NodeId> new_nodes = cluster.add_nodes(2);
+  // About 190 moves fill a new node, and each round must complete at least one.
+  for (int round = 0; round < 160; ++round) {
     cluster.poll_loads();
-    stalled_counts.clear();
-    for (const ActiveMove& move : cluster.run_planner().moves) {
-      if (move.tablet.move->destination.node == stalled_node) {
-        ++stalled_counts[move.tablet.replicas[move.tablet.move->slot].node];
-        continue;
+    for (const auto& [tablet, byte_count] : cluster.run_planner().moves) {
+      if (tablet.move->destination.node != new_nodes[0] &&
+          tablet.replicas[tablet.move->slot].node != old_nodes[0]) {
+        cluster.commit_move(tablet);
       }
-      cluster.update_tablet(move.tablet, [](TabletRecord& tablet) {
-        tablet.replicas[tablet.move->slot] = tablet.move->destination;
-        tablet.move.reset();
-      });
     }
   }
-  EXPECT_EQ(stalled_counts.size(), old_nodes.size());
-  EXPECT_THAT(stalled_counts, Each(Pair(testing::_, Le((2 * max_outgoing_moves_per_shard) - 1))));
+  const std::map<NodeId, double> levels = cluster.compute_levels();
+  EXPECT_GE(levels.at(new_nodes[1]), 0.5);
+  for (const NodeId node : old_nodes | std::views::drop(1)) {
+    EXPECT_LE(levels.at(node), 0.86);
+  }
 }
 
 TEST(SmallMovesTest, ShareTheSlotsOfAShard) {
@@ -81,21 +87,20 @@ TEST(SmallMovesTest, ShareTheSlotsOfAShard) {
   cluster.add_table(3, 256, 0.9);
   cluster.add_nodes(1, {.capacity_bytes = gibibyte});
   cluster.poll_loads();
-  EXPECT_EQ(cluster.run_planner().moves.size(), 6 * max_outgoing_moves_per_shard * max_moves_per_slot);
+  EXPECT_NEAR(cluster.run_planner().moves.size(),
+              2 * incoming_shard_limits.small_move_bytes / (0.9 * gibibyte / 256), 6);
   expect_efficient_convergence(cluster);
 }
 
-TEST_P(ScaleOutTest, TakesLittleLongerThanItsBusiestSourceShard) {
+TEST_P(ScaleOutTest, NoDestinationWaitsForTheOtherReplicasOfATablet) {
   cluster.add_nodes(2);
-  const auto initial_bytes = cluster.compute_shard_bytes();
+
   std::size_t round_count = 0;
   for (cluster.poll_loads(); !cluster.run_planner().moves.empty(); cluster.poll_loads()) {
     cluster.commit_moves(1);
     ++round_count;
   }
-  const double sent_bytes = std::ranges::max(initial_bytes | std::views::values) - (0.675 * 50 * gibibyte);
-  const double tablet_bytes = 0.9 * 50 * gibibyte / 128;
-  EXPECT_LE(round_count, (sent_bytes / tablet_bytes / max_outgoing_moves_per_shard) + 3);
+  EXPECT_LE(round_count, (cluster.statistics.move_count / 2 / get_incoming_node_limits(2).move_count) + 3);
 }
 
 TEST_P(ScaleOutTest, RelievesTheFullestNodeFirst) {
@@ -104,6 +109,166 @@ TEST_P(ScaleOutTest, RelievesTheFullestNodeFirst) {
   cluster.poll_loads();
   const TabletRecord first = cluster.run_planner().moves.at(0).tablet;
   EXPECT_EQ(levels.at(first.replicas[first.move->slot].node), std::ranges::max(levels | std::views::values));
+}
+
+TEST_P(ScaleOutTest, RelievesANodeThatFillsQuicklyBeforeFullerOnes) {
+  const auto levels = cluster.compute_levels();
+  const NodeId emptiest = std::ranges::min(old_nodes, {}, [&](NodeId node) { return levels.at(node); });
+  const TableId growing_table = cluster.add_table(1, 1, 0);
+  cluster.update_tablet(*cluster.topology.find_tablet(growing_table, 0),
+                        [&](TabletRecord& record) { record.replicas[0].node = emptiest; });
+  cluster.poll_loads();
+  cluster.now += request_window;
+  cluster.tablet_bytes[{growing_table, {}}] = 64 * mebibyte;
+  ASSERT_LT(cluster.compute_levels()[emptiest], std::ranges::max(levels | std::views::values));
+  cluster.add_nodes(1);
+  cluster.poll_loads();
+  const TabletRecord first = cluster.run_planner().moves.at(0).tablet;
+  EXPECT_EQ(first.replicas[first.move->slot].node, emptiest);
+}
+
+TEST_P(ScaleOutTest, SendsFewBytesThatReliefDoesNotNeedBeforeIt) {
+  const NodeId slower_node = cluster.add_nodes(2).front();
+  constexpr double relief_level = 0.675 + 0.03;
+  const auto initial_levels = cluster.compute_levels();
+  std::map<NodeId, std::vector<TabletRecord>> queues;  // Each destination receives its moves in order.
+  for (auto levels = initial_levels; std::ranges::max(levels | std::views::values) > relief_level;
+       levels = cluster.compute_levels()) {
+    cluster.poll_loads();
+    for (const topology::TabletChange& change : cluster.run_planner().changes) {
+      queues[change.replacements[0].move->destination.node].push_back(change.replacements[0]);
+    }
+    auto& queue = std::ranges::min_element(queues, {}, [&](const auto& entry) {
+                    return levels.at(entry.first) * (entry.first == slower_node ? 1.1 : 1);
+                  })->second;
+    cluster.commit_move(queue.at(0));
+    queue.erase(queue.begin());
+  }
+  for (const NodeId node : old_nodes) {
+    EXPECT_GE(cluster.compute_levels()[node], relief_level - point);
+  }
+}
+
+TEST_P(ScaleOutTest, RetriesAnAbortedMoveToTheSameShard) {
+  cluster.add_nodes(2);
+  cluster.poll_loads();
+  const auto list_routes = [](const Plan& plan) {
+    std::set<std::tuple<TabletRange, int, NodeId, ShardIndex>> routes;
+    for (const auto& [tablet, byte_count] : plan.moves) {
+      routes.emplace(tablet.range, tablet.move->slot, tablet.move->destination.node,
+                     tablet.move->destination.shard);
+    }
+    return routes;
+  };
+  const auto aborted_routes = list_routes(cluster.run_planner());
+  cluster.abort_moves();
+  cluster.add_nodes(1);  // Replaces the schedule.
+  auto routes = list_routes({});
+  for (int round = 0; round < 10; ++round) {
+    cluster.poll_loads();
+    routes.merge(list_routes(cluster.run_planner()));
+    cluster.commit_moves(1);
+    cluster.now += 200ms;
+  }
+  EXPECT_TRUE(std::ranges::includes(routes, aborted_routes));
+}
+
+TEST_P(ScaleOutTest, MovesOfUnreachableNodesStayButBlockNoOthers) {
+  cluster.add_nodes(1);
+  cluster.poll_loads();
+  const Plan plan = cluster.run_planner();
+  for (const auto& [tablet, byte_count] : plan.moves | std::views::take(4)) {
+    cluster.failure_times[tablet.replicas[tablet.move->slot].node] = cluster.now;
+  }
+  cluster.now += 10s;
+  cluster.poll_loads();
+  EXPECT_GE(cluster.run_planner().moves.size(), 4 + get_incoming_node_limits(2).move_count);
+  EXPECT_EQ(cluster.statistics.abort_count, 0);
+}
+
+// Returns the total number of moves.
+std::size_t run_request_windows(PlannedCluster& cluster, int window_count) {
+  for (; window_count > 0; --window_count) {
+    cluster.now += request_window;
+    for (std::uint64_t& count : cluster.request_counts | std::views::values) {
+      count += 9000;
+    }
+    EXPECT_TRUE(cluster.run_until_settled());
+  }
+  return cluster.statistics.move_count;
+}
+
+TEST_P(ScaleOutTest, HotTabletsThatArriveOnOneShardSeparateWithinAMinute) {
+  cluster.should_check_load_order = false;
+  const NodeId new_node = cluster.add_nodes(2).front();
+  ASSERT_TRUE(cluster.run_until_settled());
+  const auto list_arrivals = [&] {
+    auto tablets = cluster.list_tablets();
+    std::erase_if(tablets, [&](const auto& tablet) {
+      return std::ranges::none_of(tablet->replicas, [&](const auto& replica) {
+        return replica.node == new_node && replica.shard == 0;
+      });
+    });
+    return tablets;
+  };
+  for (const auto& tablet : list_arrivals() | std::views::take(3)) {
+    cluster.request_counts[{table, tablet->range}] = 0;
+  }
+  run_request_windows(cluster, 6);
+  const auto is_hot = [&](const auto& tablet) {
+    return cluster.request_counts.contains({table, tablet->range});
+  };
+  EXPECT_EQ(std::ranges::count_if(list_arrivals(), is_hot), 1);
+}
+
+TEST(RequestPlanner, SplitsOfEvenlyLoadedTabletsCauseNoMoves) {
+  PlannedCluster cluster(1);
+  cluster.should_check_load_order = false;
+  const NodeId unsplit_node = cluster.add_nodes(6).front();
+  cluster.add_table(3, 16, 0.001);
+  cluster.are_all_splits_ready = true;
+  ASSERT_TRUE(cluster.run_until_settled());
+  const auto load_all_tablets = [&] {
+    for (const auto& tablet : cluster.list_tablets()) {
+      cluster.request_counts.try_emplace({tablet->table, tablet->range});
+    }
+  };
+  load_all_tablets();
+  const std::size_t move_count = run_request_windows(cluster, 4);
+  for (const auto& tablet : cluster.list_tablets()) {
+    if (!std::ranges::contains(tablet->replicas, unsplit_node, &topology::ReplicaLocation::node)) {
+      cluster.update_tablet(*tablet, [](topology::TabletRecord& record) { record.is_splitting = true; });
+    }
+  }
+  ASSERT_TRUE(cluster.run_until_settled());
+  load_all_tablets();
+  EXPECT_EQ(run_request_windows(cluster, 1), move_count);
+}
+
+TEST_P(ScaleOutTest, HotTabletsSpreadOverTheNewNodes) {
+  cluster.should_check_load_order = false;
+  const std::vector<NodeId> new_nodes = cluster.add_nodes(2);
+  ASSERT_TRUE(cluster.run_until_settled());
+  // Five tablets of one shard that have not moved take 900 requests per second each.
+  for (const auto& tablet : cluster.list_tablets()) {
+    const auto is_on_shard = [&](const auto& replica) {
+      return replica.node == old_nodes[0] && replica.shard == 0;
+    };
+    if (cluster.request_counts.size() < 5 && std::ranges::any_of(tablet->replicas, is_on_shard) &&
+        std::ranges::all_of(tablet->replicas, &topology::ReplicaLocation::is_initial)) {
+      cluster.request_counts[{table, tablet->range}] = 0;
+    }
+  }
+  const std::size_t move_count = run_request_windows(cluster, 20);
+  EXPECT_EQ(run_request_windows(cluster, 40), move_count);
+  std::map<std::pair<NodeId, ShardIndex>, int> hot_counts;
+  for (const TabletKey& key : cluster.request_counts | std::views::keys) {
+    for (const auto& replica : cluster.topology.find_tablet(table, key.second.get_first_token())->replicas) {
+      ++hot_counts[{replica.node, replica.shard}];
+    }
+  }
+  EXPECT_GE(hot_counts.size(), 14);  // Of 16 shards, 12 of them old.
+  EXPECT_LE(cluster.compute_max_deviation(), point);
 }
 
 TEST_P(ScaleOutTest, NodesThatRegisterLaterCauseNoSecondMoves) {
@@ -224,7 +389,7 @@ TEST_P(ScaleOutTest, AbortsOnlyTheMovesOfAnUnreachableNode) {
     return move.tablet.replicas[move.tablet.move->slot].node == old_nodes[0] ||
            move.tablet.move->destination.node == new_nodes[0];
   };
-  cluster.now += move_abort_timeout - 100ms;
+  cluster.now += node_exclusion_timeout - 100ms;
   cluster.poll_loads();
   cluster.run_planner();
   EXPECT_EQ(cluster.statistics.abort_count, 0);
@@ -244,7 +409,7 @@ TEST_P(ScaleOutTest, NoMoveWaitsForTheExclusionOfAnUnreachableNode) {
   old_nodes.pop_back();
   cluster.poll_loads();
   cluster.failure_times[paused_node] = cluster.now;
-  cluster.now += move_abort_timeout;
+  cluster.now += node_stall_timeout;
   const auto finish_moves = [&] {
     do {
       cluster.commit_moves(1);
@@ -307,6 +472,11 @@ TEST(MovePlannerTest, SixtyToEightyNodesInThreeRacks) {
     EXPECT_LE(cluster.compute_max_deviation(rack), point);
   }
   EXPECT_EQ(cluster.statistics.shard_move_count, 0);
+  const auto peers = cluster.count_peers();
+  RecordProperty("final", fmt::format("peers {:.1f}, at most {}; peer nodes {:.1f}", peers.mean,
+                                      peers.maximum, peers.mean_node_count));
+  EXPECT_LE(peers.mean, 6);
+  EXPECT_GE(peers.mean_node_count, 20);
 }
 
 TEST(MovePlannerTest, OneNewNodeAmongManyIsFilledConcurrently) {
@@ -316,7 +486,7 @@ TEST(MovePlannerTest, OneNewNodeAmongManyIsFilledConcurrently) {
   ASSERT_TRUE(cluster.run_until_settled());
   cluster.add_nodes(1);
   cluster.poll_loads();
-  EXPECT_EQ(cluster.compute_next_plan().moves.size(), 2 * max_incoming_moves_per_shard);
+  EXPECT_EQ(cluster.compute_next_plan().moves.size(), get_incoming_node_limits(2).move_count);
   ASSERT_TRUE(cluster.run_until_settled());
   EXPECT_LE(cluster.compute_max_deviation(), 1.5 * point);
 }
@@ -329,6 +499,18 @@ TEST(MovePlannerTest, ALargeNodeHoldsAtMostOneReplicaOfEachTablet) {
   ASSERT_TRUE(cluster.run_until_settled());
   EXPECT_GE(cluster.count_replicas(table)[large_node], 500);
   EXPECT_LE(cluster.compute_max_deviation(small_nodes), point);
+}
+
+TEST(MovePlannerTest, RelievesEveryNodeWithFewLargeTablets) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    PlannedCluster cluster(seed);
+    cluster.should_check_load_order = false;
+    cluster.add_nodes(3, {.shard_count = 1});
+    cluster.add_table(1, 32, 0.88, 1.05);
+    cluster.add_nodes(1, {.shard_count = 1});
+    expect_efficient_convergence(cluster);
+    EXPECT_LE(cluster.compute_max_deviation(), 2.5 * point);
+  }
 }
 
 TEST(MovePlannerTest, NewRacksReceiveOneReplicaOfEachTablet) {
@@ -353,6 +535,31 @@ TEST(MovePlannerTest, BalancesTheShardsOfANode) {
   const auto [min_bytes, max_bytes] = std::ranges::minmax(cluster.compute_shard_bytes() | std::views::values);
   EXPECT_LE(max_bytes - min_bytes, 4 * point * 25 * gibibyte);
   EXPECT_LE(cluster.statistics.move_count, 270);
+}
+
+// R39. The reported size of a replica that is being rebuilt changes from one report to the next.
+TEST(MovePlannerTest, ARebuildCausesNoMovesBetweenShards) {
+  PlannedCluster cluster(1);
+  cluster.add_nodes(3);
+  cluster.add_table(3, 256, 0.5);
+  const TableId table = cluster.add_table(3, 1, 0);
+  ASSERT_TRUE(cluster.run_until_settled());
+  const NodeId node = cluster.topology.find_tablet(table, 0)->replicas[0].node;
+  cluster.update_tablet(*cluster.topology.find_tablet(table, 0), [](TabletRecord& record) {
+    record.replicas[0].role = topology::ReplicaRole::rebuilding;
+  });
+  std::map<std::pair<TabletRange, NodeId>, int> move_counts;
+  for (int round = 0; round < 100; ++round) {
+    cluster.tablet_bytes[{table, {}}] = round % 4 < 2 ? 10 * gibibyte : 0;
+    cluster.poll_loads();
+    for (const auto& [tablet, byte_count] : cluster.run_planner().moves) {
+      ASSERT_NE(tablet.move->destination.node, node);
+      // The voters' sizes change too, but no replica follows them back and forth.
+      ASSERT_EQ(++(move_counts[{tablet.range, tablet.move->destination.node}]), 1);
+    }
+    cluster.commit_moves(1);
+    cluster.now += 100ms;
+  }
 }
 
 TEST(MovePlannerTest, SpreadsEachNearlyEmptyTableByCount) {

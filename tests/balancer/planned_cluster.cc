@@ -5,7 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "balancer/departure_check.h"
+#include "balancer/decommission_check.h"
 #include "topology/placement.h"
 
 namespace tabletdb::balancer {
@@ -46,7 +46,12 @@ TableId PlannedCluster::add_table(std::uint32_t replication_factor, std::uint32_
   table.schema.options.initial_tablet_count = tablet_count;
   table.schema.options.target_tablet_bytes = std::uint64_t{1} << 60;
   const auto tablets =
-      topology::place_tablets(topology, table.schema, replication_factor, {}, random_).value();
+      simulation_
+          .run(simulation_.get_executor(),
+               [&] {
+                 return topology::place_tablets(topology, table.schema, replication_factor, {}, random_);
+               })
+          .value();
   topology.apply({.tables = {std::make_shared<topology::TableRecord>(table)}, .tablets = tablets});
   set_replication_factor(table.schema.id, replication_factor);
   double capacity = 0;
@@ -60,6 +65,36 @@ TableId PlannedCluster::add_table(std::uint32_t replication_factor, std::uint32_
         base_bytes * std::uniform_real_distribution(1.0, size_ratio)(random_);
   }
   return table.schema.id;
+}
+
+void PlannedCluster::scatter_replicas() {
+  std::vector<TabletRecord> records;
+  for (const TabletPointer& tablet : list_tablets()) {
+    records.push_back(*tablet);
+  }
+  for (std::size_t count = 0; count < 50 * records.size(); ++count) {
+    TabletRecord& first = records[random_() % records.size()];
+    TabletRecord& second = records[random_() % records.size()];
+    ReplicaLocation& left = first.replicas[random_() % first.replicas.size()];
+    ReplicaLocation& right = second.replicas[random_() % second.replicas.size()];
+    if (first.table == second.table &&
+        topology.find_node(left.node)->rack == topology.find_node(right.node)->rack &&
+        (left.node == right.node ||
+         (!std::ranges::contains(first.replicas, right.node, &ReplicaLocation::node) &&
+          !std::ranges::contains(second.replicas, left.node, &ReplicaLocation::node)))) {
+      std::swap(left, right);
+    }
+  }
+  for (const TabletRecord& record : records) {
+    update_tablet(record, [](TabletRecord&) {});
+  }
+}
+
+void PlannedCluster::change_leader() {
+  history_ = {};
+  moves_.clear();
+  loads_.clear();
+  poll_loads();
 }
 
 void PlannedCluster::update_table(TableId table, const std::function<void(topology::TableRecord&)>& update) {
@@ -154,16 +189,19 @@ Plan PlannedCluster::compute_next_plan() {
   });
   moves_ = plan.moves;
   history_.record_merge_candidates(plan.merge_candidates, now);
+  history_.record_request_moves(plan.request_moves, now);
+  history_.record_schedule(plan.schedule);
   return plan;
 }
 
-Result<> PlannedCluster::check_departure(NodeId node, topology::NodeState state, bool is_data_loss_accepted) {
+Result<> PlannedCluster::check_decommission(NodeId node, topology::NodeState state,
+                                            bool is_data_loss_accepted) {
   topology::NodeRecord record = *topology.find_node(node);
   record.state = state;
   record.is_data_loss_accepted = is_data_loss_accepted;
   poll_loads();
   return simulation_.run(simulation_.get_executor(),
-                         [&] { return balancer::check_departure(topology, loads_, record); });
+                         [&] { return balancer::check_decommission(topology, loads_, record); });
 }
 
 Plan PlannedCluster::run_planner() {
@@ -185,23 +223,32 @@ Plan PlannedCluster::run_planner() {
 
 void PlannedCluster::check_plan(const Plan& plan) {
   std::map<NodeId, double> levels = compute_levels();
-  std::map<std::pair<NodeId, ShardIndex>, std::vector<double>> outgoing_sizes;
-  std::map<std::pair<NodeId, ShardIndex>, std::vector<double>> incoming_sizes;
-  // A move beyond the slots is admitted only while the others are small together.
-  const auto add_move = [](std::vector<double>& sizes, double byte_count, std::uint32_t slot_count) {
-    sizes.push_back(byte_count);
-    EXPECT_LE(sizes.size(), slot_count * max_moves_per_slot);
-    if (sizes.size() > slot_count) {
-      EXPECT_LT(std::ranges::fold_left(sizes, 0.0, std::plus()) - std::ranges::max(sizes),
-                slot_count * move_slot_bytes);
+  std::map<std::pair<NodeId, ShardIndex>, std::vector<double>> outgoing_moves;
+  std::map<std::pair<NodeId, ShardIndex>, std::vector<double>> incoming_moves;
+  std::map<NodeId, std::vector<double>> incoming_node_moves;
+  // Apart from the exception for further nodes, a move beyond move_count is admitted only while the others
+  // are small together.
+  const auto add_move = [](std::vector<double>& sizes, double byte_count, MoveLimits limits) {
+    constexpr std::size_t exception_count = min_move_partner_count - 1;
+    sizes.insert(std::ranges::lower_bound(sizes, byte_count, std::greater()), byte_count);
+    EXPECT_LE(sizes.size(), limits.small_move_count + exception_count);
+    if (sizes.size() > limits.move_count + exception_count) {
+      EXPECT_LT(std::ranges::fold_left(sizes | std::views::drop(exception_count + 1), 0.0, std::plus()),
+                limits.small_move_bytes);
     }
   };
   // The moves in flight precede the new ones.
   for (const TabletRecord& tablet : plan.moves | std::views::transform(&ActiveMove::tablet)) {
     const ReplicaLocation& source = tablet.replicas[tablet.move->slot];
     const ReplicaLocation& destination = tablet.move->destination;
-    add_move(outgoing_sizes[get_shard_key(source)], get_bytes(tablet), max_outgoing_moves_per_shard);
-    add_move(incoming_sizes[get_shard_key(destination)], get_bytes(tablet), max_incoming_moves_per_shard);
+    if (!failure_times.contains(source.node) && !failure_times.contains(destination.node)) {
+      add_move(outgoing_moves[get_shard_key(source)], get_bytes(tablet), outgoing_shard_limits);
+      add_move(incoming_moves[get_shard_key(destination)], get_bytes(tablet), incoming_shard_limits);
+      if (source.node != destination.node) {
+        add_move(incoming_node_moves[destination.node], get_bytes(tablet),
+                 get_incoming_node_limits(topology.find_node(destination.node)->shard_count));
+      }
+    }
     levels[source.node] -= get_bytes(tablet) / get_capacity(source.node);
     levels[destination.node] += get_bytes(tablet) / get_capacity(destination.node);
     const TabletPointer current = topology.find_tablet(tablet.table, tablet.range.get_first_token());
@@ -283,13 +330,17 @@ void PlannedCluster::commit_change(const topology::TabletChange& change) {
   }
 }
 
+void PlannedCluster::commit_move(const TabletRecord& tablet) {
+  update_tablet(tablet, [](TabletRecord& record) {
+    record.replicas[record.move->slot] = record.move->destination;
+    record.move.reset();
+  });
+}
+
 void PlannedCluster::commit_moves(double probability) {
   for (const TabletPointer& tablet : list_tablets()) {
     if (tablet->move && std::bernoulli_distribution(probability)(random_)) {
-      update_tablet(*tablet, [](TabletRecord& record) {
-        record.replicas[record.move->slot] = record.move->destination;
-        record.move.reset();
-      });
+      commit_move(*tablet);
     }
   }
 }
@@ -400,6 +451,28 @@ double PlannedCluster::compute_gained_bytes(std::map<NodeId, double> levels) con
     byte_count += std::max(level - levels[node], 0.0) * get_capacity(node);
   }
   return byte_count;
+}
+
+PlannedCluster::PeerStatistics PlannedCluster::count_peers() const {
+  std::map<std::pair<NodeId, ShardIndex>, std::set<std::pair<NodeId, ShardIndex>>> peers;
+  std::map<NodeId, std::set<NodeId>> peer_nodes;
+  for (const TabletPointer& tablet : list_tablets()) {
+    for (const auto& [replica, peer] : std::views::cartesian_product(tablet->replicas, tablet->replicas)) {
+      if (replica.node != peer.node) {
+        peers[get_shard_key(replica)].insert(get_shard_key(peer));
+        peer_nodes[replica.node].insert(peer.node);
+      }
+    }
+  }
+  PeerStatistics counts;
+  for (const auto& shards : peers | std::views::values) {
+    counts.mean += static_cast<double>(shards.size()) / peers.size();
+    counts.maximum = std::max(counts.maximum, shards.size());
+  }
+  for (const auto& nodes : peer_nodes | std::views::values) {
+    counts.mean_node_count += static_cast<double>(nodes.size()) / peer_nodes.size();
+  }
+  return counts;
 }
 
 double PlannedCluster::get_bytes(const TabletRecord& tablet) const {

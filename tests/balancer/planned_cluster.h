@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "balancer/move_slots.h"
 #include "balancer/planner.h"
 #include "simulation/simulation.h"
 
@@ -30,6 +31,12 @@ class PlannedCluster {
     double repeated_bytes = 0;  // The part of that in repeated moves.
   };
 
+  struct PeerStatistics {
+    double mean = 0;  // Of a shard's peer shards.
+    std::size_t maximum = 0;
+    double mean_node_count = 0;  // Of a node's peer nodes, which are the sources of its rebuild.
+  };
+
   explicit PlannedCluster(std::uint64_t seed) : simulation_(seed), random_(seed) {}
 
   std::vector<NodeId> add_nodes(std::size_t node_count, const NodeSpecification& specification = {});
@@ -45,14 +52,19 @@ class PlannedCluster {
   // Each table has its own keyspace.
   void set_replication_factor(TableId table, std::uint32_t replication_factor);
   void set_paused(bool is_paused);
+  // Exchanges replicas at random within each table and rack, which gives a layout without replica groups.
+  void scatter_replicas();
+  // Discards everything that the balancer has in memory.
+  void change_leader();
 
   // Refreshes the load reports. A moving replica has arrived by half.
   void poll_loads();
   // Only computes the plan.
   Plan compute_next_plan();
-  Result<> check_departure(NodeId node, topology::NodeState state, bool is_data_loss_accepted = false);
+  Result<> check_decommission(NodeId node, topology::NodeState state, bool is_data_loss_accepted = false);
   // Computes a plan, checks it and commits it.
   Plan run_planner();
+  void commit_move(const topology::TabletRecord& tablet);
   // Commits each move with this probability.
   void commit_moves(double probability);
   void abort_moves();
@@ -70,6 +82,7 @@ class PlannedCluster {
   [[nodiscard]] double compute_max_deviation(const std::vector<NodeId>& nodes = {}) const;
   // The bytes that nodes have gained since `levels`, which no plan that ends in this state can beat.
   [[nodiscard]] double compute_gained_bytes(std::map<NodeId, double> levels) const;
+  [[nodiscard]] PeerStatistics count_peers() const;
   [[nodiscard]] double get_capacity(NodeId node) const;
   [[nodiscard]] Random& get_random() { return random_; }
 

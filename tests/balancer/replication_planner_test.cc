@@ -104,6 +104,42 @@ TEST_P(ReplicationPlannerTest, ASuccessorByNameAddressOrChoiceGetsTheReplicas) {
   }
 }
 
+TEST_P(ReplicationPlannerTest, ReplacesANodeThatWasFullerThanMovesMayMakeIt) {
+  cluster.stream_limit_fraction = 0.93;
+  cluster.rebuild_limit_fraction = 0.9625;
+  create_cluster(3 * GetParam(), 3, 3, 0.94);
+  const NodeId successor = cluster.add_nodes(1, {"rack0"})[0];
+  EXPECT_TRUE(cluster.check_decommission(nodes[0], removed));
+  cluster.dead_bytes[successor] = 10 * gibibyte;
+  EXPECT_THAT(cluster.check_decommission(nodes[0], removed),
+              FailsWith(ErrorCode::invalid_argument, "would not fit"));
+  cluster.dead_bytes.clear();
+  cluster.update_node(nodes[0], [&](topology::NodeRecord& record) {
+    record.state = removed;
+    record.replacement = successor;
+  });
+  expect_settled(3, 3);
+}
+
+TEST_P(ReplicationPlannerTest, RebuildsLeaveASuccessorOnlyOnceItIsIdleAndFull) {
+  create_cluster(6, 1, 3, 0.8);
+  const NodeId successor = cluster.add_nodes(1, {"rack0"})[0];
+  cluster.dead_bytes[successor] = 25 * gibibyte;  // The planner cannot tell these from reservations.
+  cluster.update_node(nodes[0], [&](topology::NodeRecord& record) {
+    record.state = removed;
+    record.replacement = successor;
+  });
+  const Plan plan = poll_and_plan();
+  ASSERT_FALSE(plan.changes.empty());
+  for (const auto& change : plan.changes) {
+    for (const ReplicaLocation& replica : change.replacements.front().replicas) {
+      EXPECT_TRUE(replica.is_voter() || replica.node == successor);
+    }
+  }
+  std::ignore = cluster.run_until_settled();
+  EXPECT_EQ(count_replicas(nodes[0]), 0);
+}
+
 TEST_P(ReplicationPlannerTest, WaitsForANodeAndThenForSpace) {
   create_cluster(3, 1, 3);
   cluster.set_node_state(nodes[0], removed);
@@ -173,9 +209,9 @@ TEST_P(ReplicationPlannerTest, RebuildsAReplicaWithConsistencyFloorOneOnlyAfterA
 TEST_P(ReplicationPlannerTest, TheAcceptanceOfANodeReachesOnlyTheTabletsThatNeedIt) {
   create_cluster(6, 1, 3);
   cluster.set_node_state(nodes[0], removed);
-  EXPECT_THAT(cluster.check_departure(nodes[1], removed),
+  EXPECT_THAT(cluster.check_decommission(nodes[1], removed),
               FailsWith(ErrorCode::invalid_argument, "--accept-data-loss"));
-  EXPECT_TRUE(cluster.check_departure(nodes[1], removed, true));
+  EXPECT_TRUE(cluster.check_decommission(nodes[1], removed, true));
   cluster.update_node(nodes[1], [](topology::NodeRecord& record) {
     record.state = removed;
     record.is_data_loss_accepted = true;
@@ -231,11 +267,11 @@ TEST_P(ReplicationPlannerTest, RepairsBeforeTheFirstStepDown) {
 TEST_P(ReplicationPlannerTest, ALowerReplicationFactorLetsADeadNodeGoWithoutASuccessor) {
   create_cluster(3, 1, 3);
   cluster.failure_times[nodes[0]] = cluster.now;
-  EXPECT_THAT(cluster.check_departure(nodes[0], removed),
+  EXPECT_THAT(cluster.check_decommission(nodes[0], removed),
               FailsWith(ErrorCode::invalid_argument, "replication factor 3, but 2 active nodes"));
   cluster.set_replication_factor(table, 2);
   EXPECT_THAT(poll_and_plan().changes, IsEmpty());
-  EXPECT_TRUE(cluster.check_departure(nodes[0], removed));
+  EXPECT_TRUE(cluster.check_decommission(nodes[0], removed));
   cluster.set_node_state(nodes[0], removed);
   expect_settled(2, 1);
   EXPECT_EQ(cluster.statistics.rebuild_count, 0);
@@ -244,13 +280,13 @@ TEST_P(ReplicationPlannerTest, ALowerReplicationFactorLetsADeadNodeGoWithoutASuc
 TEST_P(ReplicationPlannerTest, DrainsADecommissioningNode) {
   create_cluster(9, 3, 3, 0.6);
   const std::size_t replica_count = count_replicas(nodes[0]);
-  EXPECT_TRUE(cluster.check_departure(nodes[0], decommissioning));
+  EXPECT_TRUE(cluster.check_decommission(nodes[0], decommissioning));
   cluster.set_node_state(nodes[0], decommissioning);
   const auto get_source = [](const ActiveMove& move) {
     return move.tablet.replicas[move.tablet.move->slot].node;
   };
-  EXPECT_EQ(std::ranges::count(poll_and_plan().moves, nodes[0], get_source),
-            2 * max_outgoing_moves_per_shard);
+  EXPECT_GE(std::ranges::count(poll_and_plan().moves, nodes[0], get_source),
+            2 * outgoing_shard_limits.move_count);
   expect_settled(3, 3);
   EXPECT_TRUE(cluster.topology.find_node(nodes[0])->is_removed());
   EXPECT_EQ(cluster.statistics.rebuild_count, 0);
@@ -268,7 +304,7 @@ class LastNodeOfRackTest : public ReplicationPlannerTest {
     }
     table = cluster.add_table(3, 1, 0.01);
     nodes.push_back(cluster.add_nodes(1, {"c"})[0]);
-    EXPECT_TRUE(cluster.check_departure(nodes[0], decommissioning));
+    EXPECT_TRUE(cluster.check_decommission(nodes[0], decommissioning));
     cluster.set_node_state(nodes[0], decommissioning);
   }
 };
@@ -282,7 +318,7 @@ TEST_P(LastNodeOfRackTest, IsDrainedAfterAMoveHasTakenItsDestination) {
   cluster.update_tablet(moving.value(), [](TabletRecord&) {});
   poll_and_plan();
   cluster.commit_moves(1);
-  EXPECT_TRUE(cluster.check_departure(nodes[0], decommissioning));
+  EXPECT_TRUE(cluster.check_decommission(nodes[0], decommissioning));
   cluster.can_drain_join_more_peers = true;
   expect_settled(3, 2);
   EXPECT_TRUE(cluster.topology.find_node(nodes[0])->is_removed());
@@ -299,7 +335,7 @@ TEST_P(LastNodeOfRackTest, WaitsForADestinationThatIsOnlyUnreachable) {
 
 TEST_P(ReplicationPlannerTest, DrainsANodeAfterAHigherReplicationFactorHasTakenItsDestinations) {
   create_cluster(5, 3, 2, 0.1);
-  ASSERT_TRUE(cluster.check_departure(nodes[2], decommissioning));
+  ASSERT_TRUE(cluster.check_decommission(nodes[2], decommissioning));
   cluster.set_node_state(nodes[2], decommissioning);
   cluster.set_replication_factor(table, 3);
   cluster.can_drain_join_more_peers = true;
@@ -310,15 +346,15 @@ TEST_P(ReplicationPlannerTest, DrainsANodeAfterAHigherReplicationFactorHasTakenI
 TEST_P(ReplicationPlannerTest, RefusesADepartureForSpaceRacksOrConsistency) {
   create_cluster(5, 3, 3, 0.5);
   const auto is_refused = [](const char* message) { return FailsWith(ErrorCode::invalid_argument, message); };
-  EXPECT_THAT(cluster.check_departure(nodes[2], decommissioning), is_refused("2 replicas in one rack"));
-  EXPECT_TRUE(cluster.check_departure(nodes[0], decommissioning));
+  EXPECT_THAT(cluster.check_decommission(nodes[2], decommissioning), is_refused("2 replicas in one rack"));
+  EXPECT_TRUE(cluster.check_decommission(nodes[0], decommissioning));
   cluster.dead_bytes[nodes[3]] = 20 * gibibyte;
-  EXPECT_THAT(cluster.check_departure(nodes[0], decommissioning), is_refused("would not fit"));
-  EXPECT_THAT(cluster.check_departure(nodes[0], removed), is_refused("would not fit"));
-  EXPECT_TRUE(cluster.check_departure(nodes[1], removed));
+  EXPECT_THAT(cluster.check_decommission(nodes[0], decommissioning), is_refused("would not fit"));
+  EXPECT_THAT(cluster.check_decommission(nodes[0], removed), is_refused("would not fit"));
+  EXPECT_TRUE(cluster.check_decommission(nodes[1], removed));
   cluster.update_table(table,
                        [](auto& record) { record.schema.options.consistency_floor = Consistency::one; });
-  EXPECT_THAT(cluster.check_departure(nodes[1], removed), is_refused("consistency_floor ONE"));
+  EXPECT_THAT(cluster.check_decommission(nodes[1], removed), is_refused("consistency_floor ONE"));
 }
 
 TEST_P(ReplicationPlannerTest, RefusesADepartureWhoseMovesInFlightCannotFit) {
@@ -329,7 +365,7 @@ TEST_P(ReplicationPlannerTest, RefusesADepartureWhoseMovesInFlightCannotFit) {
       cluster.update_tablet(moving.value(), [](TabletRecord&) {});
     }
   }
-  EXPECT_THAT(cluster.check_departure(nodes[0], decommissioning),
+  EXPECT_THAT(cluster.check_decommission(nodes[0], decommissioning),
               FailsWith(ErrorCode::invalid_argument, "would not fit"));
 }
 
@@ -345,7 +381,7 @@ TEST_P(ReplicationPlannerTest, AdmitsARemovalAtEveryStepOfAScaleOut) {
     for (const ActiveMove& move : plan.moves) {
       cluster.dead_bytes[new_node] += move.byte_count / 2;
     }
-    const Result<> result = cluster.check_departure(nodes[0], removed);
+    const Result<> result = cluster.check_decommission(nodes[0], removed);
     ASSERT_TRUE(result) << "after " << cluster.statistics.move_count << " moves: " << result.error().message;
     cluster.commit_moves(1);
   }
@@ -363,10 +399,10 @@ TEST_P(ReplicationPlannerTest, CompletesARemovalThatNeedsEvictions) {
   for (const NodeId node : nodes) {
     cluster.dead_bytes[node] = (0.92 - cluster.compute_levels()[node]) * 100 * gibibyte;
   }
-  EXPECT_THAT(cluster.check_departure(nodes[0], removed),
+  EXPECT_THAT(cluster.check_decommission(nodes[0], removed),
               FailsWith(ErrorCode::invalid_argument, "would not fit"));
   cluster.update_node(new_node, [](topology::NodeRecord& record) { record.capacity_bytes *= 2; });
-  EXPECT_TRUE(cluster.check_departure(nodes[0], removed));
+  EXPECT_TRUE(cluster.check_decommission(nodes[0], removed));
   cluster.set_node_state(nodes[0], removed);
   expect_settled(3, 1);
 }

@@ -59,5 +59,39 @@ TEST(Codec, NamesAnUnknownFormatVersion) {
             "format version is 2, but this release reads version 1");
 }
 
+struct FirstLayout {
+  int count = 0;
+};
+
+struct SecondLayout {
+  static constexpr std::array earlier_field_counts{1};
+
+  int count = 0;
+  std::string label = "default";
+};
+
+TEST(Codec, StoresTheOldestVersionThatRepresentsTheValue) {
+  const Bytes stored = encode_stored(std::vector<FirstLayout>{{1}, {2}});
+  auto values = decode_stored<std::vector<SecondLayout>>(stored).value();
+  ASSERT_EQ(values.size(), 2);
+  EXPECT_EQ(values[1].count, 2);
+  EXPECT_EQ(values[1].label, "default");
+  EXPECT_EQ(encode_stored(values), stored);
+
+  values[0].label = "";
+  EXPECT_EQ(encode_stored(values).front(), 2);
+  EXPECT_EQ(decode_stored<std::vector<SecondLayout>>(encode_stored(values))->front().label, "");
+  EXPECT_EQ(decode_stored<int>(encode_versioned(newest_format_version + 1, 7)).error().code,
+            ErrorCode::unsupported);
+  EXPECT_FALSE(decode_stored<SecondLayout>(encode_versioned(0, 7)));
+}
+
+TEST(Codec, DecodesMessagesWithFewerOrMoreFields) {
+  EXPECT_EQ(decode_message<SecondLayout>(encode(FirstLayout{3}))->label, "default");
+  const Bytes message = encode(SecondLayout{3, "text"});
+  EXPECT_EQ(decode_message<FirstLayout>(message)->count, 3);
+  EXPECT_FALSE(decode_message<SecondLayout>(message.substr(0, message.size() - 1)));
+}
+
 }  // namespace
 }  // namespace tabletdb

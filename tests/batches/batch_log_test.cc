@@ -529,5 +529,30 @@ TEST_F(OneNodeBatchLogTest, AFullDiskLeavesEveryBatchWholeOrAbsent) {
   }
 }
 
+TEST_F(OneNodeBatchLogTest, AFullDiskAcceptsABatchOfDeletions) {
+  create_log();
+  storage::DiskBudget& budget = cluster.get_shard(0).storage->get_budget();
+  storage::SpaceReservation other_data(budget, storage::SpacePriority::recovery);
+  // The first rounds make the disk free what it can.
+  for (int round = 0; round < 3; ++round) {
+    simulation.run_for(5s);
+    const std::uint64_t limit_bytes = budget.get_limit_bytes(storage::SpacePriority::recovery);
+    if (budget.get_retained_bytes() < limit_bytes) {  // Metadata may grow past that limit.
+      require(other_data.grow(limit_bytes - budget.get_retained_bytes()));
+    }
+  }
+  std::vector<Mutation> deletions;
+  const Tombstone deletion{2, cluster.get_shard(0).runtime.executor.get_wall_seconds()};
+  for (std::int64_t key = 0; key < partition_count; ++key) {
+    deletions.push_back({&schema, make_row_deletion(schema, key, -1, deletion)});
+  }
+  const BatchResult mixed_result = write_batch({deletions[0], create_batch(0)[1]});
+  ASSERT_FALSE(mixed_result);
+  EXPECT_FALSE(mixed_result.error().is_logged);
+  const BatchResult result = write_batch(deletions);
+  EXPECT_TRUE(result) << result.error().error.message;
+  EXPECT_THAT(cluster.read_all_rows(schema), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tabletdb::test

@@ -29,14 +29,15 @@ class ReadCheckerTest : public testing::TestWithParam<Table> {
     return rows;
   }
 
-  [[nodiscard]] ReadVerdict check_bytes(ReadRequest request, BytesView rows, std::uint32_t row_count) const {
+  [[nodiscard]] ReadCheckResult check_bytes(ReadRequest request, BytesView rows,
+                                            std::uint32_t row_count) const {
     ReadChecker checker(history, request);
     checker.check_page(rows, row_count);
     return checker.finish();
   }
 
-  [[nodiscard]] ReadVerdict check_rows(ReadRequest request,
-                                       const std::vector<std::uint32_t>& sequences) const {
+  [[nodiscard]] ReadCheckResult check_rows(ReadRequest request,
+                                           const std::vector<std::uint32_t>& sequences) const {
     return check_bytes(request, encode_rows(sequences), sequences.size());
   }
 
@@ -47,14 +48,14 @@ class ReadCheckerTest : public testing::TestWithParam<Table> {
   ReadRequest latest{{key, 0}, 10, true};
 };
 
-MATCHER_P3(is_verdict, missing_row_count, invalid_row_count, error_part, "") {
+MATCHER_P3(is_result, missing_row_count, invalid_row_count, error_part, "") {
   *result_listener << fmt::format("{} missing, {} invalid: {}", arg.missing_row_count, arg.invalid_row_count,
                                   arg.first_error);
   return std::cmp_equal(arg.missing_row_count, missing_row_count) &&
          std::cmp_equal(arg.invalid_row_count, invalid_row_count) && arg.first_error.contains(error_part);
 }
 
-auto is_correct() { return is_verdict(0, 0, ""); }
+auto is_correct() { return is_result(0, 0, ""); }
 
 TEST_P(ReadCheckerTest, RowsWithUnknownOutcomesAreOptional) {
   EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 6}), is_correct());
@@ -64,34 +65,34 @@ TEST_P(ReadCheckerTest, RowsWithUnknownOutcomesAreOptional) {
 }
 
 TEST_P(ReadCheckerTest, DetectsMissingRows) {
-  EXPECT_THAT(check_rows(whole_partition, {1, 2, 3, 6}), is_verdict(1, 0, "missing"));
-  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 7}), is_verdict(1, 0, "missing"));
-  EXPECT_THAT(check_rows(whole_partition, {}), is_verdict(5, 0, "5 acknowledged rows are missing"));
+  EXPECT_THAT(check_rows(whole_partition, {1, 2, 3, 6}), is_result(1, 0, "missing"));
+  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 7}), is_result(1, 0, "missing"));
+  EXPECT_THAT(check_rows(whole_partition, {}), is_result(5, 0, "5 acknowledged rows are missing"));
   EXPECT_THAT(check_rows(whole_partition, {0, 1, 3, 6}).first_error,
               HasSubstr(history.get_workload().format_key({key, 2})));
 }
 
 TEST_P(ReadCheckerTest, DetectsRowsThatWereNeverSent) {
-  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 5, 6}), is_verdict(0, 1, "never sent"));
-  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 6, 9}), is_verdict(0, 1, "never sent"));
-  EXPECT_THAT(check_rows(latest, {8}), is_verdict(0, 1, "never sent"));
+  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 5, 6}), is_result(0, 1, "never sent"));
+  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 6, 9}), is_result(0, 1, "never sent"));
+  EXPECT_THAT(check_rows(latest, {8}), is_result(0, 1, "never sent"));
 }
 
 TEST_P(ReadCheckerTest, DetectsDuplicatesAndWrongOrder) {
-  EXPECT_THAT(check_rows(whole_partition, {0, 1, 1, 2, 3, 6}), is_verdict(0, 1, "repeated or out of order"));
-  EXPECT_THAT(check_rows(whole_partition, {0, 2, 1, 3, 6}), is_verdict(0, 1, "repeated or out of order"));
+  EXPECT_THAT(check_rows(whole_partition, {0, 1, 1, 2, 3, 6}), is_result(0, 1, "repeated or out of order"));
+  EXPECT_THAT(check_rows(whole_partition, {0, 2, 1, 3, 6}), is_result(0, 1, "repeated or out of order"));
 }
 
 TEST_P(ReadCheckerTest, DetectsRowRepeatedOnNextPage) {
   ReadChecker checker(history, whole_partition);
   checker.check_page(encode_rows({0, 1, 2}), 3);
   checker.check_page(encode_rows({2, 3, 6}), 3);
-  EXPECT_THAT(checker.finish(), is_verdict(0, 1, "repeated"));
+  EXPECT_THAT(checker.finish(), is_result(0, 1, "repeated"));
 }
 
 TEST_P(ReadCheckerTest, DetectsRowsOutsideRange) {
-  EXPECT_THAT(check_rows({{key, 1}, 2}, {0, 1, 2}), is_verdict(0, 1, "outside"));
-  EXPECT_THAT(check_rows({{key, 1}, 2}, {1, 2, 3}), is_verdict(0, 1, "outside"));
+  EXPECT_THAT(check_rows({{key, 1}, 2}, {0, 1, 2}), is_result(0, 1, "outside"));
+  EXPECT_THAT(check_rows({{key, 1}, 2}, {1, 2, 3}), is_result(0, 1, "outside"));
 }
 
 TEST_P(ReadCheckerTest, DetectsEveryBitFlipAndTruncation) {
@@ -110,15 +111,15 @@ TEST_P(ReadCheckerTest, DetectsRowOfAnotherVehicle) {
   Bytes row;
   ByteWriter writer(row);
   history.get_workload().append_row(writer, {{GetParam(), 0}, 6});
-  EXPECT_THAT(check_bytes(latest, row, 1), is_verdict(0, 1, "wrong value"));
+  EXPECT_THAT(check_bytes(latest, row, 1), is_result(0, 1, "wrong value"));
 }
 
 TEST_P(ReadCheckerTest, LatestRowIsNotOlderThanNewestAcknowledgedRow) {
   EXPECT_THAT(check_rows(latest, {6}), is_correct());
   EXPECT_THAT(check_rows(latest, {7}), is_correct());
-  EXPECT_THAT(check_rows(latest, {4}), is_verdict(1, 0, "missing"));
-  EXPECT_THAT(check_rows(latest, {}), is_verdict(5, 0, "missing"));
-  EXPECT_THAT(check_rows(latest, {6, 7}), is_verdict(0, 1, "LIMIT"));
+  EXPECT_THAT(check_rows(latest, {4}), is_result(1, 0, "missing"));
+  EXPECT_THAT(check_rows(latest, {}), is_result(5, 0, "missing"));
+  EXPECT_THAT(check_rows(latest, {6, 7}), is_result(0, 1, "LIMIT"));
 }
 
 TEST_P(ReadCheckerTest, WritesConcurrentWithReadAreOptional) {
@@ -130,7 +131,7 @@ TEST_P(ReadCheckerTest, WritesConcurrentWithReadAreOptional) {
   with_new_rows.check_page(encode_rows({0, 1, 2, 3, 4, 5, 6}), 7);
   EXPECT_THAT(without_new_rows.finish(), is_correct());
   EXPECT_THAT(with_new_rows.finish(), is_correct());
-  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 6}), is_verdict(1, 0, "missing"));
+  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 6}), is_result(1, 0, "missing"));
 }
 
 TEST_P(ReadCheckerTest, CheckpointRequiresOnlyItsOwnRows) {
@@ -141,7 +142,7 @@ TEST_P(ReadCheckerTest, CheckpointRequiresOnlyItsOwnRows) {
   ASSERT_TRUE(history.restrict_to_checkpoint(checkpoint));
   EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 6}), is_correct());
   EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 6, 7}), is_correct());
-  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 7}), is_verdict(1, 0, "missing"));
+  EXPECT_THAT(check_rows(whole_partition, {0, 1, 2, 3, 7}), is_result(1, 0, "missing"));
 }
 
 TEST_P(ReadCheckerTest, StateFileKeepsEveryStatusAndDetectsCorruption) {

@@ -184,7 +184,7 @@ TEST_F(WriteBatchTest, AWriteThatWaitsForItsReplicaDoesNotDelayTheOthers) {
     EXPECT_EQ(results[index].is_acknowledged, index != 2) << index;
     EXPECT_EQ(results[index].latency > 1s, index == 2) << index;
   }
-  EXPECT_EQ(count_hits("coordinator.write.repeated_alone"), 3);
+  EXPECT_EQ(count_hits("coordinator.write.deferred"), 3);
   EXPECT_EQ(cluster.read_all_rows(schema).size(), 4);
 }
 
@@ -248,7 +248,8 @@ TEST_F(CoordinatorTest, AReadRepairsWhatItReturns) {
 TEST_F(CoordinatorTest, CompactionKeepsAnOldTombstoneThatNoRepairHasSpread) {
   const topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
   for (const topology::ReplicaLocation& location : tablet.replicas) {
-    cluster.get_shard(location).runtime.sync_points.hold("repair.page.compared");
+    cluster.get_shard(location).runtime.sync_points.hold("repair.before_sync");
+    cluster.get_shard(location).runtime.sync_points.hold("repair.catch_up.before_pull");
   }
   ASSERT_TRUE(write(1, Consistency::all));
   for (const std::size_t slot : {0, 1}) {
@@ -260,7 +261,7 @@ TEST_F(CoordinatorTest, CompactionKeepsAnOldTombstoneThatNoRepairHasSpread) {
     const std::size_t node_index = cluster.get_node_index(tablet.replicas[slot].node);
     cluster.crash_node(node_index);
     cluster.restart_node(node_index);
-    cluster.get_shard(tablet.replicas[slot]).runtime.sync_points.hold("repair.page.compared");
+    cluster.get_shard(tablet.replicas[slot]).runtime.sync_points.hold("repair.before_sync");
   }
   compact_all_replicas();
   ASSERT_THAT(read_from_replica(2).partitions.at(0).rows.at(0).cells, testing::SizeIs(1));
@@ -289,10 +290,10 @@ TEST_F(CoordinatorTest, ARepairPurgesNoTombstoneThatAJoiningReplicaMissed) {
     ASSERT_TRUE(write(key, Consistency::all));
     write_to_replica(key, make_row_deletion(schema, key, 0, {2, get_wall_seconds() - 1s}));
   }
-  repair_points.hold("repair.page.compared");
-  repair_points.hold("repair.page.written");
+  repair_points.hold("repair.before_sync");
+  repair_points.hold("repair.after_sync");
   set_vote_held(true);
-  ASSERT_TRUE(simulation.run_until([&] { return repair_points.get_held_count("repair.page.compared") > 0; }));
+  ASSERT_TRUE(simulation.run_until([&] { return repair_points.get_held_count("repair.before_sync") > 0; }));
   const auto raise_factor = [](topology::KeyspaceRecord& keyspace) -> Result<> {
     keyspace.replication_factor = 4;
     return {};
@@ -303,13 +304,13 @@ TEST_F(CoordinatorTest, ARepairPurgesNoTombstoneThatAJoiningReplicaMissed) {
   ASSERT_EQ(cluster.get_hit_counts()["replica.rebuild.before_vote"], 1);
 
   // The repair writes the tombstones to the voters only, and publishes its result after the vote.
-  repair_points.release("repair.page.compared");
-  ASSERT_TRUE(simulation.run_until([&] { return repair_points.get_held_count("repair.page.written") > 0; }));
-  repair_points.hold("repair.page.compared");
+  repair_points.release("repair.before_sync");
+  ASSERT_TRUE(simulation.run_until([&] { return repair_points.get_held_count("repair.after_sync") > 0; }));
+  repair_points.hold("repair.before_sync");
   set_vote_held(false);
   simulation.run_for(1s);
   ASSERT_EQ(cluster.list_tablets(schema.id).at(0).get_counted_slot_count(), 4);
-  repair_points.release("repair.page.written");
+  repair_points.release("repair.after_sync");
   ASSERT_TRUE(simulation.run_until([&] { return repair_points.get_hit_count("repair.scheduled") > 0; }));
 
   compact_all_replicas();
@@ -319,7 +320,7 @@ TEST_F(CoordinatorTest, ARepairPurgesNoTombstoneThatAJoiningReplicaMissed) {
   }));
   EXPECT_EQ(result.partitions.size(), 0);
 
-  repair_points.release("repair.page.compared");
+  repair_points.release("repair.before_sync");
   simulation.run_for(1min);
   compact_all_replicas();
   EXPECT_EQ(read_from_replica(3).partitions.size(), 0);

@@ -9,7 +9,7 @@ namespace tabletdb::test {
 namespace {
 
 using server::Shard;
-using storage::SpaceClass;
+using storage::SpacePriority;
 
 class FullDiskReadTest : public testing::Test {
  protected:
@@ -30,12 +30,12 @@ class FullDiskReadTest : public testing::Test {
     cluster.crash_node(cluster.get_node_index(tablet.replicas.at(slot).node));
   }
 
-  // Afterwards the disks refuse `space_class`.
-  void fill_disks(std::initializer_list<std::size_t> slots, SpaceClass space_class) {
+  // Afterwards the disks refuse `priority`, also once they have reclaimed their deleted rows.
+  void fill_disks(std::initializer_list<std::size_t> slots, SpacePriority priority) {
     for (const std::size_t slot : slots) {
       storage::DiskBudget& budget = get_budget(slot);
-      require(fillers.emplace_back(budget, SpaceClass::guaranteed)
-                  .grow(budget.get_limit_bytes(space_class) - budget.get_used_bytes()));
+      require(fillers.emplace_back(budget, SpacePriority::committed)
+                  .grow(budget.get_limit_bytes(priority) - budget.get_used_bytes() + (64 * kibibyte)));
     }
   }
 
@@ -65,7 +65,7 @@ class FullDiskReadTest : public testing::Test {
 
 TEST_F(FullDiskReadTest, ReadRepairHasSpaceThatRepairCannotUse) {
   write_to_replicas({0}, make_row(1));
-  fill_disks({1, 2}, SpaceClass::repair);
+  fill_disks({1, 2}, SpacePriority::write);
   const auto repaired = cluster.run([&](Shard& shard) {
     return repair::repair_range(*shard.coordinator, *shard.catalog, schema.id, {}, {});
   });
@@ -81,7 +81,7 @@ TEST_F(FullDiskReadTest, ReadRepairUsesTheLogOfAFullFileSystem) {
     disk.set_capacity(disk.get_used_bytes());
   }
   cluster.get_simulation().run_for(2s);
-  ASSERT_FALSE(storage::SpaceReservation(get_budget(1), SpaceClass::internal).grow(1));
+  ASSERT_FALSE(storage::SpaceReservation(get_budget(1), SpacePriority::recovery).grow(1));
   expect_rows_from_every_quorum({{{1, 0}, "value"}});
 }
 
@@ -94,7 +94,7 @@ TEST_F(FullDiskReadTest, ReturnsDataThatDifferentQuorumsHold) {
   }
   write_to_replicas({0, 1, 2}, make_row(2));
   write_to_replicas({0, 1}, make_deletion(2));
-  fill_disks({0, 1, 2}, SpaceClass::read_repair);
+  fill_disks({0, 1, 2}, SpacePriority::reclaim);
   expect_rows_from_every_quorum(expected);
 }
 
@@ -107,14 +107,14 @@ TEST_F(FullDiskReadTest, OmitsWritesAndDeletionsThatNoQuorumCanHold) {
     write_to_replicas({slot}, make_row(key + 10));
     expected[{key, 0}] = "value";
   }
-  fill_disks({0, 1, 2}, SpaceClass::read_repair);
+  fill_disks({0, 1, 2}, SpacePriority::reclaim);
   expect_rows_from_every_quorum(expected);
 }
 
 TEST_F(FullDiskReadTest, OneReplicaWithSpaceCompletesTheQuorums) {
   write_to_replicas({1}, make_row(1, 1));
   write_to_replicas({2}, make_row(1, 2));
-  fill_disks({1, 2}, SpaceClass::read_repair);
+  fill_disks({1, 2}, SpacePriority::reclaim);
   // Each of these reads includes its coordinator's row.
   ASSERT_TRUE(require(read_at_replica(1)).contains({1, 1}));
   ASSERT_EQ(require(read_at_replica(2)).size(), 2);
@@ -124,7 +124,7 @@ TEST_F(FullDiskReadTest, OneReplicaWithSpaceCompletesTheQuorums) {
 TEST_F(FullDiskReadTest, FailsOnlyUntilAQuorumCanHoldTheResult) {
   write_to_replicas({0, 1, 2}, make_row(1));
   write_to_replicas({0}, make_deletion(1));
-  fill_disks({1}, SpaceClass::read_repair);
+  fill_disks({1}, SpacePriority::reclaim);
   crash_replica(2);
   const auto failure = read_at_replica(0);
   ASSERT_FALSE(failure);
@@ -137,7 +137,7 @@ TEST_F(FullDiskReadTest, FailsOnlyUntilAQuorumCanHoldTheResult) {
 
 TEST_F(FullDiskReadTest, APausedReplicaDelaysTheReadOnlyUntilItIsUnresponsive) {
   write_to_replicas({0}, make_row(1));
-  fill_disks({1}, SpaceClass::read_repair);
+  fill_disks({1}, SpacePriority::reclaim);
   cluster.get_process(cluster.get_node_index(tablet.replicas[2].node)).set_paused(true);
   const TimePoint start_time = get_shard(0).runtime.executor.get_time();
   EXPECT_EQ(read_at_replica(0).error().error.code, ErrorCode::disk_full);
@@ -157,7 +157,7 @@ TEST_F(FullDiskReadTest, SmallPagesReturnTheQuorumWritesInBothDirections) {
       expected[{key, position}] = "value";
     }
   }
-  fill_disks({0, 1, 2}, SpaceClass::read_repair);
+  fill_disks({0, 1, 2}, SpacePriority::reclaim);
   for (const bool is_reversed : {false, true}) {
     ReadCommand command{.table = schema.id, .is_reversed = is_reversed};
     RowMap rows;

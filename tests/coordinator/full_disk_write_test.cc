@@ -8,7 +8,7 @@ namespace {
 
 using coordinator::RequestResult;
 using server::Shard;
-using storage::SpaceClass;
+using storage::SpacePriority;
 
 constexpr Duration write_timeout = 2s;
 
@@ -18,9 +18,8 @@ class FullDiskWriteTest : public testing::Test {
   void fill_disks(std::uint64_t free_bytes) {
     for (const topology::ReplicaLocation& location : tablet.replicas) {
       storage::DiskBudget& budget = cluster.get_shard(location).storage->get_budget();
-      require(
-          fillers.emplace_back(budget, SpaceClass::guaranteed)
-              .grow(budget.get_limit_bytes(SpaceClass::client_write) - budget.get_used_bytes() - free_bytes));
+      require(fillers.emplace_back(budget, SpacePriority::committed)
+                  .grow(budget.get_limit_bytes(SpacePriority::write) - budget.get_used_bytes() - free_bytes));
       budget.record_recovery_progress(get_time() + 1h);
     }
   }
@@ -28,7 +27,9 @@ class FullDiskWriteTest : public testing::Test {
   // A fence redirects the waiting writes, as the handoff of a move does.
   RequestResult<> write_under_repeated_fences() {
     const Partition partition = make_row_write(schema, 1, 0, "value", 1);
-    Shard& writer = cluster.get_shard(0);
+    // Without etcd, the writer learns each new record only from a redirect.
+    cluster.set_metadata_reachable(1, false);
+    Shard& writer = cluster.get_shard(1);
     std::optional<RequestResult<>> result;
     const auto write = [&]() -> Task<> {
       result = co_await writer.coordinator->write(schema, partition, Consistency::quorum,
@@ -40,6 +41,7 @@ class FullDiskWriteTest : public testing::Test {
       raise_fences();
     }
     EXPECT_GT(cluster.get_hit_counts()["coordinator.write.retried"], 20);
+    EXPECT_GT(cluster.get_hit_counts()["replica.request.redirected"], 20);
     return *result;
   }
 
@@ -74,8 +76,13 @@ TEST_F(FullDiskWriteTest, ARedirectedWriteIsRefusedWellBeforeItsDeadline) {
 }
 
 TEST_F(FullDiskWriteTest, ARedirectedWriteThatFitsSucceedsWellBeforeItsDeadline) {
-  fill_disks(16 * kibibyte);
+  // A write that fits at once would end before the first fence.
+  fill_disks(0);
   const TimePoint start_time = get_time();
+  cluster.get_simulation().get_executor().add_timer(start_time + 1s, [this] {
+    fillers.clear();
+    fill_disks(16 * kibibyte);
+  });
   const RequestResult<> result = write_under_repeated_fences();
   ASSERT_TRUE(result) << result.error().error.message;
   EXPECT_LT(get_time() - start_time, write_timeout - 250ms);
@@ -92,7 +99,28 @@ TEST_F(FullDiskWriteTest, TheDelaysOfALargeBatchDoNotAddUpToItsTimeout) {
                                                                      get_time() + write_timeout);
   });
   ASSERT_TRUE(result) << result.error().error.message;
-  EXPECT_GT(cluster.get_hit_counts()["storage.write.slowed"], 0);
+}
+
+TEST_F(FullDiskWriteTest, AWriteIsRetriedUntilTheExpectedSpaceIsFree) {
+  fill_disks(0);
+  cluster.get_simulation().get_executor().add_timer(get_time() + 1s, [this] { fillers.clear(); });
+  const auto result = cluster.run([&](Shard& shard) { return write_row(shard, schema, 1, 0, "value"); });
+  EXPECT_TRUE(result) << result.error().error.message;
+  EXPECT_GT(cluster.get_hit_counts()["coordinator.write.retried"], 0);
+}
+
+TEST_F(FullDiskWriteTest, OneFullReplicaDelaysNoWrite) {
+  fill_disks(0);
+  fillers.erase(fillers.begin() + 1, fillers.end());
+  const std::vector<coordinator::Mutation> mutations(20'000, {&schema, make_row_write(schema, 1, 0, "", 1)});
+  const TimePoint start_time = get_time();
+  const RequestResult<> result = cluster.run([&](Shard& shard) {
+    return shard.coordinator->get_batch_coordinator().write_unlogged(mutations, Consistency::quorum,
+                                                                     start_time + 5s);
+  });
+  EXPECT_LT(get_time() - start_time, 1s);
+  EXPECT_TRUE(result) << result.error().error.message;
+  EXPECT_EQ(cluster.get_hit_counts()["coordinator.write.retried"], 0);
 }
 
 }  // namespace

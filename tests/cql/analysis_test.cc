@@ -130,7 +130,8 @@ TEST_F(Analysis, OnlyUnknownUserNamesAskForASchemaRefresh) {
     EXPECT_TRUE(compile_text(text).error().may_be_stale_schema) << text;
   }
   for (const std::string_view text : {"SELECT * FROM system.other", "SELECT other FROM system.local"}) {
-    EXPECT_THAT(compile_text(text).error(), FieldsAre(CqlErrorCode::invalid, testing::_, "", false, false))
+    EXPECT_THAT(compile_text(text).error(),
+                FieldsAre(CqlErrorCode::invalid, testing::_, "", false, false, false))
         << text;
   }
 }

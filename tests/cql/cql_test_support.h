@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "cql/protocol/request.h"
 #include "runtime/random.h"
+#include "tests/support/cql_frames.h"
 
 namespace tabletdb::cql {
 
@@ -17,23 +17,6 @@ MATCHER_P2(FailsWithCql, code, message_substring, "") {
   *result_listener << fmt::format("which failed with code 0x{:04x}: {}", std::to_underlying(arg.error().code),
                                   arg.error().message);
   return arg.error().code == code && arg.error().message.contains(message_substring);
-}
-
-inline Bytes encode_short_string(BytesView text) {
-  return serialize_integer(static_cast<std::uint16_t>(text.size())) + Bytes(text);
-}
-
-inline Bytes encode_long_string(BytesView text) {
-  return serialize_integer(static_cast<std::int32_t>(text.size())) + Bytes(text);
-}
-
-// The query parameters, at consistency level ONE with positional values.
-inline Bytes encode_parameters(const std::vector<Bytes>& values = {}) {
-  Bytes bytes = Bytes("\x00\x01\x01", 3) + serialize_integer(static_cast<std::uint16_t>(values.size()));
-  for (const Bytes& value : values) {
-    bytes += encode_long_string(value);
-  }
-  return bytes;
 }
 
 // Replaces, inserts, removes or duplicates a few random pieces.

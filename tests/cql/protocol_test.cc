@@ -96,7 +96,7 @@ TEST(Protocol, MapsRequestErrors) {
       {ErrorCode::unavailable, unavailable, quorum + two + one, unavailable, quorum + two + one},
       {ErrorCode::overloaded, overloaded, "", overloaded, ""},
       {ErrorCode::disk_full, overloaded, "", overloaded, ""},
-      {ErrorCode::not_found, invalid, "", invalid, ""},
+      {ErrorCode::not_found, unavailable, quorum + two + one, unavailable, quorum + two + one},
       {ErrorCode::timeout, read_timeout, quorum + one + two + "\x01", write_timeout,
        quorum + one + two + simple},
       {ErrorCode::corruption, read_failure, quorum + one + two + one + "\x01", write_failure,
@@ -104,9 +104,10 @@ TEST(Protocol, MapsRequestErrors) {
   for (const auto& [cause, read_code, read_details, write_code, write_details] : cases) {
     const coordinator::RequestError error{{cause, "cause"}, Consistency::quorum, 2, 1};
     EXPECT_THAT(map_read_error(error),
-                testing::FieldsAre(read_code, "cause", read_details, testing::_, false));
-    EXPECT_THAT(map_write_error(error, WriteType::simple),
-                testing::FieldsAre(write_code, "cause", write_details, cause == ErrorCode::not_found, false));
+                testing::FieldsAre(read_code, "cause", read_details, testing::_, false, false));
+    EXPECT_THAT(
+        map_write_error(error, WriteType::simple),
+        testing::FieldsAre(write_code, "cause", write_details, cause == ErrorCode::not_found, false, false));
   }
 }
 

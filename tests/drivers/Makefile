@@ -2,7 +2,7 @@
 OUTPUT := $(abspath ../../build/drivers)
 
 .PHONY: all
-all: $(addprefix $(OUTPUT)/,go/fleet java/fleet.jar node/installed rust/debug/fleet) \
+all: $(addprefix $(OUTPUT)/,go/fleet java/fleet.jar node/installed rust/debug/fleet spark/installed) \
      $(patsubst python/%.txt,$(OUTPUT)/python-%/installed,$(wildcard python/*.txt))
 
 $(OUTPUT)/go/fleet: $(wildcard go/*)
@@ -20,6 +20,12 @@ $(OUTPUT)/node/installed: node/package.json node/package-lock.json
 
 $(OUTPUT)/rust/debug/fleet: rust/Cargo.toml rust/Cargo.lock rust/src/main.rs
 	cd rust && cargo build --quiet --locked --target-dir $(OUTPUT)/rust
+	@touch $@
+
+$(OUTPUT)/spark/installed: spark/pom.xml
+	rm -rf $(@D)
+	mvn --batch-mode --quiet --file $< -DoutputDirectory=$(@D) \
+	  org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
 	@touch $@
 
 # Both Python drivers provide the module `cassandra`, and use LZ4 by default wherever it is installed. So

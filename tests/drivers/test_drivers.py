@@ -1,11 +1,13 @@
 """Each driver runs the fleet application, with its default settings, while a node joins and tablets move."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tests.drivers.applications import POSITIONS_PER_VEHICLE, VEHICLES_PER_DAY, run_application
 from tests.integration.conftest import open_session
+from tests.integration.test_client_drain import decommission_nodes, restart_nodes_in_turn
 
 # scylla-driver depends on the package lz4, and so compresses by default.
 TABLET_AWARE_DRIVERS = ["python-scylla-lz4", "rust", "rust-lz4"]
@@ -63,3 +65,21 @@ def test_fleet_application(cluster, mover, driver, tmp_path):
         assert session.execute("SELECT count(*) FROM fleet.vehicles").one() == (vehicle_count,)
         position_count = vehicle_count * POSITIONS_PER_VEHICLE
         assert session.execute("SELECT count(*) FROM fleet.positions").one() == (position_count,)
+
+
+@pytest.mark.parametrize("operation", [restart_nodes_in_turn, decommission_nodes])
+@pytest.mark.parametrize("driver", ["java", "go"])
+def test_no_request_fails_while_nodes_stop(cluster, driver, operation, tmp_path):
+    """Neither driver repeats a request whose connection was lost."""
+    cluster.run("balancer", "resume")
+    cluster.add_nodes(1)
+    with (
+        run_application(driver, cluster.get_nodes()[0].host, tmp_path / "application.log") as application,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        application.create_schema()
+        application.run_day()
+        future = executor.submit(operation, cluster)
+        while not future.done():
+            application.run_day()
+        future.result()

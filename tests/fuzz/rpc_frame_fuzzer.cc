@@ -3,9 +3,11 @@
 #include "backup/shard_messages.h"
 #include "base/codec.h"
 #include "model/reconcile.h"
-#include "repair/repair_messages.h"
-#include "replica/move_messages.h"
-#include "replica/rebuild_messages.h"
+#include "repair/catch_up/catch_up_messages.h"
+#include "repair/replica_pull.h"
+#include "replica/move/move_messages.h"
+#include "replica/sync/sync_messages.h"
+#include "replica/transfer/transfer_messages.h"
 #include "rpc/frame.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/model/random_partition.h"
@@ -21,14 +23,15 @@ template <typename... Requests>
 using WithResponses = mp11::mp_unique<mp11::mp_list<Partition, Requests..., typename Requests::Response...>>;
 
 using Messages =
-    WithResponses<topology::WriteRequest, topology::WriteBatchRequest, topology::ReadRequest,
-                  topology::FenceRequest, topology::FenceTableRequest, topology::LoadRequest,
-                  topology::KnownRecordsRequest, topology::RebuildMetadataRequest,
-                  topology::ExchangePositionsRequest, replica::BeginMoveRequest, replica::WriteChunksRequest,
-                  replica::AttachFilesRequest, replica::ForwardRequest, replica::NotifyCommitRequest,
-                  replica::OpenSnapshotRequest, replica::ReadSnapshotMutationsRequest,
-                  repair::ListChangesRequest, repair::DigestRequest, backup::StartBackupRequest,
-                  backup::CaptureRequest, backup::ImportRequest>;
+    WithResponses<topology::WriteBatchRequest, topology::ReadRequest, topology::FenceRequest,
+                  topology::FenceTableRequest, topology::LoadRequest, topology::KnownRecordsRequest,
+                  topology::RebuildMetadataRequest, topology::ExchangePositionsRequest,
+                  replica::BeginRoundRequest, replica::ReadFileRequest, replica::UpdateMoveRequest,
+                  replica::ReadForwardsRequest, replica::NotifyCommitRequest, replica::OpenSnapshotRequest,
+                  replica::ReadMemtablesRequest, replica::SummarizePageRequest, replica::FetchItemsRequest,
+                  repair::PullPageRequest, repair::ReportMissedWritesRequest, repair::ClaimBacklogRequest,
+                  backup::StartBackupRequest, backup::CaptureRequest, backup::ImportRequest,
+                  backup::AdoptPinsRequest>;
 constexpr std::size_t message_count = mp11::mp_size<Messages>::value;
 
 template <typename Message>

@@ -56,14 +56,7 @@ bool use_replica(TestNode& node, const ReplicaPointer& replica) {
   return node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s);
 }
 
-}  // namespace
-
-Bytes get_original_contents(ShardFile file) {
-  const Bytes& contents = get_valid_image().contents.at(find_inode_number(file));
-  return contents.substr(0, contents.find_last_not_of('\0') + 1);
-}
-
-bool recover_shard(ShardFile file, BytesView contents) {
+bool boot_shard(ShardFile file, BytesView contents) {
   Image image = get_valid_image();
   image.contents.at(find_inode_number(file)) = contents;
   TestNode node(node_options);
@@ -72,6 +65,23 @@ bool recover_shard(ShardFile file, BytesView contents) {
   return node.start() && !node.get_storage().list_replicas().empty() &&
          std::ranges::all_of(node.get_storage().list_replicas(),
                              [&](const ReplicaPointer& replica) { return use_replica(node, replica); });
+}
+
+}  // namespace
+
+Bytes get_original_contents(ShardFile file) {
+  const Bytes& contents = get_valid_image().contents.at(find_inode_number(file));
+  return contents.substr(0, contents.find_last_not_of('\0') + 1);
+}
+
+bool recover_shard(ShardFile file, BytesView contents) {
+  const std::size_t original_size = get_valid_image().contents.at(find_inode_number(file)).size();
+  Bytes padded_contents(contents);
+  if (contents.size() < original_size) {
+    boot_shard(file, contents);
+    padded_contents.resize(original_size);
+  }
+  return boot_shard(file, padded_contents);
 }
 
 }  // namespace tabletdb::fuzz

@@ -11,6 +11,8 @@ enum class ShardFile : std::uint8_t { log_segment, manifest };
 [[nodiscard]] Bytes get_original_contents(ShardFile file);
 
 // Returns true if the shard opens and every replica can be read, written, flushed and compacted.
+// If `contents` is shorter than the original file, the shard boots twice: with the truncated file, and with
+// one that is padded with zeros. The result is that of the second boot.
 bool recover_shard(ShardFile file, BytesView contents);
 
 }  // namespace tabletdb::fuzz

@@ -36,8 +36,8 @@ def get_overview(node, **arguments):
     return json.loads(body)
 
 
-def list_samples(node):
-    status, text = send_request(node, "/metrics")
+def list_samples(node, **request_options):
+    status, text = send_request(node, "/metrics", **request_options)
     assert status == 200, text
     return [sample for family in text_string_to_metric_families(text) for sample in family.samples]
 

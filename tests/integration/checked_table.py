@@ -36,11 +36,10 @@ class CheckedTable:
         )
         self._insert = session.prepare(f"INSERT INTO {self.name} (key, version, value) VALUES (?, ?, ?)")
 
-    def write_rows(self, keys):
-        """Returns the errors of the writes that failed."""
-        rows = [
-            (key, version, make_value(key, version)) for version, key in enumerate(keys, self.write_count)
-        ]
+    def write_rows(self, keys, versions=None):
+        """Returns the errors of the writes that failed. By default each write is a new version."""
+        versions = versions or range(self.write_count, self.write_count + len(keys))
+        rows = [(key, version, make_value(key, version)) for key, version in zip(keys, versions, strict=True)]
         self.write_count += len(rows)
         results = execute_concurrent_with_args(
             self.session, self._insert, rows, concurrency=CONCURRENCY, raise_on_first_error=False
@@ -54,8 +53,11 @@ class CheckedTable:
         self.key_count += row_count
         return self.write_rows(range(self.key_count - row_count, self.key_count))
 
-    def overwrite_rows(self, row_count):
-        return self.write_rows(random.Random(self.write_count).sample(range(self.key_count), row_count))
+    def overwrite_rows(self, row_count, changes_values=True):
+        keys = random.Random(self.write_count).sample(range(self.key_count), row_count)
+        return self.write_rows(
+            keys, None if changes_values else [self.acknowledged_versions[key] for key in keys]
+        )
 
     def fill_disks(self, cluster, min_percent):
         """Appends rows until the flushed data of a node reaches `min_percent` of its disk."""
@@ -71,7 +73,10 @@ class CheckedTable:
             cluster.run("flush")
 
     def verify_rows(self, session=None, min_versions=None):
-        """Checks that each row is intact, and at least as new as in `min_versions` or as acknowledged."""
+        """Checks that each row is intact, and at least as new as in `min_versions` or as acknowledged.
+
+        Returns the versions.
+        """
         min_versions = min_versions or dict(self.acknowledged_versions)
         versions = {}
         scan = SimpleStatement(f"SELECT key, version, value FROM {self.name}", fetch_size=200)
@@ -80,6 +85,7 @@ class CheckedTable:
             versions[key] = version
         assert min_versions
         assert [key for key, version in min_versions.items() if versions.get(key, -1) < version] == []
+        return versions
 
 
 @contextlib.contextmanager

@@ -6,6 +6,8 @@ import uuid
 
 import pytest
 
+from tools.faults.isolation import is_isolated, run_isolated
+from tools.faults.network import enable_loopback
 from tools.local_cluster import BINARY, LocalCluster, open_driver_session
 
 
@@ -18,6 +20,16 @@ def run_checked_cluster(directory, environment=None, binary=BINARY, **options):
         shutil.rmtree(node.data_directory, ignore_errors=True)
     shutil.rmtree(directory / "etcd")
     assert cluster.find_crash_reports() == []
+
+
+def rerun_isolated(request, tmp_path):
+    """Runs the calling test in new namespaces and returns True. Inside them, returns False."""
+    if is_isolated():
+        enable_loopback()
+        return False
+    arguments = ["-qs", "--show-capture=no", "-p", "no:cacheprovider", f"--basetemp={tmp_path}/isolated"]
+    assert run_isolated("pytest", [*arguments, f"{request.path}::{request.node.name}"]) == 0
+    return True
 
 
 def open_session(cluster, *credentials):

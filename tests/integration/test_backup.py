@@ -17,7 +17,7 @@ from tools.minio_server import HOST, MinioServer
 DEVICE_COUNT = 200
 READING_COUNT = 20
 UPLOAD_LINE = re.compile(
-    r'uploaded file ([0-9a-f]{32}) state=(?:cleaned_up|compacted|moving|live) bytes=\d+"$'
+    r'uploaded file ([0-9a-f]{32}) state=(?:cleaned_up|adopted|compacted|moving|live) bytes=\d+"$'
 )
 
 
@@ -314,3 +314,50 @@ def test_unusable_locations_are_refused(minio, start_cluster, connect):
     with pytest.raises(CommandError, match="the location cannot be used"):
         cluster.run("backup", "create", location)
     assert cluster.run("backup", "status")["backups"] == []
+
+
+def test_deleted_rows_and_a_dropped_table_are_recovered(tmp_path, start_cluster, connect):
+    location = tmp_path / "backups"
+    cluster = start_cluster()
+    session = connect(cluster)
+    create_table(session)
+    session.execute("CREATE TABLE fleet.owners (region text, device int, PRIMARY KEY ((region, device)))")
+    session.execute("INSERT INTO fleet.owners (region, device) VALUES ('north', 7)")
+    expected_rows = write_rows(session, range(20))
+    cluster.run("backup", "create", location)
+    assert [path for path in (location, *location.rglob("*")) if path.stat().st_mode & 0o007] == []
+
+    session.execute("DELETE FROM fleet.readings WHERE device IN (3, 4) AND sequence < 3")
+    partitions = ("--partition", '{"device": 3}', "--partition", '{"device": 4}')
+    cluster.run("restore", "--table", "fleet.readings", location, *partitions, "--target-table", "recovered")
+    recovered_rows = list(session.execute("SELECT JSON * FROM fleet.recovered"))
+    assert len(recovered_rows) == 2 * READING_COUNT
+    for row in recovered_rows:
+        session.execute("INSERT INTO fleet.readings JSON %s", row)
+    assert read_rows(session, "fleet") == expected_rows
+
+    tokens = ("--first-token", -(2**62), "--last-token", 2**62)
+    cluster.run("restore", location, "--keyspace", "fleet", *tokens, "--target-keyspace", "part")
+    query = "SELECT device FROM fleet.readings WHERE token(device) >= %s AND token(device) <= %s"
+    devices = {row.device for row in session.execute(query, tokens[1::2])}
+    assert read_rows(session, "part") == {key: row for key, row in expected_rows.items() if key[0] in devices}
+
+    assert cluster.run("backup", "create", location, "--table", "fleet.owners")["tables"] == ["fleet.owners"]
+    session.execute("DROP TABLE fleet.owners")
+    with pytest.raises(CommandError, match="exactly these columns: region, device"):
+        cluster.run("restore", location, "--partition", '{"device": 7}')
+    cluster.run("restore", location, "--partition", '{"device": 7, "region": "north"}')
+    assert list(session.execute("SELECT region, device FROM fleet.owners")) == [("north", 7)]
+
+
+def test_a_dropped_role_is_restored_with_its_password_and_grants(tmp_path, start_cluster, connect):
+    cluster = start_cluster(node_count=1, is_secure=True)
+    session = connect(cluster)
+    create_table(session, replication_factor=1)
+    expected_rows = write_rows(session, range(1))
+    session.execute("CREATE ROLE analyst WITH LOGIN = true AND PASSWORD = 'secret'")
+    session.execute("GRANT SELECT ON fleet.readings TO analyst")
+    cluster.run("backup", "create", tmp_path / "backups")
+    session.execute("DROP ROLE analyst")
+    cluster.run("restore", tmp_path / "backups", "--roles")
+    assert read_rows(connect(cluster, "analyst", "secret"), "fleet") == expected_rows

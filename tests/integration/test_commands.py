@@ -2,14 +2,17 @@
 
 import json
 import os
+import shutil
 import socket
 import subprocess
 import urllib.error
 import urllib.request
 
 import pytest
+from cassandra import ConsistencyLevel
 
-from tools.local_cluster import BINARY, CommandError, wait_until
+from tests.integration.admin_http import list_samples, sum_metric
+from tools.local_cluster import BINARY, CommandError, kill_processes, pause_processes, wait_until
 
 ROW_COUNT = 200
 
@@ -39,8 +42,8 @@ def test_maintenance_commands_and_restart(start_cluster, connect):
     cluster = start_cluster()
     session = connect(cluster)
     create_rows(session)
-    assert cluster.run("flush", "fleet.trucks") == {"replica_count": 6}
-    assert cluster.run("compact", "fleet") == {"replica_count": 6}
+    assert cluster.run("flush", "fleet.trucks") == {"replica_count": 6, "skipped_nodes": []}
+    assert cluster.run("compact", "fleet") == {"replica_count": 6, "skipped_nodes": []}
     for node in cluster.run("space")["nodes"]:
         assert 0 < node["live_bytes"] < node["used_bytes"] < node["capacity_bytes"] == 512 * 2**20
     assert cluster.run("throttle", "--upload", "2MiB")["cluster"]["upload_bytes_per_second"] == 2 * 2**20
@@ -73,7 +76,7 @@ def test_move_and_split_by_command(start_cluster, connect):
     assert_rows(session)
 
 
-def test_repair_needs_every_replica_and_makes_them_equal(start_cluster, connect):
+def test_repair_needs_every_replica_and_finds_no_difference_after_a_catch_up(start_cluster, connect):
     cluster = start_cluster()
     session = connect(cluster)
     cluster.kill_nodes("node3")
@@ -83,8 +86,66 @@ def test_repair_needs_every_replica_and_makes_them_equal(start_cluster, connect)
         cluster.run("repair")
     with pytest.raises(CommandError, match="timed out after 1 s"):
         cluster.run("wait", "--timeout", 1)
-    cluster.kill_nodes()  # Otherwise the coordinators' catch-up races with the repair.
+    wait_until(
+        lambda: cluster.run("status")["nodes"][2]["missed_write_count"] >= ROW_COUNT, "all are reported"
+    )
+    status = cluster.run("status")
+    assert [node["lagging_replica_count"] for node in status["nodes"]] == [0, 0, 2]
+    assert (status["under_replicated_tablet_count"], status["unavailable_tablet_count"]) == (2, 0)
+    cluster.kill_nodes("node2")
+    wait_until(lambda: cluster.run("status")["unavailable_tablet_count"] == 2, "no tablet has a quorum")
+    cluster.kill_nodes()  # No node now knows what node3 has missed.
     cluster.restart_nodes()
+    cluster.run("wait", "--timeout", 60)
+    assert cluster.run("repair") == {"tablet_count": 2, "repaired_partition_count": 0}
+    assert all(node["live_bytes"] > 0 for node in cluster.run("status")["nodes"])
+
+
+def test_lag_outlives_its_coordinator_and_wait_returns_after_the_catch_up(start_cluster, connect):
+    cluster = start_cluster()
+    session = connect(cluster)
+    cluster.kill_nodes("node3")
+    create_rows(session)
+
+    def count_missed_writes():
+        samples = list_samples(cluster.get_nodes()[1])
+        return sum(sample.value for sample in samples if sample.name == "tabletdb_missed_writes")
+
+    wait_until(lambda: count_missed_writes() > 0, "node2 knows of missed writes")
+    cluster.kill_nodes("node1")
+    cluster.restart_nodes("node1")
+    wait_until(lambda: cluster.run("status")["nodes"][2]["missed_write_count"] > 0, "status has the lag")
+    wait_until(
+        lambda: sum_metric(cluster.get_nodes()[:2], "under_replicated_tablets") == 2, "both tablets count"
+    )
+    assert sum_metric(cluster.get_nodes()[:2], "replica_lag_seconds", replica_node="node3") > 0
+    cluster.restart_nodes("node3")
+    cluster.run("wait", "--timeout", 120)
+    assert cluster.run("status")["nodes"][2]["missed_write_count"] == 0
+    assert cluster.run("repair")["repaired_partition_count"] == 0
+
+
+def test_repair_restores_the_rows_that_an_undetected_rollback_lost(start_cluster, connect, tmp_path):
+    """No catch-up sends these rows, because every replica has acknowledged them."""
+    cluster = start_cluster()
+    session = connect(cluster)
+    create_rows(session)
+    cluster.run("wait")
+    insert = session.prepare("INSERT INTO fleet.trucks (id, name) VALUES (?, 'new')")
+    insert.consistency_level = ConsistencyLevel.ALL
+    *peers, node = cluster.get_nodes()
+    coordinator = session.cluster.metadata.get_host(peers[0].host)
+    # The node's position after the copy must reach neither etcd nor the restarting node.
+    kill_processes([member["pid"] for member in cluster.get_etcd_members()])
+    with pause_processes([node.pid]):
+        shutil.copytree(node.data_directory, tmp_path / "copy")
+    for key in range(ROW_COUNT, 2 * ROW_COUNT):
+        session.execute(insert, [key], host=coordinator)
+    cluster.kill_nodes(node.name)
+    shutil.rmtree(node.data_directory)
+    shutil.move(tmp_path / "copy", node.data_directory)
+    with pause_processes([peer.pid for peer in peers]):
+        cluster.restart_nodes(node.name)
     cluster.run("wait", "--timeout", 60)
     assert cluster.run("repair") == {"tablet_count": 2, "repaired_partition_count": ROW_COUNT}
     assert cluster.run("repair")["repaired_partition_count"] == 0
@@ -143,7 +204,7 @@ def test_exit_codes(tmp_path):
         ("\n\ndisk_capacity: large\n", "node.yaml:3: key 'disk_capacity'"),
         ("shards:\n", "node.yaml:1: key 'shards' needs a value"),
         ("secrets: ''\n", "node.yaml:1: key 'secrets' needs a value"),
-        ("host: db.example\n", "node.yaml:1: key 'host'"),
+        ("host: db.example:9042\n", "node.yaml:1: key 'host'"),
         ("data_directory: ~/data\n", "node.yaml:1: key 'data_directory'"),
         ("shard_memory: 512\n", "512 bytes are below the minimum"),
         ("disk_capacity: 1,5TB\n", '"1,5TB" is not a value such as 512MiB'),

@@ -139,3 +139,21 @@ def test_misrouted_requests_are_counted_and_get_the_tablet(start_cluster, connec
     clients = cluster.run("status")["nodes"][0]["clients"]
     assert clients["owned_request_count"] == owned_count > 0
     assert clients["misrouted_request_count"] == misrouted_count > 0
+
+
+def test_ring_leads_a_token_aware_driver_to_the_replicas_of_the_largest_table(start_cluster, connect):
+    cluster = start_cluster(node_count=4, shard_count=1)
+    cluster.run("balancer", "pause")
+    session = connect(cluster)
+    session.execute(
+        "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}"
+    )
+    session.execute("CREATE TABLE k.small (p int PRIMARY KEY) WITH tablets = {'initial_count': 2}")
+    assert len(connect(cluster).cluster.metadata.token_map.ring) == 4 * 256
+    session.execute("CREATE TABLE k.large (p int PRIMARY KEY) WITH tablets = {'initial_count': 32}")
+    tablets = cluster.run("tablet", "list", "k.large")["tablets"]
+    node_names = {node.host: node.name for node in cluster.get_nodes()}
+    metadata = connect(cluster).cluster.metadata
+    for key in map(struct.Struct(">i").pack, range(200)):
+        expected = {replica["node"] for replica in tablets[(murmur3(key) + 2**63) // 2**59]["replicas"]}
+        assert {node_names[host.address] for host in metadata.get_replicas("k", key)} == expected

@@ -14,7 +14,8 @@ def test_driver_discovers_nodes_and_ring(cluster, session, keyspace):
     assert sorted((host.address, host.datacenter, host.release_version) for host in metadata.all_hosts()) == [
         (host, "datacenter1", "5.0.0") for host in sorted(node.host for node in cluster.get_nodes())
     ]
-    assert len(set(metadata.token_map.ring)) == 3 * 256
+    assert len(set(metadata.token_map.ring)) == len(metadata.token_map.ring)
+    assert set(metadata.token_map.token_to_host_owner.values()) == set(metadata.all_hosts())
     assert len(metadata.get_replicas(keyspace, b"key")) == 3
     for host in metadata.all_hosts():
         local = session.execute("SELECT * FROM system.local WHERE key = 'local'", host=host).one()

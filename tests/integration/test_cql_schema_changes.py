@@ -241,7 +241,7 @@ def test_dropped_data_never_returns_and_is_reclaimed(start_cluster, connect):
     cluster.kill_nodes("node3")
     session.cluster.max_schema_agreement_wait = 0
     execute_all(session, "ALTER TABLE t DROP v", "ALTER TABLE t ADD other int")
-    with pytest.raises((NoHostAvailable, Unavailable), match="node3 has not confirmed"):
+    with pytest.raises((NoHostAvailable, Unavailable), match=r"do not answer \(node3\)"):
         session.execute("ALTER TABLE t ADD v blob", timeout=30)
     cluster.restart_nodes("node3")
     wait_until(lambda: all(node["is_up"] for node in cluster.run("status")["nodes"]), "node3 is up")
@@ -359,3 +359,26 @@ def test_types_survive_restore_and_the_loss_of_etcd(start_cluster, connect, tmp_
     assert read_rows(session, "SELECT JSON r, v FROM fleet.t") == [
         ('{"r": {"start": {"x": 2, "y": null, "z": null}}, "v": null}',)
     ]
+
+
+def test_options_without_effect_say_so(session, keyspace):
+    created = session.execute(
+        "CREATE TABLE t (k int PRIMARY KEY) WITH allow_auto_snapshot = true AND gc_grace_seconds = 5"
+        " AND compaction = {'class': 'LeveledCompactionStrategy', 'enabled': false}"
+    )
+    (warning,) = created.response_future.warnings
+    assert warning.endswith(
+        "no effect in tabletdb: allow_auto_snapshot, compaction.class, compaction.enabled"
+    )
+    assert not session.execute("ALTER TABLE t WITH default_time_to_live = 5").response_future.warnings
+    altered = session.execute(f"ALTER KEYSPACE {keyspace} WITH durable_writes = false")
+    assert "durable_writes" in altered.response_future.warnings[0]
+    description = session.execute("DESCRIBE TABLE t").one().create_statement
+    assert "allow_auto_snapshot = true /* no effect */" in description
+    assert "gc_grace_seconds = 5\n" in description
+
+
+def test_a_repeated_option_key_is_refused(session, keyspace):
+    replication = "{'class': 'SimpleStrategy', 'replication_factor': 3, 'replication_factor': 1}"
+    with pytest.raises(SyntaxException, match=r"replication_factor.* is set twice"):
+        session.execute(f"ALTER KEYSPACE {keyspace} WITH replication = {replication}")

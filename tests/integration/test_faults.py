@@ -1,4 +1,4 @@
-"""A short black-box fault run; see docs/fault-testing.md."""
+"""A short black-box fault run; see docs/testing/fault-testing.md."""
 
 import subprocess
 import sys

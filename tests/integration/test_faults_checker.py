@@ -51,8 +51,8 @@ def make_restored_read(backup_time, *rows):
     return make_read(backup_time, *rows, end_time=backup_time + 5, restored_interval=[100, 101])
 
 
-def make_fault(*hosts, start_time=0, end_time=1000):
-    return Fault(start_time=start_time, end_time=end_time, name="kill", hosts=list(hosts))
+def make_fault(*hosts, start_time=0, end_time=1000, is_drain=False):
+    return Fault(start_time=start_time, end_time=end_time, name="kill", hosts=list(hosts), is_drain=is_drain)
 
 
 def find_violation_kinds(directory, records):
@@ -252,6 +252,12 @@ CASES = {
         [make_insert(1, failures=[CONNECTION_LOST, OTHER_HOST_TIMEOUT])],
         [make_insert(1, failures=[CONNECTION_LOST, CLIENT_TIMEOUT])],
     ),
+    "failure at a healthy node during a fault and a drain": (
+        "failed_request",
+        [make_fault("host1", is_drain=True), make_fault("host9")],
+        [make_insert(1, failures=[OTHER_HOST_TIMEOUT])],
+        [make_insert(1, failures=[CONNECTION_LOST, Attempt("host9", "WriteTimeout")])],
+    ),
     "failure that a retry hides": (
         "failed_request",
         [make_insert(1, failures=[UNAVAILABLE], error=None)],
@@ -306,7 +312,10 @@ def test_space_check_finds_orphan_files_and_held_space(tmp_path):
         assert list_errors() == ["its SSTables take 12288 bytes, but live_bytes is 8192"]
         (tmp_path / "orphan.sst").unlink()
         assert list_errors() == ["orphan.sst is deleted but open"]
-    (tmp_path / "orphan.tmp").write_bytes(os.urandom(2**21))
+    (tmp_path / "orphan.tmp").touch()
+    assert list_errors() == ["orphan.tmp is not expected"]
+    (tmp_path / "orphan.tmp").unlink()
+    (tmp_path / "records-0").write_bytes(os.urandom(2**21))
     assert ["other files" in error for error in list_errors()] == [True]
 
 

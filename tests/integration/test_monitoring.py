@@ -3,6 +3,7 @@
 import json
 import re
 import ssl
+import subprocess
 
 import pytest
 from cassandra import InvalidRequest
@@ -33,13 +34,20 @@ def parse_logs(cluster):
     return [LOG_LINE.fullmatch(line) for line in lines]
 
 
-def test_alerts_panels_and_manual_match_the_metrics(cluster, session, keyspace):
-    session.execute("CREATE TABLE rows (key int PRIMARY KEY)")
+def test_alerts_panels_and_manual_match_the_metrics(start_cluster, connect):
+    cluster = start_cluster(is_secure=True)
+    create_flushed_table(cluster, connect(cluster), 100)
     node = cluster.get_nodes()[0]
-    wait_until(lambda: any("table" in sample.labels for sample in list_samples(node)), "a replica exists")
-    samples = list_samples(node)
-    families = set(re.findall(r"^# TYPE tabletdb_(\w+)", send_request(node, "/metrics")[1], re.MULTILINE))
-    manual = (REPOSITORY / "docs/monitoring.md").read_text()
+    token = (cluster.client_secrets / "admin.token").read_text().strip()
+    options = {
+        "headers": {"Authorization": f"Bearer {token}"},
+        "tls_context": ssl.create_default_context(cafile=cluster.client_secrets / "ca.crt"),
+    }
+    samples = list_samples(node, **options)
+    families = set(
+        re.findall(r"^# TYPE tabletdb_(\w+)", send_request(node, "/metrics", **options)[1], re.MULTILINE)
+    )
+    manual = (REPOSITORY / "docs/reference/metrics.md").read_text()
     section = manual.partition("## Metrics")[2].partition("\n## ")[0]
     name_cells = re.findall(r"^\|(.*?)\|", section, re.MULTILINE)
     assert set(re.findall(r"`(\w+)", "".join(name_cells))) == families
@@ -154,6 +162,12 @@ def test_only_health_checks_and_static_files_need_no_token(start_cluster):
     token = (cluster.client_secrets / "admin.token").read_text().strip()
     for path in "/", "/?a=1", "/dashboard.js", "/openapi.yaml", "/healthz", "/readyz":
         assert send_request(node, path, tls_context=context)[0] == 200
+    status, body = send_request(node, "/")
+    assert status == 400 and "https://" in body
+    output = subprocess.check_output(
+        [cluster.binary, "cluster", "start", "--directory", cluster.directory], text=True
+    )
+    assert f"https://{node.host}:{node.admin_port}/" in output and "secrets/client/admin.token" in output
     for path, arguments in ("/metrics", None), ("/v1/overview", {}):
         assert send_request(node, path, arguments, tls_context=context)[0] == 401
         status, body = send_request(node, path, arguments, {"Authorization": f"Bearer {token}"}, context)

@@ -207,6 +207,6 @@ def test_destination_of_many_files_keeps_few_descriptors(start_cluster, connect)
         wait_until(lambda: [move["stage"] for move in list_moves(cluster)] == ["done"], "the move is done")
     print(f"at most {max(open_counts)} open SSTables")
     assert len(list(destination.data_directory.rglob("*.sst"))) >= window_count
-    # 8 calls are in flight, with 16 files each.
+    # 16 files are written at a time, and a listing of the descriptors is not atomic.
     assert max(open_counts) <= 8 * 16
     assert session.execute("SELECT count(*) FROM store.windows").one()[0] == window_count

@@ -137,6 +137,8 @@ def test_every_response_matches_its_schema(start_cluster, connect, tmp_path):
     create_flushed_table(cluster, connect(cluster), 1000)
     client = ValidatingClient(cluster.get_nodes()[0])
     call = client.call_command
+    for command in "top", "large-partitions", "slow-queries", "clients":
+        call(command)
     call("node/plan")
     for command in "compaction/pause", "compaction/resume", "backup/pause", "backup/resume":
         call(command)

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from tests.integration.admin_http import get_overview
 from tests.integration.checked_table import CheckedTable, run_load
 from tools.demo.disk_monitor import measure_directory
 from tools.local_cluster import BINARY, CommandError, wait_until
@@ -58,8 +59,35 @@ def test_plan_predicts_a_scale_out(start_cluster, connect):
     with pytest.raises(CommandError, match="nodes must be at most 1000"):
         cluster.run("node", "plan", "--nodes", 1001)
     cluster.kill_nodes("node2")
-    with pytest.raises(CommandError, match="node2 does not report its load"):
-        cluster.run("node", "plan")
+    plan = cluster.run("node", "plan")
+    assert [node["name"] for node in plan["nodes"] if not node["is_up"]] == ["node2"]
+    assert "node2 is down" in run_text_command("node", "plan", "--directory", cluster.directory).stdout
+    assert [node["name"] for node in plan["nodes"] if node["sent_bytes"] + node["received_bytes"] == 0] == [
+        "node2"
+    ]
+
+
+def test_wait_plan_and_forecast_count_the_space_that_a_backup_holds(start_cluster, connect, tmp_path):
+    cluster = start_cluster(disk_capacity="128MiB")
+    table = create_flushed_table(cluster, connect(cluster), row_count=3000, tablet_count=8)
+    cluster.run("throttle", "--upload", 1024)
+    backup_id = cluster.run("backup", "create", tmp_path, "--detach")["id"]
+    wait_until(lambda: cluster.run("backup", "status", backup_id)["state"] != "preparing", "the capture")
+    table.session.execute(f"DROP TABLE {table.name}")
+    wait_until(lambda: sum_space(cluster, "backup_bytes") > 33 * MEBIBYTE, "only the backup holds the files")
+
+    wait = run_text_command("wait", "--timeout", "3s", "--directory", cluster.directory)
+    assert wait.returncode == 4
+    assert "that only a backup holds" in wait.stderr
+    for node in cluster.run("node", "plan", "--bandwidth", "1GB/s")["nodes"][:3]:
+        assert node["resulting_bytes"] >= node["backup_bytes"] > 10 * MEBIBYTE
+    for node in get_overview(cluster.get_nodes()[0])["nodes"]:
+        assert node["forecast"]["backup_bytes"] > 5 * MEBIBYTE
+        assert node["forecast"]["relief_seconds"] is None
+
+    cluster.run("throttle", "--upload", 0)
+    cluster.run("wait")
+    assert sum_space(cluster, "backup_bytes") < 4 * MEBIBYTE
 
 
 def test_plan_measures_the_rate_and_leaves_no_file(start_cluster, connect):

@@ -47,6 +47,15 @@ def installation(archive):
         yield directory
 
 
+def test_package_has_the_licenses_of_its_third_party_code(installation):
+    texts = {path.stem: path.read_text() for path in (installation / "tabletdb/licenses").iterdir()}
+    assert "Apache License" in texts["etcd"] and "Apache License" in texts["openssl"]
+    assert "Boost Software License" in texts["libboost-headers"]
+    assert (
+        "RUNTIME LIBRARY EXCEPTION" in texts["libstdcxx"] and "GENERAL PUBLIC LICENSE" in texts["libstdcxx"]
+    )
+
+
 def run_installed_command(installation, command):
     return run_json_command([installation / "run-tabletdb", *command.split()], timeout_seconds=600)
 
@@ -85,7 +94,7 @@ def test_package_scales_out_a_full_cluster(installation, monkeypatch):
 
 
 def write_settings(directory, file_name, prefix, index):
-    """Adapts a sample file to the host `prefix` + `index`, as docs/operations.md describes."""
+    """Adapts a sample file to the host `prefix` + `index`, as docs/guide/install.md describes."""
     lines = (directory / "tabletdb/etc" / file_name).read_text().splitlines()
     text = "\n".join(line if "10.0.0.3" in line else line.replace("0.0.1", f"0.0.{index}") for line in lines)
     text = re.sub(r"/etc/tabletdb/(\w+)-secrets", rf"secrets/\1-10.0.0.{index}", text)

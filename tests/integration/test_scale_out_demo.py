@@ -157,8 +157,28 @@ def test_correct_run_passes_although_it_misses_targets():
     assert "0.25 s: missed" in format_checks(list_checks(figures))
 
 
+def test_file_that_its_source_adopts_after_the_removal_was_not_held():
+    observed = make_observations()
+    observed.uploads.append(Upload("node0", "unheld", "adopted", 5, 30))
+    assert compute_figures(observed).releases == compute_figures(make_observations()).releases
+
+
+def test_node_with_a_fault_has_its_own_release_time_and_the_same_upload_order():
+    observed = make_observations()
+    observed.faulted_nodes = ["node0"]
+    observed.uploads += [Upload("node0", state, state, 5, 12) for state in ("cleaned_up", "compacted")]
+    releases = compute_figures(observed).releases
+    assert (releases.max_held_removal_seconds, releases.max_faulted_removal_seconds) == (0, 0.5)
+    assert releases.max_overtaking_upload_count == 1
+
+
 def replace_disk(**options):
     return lambda observed: setattr(observed, "disk", make_disk_history(**options))
+
+
+def keep_handed_over_file(observed):
+    observed.handover_times["node0", 0, "unheld"] = 11.6
+    observed.disk = make_disk_history(unheld_removal_time=312)
 
 
 def upload_live_files_first(observed):
@@ -176,6 +196,7 @@ def upload_live_files_first(observed):
         ("P4", lambda observed: observed.moves[0].update(compaction_wait_seconds=61)),
         ("P5", replace_disk(unheld_removal_time=312)),
         ("P5", replace_disk(unheld_removal_time=math.inf)),
+        ("if a backup's pin is handed over", keep_handed_over_file),
         ("P6 upload until", replace_disk(held_removal_time=20)),
         ("P6 uploads ahead", upload_live_files_first),
         ("Restored rows", lambda observed: observed.restore_verification.update(missing_row_count=1)),

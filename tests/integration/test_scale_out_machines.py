@@ -4,8 +4,14 @@ import math
 
 import pytest
 
+from tools.demo.disk_monitor import DiskSample
+from tools.demo.machines.client import lock_client_state
 from tools.demo.machines.merge import merge_disk_samples, merge_windows, require_verifications
+from tools.demo.machines.plan import Plan
 from tools.demo.machines.records import append_records
+from tools.demo.machines.relief import measure_relief
+from tools.demo.observations import Observations, list_uploads
+from tools.local_cluster import CommandError
 
 
 def test_windows_of_one_second_add_counts_and_keep_the_worst_latency():
@@ -43,3 +49,46 @@ def test_client_without_a_read_back_is_an_error(tmp_path):
         append_records(tmp_path / f"{name}.jsonl", {})
     with pytest.raises(FileNotFoundError, match="restored-2"):
         require_verifications(tmp_path)
+
+
+def test_relief_and_its_floor_are_those_of_the_slowest_rack():
+    plan = Plan(["a", "b"], ["a1", "b1", "a2"], "", link_bytes_per_second=10, rack_count=2)
+    observed = Observations(capacity_bytes=1000, upload_rate=1, live_bytes=[(0, 1800)])
+    observed.disk.samples = [
+        DiskSample(time, {"a": first, "b": second})
+        for time, first, second in [(0, 900, 900), (40, 340, 480), (50, 330, 490), (60, 330, 480)]
+    ]
+    relief = measure_relief(plan, observed)
+    assert (relief.seconds, relief.floor_seconds) == (60, (900 - 450 - 30) / 10)
+
+
+def test_final_level_keeps_the_logs_and_leaves_out_held_files():
+    plan = Plan(["a"], ["a1"], "", link_bytes_per_second=10, rack_count=1)
+    observed = Observations(capacity_bytes=1000, upload_rate=1, scale_out_time=10, live_bytes=[(0, 800)])
+    observed.disk.samples = [
+        DiskSample(time, {"a": used_bytes})
+        for time, used_bytes in [(0, 880), (10, 930), (50, 511), (60, 510)]
+    ]
+    relief = measure_relief(plan, observed)
+    assert (relief.seconds, relief.floor_seconds) == (50, (400 - 30) / 10)
+
+
+def test_concurrent_steps_of_one_client_are_refused(tmp_path):
+    with (
+        lock_client_state(tmp_path, 1),
+        lock_client_state(tmp_path, 2),
+        pytest.raises(CommandError, match="--client-index 1"),
+        lock_client_state(tmp_path, 1),
+    ):
+        pass
+    with lock_client_state(tmp_path, 1):
+        pass
+
+
+def test_earlier_upload_of_an_overwritten_object_keeps_its_own_end_time(tmp_path):
+    log_files = {name: tmp_path / f"{name}.log" for name in ("source", "destination")}
+    for path, second in zip(log_files.values(), (10, 21), strict=True):
+        path.write_text(
+            f'time=1970-01-01T00:00:{second}.000Z source=shard-0 message="uploaded file f state=live bytes=1"'
+        )
+    assert [upload.end_time for upload in list_uploads(log_files, {"files/f.sst": 20})] == [10, 20]

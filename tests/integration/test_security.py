@@ -75,13 +75,21 @@ def test_secrets_are_private_unique_and_kept_by_a_later_run(tmp_path, foreign_se
     generate_secrets(tmp_path, "fd00::2")
     assert read_files(tmp_path / "client") == client_files
     assert not set(client_files.values()) & set(read_files(foreign_secrets.parent / "client").values())
-    assert set(read_files(first_node)) == {"ca.crt", "tls.crt", "tls.key", "admin.token", "superuser.hash"}
+    assert set(read_files(first_node)) == {
+        "ca.crt",
+        "tls.crt",
+        "tls.key",
+        "tls-rsa.crt",
+        "tls-rsa.key",
+        "admin.token",
+        "superuser.hash",
+    }
     assert {path.stat().st_mode & 0o077 for path in tmp_path.rglob("*")} == {0}
 
     shutil.rmtree(tmp_path / "authority")
     for arguments, message in [
         (("--hosts", "10.0.0.3"), "authority is missing"),
-        (("--hosts", "db.example"), "not a numeric IPv4 or IPv6 address"),
+        (("--hosts", "10.0.0.256"), "not an IP address or a DNS name"),
         (("--etcd-hosts", "../etcd"), "not an IP address or a DNS name"),
     ]:
         assert message in run_binary("secrets", "generate", "--directory", tmp_path, *arguments).stderr
@@ -154,8 +162,8 @@ def test_admin_api_requires_tls_and_the_token(secure_cluster, foreign_secrets):
     headers = {"Authorization": f"Bearer {token}"}
     assert post_request(*request, context, headers)[0] == 200
     assert post_request(*request, context, headers | {"Origin": "https://page.example"})[0] == 403
-    with pytest.raises((OSError, http.client.HTTPException)):
-        post_request(*request, None, headers)
+    status, body = post_request(*request, None, headers)
+    assert status == 400 and "https://" in str(body) and node.name not in str(body)
 
     address = f"{node.host}:{node.admin_port}"
     secrets = ("--secrets", secure_cluster.client_secrets)

@@ -1,4 +1,4 @@
-// The interleavings of docs/known-failures.md that no module's own tests force.
+// The interleavings of docs/testing/known-failures.md that no module's own tests force.
 #include <gmock/gmock.h>
 
 #include "tests/replica/scenario.h"
@@ -212,13 +212,15 @@ TEST(MovingTablet, ForwardsACatchUpWriteThatArrivesAfterItsFiles) {
   simulation.set_link_blocked(SimulatedCluster::get_host(scenario.client_node),
                               SimulatedCluster::get_host(scenario.source_node), true);
   insert_row(scenario, unflushed_key);
+  SyncPoints& source_points = scenario.cluster.get_shard(scenario.origin).runtime.sync_points;
+  source_points.hold("repair.catch_up.before_pull");
   // The reset discards a sent request and an unsent one times out, so only the catch-up can deliver the row.
   simulation.reset_connections(SimulatedCluster::get_host(scenario.client_node));
   scenario.run_for(6s);
   ASSERT_FALSE(has_partition(scenario, scenario.origin, unflushed_key));
   simulation.unblock_all_links();
-  SyncPoints& client_points = scenario.get_client().runtime.sync_points;
-  ASSERT_TRUE(simulation.run_until([&] { return client_points.get_hit_count("repair.caught_up") > 0; }));
+  source_points.release("repair.catch_up.before_pull");
+  ASSERT_TRUE(simulation.run_until([&] { return source_points.get_hit_count("repair.caught_up") > 0; }));
 
   scenario.release_move(before_handoff);
   const replica::MoveReport report = scenario.finish_move(move);
@@ -288,7 +290,10 @@ TEST(LeavingNode, ReceivesNoNewTableAndNoMove) {
     const auto topology = cluster.get_shard(0).view.get_snapshot();
     Random& random = cluster.get_simulation().get_random();
     const TableSchema schema = cluster.create_table("created", 3, 16);
-    for (const auto& tablet : require(topology::place_tablets(*topology, schema, 3, {}, random))) {
+    const auto place_tablets = [&](Shard&) {
+      return topology::place_tablets(*topology, schema, 3, {}, random);
+    };
+    for (const auto& tablet : require(cluster.run(place_tablets))) {
       EXPECT_FALSE(std::ranges::contains(tablet->replicas, leaving, &ReplicaLocation::node));
     }
     const TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
@@ -305,11 +310,11 @@ TEST(IncomingReplica, KeepsATombstoneThatArrivesBeforeItsRow) {
   insert_row(scenario, flushed_key);
   flush_table(scenario.cluster, scenario.schema.id);
   raise_purge_horizon(scenario);
-  delete_row(scenario, flushed_key);  // The source sends its memtables alongside its files.
-  const MovePoint point{"replica.move.before_attach"};
+  const MovePoint point{"replica.transfer.before_attach"};
   const MoveId move = scenario.hold_move(point);
   const ReplicaLocation destination = scenario.read_tablet().move->destination;
-  scenario.run_for(100ms);
+  delete_row(scenario, flushed_key);  // The source forwards it within a second.
+  scenario.run_for(1100ms);
   ASSERT_EQ(scenario.find_replica(destination)->get_file_count(), 0);
   flush_and_compact(scenario, destination);
   EXPECT_TRUE(has_partition(scenario, destination, flushed_key));
@@ -382,8 +387,9 @@ TEST(PagedRead, HoldsNoFileAfterCleanupAndResumesAtTheDestination) {
   }
   scenario.run_for(100ms);
   std::uint64_t record_bytes = 0;
-  for (const char* path : {"/data/records-0", "/data/records-1"}) {
-    record_bytes += cluster.get_disk(scenario.source_node).get_file_contents(path).value_or("").size();
+  for (const char* path : {"/data/records-0", "/data/records-1", "/data/positions", "/data/identity"}) {
+    record_bytes += storage::round_up_to_blocks(
+        cluster.get_disk(scenario.source_node).get_file_contents(path).value_or("").size());
   }
   EXPECT_EQ(scenario.get_source().storage->get_budget().get_used_bytes(), log_bytes + record_bytes);
   EXPECT_THAT(list_sstables(cluster, scenario.source_node), IsEmpty());

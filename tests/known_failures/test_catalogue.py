@@ -1,11 +1,11 @@
-"""docs/known-failures.md has all its rows, and names only tests that the built programs contain."""
+"""docs/testing/known-failures.md has all its rows, and names only tests that the built programs contain."""
 
 import re
 import subprocess
 
 from tools.local_cluster import BINARY, REPOSITORY
 
-CATALOGUE = (REPOSITORY / "docs/known-failures.md").read_text()
+CATALOGUE = (REPOSITORY / "docs/testing/known-failures.md").read_text()
 
 
 def list_tests(program):

@@ -28,11 +28,13 @@ bool has_priority(const Cell& left, const Cell& right) {
   if (left.liveness.expiry_time != right.liveness.expiry_time) {
     return left.liveness.expiry_time > right.liveness.expiry_time;
   }
+  if (left.liveness.ttl_seconds != right.liveness.ttl_seconds) {
+    return left.liveness.ttl_seconds < right.liveness.ttl_seconds;
+  }
   if (left.kind != right.kind) {
     return left.kind == CellKind::expired;
   }
-  return left.value != right.value ? left.value > right.value
-                                   : left.liveness.ttl_seconds > right.liveness.ttl_seconds;
+  return left.value > right.value;
 }
 
 // Keeps a cell if no other cell wins against it or hides it.

@@ -2,6 +2,8 @@
 
 import re
 
+from selenium.webdriver.support.select import Select
+
 from tests.integration.admin_http import (
     MARKUP,
     create_flushed_table,
@@ -9,6 +11,7 @@ from tests.integration.admin_http import (
     rename_node,
     start_stalled_backup,
 )
+from tests.integration.slowness import EventTable, execute_slowly, slow_down_node
 from tools.local_cluster import wait_until
 
 
@@ -91,7 +94,7 @@ def test_dashboard_asks_for_the_token(browser, start_cluster):
     cluster = start_cluster(node_count=1, is_secure=True)
     token = (cluster.client_secrets / "admin.token").read_text().strip()
     browser.get(get_url(cluster.get_nodes()[0], scheme="https"))
-    wait_for_text(browser, "#login", "requires its admin token")
+    wait_for_text(browser, "#login", r"(?s)requires its admin token.*client/admin\.token")
     browser.find_element("id", "token").send_keys("wrong\n")
     wait_for_text(browser, "#login", "The token is wrong")
     assert get_text(browser, "main") == ""
@@ -101,3 +104,66 @@ def test_dashboard_asks_for_the_token(browser, start_cluster):
     wait_for_text(browser, "#nodes", "node1")
     assert token not in browser.current_url + browser.page_source
     assert browser.get_cookies() == [] and browser.execute_script("return localStorage.length") == 0
+
+
+def test_selection_does_not_freeze_a_panel_and_quorum_loss_is_named(browser, start_cluster, connect):
+    cluster = start_cluster()
+    table = create_flushed_table(cluster, connect(cluster), 100)
+    browser.get(get_url(cluster.get_nodes()[0]))
+    wait_for_text(browser, "#availability .good", "Every tablet has a quorum")
+    wait_for_text(browser, "#holders", r"Unexpired: [\d.]+ MiB\. Expired or deleted: 0 B")
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#nodes b'))")
+    cluster.kill_nodes("node3")
+    wait_for_text(browser, "#nodes", r"node3\w+down")
+    assert browser.execute_script("return getSelection().toString()") == "node1"
+    table.append_rows(100)
+    wait_for_text(browser, "#availability", r"has a quorum.*Under-replicated: 16 tablets.*replicas? on node3")
+    cluster.kill_nodes("node2")
+    wait_for_text(browser, "#availability .critical", "No quorum for 16 tablets.*2 of 3 nodes down")
+
+
+def test_every_running_backup_is_listed_with_its_space(browser, start_cluster, connect, tmp_path):
+    cluster = start_cluster()
+    start_stalled_backup(cluster, create_flushed_table(cluster, connect(cluster), 1000), tmp_path / "first")
+    (first,) = cluster.run("backup", "status")["backups"]
+    jobs = [cluster.run("backup", "create", tmp_path / str(index), "--detach") for index in range(3)]
+    browser.get(get_url(cluster.get_nodes()[0]))
+    wait_for_text(browser, "#forecast", rf"Backup {first['id']} holds [\d.]+ MiB on node")
+    wait_for_text(browser, "#backups", rf"^4 jobs running.*holds [\d.]+ MiB{first['id']}")
+    for job in jobs:
+        wait_for_text(browser, "#backups", job["id"])
+
+
+def test_dashboard_names_the_causes_of_slowness(browser, start_cluster, connect):
+    cluster = start_cluster()
+    session = connect(cluster)
+    table = EventTable(session)
+    table.write_rows([MARKUP], range(200))
+    cluster.run("flush")
+    execute_slowly(cluster, session, "ALTER TABLE store.events WITH comment = '<img src=x>'")
+    browser.get(get_url(cluster.get_nodes()[0]))
+    Select(browser.find_element("id", "window")).select_by_value("86400")
+    wait_for_text(browser, "#large-partitions", r"store\.events\"<img src=x.*KiB")
+    wait_for_text(browser, "#slow-queries", "comment = '<img src=x>'")
+    with table.write_skewed_load(MARKUP):
+        wait_for_text(browser, "#slowness", r"Partition \"<img src=x.* is hot.*A query from 127\S+ took")
+        wait_for_text(browser, "#latency-chart .legend", r"[1-9][\d,]* writes/s now")
+        for selector in "#hot-partitions", "#tablet-load", "#table-load":
+            wait_for_text(browser, selector, r"store\.events")
+        wait_for_text(browser, "#clients", "Python Driver")
+        with slow_down_node(cluster.get_nodes()[2]):
+            wait_for_text(browser, "#slowness", "^node3 is slow")
+    wait_for_text(browser, "#latency-chart .legend span", r"\| 0 writes/s now")
+    assert browser.find_elements("css selector", "main img, #injected") == []
+    assert browser.get_log("browser") == []
+
+
+def test_forecast_stays_until_writes_are_refused(browser, start_cluster, connect):
+    cluster = start_cluster(shard_count=1, disk_capacity="32MiB")
+    table = create_flushed_table(cluster, connect(cluster), 100)
+    browser.get(get_url(cluster.get_nodes()[0]))
+    wait_for_text(browser, "#disk-chart path[d*=L]", "node1")
+    assert table.append_rows(3000) == []
+    wait_for_text(browser, "#forecast .critical", r"refuses writes in [\d.]+ (s|min)")
+    wait_until(lambda: table.append_rows(100), "a write is refused")
+    wait_for_text(browser, "#forecast .critical", r"is at its write limit|refuses writes in \d s")

@@ -19,6 +19,8 @@ HEALTHY_SERIES = {
     'up{job="tabletdb"}': "1x90",
     "tabletdb_start_time_seconds": "1x80 2x9",
     "tabletdb_lost_replicas": "0x87 1x2",
+    "tabletdb_disk_failing": "0x90",
+    "tabletdb_disk_errors_total": "0x10 3x79",
     "tabletdb_metadata_frozen": "0x90",
     "tabletdb_request_failures_total": "0+1x90",
     "tabletdb_request_duration_seconds_count": "0+10000x90",
@@ -31,9 +33,26 @@ HEALTHY_SERIES = {
     "tabletdb_disk_capacity_bytes": "10000x90",
     "tabletdb_disk_write_limit_bytes": "9600x90",
     "tabletdb_disk_used_bytes": "5000+1x90",
+    "tabletdb_backup_age_seconds": "100000x90",
+    "tabletdb_backup_interval_seconds": "0x90",
+    "tabletdb_repair_age_max_seconds": "86000x90",
+    "tabletdb_clock_skew_seconds": "-0.09x90",
+    "tabletdb_clock_uncertainty_seconds": "0.001x90",
+    "tabletdb_clock_synchronized": "1x90",
+    "tabletdb_certificate_expiry_time_seconds": "2600000x90",
+    "tabletdb_replica_lag_seconds": "3500x90",
+    "tabletdb_unavailable_tablets": "0x89 5",
 }
 FAULTY_SERIES = {
+    "TabletdbCertificateExpiring": {"tabletdb_certificate_expiry_time_seconds": "2590000x90"},
+    "TabletdbReplicasBehind": {"tabletdb_replica_lag_seconds": "0+60x90"},
+    "TabletdbQuorumLost": {"tabletdb_unavailable_tablets": "5x90"},
+    "TabletdbBackupOld": {"tabletdb_backup_interval_seconds": "43200x90"},
+    "TabletdbRepairOld": {"tabletdb_repair_age_max_seconds": "86000+60x90"},
+    "TabletdbClockSkewed": {"tabletdb_clock_skew_seconds": "-0.2x90"},
+    "TabletdbClusterTimeUnknown": {"tabletdb_clock_synchronized": "0x90"},
     "TabletdbReplicaLost": {"tabletdb_lost_replicas": "1x90"},
+    "TabletdbDiskFailing": {"tabletdb_disk_failing": "1x90"},
     "TabletdbMetadataFrozen": {"tabletdb_metadata_frozen": "1x90"},
     "TabletdbRequestsFailing": {"tabletdb_request_failures_total": "0+20x90"},
     "TabletdbNodeDown": {'up{job="tabletdb"}': "0x90"},
@@ -85,6 +104,10 @@ def test_fault_fires_only_its_alert(tmp_path, alert):
     assert_firing_alerts(tmp_path, FAULTY_SERIES[alert], [alert])
 
 
+def test_cluster_without_a_backup_fires_the_backup_alert(tmp_path):
+    assert_firing_alerts(tmp_path, {"tabletdb_backup_age_seconds": "Inf " * 91}, ["TabletdbBackupOld"])
+
+
 def test_growth_by_incoming_moves_fires_no_alert(tmp_path):
     series = {"tabletdb_disk_used_bytes": "0+80x90", 'tabletdb_moves{direction="incoming"}': "8x90"}
     assert_firing_alerts(tmp_path, series, [])
@@ -93,7 +116,9 @@ def test_growth_by_incoming_moves_fires_no_alert(tmp_path):
 def test_every_grafana_query_has_data_with_the_settings_of_the_manual(start_cluster, tmp_path):
     cluster = start_cluster(is_secure=True)
     host = cluster.get_nodes()[0].host
-    settings = re.search(r"```yaml\n(.*?)```", (REPOSITORY / "docs/monitoring.md").read_text(), re.DOTALL)[1]
+    settings = re.search(
+        r"```yaml\n(.*?)```", (REPOSITORY / "docs/reference/metrics.md").read_text(), re.DOTALL
+    )[1]
     settings = settings.replace("10.0.0.", host.removesuffix("1")).replace(
         "monitoring/alerts.yml", str(ALERTS)
     )

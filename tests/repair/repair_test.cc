@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "coordinator/replica_writes.h"
 #include "model/reconcile.h"
 #include "repair/range_repair.h"
 #include "tests/support/simulated_cluster.h"
@@ -15,6 +16,18 @@ struct Traffic {
   std::uint64_t read_bytes = 0;
   std::uint64_t sent_bytes = 0;
 };
+
+std::set<std::size_t> list_lagging_nodes(SimulatedCluster& cluster) {
+  std::set<std::size_t> nodes;
+  for (const auto& [id, node] : cluster.get_shard(0).view.get_snapshot()->get_nodes()) {
+    for (ShardIndex shard = 0; shard < node.shard_count; ++shard) {
+      for (const repair::ReplicaLag& lag : cluster.get_shard({id, shard}).repair->list_replica_lags()) {
+        nodes.insert(cluster.get_node_index(lag.node));
+      }
+    }
+  }
+  return nodes;
+}
 
 // Three nodes that each hold all of an RF 3 table.
 class ReplicatedTable {
@@ -37,6 +50,28 @@ class ReplicatedTable {
     next_position_ += row_count;
     cluster.write_rows(schema, rows);
     expected.merge(rows);
+  }
+
+  // Appends a row to each partition on nodes 0 and 1, past the coordinator, so that no catch-up follows.
+  void append_untracked_rows() {
+    for (std::int64_t key = 0; key < partition_count; ++key) {
+      const Bytes& value = expected[{key, next_position_}] = "value";
+      const Partition partition = make_row_write(schema, key, next_position_, value,
+                                                 cluster.get_shard(0).coordinator->generate_timestamp());
+      const std::array mutations{encode(partition)};
+      const auto tablet =
+          cluster.get_shard(0).view.get_snapshot()->find_tablet(schema.id, partition.key.token);
+      for (std::size_t slot = 0; slot < 3; ++slot) {
+        if (tablet->replicas[slot].node != cluster.get_node_id(2)) {
+          require(cluster.run([&](Shard& shard) {
+            return coordinator::write_to_replica(shard.coordinator->get_context(), *tablet, slot, mutations,
+                                                 topology::WriteOrigin::client,
+                                                 shard.runtime.executor.get_deadline(5s), {});
+          }));
+        }
+      }
+    }
+    ++next_position_;
   }
 
   void flush_node(std::size_t node_index) {
@@ -105,6 +140,14 @@ class ReplicatedTable {
     action();
     const Traffic after = get_total_traffic();
     return {after.read_bytes - before.read_bytes, after.sent_bytes - before.sent_bytes};
+  }
+
+  void set_catch_up_held(std::size_t node_index, bool is_held,
+                         const std::string& point = "repair.catch_up.before_pull") {
+    for (const std::size_t shard : {0, 1}) {
+      SyncPoints& points = cluster.get_shard(node_index, shard).runtime.sync_points;
+      is_held ? points.hold(point) : points.release(point);
+    }
   }
 
   void run_for(Duration duration) { cluster.get_simulation().run_for(duration); }
@@ -187,45 +230,70 @@ TEST(CatchUp, CostAfterAMajorCompactionIsBoundedByTheMissedPartitions) {
   }
 }
 
-// One node has no space for repairs.
+// One node has no space for its catch-up or for repairs, and another one was down.
 TEST(CatchUp, FailingTabletsBackOffAndDelayNoOthers) {
   SimulatedCluster cluster({.node_count = 5, .shard_count = 1});
-  const TableSchema schema = cluster.create_table("table", 3, 16, {.gc_grace = 0s});
+  constexpr std::size_t tablet_count = 16;
+  const TableSchema schema = cluster.create_table("table", 5, tablet_count, {.gc_grace = 0s});
   RowMap rows;
   for (std::int64_t key = 0; key < 4000; ++key) {
     rows[{key, 0}] = "value";
   }
-  // The failing tablet comes first, and has more entries than one batch.
-  const auto tablets = cluster.list_tablets(schema.id);
-  std::size_t full_node = cluster.get_node_index(tablets[0].replicas[0].node);
-  full_node = full_node != 0 ? full_node : cluster.get_node_index(tablets[0].replicas[1].node);
-  storage::DiskBudget& budget = cluster.get_shard(full_node).storage->get_budget();
-  storage::SpaceReservation filler(budget, storage::SpaceClass::guaranteed);
+  storage::DiskBudget& budget = cluster.get_shard(3).storage->get_budget();
+  storage::SpaceReservation filler(budget, storage::SpacePriority::committed);
   require(filler.grow(budget.get_capacity_bytes()));
-  coordinator::MissedWrites& missed_writes = cluster.get_shard(0).coordinator->get_missed_writes();
+  cluster.crash_node(4);
   cluster.write_rows(schema, rows);
-  std::size_t failing_key_count = 0;
-  std::set<TabletRange> failing_ranges;
-  for (const auto& [id, value] : rows) {
-    const Partition write = make_row_write(schema, id.first, 0, value, 1);
-    const auto tablet = cluster.get_shard(0).view.get_snapshot()->find_tablet(schema.id, write.key.token);
-    missed_writes.add(*tablet, write);
-    if (std::ranges::contains(tablet->replicas, cluster.get_node_id(full_node),
-                              &topology::ReplicaLocation::node)) {
-      ++failing_key_count;
-      failing_ranges.insert(tablet->range);
-    }
-  }
-  ASSERT_LT(failing_key_count, rows.size());
+  cluster.restart_node(4);
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(list_lagging_nodes(cluster), std::set{3UZ});
   cluster.get_simulation().run_for(5min);
-  EXPECT_LE(missed_writes.get_partition_count(), failing_key_count);
   auto hit_counts = cluster.get_hit_counts();
   EXPECT_GT(hit_counts["repair.scheduled_failed"], 0);
-  EXPECT_LE(hit_counts["repair.scheduled_failed"], 10 * failing_ranges.size());
-  EXPECT_LE(hit_counts["repair.catch_up_failed"], 15 * 32 * failing_ranges.size());
+  EXPECT_LE(hit_counts["repair.scheduled_failed"], 10 * tablet_count);
+  EXPECT_LE(hit_counts["repair.catch_up_failed"], 30 * tablet_count);
   filler.release();
   cluster.get_simulation().run_for(70s);
-  EXPECT_EQ(missed_writes.get_partition_count(), 0);
+  EXPECT_TRUE(list_lagging_nodes(cluster).empty());
+}
+
+// The parameter is the number of the other nodes that restart during the outage. The first is the
+// coordinator, which then has had no time to report the missed writes.
+class LostTrackingTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(LostTrackingTest, AReplicaCountsAsBehindUntilItHasEveryWrite) {
+  ReplicatedTable table;
+  table.append_rows(3);
+  table.cluster.get_process(2).set_paused(true);
+  table.run_for(30s);
+  table.append_rows(3);
+  for (std::size_t node = 0; node < GetParam(); ++node) {
+    table.cluster.restart_node(node);
+  }
+  table.run_for(10s);
+  EXPECT_TRUE(list_lagging_nodes(table.cluster).contains(2));
+  table.cluster.restart_node(2);
+  ASSERT_TRUE(
+      table.cluster.get_simulation().run_until([&] { return list_lagging_nodes(table.cluster).empty(); }));
+  EXPECT_TRUE(table.read_local_rows(2) == table.expected);
+  EXPECT_EQ(table.cluster.get_hit_counts()["repair.scheduled"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(CatchUp, LostTrackingTest, testing::Values(0, 1, 2));
+
+TEST(CatchUp, FollowsASplitAndSendsEachRowOnce) {
+  ReplicatedTable table;
+  table.cluster.crash_node(2);
+  table.append_rows(30);
+  table.cluster.restart_node(2);
+  table.set_catch_up_held(2, true);
+  table.cluster.begin_split(table.schema.id, table.cluster.list_tablets(table.schema.id).at(0).range);
+  table.run_for(5s);
+  ASSERT_EQ(table.cluster.list_tablets(table.schema.id).size(), 5);
+  table.set_catch_up_held(2, false);
+  const Traffic traffic = table.measure_traffic([&] { table.run_for(3s); });
+  EXPECT_TRUE(table.read_local_rows(2) == table.expected);
+  EXPECT_NEAR(traffic.sent_bytes, 30 * partition_count * 600, 30 * partition_count * 100);
 }
 
 TEST(CatchUp, DoesNotBringBackARowThatWasDeletedAndPurgedSince) {
@@ -251,13 +319,79 @@ TEST(CatchUp, DoesNotBringBackARowThatWasDeletedAndPurgedSince) {
   }
 }
 
-TEST(ScheduledRepair, FindsTheWritesThatACrashedCoordinatorHadRecorded) {
+// Node 2 has fetched the files with the rows that it missed, and is about to attach them.
+class FileCatchUpTest : public testing::Test {
+ protected:
+  FileCatchUpTest() {
+    table.cluster.crash_node(2);
+    table.append_rows(5);
+    table.flush_node(0);
+    table.flush_node(1);
+    table.run_for(1s);
+    table.cluster.begin_restart_node(2);
+    EXPECT_TRUE(table.cluster.get_simulation().run_until([&] { return table.cluster.is_serving(2); }));
+    table.set_catch_up_held(2, true, attach_point);
+    table.run_for(3s);
+    EXPECT_EQ(table.cluster.get_hit_counts()[attach_point], 4);
+  }
+
+  // Returns the number of tablets that have attached files.
+  std::size_t finish_catch_up() {
+    table.set_catch_up_held(2, false, attach_point);
+    EXPECT_TRUE(
+        table.cluster.get_simulation().run_until([&] { return list_lagging_nodes(table.cluster).empty(); }));
+    return table.cluster.get_hit_counts()["replica.sync.copied_files"];
+  }
+
+  const std::string attach_point = "replica.sync.before_attach";
+  ReplicatedTable table{{.gc_grace = 0s}};
+};
+
+TEST_F(FileCatchUpTest, TheRowsAreDurableWithoutPassingThroughAMemtable) {
+  EXPECT_EQ(finish_catch_up(), 4);
+  for (const std::size_t shard : {0, 1}) {
+    EXPECT_EQ(table.cluster.get_shard(2, shard).storage->get_statistics().memtable_bytes, 0);
+  }
+  table.cluster.crash_node(2);
+  table.cluster.restart_node(2);
+  EXPECT_TRUE(table.read_local_rows(2) == table.expected);
+}
+
+TEST_F(FileCatchUpTest, DoesNotBringBackARowThatWasPurgedAfterItsFileWasFetched) {
+  require(table.cluster.run([&](Shard& shard) {
+    const Tombstone deletion{shard.coordinator->generate_timestamp(),
+                             shard.runtime.executor.get_wall_seconds()};
+    return write_partition(shard, table.schema, make_row_deletion(table.schema, 0, 0, deletion));
+  }));
+  table.expected.erase({0, 0});
+  table.run_for(2s);
+  table.repair();
+  table.run_for(1s);
+  table.compact_replicas(std::nullopt);
+  EXPECT_EQ(finish_catch_up(), 0);
+  EXPECT_TRUE(table.read_local_rows(2) == table.expected);
+}
+
+TEST_F(FileCatchUpTest, TheSourceOfAMoveForwardsTheRowsInstead) {
+  const std::string handoff_point = "replica.move.before_handoff";
+  const topology::TabletRecord tablet = table.cluster.list_tablets(table.schema.id).at(0);
+  const auto source =
+      std::ranges::find(tablet.replicas, table.cluster.get_node_id(2), &topology::ReplicaLocation::node);
+  table.set_catch_up_held(2, true, handoff_point);
+  table.cluster.begin_move(table.schema.id, tablet.range, source - tablet.replicas.begin(), 2,
+                           1 - source->shard);
+  table.run_for(1s);
+  ASSERT_EQ(table.cluster.get_hit_counts()[handoff_point], 1);
+  EXPECT_EQ(finish_catch_up(), 3);
+  table.set_catch_up_held(2, false, handoff_point);
+  ASSERT_TRUE(table.cluster.run_until_settled());
+  EXPECT_TRUE(table.read_local_rows(2) == table.expected);
+}
+
+TEST(ScheduledRepair, FindsMissedWritesThatNoBacklogHas) {
   ReplicatedTable table({.gc_grace = 60s});
   table.run_for(1min);
-  table.cluster.crash_node(2);
-  table.append_rows(3);
-  table.cluster.restart_node(0);
-  table.cluster.restart_node(2);
+  table.append_untracked_rows();
   table.run_for(1min);
   EXPECT_TRUE(table.read_local_rows(2) == table.expected);
 }
@@ -284,28 +418,64 @@ TEST(IncrementalRepair, SendsOnlyDifferencesAndReadsOnlyChanges) {
   EXPECT_GT(first.read_bytes, table.get_live_bytes() * 9 / 10);
   EXPECT_LT(first.sent_bytes, table.get_live_bytes() / 50);
 
-  table.cluster.crash_node(2);
-  table.append_rows(1);
-  table.cluster.restart_node(0);
-  table.cluster.restart_node(2);
-  table.run_for(1s);
+  table.append_untracked_rows();
   const Traffic second = table.measure_traffic([&] { EXPECT_EQ(table.repair(), partition_count); });
   EXPECT_LT(second.read_bytes, first.read_bytes / 5);
   EXPECT_TRUE(table.read_local_rows(2) == table.expected);
 }
 
-TEST(MissedWrites, StaysBoundedAndThenRecordsTablets) {
+TEST(IncrementalRepair, AMajorCompactionDoesNotMakeRepairedDataCountAsChanged) {
+  ReplicatedTable table({.target_tablet_bytes = gibibyte});
+  table.append_rows(1500);
+  table.compact_all_replicas();
+  const Traffic first = table.measure_traffic([&] { EXPECT_EQ(table.repair(), 0); });
+  table.run_for(5s);
+  table.append_rows(1);
+  table.compact_all_replicas();
+  const Traffic second = table.measure_traffic([&] { EXPECT_EQ(table.repair(), 0); });
+  fmt::print("repairs read {} and {} bytes\n", first.read_bytes, second.read_bytes);
+  EXPECT_LT(second.read_bytes, first.read_bytes / 10);
+}
+
+TEST(RecentWrites, HasExactlyTheIntervalsSinceTheOldestUnfinishedWrite) {
+  const auto take_after = [](bool is_second_write_finished, bool has_restarted) {
+    coordinator::MissedWrites sender(1);
+    replica::RecentWrites recent_writes;
+    for (Timestamp timestamp = 1; timestamp <= 100; ++timestamp) {
+      const std::uint64_t interval = sender.begin_write();
+      recent_writes.record_writes({}, sender.get_progress(), {timestamp, timestamp});
+      if (timestamp != 2 || is_second_write_finished) {
+        sender.end_write(interval);
+      }
+      sender.set_first_unfinished_interval(sender.advance_interval());
+    }
+    if (has_restarted) {
+      recent_writes.record_writes({}, {2, 1000, 1000}, {101, 101});
+    }
+    const TimestampRange timestamps = recent_writes.take_timestamps([](NodeId) { return true; });
+    return std::pair(timestamps.min, timestamps.max);
+  };
+  EXPECT_EQ(take_after(true, false), std::pair(100L, 100L));
+  EXPECT_EQ(take_after(false, false), std::pair(2L, 100L));
+  EXPECT_EQ(take_after(true, true), std::pair(100L, 101L));
+}
+
+TEST(MissedWrites, CollapseIntoAFewRangesThatCoverThemAll) {
   coordinator::MissedWrites missed_writes;
-  const TableSchema schema = make_test_schema("keyspace", "table");
-  for (std::int64_t position = 0; position < 300'000; ++position) {
-    missed_writes.add({}, make_row_write(schema, 0, position, "", 1));
+  const topology::TabletRecord tablet{.replicas = {{}}};
+  for (std::int64_t key = 0; key < 300'000; ++key) {
+    missed_writes.add(tablet, 0, make_partition_key(key).token, {-key, -key}, 0);
   }
-  EXPECT_TRUE(missed_writes.get_overflowed_tablets().empty());
-  for (std::int64_t key = 1; key < 300'000; ++key) {
-    missed_writes.add({}, make_row_write(schema, key, 0, "", 1));
+  ASSERT_EQ(missed_writes.get_entries().size(), 1);
+  const std::vector<DirtyRange>& ranges = missed_writes.get_entries().begin()->second.ranges.ranges;
+  EXPECT_LE(ranges.size(), 8);
+  for (std::int64_t key = 0; key < 300'000; ++key) {
+    ASSERT_TRUE(
+        std::ranges::any_of(ranges, [&, token = make_partition_key(key).token](const DirtyRange& range) {
+          return range.first_token <= token && token <= range.last_token && range.min_timestamp <= -key &&
+                 -key <= range.max_timestamp;
+        }));
   }
-  EXPECT_LT(missed_writes.get_partition_count(), 100'000);
-  EXPECT_EQ(missed_writes.get_overflowed_tablets().size(), 1);
 }
 
 }  // namespace

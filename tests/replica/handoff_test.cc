@@ -64,14 +64,17 @@ TEST(Handoff, RestartedSourceSettlesACommitThatIsStillInFlight) {
     Scenario scenario({.seed = seed});
     scenario.workload.start(50ms);
     make_commit_outcome_unknown(scenario);
+    const IncarnationId first_destination =
+        scenario.get_destination().storage->list_replicas().at(0)->get_descriptor().incarnation;
     scenario.cluster.crash_node(scenario.source_node);
     scenario.cluster.set_metadata_reachable(scenario.source_node, true);
     scenario.cluster.restart_node(scenario.source_node);
     const topology::TabletRecord settled = scenario.read_tablet();
-    EXPECT_FALSE(settled.move);
+    const bool was_committed = settled.replicas[0].incarnation == first_destination;
+    EXPECT_FALSE(settled.move && settled.move->destination.incarnation == first_destination);
     scenario.run_for(10s);
-    EXPECT_EQ(scenario.read_tablet(), settled);
-    outcomes.insert(settled.replicas[0] == scenario.origin);
+    EXPECT_EQ(scenario.read_tablet().replicas[0].incarnation == first_destination, was_committed);
+    outcomes.insert(was_committed);
     scenario.verify();
   }
   EXPECT_EQ(outcomes.size(), 2);
@@ -84,9 +87,9 @@ TEST(Handoff, RestartedSourceServesNothingBeforeItHasSettledItsMove) {
   scenario.cluster.begin_restart_node(scenario.source_node);
   SyncPoints& points =
       scenario.cluster.get_process(scenario.source_node).get_runtime(scenario.origin.shard).sync_points;
-  points.hold("replica.start.before_abort");
+  points.hold("replica.start.before_restart");
   scenario.run_for(1s);
-  ASSERT_EQ(points.get_held_count("replica.start.before_abort"), 1);
+  ASSERT_EQ(points.get_held_count("replica.start.before_restart"), 1);
   EXPECT_FALSE(scenario.read_replica(scenario.origin, moving.version, 500ms));
 
   // The previous run's request arrives before the abort.
@@ -104,7 +107,7 @@ TEST(Handoff, RestartedSourceServesNothingBeforeItHasSettledItsMove) {
 TEST(Handoff, IsNotEnteredWhileEtcdIsDown) {
   Scenario scenario;
   scenario.workload.start(50ms);
-  const MovePoint point{"replica.move.before_attach"};
+  const MovePoint point{"replica.transfer.before_attach"};
   const MoveId move = scenario.hold_move(point);
   scenario.cluster.get_metadata_server().set_available(false);
   scenario.release_move(point);
@@ -218,6 +221,22 @@ TEST(Handoff, SourceThatCrashesBeforeCleanupCleansUpAtBoot) {
   scenario.cluster.restart_node(scenario.source_node);
   EXPECT_TRUE(list_sstables(scenario.cluster, scenario.source_node).empty());
   scenario.verify();
+}
+
+TEST(RedirectedWrite, ReachesTheDestinationWithoutACatchUp) {
+  Scenario scenario({.replication_factor = 3});
+  const MovePoint point{"replica.move.before_commit", true};
+  const MoveId move = scenario.hold_move(point);
+  scenario.workload.write_rows(10);
+  scenario.release_move(point);
+  ASSERT_EQ(scenario.finish_move(move).stage, replica::MoveStage::done);
+  scenario.run_for(5s);
+  auto hit_counts = scenario.cluster.get_hit_counts();
+  EXPECT_EQ(hit_counts["coordinator.write.followed_redirect"], 10);
+  EXPECT_EQ(hit_counts["repair.caught_up"], 0);
+  const topology::TabletRecord tablet = scenario.read_tablet();
+  EXPECT_TRUE(require(scenario.read_replica(tablet.replicas[0], tablet.version)).result.partitions ==
+              require(scenario.read_replica(tablet.replicas[1], tablet.version)).result.partitions);
 }
 
 }  // namespace

@@ -17,7 +17,10 @@ class MoveAtStage : public testing::TestWithParam<std::tuple<MovePoint, std::uin
 
   // The table must serve, and a new move must succeed, after the held one has failed.
   void expect_move_is_repeatable() {
+    // Load during the whole retention time of the received files would split the tablet.
+    workload.stop();
     ASSERT_TRUE(run_until_clean(scenario.cluster));
+    workload.start();
     EXPECT_EQ(scenario.read_tablet().replicas[0], scenario.origin);
     EXPECT_TRUE(list_sstables(scenario.cluster, scenario.destination_node).empty());
     scenario.release_move(point);
@@ -55,7 +58,10 @@ TEST_P(MoveAtStage, ClientsSeeNoFailure) {
   const replica::MoveReport report = scenario.finish_move(move);
   scenario.run_for(100ms);
   EXPECT_EQ(report.stage, MoveStage::done) << report.abort_reason;
-  EXPECT_TRUE(point.is_in_handoff || report.forwarded_write_count > 100);
+  // Earlier writes are in the last snapshot.
+  const bool is_in_last_round =
+      !point.name.ends_with("begin") && !point.name.ends_with("read_file") && !point.name.ends_with("write");
+  EXPECT_TRUE(point.is_in_handoff || !is_in_last_round || report.forwarded_write_count > 100);
   EXPECT_EQ(scenario.read_tablet().replicas[0].node, scenario.cluster.get_node_id(scenario.destination_node));
   EXPECT_TRUE(list_sstables(scenario.cluster, scenario.source_node).empty());
   scenario.verify();
@@ -95,11 +101,14 @@ TEST_P(MoveAtStage, AbortInTheRecordEndsTheMovePromptly) {
   EXPECT_EQ(workload.get_failure_count(), 0);
 }
 
-TEST_P(MoveAtStage, SourceCrashAbortsTheMove) {
+TEST_P(MoveAtStage, GoesOnToANewIncarnationAfterASourceCrash) {
+  const topology::ReplicaLocation first_destination = scenario.read_tablet().move->destination;
   scenario.cluster.restart_node(scenario.source_node);
-  EXPECT_FALSE(scenario.read_tablet().move);
   scenario.release_move(point);
-  expect_move_is_repeatable();
+  const replica::MoveReport report = scenario.finish_move(move);
+  EXPECT_EQ(report.stage, MoveStage::done) << report.abort_reason;
+  EXPECT_NE(scenario.read_tablet().replicas[0].incarnation, first_destination.incarnation);
+  scenario.verify();
   EXPECT_TRUE(replication_factor == 1 || workload.get_failure_count() == 0);
 }
 
@@ -107,14 +116,8 @@ TEST_P(MoveAtStage, DestinationCrashLosesNothing) {
   scenario.cluster.restart_node(scenario.destination_node);
   scenario.release_move(point);
   const replica::MoveReport report = scenario.finish_move(move);
-  // The destination has yet to hear of the move, or has confirmed everything.
-  if (point.name == "replica.move.before_begin" || point.name == "replica.move.before_commit") {
-    EXPECT_EQ(report.stage, MoveStage::done) << report.abort_reason;
-    scenario.verify();
-  } else {
-    EXPECT_EQ(report.stage, MoveStage::aborted);
-    expect_move_is_repeatable();
-  }
+  EXPECT_EQ(report.stage, MoveStage::done) << report.abort_reason;
+  scenario.verify();
   EXPECT_EQ(workload.get_failure_count(), 0);
 }
 

@@ -29,7 +29,7 @@ TEST(Move, ReportsWhatItSentAndDropped) {
     file_ids.push_back(file.get_info().id);
     file_bytes += file.get_info().size_bytes;
   }
-  const MovePoint point{"replica.move.before_attach"};
+  const MovePoint point{"replica.transfer.before_attach"};
   const MoveId move = scenario.hold_move(point);
   EXPECT_EQ(scenario.get_destination().replicas->get_status().incoming_move_count, 1);
   scenario.workload.write_rows(7);
@@ -62,10 +62,10 @@ TEST(Move, ReportsABackupPinThatComesAndGoesDuringIt) {
     CO_ASSIGN_OR_RETURN(auto snapshot,
                         scenario.find_replica(scenario.origin)->take_snapshot(storage::FileHolder::reader));
     snapshot.files.erase(snapshot.files.begin() + 1, snapshot.files.end());
-    storage::FileLedger& ledger = shard.storage->get_ledger();
-    CO_RETURN_IF_ERROR(co_await ledger.add_backup_pins({}, scenario.schema.id, snapshot.files));
+    storage::FileRegistry& registry = shard.storage->get_file_registry();
+    CO_RETURN_IF_ERROR(co_await registry.add_backup_pins({}, scenario.schema.id, snapshot.files));
     std::vector file_ids = {snapshot.files[0].get_info().id};
-    co_return co_await ledger.release_backup_pins({}, std::move(file_ids));
+    co_return co_await registry.release_backup_pins({}, std::move(file_ids));
   }));
   scenario.release_move(point);
   EXPECT_TRUE(scenario.finish_move(move).overlapped_backup_pin);
@@ -85,7 +85,9 @@ TEST(Move, StreamsLargeAndSmallFilesAtTheShardsShareOfTheLimit) {
   ASSERT_EQ(report.stage, MoveStage::done) << report.abort_reason;
   const double seconds = std::chrono::duration<double>(report.commit_time - report.start_time).count();
   EXPECT_NEAR(seconds, static_cast<double>(report.total_bytes) / (2 * mebibyte), 0.3);
-  EXPECT_LT(scenario.get_source().runtime.sync_points.get_hit_count("replica.move.before_send_chunks"), 25);
+  // A source that is the bottleneck is asked for the smallest window at a time.
+  EXPECT_LE(scenario.cluster.get_hit_counts()["replica.transfer.source.before_read_file"],
+            (report.total_bytes / replica::min_window_bytes) + (2 * report.dropped_files.size()));
   scenario.verify();
 }
 
@@ -112,7 +114,7 @@ TEST(Move, LinksFilesBetweenShardsOfOneNode) {
   EXPECT_EQ(scenario.workload.get_failure_count(), 0);
 }
 
-// R26: the origin's log still has the row, and its ledger the old files, when the tablet returns.
+// R26: the origin's log still has the row, and its registry the old files, when the tablet returns.
 TEST(Move, ReturnsToItsOriginWithoutRevivingDeletedRows) {
   Scenario scenario;
   const TableId table = scenario.schema.id;
@@ -208,17 +210,49 @@ TEST(Move, IsAbortedByACorruptFile) {
   expect_abort(scenario, scenario.begin_move(), "checksum");
 }
 
-TEST(Move, IsAbortedWhenTheForwardQueueOverflows) {
+TEST(Move, BeginsANewRoundWhenAStalledDestinationLeavesTheQueueFull) {
   Scenario scenario({.disk_capacity_bytes = gibibyte});
-  const MoveId move = scenario.hold_move({"replica.incoming.before_forward"});
+  scenario.get_destination().runtime.sync_points.hold("replica.incoming.before_forward");
+  const MoveId move = scenario.hold_move({"replica.incoming.before_request_handoff"});
   scenario.workload.write_rows(2200, 16 * kibibyte);
-  expect_abort(scenario, move, "bytes of writes behind");
+  EXPECT_GT(scenario.cluster.get_hit_counts()["replica.move.discarded_forwards"], 0);
+  scenario.get_destination().runtime.sync_points.release_all();
+  const replica::MoveReport report = scenario.finish_move(move);
+  EXPECT_EQ(report.stage, MoveStage::done) << report.abort_reason;
+  scenario.workload.verify_table();
+}
+
+TEST(Move, IsAbortedWhenItsDestinationStaysDown) {
+  Scenario scenario;
+  scenario.workload.start(100ms);
+  const MoveId move = scenario.hold_move({"replica.transfer.before_attach"});
+  scenario.cluster.crash_node(scenario.destination_node);
+  EXPECT_EQ(run_until_ended(scenario.cluster, scenario.get_source(), move, 31s).stage, MoveStage::aborted);
+  scenario.cluster.restart_node(scenario.destination_node);
+  scenario.verify();
+  EXPECT_EQ(scenario.workload.get_failure_count(), 0);
+}
+
+TEST(Move, EndsWhileItsTabletIsWrittenFasterThanTheDestinationsLinkCarries) {
+  Scenario scenario({.disk_capacity_bytes = gibibyte});
+  scenario.cluster.get_simulation().set_link_bandwidth(SimulatedCluster::get_host(scenario.destination_node),
+                                                       20 * mebibyte);
+  const MovePoint point{"replica.transfer.before_memtables"};
+  const MoveId move = scenario.hold_move(point);
+  scenario.workload.write_rows(400, 16 * kibibyte);
+  scenario.release_move(point);
+  const auto get_stage = [&] { return find_move_report(scenario.get_source(), move)->stage; };
+  // Clients fill the queue, write as much again while it drains, and go on during the other steps.
+  for (int burst = 0; burst < 16 && get_stage() < MoveStage::done; ++burst) {
+    scenario.workload.write_rows(500, 16 * kibibyte);
+  }
+  EXPECT_EQ(get_stage(), MoveStage::done);
   scenario.workload.verify_table();
 }
 
 TEST(Move, ForwardsMoreThanItsQueueHolds) {
   Scenario scenario({.disk_capacity_bytes = gibibyte});
-  const MovePoint point{"replica.move.before_attach"};
+  const MovePoint point{"replica.transfer.before_attach"};
   const MoveId move = scenario.hold_move(point);
   for (int burst = 0; burst < 22; ++burst) {
     scenario.workload.write_rows(100, 16 * kibibyte);

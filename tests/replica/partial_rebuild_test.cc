@@ -44,9 +44,9 @@ class PartialRebuild : public testing::Test {
     const Bytes encoded = encode(partition);
     for (const std::size_t slot : slots) {
       cluster.run_on_shard(get_shard(slot), [&](server::Shard& shard) -> Task<> {
-        auto logged = co_await shard.storage->log_write(first.replicas[slot].incarnation, encoded,
-                                                        storage::SpaceClass::client_write, no_deadline);
-        require(get_replica(slot)->apply(require(std::move(logged))));
+        const std::array inputs{storage::WriteInput{first.replicas[slot].incarnation, encoded}};
+        auto logged_writes = require(co_await shard.storage->log_writes(inputs, no_deadline));
+        require(get_replica(slot)->apply(require(std::move(logged_writes.front()))));
       });
     }
   }
@@ -281,8 +281,8 @@ class PartialRebuildOfLargeTablet : public PartialRebuild {
 TEST_F(PartialRebuildOfLargeTablet, FitsOnADiskThatRefusesClientWrites) {
   storage::DiskBudget& budget = get_shard(0).storage->get_budget();
   ASSERT_GT(get_replica(0)->get_live_bytes(), budget.get_capacity_bytes() / 20);
-  storage::SpaceReservation filler(budget, storage::SpaceClass::guaranteed);
-  require(filler.grow(budget.get_limit_bytes(storage::SpaceClass::client_write) - budget.get_used_bytes()));
+  storage::SpaceReservation filler(budget, storage::SpacePriority::committed);
+  require(filler.grow(budget.get_limit_bytes(storage::SpacePriority::write) - budget.get_used_bytes()));
   detect_damage(0);
   expect_rebuilt(0);
 }

@@ -1,4 +1,4 @@
-#include "replica/read_ahead_source.h"
+#include "replica/transfer/read_ahead_source.h"
 
 #include "simulation/simulation.h"
 #include "tests/runtime/result_matchers.h"

@@ -1,5 +1,5 @@
 // Rebuilds of slot 0, begun by changing the record directly.
-#include "replica/rebuild_messages.h"
+#include "replica/transfer/file_fetcher.h"
 #include "tests/replica/scenario.h"
 
 namespace tabletdb::test {
@@ -25,12 +25,23 @@ class RebuildScenario : public Scenario {
 
   // Returns the shard at which the rebuild is held.
   server::Shard& hold_rebuild(const std::string& point) {
-    server::Shard& shard =
-        point.contains(".source.") ? cluster.get_shard(first.replicas[1]) : get_destination();
-    shard.runtime.sync_points.hold(point);
+    std::vector shards = {&get_destination()};
+    if (point.contains(".source.")) {
+      shards = {&cluster.get_shard(first.replicas[1]), &cluster.get_shard(first.replicas[2])};
+    }
+    for (server::Shard* shard : shards) {
+      shard->runtime.sync_points.hold(point);
+    }
     begin_rebuild();
-    EXPECT_TRUE(run_until_held(cluster, shard, point));
-    return shard;
+    const auto is_held = [&](server::Shard* shard) {
+      return shard->runtime.sync_points.get_held_count(point) > 0;
+    };
+    EXPECT_TRUE(cluster.get_simulation().run_until([&] { return std::ranges::any_of(shards, is_held); }));
+    std::ranges::partition(shards, is_held);
+    for (server::Shard* other : shards | std::views::drop(1)) {
+      other->runtime.sync_points.release(point);
+    }
+    return *shards.front();
   }
 
   testing::AssertionResult run_until_voting() {
@@ -54,10 +65,11 @@ class RebuildScenario : public Scenario {
                                                 topology::RecordVersion version,
                                                 const RowMap::value_type& row) {
     const Partition partition = make_row_write(schema, row.first.first, row.first.second, row.second, 1);
-    return call(location, topology::WriteRequest{.table = schema.id,
-                                                 .target = {location.incarnation, version},
-                                                 .token = partition.key.token,
-                                                 .partition = encode(partition)});
+    const topology::WriteRequest write{.table = schema.id,
+                                       .target = {location.incarnation, version},
+                                       .token = partition.key.token,
+                                       .partition = encode(partition)};
+    return call(location, topology::make_single_write_batch(write)).and_then(topology::summarize_write_batch);
   }
 
   TabletRecord first;
@@ -114,7 +126,7 @@ TEST(Rebuild, CutOffReplicaFormsNoQuorum) {
 
 TEST(Rebuild, ServesOnlyWritesBeforeItVotes) {
   RebuildScenario scenario;
-  scenario.hold_rebuild("replica.rebuild.before_files");
+  scenario.hold_rebuild("replica.transfer.before_attach");
   const TabletRecord tablet = scenario.read_tablet();
   const ReplicaLocation& location = tablet.replicas[0];
   EXPECT_EQ(scenario.get_destination().replicas->get_status().rebuild_count, 1);
@@ -163,8 +175,8 @@ TEST(Rebuild, WaitsForDiskSpace) {
   std::vector<storage::SpaceReservation> fillers;
   for (std::size_t node = 0; node < scenario.cluster.get_node_count(); ++node) {
     storage::DiskBudget& budget = scenario.cluster.get_shard(node).storage->get_budget();
-    require(fillers.emplace_back(budget, storage::SpaceClass::guaranteed)
-                .grow(budget.get_limit_bytes(storage::SpaceClass::rebuild) - budget.get_used_bytes()));
+    require(fillers.emplace_back(budget, storage::SpacePriority::committed)
+                .grow(budget.get_limit_bytes(storage::SpacePriority::recovery) - budget.get_used_bytes()));
   }
   // The replaced replica is not deleted, so its node stays full too.
   scenario.get_source().runtime.sync_points.hold("replica.cleanup.before_remove");
@@ -240,7 +252,7 @@ TEST(Rebuild, CopiesFewTabletsAtATimeAndKeepsOneCopy) {
   flush_table(cluster, schema.id);
   const std::size_t node = cluster.add_node();
   server::Shard& destination = cluster.get_shard(node);
-  destination.runtime.sync_points.hold("replica.rebuild.before_import");
+  destination.runtime.sync_points.hold("replica.transfer.before_compare");
   std::vector<topology::TabletChange> changes;
   for (const TabletRecord& tablet : cluster.list_tablets(schema.id)) {
     replace_slot(cluster, changes.emplace_back(tablet, std::vector{tablet}).replacements[0], 0, node);
@@ -248,10 +260,11 @@ TEST(Rebuild, CopiesFewTabletsAtATimeAndKeepsOneCopy) {
   require(cluster.run([&](server::Shard& shard) { return shard.catalog->change_tablets(changes, {}); }));
   cluster.get_simulation().run_for(2s);
   EXPECT_EQ(destination.replicas->get_status().rebuild_count, 16);
-  EXPECT_EQ(destination.runtime.sync_points.get_held_count("replica.rebuild.before_import"), 2);
+  EXPECT_EQ(destination.runtime.sync_points.get_held_count("replica.transfer.before_compare"),
+            replica::Receiver::max_rebuild_count);
   destination.runtime.sync_points.release_all();
   ASSERT_TRUE(run_until_clean(cluster));
-  EXPECT_LT(destination.storage->get_ledger().get_space_usage().live_bytes, 1300 * kibibyte);
+  EXPECT_LT(destination.storage->get_file_registry().get_space_usage().live_bytes, 1300 * kibibyte);
   workload.verify_table();
 }
 
@@ -343,9 +356,11 @@ class RebuildAtStage : public testing::TestWithParam<std::tuple<std::string, Fau
 
 INSTANTIATE_TEST_SUITE_P(
     AllStages, RebuildAtStage,
-    testing::Combine(testing::Values("before_fence", "source.before_snapshot", "before_mutations",
-                                     "source.before_read_mutations", "before_files",
-                                     "source.before_read_file", "before_import", "before_vote"),
+    testing::Combine(testing::Values("rebuild.before_fence", "transfer.source.before_snapshot",
+                                     "transfer.source.before_read_file", "transfer.before_write",
+                                     "transfer.before_attach", "transfer.before_memtables",
+                                     "transfer.source.before_read_memtables", "transfer.before_compare",
+                                     "rebuild.before_vote"),
                      testing::Values(Fault::none, Fault::crash_destination, Fault::crash_survivor,
                                      Fault::replace, Fault::drop)));
 
@@ -354,7 +369,7 @@ TEST_P(RebuildAtStage, EndsCorrectly) {
   RebuildScenario scenario;
   SimulatedCluster& cluster = scenario.cluster;
   scenario.workload.start();
-  server::Shard& held = scenario.hold_rebuild("replica.rebuild." + point);
+  server::Shard& held = scenario.hold_rebuild("replica." + point);
   scenario.run_for(100ms);
   if (fault == Fault::drop) {
     scenario.workload.stop();
@@ -369,7 +384,8 @@ TEST_P(RebuildAtStage, EndsCorrectly) {
   if (fault == Fault::crash_destination) {
     cluster.restart_node(scenario.destination_node);
   } else if (fault == Fault::crash_survivor) {
-    cluster.restart_node(cluster.get_node_index(scenario.first.replicas[1].node));
+    cluster.restart_node(cluster.get_node_index(
+        point.contains(".source.") ? held.rpc->get_local_address().node : scenario.first.replicas[1].node));
   } else if (fault == Fault::replace) {
     scenario.begin_rebuild();
     scenario.run_for(100ms);

@@ -176,7 +176,8 @@ TEST(Fence, RefusesOlderVersionsAcrossARestartAndASplit) {
                                      .target = {scenario.origin.incarnation, fenced.version - 1},
                                      .token = partition.key.token,
                                      .partition = encode(partition)};
-  EXPECT_EQ(require(scenario.call(scenario.origin, write)).redirect->tablet->range.depth, 1);
+  const auto response = require(scenario.call(scenario.origin, topology::make_single_write_batch(write)));
+  EXPECT_EQ(require(topology::summarize_write_batch(response)).redirect->tablet->range.depth, 1);
   EXPECT_TRUE(require(scenario.read_replica(scenario.origin, fenced.version - 1)).redirect);
   EXPECT_FALSE(require(scenario.read_replica(scenario.origin, fenced.version)).redirect);
   EXPECT_TRUE(require(scenario.raise_fence(fenced)).redirect);

@@ -172,13 +172,14 @@ testing::AssertionResult run_until_merged(SimulatedCluster& cluster, TableId tab
 
 std::vector<MovePoint> list_move_points() {
   return {{"replica.move.before_begin"},
-          {"replica.move.before_send_chunks"},
-          {"replica.incoming.before_write_chunks"},
-          {"replica.incoming.before_forward"},
-          {"replica.move.before_attach"},
-          {"replica.incoming.before_attach"},
+          {"replica.transfer.source.before_read_file"},
+          {"replica.transfer.before_write"},
+          {"replica.transfer.before_attach"},
+          {"replica.transfer.before_memtables"},
+          {"replica.incoming.before_request_handoff"},
           {"replica.move.before_handoff"},
           {"replica.move.before_last_forward", true},
+          {"replica.incoming.before_forward", true},
           {"replica.move.before_commit", true}};
 }
 

@@ -40,7 +40,9 @@ struct MovePoint {
   std::string name;
   bool is_in_handoff = false;
 
-  [[nodiscard]] bool is_at_destination() const { return name.starts_with("replica.incoming."); }
+  [[nodiscard]] bool is_at_destination() const {
+    return name.starts_with("replica.incoming.") || name.starts_with("replica.transfer.before");
+  }
   friend void PrintTo(const MovePoint& point, std::ostream* output) { *output << point.name; }
 };
 

@@ -84,7 +84,16 @@ TEST_F(StreamLimit, BoundsWhatASourceSendsToSeveralRebuilds) {
   const Duration duration = measure_wait([&] {
     return std::ranges::all_of(cluster.list_tablets(table), &topology::TabletRecord::has_only_voters);
   });
-  EXPECT_GT(duration, 7900ms);
+  for (const std::size_t source : {1, 2}) {
+    std::uint64_t sent_bytes = 0;
+    for (std::size_t node = 3; node < cluster.get_node_count(); ++node) {
+      sent_bytes += cluster.get_simulation().get_sent_bytes(SimulatedCluster::get_host(source),
+                                                            SimulatedCluster::get_host(node));
+    }
+    // Frame headers, heartbeats and hashes are not limited.
+    EXPECT_LT(sent_bytes, bytes_per_second * (duration / 1.0s) * 1.05);
+  }
+  EXPECT_GT(duration, 3950ms);  // Two sources send one copy.
 }
 
 }  // namespace

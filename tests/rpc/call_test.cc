@@ -61,6 +61,30 @@ class CallTest : public test::EnvironmentTest {
   RpcService& service = client.rpc.get_service(0);
 };
 
+TEST_P(CallTest, CallsToBusyShardsStopTakingAHop) {
+  run([&]() -> Task<> {
+    std::size_t hop_count = 0;
+    std::size_t previous_hop_count = 0;
+    int round = 0;
+    do {
+      for (int index = 0; round > 0 && index < 400; ++index) {
+        const ShardAddress target = server.get_address(index % 2);
+        EXPECT_EQ((co_await service.call(target, EchoRequest{}, {long_timeout})).value().shard, target.shard);
+      }
+      previous_hop_count = std::exchange(hop_count, 0);
+      for (Runtime* shard : server.runtimes) {
+        hop_count += co_await run_on(shard->executor, [&]() -> Task<std::size_t> {
+          shard->sync_points.enable();
+          co_return shard->sync_points.get_hit_count("rpc.hop");
+        });
+      }
+      ++round;
+    } while (round < 2 || (hop_count > previous_hop_count && round < 100));
+    EXPECT_GT(hop_count, 0);
+    EXPECT_EQ(hop_count, previous_hop_count);
+  });
+}
+
 TEST_P(CallTest, HandlerRunsOnTargetShardWithContext) {
   run([&]() -> Task<> {
     for (const ShardAddress& target : list_targets()) {

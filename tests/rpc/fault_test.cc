@@ -93,6 +93,27 @@ class FaultTest : public testing::Test, protected Cluster {
   OutcomeCounts outcome_counts;
 };
 
+TEST_F(FaultTest, PeerThatKeepsAnsweringLateStaysResponsive) {
+  ASSERT_TRUE(call_server());
+  for (int cycle = 0; cycle < 30; ++cycle) {
+    server.process.set_paused(true);
+    simulation.run_for(900ms);
+    EXPECT_EQ(service.is_responsive(server.identity.node), cycle > 0) << cycle;
+    server.process.set_paused(false);
+    simulation.run_for(50ms);
+  }
+  block_links();
+  EXPECT_TRUE(wait_until_responsive(false, 5s));
+}
+
+TEST_F(FaultTest, PeerIsResponsiveDuringASlowFirstConnection) {
+  block_links();
+  start_call(EchoRequest{});
+  simulation.run_for(1200ms);
+  EXPECT_TRUE(service.is_responsive(server.identity.node));
+  EXPECT_TRUE(wait_until_responsive(false, 500ms));
+}
+
 TEST_F(FaultTest, CrashedNodeFailsFastAndIsCallableAtOnceAfterRestart) {
   start_call(BlockRequest{});
   ASSERT_TRUE(simulation.run_until([&] { return server.shards[0].blocked_count == 1; }));

@@ -62,8 +62,8 @@ TEST(FrameTest, RandomPayloadsAreNeitherHandshakesNorSuccesses) {
 
 TEST(FrameTest, HandshakeRejectsOtherVersion) {
   EXPECT_TRUE(validate_handshake(encode_handshake({}), {}));
-  EXPECT_THAT(validate_handshake(encode_versioned(2, Handshake{}), {}),
-              FailsWith(ErrorCode::unsupported, "version is 2"));
+  EXPECT_THAT(validate_handshake(encode_versioned(1, Handshake{}), {}),
+              FailsWith(ErrorCode::unsupported, "version is 1"));
 }
 
 }  // namespace

@@ -56,6 +56,33 @@ TEST_P(FileSystemContractTest, RandomReadsAndWritesMatchModel) {
   });
 }
 
+TEST_P(FileSystemContractTest, DurableAppendsKeepWhatPrecedesThem) {
+  run([&]() -> Task<> {
+    const auto file = co_await open_file("/log", OpenMode::create_new);
+    EXPECT_TRUE(co_await file->allocate(0, mebibyte));
+    Random random(1);
+    for (const char use : {'a', 'b', 'c'}) {
+      Bytes model(100, use);
+      EXPECT_TRUE(co_await file->write_durably(0, model));
+      for (int round = 1; round <= 40; ++round) {
+        const std::size_t block_rest = File::append_block_bytes - (model.size() % File::append_block_bytes);
+        const Bytes bytes(round % 8 == 0 ? block_rest : 1 + (random() % 9000),
+                          static_cast<char>(round + use));
+        EXPECT_TRUE(co_await file->append_durably(model.size(), bytes));
+        model += bytes;
+        if (round % 5 == 0) {
+          model.back() = use;
+          EXPECT_TRUE(co_await file->write(model.size() - 1, BytesView(&use, 1)));
+        }
+        const Result<Bytes> actual = co_await file->read(0, model.size());
+        EXPECT_TRUE(actual == model) << round;
+      }
+    }
+    const Result<FileStatus> status = co_await file_system.get_file_status(root + "/log");
+    EXPECT_EQ(status.value().size_bytes, mebibyte);
+  });
+}
+
 TEST_P(FileSystemContractTest, ReadAcceptsAnyOffsetAndSize) {
   run([&]() -> Task<> {
     const Bytes contents(20 * mebibyte, 'x');
@@ -119,6 +146,8 @@ TEST_P(FileSystemContractTest, AllocateAppendsZeros) {
     EXPECT_TRUE(co_await file->write(0, "data"));
     EXPECT_TRUE(co_await file->allocate(4, 10'000));
     EXPECT_EQ(co_await file->read(0, mebibyte), "data" + Bytes(10'000, '\0'));
+    EXPECT_TRUE(co_await file->truncate(3));
+    EXPECT_EQ(co_await file->read(0, mebibyte), "dat");
   });
 }
 
@@ -148,6 +177,25 @@ TEST_P(FileSystemContractTest, ListsSortedNamesOfFilesAndDirectories) {
     const FileSystemSpace space = (co_await file_system.get_space(root)).value();
     EXPECT_GT(space.available_bytes, 0);
     EXPECT_GE(space.capacity_bytes, space.available_bytes);
+  });
+}
+
+TEST_P(FileSystemContractTest, VisitsEachNameOnceWhileTheVisitorRemovesThem) {
+  run([&]() -> Task<> {
+    for (int index = 0; index < 2100; ++index) {
+      const auto file = co_await open_file(fmt::format("/{}", index), OpenMode::create_new);
+      co_await file->close();
+    }
+    const auto remove_files = [&](std::vector<std::string> names) -> Task<Result<>> {
+      for (const std::string& name : names) {
+        CO_RETURN_IF_ERROR(co_await file_system.remove_file(root + "/" + name));
+      }
+      co_return {};
+    };
+    EXPECT_TRUE(co_await file_system.visit_directory(root, remove_files));
+    EXPECT_THAT((co_await file_system.list_directory(root)).value(), ElementsAre());
+    EXPECT_THAT(co_await file_system.visit_directory(root + "/missing", remove_files),
+                FailsWith(ErrorCode::not_found));
   });
 }
 

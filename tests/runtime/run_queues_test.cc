@@ -10,14 +10,18 @@ namespace {
 
 using CpuTimes = std::array<Duration, scheduling_class_count>;
 
-// Runs tasks that never end, each for a slice whose length depends on its class.
-CpuTimes run_slices(RunQueues& queues, int slice_count) {
+// Runs tasks that never end, each for a slice whose length depends on its class. Unless
+// `has_backlog`, each slice empties its queue.
+CpuTimes run_slices(RunQueues& queues, int slice_count, bool has_backlog = false) {
   CpuTimes cpu_times{};
   for (int slice = 0; slice < slice_count; ++slice) {
     const SchedulingClass chosen = queues.choose_class();
     const Duration slice_time = 50us * (1 + std::to_underlying(chosen));
-    queues.push_task(queues.pop_task(chosen), chosen);
+    const std::coroutine_handle<> task = has_backlog ? nullptr : queues.pop_task(chosen);
     queues.charge_time(chosen, slice_time);
+    if (task) {
+      queues.push_task(task, chosen);
+    }
     cpu_times[std::to_underlying(chosen)] += slice_time;
   }
   return cpu_times;
@@ -33,6 +37,19 @@ TEST(RunQueuesTest, CpuSharesFollowWeights) {
   const double total_weight = std::reduce(scheduling_weights.begin(), scheduling_weights.end());
   for (std::size_t index = 0; index < scheduling_class_count; ++index) {
     EXPECT_NEAR(cpu_times[index] / total_time, scheduling_weights[index] / total_weight, 0.001) << index;
+  }
+}
+
+TEST(RunQueuesTest, CatchUpKeepsOnlyASmallShareWhileRequestsQueueUp) {
+  RunQueues queues;
+  queues.push_task(std::noop_coroutine(), SchedulingClass::foreground);
+  queues.push_task(std::noop_coroutine(), SchedulingClass::catch_up);
+  for (const auto& [has_backlog, expected_ratio] : {std::pair(true, 0.05), std::pair(false, 0.25)}) {
+    const CpuTimes cpu_times = run_slices(queues, 100'000, has_backlog);
+    const std::chrono::duration<double> catch_up_time =
+        cpu_times[std::to_underlying(SchedulingClass::catch_up)];
+    EXPECT_NEAR(catch_up_time / cpu_times[std::to_underlying(SchedulingClass::foreground)], expected_ratio,
+                0.001);
   }
 }
 

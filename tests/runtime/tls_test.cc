@@ -44,14 +44,14 @@ class TlsTest : public test::EnvironmentTest {
   }
 
   real::TlsContext context = create_tls_context(std::string(host));
-  real::TlsTransport transport{runtime.transport, context, {}};
+  real::TlsTransport transport{runtime.transport, context, {}, runtime.logger};
   std::unique_ptr<Listener> listener = transport.listen({std::string(host), 0}).value();
   Bytes buffer = Bytes(100, '\0');
 };
 
 TEST_P(TlsTest, AdoptedConnectionTransfersInBothDirectionsAtOnce) {
   const Bytes data = real::generate_secret(mebibyte);
-  real::TlsTransport other_transport(runtimes[1]->transport, context, {});
+  real::TlsTransport other_transport(runtimes[1]->transport, context, {}, runtime.logger);
   run([&]() -> Task<> {
     const auto client = co_await connect(transport);
     auto accepted = (co_await listener->accept()).value();

@@ -1,5 +1,5 @@
 // Scales a cluster out by a third with the real planner, tablet map and etcd, and simulated data nodes whose
-// moves take no time. docs/sizing.md has the results.
+// moves take no time. docs/reference/sizing.md has the results.
 #include <ranges>
 
 #include <CLI/CLI.hpp>
@@ -11,8 +11,8 @@
 #include "tests/scale_benchmark/data_nodes.h"
 #include "tests/scale_benchmark/relay_load.h"
 #include "tests/scale_benchmark/stopwatch.h"
-#include "topology/etcd_protocol.h"
-#include "topology/etcd_store.h"
+#include "topology/etcd/etcd_protocol.h"
+#include "topology/etcd/etcd_store.h"
 #include "topology/metadata_recovery.h"
 
 namespace tabletdb::scale_benchmark {
@@ -169,6 +169,7 @@ class Benchmark {
     const Stopwatch stopwatch(etcd_);
     history_.record_moves(plan_.moves, *topology, now);
     plan_ = co_await balancer::compute_plan({*topology, loads, history_, now}, leader_.runtime.random);
+    history_.record_schedule(plan_.schedule);
     unstarted_changes_ = plan_.changes;
     fmt::println("plan: {} changes in {:.0f} ms; CPU {:.0f} ms", plan_.changes.size(),
                  stopwatch.get_wall_seconds() * 1e3, stopwatch.get_thread_seconds() * 1e3);

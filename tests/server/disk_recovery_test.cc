@@ -18,11 +18,60 @@ class DiskRecoveryTest : public RecoveryFixture {
     });
   }
 
+  std::vector<std::string> list_sstables(std::size_t node_index) {
+    std::vector<std::string> paths = cluster_->get_disk(node_index).list_files("/data");
+    std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".sst"); });
+    return paths;
+  }
+
+  // Flushes all nodes and crashes node 2. Returns its disk with intact SSTables and truncated log segments.
+  Image create_image_with_truncated_log() {
+    for (std::size_t index = 0; index < cluster_->get_node_count(); ++index) {
+      flush_shard(index, 0);
+      flush_shard(index, 1);
+    }
+    run_for(5s);
+    cluster_->crash_node(2);
+    Image image = create_image(2);
+    for (const auto& [path, number] : image.inode_numbers) {
+      if (path.contains("/log/segment-")) {
+        image.contents.at(number).clear();
+      }
+    }
+    return image;
+  }
+
   // Starts node 2 from `image`, and expects a new id whose replicas are rebuilt.
   void expect_replacement(const Image& image) {
     const NodeId old_id = cluster_->get_node_id(2);
     cluster_->replace_disk(2, image);
     cluster_->restart_node(2);
+    expect_rebuild(old_id);
+  }
+
+  // Moves each replica of the source node that is not moving to the other shard index of the destination
+  // node.
+  void begin_moves(std::size_t source_index, std::size_t destination_index) {
+    for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+      for (const auto& [slot, replica] : std::views::enumerate(tablet.replicas)) {
+        if (!tablet.move && replica.node == cluster_->get_node_id(source_index)) {
+          cluster_->begin_move(table_.id, tablet.range, slot, destination_index, 1 - replica.shard);
+        }
+      }
+    }
+  }
+
+  // Calls `change_topology` many times between any two polls of node 2, which has stale data.
+  void expect_replacement_during(const std::function<void()>& change_topology) {
+    const NodeId old_id = cluster_->get_node_id(2);
+    cluster_->replace_disk(2, create_image_with_truncated_log());
+    cluster_->begin_restart_node(2);
+    for (int change_count = 0; !get_record(old_id).is_removed(); ++change_count) {
+      ASSERT_LT(change_count, 1000);
+      change_topology();
+      run_for(1ms);
+    }
+    ASSERT_TRUE(cluster_->get_simulation().run_until([&] { return cluster_->is_serving(2); }, 60s));
     expect_rebuild(old_id);
   }
 
@@ -53,6 +102,95 @@ TEST_P(DiskRecoveryTest, EmptyDiskGetsNewIdAndOldDiskIsRefused) {
   expect_replacement({});
   cluster_->replace_disk(2, old_disk);
   EXPECT_THAT(get_error_message(cluster_->try_restart_node(2)), HasSubstr("was removed from the cluster"));
+}
+
+TEST_P(DiskRecoveryTest, UndetectedDamageOfPeerPreventsDeletion) {
+  create_cluster(3, 3);
+  const NodeId old_id = cluster_->get_node_id(2);
+  const Image image = create_image_with_truncated_log();
+  const std::string damaged_path = list_sstables(0).at(0);
+  cluster_->get_disk(0).flip_bit(damaged_path, 0);
+  cluster_->replace_disk(2, image);
+  const std::vector<std::string> sstables = list_sstables(2);
+  ASSERT_FALSE(sstables.empty());
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(2)), HasSubstr("has damaged or missing files"));
+  EXPECT_EQ(list_sstables(2), sstables);
+  EXPECT_FALSE(get_record(old_id).is_removed());
+
+  cluster_->configure_node(2, [](auto& options) { options.accept_rollback = true; });
+  cluster_->restart_node(2);
+  ASSERT_TRUE(cluster_->get_simulation().run_until(
+      [&] { return !cluster_->get_disk(0).has_file(damaged_path); }, 60s));
+  cluster_->crash_node(1);
+  expect_rows_on_every_node();
+}
+
+TEST_P(DiskRecoveryTest, DeletionWaitsForVerificationBeyondCheckTimeout) {
+  create_cluster(3, 3);
+  const NodeId old_id = cluster_->get_node_id(2);
+  cluster_->replace_disk(2, create_image_with_truncated_log());
+  const std::vector<std::string> sstables = list_sstables(2);
+  cluster_->get_disk(0).set_bandwidth(10);
+  cluster_->begin_restart_node(2);
+  run_for(70s);
+  EXPECT_FALSE(cluster_->get_start_error(2));
+  EXPECT_EQ(list_sstables(2), sstables);
+  cluster_->get_disk(0).set_bandwidth(0);
+  ASSERT_TRUE(cluster_->get_simulation().run_until([&] { return cluster_->is_serving(2); }, 1200s));
+  expect_rebuild(old_id);
+}
+
+TEST_P(DiskRecoveryTest, VerificationEndsWhileTablesAreTruncated) {
+  create_cluster(3, 3);
+  const TableSchema truncated = cluster_->create_table("truncated", 3, 2);
+  expect_replacement_during([&] {
+    require(cluster_->run([&](server::Shard& shard) {
+      const TableId id = shard.view.get_snapshot()->find_table(truncated.keyspace, truncated.name)->schema.id;
+      return shard.catalog->truncate_table(id, {});
+    }));
+  });
+}
+
+TEST_P(DiskRecoveryTest, VerificationEndsWhileReplicasMoveBetweenNodes) {
+  create_cluster(3, 3);
+  cluster_->add_node();
+  expect_replacement_during([&] {
+    begin_moves(0, 3);
+    begin_moves(3, 0);
+  });
+}
+
+TEST_P(DiskRecoveryTest, VerificationEndsWhileReplicasMoveBetweenShards) {
+  create_cluster(3, 3);
+  expect_replacement_during([&] { begin_moves(0, 0); });
+}
+
+TEST_P(DiskRecoveryTest, DamagedFileThatMovesBetweenShardsPreventsDeletion) {
+  create_cluster(3, 3);
+  const NodeId old_id = cluster_->get_node_id(2);
+  cluster_->replace_disk(2, create_image_with_truncated_log());
+  cluster_->get_disk(0).flip_bit(list_sstables(0).at(0), 0);
+  SyncPoints& sync_points = cluster_->get_shard(0).runtime.sync_points;
+  sync_points.hold("server.verification.files_listed");
+  cluster_->begin_restart_node(2);
+  run_for(5s);
+  ASSERT_EQ(sync_points.get_held_count("server.verification.files_listed"), 1);
+  const std::vector<std::string> listed_paths = list_sstables(0);
+  begin_moves(0, 0);
+  run_for(10s);
+  ASSERT_THAT(list_sstables(0), testing::Each(testing::Not(testing::AnyOfArray(listed_paths))));
+  sync_points.release("server.verification.files_listed");
+  run_for(120s);
+  EXPECT_TRUE(cluster_->get_start_error(2));
+  EXPECT_FALSE(get_record(old_id).is_removed());
+}
+
+TEST_P(DiskRecoveryTest, EmptyDiskNeedsNoVerification) {
+  create_cluster(3, 3);
+  std::ignore = create_image_with_truncated_log();
+  cluster_->get_disk(0).flip_bit(list_sstables(0).at(0), 0);
+  cluster_->replace_disk(2);
+  EXPECT_EQ(get_error_message(cluster_->try_restart_node(2)), "");
 }
 
 TEST_P(DiskRecoveryTest, EmptyDiskOfOnlyReplicaChangesNothing) {

@@ -125,5 +125,24 @@ TEST_P(RecordFilesTest, KeepsEverySavedRecordThroughFailedSyncsAndPowerLosses) {
   EXPECT_GT(saved_records.size(), 50);
 }
 
+TEST_P(RecordFilesTest, TakesNoSpareSpaceOnAFullDisk) {
+  storage::SpaceReservation other_data(budget_, storage::SpacePriority::reclaim);
+  ASSERT_TRUE(other_data.grow(budget_.get_limit_bytes(storage::SpacePriority::reclaim)));
+  run_process([&](topology::TopologyView& view, RecordFiles& files) -> Task<> {
+    for (std::size_t index = 0; index < keyspace_count; ++index) {
+      change_keyspace(view, index);
+    }
+    files.start(budget_);
+    EXPECT_TRUE(co_await files.save_view());
+    const Bytes contents = read_both_files();
+    EXPECT_LE(contents.size() - contents.find_last_not_of('\0'), 2 * storage::block_bytes);
+    EXPECT_EQ(budget_.get_used_bytes(), other_data.get_bytes() + contents.size());
+  });
+  run_process([&](topology::TopologyView& view, RecordFiles&) -> Task<> {
+    EXPECT_EQ(view.get_snapshot()->list_keyspaces().size(), keyspace_count);
+    co_return;
+  });
+}
+
 }  // namespace
 }  // namespace tabletdb::server

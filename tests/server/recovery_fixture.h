@@ -26,6 +26,13 @@ class RecoveryFixture : public testing::TestWithParam<std::uint64_t> {
 
   void run_for(Duration duration) { cluster_->get_simulation().run_for(duration); }
 
+  void flush_shard(std::size_t node_index, std::size_t shard_index) {
+    server::Shard& shard = cluster_->get_shard(node_index, shard_index);
+    for (const auto& replica : shard.storage->list_replicas()) {
+      require(cluster_->run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
+    }
+  }
+
   void crash_all_nodes() {
     for (std::size_t index = 0; index < cluster_->get_node_count(); ++index) {
       cluster_->crash_node(index);

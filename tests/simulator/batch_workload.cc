@@ -29,12 +29,17 @@ void record_result(RunState& state, BatchRecord& batch, const coordinator::Batch
   }
 }
 
-void check_batch(RunState& state, const BatchRecord& batch, std::int64_t batch_index,
-                 const test::RowMap& markers) {
+std::int64_t count_markers(std::int64_t batch_index, const test::RowMap& markers) {
   std::int64_t found_count = 0;
   for (std::int64_t index = 0; index < marker_count; ++index) {
     found_count += markers.contains({(batch_index * marker_count) + index, 0}) ? 1 : 0;
   }
+  return found_count;
+}
+
+void check_batch(RunState& state, const BatchRecord& batch, std::int64_t batch_index,
+                 const test::RowMap& markers) {
+  const std::int64_t found_count = count_markers(batch_index, markers);
   const bool was_read = std::ranges::any_of(
       batch.writes, [](const WriteRecord* write) { return write->durable_sequence != UINT64_MAX; });
   const bool is_applied = !batch.is_rejected && (batch.is_committed || was_read || found_count > 0);
@@ -81,6 +86,7 @@ void send_logged_batch(RunState& state, server::Shard& shard) {
     Table& table = state.draw_one_in(2) ? state.tables.front() : state.draw_element(state.tables);
     if (!table.is_dropped && shard.view.get_snapshot()->find_table(table.schema.id)) {
       auto [write, partition] = draw_write(state, table, shard);
+      write.start_time = state.get_wall_time();
       batch.writes.push_back(&table.history.add_write(write));
       mutations.push_back({&table.schema, std::move(partition)});
     }
@@ -97,6 +103,22 @@ void send_logged_batch(RunState& state, server::Shard& shard) {
       record_result(state, batch, result);
     }
   });
+}
+
+void check_restored_batches_atomic(RunState& state, const TableSchema& restored_markers) {
+  const auto markers =
+      state.cluster.run([&](server::Shard& shard) -> Task<coordinator::RequestResult<test::RowMap>> {
+        std::ignore = co_await shard.catalog->refresh_schema({});
+        co_return co_await test::read_rows(shard, restored_markers);
+      });
+  if (!markers) {
+    return state.report_violation({"backup", "cannot read the markers: " + markers.error().error.message});
+  }
+  for (std::int64_t index = 0; index < std::ssize(state.batches); ++index) {
+    if (count_markers(index, *markers) % marker_count != 0) {
+      state.report_violation({"backup", fmt::format("the restore has a part of batch {}", index)});
+    }
+  }
 }
 
 void check_batches_atomic(RunState& state) {

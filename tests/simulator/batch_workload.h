@@ -13,5 +13,6 @@ void send_logged_batch(RunState& state, server::Shard& shard);
 // Empties the batch log. Then every batch must be applied completely, or have no part that was or is visible.
 // The next check_tables() checks the parts. REQUIRES: no request is running.
 void check_batches_atomic(RunState& state);
+void check_restored_batches_atomic(RunState& state, const TableSchema& restored_markers);
 
 }  // namespace tabletdb::simulator

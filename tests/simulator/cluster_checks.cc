@@ -1,6 +1,8 @@
 #include "tests/simulator/cluster_checks.h"
 
+#include "backup/jobs/job_store.h"
 #include "model/reconcile.h"
+#include "tests/simulator/batch_workload.h"
 #include "tests/simulator/operations.h"
 #include "tests/simulator/workload.h"
 #include "topology/batch_log_table.h"
@@ -47,8 +49,8 @@ Finding find_unready_node(RunState& state, const Topology& topology) {
                         error ? ": " + error->message : "");
     }
     if (!node.is_retired && (record == nullptr || !record->is_active())) {
-      const std::string obstacle = find_balancer_work(state).value_or(Violation()).message;
-      return make_stall("node {} is not active; {}", index, obstacle);
+      const std::string blocked_reason = find_balancer_work(state).value_or(Violation()).message;
+      return make_stall("node {} is not active; {}", index, blocked_reason);
     }
   }
   return std::nullopt;
@@ -242,6 +244,54 @@ bool check_job_complete(RunState& state, BackupId id) {
   return !state.report.violation;
 }
 
+// Returns the name of an event since the start of `backup` that can have cost it a capture.
+std::optional<std::string> find_capture_loss(RunState& state, const BackupRecord& backup, WallTime end_time) {
+  const auto was_mark_hit = [&](const std::string& mark) {
+    const auto initial = backup.initial_hit_counts.find(mark);
+    return state.cluster.get_hit_counts()[mark] >
+           (initial == backup.initial_hit_counts.end() ? 0 : initial->second);
+  };
+  const auto is_during_backup = [&](WallTime time) {
+    return backup.start_time <= time && time <= end_time + max_clock_offset;
+  };
+  if ((backup.may_meet_faults || state.configuration.fill_percent > 0) &&
+      was_mark_hit("backup.pins_dropped")) {
+    return "pins_dropped";
+  }
+  if (backup.may_meet_faults && was_mark_hit("backup.capture_list_lost")) {
+    return "capture_list_lost";
+  }
+  if (backup.may_meet_faults &&
+      (backup.was_loss_pending || std::ranges::any_of(state.permanent_loss_times, is_during_backup))) {
+    return "permanent_loss";
+  }
+  return std::nullopt;
+}
+
+// The workload overwrites and deletes, so a backup that has lost a capture may refuse to take a second one.
+// No table or column of main_keyspace is dropped.
+bool has_failed_legitimately(RunState& state, const BackupRecord& backup) {
+  const auto job = find_job(state, backup.id);
+  if (!job || job->state != backup::JobState::failed ||
+      !job->message.contains("can no longer be captured as it was")) {
+    return false;
+  }
+  const auto cause = find_capture_loss(state, backup, job->end_time);
+  if (cause) {
+    state.count("backups.failed." + *cause);
+  }
+  return cause.has_value();
+}
+
+WallTime read_snapshot_time(RunState& state, BackupId id) {
+  const auto job = test::require(
+      state.cluster.run([&](server::Shard& shard) -> Task<Result<std::optional<backup::JobRecord>>> {
+        backup::JobStore jobs(shard.runtime, shard.catalog->get_store());
+        co_return co_await jobs.find_job(id, {});
+      }));
+  return std::min(job.value().snapshot_time.value(), job->status.start_time + 60s) + max_clock_offset;
+}
+
 }  // namespace
 
 bool wait_until_satisfied(RunState& state, Duration timeout, const std::function<Finding()>& find_violation) {
@@ -280,6 +330,8 @@ void check_tables(RunState& state) {
 }
 
 void check_restore(RunState& state, const std::function<void()>& run_faults) {
+  state.report.counters["backups.failed"] += std::erase_if(
+      state.backups, [&](const BackupRecord& backup) { return has_failed_legitimately(state, backup); });
   for (const BackupRecord& backup : state.backups) {
     if (!check_job_complete(state, backup.id)) {
       return;
@@ -310,13 +362,26 @@ void check_restore(RunState& state, const std::function<void()>& run_faults) {
   if (state.report.violation || !check_job_complete(state, job->id)) {
     return;
   }
+  // A batch that timed out can be in a backup although the cluster later discarded its entry.
+  for (const BatchRecord& batch : state.batches) {
+    for (WriteRecord* write : batch.writes) {
+      if (!batch.is_rejected && write->outcome == WriteOutcome::rejected) {
+        write->outcome = WriteOutcome::unknown;
+      }
+    }
+  }
   state.run_for(100ms);
   const auto topology = read_topology(state);
   for (const Table& table : state.tables) {
     if (table.schema.keyspace == main_keyspace && table.creation_sequence < backup.start_sequence) {
       const TableSchema& restored = topology->find_table(keyspace.name, table.schema.name)->schema;
-      check_table(state, table, restored, backup.start_sequence, "backup");
+      check_table(state, table, restored, backup.start_sequence, "backup",
+                  read_snapshot_time(state, backup.id));
     }
+  }
+  if (state.marker_table) {
+    check_restored_batches_atomic(state,
+                                  topology->find_table(keyspace.name, state.marker_table->name)->schema);
   }
   state.count("backups.restored");
 }

@@ -19,25 +19,27 @@ constexpr Duration rebuild_poll_interval = 300ms;
 
 constexpr auto hold_points = std::to_array<const char*>({
     "backup.capture_flushed",
+    "backup.handover.adopted",
+    "backup.handover.confirmed",
     "balancer.before_commit",
-    "repair.page.compared",
-    "repair.page.written",
+    "repair.before_sync",
+    "repair.after_sync",
     "replica.cleanup.before_remove",
     "replica.create.before_create",
-    "replica.incoming.before_attach",
+    "replica.transfer.before_memtables",
     "replica.incoming.before_forward",
-    "replica.incoming.before_write_chunks",
-    "replica.move.before_attach",
+    "replica.transfer.before_write",
+    "replica.transfer.before_attach",
     "replica.move.before_begin",
     "replica.move.before_commit",
     "replica.move.before_handoff",
     "replica.move.before_last_forward",
-    "replica.move.before_send_chunks",
+    "replica.transfer.source.before_read_file",
     "replica.merge.before_merge",
     "replica.rebuild.before_fence",
-    "replica.rebuild.before_files",
+    "replica.transfer.before_compare",
     "replica.rebuild.before_vote",
-    "replica.rebuild.source.before_snapshot",
+    "replica.transfer.source.before_snapshot",
     "replica.split.before_finish",
     "storage.compaction.major.before_publish",
     "storage.compaction.regular.before_publish",
@@ -122,7 +124,10 @@ bool try_fail_read(RunState& state, const std::string& path) {
           12s) {
     return true;
   }
-  state.has_unreadable_file |= !state.is_loss_pending;
+  if (!state.is_loss_pending) {
+    state.has_unreadable_file = true;
+    state.permanent_loss_times.push_back(state.get_wall_time());
+  }
   return !state.is_loss_pending;
 }
 
@@ -194,15 +199,49 @@ void delay_messages(RunState& state) {
   });
 }
 
+// Makes the node a bottleneck, so that its moves take their files from other voters.
+void limit_bandwidth(RunState& state) {
+  const std::size_t node = draw_node(state);
+  const bool is_disk = state.draw_one_in(3);
+  const auto set_rate = [&state, node, is_disk](std::uint64_t bytes_per_second) {
+    is_disk ? state.cluster.get_disk(node).set_bandwidth(8 * bytes_per_second)
+            : state.cluster.get_simulation().set_link_bandwidth(SimulatedCluster::get_host(node),
+                                                                bytes_per_second);
+  };
+  set_rate(64 * kibibyte << state.draw(4));
+  end_later(state, [set_rate] { set_rate(0); });
+}
+
 void reset_connections(RunState& state) {
   state.cluster.get_simulation().reset_connections(SimulatedCluster::get_host(draw_node(state)));
+}
+
+void set_clock_error(RunState& state, std::size_t node, Duration error) {
+  state.nodes[node].clock_error = error;
+  state.cluster.get_process(node).set_wall_clock_offset(state.nodes[node].clock_offset + error);
+}
+
+// The wrong clocks stay a minority if two nodes leave. Half of the errors last until the faults end.
+void break_clock(RunState& state) {
+  const std::size_t node = draw_node(state);
+  const auto member_count = std::ranges::count(state.nodes, false, &NodeState::is_retired);
+  const auto wrong_count =
+      std::ssize(state.nodes) - std::ranges::count(state.nodes, 0s, &NodeState::clock_error);
+  if (state.nodes[node].clock_error == 0s &&
+      wrong_count >= std::max(member_count >= 3 ? 1Z : 0Z, (member_count - 3) / 2)) {
+    return;
+  }
+  const Duration error = state.draw_duration(state.draw_value<Duration>({1min, 240h, 240h})) + 15s;
+  set_clock_error(state, node, state.draw_one_in(2) ? error : -error);
+  state.add_timer(state.draw_one_in(2) ? Duration(24h) : state.draw_duration(max_fault_duration),
+                  [&state, node] { set_clock_error(state, node, 0s); });
 }
 
 void step_clock(RunState& state) {
   const std::size_t node = draw_node(state);
   const Duration limit = max_clock_offset;
   state.nodes[node].clock_offset = Duration(state.draw(2 * limit.count())) - limit;
-  state.cluster.get_process(node).set_wall_clock_offset(state.nodes[node].clock_offset);
+  set_clock_error(state, node, state.nodes[node].clock_error);
 }
 
 void stop_metadata_server(RunState& state) {
@@ -247,6 +286,7 @@ bool try_spend_loss(RunState& state) {
   }
   state.count(state.permanent_loss_count++ == 0 ? "losses.first" : "losses.later");
   state.is_loss_pending = true;
+  state.permanent_loss_times.push_back(state.get_wall_time());
   return true;
 }
 
@@ -349,8 +389,33 @@ void empty_disk(RunState& state) {
   }
 }
 
-// A rollback is always detectable once etcd has a position beyond the image (docs/recovery.md). The second
-// position that changes after the image was sampled after it, so the third is beyond it.
+// Removes a log segment or manifest slot, truncates it, or flips a bit of its header.
+void damage_log(RunState& state) {
+  const std::size_t node = draw_node(state);
+  if (!state.cluster.is_serving(node) || !try_spend_loss(state)) {
+    return;
+  }
+  RebuildWatch{state, state.cluster.get_node_id(node)}();
+  cut_power(state, node);
+  auto image = state.cluster.get_disk(node).create_image();
+  auto paths = image.inode_numbers | std::views::keys | std::ranges::to<std::vector>();
+  std::erase_if(paths,
+                [](const auto& path) { return !path.contains("segment-") && !path.contains("manifest-"); });
+  const std::string& path = state.draw_element(paths);
+  state.log_event("in " + path);
+  Bytes& contents = image.contents.at(image.inode_numbers.at(path));
+  if (const std::size_t variant = state.draw(3); variant == 0) {
+    image.inode_numbers.erase(path);
+  } else if (variant == 1) {
+    contents.clear();
+  } else {
+    contents.at(state.draw(32)) ^= 1;
+  }
+  state.cluster.replace_disk(node, image);
+}
+
+// A rollback is always detectable once etcd has a position beyond the image (docs/guide/recovery.md). The
+// second position that changes after the image was sampled after it, so the third is beyond it.
 struct PendingRollback {
   RunState& state;
   std::size_t node;
@@ -389,6 +454,34 @@ void roll_back_disk(RunState& state) {
   }
 }
 
+// Starts a copy of a node's disk, at once or when it is stale. The copy has another name, or advertises the
+// address of the original, or cannot reach the original.
+void clone_disk(RunState& state) {
+  const std::size_t node = draw_node(state);
+  if (!state.cluster.is_serving(node)) {
+    return;
+  }
+  const auto start_clone = [&state, node, image = state.cluster.get_disk(node).create_image()] {
+    const std::size_t variant = state.draw(3);
+    const std::string original = SimulatedCluster::get_host(node);
+    const std::string host = state.cluster.begin_clone(node, image, [=](server::NodeOptions& options) {
+      if (variant == 0) {
+        options.name = "clone";
+      } else if (variant == 1) {
+        options.listen_address = std::exchange(options.host, original);
+      }
+    });
+    state.cluster.get_simulation().set_link_blocked(host, original, variant == 2);
+    end_later(state, [&state, host] {
+      if (state.cluster.is_clone_serving(host)) {
+        state.report_violation({"P1", fmt::format("the clone at {} serves", host)});
+      }
+      state.cluster.destroy_clone(host);
+    });
+  };
+  state.add_timer(state.draw_one_in(2) ? 0s : state.draw_duration(5s), start_clone);
+}
+
 void corrupt_file(RunState& state) {
   simulation::SimulatedDisk& disk = state.cluster.get_disk(draw_node(state));
   auto paths = disk.list_files(std::string(SimulatedCluster::data_directory));
@@ -420,8 +513,10 @@ constexpr auto faults = std::to_array<Action>({
     {"backup_store_errors", 3, fail_backup_store},
     {"partition", 10, partition_network},
     {"delay_messages", 6, delay_messages},
+    {"limit_bandwidth", 8, limit_bandwidth},
     {"reset_connections", 8, reset_connections},
     {"clock_step", 6, step_clock},
+    {"wrong_clock", 8, break_clock},
     {"etcd_outage", 2, stop_metadata_server},
     {"etcd_partition", 5, partition_metadata_server},
     {"etcd_unknown_commits", 5, hide_commit_outcomes},
@@ -431,6 +526,8 @@ constexpr auto faults = std::to_array<Action>({
     {"remove_cut_off_node", 4, remove_cut_off_node},
     {"empty_disk", 3, empty_disk},
     {"roll_back_disk", 3, roll_back_disk},
+    {"damage_log", 2, damage_log},
+    {"clone_disk", 3, clone_disk},
     {"corrupt_file", 3, corrupt_file},
     {"etcd_restore", 0, nullptr},  // A phase of its own.
 });

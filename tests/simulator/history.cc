@@ -118,6 +118,18 @@ std::optional<Violation> TableHistory::check_read(const ReadRecord& read,
                durable != nullptr && find_oldest_removal(read, writes, *durable) == nullptr) {
       promise = visibility_promise;
     }
+    if (!promise && read.snapshot_time != WallTime::max()) {
+      WriteList timely_writes = writes;
+      std::erase_if(timely_writes,
+                    [&](const WriteRecord* write) { return write->start_time > read.snapshot_time; });
+      const auto found = read.cells.find(cell);
+      const WriteRecord* durable = find_newest_durable(read, cell, timely_writes);
+      if (durable != nullptr && find_oldest_removal(read, timely_writes, *durable) == nullptr &&
+          (found == read.cells.end() ||
+           !std::ranges::contains(timely_writes, found->second.timestamp, &WriteRecord::timestamp))) {
+        promise = visibility_promise;
+      }
+    }
     if (promise) {
       violation = {*promise, describe_cell(read, cell, writes)};
     }

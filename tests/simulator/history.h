@@ -15,7 +15,7 @@ namespace tabletdb::simulator {
 inline constexpr std::size_t column_count = 3;
 inline constexpr unsigned all_columns = (1U << column_count) - 1;
 inline constexpr std::int64_t position_count = 16;
-// The bound on the offset of a node's clock from the true time.
+// The bound on the offset of a majority's clocks from the true time.
 inline constexpr std::chrono::seconds max_clock_offset = 2s;
 
 // Orders the events of a run, also within one instant.
@@ -49,6 +49,7 @@ struct WriteRecord {
   // From this event on, a quorum has the write or a newer one.
   Sequence durable_sequence = UINT64_MAX;
   WallTime end_time = WallTime::max();  // Of the request, in true time.
+  WallTime start_time;
 };
 
 struct CellId {
@@ -76,6 +77,8 @@ struct ReadRecord {
   WallTime start_time;
   WallTime end_time;
   CellMap cells;
+  // Of a restored backup: a write that started later may add a cell, but not replace or remove one.
+  WallTime snapshot_time = WallTime::max();
 };
 
 [[nodiscard]] Bytes generate_value(const WriteRecord& write, std::size_t column);

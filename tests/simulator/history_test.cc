@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/simulator/truncation_history.h"
+
 namespace tabletdb::simulator {
 namespace {
 
@@ -104,6 +106,24 @@ TEST_F(History, ExpiryIsExactUpToTheClockOffset) {
   EXPECT_EQ(check_read(nullptr), "");
   write.dead_time = start_time + 63s;
   EXPECT_EQ(check_read(nullptr), "P2");
+}
+
+TEST(TruncationHistory, AllowsOneErasureForEachTruncation) {
+  const auto is_valid = [](TickInterval truncation, TickInterval write, TickInterval read, bool is_found) {
+    TruncationHistory history;
+    while (history.advance_tick() < 20) {
+    }
+    history.add_truncation(truncation);
+    history.add_read({1, 2}, {7, 8}, false);
+    history.add_read(write, read, is_found);
+    return !history.find_violation();
+  };
+  EXPECT_TRUE(is_valid({3}, {9, 10}, {11, 12}, true));
+  EXPECT_TRUE(is_valid({3}, {4, 5}, {11, 12}, false));
+  EXPECT_FALSE(is_valid({3}, {9, 10}, {11, 12}, false));
+  EXPECT_FALSE(is_valid({3}, {1, 2}, {11, 12}, true));
+  EXPECT_FALSE(is_valid({3, 4}, {5, 6}, {11, 12}, false));
+  EXPECT_FALSE(is_valid({13}, {9, 10}, {11, 12}, true));
 }
 
 }  // namespace

@@ -266,16 +266,20 @@ void restart_all_nodes(RunState& state) {
   state.run_for(1s);
 }
 
-void start_backup(RunState& state) {
+void start_backup(RunState& state, bool may_meet_faults) {
   state.count("backups.requested");
-  const Sequence start_sequence = state.advance_sequence();
-  spawn_on_any_shard(state, [&state, start_sequence](server::Shard& shard) -> Task<Result<>> {
+  const BackupRecord record{.start_sequence = state.advance_sequence(),
+                            .may_meet_faults = may_meet_faults,
+                            .start_time = state.get_wall_time(),
+                            .was_loss_pending = state.is_loss_pending,
+                            .initial_hit_counts = state.cluster.get_hit_counts()};
+  spawn_on_any_shard(state, [&state, record](server::Shard& shard) -> Task<Result<>> {
     ShardAddress address = shard.rpc->get_local_address();
     address.shard = 0;
     const backup::StartBackupRequest request{.location = std::string(backup_location),
                                              .keyspace = std::string(main_keyspace)};
     CO_ASSIGN_OR_RETURN(const auto job, co_await shard.rpc->call(address, request, {.timeout = 30s}));
-    state.backups.push_back({job.id, start_sequence});
+    state.backups.emplace_back(record).id = job.id;
     co_return {};
   });
 }

@@ -15,7 +15,7 @@ inline constexpr std::string_view backup_location = "/backups";
 void change_tablet(RunState& state, server::Shard& shard, const topology::TabletRecord& expected,
                    const topology::TabletRecord& replacement);
 void update_node(RunState& state, NodeId node, const std::function<void(topology::NodeRecord&)>& update);
-void start_backup(RunState& state);
+void start_backup(RunState& state, bool may_meet_faults = true);
 void start_repair(RunState& state, TableId table);
 void set_replication_factor(RunState& state, std::string_view keyspace, std::uint32_t replication_factor);
 // A power loss of all nodes. Runs the simulation until they have begun to start.

@@ -99,7 +99,7 @@ void RunState::restart_due_nodes() {
       }
     }
     cluster.begin_restart_node(index);
-    cluster.get_process(index).set_wall_clock_offset(node.clock_offset);
+    cluster.get_process(index).set_wall_clock_offset(node.clock_offset + node.clock_error);
     node.is_paused = false;
     node.restart_time = get_time() + 500ms;
   }

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "tests/simulator/change_counter.h"
+#include "tests/simulator/schema_workload.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::simulator {
@@ -41,12 +42,18 @@ struct NodeState {
   TimePoint restart_time;  // A node that is down restarts from this time on.
   bool is_paused = false;
   bool is_retired = false;  // Never restarts.
-  Duration clock_offset{};
+  Duration clock_offset{};  // At most max_clock_offset.
+  Duration clock_error{};   // Added to it, on a minority of the nodes.
 };
 
 struct BackupRecord {
   BackupId id;
   Sequence start_sequence = 0;
+  bool may_meet_faults = true;
+  // The state of the run when the backup was requested.
+  WallTime start_time;
+  bool was_loss_pending = false;
+  std::map<std::string, std::size_t> initial_hit_counts;
 };
 
 // A replica that shard `shard` stores.
@@ -111,11 +118,13 @@ class RunState {
   std::deque<Table> tables;
   std::optional<TableSchema> marker_table;
   std::deque<BatchRecord> batches;
+  std::optional<SchemaWorkload> schema_workload;
   std::deque<NodeState> nodes;
   std::vector<BackupRecord> backups;
   std::set<Timestamp> timestamps;
   bool may_requests_fail = false;
   std::size_t permanent_loss_count = 0;
+  std::vector<WallTime> permanent_loss_times;
   bool is_loss_pending = false;  // The last permanent loss has not been rebuilt yet.
   std::map<std::string, TimePoint> first_read_error_times;  // By the path of an SSTable.
   bool has_unreadable_file = false;  // For so long that its node may have given up the replica.

@@ -10,7 +10,7 @@ namespace {
 Task<Result<>> run_decommission_command(server::Shard& shard, NodeId node) {
   admin::AdminContext context{shard.runtime, *shard.catalog, *shard.rpc, *shard.coordinator};
   admin::Command command{context};
-  command.arguments["name"] = admin::get_node_name(*shard.view.get_snapshot(), node);
+  command.arguments["name"] = topology::get_node_name(*shard.view.get_snapshot(), node);
   CO_RETURN_IF_ERROR(co_await admin::decommission_node(command));
   co_return {};
 }

@@ -6,6 +6,7 @@
 #include "tests/simulator/cluster_checks.h"
 #include "tests/simulator/operations.h"
 #include "tests/simulator/scale_in.h"
+#include "tests/simulator/space_progress.h"
 #include "tests/simulator/staged_races.h"
 #include "tests/simulator/timing_checks.h"
 #include "tests/simulator/workload.h"
@@ -52,6 +53,12 @@ Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>
     configuration.actions.emplace(list_staged_races()[index].name);
   }
   configuration.has_logged_batches = random() % 3 == 0 && !disabled_actions.contains("logged_batch");
+  if (random() % 2 == 0 && !is_filled) {
+    configuration.actions.emplace("change_schema");
+    if (random() % 2 == 0 && !configuration.actions.contains("io_errors")) {
+      configuration.actions.emplace("change_floor");
+    }
+  }
   std::erase_if(configuration.actions,
                 [&](const std::string& name) { return disabled_actions.contains(name); });
   if (configuration.actions.contains("scale_in") && configuration.actions.contains("decommission")) {
@@ -129,6 +136,7 @@ void run_steps(RunState& state, std::size_t step_count, Duration mean_interval,
                std::optional<std::size_t> fault_period) {
   for (std::size_t step = 0; step < step_count && !state.report.violation; ++step) {
     send_random_request(state);
+    send_schema_request(state);
     if (state.draw_one_in(3)) {
       run_random_action(state, fault_period ? list_operations() : list_tablet_operations(), "operations");
     }
@@ -139,7 +147,7 @@ void run_steps(RunState& state, std::size_t step_count, Duration mean_interval,
   }
 }
 
-// Under load, but apart from other faults, node changes and backups, which docs/recovery.md excludes.
+// Under load, but apart from other faults, node changes and backups, which docs/guide/recovery.md excludes.
 void restore_metadata(RunState& state) {
   if (!state.configuration.actions.contains("etcd_restore")) {
     return;
@@ -237,7 +245,7 @@ void restore_under_faults(RunState& state) {
 }  // namespace
 
 std::set<std::string> list_action_names() {
-  std::set<std::string> names{"logged_batch"};
+  std::set<std::string> names{"logged_batch", "change_schema", "change_floor"};
   for (const Action& action :
        std::array{list_operations(), list_faults(), list_staged_races()} | std::views::join) {
     names.emplace(action.name);
@@ -250,10 +258,12 @@ SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_ac
   state.report.configuration = describe_configuration(state.configuration);
   state.log_event(state.report.configuration);
   const TimePoint start_time = state.get_time();
-  for (const auto run_phase : {create_tables, create_marker_table, restore_metadata, run_rounds, end_faults,
-                               check_settled, check_batches_atomic, check_replicas_equal, check_tables,
-                               replace_scaled_in_node, run_timing_phase, check_settled, run_staged_race,
-                               restart_all_nodes, check_settled, check_tables, restore_under_faults}) {
+  for (const auto run_phase :
+       {create_tables,        create_marker_table,  restore_metadata,     create_changing_table,
+        run_rounds,           end_faults,           check_settled,        check_schema_changes,
+        check_batches_atomic, check_replicas_equal, check_tables,         replace_scaled_in_node,
+        run_timing_phase,     check_settled,        run_staged_race,      restart_all_nodes,
+        check_settled,        check_tables,         restore_under_faults, check_space_progress}) {
     if (!state.report.violation) {
       run_phase(state);
     }

@@ -1,5 +1,5 @@
 // Runs one seed: a random cluster under a random workload, operations and faults, with a check of every
-// promise. See docs/simulator.md.
+// promise. See docs/testing/simulator.md.
 #pragma once
 
 #include <set>

@@ -180,8 +180,8 @@ void repair_during_join(RunState& state) {
   const std::size_t node = table.draw_replica_node();
   table.send_missed_deletions(state.cluster.get_shard(node), node);
   table.wait_for_gc_grace();
-  const std::array<std::string, 3> points{"repair.page.compared", "replica.rebuild.before_vote",
-                                          "repair.page.written"};
+  const std::array<std::string, 3> points{"repair.before_sync", "replica.rebuild.before_vote",
+                                          "repair.after_sync"};
   for (const std::string& point : points) {
     table.hold_tasks(point);
   }

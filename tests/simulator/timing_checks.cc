@@ -1,6 +1,6 @@
 #include "tests/simulator/timing_checks.h"
 
-#include "backup/backup_manifest.h"
+#include "backup/objects/backup_manifest.h"
 #include "tests/simulator/operations.h"
 #include "tests/simulator/workload.h"
 
@@ -96,7 +96,7 @@ class TimingMonitor {
   void check_pins() {
     PinMap pins;
     for (const auto& [index, shard] : std::views::enumerate(shards_)) {
-      for (const storage::BackupPin& pin : shard->storage->get_ledger().list_backup_pins()) {
+      for (const storage::BackupPin& pin : shard->storage->get_file_registry().list_backup_pins()) {
         const ShardFile key(index, pin.file.id);
         const auto old = pins_.find(key);
         const bool is_unchanged = old != pins_.end() && old->second.state == pin.state;
@@ -156,7 +156,7 @@ class TimingMonitor {
               .list_files(fmt::format("{}/shard-{}", SimulatedCluster::data_directory, shard.index));
       const std::string name = key.second.to_string();
       if (std::ranges::any_of(paths, [&](const std::string& path) { return path.contains(name); })) {
-        const storage::SpaceUsage usage = shard.storage->get_ledger().get_space_usage();
+        const storage::SpaceUsage usage = shard.storage->get_file_registry().get_space_usage();
         state_.report_violation(
             {"P5", fmt::format("file {} exists 2 s after its cleanup and release; streams hold {} bytes, "
                                "compactions {}, readers {} and backups {}",
@@ -203,7 +203,7 @@ void check_timing(RunState& state) {
     cluster.upload_bytes_per_second = std::max(byte_count / state.nodes.size() / upload_seconds, 1UZ);
   });
   if (state.configuration.actions.contains("backup")) {
-    start_backup(state);
+    start_backup(state, false);
     monitor.run_for(200ms);
   }
   const TableId table = state.tables.front().schema.id;

@@ -104,6 +104,7 @@ void record_failure(RunState& state, const Table& table, const Error& error, con
 void send_write(RunState& state, Table& table, server::Shard& shard, const WriteRecord& write,
                 WriteKind kind) {
   state.spawn(shard, [&, kind, &record = table.history.add_write(write)]() -> Task<> {
+    record.start_time = state.get_wall_time();
     const Partition partition = make_partition(table, record, kind);
     const auto result = co_await shard.coordinator->write(table.schema, partition, Consistency::local_one,
                                                           state.get_time() + request_timeout);
@@ -133,7 +134,10 @@ bool knows_table(const server::Shard& shard, const Table& table) {
 // Returns nothing if the key that it drew is outside mix.range.
 std::optional<std::pair<WriteRecord, WriteKind>> draw_record(RunState& state, const Table& table,
                                                              server::Shard& shard, WriteMix mix) {
-  const WallSeconds now = shard.runtime.executor.get_wall_seconds();
+  // A driver would repeat a request that an unsynchronized node refuses on another node.
+  const ClockBounds bounds = shard.runtime.cluster_clock.get_bounds();
+  const auto now =
+      std::chrono::floor<std::chrono::seconds>(bounds.is_synchronized ? bounds.upper : state.get_wall_time());
   const auto position = static_cast<std::int64_t>(state.draw(position_count));
   WriteRecord write{.key = draw_key(state, table),
                     .positions = {position, position},
@@ -386,9 +390,10 @@ void add_cells(const ReadResult& result, CellMap& cells) {
 }
 
 void check_table(RunState& state, const Table& table, const TableSchema& source, Sequence sequence,
-                 const std::string& promise) {
+                 const std::string& promise, WallTime snapshot_time) {
   const ReadCommand command{.table = source.id, .is_reversed = state.draw_one_in(2)};
-  ReadRecord read{.keys = list_keys(table, command), .start_sequence = sequence};
+  ReadRecord read{
+      .keys = list_keys(table, command), .start_sequence = sequence, .snapshot_time = snapshot_time};
   const Result<> result =
       state.cluster.run_on_shard(*state.draw_shard(), [&](server::Shard& shard) -> Task<Result<>> {
         // As the CQL layer does for a restored table that the node's watch has not delivered yet.

@@ -28,7 +28,7 @@ void send_fill_write(RunState& state, Table& table, std::size_t row_index);
 void add_cells(const ReadResult& result, CellMap& cells);
 // Reads all of `source`, and checks that it has the writes to `table` that were durable at `sequence`.
 void check_table(RunState& state, const Table& table, const TableSchema& source, Sequence sequence,
-                 const std::string& promise);
+                 const std::string& promise, WallTime snapshot_time = WallTime::max());
 
 // A random write with the clock of `shard`. It is neither sent nor added to the history.
 [[nodiscard]] std::pair<WriteRecord, Partition> draw_write(RunState& state, const Table& table,

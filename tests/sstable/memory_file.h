@@ -1,7 +1,7 @@
 // SSTables in memory, for tests and benchmarks.
 #pragma once
 
-#include "storage/table/sstable_reader.h"
+#include "storage/files/file_stream.h"
 #include "storage/table/sstable_writer.h"
 
 namespace tabletdb::storage {
@@ -36,6 +36,11 @@ inline std::shared_ptr<MemoryFile> write_memory_file(std::span<const PartitionCh
   file->contents += finished.tail;
   file->info = finished.info;
   return file;
+}
+
+inline std::vector<SourceFile> list_source_files(const std::vector<std::shared_ptr<MemoryFile>>& files) {
+  return {std::from_range,
+          files | std::views::transform([](const auto& file) { return SourceFile{file->info, file}; })};
 }
 
 inline ReadCommand make_partition_command(const PartitionKey& key) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "model/range_tombstones.h"
+#include "storage/read/file_merge.h"
 #include "tests/sstable/stream_fixture.h"
 
 namespace tabletdb::storage {
@@ -18,6 +19,7 @@ struct DataProfile {
   std::size_t max_range_count = 0;
   std::size_t max_range_width = 0;
   std::size_t max_value_bytes = 0;
+  bool has_narrow_files = false;  // Many files, most of them with clustering bounds that exclude some keys.
 };
 
 void PrintTo(const DataProfile& profile, std::ostream* output) { *output << profile.name; }
@@ -83,13 +85,17 @@ class RandomReadTest : public StreamFixture, public testing::WithParamInterface<
     generator_.timestamp_count = generator_.draw_chance(2) ? 6 : 1000;
     model_.clear();
     files_.clear();
-    memtables_.resize(1 + generator_.draw_below(4));
+    memtables_.resize(1 + generator_.draw_below(profile.has_narrow_files ? 40 : 4));
     std::ranges::generate(memtables_, [] { return std::make_shared<Memtable>(); });
     for (std::size_t count = 0; count < profile.mutation_count; ++count) {
       Partition mutation = generator_.draw_partition(draw_key());
       if (profile.mutation_count > 10 * profile.partition_count) {
         mutation.deletion.timestamp =
             std::min<Timestamp>(mutation.deletion.timestamp, -2);  // Else little survives.
+      }
+      if (profile.has_narrow_files && !generator_.draw_chance(10)) {
+        mutation.deletion = {};
+        mutation.static_cells.clear();
       }
       generator_.draw_element(memtables_)->apply(mutation);
       merge_partition(model_.try_emplace(mutation.key, mutation.key).first->second, mutation);
@@ -157,6 +163,9 @@ class RandomReadTest : public StreamFixture, public testing::WithParamInterface<
     sources.reserve(memtables_.size() + files_.size());
     for (const auto& memtable : memtables_) {
       sources.push_back(memtable->create_stream(command));
+    }
+    if (command.partition_key && !generator_.draw_chance(4)) {
+      return merge_files(reader, list_source_files(files_), command, std::move(sources));
     }
     for (const auto& file : files_) {
       sources.push_back(reader.create_stream(
@@ -256,6 +265,7 @@ INSTANTIATE_TEST_SUITE_P(Profiles, RandomReadTest,
                                          DataProfile{"WidePartitions", 8, 4, 60, 4000, 200, 4, 200, 30},
                                          DataProfile{"ManyRanges", 5, 2, 60, 20'000, 20, 600, 4, 4},
                                          DataProfile{"OverwrittenRows", 20, 3, 400, 4, 3, 0, 1, 40},
+                                         DataProfile{"NarrowFiles", 400, 3, 30, 40, 2, 1, 6, 2, true},
                                          DataProfile{"LargeValues", 6, 9, 100, 100, 8, 2, 30, 20'000}),
                          testing::PrintToStringParamName());
 

@@ -28,7 +28,7 @@ class SSTableTest : public StreamFixture {
 };
 
 TEST_F(SSTableTest, FileInfoDescribesContents) {
-  const Cell expiring{{}, CellKind::value, {40, 10, make_time(500)}};
+  const Cell expiring{{}, CellKind::value, {40, 10, make_time(500)}, {}, "value"};
   const std::vector<PartitionChunk> chunks = {
       {{.key = {-9, "ignored"}}},
       {{.key = {-5, "a"}, .deletion = {10, make_time(100)}}},
@@ -40,18 +40,22 @@ TEST_F(SSTableTest, FileInfoDescribesContents) {
       {{.key = {9, "ignored"}}},
   };
   const auto file = write_memory_file(chunks);
-  const FileInfo expected{{0, 1},
-                          {1, 1},
-                          file->contents.size(),
-                          XXH3_64bits(file->contents.data(), file->contents.size()),
-                          3,
-                          -5,
-                          3,
-                          10,
-                          70,
-                          make_time(100),
-                          WallSeconds::max(),
-                          make_time(500)};
+  FileInfo expected{{0, 1},
+                    {1, 1},
+                    file->contents.size(),
+                    XXH3_64bits(file->contents.data(), file->contents.size()),
+                    3,
+                    -5,
+                    3,
+                    10,
+                    70,
+                    make_time(100),
+                    WallSeconds::max(),
+                    make_time(500)};
+  const std::size_t value_bytes = 2 * expiring.value.size();
+  expected.summary = {make_time(200),
+                      static_cast<std::uint8_t>(100 * value_bytes / (value_bytes + 5)),
+                      {make_time(500), make_time(500), make_time(500)}};
   EXPECT_EQ(file->info, expected);
   EXPECT_EQ(read_file(file, {})->partitions, get_partitions(chunks));
 }
@@ -268,12 +272,12 @@ TEST_F(SSTableTest, OtherFormatVersionIsUnsupported) {
   const auto file = write_memory_file(generate_blob_rows(1));
   const std::size_t footer_offset = file->contents.size() - footer_bytes;
   Bytes footer = file->contents.substr(footer_offset, 16);
-  footer[8] = 2;
+  footer[8] = 3;
   append_section_checksum(footer, footer_offset);
   file->contents.replace(footer_offset, footer_bytes, footer);
   const Error error = read_file(file, {}).error();
   EXPECT_EQ(error.code, ErrorCode::unsupported);
-  EXPECT_THAT(error.message, testing::HasSubstr("format version is 2"));
+  EXPECT_THAT(error.message, testing::HasSubstr("format version is 3"));
 }
 
 TEST_F(SSTableTest, ReadErrorPassesThroughMerge) {

@@ -154,7 +154,7 @@ TEST(CloseOrder, RemovalIsIdempotentAndLaterOperationsAreRefused) {
   EXPECT_THAT(node.run(replica->flush({})), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(replica->begin_split()), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(replica->raise_fence(1)), FailsWith(ErrorCode::closed));
-  EXPECT_THAT(node.run(replica->attach_files({})), FailsWith(ErrorCode::closed));
+  EXPECT_THAT(node.run(ReplicaImporter(*replica).attach_files({})), FailsWith(ErrorCode::closed));
   EXPECT_THAT(replica->take_snapshot(FileHolder::backup), FailsWith(ErrorCode::closed));
   expect_nothing_is_left(node);
 }
@@ -167,7 +167,7 @@ TEST(CloseOrder, ReadInFlightCompletesAndThenReleasesItsFiles) {
   const ReadCommand command;
   const auto read = node.run_in_background(replica->read(command));
   get_value(node.run(node.get_storage().remove_replica(replica)));
-  EXPECT_GT(node.get_ledger().get_space_usage().reader_bytes, 0);
+  EXPECT_GT(node.get_file_registry().get_space_usage().reader_bytes, 0);
   EXPECT_EQ(get_value(node.wait_for(read)).partitions.size(), 150);
   node.run_for(50ms);
   expect_nothing_is_left(node);

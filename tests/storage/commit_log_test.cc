@@ -1,4 +1,4 @@
-#include "storage/storage_sizes.h"
+#include "storage/space/storage_sizes.h"
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {
@@ -18,6 +18,11 @@ std::pair<std::string, std::size_t> find_in_log(TestNode& node, BytesView bytes)
 }
 
 BytesView get_row_value(const Partition& partition) { return partition.rows[0].cells[0].value; }
+
+testing::AssertionResult matches_model_after_crash(TestNode& node, const ReplicaPointer& replica) {
+  node.crash_and_restart();
+  return node.matches_model(replica);
+}
 
 TEST(CommitLog, ReplaysAcknowledgedWritesAfterPowerLoss) {
   TestNode node;
@@ -95,8 +100,7 @@ TEST(CommitLog, WriteAppliedAfterAFlushOfLaterWritesSurvives) {
   node.write_and_flush(replica, 10, 300, 1000);
   ASSERT_THAT(replica->apply(std::move(early_write)), IsOk());
   merge_into(node.get_model(incarnation), early_row);
-  node.crash_and_restart();
-  EXPECT_TRUE(node.matches_model(replica));
+  EXPECT_TRUE(matches_model_after_crash(node, replica));
 }
 
 // R26
@@ -120,8 +124,7 @@ TEST(CommitLog, MutationLargerThanASegmentSurvives) {
     node.write_rows(replica, 7);
     node.write_rows(replica, 1, node.get_storage().get_max_write_bytes() - 100);
   }
-  node.crash_and_restart();
-  EXPECT_TRUE(node.matches_model(replica));
+  EXPECT_TRUE(matches_model_after_crash(node, replica));
 }
 
 TEST(CommitLog, RefusesInvalidWrites) {
@@ -132,9 +135,9 @@ TEST(CommitLog, RefusesInvalidWrites) {
       node.run(node.write_partition(incarnation, node.create_random_insert({1, 0}, max_bytes)));
   ASSERT_THAT(too_large, FailsWith(ErrorCode::invalid_argument));
   EXPECT_THAT(too_large.error().message, HasSubstr(std::to_string(max_bytes)));
-  EXPECT_THAT(
-      node.run(node.get_storage().log_write(incarnation, "garbage", SpaceClass::internal, no_deadline)),
-      FailsWith(ErrorCode::invalid_argument));
+  const std::array inputs{WriteInput{incarnation, "garbage"}};
+  EXPECT_THAT(get_value(node.run(node.get_storage().log_writes(inputs, no_deadline))).front(),
+              FailsWith(ErrorCode::invalid_argument));
   EXPECT_THAT(node.run(node.write_partition(incarnation, node.create_random_insert({1, 1}, 10))),
               FailsWith(ErrorCode::closed));
 }
@@ -150,8 +153,7 @@ TEST(CommitLog, FailedSyncIsNotAcknowledgedAndLosesNoLaterWrite) {
                 FailsWith(ErrorCode::io));
     node.write_rows(replica, 5);
     node.write(replica, node.create_deletion(failed_row));
-    node.crash_and_restart();
-    EXPECT_TRUE(node.matches_model(replica));
+    EXPECT_TRUE(matches_model_after_crash(node, replica));
   }
 }
 
@@ -184,6 +186,19 @@ TEST(CommitLog, DamageBeforeTheTailFailsRecovery) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
   const auto [path, offset] = find_in_log(node, get_row_value(node.write_rows(replica, 1)[0]));
+  node.write_rows(replica, 1);
+  node.stop();
+  node.get_disk().flip_bit(path, offset);
+  const Result<> result = node.start();
+  ASSERT_THAT(result, FailsWith(ErrorCode::corruption));
+  EXPECT_THAT(result.error().message, HasSubstr(path));
+}
+
+TEST(CommitLog, DamagedLastFrameOfAnOlderSegmentFailsRecovery) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  const auto [path, offset] = find_in_log(node, get_row_value(node.write_rows(replica, 1)[0]));
+  node.crash_and_restart();
   node.write_rows(replica, 1);
   node.stop();
   node.get_disk().flip_bit(path, offset);
@@ -231,8 +246,7 @@ TEST(Fence, FlushesIfItCannotListAllUnappliedWrites) {
         node.run(node.log_write(replica->get_descriptor().incarnation, node.create_random_insert({}, 10))));
   }
   ASSERT_THAT(node.run(replica->raise_fence(1)), IsOk());
-  node.crash_and_restart();
-  EXPECT_TRUE(node.matches_model(replica));
+  EXPECT_TRUE(matches_model_after_crash(node, replica));
 }
 
 TEST(Fence, PositionOfADiscardedWriteIsNotReusedAfterARestart) {
@@ -248,8 +262,7 @@ TEST(Fence, PositionOfADiscardedWriteIsNotReusedAfterARestart) {
   node.clear_faults();
   node.crash_and_restart();
   node.write_rows(replica, 1);
-  node.crash_and_restart();
-  EXPECT_TRUE(node.matches_model(replica));
+  EXPECT_TRUE(matches_model_after_crash(node, replica));
 }
 
 TEST(Fence, RevokesAWriteThatWaitsForLogSpace) {

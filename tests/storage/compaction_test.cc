@@ -5,7 +5,7 @@
 namespace tabletdb::storage {
 namespace {
 
-const std::string major_point = "storage.compaction.major.before_publish";
+const std::string major_sync_point = "storage.compaction.major.before_publish";
 const CompactionOptions time_window_options{CompactionStrategy::time_window, 10s};
 
 std::size_t count_runs(TestNode& node, const ReplicaPointer& replica) {
@@ -98,10 +98,10 @@ TEST(Compaction, NewFilesAreMergedWhileAMajorCompactionIsHeld) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 2);
-  node.get_sync_points().hold(major_point);
+  node.get_sync_points().hold(major_sync_point);
   replica->set_compaction_paused(false);
   replica->request_major_compaction();
-  node.wait_until_held(major_point);
+  node.wait_until_held(major_sync_point);
   node.write_and_flush(replica, 30);
   EXPECT_LT(replica->get_file_count(), 16);
   node.get_sync_points().release_all();
@@ -206,10 +206,11 @@ TEST(TimeWindow, ExpiredWindowsAreDroppedWithoutRewritingOnceTheHorizonPasses) {
   }
   node.run_for(8s);
   EXPECT_EQ(replica->get_file_count(), 3);
+  const std::uint64_t marker_bytes = node.get_storage().get_statistics().compacted_bytes;
   replica->set_purge_horizon(node.get_wall_seconds());
   node.run_for(1s);
   EXPECT_EQ(node.list_data_files().size(), 1);
-  EXPECT_EQ(node.get_storage().get_statistics().compacted_bytes, 0);
+  EXPECT_EQ(node.get_storage().get_statistics().compacted_bytes, marker_bytes);
   EXPECT_TRUE(node.matches_model(replica));
 }
 

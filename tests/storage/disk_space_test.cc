@@ -14,7 +14,7 @@ double get_disk_percent(TestNode& node) {
 
 // Takes the budget to a level without writing that much.
 SpaceReservation occupy_until(DiskBudget& budget, std::uint64_t permille) {
-  SpaceReservation space(budget, SpaceClass::guaranteed);
+  SpaceReservation space(budget, SpacePriority::committed);
   get_value(space.grow((budget.get_capacity_bytes() / 1000 * permille) - budget.get_used_bytes()));
   return space;
 }
@@ -23,7 +23,7 @@ TEST(DiskBudget, ThreadsTogetherFillExactlyToTheLevel) {
   DiskBudget budget(100'000);
   std::vector<SpaceReservation> reservations;
   std::generate_n(std::back_inserter(reservations), 4,
-                  [&] { return SpaceReservation(budget, SpaceClass::client_write); });
+                  [&] { return SpaceReservation(budget, SpacePriority::write); });
   {
     std::vector<std::jthread> threads;
     threads.reserve(reservations.size());
@@ -35,9 +35,9 @@ TEST(DiskBudget, ThreadsTogetherFillExactlyToTheLevel) {
     }
   }
   EXPECT_EQ(budget.get_used_bytes(), 96'000);
-  EXPECT_THAT(SpaceReservation(budget, SpaceClass::stream).grow(1), FailsWith(ErrorCode::disk_full));
-  EXPECT_THAT(SpaceReservation(budget, SpaceClass::internal).grow(1500), IsOk());
-  EXPECT_THAT(SpaceReservation(budget, SpaceClass::internal).grow(1501), FailsWith(ErrorCode::disk_full));
+  EXPECT_THAT(SpaceReservation(budget, SpacePriority::background).grow(1), FailsWith(ErrorCode::disk_full));
+  EXPECT_THAT(SpaceReservation(budget, SpacePriority::recovery).grow(250), IsOk());
+  EXPECT_THAT(SpaceReservation(budget, SpacePriority::recovery).grow(251), FailsWith(ErrorCode::disk_full));
   reservations.clear();
   EXPECT_EQ(budget.get_used_bytes(), 0);
 }
@@ -46,9 +46,49 @@ TEST(DiskBudget, LimitsFollowTheAvailableSpace) {
   DiskBudget budget(100'000);
   const DiskBudget::Charge charge = budget.add_charge({.allocated_bytes = 20'000});
   budget.set_available_bytes(30'000);
-  EXPECT_EQ(budget.get_limit_bytes(SpaceClass::client_write), 48'000);
+  EXPECT_EQ(budget.get_limit_bytes(SpacePriority::write), 48'000);
   budget.set_available_bytes(UINT64_MAX);
-  EXPECT_EQ(budget.get_limit_bytes(SpaceClass::client_write), 96'000);
+  EXPECT_EQ(budget.get_limit_bytes(SpacePriority::write), 96'000);
+}
+
+TEST(DiskBudget, TheReserveIsGrantedByPriorityWhenEveryLimitIsReached) {
+  TestNode node;
+  DiskBudget& budget = node.get_budget();
+  const SpaceReservation other_data = occupy_until(budget, 965);
+  EXPECT_THAT(SpaceReservation(budget, SpacePriority::reclaim).grow(1), FailsWith(ErrorCode::disk_full));
+  const auto request = [&](SpacePriority priority) {
+    return node.run_in_background(budget.reserve_working_space(priority, gibibyte, {}));
+  };
+  SpaceReservation first = get_value(node.wait_for(request(SpacePriority::write)));
+  EXPECT_EQ(first.get_bytes(), budget.get_capacity_bytes() / 1000 * 14);
+  const auto regular = request(SpacePriority::write);
+  const auto urgent = request(SpacePriority::reclaim);
+  node.run_for(1s);
+  EXPECT_FALSE(regular->has_value() || urgent->has_value());
+  first.release();
+  SpaceReservation second = get_value(node.wait_for(urgent));
+  EXPECT_FALSE(regular->has_value());
+  second.release();
+  EXPECT_TRUE(node.wait_for(regular).has_value());
+}
+
+TEST(DiskBudget, EachShardReleasesItsShareOfTheRevokedBackupSpace) {
+  TestNode node({.shard_count = 2});
+  for (const std::size_t shard : {0, 1}) {
+    const ReplicaPointer replica = node.create_replica({}, shard);
+    node.write_and_flush(replica, shard == 0 ? 2 : 6, 100, 1000);
+    node.add_backup_pins(backup, replica);
+    get_value(node.run(node.get_storage(shard).remove_replica(replica)));
+  }
+  const auto first = node.run_in_background(node.get_file_registry(0).wait_for_backup_revocation({}));
+  const auto second = node.run_in_background(node.get_file_registry(1).wait_for_backup_revocation({}));
+  const SpaceReservation other_data = occupy_until(node.get_budget(), 960);
+  node.run_for(1s);
+  EXPECT_FALSE(first->has_value() || second->has_value());
+  SpaceReservation writes(node.get_budget(), SpacePriority::write);
+  ASSERT_THAT(writes.grow(400'000), IsOk());
+  EXPECT_NEAR(node.wait_for(first), 100'000, 5000);
+  EXPECT_NEAR(node.wait_for(second), 300'000, 5000);
 }
 
 // R37
@@ -58,27 +98,27 @@ TEST(DiskSpace, FullDiskRefusesClientWritesAndServesEverythingElse) {
   const ReplicaPointer other_replica = node.create_replica();
   node.write_and_flush(other_replica, 5, 100, 1000);
   replica->set_compaction_paused(false);
-  const auto write = [&](SpaceClass space_class) {
+  const auto write = [&](SpacePriority priority) {
     const auto incarnation = node.find_successor(replica)->get_descriptor().incarnation;
-    return node.run(node.write_partition(incarnation, node.create_random_insert({}, 4000), space_class));
+    return node.run(node.write_partition(incarnation, node.create_random_insert({}, 4000), priority));
   };
   for (int round = 0; round < 10; ++round) {
-    while (write(SpaceClass::client_write)) {
+    while (write(SpacePriority::write)) {
       ASSERT_LT(get_disk_percent(node), 98);
     }
     ASSERT_TRUE(node.has_consistent_space());
   }
   EXPECT_GT(get_disk_percent(node), 95.5);
-  EXPECT_THAT(write(SpaceClass::client_write), FailsWith(ErrorCode::disk_full));
+  EXPECT_THAT(write(SpacePriority::write), FailsWith(ErrorCode::disk_full));
   EXPECT_THAT(node.run(node.get_storage().stage_file({.size_bytes = 1})), FailsWith(ErrorCode::disk_full));
-  while (write(SpaceClass::internal)) {
+  while (write(SpacePriority::recovery)) {
   }
   node.crash_and_restart();
   EXPECT_TRUE(node.has_consistent_space());
   EXPECT_LT(get_disk_percent(node), 98);
   EXPECT_TRUE(node.matches_model(replica));
   get_value(node.run(node.get_storage().remove_replica(node.find_successor(other_replica))));
-  EXPECT_THAT(write(SpaceClass::client_write), IsOk());
+  EXPECT_THAT(write(SpacePriority::write), IsOk());
 }
 
 // R37
@@ -111,9 +151,9 @@ TEST(DiskSpace, FileSystemThatFillsWithoutTheBudgetsKnowledgeIsSurvived) {
   EXPECT_TRUE(node.matches_model(replica));
   EXPECT_THAT(write(), FailsWith(ErrorCode::disk_full));
   EXPECT_THAT(node.run(replica->verify_files({})), IsOk());
-  EXPECT_THAT(
-      node.run(node.get_ledger().release_backup_pins(backup, {node.list_live_files(replica).at(0).id})),
-      IsOk());
+  EXPECT_THAT(node.run(node.get_file_registry().release_backup_pins(
+                  backup, {node.list_live_files(replica).at(0).id})),
+              IsOk());
   get_value(node.run(node.get_storage().remove_replica(node.find_successor(other_replica))));
   node.run_for(1100ms);
   EXPECT_THAT(write(), IsOk());
@@ -133,11 +173,11 @@ TEST(DiskSpace, CompactionAvoidsPinnedInputsWhenSpaceIsShort) {
   replica->request_major_compaction();
   node.run_for(5s);
   EXPECT_EQ(replica->get_file_count(), 8 + 1);
-  EXPECT_EQ(node.get_ledger().get_space_usage().backup_bytes, 0);
+  EXPECT_EQ(node.get_file_registry().get_space_usage().backup_bytes, 0);
   EXPECT_TRUE(replica->is_major_compaction_pending());
 
-  for (const BackupPin& pin : node.get_ledger().list_backup_pins()) {
-    get_value(node.run(node.get_ledger().release_backup_pins(backup, {pin.file.id})));
+  for (const BackupPin& pin : node.get_file_registry().list_backup_pins()) {
+    get_value(node.run(node.get_file_registry().release_backup_pins(backup, {pin.file.id})));
   }
   EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s));
   EXPECT_EQ(replica->get_file_count(), 1);
@@ -153,20 +193,13 @@ TEST(DiskSpace, PinsNeitherBlockCompactionNorRefuseWritesOnANearlyFullDisk) {
   replica->request_major_compaction();
   ASSERT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s));
 
-  node.run_for(2s);  // From here on only the pins can make a write wait.
   const SpaceReservation burst = occupy_until(node.get_budget(), 960);
-  const auto start_write = [&] {
-    return node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, 100));
-  };
-  const auto write = node.run_in_background(start_write());
-  node.run_for(100ms);
-  EXPECT_FALSE(write->has_value());
-  for (const BackupPin& pin : node.get_ledger().list_backup_pins()) {
-    get_value(node.run(node.get_ledger().release_backup_pins(backup, {pin.file.id})));
+  node.write(replica, node.create_random_insert({}, 100));
+  EXPECT_GT(node.get_budget().get_revoked_bytes(RevocableHolder::backup), 0);
+  for (const BackupPin& pin : node.get_file_registry().list_backup_pins()) {
+    get_value(node.run(node.get_file_registry().release_backup_pins(backup, {pin.file.id})));
   }
-  ASSERT_TRUE(node.run_until([&] { return write->has_value(); }, 100ms));
-  EXPECT_THAT(**write, IsOk());
-  EXPECT_FALSE(node.get_budget().has_reclaimable_files());
+  EXPECT_EQ(node.get_budget().get_backup_bytes(), 0);
 }
 
 TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
@@ -184,7 +217,9 @@ TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
   const SpaceReservation other_data = occupy_until(node.get_budget(), 958);
   node.run_for(1s);
   EXPECT_GE(node.get_sync_points().get_hit_count("storage.compaction.yielded_space"), 1);
-  EXPECT_LT(node.get_budget().get_used_bytes(), node.get_budget().get_capacity_bytes() / 1000 * 953);
+  const DiskBudget& budget = node.get_budget();
+  EXPECT_LT(budget.get_used_bytes(), budget.get_capacity_bytes() / 1000 * 953);
+  EXPECT_EQ(budget.get_revoked_bytes(RevocableHolder::compaction), 0);
 }
 
 TEST(DiskSpace, CompactionPastTheClientLevelRefusesNoClientWrite) {
@@ -196,7 +231,7 @@ TEST(DiskSpace, CompactionPastTheClientLevelRefusesNoClientWrite) {
   replica->set_compaction_paused(false);
   replica->request_major_compaction();
   ASSERT_TRUE(node.run_until([&] { return replica->get_activity().is_major_compacting; }));
-  ASSERT_GT(node.get_budget().get_used_bytes(), node.get_budget().get_limit_bytes(SpaceClass::client_write));
+  ASSERT_GT(node.get_budget().get_used_bytes(), node.get_budget().get_limit_bytes(SpacePriority::write));
   node.write_rows(replica, 200, 1000);
   EXPECT_TRUE(node.matches_model(replica));
 }
@@ -242,6 +277,23 @@ TEST(DiskSpace, BackupMajorCompactionAndSplitsAtNinetyPercentRefuseNoWrite) {
   EXPECT_GE(major_sample_count, 100);
   EXPECT_GE(split_sample_count, 50);
   EXPECT_LE(node.get_storage().get_statistics().log_bytes, 64 * mebibyte / 50);
+}
+
+TEST(DiskSpace, AFlushThatExceedsItsReservationWaitsForWorkingSpace) {
+  TestNode node({.capacity_bytes = 16 * mebibyte});
+  DiskBudget& budget = node.get_budget();
+  const ReplicaPointer replica = node.create_replica();
+  replica->set_compaction_options({CompactionStrategy::time_window, 1s});
+  for (Timestamp window = 1; window <= 5; ++window) {
+    node.write(replica, create_insert(window, "", "", {window * 1'000'000}));
+  }
+  const SpaceReservation other_data = occupy_until(budget, 965);
+  SpaceReservation reserve =
+      get_value(node.run(budget.reserve_working_space(SpacePriority::write, gibibyte, {})));
+  EXPECT_THAT(node.run(replica->flush({})), FailsWith(ErrorCode::disk_full));
+  reserve.release();
+  node.flush(replica);
+  EXPECT_EQ(replica->get_file_count(), 5);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 namespace tabletdb::storage {
 namespace {
 
-const std::string flush_point = "storage.flush.before_publish";
+const std::string flush_sync_point = "storage.flush.before_publish";
 
 std::vector<ReplicaPointer> create_replicas(TestNode& node, std::size_t replica_count) {
   std::vector<ReplicaPointer> replicas(replica_count);
@@ -84,9 +84,9 @@ TEST(Flush, MemoryStaysBounded) {
 TEST(Flush, StuckFlushBlocksNeitherTheLogNorItsReplica) {
   TestNode node;
   const std::vector<ReplicaPointer> replicas = create_replicas(node, 4);
-  node.get_sync_points().hold(flush_point, SyncPoints::HoldMode::uncancellable, 1);
+  node.get_sync_points().hold(flush_sync_point, SyncPoints::HoldMode::uncancellable, 1);
   cycle_log(node, replicas, 6);
-  EXPECT_EQ(node.get_sync_points().get_held_count(flush_point), 1);
+  EXPECT_EQ(node.get_sync_points().get_held_count(flush_sync_point), 1);
   EXPECT_GE(node.get_sync_points().get_hit_count("storage.flush.second_attempt"), 1);
 
   node.get_sync_points().release_all();
@@ -101,7 +101,7 @@ TEST(Flush, StuckFlushBlocksNeitherTheLogNorItsReplica) {
 TEST(Flush, WriteIsRefusedAtItsDeadlineWhenNoFlushCompletes) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
-  node.get_sync_points().hold(flush_point);
+  node.get_sync_points().hold(flush_sync_point);
   Result<> result;
   while (result) {
     result = node.run(
@@ -144,7 +144,7 @@ TEST(Snapshot, HasAllDataWhileItsMemtablesFlushAndItsFilesAreCompacted) {
   for (const FilePin& file : snapshot.files) {
     EXPECT_EQ(get_value(node.run(file.read(0, mebibyte))).size(), file.get_info().size_bytes);
   }
-  EXPECT_EQ(node.get_ledger().get_space_usage().stream_bytes, 2 * block_bytes);
+  EXPECT_EQ(node.get_file_registry().get_space_usage().stream_bytes, 2 * block_bytes);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "storage/log/manifest_state.h"
+#include "storage/log/record_file.h"
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {
@@ -15,7 +16,7 @@ TEST(Manifest, SurvivesCheckpointsAndPowerLoss) {
   EXPECT_TRUE(node.has_consistent_space());
 }
 
-TEST(Manifest, ConcurrentEditsShareSyncsAndTheSlotsGrow) {
+TEST(Manifest, ConcurrentEditsShareSyncsAndTheSlotsGrowAndShrink) {
   TestNode node({.capacity_bytes = 4 * mebibyte});
   const std::uint64_t initial_bytes = node.get_storage().get_statistics().log_bytes;
   std::vector<Task<Result<ReplicaPointer>>> creations;
@@ -30,6 +31,13 @@ TEST(Manifest, ConcurrentEditsShareSyncsAndTheSlotsGrow) {
   EXPECT_GT(node.get_storage().get_statistics().log_bytes, initial_bytes);
   node.crash_and_restart();
   EXPECT_EQ(node.get_storage().list_replicas().size(), 1600);
+  EXPECT_TRUE(node.has_consistent_space());
+  for (const ReplicaPointer& replica : node.get_storage().list_replicas() | std::views::drop(100)) {
+    ASSERT_THAT(node.run(node.get_storage().remove_replica(replica)), IsOk());
+  }
+  EXPECT_EQ(node.get_storage().get_statistics().log_bytes, initial_bytes);
+  node.crash_and_restart();
+  EXPECT_EQ(node.get_storage().list_replicas().size(), 100);
   EXPECT_TRUE(node.has_consistent_space());
 }
 
@@ -105,6 +113,28 @@ TEST(Manifest, DamageFailsRecoveryAndDeletesNothing) {
   }
 }
 
+TEST(Manifest, OutputOfALostEditIsKeptWhileItsInputsAreMissing) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 2);
+  node.run_major_compaction(replica);
+  node.run_for(1s);
+  const Bytes output = get_value(node.get_disk().get_file_contents(node.list_data_files().at(0)));
+  node.stop();
+  const std::string path = "/node/shard-0/manifest-1";
+  node.get_disk().flip_bit(path, node.get_disk().get_file_contents(path)->find_last_not_of('\0'));
+  ASSERT_THAT(node.start(), IsOk());
+  node.stop();
+  ASSERT_THAT(node.start(), IsOk());
+  EXPECT_TRUE(node.find_successor(replica)->is_corrupt());
+  const auto list_files = [&] { return node.get_disk().list_files("/node/shard-0/data"); };
+  ASSERT_EQ(list_files().size(), 1);
+  EXPECT_EQ(node.get_disk().get_file_contents(list_files()[0]).value(), output);
+  get_value(node.run(node.get_storage().remove_replica(node.find_successor(replica))));
+  node.run_for(1s);
+  EXPECT_THAT(list_files(), testing::IsEmpty());
+}
+
 TEST(Manifest, ImpossibleFileSizeIsCorruption) {
   const FileInfo file{.size_bytes = INT64_MAX};
   for (const ManifestEdit& edit : {ManifestEdit{.groups = {{.added_files = {file}}}},
@@ -140,6 +170,37 @@ TEST(Manifest, RefusesInvalidAndOverlappingReplicas) {
   EXPECT_THAT(create({3, 3}), FailsWith(ErrorCode::already_exists));
   EXPECT_THAT(create({2, 4}), FailsWith(ErrorCode::invalid_argument));
   EXPECT_THAT(create({2, 0}), IsOk());
+}
+
+TEST(Manifest, GrowthStaysBelowTheLimitOfTheDisk) {
+  TestNode node({.capacity_bytes = 4 * mebibyte});
+  DiskBudget& budget = node.get_budget();
+  SpaceReservation other_data(budget, SpacePriority::reclaim);
+  get_value(other_data.grow(budget.get_limit_bytes(SpacePriority::reclaim) - budget.get_used_bytes()));
+  while (node.run(node.get_storage().create_replica(
+      {TableId::generate(node.get_random()), IncarnationId::generate(node.get_random())}))) {
+    ASSERT_LT(budget.get_used_bytes(), budget.get_capacity_bytes() / 100 * 98);
+  }
+  EXPECT_GT(node.get_storage().list_replicas().size(), 1000);
+}
+
+TEST(Manifest, AnUnusedSlotOfAnInterruptedStartSurvivesALaterPowerLoss) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestNode node({.seed = seed, .capacity_bytes = 4 * mebibyte});
+    const auto open_slot = [&] {
+      RecordFile slot(node.get_runtime(), node.get_budget(), "/node/slot");
+      get_value(node.run(slot.load_header()));
+      const Result<> result = node.run(slot.make_writable(block_bytes));
+      node.run(slot.close());
+      return result;
+    };
+    node.fail_operations("sync", "/node/slot", 1);
+    ASSERT_FALSE(open_slot());
+    ASSERT_THAT(open_slot(), IsOk());
+    get_value(node.run(node.get_runtime().file_system.sync_directory("/node")));
+    node.crash_and_restart();
+    EXPECT_EQ(node.get_disk().get_file_contents("/node/slot").value().size(), block_bytes);
+  }
 }
 
 }  // namespace

@@ -58,6 +58,7 @@ class Merge : public testing::Test {
 
 // R13
 TEST_F(Merge, KeepsFilesAndMemtablesAndNeedsNoFreeBlock) {
+  get_value(node.run(upper->set_history_start_time(WallTime(5s))));
   get_value(node.run(upper->raise_fence(7)));
   for (const ReplicaPointer& half : {lower, upper}) {
     node.write_and_flush(half, 2);
@@ -76,6 +77,7 @@ TEST_F(Merge, KeepsFilesAndMemtablesAndNeedsNoFreeBlock) {
     EXPECT_EQ(merged->get_descriptor().range, parent_range);
     EXPECT_EQ(merged->get_descriptor().fence, 7);
     EXPECT_EQ(merged->get_descriptor().record_version, 9);
+    EXPECT_EQ(merged->get_descriptor().history_start_time, WallTime(5s));
     EXPECT_EQ(node.get_storage().find_replica(get_incarnation(upper), upper_range.get_first_token()), merged);
     EXPECT_EQ(node.get_storage().find_replica(get_incarnation(upper), lower_range.get_first_token()),
               nullptr);

@@ -3,7 +3,7 @@
 namespace tabletdb::storage {
 namespace {
 
-const std::string major_point = "storage.compaction.major.before_publish";
+const std::string major_compaction_point = "storage.compaction.major.before_publish";
 
 class Purge : public testing::Test {
  protected:
@@ -21,10 +21,10 @@ class Purge : public testing::Test {
   }
   // Runs a major compaction until it has written its output.
   void start_held_major_compaction() {
-    node.get_sync_points().hold(major_point);
+    node.get_sync_points().hold(major_compaction_point);
     replica->request_major_compaction();
     replica->set_compaction_paused(false);
-    node.wait_until_held(major_point);
+    node.wait_until_held(major_compaction_point);
   }
   void expect_row_stays_deleted() {
     EXPECT_TRUE(node.matches_model(replica));

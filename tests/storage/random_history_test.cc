@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t partition_count = 48;
 constexpr std::uint64_t capacity_bytes = 16 * mebibyte;
-const BackupId backup{1, 1};
+const BackupId history_backup{1, 1};
 
 struct Table {
   TableId id;
@@ -129,7 +129,7 @@ class RandomHistory {
     } else if (choice < 88) {
       start_operation(raise_fence(table, replica));
     } else if (choice < 90) {
-      start_operation(toggle_backup_pins(get_storage(table).get_ledger(), replica));
+      start_operation(toggle_backup_pins(get_storage(table).get_file_registry(), replica));
     } else if (choice < 93) {
       resolve_held_write();
     } else if (choice < 94) {
@@ -190,7 +190,8 @@ class RandomHistory {
     table.uncertain_writes[number] = partition;
     const DurablePosition position = get_storage(table).get_durable_position();
     const IncarnationId incarnation = get_key(find_replica(table, partition.key.token)).incarnation;
-    Result<LoggedWrite> result = co_await node_.log_write(incarnation, partition);
+    // A retry would be a new write, which a fence that was raised meanwhile does not revoke.
+    Result<LoggedWrite> result = co_await node_.log_write(incarnation, partition, SpacePriority::write, 0s);
     if (!result && result.error().code == ErrorCode::disk_full) {
       node_.get_sync_points().mark("test.write_refused");
       table.uncertain_writes.erase(number);
@@ -293,16 +294,17 @@ class RandomHistory {
     co_return {};
   }
 
-  static Task<Result<>> toggle_backup_pins(FileLedger& ledger, ReplicaPointer replica) {
+  static Task<Result<>> toggle_backup_pins(FileRegistry& registry, ReplicaPointer replica) {
     std::vector<FileId> pinned_files;
-    for (const BackupPin& pin : ledger.list_backup_pins()) {
+    for (const BackupPin& pin : registry.list_backup_pins()) {
       pinned_files.push_back(pin.file.id);
     }
     if (!pinned_files.empty()) {
-      co_return co_await ledger.release_backup_pins(backup, pinned_files);
+      co_return co_await registry.release_backup_pins(history_backup, pinned_files);
     }
     CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, replica->take_snapshot(FileHolder::backup));
-    co_return co_await ledger.add_backup_pins(backup, replica->get_descriptor().table, snapshot.files);
+    co_return co_await registry.add_backup_pins(history_backup, replica->get_descriptor().table,
+                                                snapshot.files);
   }
 
   // Copies a snapshot as a move does, into the single replica of a new incarnation.
@@ -316,8 +318,10 @@ class RandomHistory {
                        : node_.get_storage(shard_index).stage_link(file.get_info(), file.get_path());
       CO_ASSIGN_OR_RETURN(files.emplace_back(), co_await stage);
     }
-    auto attach = choose(4) == 0 ? destination->import_files(std::move(files), {})
-                                 : destination->attach_files(std::move(files));
+    ReplicaImporter importer(*destination);
+    auto attach = choose(4) == 0 ? import_files(*destination, node_.get_storage(shard_index).get_budget(),
+                                                std::move(files))
+                                 : importer.attach_files(std::move(files));
     CO_RETURN_IF_ERROR(co_await attach);
     while (true) {
       CO_ASSIGN_OR_RETURN(const auto chunk, co_await snapshot.unflushed->read_chunk());

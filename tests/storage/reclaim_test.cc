@@ -1,4 +1,4 @@
-// R40: reclaiming space on a nearly full disk, and slowing writers meanwhile.
+// R40: reclaiming space on a nearly full disk.
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {
@@ -53,7 +53,7 @@ class ReclaimTest : public testing::Test {
   TestNode node;
   std::vector<ReplicaPointer> replicas{32};
   std::map<ReplicaPointer, std::vector<Partition>> rows;
-  SpaceReservation other_data{node.get_budget(), SpaceClass::guaranteed};
+  SpaceReservation other_data{node.get_budget(), SpacePriority::committed};
 };
 
 TEST_F(ReclaimTest, OverwritesThatOutrunCompactionAreSlowedAndNeverRefused) {
@@ -71,7 +71,7 @@ TEST_F(ReclaimTest, OverwritesThatOutrunCompactionAreSlowedAndNeverRefused) {
         << round;
     ASSERT_LT(node.get_disk().get_used_bytes(), node.get_budget().get_capacity_bytes() / 100 * 98);
   }
-  EXPECT_GT(get_hit_count("storage.write.slowed"), 0);
+  EXPECT_GT(get_hit_count("test.write.retried"), 0);
   for (const ReplicaPointer& replica : replicas) {
     EXPECT_TRUE(node.matches_model(replica));
   }
@@ -102,42 +102,125 @@ TEST_F(ReclaimTest, AppendedRowsAreMergedFewTimesAndThenRefusedWithoutADelay) {
   EXPECT_LT(node.get_time() - start_time, 10ms);
 }
 
-TEST_F(ReclaimTest, AWriteWaitsForAnOutgoingMoveButAFenceDoesNotWaitForTheWrite) {
+TEST_F(ReclaimTest, ReadingFilesForAnotherNodePromisesNoSpace) {
   write_initial_rows(100);
+  node.run_for(3s);
   occupy_until(961);
-  std::optional snapshot = get_value(replicas[0]->take_snapshot(FileHolder::stream));
-  get_value(node.run(snapshot->files.at(0).read(0, 1)));
-  const auto fenced_write = node.run_in_background(append_row(replicas[0]));
-  const auto write = node.run_in_background(append_row(replicas[1]));
-  node.run_for(100ms);
-  const TimePoint start_time = node.get_time();
-  get_value(node.run(replicas[0]->raise_fence(1)));
-  EXPECT_LT(node.get_time() - start_time, 50ms);
-  EXPECT_THAT(node.wait_for(fenced_write), FailsWith(ErrorCode::closed));
-  EXPECT_FALSE(write->has_value());
-  snapshot.reset();
-  get_value(node.run(node.get_storage().remove_replica(replicas[0])));
-  EXPECT_THAT(node.wait_for(write), IsOk());
+  const ReplicaSnapshot snapshot = get_value(replicas[0]->take_snapshot(FileHolder::stream));
+  get_value(node.run(snapshot.files.at(0).read(0, 1)));
+  EXPECT_FALSE(node.get_budget().expects_space(node.get_time()));
+}
+
+TEST_F(ReclaimTest, AFullDiskAcceptsDeletionsAndThenWritesResume) {
+  write_initial_rows(200);
+  occupy_until(961);
+  ASSERT_THAT(node.run(append_row(replicas[0])), FailsWith(ErrorCode::disk_full));
+  for (const ReplicaPointer& replica : replicas) {
+    for (const Partition& row : std::views::take(rows[replica], 20)) {
+      node.write(replica, node.create_deletion(row));
+    }
+  }
+  EXPECT_TRUE(node.run_until([&] { return get_used_percent() < 95; }, 5s));
+  EXPECT_THAT(node.run(append_row(replicas[0])), IsOk());
+  for (const ReplicaPointer& replica : replicas) {
+    EXPECT_TRUE(node.matches_model(replica));
+  }
+}
+
+TEST_F(ReclaimTest, SplitsOnAFullDiskLeaveTheReserveAndApplyDeletions) {
+  for (const ReplicaPointer& replica : replicas) {
+    replica->set_compaction_options({CompactionStrategy::time_window, 1s});
+    for (Timestamp window = 1; window <= 20; ++window) {
+      for (const Token token : {-1, 1}) {
+        node.write(replica, create_insert(token, std::to_string(window), "value", {window * 1'000'000}));
+      }
+      node.flush(replica);
+    }
+  }
+  occupy_until(962);
+  for (const ReplicaPointer& replica : replicas) {
+    get_value(node.run(replica->begin_split()));
+  }
+  node.run_for(30s);
+  EXPECT_TRUE(node.get_budget().has_room(SpacePriority::recovery, 0));
+  for (const ReplicaPointer& replica : std::views::take(replicas, 8)) {
+    for (const Token token : {-1, 1}) {
+      node.write(replica, create_partition_deletion(token, {30'000'000, node.get_wall_seconds()}));
+    }
+  }
+  EXPECT_TRUE(node.run_until(
+      [&] { return std::ranges::all_of(std::views::take(replicas, 8), &TabletReplica::is_split_ready); }));
+  for (const ReplicaPointer& replica : replicas) {
+    EXPECT_TRUE(node.matches_model(replica));
+  }
+}
+
+TEST_F(ReclaimTest, ACompactionThatCannotFinishLeavesTheReserveFree) {
+  for (int row = 0; row < 400; ++row) {
+    node.write(replicas[0],
+               create_insert(max_token, std::to_string(row), node.create_random_bytes(value_bytes),
+                             {node.get_next_timestamp()}));
+  }
+  node.flush(replicas[0]);
+  node.run_major_compaction(replicas[0]);
+  replicas[0]->set_compaction_paused(true);
+  for (int run = 0; run < 3; ++run) {
+    node.write(replicas[0], create_insert(max_token, "last", "", {node.get_next_timestamp()}));
+    node.write_and_flush(replicas[0], 1, 60, value_bytes);
+  }
+  occupy_until(962);
+  replicas[0]->set_compaction_paused(false);
+  replicas[0]->request_major_compaction();
+  node.run_for(60s);
+  EXPECT_TRUE(node.get_budget().has_room(SpacePriority::recovery, 0));
+  EXPECT_TRUE(node.matches_model(replicas[0]));
+}
+
+TEST_F(ReclaimTest, ADeletedPartitionLargerThanTheReserveIsFreed) {
+  for (int row = 0; row < 1000; ++row) {
+    node.write(replicas[0], create_insert(1, std::to_string(row), node.create_random_bytes(value_bytes),
+                                          {node.get_next_timestamp()}));
+  }
+  node.flush(replicas[0]);
+  node.run_major_compaction(replicas[0]);
+  occupy_until(961);
+  node.write(replicas[0], create_partition_deletion(1, {node.get_next_timestamp(), node.get_wall_seconds()}));
+  EXPECT_TRUE(node.run_until([&] { return get_used_percent() < 91; }, 5s));
+}
+
+TEST_F(ReclaimTest, AMajorCompactionDropsAColumnWhenEveryLimitIsReached) {
+  write_initial_rows(400);
+  occupy_until(965);
+  for (const ReplicaPointer& replica : replicas) {
+    replica->set_dropped_columns({rows[replica].at(0).rows.at(0).cells.at(0).column});
+    replica->request_major_compaction();
+  }
+  EXPECT_TRUE(node.run_until([&] {
+    EXPECT_LT(get_used_percent(), 98);
+    return get_used_percent() < 25;
+  }));
 }
 
 TEST_F(ReclaimTest, AnIncomingFileMakesBackupsReleaseTheirDroppedFiles) {
   const BackupId backup{1, 1};
   write_initial_rows(200);
-  node.add_backup_pins(backup, replicas[0]);
-  get_value(node.run(node.get_storage().remove_replica(replicas[0])));
-  occupy_until(925);
+  for (const ReplicaPointer& replica : std::views::take(replicas, 3)) {
+    node.add_backup_pins(backup, replica);
+    get_value(node.run(node.get_storage().remove_replica(replica)));
+  }
+  occupy_until(960);
   EXPECT_THAT(node.run(node.get_storage().stage_file({.size_bytes = mebibyte})),
               FailsWith(ErrorCode::disk_full));
-  EXPECT_EQ(node.get_budget().get_stream_excess_bytes(), 0);
+  EXPECT_EQ(node.get_budget().get_revoked_bytes(RevocableHolder::backup), 0);
 
   const auto staged = node.run_in_background(node.get_storage().stage_file({.size_bytes = 1}));
   node.run_for(100ms);
-  EXPECT_GT(node.get_budget().get_stream_excess_bytes(), 0);
-  for (const BackupPin& pin : node.get_ledger().list_backup_pins()) {
-    get_value(node.run(node.get_ledger().release_backup_pins(backup, {pin.file.id})));
+  EXPECT_GT(node.get_budget().get_revoked_bytes(RevocableHolder::backup), 0);
+  for (const BackupPin& pin : node.get_file_registry().list_backup_pins()) {
+    get_value(node.run(node.get_file_registry().release_backup_pins(backup, {pin.file.id})));
   }
   EXPECT_TRUE(node.wait_for(staged).has_value());
-  EXPECT_EQ(node.get_budget().get_stream_excess_bytes(), 0);
+  EXPECT_EQ(node.get_budget().get_revoked_bytes(RevocableHolder::backup), 0);
 }
 
 }  // namespace

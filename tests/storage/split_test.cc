@@ -89,7 +89,8 @@ TEST(Split, ReadinessSurvivesARestartAndNothingEntersTheParentAfterIt) {
   const ReplicaSnapshot snapshot = get_value(node.find_successor(source)->take_snapshot(FileHolder::stream));
   std::vector<std::unique_ptr<StagedFile>> files;
   files.push_back(get_value(node.run(node.stage_copy(snapshot.files.at(0)))));
-  EXPECT_THAT(node.run(replica->attach_files(std::move(files))), FailsWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(node.run(ReplicaImporter(*replica).attach_files(std::move(files))),
+              FailsWith(ErrorCode::invalid_argument));
   EXPECT_TRUE(replica->is_split_ready());
   EXPECT_TRUE(node.matches_model(replica));
 }

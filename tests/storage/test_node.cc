@@ -141,14 +141,26 @@ Partition TestNode::create_deletion(const Partition& partition) {
 }
 
 Task<Result<LoggedWrite>> TestNode::log_write(IncarnationId incarnation, Partition partition,
-                                              SpaceClass space_class) {
-  const Bytes encoded = encode(partition);
-  co_return co_await find_shard(incarnation).log_write(incarnation, encoded, space_class, get_time() + 10s);
+                                              SpacePriority priority, Duration retry_timeout) {
+  const std::array inputs{
+      WriteInput{incarnation, logged_partitions_.emplace_back(encode(partition)), priority}};
+  const TimePoint deadline = get_time() + 10s;
+  // Retries as a coordinator does.
+  for (const TimePoint retry_deadline = get_time() + retry_timeout;;) {
+    ShardStorage& shard = find_shard(incarnation);
+    CO_ASSIGN_OR_RETURN(auto results, co_await shard.log_writes(inputs, deadline));
+    if (results[0] || results[0].error().code != ErrorCode::disk_full || !shard.expects_space() ||
+        get_time() >= retry_deadline) {
+      co_return std::move(results[0]);
+    }
+    get_sync_points().mark("test.write.retried");
+    co_await sleep_for(5ms);
+  }
 }
 
 Task<Result<>> TestNode::write_partition(IncarnationId incarnation, Partition partition,
-                                         SpaceClass space_class) {
-  CO_ASSIGN_OR_RETURN(LoggedWrite write, co_await log_write(incarnation, partition, space_class));
+                                         SpacePriority priority) {
+  CO_ASSIGN_OR_RETURN(LoggedWrite write, co_await log_write(incarnation, partition, priority));
   const ReplicaPointer replica = find_shard(incarnation).find_replica(incarnation, partition.key.token);
   if (!replica) {
     co_return make_error(ErrorCode::closed, "the replica is gone");
@@ -199,8 +211,8 @@ void TestNode::complete_split(const ReplicaPointer& replica) {
 
 void TestNode::add_backup_pins(BackupId backup, const ReplicaPointer& replica) {
   const ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::backup));
-  FileLedger& ledger = find_shard(replica->get_descriptor().incarnation).get_ledger();
-  get_value(run(ledger.add_backup_pins(backup, replica->get_descriptor().table, snapshot.files)));
+  FileRegistry& registry = find_shard(replica->get_descriptor().incarnation).get_file_registry();
+  get_value(run(registry.add_backup_pins(backup, replica->get_descriptor().table, snapshot.files)));
 }
 
 Task<Result<std::unique_ptr<StagedFile>>> TestNode::stage_copy(const FilePin& file, std::size_t shard_index) {
@@ -287,8 +299,9 @@ testing::AssertionResult TestNode::has_consistent_space() {
         expected_paths.insert(file.get_path());
       }
     }
-    for (const BackupPin& pin : shard->get_ledger().list_backup_pins()) {
-      expected_paths.insert(shard->get_ledger().try_pin(pin.file.id, FileHolder::reader).value().get_path());
+    for (const BackupPin& pin : shard->get_file_registry().list_backup_pins()) {
+      expected_paths.insert(
+          shard->get_file_registry().try_pin(pin.file.id, FileHolder::reader).value().get_path());
     }
   }
   if (const auto paths = list_data_files(); !std::ranges::equal(paths, expected_paths)) {
@@ -300,6 +313,24 @@ testing::AssertionResult TestNode::has_consistent_space() {
                                        << " bytes, but the disk uses " << get_disk().get_used_bytes();
   }
   return testing::AssertionSuccess();
+}
+
+Task<Result<>> import_files(TabletReplica& replica, DiskBudget& budget,
+                            std::vector<std::unique_ptr<StagedFile>> files) {
+  std::vector<FilePin> pins;
+  std::vector<FileInfo> inputs;
+  for (const auto& file : files) {
+    CO_ASSIGN_OR_RETURN(FilePin pin, file->pin_finished_file());
+    inputs.push_back(pins.emplace_back(std::move(pin)).get_info());
+  }
+  SSTableReader reader(mebibyte);
+  std::vector<std::unique_ptr<PartitionStream>> streams;
+  add_file_streams(reader, std::move(pins), create_scan_command(replica.get_descriptor().range),
+                   {CachePolicy::bypass}, streams);
+  ReplicaImporter importer(replica);
+  SpaceReservation space(budget, SpacePriority::recovery);
+  const auto open_merge = [&](std::size_t /*index*/) { return MergeInputs{std::move(streams), inputs}; };
+  co_return co_await importer.import_merges(1, open_merge, std::move(space), {});
 }
 
 }  // namespace tabletdb::storage

@@ -2,6 +2,7 @@
 // incarnation must hold.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -10,6 +11,7 @@
 
 #include "simulation/simulation.h"
 #include "storage/shard_storage.h"
+#include "storage/tablet/replica_importer.h"
 #include "tests/runtime/result_matchers.h"
 
 namespace tabletdb::storage {
@@ -63,8 +65,8 @@ class TestNode {
   void crash_and_restart();
 
   [[nodiscard]] ShardStorage& get_storage(std::size_t shard_index = 0) { return *shards_.at(shard_index); }
-  [[nodiscard]] FileLedger& get_ledger(std::size_t shard_index = 0) {
-    return get_storage(shard_index).get_ledger();
+  [[nodiscard]] FileRegistry& get_file_registry(std::size_t shard_index = 0) {
+    return get_storage(shard_index).get_file_registry();
   }
   [[nodiscard]] DiskBudget& get_budget() { return *budget_; }
   [[nodiscard]] simulation::Simulation& get_simulation() { return simulation_; }
@@ -115,10 +117,11 @@ class TestNode {
   [[nodiscard]] Partition create_deletion(const Partition& partition);
 
   Task<Result<LoggedWrite>> log_write(IncarnationId incarnation, Partition partition,
-                                      SpaceClass space_class = SpaceClass::client_write);
+                                      SpacePriority priority = SpacePriority::write,
+                                      Duration retry_timeout = 5s);
   // Logs and applies; a success is added to the model.
   Task<Result<>> write_partition(IncarnationId incarnation, Partition partition,
-                                 SpaceClass space_class = SpaceClass::client_write);
+                                 SpacePriority priority = SpacePriority::write);
   void write(const ReplicaPointer& replica, const Partition& partition);
   // Writes random inserts concurrently, and returns them.
   std::vector<Partition> write_rows(const ReplicaPointer& replica, std::size_t row_count,
@@ -158,6 +161,7 @@ class TestNode {
   [[nodiscard]] ShardStorage& find_shard(IncarnationId incarnation);
 
   NodeOptions options_;
+  std::deque<Bytes> logged_partitions_;  // A LoggedWrite refers to its bytes.
   simulation::Simulation simulation_;
   simulation::SimulatedProcess* process_ = nullptr;
   std::unique_ptr<DiskBudget> budget_;
@@ -166,5 +170,9 @@ class TestNode {
   std::map<IncarnationId, Dataset> models_;
   Timestamp last_timestamp_ = 1000;
 };
+
+// Merges the part of the finished files that lies within the replica's range into it, as a restore does.
+Task<Result<>> import_files(TabletReplica& replica, DiskBudget& budget,
+                            std::vector<std::unique_ptr<StagedFile>> files);
 
 }  // namespace tabletdb::storage

@@ -46,9 +46,9 @@ Task<Result<>> fill_storage(Runtime& runtime, ShardStorage& storage, const Optio
   const auto write_row = [&](std::uint64_t /*index*/) -> Task<Result<>> {
     TabletReplica& replica = *replicas[runtime.random() % replicas.size()];
     const Bytes row = encode(create_row(runtime, options.value_bytes));
-    CO_ASSIGN_OR_RETURN(LoggedWrite write,
-                        co_await storage.log_write(replica.get_descriptor().incarnation, row,
-                                                   SpaceClass::client_write, no_deadline));
+    const std::array inputs{WriteInput{replica.get_descriptor().incarnation, row}};
+    CO_ASSIGN_OR_RETURN(auto logged_writes, co_await storage.log_writes(inputs, no_deadline));
+    CO_ASSIGN_OR_RETURN(LoggedWrite write, std::move(logged_writes.front()));
     co_return replica.apply(std::move(write));
   };
   const TimePoint start_time = runtime.executor.get_time();

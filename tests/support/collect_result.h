@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/result_builder.h"
+#include "storage/read/result_builder.h"
 
 namespace tabletdb::storage {
 

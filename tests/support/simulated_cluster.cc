@@ -21,6 +21,13 @@ struct SimulatedCluster::NodeProcess {
   bool is_closed = false;
   std::optional<Error> start_error;
 
+  void crash() {
+    if (!process.has_crashed()) {
+      process.crash();
+    }
+    request_stop();
+  }
+
   void request_stop() {
     process.set_paused(false);
     process.get_runtime().executor.post([this] { stop_source.request_stop(); });
@@ -33,6 +40,7 @@ struct SimulatedCluster::NodeProcess {
 struct SimulatedCluster::Machine {
   std::vector<std::unique_ptr<NodeProcess>> processes;  // The last is the newest.
   bool is_metadata_reachable = true;
+  Configure configure;
 };
 
 SimulatedCluster::SimulatedCluster(ClusterOptions options) : options_(options), simulation_(options.seed) {
@@ -47,6 +55,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options) : options_(options), 
 }
 
 SimulatedCluster::~SimulatedCluster() {
+  std::ranges::move(clones_ | std::views::values, std::back_inserter(machines_));
   auto processes = machines_ | std::views::transform(&Machine::processes) | std::views::join;
   for (const auto& process : processes) {
     process->request_stop();
@@ -115,12 +124,41 @@ std::map<std::string, std::size_t> SimulatedCluster::get_hit_counts() const {
   return hit_counts;
 }
 
-std::size_t SimulatedCluster::begin_add_node() {
+std::size_t SimulatedCluster::begin_add_node(Configure configure) {
   const std::size_t index = machines_.size();
   machines_.push_back(std::make_unique<Machine>());
+  configure_node(index, std::move(configure));
   get_disk(index).set_capacity(options_.disk_capacity_bytes);
   begin_restart_node(index);
   return index;
+}
+
+void SimulatedCluster::configure_node(std::size_t node_index, Configure configure) {
+  machines_.at(node_index)->configure = std::move(configure);
+}
+
+std::string SimulatedCluster::begin_clone(std::size_t node_index,
+                                          const simulation::SimulatedDisk::Image& image,
+                                          Configure configure) {
+  std::string host = fmt::format("127.2.0.{}", clones_.size() + 1);
+  Machine& machine = *(clones_[host] = std::make_unique<Machine>());
+  machine.configure = std::move(configure);
+  simulation_.get_disk(host).restore_image(image);
+  start_process(machine, host, node_index);
+  return host;
+}
+
+bool SimulatedCluster::is_clone_serving(const std::string& host) const {
+  return clones_.at(host)->processes.back()->is_started;
+}
+
+const std::optional<Error>& SimulatedCluster::get_clone_error(const std::string& host) const {
+  return clones_.at(host)->processes.back()->start_error;
+}
+
+void SimulatedCluster::destroy_clone(const std::string& host) {
+  clones_.at(host)->processes.back()->crash();
+  simulation_.get_disk(host).erase();
 }
 
 void SimulatedCluster::begin_restart_node(std::size_t node_index) {
@@ -128,37 +166,41 @@ void SimulatedCluster::begin_restart_node(std::size_t node_index) {
   if (!machine.processes.empty()) {
     crash_node(node_index);
   }
-  simulation::SimulatedProcess& process =
-      simulation_.start_process(get_host(node_index), options_.shard_count);
+  start_process(machine, get_host(node_index), node_index);
+}
+
+void SimulatedCluster::start_process(Machine& machine, const std::string& host, std::size_t node_index) {
+  simulation::SimulatedProcess& process = simulation_.start_process(host, options_.shard_count);
   FileSystem* backup_store = &process.mount_disk(simulation_.get_disk(std::string(backup_disk_name)));
   server::NodeEnvironment environment{
       .runtimes = process.get_runtimes(),
       .connect_metadata_store =
           [this, &machine, &process](Runtime& runtime) {
-            return metadata_server_.connect(runtime, [&machine, &process] {
+            auto store = metadata_server_.connect(runtime, [&machine, &process] {
               return machine.is_metadata_reachable && !process.has_crashed();
             });
+            return options_.wrap_metadata_store ? options_.wrap_metadata_store(runtime, std::move(store))
+                                                : std::move(store);
           },
       .get_store_access =
           [backup_store](Runtime&) { return backup::StoreAccess{.file_system = backup_store}; },
   };
   server::NodeOptions node_options{.name = fmt::format("node{}", node_index),
                                    .rack = fmt::format("rack{}", node_index % options_.rack_count),
-                                   .host = get_host(node_index),
+                                   .host = host,
                                    .data_directory = std::string(data_directory),
                                    .disk_capacity_bytes = options_.disk_capacity_bytes,
                                    .shard_memory_bytes = options_.shard_memory_bytes};
+  if (machine.configure) {
+    machine.configure(node_options);
+  }
   machine.processes.push_back(std::make_unique<NodeProcess>(
       process, std::make_unique<server::Node>(std::move(environment), std::move(node_options))));
   spawn_detached({&process.get_runtime().executor}, run_node(*machine.processes.back()));
 }
 
 void SimulatedCluster::crash_node(std::size_t node_index) {
-  NodeProcess& newest = *machines_.at(node_index)->processes.back();
-  if (!newest.process.has_crashed()) {
-    newest.process.crash();
-  }
-  newest.request_stop();
+  machines_.at(node_index)->processes.back()->crash();
 }
 
 void SimulatedCluster::kill_node(std::size_t node_index) {

@@ -22,12 +22,17 @@ struct ClusterOptions {
   std::size_t rack_count = 1;  // Node i is in rack i % rack_count.
   // While paused, the balancer plans no moves; it still starts and finishes splits.
   bool is_balancer_paused = true;
+  // If set, each connection to the simulated etcd is replaced by the result.
+  std::function<std::unique_ptr<topology::MetadataStore>(Runtime&, std::unique_ptr<topology::MetadataStore>)>
+      wrap_metadata_store;
 };
 
 class SimulatedCluster {
  public:
   static constexpr std::string_view data_directory = "/data";  // Shard s uses /data/shard-s.
   static constexpr std::string_view backup_disk_name = "backup-store";
+
+  using Configure = std::function<void(server::NodeOptions&)>;
 
   // Returns when every node serves and knows every other node.
   explicit SimulatedCluster(ClusterOptions options = {});
@@ -53,8 +58,17 @@ class SimulatedCluster {
   // Of every process so far, by sync point.
   [[nodiscard]] std::map<std::string, std::size_t> get_hit_counts() const;
 
-  // These five do not run the simulation, so a simulated task may call them.
-  std::size_t begin_add_node();
+  // These do not run the simulation, so a simulated task may call them.
+  std::size_t begin_add_node(Configure configure = {});
+  // Applies to the later processes of the node.
+  void configure_node(std::size_t node_index, Configure configure);
+  // Starts a process from `image` on a machine that has no index, with the settings of the node but its own
+  // host. Returns that host.
+  std::string begin_clone(std::size_t node_index, const simulation::SimulatedDisk::Image& image,
+                          Configure configure = {});
+  [[nodiscard]] bool is_clone_serving(const std::string& host) const;
+  [[nodiscard]] const std::optional<Error>& get_clone_error(const std::string& host) const;
+  void destroy_clone(const std::string& host);
   void begin_restart_node(std::size_t node_index);
   // A power loss. The old process closes in isolation.
   void crash_node(std::size_t node_index);
@@ -102,6 +116,7 @@ class SimulatedCluster {
   struct NodeProcess;
   struct Machine;
 
+  void start_process(Machine& machine, const std::string& host, std::size_t node_index);
   server::Shard& get_serving_shard();
   void change_tablet(TableId table, TabletRange range,
                      const std::function<void(topology::TabletRecord&)>& update);
@@ -113,6 +128,7 @@ class SimulatedCluster {
   simulation::Simulation simulation_;
   topology::SimulatedMetadataServer metadata_server_;
   std::vector<std::unique_ptr<Machine>> machines_;
+  std::map<std::string, std::unique_ptr<Machine>> clones_;
 };
 
 }  // namespace tabletdb::test

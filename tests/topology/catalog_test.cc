@@ -197,7 +197,8 @@ TEST_F(CatalogTest, ACreationListsTheSchemaOnce) {
 
 TEST_F(CatalogTest, ANewTableAvoidsANodeThatWasReplacedDuringItsCreation) {
   hold_task(create_table(peer, "trips"), "topology.tablets_written");
-  ASSERT_TRUE(run(client.catalog.register_node(make_node(4), {}, make_node(3).id)));
+  const Registration registration{.predecessor = *client.get_topology().find_node(make_node(3).id)};
+  ASSERT_TRUE(run(client.catalog.register_node(make_node(4), {}, registration)));
   ASSERT_TRUE(finish_held_task());
   EXPECT_EQ(count_node_replicas(peer.get_topology(), make_node(3).id), 0);
   EXPECT_EQ(count_node_replicas(peer.get_topology(), make_node(4).id), 4);

@@ -1,4 +1,4 @@
-#include "topology/etcd_pager.h"
+#include "topology/etcd/etcd_pager.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Failures of real etcd members.
 #include "runtime/scoped_timer.h"
 #include "tests/topology/store_fixture.h"
-#include "topology/etcd_protocol.h"
+#include "topology/etcd/etcd_protocol.h"
 
 namespace tabletdb::topology {
 namespace {

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "simulation/simulation.h"
 #include "tests/runtime/result_matchers.h"
 
 namespace tabletdb::topology {
@@ -11,16 +12,18 @@ namespace {
 using test::FailsWith;
 using testing::Each;
 using testing::Pair;
+using testing::SizeIs;
 constexpr ErrorCode invalid_argument = ErrorCode::invalid_argument;
 
 class PlacementTest : public testing::Test {
  protected:
-  NodeId add_node(std::string rack = "rack", std::uint64_t capacity_bytes = gibibyte) {
+  NodeId add_node(std::string rack = "rack", std::uint64_t capacity_bytes = gibibyte,
+                  ShardIndex shard_count = 2) {
     const NodeId id = NodeId::generate(random);
     topology.apply({.nodes = {{.version = 1,
                                .id = id,
                                .rack = std::move(rack),
-                               .shard_count = 2,
+                               .shard_count = shard_count,
                                .capacity_bytes = capacity_bytes}}});
     return id;
   }
@@ -29,21 +32,46 @@ class PlacementTest : public testing::Test {
                                                std::vector<TabletRange> ranges = {}) {
     const TableSchema schema{.id = TableId::generate(random),
                              .options = {.initial_tablet_count = tablet_count}};
-    ASSIGN_OR_RETURN(auto tablets,
-                     place_tablets(topology, schema, replication_factor, std::move(ranges), random));
+    simulation::Simulation simulation(1);
+    ASSIGN_OR_RETURN(auto tablets, simulation.run(simulation.get_executor(), [&] {
+      return place_tablets(topology, schema, replication_factor, std::move(ranges), random);
+    }));
     topology.apply(
         {.tables = {std::make_shared<TableRecord>(1, TableState::serving, schema)}, .tablets = tablets});
     for (const TabletPointer& tablet : tablets) {
       for (const ReplicaLocation& replica : tablet->replicas) {
         ++shard_counts[{replica.node, replica.shard}];
+        for (const ReplicaLocation& peer : tablet->replicas) {
+          if (peer.node != replica.node) {
+            peers[{replica.node, replica.shard}].emplace(peer.node, peer.shard);
+            peer_nodes[replica.node].insert(peer.node);
+          }
+        }
       }
     }
     return tablets;
   }
 
+  void add_racks(const std::vector<int>& node_counts, ShardIndex shard_count) {
+    for (const auto [rack, node_count] : std::views::enumerate(node_counts)) {
+      for (int index = 0; index < node_count; ++index) {
+        add_node(std::to_string(rack), gibibyte, shard_count);
+      }
+    }
+  }
+
+  [[nodiscard]] double compute_mean_peer_count() const {
+    return static_cast<double>(std::ranges::distance(peers | std::views::values | std::views::join)) /
+           peers.size();
+  }
+
+  using ShardKey = std::pair<NodeId, ShardIndex>;
+
   Random random{1};
   Topology topology;
-  std::map<std::pair<NodeId, ShardIndex>, std::size_t> shard_counts;
+  std::map<ShardKey, std::size_t> shard_counts;
+  std::map<ShardKey, std::set<ShardKey>> peers;
+  std::map<NodeId, std::set<NodeId>> peer_nodes;
 };
 
 TEST_F(PlacementTest, SpreadsReplicasOverRacksAsFarAsTheyHaveNodes) {
@@ -84,6 +112,50 @@ TEST_F(PlacementTest, SmallTablesFillTheGapsOfEarlierOnes) {
     ASSERT_TRUE(add_table(3, 1));
   }
   EXPECT_THAT(shard_counts, Each(Pair(testing::_, 6)));
+}
+
+TEST_F(PlacementTest, AllTablesShareOneGroupForEachShardOfEqualRacks) {
+  add_racks({8, 8, 8}, 1);
+  for (const std::uint32_t tablet_count : {4, 1024, 1, 0, 2}) {
+    ASSERT_TRUE(add_table(3, tablet_count));
+  }
+  EXPECT_THAT(peers, Each(Pair(testing::_, SizeIs(2))));
+}
+
+TEST_F(PlacementTest, ShardsOfANodeHaveDifferentPeerNodes) {
+  add_racks({20, 20, 20}, 16);
+  for (const std::uint32_t tablet_count : {64, 32768, 0}) {
+    ASSERT_TRUE(add_table(3, tablet_count));
+  }
+  EXPECT_THAT(peers, Each(Pair(testing::_, SizeIs(2))));
+  EXPECT_THAT(peer_nodes, Each(Pair(testing::_, SizeIs(testing::Ge(24)))));
+}
+
+struct GroupCase {
+  std::vector<int> node_counts;
+  std::uint32_t replication_factor = 0;
+};
+
+class UnevenPlacementTest : public PlacementTest, public testing::WithParamInterface<GroupCase> {};
+INSTANTIATE_TEST_SUITE_P(Racks, UnevenPlacementTest,
+                         testing::Values(GroupCase{{26, 27, 27}, 3}, GroupCase{{10, 17, 23}, 3},
+                                         GroupCase{{50}, 3}, GroupCase{{20, 20, 20}, 2},
+                                         GroupCase{{20, 20, 20}, 5}, GroupCase{{15, 15, 15, 15}, 3},
+                                         GroupCase{std::vector(20, 3), 3}));
+
+TEST_P(UnevenPlacementTest, ShardsHaveFewPeersAndEqualShares) {
+  add_racks(GetParam().node_counts, 4);
+  for (const std::uint32_t tablet_count : {8192, 0}) {
+    ASSERT_TRUE(add_table(GetParam().replication_factor, tablet_count));
+  }
+  EXPECT_LE(compute_mean_peer_count(), 5 * (GetParam().replication_factor - 1));
+  std::map<std::string, std::set<double>> counts_by_rack;
+  for (const auto& [shard, count] : shard_counts) {
+    counts_by_rack[topology.find_node(shard.first)->rack].insert(count);
+  }
+  for (const std::set<double>& counts : counts_by_rack | std::views::values) {
+    EXPECT_LE(*counts.rbegin() - *counts.begin(), 2 + (0.03 * *counts.rbegin()));
+  }
 }
 
 TEST_F(PlacementTest, RejectsImpossibleTables) {

@@ -85,6 +85,12 @@ TEST_F(ScriptedEtcdTest, AWatchReconnectsBeforeACompactionCanOvertakeIt) {
   EXPECT_EQ(watch.error->code, ErrorCode::not_found);
 }
 
+TEST_F(ScriptedEtcdTest, AnErrorOfVersion36HasNoErrorField) {
+  gateway.responses = {{{1ms, R"({"code":3,"message":"etcdserver: request is too large"})"}}};
+  EXPECT_THAT(run(store->commit({.changes = {{"key", "value"}}}, {})),
+              test::FailsWith(ErrorCode::invalid_argument, "request is too large"));
+}
+
 TEST_F(ScriptedEtcdTest, AListingWhoseRevisionDisappearsCanBeRetried) {
   for (const std::string reason : {"has been compacted", "is a future revision"}) {
     gateway.request_bodies.clear();

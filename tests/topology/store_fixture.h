@@ -8,7 +8,7 @@
 #include "simulation/simulation.h"
 #include "tests/runtime/result_matchers.h"
 #include "tests/topology/etcd_cluster.h"
-#include "topology/etcd_store.h"
+#include "topology/etcd/etcd_store.h"
 #include "topology/simulated_metadata_store.h"
 
 namespace tabletdb::topology {

@@ -85,6 +85,9 @@ TEST(TopologyTest, NamesAndSchemaVersionCoverOnlyServingTables) {
   EXPECT_NE(topology.get_schema_version(), empty_version);
   topology.apply({.keyspaces = {{.version = 2, .name = "fleet", .is_dropped = true}}});
   EXPECT_EQ(topology.find_table("fleet", "trips"), nullptr);
+  EXPECT_TRUE(topology.has_unfenced_drop("fleet", "trips"));
+  topology.apply({.tables = {make_table(3, TableState::dropped)}});
+  EXPECT_FALSE(topology.has_unfenced_drop("fleet", "trips"));
   EXPECT_EQ(topology.get_schema_version(), Topology().get_schema_version());
 }
 

@@ -94,7 +94,8 @@ TEST_P(TopologyWatcherTest, ARewoundWatchForgetsLostChangesAndListsOnlyIfItsChec
 }
 
 TEST_P(TopologyWatcherTest, StartReportsARecordOfAnotherFormat) {
-  ASSERT_TRUE(run(client.store->commit({.changes = {{std::string(cluster_key), "\x02"}}}, {})));
+  ASSERT_TRUE(run(client.store->commit(
+      {.changes = {{std::string(cluster_key), encode(newest_format_version + 1)}}}, {})));
   EXPECT_THAT(run(watcher.start({})), test::FailsWith(ErrorCode::unsupported, cluster_key));
 }
 

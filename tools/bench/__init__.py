@@ -1,1 +1,1 @@
-"""Measures tabletdb beside Apache Cassandra and beside another tabletdb binary. See docs/bench.md."""
+"""Measures tabletdb beside Apache Cassandra and beside another tabletdb binary. See docs/testing/bench.md."""

@@ -1,4 +1,4 @@
-"""Measures tabletdb beside Apache Cassandra, and checks every answer. See docs/bench.md."""
+"""Measures tabletdb beside Apache Cassandra, and checks every answer. See docs/testing/bench.md."""
 
 import argparse
 import contextlib
@@ -13,6 +13,7 @@ from pathlib import Path
 
 from tools.bench import breadth_cases, elasticity_cases, soak_case, throughput_cases
 from tools.bench.cassandra_system import CassandraSystem
+from tools.bench.model_cases import MODEL_CASES
 from tools.bench.report import Report, format_number
 from tools.bench.resources import CpuLayout
 from tools.bench.system import System
@@ -24,6 +25,7 @@ from tools.local_cluster import BINARY, REPOSITORY
 Case = Callable[[Trial], Figures]
 # The selected cases of a group run in this order on one cluster.
 CASE_GROUPS: list[dict[str, Case]] = [
+    *({name: case} for name, case in MODEL_CASES.items()),
     {
         "writes": throughput_cases.measure_writes,
         "scale-out": elasticity_cases.measure_scale_out,
@@ -42,12 +44,14 @@ CASE_GROUPS: list[dict[str, Case]] = [
     {"soak": soak_case.measure_soak},
 ]
 DEFAULT_CASES = ["writes", "scale-out", "scale-out-latency", "kill", "pause", "size", "reads", "relief"]
+MODEL_CPU_COUNT = 32
 
 
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python -m tools.bench", description=__doc__)
     cases = [case for group in CASE_GROUPS for case in group]
-    parser.add_argument("--only", nargs="+", choices=cases, default=DEFAULT_CASES, help="the cases to run")
+    default_cases = ["model-relief"] * (len(os.sched_getaffinity(0)) >= MODEL_CPU_COUNT) + DEFAULT_CASES
+    parser.add_argument("--only", nargs="+", choices=cases, default=default_cases, help="the cases to run")
     parser.add_argument(
         "--systems",
         nargs="+",

@@ -201,11 +201,11 @@ def measure_operations(trial: Trial) -> Figures:
         seconds = measure_backup(trial, system) if isinstance(system, TabletdbSystem) else {}
         seconds["repair"] = measure_seconds(lambda: system.repair(trial.keyspace))
         trial.measure_load(requests=row_count // 40)
-        victim = system.list_running_nodes()[-1]
-        seconds["restart"] = measure_seconds(lambda: system.restart_node(victim))
+        failed_node = system.list_running_nodes()[-1]
+        seconds["restart"] = measure_seconds(lambda: system.restart_node(failed_node))
         system.add_node()
-        victim = system.list_running_nodes()[-1]
-        seconds["rebuild"] = measure_seconds(lambda: system.remove_node(victim))
+        failed_node = system.list_running_nodes()[-1]
+        seconds["rebuild"] = measure_seconds(lambda: system.remove_node(failed_node))
         trial.verify()
         return {
             f"{name}.seconds_per_million_rows": 1e6 * value / row_count for name, value in seconds.items()

@@ -96,9 +96,12 @@ def measure_rebuild(trial: Trial) -> Figures:
     trial.start_system()
     fill_payloads(trial)
     system.add_node()
-    *survivors, victim = system.get_nodes()
+    *survivors, failed_node = system.get_nodes()
     return measure_event(
-        trial, lambda: system.remove_node(victim), rate=get_fixed_rate(trial), **make_host_options(survivors)
+        trial,
+        lambda: system.remove_node(failed_node),
+        rate=get_fixed_rate(trial),
+        **make_host_options(survivors),
     )
 
 
@@ -108,14 +111,14 @@ def measure_fault(trial: Trial, signal_number: signal.Signals) -> Figures:
     trial.start_system()
     rate = find_peak_rate(trial) / 2
     trial.warm_up(vehicles=get_vehicle_count(trial), concurrency=system.peak_concurrency)
-    *survivors, victim = system.get_nodes()
+    *survivors, failed_node = system.get_nodes()
 
     def inject_fault() -> None:
-        os.kill(victim.pid, signal_number)
+        os.kill(failed_node.pid, signal_number)
         time.sleep(trial.scale_seconds(FAULT_SECONDS))
 
     figures = measure_event(trial, inject_fault, rate=rate, **make_host_options(survivors))
-    system.cluster.kill_nodes(victim.name)  # The verification connects to every running node.
+    system.cluster.kill_nodes(failed_node.name)  # The verification connects to every running node.
     del figures["seconds"]
     return {"offered_per_second": rate, **figures}
 

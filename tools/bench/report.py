@@ -6,6 +6,21 @@ from typing import Any
 
 SUBJECT = "tabletdb"
 TARGETS = {
+    "model-relief.floor_ratio": "1.10",
+    "model-backup.floor_ratio": "1.15",
+    "model-stalled-store.floor_ratio": "1.15",
+    "model-slow-source.floor_ratio": "1.25",
+    "model-replace.floor_ratio": "1.25",
+    "model-large-tablets.freed_at_half": "0.4",
+    **{
+        f"model-{variant}.{kind}_worst_ratio": "1.5"
+        for variant in ("relief", "backup", "stalled-store", "slow-source")
+        for kind in ("write", "read")
+    },
+    "model-writes.peak_per_core": "50,000",
+    "model-writes.unrouted_per_core": "35,000",
+    "model-writes.paced_cpu_us": "90",
+    "model-writes.paced_p99_ms": "4",
     "scale-out.seconds": "4",
     "relief.floor_ratio": "1.25",
     "scale-out-latency.p99_ratio": "1.5",

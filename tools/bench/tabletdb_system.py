@@ -35,10 +35,10 @@ class TabletdbSystem(System):
         self.object_store = MinioServer(directory / "minio")  # Started by the case that needs it.
         self.cluster = LocalCluster(directory / "cluster", self.object_store.get_client_environment(), binary)
         self.shard_memory = "512MiB"
-        self._is_secure = is_secure
+        self.is_secure = is_secure
 
     def get_load_options(self) -> dict[str, object]:
-        return {"secrets": self.cluster.client_secrets} if self._is_secure else {}
+        return {"secrets": self.cluster.client_secrets} if self.is_secure else {}
 
     def get_driver_options(self) -> dict[str, object]:
         return self.cluster.get_driver_options()
@@ -56,7 +56,7 @@ class TabletdbSystem(System):
             "--shard-memory",
             self.shard_memory,
         )
-        self.run("cluster", "up", "--nodes", NODE_COUNT, *sizes, *["--secure"] * self._is_secure)
+        self.run("cluster", "up", "--nodes", NODE_COUNT, *sizes, *["--secure"] * self.is_secure)
         self._pin_nodes()
         wait_until(self._is_disk_idle, "the new logs have been filled with zeros", OPERATION_TIMEOUT_SECONDS)
 

@@ -43,6 +43,16 @@ def make_host_options(coordinators: list[Node]) -> dict[str, object]:
     return {"hosts": ",".join(node.host for node in coordinators), "no_discovery": True}
 
 
+def check_answers(load: BenchProcess) -> Record:
+    """Waits for the summary, and raises an error after a wrong answer."""
+    summary = load.wait_for_summary(OPERATION_TIMEOUT_SECONDS)
+    if summary["first_wrong_answer"]:
+        raise WrongAnswerError(summary["first_wrong_answer"])
+    if summary["first_failure"]:
+        print(f"a request has failed: {summary['first_failure']}", file=sys.stderr)
+    return summary
+
+
 @dataclass(frozen=True)
 class Measurement:
     summary: Record
@@ -98,11 +108,7 @@ class Trial:
 
     def finish_load(self, load: BenchProcess) -> Record:
         """Waits for the summary. Counts failed requests, and raises an error after a wrong answer."""
-        summary = load.wait_for_summary(OPERATION_TIMEOUT_SECONDS)
-        if summary["first_wrong_answer"]:
-            raise WrongAnswerError(summary["first_wrong_answer"])
-        if summary["first_failure"]:
-            print(f"a request has failed: {summary['first_failure']}", file=sys.stderr)
+        summary = check_answers(load)
         self.failed_request_count += count_failed_requests(summary)
         self.row_count = summary["acknowledged_row_count"]
         self.has_unverified_writes |= summary["writes"]["count"] > 0

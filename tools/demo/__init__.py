@@ -1,1 +1,1 @@
-"""Scales out a nearly full cluster under load, and checks the promises. See docs/demo.md."""
+"""Scales out a nearly full cluster under load, and checks the promises. See docs/testing/demo.md."""

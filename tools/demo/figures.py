@@ -5,7 +5,6 @@ import math
 import statistics
 from collections import defaultdict
 from dataclasses import dataclass
-from pathlib import PurePath
 
 from tools.demo.bench_process import Record, count_failed_requests
 from tools.demo.disk_monitor import get_sstable_path
@@ -38,8 +37,11 @@ class FileReleases:
 
     unheld_file_count: int
     max_unheld_removal_seconds: float  # From the commit of the move.
+    handed_over_file_count: int  # Their backup pins went to another shard after the commit.
+    max_handed_over_removal_seconds: float  # From the commit too.
     held_file_count: int
     max_held_removal_seconds: float  # From the end of the upload.
+    max_faulted_removal_seconds: float  # The same on nodes with a fault, which the former leaves out.
     # The most other uploads of its shard that ended while a cleaned-up file was waiting for its own.
     max_overtaking_upload_count: int
 
@@ -75,11 +77,11 @@ class Figures:
     errors: list[str]
 
 
-def compute_figures(observed: Observations) -> Figures:
+def compute_figures(observed: Observations, relief_time: float | None = None) -> Figures:
     load = observed.load
     moves = [move for move in observed.moves if move["stage"] == "done"]
-    relief_time = find_relief_time(observed) or math.inf
-    live_bytes = _get_live_bytes(observed, observed.scale_out_time)
+    relief_time = relief_time or find_relief_time(observed) or math.inf
+    live_bytes = get_live_bytes(observed, observed.scale_out_time)
     floor_bytes = live_bytes - live_bytes * observed.initial_node_count // observed.final_node_count
     peak_bytes = max(max(sample.used_bytes.values()) for sample in observed.disk.samples)
     summaries = (load, observed.verification, observed.restore_verification)
@@ -123,7 +125,7 @@ def find_relief_time(observed: Observations, first_node_index: int = 0) -> float
     tolerance_bytes = RELIEF_TOLERANCE_POINTS / 100 * observed.capacity_bytes
     for sample in observed.disk.samples:
         if sample.time > observed.scale_out_time and len(sample.used_bytes) == observed.final_node_count:
-            mean_live_bytes = _get_live_bytes(observed, sample.time) / observed.final_node_count
+            mean_live_bytes = get_live_bytes(observed, sample.time) / observed.final_node_count
             sizes = list(sample.used_bytes.values())[first_node_index:]
             if all(abs(size - mean_live_bytes) <= tolerance_bytes for size in sizes):
                 return sample.time
@@ -139,7 +141,7 @@ def _compute_sample_interval(observed: Observations, relief_time: float) -> floa
     return (times[-1] - observed.scale_out_time) / len(times)
 
 
-def _get_live_bytes(observed: Observations, time: float) -> int:
+def get_live_bytes(observed: Observations, time: float) -> int:
     index = bisect.bisect_right(observed.live_bytes, time, key=lambda entry: entry[0])
     return observed.live_bytes[max(index - 1, 0)][1]
 
@@ -176,42 +178,50 @@ def _compute_held_upload_seconds(observed: Observations, relief_time: float) -> 
 
 
 def _measure_releases(observed: Observations) -> FileReleases:
-    uploads = {(upload.node, upload.file_id): upload for upload in observed.uploads}
-    unheld_delays, held_delays = [], []
+    uploads = {(upload.node, upload.shard, upload.file_id): upload for upload in observed.uploads}
+    unheld_delays, handed_over_delays = [], []
+    held_delays: dict[bool, list[float]] = defaultdict(list)  # By whether the node had a fault.
     held_files: list[tuple[Record, Upload]] = []
     for move in observed.moves:
         for file_id in move["dropped_files"]:
             path = get_sstable_path(move["source_shard"], file_id)
             removal_time = observed.disk.find_removal_time(move["source"], path, move["commit_time"])
-            upload = uploads.get((move["source"], file_id))
+            key = (move["source"], move["source_shard"], file_id)
+            upload = uploads.get(key)
+            if upload is not None and upload.state == "adopted" and upload.end_time > removal_time:
+                upload = None  # It is that of another copy, which the source received after the removal.
             if upload is not None and upload.end_time > move["commit_time"]:
-                held_delays.append(removal_time - upload.end_time)
+                held_delays[upload.node in observed.faulted_nodes].append(removal_time - upload.end_time)
                 held_files.append((move, upload))
+            elif observed.handover_times.get(key, 0) > move["commit_time"]:
+                handed_over_delays.append(removal_time - move["commit_time"])
             else:
                 unheld_delays.append(removal_time - move["commit_time"])
     return FileReleases(
         unheld_file_count=len(unheld_delays),
         max_unheld_removal_seconds=max(unheld_delays, default=0),
-        held_file_count=len(held_delays),
-        max_held_removal_seconds=max(held_delays, default=0),
+        handed_over_file_count=len(handed_over_delays),
+        max_handed_over_removal_seconds=max(handed_over_delays, default=0),
+        held_file_count=len(held_files),
+        max_held_removal_seconds=max(held_delays[False], default=0),
+        max_faulted_removal_seconds=max(held_delays[True], default=0),
         max_overtaking_upload_count=_count_overtaking_uploads(observed, held_files),
     )
 
 
 def _count_overtaking_uploads(observed: Observations, held_files: list[tuple[Record, Upload]]) -> int:
     """Judges by the moves and the store's times, and not by the states that the nodes logged."""
-    commit_times = {(upload.node, upload.file_id): move["commit_time"] for move, upload in held_files}
-    end_times = {(upload.node, upload.file_id): upload.end_time for upload in observed.uploads}
-    other_end_times: dict[tuple[str, str], list[float]] = defaultdict(list)
-    for node, path in observed.disk.file_changes:
-        key = (node, PurePath(path).stem)
-        if key in end_times and key not in commit_times:
-            other_end_times[node, PurePath(path).parts[0]].append(end_times[key])
+    held_uploads = {upload for _, upload in held_files}
+    other_end_times: dict[tuple[str, int], list[float]] = defaultdict(list)
+    for upload in set(observed.uploads) - held_uploads:
+        # A restart loses the reports of earlier moves, so only the log shows which files they dropped.
+        if upload.node not in observed.faulted_nodes or upload.state != "cleaned_up":
+            other_end_times[upload.node, upload.shard].append(upload.end_time)
     return max(
         (
             sum(
                 move["end_time"] < end_time < upload.end_time
-                for end_time in other_end_times[move["source"], f"shard-{move['source_shard']}"]
+                for end_time in other_end_times[upload.node, upload.shard]
             )
             for move, upload in held_files
         ),

@@ -12,7 +12,7 @@ from tools.demo.bench_process import BenchProcess, Record, run_bench
 from tools.demo.copy_bandwidth import measure_copy_bandwidth
 from tools.demo.figures import find_relief_time
 from tools.demo.fill import fill_cluster, format_tablets_option
-from tools.demo.observations import Observations, list_uploads
+from tools.demo.observations import Observations, find_handover_times, list_uploads
 from tools.demo.processes import PeriodicThread
 from tools.demo.progress import Progress
 from tools.demo.settings import MEBIBYTE, Scale
@@ -26,6 +26,12 @@ BASELINE_SECONDS = 5
 PHASE_TIMEOUT_SECONDS = 120
 LOAD_PAYLOAD_FRACTION = 0.02
 RESTORE_NODE_COUNT = 4
+NO_CREDENTIALS_ENVIRONMENT = {
+    "AWS_ACCESS_KEY_ID": "",
+    "AWS_SECRET_ACCESS_KEY": "",
+    "AWS_SHARED_CREDENTIALS_FILE": "/dev/null",
+    "AWS_CONFIG_FILE": "/dev/null",
+}
 
 
 class Scenario:
@@ -169,9 +175,16 @@ class Scenario:
         )
         flush_thread = self._start_thread(self._flush_during_moves, FLUSH_INTERVAL_SECONDS)
         self._observed.scale_out_time = time.time()
-        self._cluster.add_nodes(settings.ADDED_NODE_COUNT)
+        self._add_nodes()
         self._wait_until(lambda: find_relief_time(self._observed), "every disk is near the average")
         flush_thread.stop()
+
+    def _add_nodes(self) -> None:
+        """One node gets no S3 credentials. It adopts no pins, so the sources of its moves must uphold P6."""
+        self._cluster.run("balancer", "pause")
+        self._cluster.add_nodes(settings.ADDED_NODE_COUNT - 1)
+        LocalCluster(self._cluster.directory, NO_CREDENTIALS_ENVIRONMENT).add_nodes(1)
+        self._cluster.run("balancer", "resume")
 
     def _flush_during_moves(self) -> None:
         """The load alone would flush a replica only every few seconds, and a move takes far less."""
@@ -219,6 +232,7 @@ class Scenario:
         self._stop_cluster(self._cluster)
         log_files = {node.name: node.log_file for node in self._cluster.get_nodes()}
         observed.uploads = list_uploads(log_files, self._store.list_objects())
+        observed.handover_times = find_handover_times(log_files)
 
     def _verify_backup(self) -> None:
         self._progress.print_step(f"Restoring the backup into a new cluster of {RESTORE_NODE_COUNT} nodes")

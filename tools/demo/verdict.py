@@ -10,6 +10,7 @@ from tools.demo.figures import Figures, Latency, ReadBack
 from tools.demo.settings import MEBIBYTE
 
 MAX_DISK_PERCENT = 98
+MAX_RELEASE_SECONDS = 5
 # Uploads that are in flight when a cleanup ends may finish first.
 MAX_OVERTAKING_UPLOAD_COUNT = 4
 
@@ -70,6 +71,13 @@ def _list_promise_checks(figures: Figures) -> list[Check]:
             target=2,
         ),
         Check(
+            "  if a backup's pin is handed over first",
+            releases.max_handed_over_removal_seconds,
+            "s",
+            f"{releases.handed_over_file_count:,} files",
+            maximum=300,
+        ),
+        Check(
             "P6 uploads ahead of a held file",
             releases.max_overtaking_upload_count,
             maximum=MAX_OVERTAKING_UPLOAD_COUNT,
@@ -79,7 +87,7 @@ def _list_promise_checks(figures: Figures) -> list[Check]:
             releases.max_held_removal_seconds,
             "s",
             held_files,
-            maximum=5,
+            maximum=MAX_RELEASE_SECONDS,
             target=1,
         ),
         _check_read_back("Restored rows missing", figures.backup_read_back),
@@ -98,7 +106,7 @@ def _list_scenario_checks(figures: Figures, min_fill_percent: float) -> list[Che
         figures.cluster_read_back.acknowledged_row_count,
         figures.backup_read_back.acknowledged_row_count,
         figures.checked_read_count,
-        figures.releases.unheld_file_count,
+        figures.releases.unheld_file_count + figures.releases.handed_over_file_count,
         figures.releases.held_file_count,
     )
     return [

@@ -37,6 +37,11 @@ RESPELLED_NAME_PATTERN = re.compile(r'[{<]|\("?[uU][0-9]|TRUE|FALSE|(?<!")\bP[0-
 INEXACT_DECIMAL_FEATURE = "select: decimal from a double"
 
 
+def list_arithmetic_aggregates(data_type: DataType) -> list[str]:
+    """Cassandra rounds the average of decimals after each value, so it is no reference for that."""
+    return ["sum"] if data_type.kind == "decimal" else ["sum", "avg"]
+
+
 def format_constant(builder: StatementBuilder, data_type: DataType) -> str:
     return f"({data_type}) {builder.format_term(data_type, generate_value(builder.random, data_type))}"
 
@@ -68,7 +73,9 @@ def apply_collection_function(builder: StatementBuilder, text: str, data_type: D
     else:
         results |= dict.fromkeys(("collection_min", "collection_max"), element_type)
         if element_type.kind in NUMERIC_TYPES or builder.draw_error():
-            results |= dict.fromkeys(("collection_sum", "collection_avg"), element_type)
+            results |= {
+                f"collection_{name}": element_type for name in list_arithmetic_aggregates(element_type)
+            }
     name = builder.random.choice(list(results))
     return f"{name}({text})", results[name]
 
@@ -157,7 +164,7 @@ def generate_aggregate(builder: StatementBuilder, columns: list[Column]) -> str:
     text, data_type = generate_expression(builder, columns + 2 * numeric_columns)
     names = ["count", "min", "max"]
     if data_type.kind in NUMERIC_TYPES or builder.draw_error():
-        names += ["sum", "avg"] * 2
+        names += list_arithmetic_aggregates(data_type) * 2
     name = builder.random.choice(names)
     builder.features.add(f"aggregate: {name}")
     expression = f"{name}({text})", BIGINT if name == "count" else data_type

@@ -1,4 +1,4 @@
-"""Recognizes the mismatches that are intended differences or bugs of Cassandra. docs/cql.md lists each."""
+"""Recognizes intended differences and bugs of Cassandra. docs/reference/cql.md lists each."""
 
 import re
 from dataclasses import dataclass, replace

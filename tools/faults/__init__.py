@@ -1,1 +1,1 @@
-"""A black-box fault test on real processes; see docs/fault-testing.md."""
+"""A black-box fault test on real processes; see docs/testing/fault-testing.md."""

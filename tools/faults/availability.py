@@ -10,16 +10,20 @@ MAX_SERVICE_GAP_SECONDS = 60
 
 
 def check_failures(request: Request, faults: Sequence[Fault]) -> Iterator[Violation]:
-    """With at most one node down, only attempts that were sent to it may fail, even if a retry succeeds."""
+    """With at most one node down, only attempts that were sent to it may fail, even if a retry succeeds.
+
+    Attempts that were sent to a draining node may fail too, but it does not count as a second node.
+    """
     if not request.failed_attempts:
         return
-    down_hosts = {
-        host
+    active_faults = [
+        fault
         for fault in faults
         if fault.start_time <= request.end_time and request.start_time <= fault.end_time + RECOVERY_SECONDS
-        for host in fault.hosts
-    }
-    if len(down_hosts) > 1:
+    ]
+    down_hosts = {host for fault in active_faults for host in fault.hosts}
+    draining_hosts = {host for fault in active_faults if fault.is_drain for host in fault.hosts}
+    if len(down_hosts - draining_hosts) > 1:
         return
     was_sent_to_down_host = any(attempt.host in down_hosts for attempt in request.failed_attempts)
     for attempt in request.failed_attempts:

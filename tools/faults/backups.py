@@ -1,6 +1,7 @@
 """Takes backups during the faults, restores each into a new cluster, and records what that contains."""
 
 import shutil
+import threading
 import time
 from typing import Any
 
@@ -16,27 +17,41 @@ BACKUPS_PER_LOCATION = 2
 END_STATES = ("complete", "failed", "cancelled")
 
 
+def has_failed_legitimately(job: dict[str, Any], damage_count: int) -> bool:
+    """True if the earlier data is gone: by TRUNCATE or DROP, or as pins gave their space to client writes.
+
+    `damage_count` faults have destroyed a node's data during the job. Two can take two of three captures.
+    """
+    causes = ("dropped or truncated", "columns was dropped", "dropped pins because its disk was nearly full")
+    return "can no longer be captured" in job["message"] and (
+        damage_count > 1 or any(cause in job["message"] for cause in causes)
+    )
+
+
 class BackupChecker:
     def __init__(self, environment: Environment, bulk_data: BulkData) -> None:
         self._environment = environment
         self._bulk_data = bulk_data
         self._backup_count = 0
+        self.backup_lock = threading.Lock()
 
     def check_next_backup(self) -> None:
         environment = self._environment
         prefix = f"location{self._backup_count // BACKUPS_PER_LOCATION}"
         location = environment.store.get_location(prefix)
-        start_time = time.time()
-        created = environment.try_operation("backup create", location, "--detach")
-        # A command that failed can have started a job too.
-        jobs = self._wait_for_jobs()
+        with self.backup_lock:
+            start_time = time.time()
+            rebuilt_count = environment.damage_count - (environment.damaged_node_name is not None)
+            created = environment.try_operation("backup create", location, "--detach")
+            # A command that failed can have started a job too.
+            jobs = self._wait_for_jobs()
         if created is None:
             return
         job = next(job for job in jobs if job["id"] == created["id"])
         environment.print_event(f"backup {job['id']} is {job['state']} {job['message']}")
         if job["state"] == "complete":
             self._check_restore(location, job["id"], (start_time, time.time()))
-        else:
+        elif not has_failed_legitimately(job, environment.damage_count - rebuilt_count):
             environment.report_violation("backup_failed", str(job))
         self._backup_count += 1
         if self._backup_count % BACKUPS_PER_LOCATION == 0:

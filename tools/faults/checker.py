@@ -28,6 +28,12 @@ def check_history(directory: Path) -> Verdict:
     verdict.counts.update(f"fault {fault.name}" for fault in faults)
     for operation in load_records(directory, Operation):
         verdict.counts[f"operation {operation.name} {'failed' if operation.error else 'ok'}"] += 1
+        if operation.name == "scale_out":
+            verdict.counts.update(
+                f"fault {fault.name} during a scale-out"
+                for fault in faults
+                if operation.start_time <= fault.start_time <= operation.end_time
+            )
     gap_checker = ServiceGapChecker()
 
     def check_request(request: Request) -> None:

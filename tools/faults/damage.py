@@ -11,10 +11,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from tools.faults.disks import copy_directory
+from tools.faults.disks import Disk, copy_directory
 from tools.faults.environment import Environment
 from tools.faults.injection import Injector
-from tools.local_cluster import pause_processes
+from tools.local_cluster import pause_processes, wait_until
 
 CORRUPT_FILE_COUNT = 6
 IsRebuilt = Callable[[], bool]
@@ -35,10 +35,10 @@ def _are_all_replicas_voters(
     )
 
 
-def _replace_disk(injector: Injector, image: Path | None) -> IsRebuilt:
+def _change_stopped_disk(injector: Injector, change_disk: Callable[[Disk], None]) -> IsRebuilt:
     environment, name = injector.environment, injector.target_node.name
     with injector.kill_and_restart([injector.target_node]):
-        environment.disks[name].replace_contents(image)
+        change_disk(environment.disks[name])
         injector.hold_fault()
         replicas = _list_replicas(environment.retry_command("tablet", "list"))
     lost = frozenset(replica["incarnation"] for replica in replicas)
@@ -51,9 +51,31 @@ def roll_back_disk(injector: Injector) -> IsRebuilt:
     with pause_processes([injector.target_node.pid]):
         copy_directory(injector.target_node.data_directory.resolve(), image)
     injector.hold_fault()
-    is_rebuilt = _replace_disk(injector, image)
+    is_rebuilt = _change_stopped_disk(injector, lambda disk: disk.replace_contents(image))
     shutil.rmtree(image)
     return is_rebuilt
+
+
+def _list_used_log_files(data_directory: Path) -> list[Path]:
+    paths = [*data_directory.glob("shard-*/log/*"), *data_directory.glob("shard-*/manifest-*")]
+    return [path for path in sorted(paths) if any(path.read_bytes()[512:4096])]
+
+
+def damage_log(injector: Injector) -> IsRebuilt:
+    """Removes or truncates a used log segment or manifest slot, or zeroes its first sector."""
+
+    def damage_file(disk: Disk) -> None:
+        path = injector.random.choice(_list_used_log_files(disk.data_directory))
+        kind = injector.random.choice(["removed", "truncated", "zeroed the header of"])
+        if kind == "removed":
+            path.unlink()
+        else:
+            path.write_bytes(b"" if kind == "truncated" else bytes(512) + path.read_bytes()[512:])
+        injector.environment.print_event(f"{kind} {path}")
+
+    node = injector.target_node  # It can have joined an instant ago.
+    wait_until(lambda: _list_used_log_files(node.data_directory), f"{node.name} has used a log file")
+    return _change_stopped_disk(injector, damage_file)
 
 
 def corrupt_files(injector: Injector) -> IsRebuilt:
@@ -87,7 +109,8 @@ def corrupt_files(injector: Injector) -> IsRebuilt:
 
 
 DAMAGE_FAULTS: dict[str, Callable[[Injector], IsRebuilt]] = {
-    "empty_disk": lambda injector: _replace_disk(injector, None),
+    "empty_disk": lambda injector: _change_stopped_disk(injector, lambda disk: disk.replace_contents(None)),
     "roll_back_disk": roll_back_disk,
+    "damage_log": damage_log,
     "corrupt_files": corrupt_files,
 }

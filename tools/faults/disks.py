@@ -77,6 +77,8 @@ class Disk:
         with self._lock:
             with self._filler.open("wb", buffering=0) as filler:
                 try:
+                    os.posix_fallocate(filler.fileno(), 0, max(1, self._get_free_bytes() - OVERHEAD_BYTES))
+                    filler.seek(0, os.SEEK_END)
                     while True:
                         filler.write(bytes(MEBIBYTE))
                 except OSError as error:

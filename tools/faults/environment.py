@@ -44,6 +44,7 @@ class Environment:
         self.disks: dict[str, Disk] = {}
         self.leaving_node_names: set[str] = set()
         self.damaged_node_name: str | None = None
+        self.damage_count = 0
         self._created_disk_count = 0
 
     def start_cluster(self) -> None:

@@ -77,6 +77,8 @@ class Fault:
     name: str
     # The nodes that were down, paused, disconnected or damaged.
     hosts: list[str]
+    # True if `hosts` are leaving the cluster and have no replicas, so that no quorum needs them.
+    is_drain: bool = False
 
 
 @dataclass(slots=True, kw_only=True)

@@ -12,10 +12,13 @@ def enable_loopback() -> None:
 
 
 @contextlib.contextmanager
-def drop_packets(sources: Collection[str], destinations: Collection[str], is_one_way: bool) -> Iterator[None]:
+def drop_packets(
+    sources: Collection[str], destinations: Collection[str], is_one_way: bool, loss_percent: int = 100
+) -> Iterator[None]:
     directions = [(sources, destinations)] + ([] if is_one_way else [(destinations, sources)])
+    selector = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
     rules = "".join(
-        f"ip saddr {{ {', '.join(senders)} }} ip daddr {{ {', '.join(receivers)} }} counter drop; "
+        f"ip saddr {{ {', '.join(senders)} }} ip daddr {{ {', '.join(receivers)} }} {selector} counter drop; "
         for senders, receivers in directions
     )
     table = f"table ip faults {{ chain input {{ type filter hook input priority 0; {rules}}}; }}\n"

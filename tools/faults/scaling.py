@@ -1,13 +1,20 @@
 """Alternates between adding nodes to the full cluster and decommissioning as many."""
 
+import re
 import time
+from datetime import datetime
 
 from tools.faults.environment import Environment
 from tools.faults.history import Fault
 from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
-from tools.local_cluster import CommandError
+from tools.local_cluster import CommandError, Node
 
 MAX_IMBALANCE_FRACTION = 0.03
+
+
+def _list_drain_times(node: Node) -> list[float]:
+    times = re.findall(r'time=(\S+) .*message="closing the client connections', node.log_file.read_text())
+    return [datetime.fromisoformat(text).timestamp() for text in times]
 
 
 class Scaler:
@@ -86,7 +93,7 @@ class Scaler:
             self.peak_added_replica_count = max(self.peak_added_replica_count, replica_count)
 
     def watch_leaving_nodes(self) -> None:
-        """A decommissioned node stops by itself. Requests that are sent to it then may fail."""
+        """A decommissioned node closes its connections and stops. Requests to it may then fail."""
         environment = self._environment
         names = environment.leaving_node_names - self._removed_names
         poll_time = time.time()
@@ -98,7 +105,14 @@ class Scaler:
             if node.name in members and node.is_running():
                 self._last_member_times[node.name] = poll_time
             elif node.name not in members and not node.is_running():
+                start_time = min([start_time, *_list_drain_times(node)])
                 environment.history.append(
-                    Fault(start_time=start_time, end_time=time.time(), name="decommission", hosts=[node.host])
+                    Fault(
+                        start_time=start_time,
+                        end_time=time.time(),
+                        name="decommission",
+                        hosts=[node.host],
+                        is_drain=True,
+                    )
                 )
                 self._removed_names = self._removed_names | {node.name}

@@ -1,6 +1,7 @@
 """One run: fills the cluster, injects faults under load, and then checks the state that is left."""
 
 import time
+from typing import Any
 
 from tools.demo.processes import PeriodicThread
 from tools.faults import schema
@@ -14,6 +15,7 @@ from tools.faults.scaling import Scaler
 from tools.faults.schedule import FaultSchedule
 from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
 from tools.faults.space import DiskBoundChecker, check_orphan_files
+from tools.faults.truncation import TruncationChecker
 from tools.local_cluster import open_driver_session
 
 DISK_SAMPLE_INTERVAL_SECONDS = 0.05
@@ -51,8 +53,8 @@ class Scenario:
             environment.history_directory,
             environment.history,
         )
-        with clients, self._bulk_data.start_reader() as reader:
-            self._run_faults()
+        with clients, self._bulk_data.start_reader() as reader, open_driver_session(nodes) as session:
+            self._run_faults(session)
             self._bulk_data.check_answers(reader.stop(), "wrong_answer")
         self._check_final_state()
         disk_thread.stop()
@@ -66,14 +68,16 @@ class Scenario:
         rates = [f"{flag}={capacity_bytes // seconds}" for flag, seconds in THROTTLE_SECONDS.items()]
         self._environment.retry_command("throttle", *rates)
 
-    def _run_faults(self) -> None:
+    def _run_faults(self, session: Any) -> None:
         environment = self._environment
         scaler = Scaler(environment)
         backup_checker = BackupChecker(environment, self._bulk_data)
+        truncation_checker = TruncationChecker(environment, session, backup_checker.backup_lock)
         watcher = PeriodicThread(scaler.watch_leaving_nodes, POLL_INTERVAL_SECONDS)
         threads = [
             PeriodicThread(Maintenance(environment).run_random_command, COMMAND_INTERVAL_SECONDS),
             PeriodicThread(backup_checker.check_next_backup, BACKUP_INTERVAL_SECONDS),
+            PeriodicThread(truncation_checker.run_random_request, COMMAND_INTERVAL_SECONDS),
             PeriodicThread(scaler.watch_moves, MOVE_SAMPLE_INTERVAL_SECONDS),
         ]
         end_time = time.monotonic() + self._settings.duration

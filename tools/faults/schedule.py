@@ -41,6 +41,7 @@ class FaultSchedule:
                 injector.target_node = next(
                     node for node in injector.nodes if node.name not in environment.leaving_node_names
                 )
+                environment.damage_count += 1
                 environment.damaged_node_name = injector.target_node.name
                 self._damage_record.enter_context(injector.record_fault([injector.target_node]))
                 self._rebuild = DAMAGE_FAULTS[name](injector), time.monotonic() + PROGRESS_TIMEOUT_SECONDS

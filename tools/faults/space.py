@@ -1,6 +1,7 @@
 """Compares the nodes' disk use with their capacity, and their files with `tabletdb space`."""
 
 import math
+import re
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
@@ -12,6 +13,9 @@ MAX_USED_FRACTION = 0.98
 TEMPORARY_HOLDERS = ("backup_bytes", "stream_bytes", "compaction_bytes", "reader_bytes", "deleting_bytes")
 # The directories, the identity and the saved records of a node in the smallest cluster.
 MAX_METADATA_BYTES = 2**20
+EXPECTED_PATH = re.compile(
+    r".*\.sst|identity|positions|records-[01]|shard-\d+(/data|/manifest-[01]|/log(/segment-\d+)?)?"
+)
 
 
 class DiskBoundChecker:
@@ -33,6 +37,7 @@ def find_space_errors(
     """Compares the data directory of an idle node with its entry in `tabletdb space`."""
     yield from (f"{holder} is {space[holder]}" for holder in TEMPORARY_HOLDERS if space[holder])
     used_bytes, paths = measure_directory(directory, pid)
+    yield from (f"{path} is not expected" for path in paths if not EXPECTED_PATH.fullmatch(path))
     statuses = {}
     for path in (path for path in paths if path.endswith(".sst")):
         try:

@@ -1,5 +1,7 @@
 // Polls the admin API of the node that served the page, and renders the panels.
-import { renderForecast, renderHolders, renderWaiting } from "./answers.js";
+import { renderAvailability, renderForecast, renderHolders, renderWaiting } from "./summaries.js";
+import * as diagnostics from "./diagnostics.js";
+import { updateChildren } from "./elements.js";
 import { formatCount, sumBy } from "./format.js";
 import * as panels from "./panels.js";
 
@@ -7,15 +9,21 @@ const renderers = {
   forecast: renderForecast, waiting: renderWaiting, holders: renderHolders, "disk-chart": panels.renderDiskChart,
   flows: panels.renderFlows, "latency-chart": panels.renderLatencyChart, promises: panels.renderPromises,
   backups: panels.renderBackups, nodes: panels.renderNodes, moves: panels.renderMoves, tables: panels.renderTables,
+  availability: renderAvailability, slowness: diagnostics.renderSlowness, "node-load": diagnostics.renderNodeLoad,
+  "table-load": diagnostics.renderTableLoad, "tablet-load": diagnostics.renderTabletLoad, clients: diagnostics.renderClients,
+  "hot-partitions": diagnostics.renderHotPartitions, "large-partitions": diagnostics.renderLargePartitions,
+  "slow-queries": diagnostics.renderSlowQueries,
 };
 const pollIntervalMs = 2000;
 const settledPollIntervalMs = 15000; // The command makes an idle balancer compute a plan.
+const diagnosticsPollIntervalMs = 5000; // These commands call every shard.
+const partitionPollIntervalMs = 30000; // The command reads the indexes of new files.
 const requestTimeoutMs = 15000;
 
 const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
 // After a failed request, `overview` keeps its fields and gains `error`; the others have only `error`.
-const responses = { overview: {}, settlement: {}, jobs: {} };
+const responses = { overview: {}, settlement: {}, jobs: {}, top: {}, largePartitions: {}, slowQueries: {}, clients: {} };
 const refreshEvents = new EventTarget();
 const requestRefresh = () => refreshEvents.dispatchEvent(new Event("refresh"));
 
@@ -50,11 +58,9 @@ function renderPage() {
   document.title = getElement("cluster-name").textContent = overview.cluster.name;
   getElement("summary").textContent = `${upNodes.length} of ${formatCount(overview.nodes.length, "node")} up · ` +
     new Date(overview.time * 1000).toLocaleTimeString("en-GB");
-  const selection = getSelection();
   for (const [id, renderPanel] of Object.entries(renderers)) {
     const panel = getElement(id);
-    const hasSelectedText = !selection.isCollapsed && panel.contains(selection.anchorNode);
-    if (!hasSelectedText) panel.replaceChildren(...renderPanel(state, panel.clientWidth));
+    updateChildren(panel, renderPanel(state, panel.clientWidth));
   }
 }
 
@@ -66,14 +72,14 @@ function waitForRefresh(timeoutMs) {
 }
 
 // Each command has its own loop, so the two that need etcd cannot delay the overview.
-async function pollCommand(key, command, getArguments = () => ({})) {
+async function pollCommand(key, command, getArguments = () => ({}), intervalMs = pollIntervalMs) {
   for (;;) {
     if (!document.hidden && getElement("login").hidden) {
       responses[key] = await callCommand(command, getArguments())
         .catch((error) => ({ ...(key === "overview" && responses.overview), error: error.message }));
       renderPage();
     }
-    await waitForRefresh(responses[key].is_settled ? settledPollIntervalMs : pollIntervalMs);
+    await waitForRefresh(responses[key].is_settled ? settledPollIntervalMs : intervalMs);
   }
 }
 
@@ -88,6 +94,12 @@ getElement("window").addEventListener("change", requestRefresh);
 document.addEventListener("visibilitychange", requestRefresh);
 addEventListener("resize", renderPage);
 
-pollCommand("overview", "overview", () => ({ window_seconds: Number(getElement("window").value) }));
+const getWindowSeconds = () => Number(getElement("window").value);
+const limit = diagnostics.maxRowCount;
+pollCommand("overview", "overview", () => ({ window_seconds: getWindowSeconds() }));
+pollCommand("top", "top", () => ({ limit }), diagnosticsPollIntervalMs);
+pollCommand("slowQueries", "slow-queries", () => ({ limit, last: getWindowSeconds() }), diagnosticsPollIntervalMs);
+pollCommand("clients", "clients", () => ({ limit }), diagnosticsPollIntervalMs);
+pollCommand("largePartitions", "large-partitions", () => ({ limit }), partitionPollIntervalMs);
 pollCommand("settlement", "settlement");
 pollCommand("jobs", "backup/status");

@@ -41,3 +41,26 @@ export function createTable(headings, rows) {
   const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   return createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
 }
+
+function updateNode(node, model) {
+  if (node.nodeName !== model.nodeName) {
+    node.replaceWith(model);
+  } else if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== model.data) node.data = model.data;
+  } else if (!node.isEqualNode(model)) {
+    for (const name of node.getAttributeNames()) if (!model.hasAttribute(name)) node.removeAttribute(name);
+    for (const { name, value } of model.attributes) {
+      // The content security policy forbids setting the attribute "style".
+      if (name === "style") node.style.cssText = value;
+      else node.setAttribute(name, value);
+    }
+    updateChildren(node, [...model.childNodes]);
+  }
+}
+
+// Makes the children of `parent` equal to `models`. Unchanged text keeps its node, and so its selection.
+export function updateChildren(parent, models) {
+  const children = [...parent.childNodes];
+  models.forEach((model, index) => (index < children.length ? updateNode(children[index], model) : parent.append(model)));
+  for (const child of children.slice(models.length)) child.remove();
+}

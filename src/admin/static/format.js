@@ -5,6 +5,7 @@ export const findMax = (items, getValue) => items.reduce((max, item) => Math.max
 export const sortDescending = (items, getValue) => items.toSorted((a, b) => getValue(b) - getValue(a));
 
 export const formatPercent = (fraction, digitCount = 0) => `${(fraction * 100).toFixed(digitCount)}%`;
+export const formatRate = (rate) => rate.toLocaleString("en", { maximumFractionDigits: rate < 10 ? 1 : 0 });
 export const formatCount = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
 export function formatBytes(bytes) {

@@ -37,6 +37,7 @@ components:
         version: *count
         id: *id
         name: *text
+        datacenter: *text
         is_balancer_paused: *flag
         is_compaction_paused: *flag
         is_upload_paused: *flag
@@ -87,16 +88,21 @@ components:
       properties:
         connection_count: *count
         compressed_request_count: *count
+        shed_request_count: *count
         owned_request_count: *count
         misrouted_request_count: *count
+        commit_wait_count: *count
     Shard: &shard
       type: object
       properties:
         node_used_bytes: *count
         counts: *counts
         space: *space
+        reclaimable: {type: object, additionalProperties: *count}
         storage: *storage
         uploads: *uploads
+        disk_error_count: *count
+        disk_failure: *text
         clients: *clients
     Node: &node
       type: object
@@ -110,7 +116,11 @@ components:
         capacity_bytes: *count
         used_bytes: *count
         state: *node_state
+        lagging_replica_count: *count
+        missed_write_count: *count
+        lag_seconds: *number
         clients: *clients
+        disk_failure: *text
         shards: {type: array, items: *shard}
     NodeSpace: &node_space
       type: object
@@ -122,6 +132,15 @@ components:
         used_bytes: *count
         log_bytes: *count
         reserved_bytes: *count
+        unexpired_bytes: *count
+        reclaimable_bytes: *count
+        reclaim_blockers:
+          type: array
+          items:
+            type: object
+            properties:
+              blocker: {type: string, enum: [compaction, low_yield, repair, overlap, backup, paused]}
+              reclaimable_bytes: *count
     BackupSpace: &backup_space
       type: object
       properties: {backup: *id, node: *text, held_bytes: *count}
@@ -135,6 +154,8 @@ components:
         sent_bytes: *count
         received_bytes: *count
         resulting_bytes: *count
+        backup_bytes: *count
+        is_up: {type: boolean}
     NodeChange: &node_change
       type: object
       properties: {name: *text, id: *id, state: *node_state}
@@ -206,6 +227,7 @@ components:
       properties:
         location: *location
         keyspace: *text
+        tables: {type: array, items: *text}
         interval_seconds: *number
         retained_count: *count
         next_start_time: *number
@@ -225,6 +247,7 @@ components:
       type: object
       properties:
         excess_bytes: *count
+        backup_bytes: {type: integer, description: The part of the excess that only backups hold.}
         relief_seconds: {type: [integer, "null"], description: Until there is no excess.}
         runway_seconds: {type: [integer, "null"], description: Until client writes are refused.}
     HeldBytes: &held_bytes
@@ -246,6 +269,9 @@ components:
         is_up: *flag
         capacity_bytes: *count
         state: *node_state
+        lag:
+          type: object
+          properties: {lagging_replica_count: *count, missed_write_count: *count, lag_seconds: *number}
     UpNodeOverview: &up_node
       type: object
       properties:
@@ -253,6 +279,16 @@ components:
         used_bytes: *count
         write_limit_bytes: *count
         held_bytes: *held_bytes
+        writable_bytes: *count
+        unexpired_bytes: *count
+        reclaimable_bytes:
+          type: object
+          description: By what prevents reclaiming them.
+          additionalProperties: *count
+        backups: {type: array, items: {type: object, properties: {id: *id, held_bytes: *count}}}
+        clock:
+          type: object
+          properties: {is_synchronized: *flag, skew_seconds: *number, uncertainty_seconds: *number}
         counts: *counts
         uploads: *uploads
         forecast: *forecast
@@ -268,6 +304,54 @@ components:
     RequestPoint: &request_point
       type: object
       properties: {requests_per_second: *number, failure_count: *count, p99_seconds: *number}
+    Selection:
+      type: object
+      properties: &selection_fields
+        limit: {type: integer, minimum: 1, maximum: 10000, default: 10}
+        node: {type: string, description: Only the figures of this node.}
+    Load:
+      type: object
+      description: Of the requests to replicas in the last 10 to 20 seconds.
+      properties: &load_fields
+        reads_per_second: *number
+        writes_per_second: *number
+        read_p99_seconds: *number
+        write_p99_seconds: *number
+        read_bytes_per_second: *number
+        written_bytes_per_second: *number
+    NodeLoad: &node_load
+      type: object
+      properties: {<<: *load_fields, node: *text, is_up: *flag, is_slow: *flag, response_seconds: *number}
+    TableLoad: &table_load {type: object, properties: {<<: *load_fields, table: *text}}
+    TabletLoad: &tablet_load {type: object, properties: {<<: *load_fields, table: *text, range: *range, node: *text}}
+    HotPartition: &hot_partition
+      type: object
+      properties: {table: *text, key: *text, node: *text, reads_per_second: *number, writes_per_second: *number}
+    LargePartition: &large_partition
+      type: object
+      properties: {table: *text, key: *text, node: *text, size_bytes: *count}
+    SlowQuery: &slow_query
+      type: object
+      properties:
+        end_time: *number
+        duration_seconds: *number
+        statement: *text
+        partition_key: *text
+        client: *text
+        role: *text
+        response_bytes: *count
+        error: *text
+        node: *text
+    Client: &client
+      type: object
+      properties:
+        host: *text
+        driver: *text
+        application: *text
+        role: *text
+        connection_count: *count
+        request_count: *count
+        requests_per_second: *number
 
 paths:
   /healthz:
@@ -302,6 +386,8 @@ paths:
                   moving_tablet_count: *count
                   splitting_tablet_count: *count
                   rebuilding_tablet_count: *count
+                  under_replicated_tablet_count: *count
+                  unavailable_tablet_count: *count
                   metadata_freeze_reason: *text
   /v1/overview:
     post:
@@ -330,8 +416,98 @@ paths:
                   level_fraction: *number
                   nodes: {type: array, items: {anyOf: [*up_node, *down_node]}}
                   tables: {type: array, items: *table_overview}
+                  replication:
+                    type: object
+                    properties: {under_replicated_tablet_count: *count, unavailable_tablet_count: *count}
+                  latest_reads: *request_point
+                  latest_writes: *request_point
                   reads: {type: array, items: *request_point}
                   writes: {type: array, items: *request_point}
+  /v1/top:
+    post:
+      summary: Returns the load of all nodes, and of the busiest tables, tablets and partitions
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {<<: *selection_fields, target: *target, by_latency: *flag}
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  nodes: {type: array, items: *node_load}
+                  tables: {type: array, items: *table_load}
+                  tablets: {type: array, items: *tablet_load}
+                  partitions: {type: array, items: *hot_partition}
+                  unresponsive_nodes: *texts
+  /v1/large-partitions:
+    post:
+      summary: Returns the largest partitions; repeat it until no file is pending
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {<<: *selection_fields, target: *target}
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  partitions: {type: array, items: *large_partition}
+                  pending_file_count: *count
+                  unresponsive_nodes: *texts
+  /v1/slow-queries:
+    post:
+      summary: Returns the slowest recent requests
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {<<: *selection_fields, last: {type: integer, default: 3600, description: Seconds.}}
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  queries: {type: array, items: *slow_query}
+                  unresponsive_nodes: *texts
+  /v1/clients:
+    post:
+      summary: Returns the connected clients, busiest first
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: {<<: *selection_fields}
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  clients: {type: array, items: *client}
+                  client_count: *count
+                  unresponsive_nodes: *texts
   /v1/space:
     post:
       summary: Returns the holders of the disk space of each node
@@ -532,6 +708,7 @@ paths:
                   moved_bytes: *count
                   node_bytes_per_second: *count
                   duration_seconds: *number
+                  warning: *text
                   nodes: {type: array, items: *node_plan}
   /v1/node/remove:
     post:
@@ -625,7 +802,7 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {replica_count: *count}
+                properties: {replica_count: *count, skipped_nodes: {type: array, items: {type: string}}}
   /v1/compact/start:
     post:
       summary: Starts a major compaction
@@ -643,7 +820,7 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {replica_count: *count, compaction_id: *count}
+                properties: {replica_count: *count, skipped_nodes: {type: array, items: {type: string}}, compaction_id: *count}
   /v1/compact/status:
     post:
       summary: Counts the replicas whose major compaction is pending
@@ -661,7 +838,7 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {replica_count: *count}
+                properties: {replica_count: *count, skipped_nodes: {type: array, items: {type: string}}}
   /v1/throttle:
     post:
       summary: Sets limits in bytes per second for each node; 0 removes one
@@ -762,7 +939,7 @@ paths:
             schema:
               type: object
               required: [location]
-              properties: {location: *location, keyspace: *text}
+              properties: {location: *location, keyspace: *text, table: {type: array, items: *text}}
       responses:
         default: *error
         "200":
@@ -865,6 +1042,7 @@ paths:
               properties:
                 location: *location
                 keyspace: *text
+                table: {type: array, items: *text}
                 every: {type: integer, minimum: 1, description: The interval in seconds.}
                 keep: {type: integer, minimum: 1, description: The number of backups to retain.}
       responses:
@@ -910,7 +1088,17 @@ paths:
             schema:
               type: object
               required: [location]
-              properties: {location: *location, backup: *id, target_keyspace: *text}
+              properties:
+                location: *location
+                backup: *id
+                keyspace: *text
+                table: {type: array, items: *text}
+                partition: {type: array, items: *text, description: JSON objects of the partition key columns.}
+                first_token: {type: string, description: A signed integer of 64 bits; inclusive.}
+                last_token: {type: string, description: A signed integer of 64 bits; inclusive.}
+                target_keyspace: *text
+                target_table: *text
+                roles: {type: boolean}
       responses:
         default: *error
         "200":

@@ -1,11 +1,12 @@
 // The detail panels. Each takes the state of dashboard.js and its own width in pixels.
-import { getDiskSeverity, getUsedFraction, listHolderSegments } from "./answers.js";
+import { getDiskSeverity, getUsedFraction, listBackupHoldings, listHolderSegments } from "./summaries.js";
 import { createFlowChart, createLineChart } from "./charts.js";
+import { maxRowCount } from "./diagnostics.js";
 import { createBar, createElement, createLegend, createParagraph, createTable } from "./elements.js";
-import { findMax, formatBytes, formatCount, formatDuration, formatPercent, sortDescending, sumBy } from "./format.js";
+import { findMax, formatBytes, formatCount, formatDuration, formatPercent, formatRate, sortDescending, sumBy } from "./format.js";
 
 const maxLegendEntryCount = 16;
-const maxRowCount = 8;
+const maxFinishedJobCount = 3;
 
 export function renderDiskChart({ overview, upNodes }, width) {
   const series = upNodes.map((node) => ({
@@ -39,9 +40,9 @@ export function renderFlows({ overview, upNodes, moveCount }, width) {
 
 export function renderLatencyChart({ overview }, width) {
   const series = [["reads", "var(--live)"], ["writes", "var(--backup)"]].map(([operation, color]) => {
-    const { p99_seconds, requests_per_second } = overview[operation].at(-2); // The last step is incomplete.
+    const { p99_seconds, requests_per_second } = overview[`latest_${operation}`];
     return {
-      label: `${Math.round(requests_per_second).toLocaleString("en")} ${operation}/s` +
+      label: `${formatRate(requests_per_second)} ${operation}/s now` +
         (requests_per_second > 0 ? `, ${formatDuration(p99_seconds)}` : ""),
       color,
       values: overview[operation].map((point) => (point.requests_per_second > 0 ? point.p99_seconds : null)),
@@ -63,37 +64,46 @@ export function renderPromises({ upNodes }) {
   const promises = [
     ["P4: a move waits for a compaction", sourceNodes, (node) => node.max_compaction_wait_seconds, 0.25, 60],
     ["P5: moved files are dropped", sourceNodes, (node) => node.max_cleanup_seconds, 2, 300],
-    ["P6: an uploaded file is released", uploadNodes, (node) => node.uploads.max_release_delay_seconds, 1, 5],
+    ["P6: an uploaded file is released", uploadNodes, (node) => node.uploads.max_release_delay_seconds, 1, Infinity],
   ];
   const rows = promises.map(([label, nodes, getSeconds, targetSeconds, limitSeconds]) => {
     const seconds = findMax(nodes, getSeconds);
     const severity = ["good", "warning", "critical"][(seconds > targetSeconds) + (seconds > limitSeconds)];
     const value = nodes.length > 0 ? createElement("b", severity, formatDuration(seconds)) : createElement("span", "muted", "no data");
-    return [label, value, formatDuration(targetSeconds), formatDuration(limitSeconds)];
+    return [label, value, formatDuration(targetSeconds), limitSeconds === Infinity ? "" : formatDuration(limitSeconds)];
   });
   return [createTable(["", "Worst", "Target", "Limit"], rows),
     createParagraph("P4 and P5 in this window; P6 since each node started.", "legend muted")];
 }
 
-function describeJob(job) {
-  const isRunning = ["preparing", "transferring"].includes(job.state);
+const isRunning = (job) => ["preparing", "transferring"].includes(job.state);
+
+function describeJob(job, now) {
   const progress = `${formatBytes(job.transferred_bytes)} of ${formatBytes(job.total_bytes)}`;
+  const suffix = isRunning(job) ? "" : `, ${formatDuration(now - job.end_time)} ago`;
   return [
-    createParagraph(`${job.kind} ${job.state}: ${progress}`, job.state === "failed" ? "critical" : ""),
-    ...(isRunning ? [createBar([{ fraction: job.transferred_bytes / (job.total_bytes || 1), color: "var(--backup)" }])] : []),
+    createElement("p", job.state === "failed" ? "critical" : "", `${job.kind} ${job.state}: ${progress}${suffix}`,
+      job.heldBytes > 0 ? createElement("span", "warning", `, holds ${formatBytes(job.heldBytes)}`) : ""),
+    ...(isRunning(job) ? [createBar([{ fraction: job.transferred_bytes / (job.total_bytes || 1), color: "var(--backup)" }])] : []),
     createParagraph([job.id, job.location, job.message].filter(Boolean).join(" · "), "legend muted"),
   ];
 }
 
-export function renderBackups({ jobs, upNodes }) {
+export function renderBackups({ overview, jobs, upNodes }) {
   const heldBytes = sumBy(upNodes, (node) => node.held_bytes.backup);
   const pendingBytes = sumBy(upNodes, (node) => node.uploads.pending_bytes);
-  const listedJobs = [["Backup", jobs.backups], ["Restore", jobs.restores]]
-    .flatMap(([kind, list = []]) => list.map((job) => ({ ...job, kind })));
+  const holdings = listBackupHoldings(upNodes);
+  const allJobs = [["Backup", jobs.backups], ["Restore", jobs.restores], ["Verification", jobs.verifications], ["Deletion", jobs.deletions]]
+    .flatMap(([kind, list = []]) => list.map((job) => ({ ...job, kind, heldBytes: holdings.find(({ id }) => id === job.id)?.bytes ?? 0 })));
+  const runningJobs = sortDescending(allJobs.filter(isRunning), (job) => job.heldBytes);
+  const finishedJobs = sortDescending(allJobs.filter((job) => !isRunning(job)), (job) => job.end_time);
+  const olderJobCount = finishedJobs.length - maxFinishedJobCount;
   return [
-    createParagraph(`Held only by backups: ${formatBytes(heldBytes)}. To upload: ${formatBytes(pendingBytes)}.`),
+    createParagraph(`${formatCount(runningJobs.length, "job")} running. ` +
+      `Held only by backups: ${formatBytes(heldBytes)}. To upload: ${formatBytes(pendingBytes)}.`),
     ...(jobs.error ? [createParagraph(`Cannot list the jobs: ${jobs.error}`, "warning")] : []),
-    ...sortDescending(listedJobs, (job) => job.end_time || Number.MAX_VALUE).slice(0, 3).flatMap(describeJob),
+    ...[...runningJobs, ...finishedJobs.slice(0, maxFinishedJobCount)].flatMap((job) => describeJob(job, overview.time)),
+    ...(olderJobCount > 0 ? [createParagraph(`\`tabletdb backup status\` lists ${formatCount(olderJobCount, "older job")}.`, "legend muted")] : []),
   ];
 }
 

@@ -102,20 +102,22 @@ Task<Result<std::uint64_t>> DirectoryStore::get_object_size(std::string key, std
   co_return status.size_bytes;
 }
 
-Task<Result<ObjectListing>> DirectoryStore::list_objects(std::string directory, std::stop_token stop) {
-  ObjectListing listing;
-  const auto names = co_await file_system_.list_directory(get_path(directory));
-  if (!names) {
-    CO_RETURN_IF_ERROR(ignore_not_found(std::unexpected(names.error())));
-    co_return listing;
-  }
-  const auto add_object = [&](const std::string& name) -> Task<Result<>> {
-    const std::string key = fmt::format("{}/{}", directory, name);
-    const auto size_bytes = co_await get_object_size(key, stop);
-    co_return ignore_not_found(size_bytes.transform([&](std::uint64_t size) { listing[key] = size; }));
+Task<Result<>> DirectoryStore::visit_listing(std::string directory, ListingPageVisitor visit,
+                                             std::stop_token stop) {
+  bool has_directory = false;
+  const auto visit_names = [&](std::vector<std::string> names) -> Task<Result<>> {
+    has_directory = true;
+    ObjectListing page;
+    const auto add_object = [&](const std::string& name) -> Task<Result<>> {
+      const std::string key = fmt::format("{}/{}", directory, name);
+      const auto size_bytes = co_await get_object_size(key, stop);
+      co_return ignore_not_found(size_bytes.transform([&](std::uint64_t size) { page.emplace(key, size); }));
+    };
+    CO_RETURN_IF_ERROR(co_await for_each_concurrently(names, listing_concurrency, add_object));
+    co_return co_await visit(std::move(page));
   };
-  CO_RETURN_IF_ERROR(co_await for_each_concurrently(*names, listing_concurrency, add_object));
-  co_return listing;
+  const Result<> result = co_await file_system_.visit_directory(get_path(directory), visit_names);
+  co_return has_directory ? result : ignore_not_found(result);
 }
 
 Task<Result<>> DirectoryStore::sync_objects(std::string directory) {

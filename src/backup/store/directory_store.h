@@ -24,7 +24,8 @@ class DirectoryStore final : public ObjectStore {
   Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
                                   std::stop_token stop) override;
   Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) override;
-  Task<Result<ObjectListing>> list_objects(std::string directory, std::stop_token stop) override;
+  Task<Result<>> visit_listing(std::string directory, ListingPageVisitor visit,
+                               std::stop_token stop) override;
   Task<Result<>> sync_objects(std::string directory) override;
   Task<Result<>> delete_object(std::string key, std::stop_token stop) override;
   [[nodiscard]] std::string describe_object(std::string_view key) const override { return get_path(key); }

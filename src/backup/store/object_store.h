@@ -1,7 +1,7 @@
 // Named objects at one backup location. An object appears whole or not at all. Single shard.
 //
-// A key is "directory/name". Only a missing object is `not_found`. Every other failure of the store is
-// `unavailable` or `io`, and can be retried. Messages name the object.
+// A key is "directory/name". Only a missing object is `not_found`, and an archived one `unsupported`. Every
+// other failure of the store is `unavailable` or `io`, and can be retried. Messages name the object.
 #pragma once
 
 #include <functional>
@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "runtime/task.h"
 
 namespace tabletdb::backup {
@@ -18,8 +19,10 @@ namespace tabletdb::backup {
 // Returns the next piece of an object, which is not empty.
 using ChunkSource = std::function<Task<Result<Bytes>>()>;
 using KeyPredicate = std::function<bool(std::string_view key)>;
+using ObjectVisitor = std::function<void(std::string_view key, std::uint64_t size_bytes)>;
 // Object sizes by key.
 using ObjectListing = std::map<std::string, std::uint64_t>;
+using ListingPageVisitor = std::function<Task<Result<>>(ObjectListing page)>;
 
 // Holds the unfinished objects of a store that is a directory. Their names start with the id of a node.
 inline constexpr std::string_view temporary_directory = "temporary";
@@ -32,11 +35,29 @@ class ObjectStore {
   // its error is returned unchanged, and leaves the key as it was.
   virtual Task<Result<>> put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
                                     std::stop_token stop) = 0;
+  // A store that buffers the chunks of put_object() sends them evenly, and all stores of the node together at
+  // no more than this rate. 0 means no limit.
+  virtual void set_max_send_rate(std::uint64_t /*bytes_per_second*/) {}
+  // The most that put_object() reads before it sends it.
+  [[nodiscard]] virtual std::uint64_t get_buffer_bytes() const { return 0; }
   // Returns fewer than `size` bytes only at the end of the object. REQUIRES: size > 0.
   virtual Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
                                           std::stop_token stop) = 0;
   virtual Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) = 0;
-  virtual Task<Result<ObjectListing>> list_objects(std::string directory, std::stop_token stop) = 0;
+  // Passes the listing in pages of bounded size. `visit` may delete the objects that it has received.
+  virtual Task<Result<>> visit_listing(std::string directory, ListingPageVisitor visit,
+                                       std::stop_token stop) = 0;
+  // A backup that started at `start_time` can reuse an object if it is readable, and the store will not
+  // delete or archive it before the objects that the backup writes. These two give size 0 for any other, or
+  // skip it.
+  virtual Task<Result<std::uint64_t>> get_reusable_object_size(std::string key, WallTime /*start_time*/,
+                                                               std::stop_token stop) {
+    return get_object_size(std::move(key), std::move(stop));
+  }
+  virtual Task<Result<>> visit_reusable_objects(std::string directory, WallTime /*start_time*/,
+                                                ObjectVisitor visit, std::stop_token stop) {
+    return visit_objects(std::move(directory), std::move(visit), std::move(stop));
+  }
   // Makes the visible objects of `directory` durable, also one whose writer crashed before it returned.
   virtual Task<Result<>> sync_objects(std::string directory) = 0;
   // Succeeds if the object is missing.
@@ -46,9 +67,13 @@ class ObjectStore {
   virtual Task<Result<>> abort_uploads(KeyPredicate /*is_selected*/, std::stop_token /*stop*/) {
     co_return {};
   }
+  // Sends no request to the store.
+  virtual Task<Result<>> check_credentials(std::stop_token /*stop*/) { co_return {}; }
   // The path or URL of the object, for messages.
   [[nodiscard]] virtual std::string describe_object(std::string_view key) const = 0;
 
+  Task<Result<>> visit_objects(std::string directory, ObjectVisitor visit, std::stop_token stop);
+  Task<Result<ObjectListing>> list_objects(std::string directory, std::stop_token stop);
   Task<Result<>> put_whole_object(std::string key, Bytes contents, std::stop_token stop);
   Task<Result<Bytes>> read_whole_object(std::string key, std::stop_token stop);
 };

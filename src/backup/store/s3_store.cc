@@ -9,7 +9,9 @@
 #include <openssl/evp.h>
 #include <pugixml.hpp>
 
+#include "backup/store/s3_lifecycle.h"
 #include "runtime/condition.h"
+#include "runtime/task_group.h"
 
 namespace tabletdb::backup {
 
@@ -22,7 +24,13 @@ constexpr Duration base_request_timeout = 30s;
 constexpr std::uint64_t min_transfer_bytes_per_second = 64 * kibibyte;
 constexpr Duration abort_timeout = 2s;
 constexpr std::size_t digest_slice_bytes = 64 * kibibyte;
+// S3 refuses a request whose time differs more from its own.
+constexpr std::chrono::minutes max_store_clock_offset(15);
+// Intelligent-Tiering archives no younger object.
+constexpr std::chrono::days min_archive_tier_age(89);
+constexpr std::size_t metadata_concurrency = 32;
 constexpr int range_not_satisfiable = 416;
+constexpr int not_implemented = 501;
 constexpr int bad_gateway = 502;
 constexpr int gateway_timeout = 504;
 
@@ -57,6 +65,18 @@ Task<HttpRequest> make_upload_request(std::string method, std::string url, Bytes
   co_return request;
 }
 
+// Copying a whole part into new pages takes many milliseconds.
+Task<Bytes> copy_in_slices(BytesView bytes) {
+  Bytes copy;
+  copy.reserve(bytes.size());
+  while (bytes.size() - copy.size() > digest_slice_bytes) {
+    copy += bytes.substr(copy.size(), digest_slice_bytes);
+    co_await maybe_yield();
+  }
+  copy += bytes.substr(copy.size());
+  co_return copy;
+}
+
 // A body that is not XML yields an empty document.
 pugi::xml_document parse_xml(const Bytes& body) {
   pugi::xml_document document;
@@ -83,8 +103,10 @@ Result<> check_response(const std::string& method, const HttpResponse& response)
   if (server_code == "NoSuchKey" || (method == "HEAD" && response.status == 404) ||
       (method == "DELETE" && server_code == "NoSuchUpload")) {
     code = ErrorCode::not_found;
-  } else if (has_success_status || response.status >= 500 || response.status == 429 ||
-             server_code == "RequestTimeout" || server_code == "BadDigest") {
+  } else if (server_code == "InvalidObjectState") {
+    code = ErrorCode::unsupported;
+  } else if (has_success_status || (response.status >= 500 && response.status != not_implemented) ||
+             response.status == 429 || server_code == "RequestTimeout" || server_code == "BadDigest") {
     code = ErrorCode::unavailable;
   }
   std::string details = error ? fmt::format(" {}: {}", server_code, error.child_value("Message")) : "";
@@ -113,14 +135,16 @@ class S3Store::PartReader {
 
   Task<Result<Bytes>> read_part() {
     const std::size_t size = std::min(remaining_bytes_, part_bytes_);
-    Bytes part = std::move(excess_);
+    Bytes part;
     part.reserve(size);
     while (part.size() < size) {
-      CO_ASSIGN_OR_RETURN(const Bytes chunk, co_await read_chunk_());
-      part += chunk;
+      if (excess_.empty()) {
+        CO_ASSIGN_OR_RETURN(excess_, co_await read_chunk_());
+      }
+      const std::size_t taken_bytes = std::min(excess_.size(), size - part.size());
+      part.append(excess_, 0, taken_bytes);
+      excess_.erase(0, taken_bytes);
     }
-    excess_ = part.substr(size);
-    part.resize(size);
     remaining_bytes_ -= size;
     co_return part;
   }
@@ -154,9 +178,15 @@ std::string S3Store::get_object_url(std::string_view key) const {
 
 Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest request, std::stop_token stop) {
   request.s3_credentials = options_.credentials;
+  if (request.method == "PUT") {
+    request.bulk_bytes_per_second = max_send_rate_;
+  }
+  const Bytes body = std::exchange(request.body, {});
   Duration retry_delay = first_retry_delay;
   for (int attempt = 1;; ++attempt, retry_delay *= 2) {
-    Result<HttpResponse> response = co_await client_.send(request, stop);
+    HttpRequest copy = request;
+    copy.body = co_await copy_in_slices(body);
+    Result<HttpResponse> response = co_await client_.send(std::move(copy), stop);
     Result<> outcome = response ? check_response(request.method, *response)
                                 : make_error(ErrorCode::unavailable, "{}", response.error());
     if (outcome) {
@@ -245,7 +275,7 @@ Task<Result<Bytes>> S3Store::read_object(std::string key, std::uint64_t offset, 
   co_return std::move(response.body);
 }
 
-Task<Result<std::uint64_t>> S3Store::get_object_size(std::string key, std::stop_token stop) {
+Task<Result<S3Store::ObjectMetadata>> S3Store::read_metadata(std::string key, std::stop_token stop) {
   HttpRequest request{.method = "HEAD", .url = get_object_url(key), .timeout = base_request_timeout};
   CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop));
   const std::string& length = response.headers["content-length"];
@@ -254,36 +284,138 @@ Task<Result<std::uint64_t>> S3Store::get_object_size(std::string key, std::stop_
     co_return make_error(ErrorCode::io, "HEAD {} returned the invalid Content-Length '{}'",
                          describe_object(key), length);
   }
-  co_return size_bytes;
+  co_return ObjectMetadata{.key = key,
+                           .size_bytes = size_bytes,
+                           .last_modified = response.headers["last-modified"],
+                           .storage_class = response.headers["x-amz-storage-class"],
+                           .has_expiry_date = response.headers["x-amz-expiration"].contains("expiry-date"),
+                           .is_in_archive_tier = response.headers.contains("x-amz-archive-status")};
 }
 
-Task<Result<ObjectListing>> S3Store::list_objects(std::string directory, std::stop_token stop) {
+Task<Result<std::uint64_t>> S3Store::get_object_size(std::string key, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const ObjectMetadata object, co_await read_metadata(std::move(key), std::move(stop)));
+  co_return object.size_bytes;
+}
+
+Task<Result<>> S3Store::load_lifecycle_rules(std::string directory, std::stop_token stop) {
+  if (has_expiry_rule_) {
+    co_return {};
+  }
+  HttpRequest request{.url = bucket_url_ + "/?lifecycle=", .timeout = base_request_timeout};
+  const auto response = co_await send_request("", std::move(request), stop);
+  if (response && is_lifecycle_configuration(response->body)) {
+    has_expiry_rule_ = has_expiry_rule(response->body, options_.prefix + directory + "/");
+    co_return {};
+  }
+  // Any other error is a refusal: there are no rules, or no permission to read them.
+  if (!response && (response.error().code == ErrorCode::unavailable || stop.stop_requested())) {
+    co_return std::unexpected(response.error());
+  }
+  // A rule can depend on the size. The leader and the uploaders must agree, so all sample the same objects.
+  CO_ASSIGN_OR_RETURN(const ListingPage page, co_await read_listing_page(directory, "", stop));
+  bool has_expiry_date = false;
+  if (!page.objects.empty()) {
+    const auto [smallest, largest] =
+        std::ranges::minmax_element(page.objects, {}, &ObjectMetadata::size_bytes);
+    for (const auto sample : std::array{smallest, largest}) {
+      const auto object = co_await read_metadata(sample->key, stop);
+      if (!object) {
+        co_return make_error(ErrorCode::unavailable, "{}", object.error());
+      }
+      has_expiry_date |= object->has_expiry_date;
+    }
+  }
+  has_expiry_rule_ = has_expiry_date;
+  co_return {};
+}
+
+bool S3Store::is_reusable(const ObjectMetadata& object, WallTime start_time) const {
+  return !is_archive_class(object.storage_class) && !object.is_in_archive_tier &&
+         (!*has_expiry_rule_ || is_modified_since(object.last_modified, start_time - max_store_clock_offset));
+}
+
+Task<Result<std::uint64_t>> S3Store::get_reusable_object_size(std::string key, WallTime start_time,
+                                                              std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const ObjectMetadata object, co_await read_metadata(key, stop));
+  CO_RETURN_IF_ERROR(co_await load_lifecycle_rules(key.substr(0, key.rfind('/')), stop));
+  co_return is_reusable(object, start_time) ? object.size_bytes : 0;
+}
+
+Task<Result<>> S3Store::visit_reusable_objects(std::string directory, WallTime start_time,
+                                               ObjectVisitor visit, std::stop_token stop) {
+  const auto visit_object = [&](ObjectMetadata& object) -> Task<Result<>> {
+    if (object.storage_class == "INTELLIGENT_TIERING" &&
+        !is_modified_since(object.last_modified, start_time - min_archive_tier_age)) {
+      auto current = co_await read_metadata(object.key, stop);
+      if (!current) {
+        co_return current.error().code == ErrorCode::not_found ? Result<>()
+                                                               : std::unexpected(current.error());
+      }
+      object = *std::move(current);
+    }
+    if (is_reusable(object, start_time)) {
+      visit(object.key, object.size_bytes);
+    }
+    co_return {};
+  };
+  const auto visit_page = [&](std::vector<ObjectMetadata> objects) -> Task<Result<>> {
+    if (!objects.empty()) {
+      CO_RETURN_IF_ERROR(co_await load_lifecycle_rules(directory, stop));
+    }
+    co_return co_await for_each_concurrently(objects, metadata_concurrency, visit_object);
+  };
+  co_return co_await visit_listing_pages(directory, visit_page, stop);
+}
+
+Task<Result<>> S3Store::visit_listing(std::string directory, ListingPageVisitor visit, std::stop_token stop) {
+  const auto visit_page = [&](std::vector<ObjectMetadata> objects) -> Task<Result<>> {
+    ObjectListing page;
+    for (ObjectMetadata& object : objects) {
+      page.emplace_hint(page.end(), std::move(object.key), object.size_bytes);
+    }
+    co_return co_await visit(std::move(page));
+  };
+  co_return co_await visit_listing_pages(std::move(directory), visit_page, std::move(stop));
+}
+
+Task<Result<>> S3Store::visit_listing_pages(std::string directory,
+                                            std::function<Task<Result<>>(std::vector<ObjectMetadata>)> visit,
+                                            std::stop_token stop) {
+  ListingPage page;
+  do {
+    CO_ASSIGN_OR_RETURN(page, co_await read_listing_page(directory, page.next_token, stop));
+    co_await maybe_yield();
+    CO_RETURN_IF_ERROR(co_await visit(std::exchange(page.objects, {})));
+  } while (!page.next_token.empty());
+  co_return {};
+}
+
+Task<Result<S3Store::ListingPage>> S3Store::read_listing_page(std::string directory, std::string token,
+                                                              std::stop_token stop) {
   directory += '/';
   const std::string key_prefix = options_.prefix + directory;
-  ObjectListing listing;
-  std::string continuation_parameter;
-  do {
-    HttpRequest request{
-        .url = fmt::format("{}/?{}list-type=2&max-keys={}&prefix={}", bucket_url_, continuation_parameter,
-                           options_.listing_page_size, encode_query_value(key_prefix)),
-        .timeout = base_request_timeout};
-    CO_ASSIGN_OR_RETURN(const auto response, co_await send_request(directory, std::move(request), stop));
-    const pugi::xml_document document = parse_xml(response.body);
-    const pugi::xml_node page = document.child("ListBucketResult");
-    const std::string token = page.child_value("NextContinuationToken");
-    const bool is_truncated = page.child("IsTruncated").text().as_bool();
-    if (!page || (is_truncated && token.empty())) {
-      co_return make_error(ErrorCode::io, "GET {} did not return an S3 listing", describe_object(directory));
+  const std::string token_parameter =
+      token.empty() ? "" : fmt::format("continuation-token={}&", encode_query_value(token));
+  HttpRequest request{
+      .url = fmt::format("{}/?{}list-type=2&max-keys={}&prefix={}", bucket_url_, token_parameter,
+                         options_.listing_page_size, encode_query_value(key_prefix)),
+      .timeout = base_request_timeout};
+  CO_ASSIGN_OR_RETURN(const auto response, co_await send_request(directory, std::move(request), stop));
+  const pugi::xml_document document = parse_xml(response.body);
+  const pugi::xml_node result = document.child("ListBucketResult");
+  const bool is_truncated = result.child("IsTruncated").text().as_bool();
+  ListingPage page{.next_token = is_truncated ? result.child_value("NextContinuationToken") : ""};
+  if (!result || (is_truncated && page.next_token.empty())) {
+    co_return make_error(ErrorCode::io, "GET {} did not return an S3 listing", describe_object(directory));
+  }
+  for (const pugi::xml_node object : result.children("Contents")) {
+    if (const std::string_view key = object.child_value("Key"); key.starts_with(key_prefix)) {
+      page.objects.push_back({std::string(key.substr(options_.prefix.size())),
+                              object.child("Size").text().as_ullong(), object.child_value("LastModified"),
+                              object.child_value("StorageClass")});
     }
-    for (const pugi::xml_node object : page.children("Contents")) {
-      if (const std::string_view key = object.child_value("Key"); key.starts_with(key_prefix)) {
-        listing.emplace(key.substr(options_.prefix.size()), object.child("Size").text().as_ullong());
-      }
-    }
-    continuation_parameter =
-        is_truncated ? fmt::format("continuation-token={}&", encode_query_value(token)) : "";
-  } while (!continuation_parameter.empty());
-  co_return listing;
+  }
+  co_return page;
 }
 
 Task<Result<>> S3Store::abort_uploads(KeyPredicate is_selected, std::stop_token stop) {

@@ -22,17 +22,50 @@ class S3Store final : public ObjectStore {
 
   Task<Result<>> put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
                             std::stop_token stop) override;
+  void set_max_send_rate(std::uint64_t bytes_per_second) override { max_send_rate_ = bytes_per_second; }
+  [[nodiscard]] std::uint64_t get_buffer_bytes() const override { return options_.part_bytes; }
   Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
                                   std::stop_token stop) override;
   Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) override;
-  Task<Result<ObjectListing>> list_objects(std::string directory, std::stop_token stop) override;
+  Task<Result<>> visit_listing(std::string directory, ListingPageVisitor visit,
+                               std::stop_token stop) override;
+  Task<Result<std::uint64_t>> get_reusable_object_size(std::string key, WallTime start_time,
+                                                       std::stop_token stop) override;
+  Task<Result<>> visit_reusable_objects(std::string directory, WallTime start_time, ObjectVisitor visit,
+                                        std::stop_token stop) override;
   Task<Result<>> sync_objects(std::string /*directory*/) override { co_return {}; }
   Task<Result<>> delete_object(std::string key, std::stop_token stop) override;
   Task<Result<>> abort_uploads(KeyPredicate is_selected, std::stop_token stop) override;
+  Task<Result<>> check_credentials(std::stop_token stop) override {
+    return client_.check_credentials(std::move(stop));
+  }
   [[nodiscard]] std::string describe_object(std::string_view key) const override;
 
  private:
   class PartReader;
+  struct ObjectMetadata {
+    std::string key;
+    std::uint64_t size_bytes = 0;
+    std::string last_modified;
+    std::string storage_class;
+    // A listing lacks these two.
+    bool has_expiry_date = false;
+    bool is_in_archive_tier = false;
+  };
+  struct ListingPage {
+    std::vector<ObjectMetadata> objects;
+    std::string next_token;  // Empty on the last page.
+  };
+
+  Task<Result<ObjectMetadata>> read_metadata(std::string key, std::stop_token stop);
+  Task<Result<ListingPage>> read_listing_page(std::string directory, std::string token, std::stop_token stop);
+  Task<Result<>> visit_listing_pages(std::string directory,
+                                     std::function<Task<Result<>>(std::vector<ObjectMetadata>)> visit,
+                                     std::stop_token stop);
+  // Sets has_expiry_rule_ for the directory of the existing object `key`.
+  Task<Result<>> load_lifecycle_rules(std::string directory, std::stop_token stop);
+  // REQUIRES: load_lifecycle_rules() has succeeded.
+  [[nodiscard]] bool is_reusable(const ObjectMetadata& object, WallTime start_time) const;
 
   [[nodiscard]] std::string get_object_url(std::string_view key) const;
   // Retries transient failures. Returns a response with a 2xx status or with 416 (past the end).
@@ -45,6 +78,8 @@ class S3Store final : public ObjectStore {
   HttpClient& client_;
   S3Options options_;
   std::string bucket_url_;
+  std::uint64_t max_send_rate_ = 0;
+  std::optional<bool> has_expiry_rule_;
 };
 
 }  // namespace tabletdb::backup

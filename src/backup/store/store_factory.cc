@@ -93,8 +93,7 @@ Result<std::unique_ptr<ObjectStore>> StoreFactory::open_store(std::string_view l
                             location.substr(0, scheme_size), location_syntax);
   }
   ASSIGN_OR_RETURN(S3Options options, parse_s3_location(location));
-  if (access_.http_client == nullptr || !access_.s3_credentials ||
-      access_.s3_credentials->access_key_id.empty() || access_.s3_credentials->secret_access_key.empty()) {
+  if (access_.http_client == nullptr || !access_.s3_credentials) {
     return make_error(ErrorCode::unavailable, "there are no S3 credentials; {}", credentials_hint);
   }
   const std::string region = options.credentials.region;

@@ -10,8 +10,8 @@ namespace tabletdb::backup {
 
 // How a shard reaches object stores.
 struct StoreAccess {
-  HttpClient* http_client = nullptr;  // Null in the simulator.
-  std::optional<AwsCredentials> s3_credentials;
+  HttpClient* http_client = nullptr;             // Null in the simulator.
+  std::optional<AwsCredentials> s3_credentials;  // The client may supply the keys.
   // Holds directory locations. The simulator passes one that all machines share.
   FileSystem* file_system = nullptr;
 };

@@ -3,7 +3,7 @@
 #include <array>
 #include <cmath>
 
-#include "cql/values/number.h"
+#include "cql/functions/decimal_math.h"
 
 namespace tabletdb::cql {
 
@@ -40,16 +40,14 @@ class ExtremumAccumulator final : public Accumulator {
   std::optional<Bytes> value_;
 };
 
-// Each Sum has add_number(value, count), where `count` includes the value, get_sum() and get_average(count).
+// Each Sum has add_number(value), get_sum() and get_average(count).
 
 // The sum wraps around in the argument's type. The average is exact, and then rounded toward zero.
 template <typename Integer>
 struct IntegerSum {
   __int128_t sum = 0;
 
-  void add_number(BytesView value, std::int64_t /*count*/) {
-    sum += ByteReader(value).read_big_endian<Integer>();
-  }
+  void add_number(BytesView value) { sum += ByteReader(value).read_big_endian<Integer>(); }
   [[nodiscard]] Bytes get_sum() const { return serialize_integer(static_cast<Integer>(sum)); }
   [[nodiscard]] Bytes get_average(std::int64_t count) const {
     return serialize_integer(static_cast<Integer>(sum / count));
@@ -59,7 +57,7 @@ struct IntegerSum {
 struct VarintSum {
   BigInteger sum;
 
-  void add_number(BytesView value, std::int64_t /*count*/) { sum += deserialize_varint(value); }
+  void add_number(BytesView value) { sum += deserialize_varint(value); }
   [[nodiscard]] Bytes get_sum() const { return serialize_varint(sum); }
   [[nodiscard]] Bytes get_average(std::int64_t count) const { return serialize_varint(sum / count); }
 };
@@ -72,7 +70,7 @@ struct FloatSum {
   double plain_sum = 0;      // Gives the sign of an infinite sum, for which `compensation` is NaN.
   long double wide_sum = 0;  // Gives the average if `sum` overflows.
 
-  void add_number(BytesView value, std::int64_t /*count*/) {
+  void add_number(BytesView value) {
     const double number = std::bit_cast<Float>(ByteReader(value).read_big_endian<Bits>());
     const double corrected = number - compensation;
     const double next_sum = sum + corrected;
@@ -98,32 +96,27 @@ struct FloatSum {
   }
 };
 
-// The average is a running one, rounded after each value to the largest scale so far.
+// The average has the precision of the operator /, and at least the scale of the sum.
 struct DecimalSum {
-  bool is_average = false;
-  Decimal result;
+  Decimal sum;
 
-  void add_number(BytesView value, std::int64_t count) {
-    Decimal addend = deserialize_decimal(value);
-    if (is_average) {
-      addend = add_decimals(addend, {-result.unscaled, result.scale});
-      addend = divide_decimals(addend, {count}, addend.scale);
-    }
-    result = add_decimals(result, addend);
+  void add_number(BytesView value) { sum = add_decimals(sum, deserialize_decimal(value)); }
+  [[nodiscard]] Bytes get_sum() const { return serialize_decimal(sum); }
+  [[nodiscard]] Bytes get_average(std::int64_t count) const {
+    return serialize_decimal(add_decimals(apply_decimal_operator('/', sum, {count}), {0, sum.scale}));
   }
-  [[nodiscard]] Bytes get_sum() const { return serialize_decimal(result); }
-  [[nodiscard]] Bytes get_average(std::int64_t /*count*/) const { return serialize_decimal(result); }
 };
 
 // Ignores empty values. Without values, both the sum and the average are zero.
 template <typename Sum>
 class SumAccumulator final : public Accumulator {
  public:
-  explicit SumAccumulator(bool is_average, Sum sum = {}) : is_average_(is_average), sum_(std::move(sum)) {}
+  explicit SumAccumulator(bool is_average) : is_average_(is_average) {}
 
   void add_value(BytesView value) override {
     if (!value.empty()) {
-      sum_.add_number(value, ++count_);
+      sum_.add_number(value);
+      ++count_;
     }
   }
   [[nodiscard]] std::optional<Bytes> compute_result() const override {
@@ -154,7 +147,7 @@ std::unique_ptr<Accumulator> create_sum_accumulator(TypeKind kind, bool is_avera
     case TypeKind::float64:
       return std::make_unique<SumAccumulator<FloatSum<double, std::uint64_t>>>(is_average);
     case TypeKind::decimal:
-      return std::make_unique<SumAccumulator<DecimalSum>>(is_average, DecimalSum{is_average});
+      return std::make_unique<SumAccumulator<DecimalSum>>(is_average);
     default:
       return nullptr;
   }

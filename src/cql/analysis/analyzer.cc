@@ -29,6 +29,14 @@ std::string Analyzer::resolve_keyspace_name(const ast::QualifiedName& name) {
 
 topology::TablePointer Analyzer::resolve_table(const ast::QualifiedName& name) {
   const std::string keyspace = resolve_keyspace_name(name);
+  if (topology_.has_unfenced_drop(keyspace, name.name)) {
+    throw CqlException(
+        {.code = CqlErrorCode::invalid,
+         .message = fmt::format(
+             "Table {}.{} is being truncated or dropped, and too few nodes are known to have confirmed that",
+             keyspace, name.name),
+         .is_awaiting_fence = true});
+  }
   topology::TablePointer table = is_system_keyspace(keyspace) ? system_tables_.find_table(keyspace, name.name)
                                                               : topology_.find_table(keyspace, name.name);
   if (!table) {

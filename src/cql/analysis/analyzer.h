@@ -21,6 +21,7 @@ class Analyzer {
 
   [[nodiscard]] std::string resolve_keyspace_name(const ast::QualifiedName& name);
   [[nodiscard]] topology::TablePointer resolve_table(const ast::QualifiedName& name);
+  [[nodiscard]] const std::string& get_datacenter() const { return topology_.get_cluster().datacenter; }
   void check_keyspace_exists(const std::string& keyspace) const;
   [[nodiscard]] DataType resolve_type(const std::string& keyspace, const ast::TypeName& name);
   // Each expression holds a copy of its type. Throws when the copies of the statement exceed a limit.

@@ -89,8 +89,10 @@ struct Evaluator {
     if (!is_ttl) {
       return serialize_integer(cell.liveness.timestamp);
     }
-    // The cell was live when it was read, whatever the difference between the clocks.
-    const auto ttl = std::max((cell.liveness.expiry_time - context.now).count(), std::int64_t{1});
+    // The cell was written and live when it was read, whatever the uncertainty of the time.
+    const auto ttl =
+        std::min<std::int64_t>(std::max((cell.liveness.expiry_time - context.now).count(), std::int64_t{1}),
+                               cell.liveness.ttl_seconds);
     return cell.liveness.ttl_seconds > 0 ? serialize_integer(static_cast<std::int32_t>(ttl)) : Bytes();
   }
 

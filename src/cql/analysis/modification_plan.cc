@@ -235,6 +235,9 @@ void ModificationPlan::add_mutations(const EvaluationContext& context, Timestamp
       attributes_.evaluate_ttl(context).value_or(get_table().options.default_ttl);
   const Liveness liveness{timestamp, static_cast<std::uint32_t>(ttl.count()),
                           ttl > 0s ? context.now + ttl : WallSeconds()};
+  if (context.generator != nullptr) {
+    context.generator->note_timestamp(timestamp);
+  }
   if (json_) {
     add_json_mutation(context, liveness, writes);
   } else {
@@ -267,6 +270,9 @@ void ModificationPlan::add_content(const EvaluationContext& context, const Liven
   KeyList<PartitionKey> keys = compute_partition_keys(restrictions_, context);
   Partition content = deletes_rows() ? build_deletion(context, {liveness.timestamp, context.now}, writes)
                                      : build_update(context, liveness, {keys.data(), keys.size()}, writes);
+  if (context.generator != nullptr) {
+    context.generator->note_content(content, writes.has_list_edits());
+  }
   if (keys.size() > 1) {
     writes.reserve_bytes((keys.size() - 1) * estimate_size(content));
   }

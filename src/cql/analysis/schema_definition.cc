@@ -25,7 +25,8 @@ void check_object_name(std::string_view object, const std::string& name, std::si
   }
 }
 
-void apply_replication(topology::KeyspaceRecord& keyspace, ast::PropertyMap options) {
+void apply_replication(topology::KeyspaceRecord& keyspace, ast::PropertyMap options,
+                       const std::string& datacenter) {
   constexpr std::string_view package = "org.apache.cassandra.locator.";
   const std::string strategy = take_class_name(options, "replication", package);
   const bool is_simple = strategy == "SimpleStrategy";
@@ -33,7 +34,7 @@ void apply_replication(topology::KeyspaceRecord& keyspace, ast::PropertyMap opti
     throw_error(CqlErrorCode::configuration,
                 "Unknown replication strategy '{}'; use SimpleStrategy or NetworkTopologyStrategy", strategy);
   }
-  const std::string factor_key(is_simple ? "replication_factor" : topology::datacenter_name);
+  const std::string factor_key(is_simple ? "replication_factor" : datacenter);
   if (const auto entry = options.extract("replication_factor")) {
     options.emplace(factor_key, entry.mapped());
   }
@@ -108,10 +109,11 @@ void apply_clustering_order(TableSchema& schema, const ast::CreateTable& stateme
 
 }  // namespace
 
-void apply_keyspace_options(topology::KeyspaceRecord& keyspace, const ast::Properties& properties) {
+void apply_keyspace_options(topology::KeyspaceRecord& keyspace, const ast::Properties& properties,
+                            const std::string& datacenter) {
   for (const auto& [name, value] : properties) {
     if (name == "replication") {
-      apply_replication(keyspace, get_property_map(name, value));
+      apply_replication(keyspace, get_property_map(name, value), datacenter);
     } else if (name == "durable_writes") {
       keyspace.durable_writes = parse_boolean_property(name, value);
     } else {
@@ -120,10 +122,11 @@ void apply_keyspace_options(topology::KeyspaceRecord& keyspace, const ast::Prope
   }
 }
 
-topology::KeyspaceRecord build_keyspace_record(const ast::CreateKeyspace& statement) {
+topology::KeyspaceRecord build_keyspace_record(const ast::CreateKeyspace& statement,
+                                               const std::string& datacenter) {
   check_object_name("keyspace", statement.name, max_keyspace_name_bytes);
   topology::KeyspaceRecord keyspace{.name = statement.name};
-  apply_keyspace_options(keyspace, statement.properties);
+  apply_keyspace_options(keyspace, statement.properties, datacenter);
   if (keyspace.replication.empty()) {
     throw_error(CqlErrorCode::configuration, "Keyspace {} needs the option 'replication'", keyspace.name);
   }

@@ -9,8 +9,10 @@ namespace tabletdb::cql {
 // For the columns of one table, and for the user-defined types of one keyspace.
 inline constexpr std::size_t max_type_node_total = 16384;
 
-[[nodiscard]] topology::KeyspaceRecord build_keyspace_record(const ast::CreateKeyspace& statement);
-void apply_keyspace_options(topology::KeyspaceRecord& keyspace, const ast::Properties& properties);
+[[nodiscard]] topology::KeyspaceRecord build_keyspace_record(const ast::CreateKeyspace& statement,
+                                                             const std::string& datacenter);
+void apply_keyspace_options(topology::KeyspaceRecord& keyspace, const ast::Properties& properties,
+                            const std::string& datacenter);
 
 // The schema has no id yet.
 [[nodiscard]] TableSchema build_table_schema(std::string keyspace, const ast::CreateTable& statement,

@@ -4,6 +4,7 @@
 #include <array>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <fmt/ranges.h>
 
 #include "cql/analysis/table_option_maps.h"
 #include "cql/limits.h"
@@ -26,7 +27,7 @@ struct OptionDefinition {
 // In the order of DESCRIBE.
 constexpr auto definitions = std::to_array<OptionDefinition>({
     {"additional_write_policy", TypeKind::text, "99p"},
-    {"allow_auto_snapshot", TypeKind::boolean, "true"},
+    {"allow_auto_snapshot", TypeKind::boolean, "false"},
     {"bloom_filter_fp_chance", TypeKind::float64, "0.01"},
     {"caching", TypeKind::map},
     {"cdc", TypeKind::boolean, "false"},
@@ -38,7 +39,7 @@ constexpr auto definitions = std::to_array<OptionDefinition>({
     {"default_time_to_live", TypeKind::int32},
     {"extensions", TypeKind::map},
     {"gc_grace_seconds", TypeKind::int32},
-    {"incremental_backups", TypeKind::boolean, "true"},
+    {"incremental_backups", TypeKind::boolean, "false"},
     {"max_index_interval", TypeKind::int32, "2048"},
     {"memtable_flush_period_in_ms", TypeKind::int32, "0"},
     {"min_index_interval", TypeKind::int32, "128"},
@@ -47,6 +48,10 @@ constexpr auto definitions = std::to_array<OptionDefinition>({
     {"consistency_floor", TypeKind::text, "", true},
     {"tablets", TypeKind::map, "", true},
 });
+
+constexpr auto options_with_effect =
+    std::to_array<std::string_view>({"cdc", "comment", "compaction", "consistency_floor",
+                                     "default_time_to_live", "gc_grace_seconds", "tablets"});
 
 // Returns nothing unless `text`, in lower case, is a percentile or a number of milliseconds.
 std::optional<std::string> normalize_threshold(std::string_view text) {
@@ -216,6 +221,23 @@ void check_table_options(const ast::Properties& properties) {
   }
 }
 
+std::vector<std::string> list_options_without_effect(const ast::Properties& properties) {
+  std::vector<std::string> names;
+  for (const auto& [name, value] : properties) {
+    if (!std::ranges::contains(options_with_effect, name)) {
+      names.push_back(name);
+    } else if (name == "compaction") {
+      for (const auto& [key, text] : get_property_map(name, value)) {
+        if (key == "class" ? !text.contains("SizeTiered") && !text.contains("TimeWindow")
+                           : !key.starts_with("compaction_window_")) {
+          names.push_back("compaction." + key);
+        }
+      }
+    }
+  }
+  return names;
+}
+
 std::map<std::string, Bytes> serialize_table_options(const TableOptions& options) {
   const ast::Properties values = list_values(options);
   std::map<std::string, Bytes> columns{{"dclocal_read_repair_chance", serialize_double(0)},
@@ -256,6 +278,10 @@ std::vector<std::string> format_table_options(const TableOptions& options) {
       const auto& text = std::get<std::string>(value);
       clauses.push_back(fmt::format("{} = {}", name,
                                     definition.kind == TypeKind::text ? format_property_text(text) : text));
+    }
+    if (const auto names = list_options_without_effect({{name, value}}); !names.empty()) {
+      clauses.back() += names.front() == name ? " /* no effect */"
+                                              : fmt::format(" /* no effect: {} */", fmt::join(names, ", "));
     }
   }
   return clauses;

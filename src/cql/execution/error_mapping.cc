@@ -22,8 +22,11 @@ CqlError map_request_error(const RequestError& request_error, CqlErrorCode timeo
     case ErrorCode::overloaded:
     case ErrorCode::disk_full:
       return {CqlErrorCode::overloaded, cause.message};
-    case ErrorCode::not_found:
-      return {.code = CqlErrorCode::invalid, .message = cause.message, .may_be_stale_schema = true};
+    case ErrorCode::not_found:  // Only the next analysis can tell whether the table has a successor.
+      return {.code = CqlErrorCode::unavailable,
+              .message = cause.message,
+              .details = level + required + received,
+              .may_be_stale_schema = true};
     case ErrorCode::conflict:
       return {.code = CqlErrorCode::invalid, .message = cause.message, .has_newer_schema = true};
     case ErrorCode::invalid_argument:

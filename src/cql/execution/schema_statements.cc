@@ -2,6 +2,8 @@
 #include <functional>
 #include <ranges>
 
+#include <fmt/ranges.h>
+
 #include "cql/access/role_statements.h"
 #include "cql/analysis/schema_alteration.h"
 #include "cql/analysis/schema_definition.h"
@@ -9,6 +11,8 @@
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "cql/execution/statement.h"
+#include "topology/fence_tolerance.h"
+#include "topology/user_types.h"
 
 namespace tabletdb::cql {
 
@@ -33,19 +37,20 @@ class SchemaStatement final : public Statement {
  public:
   using Action = std::function<Task<Result<>>(const ShardServices&)>;
 
-  SchemaStatement(SchemaChange change, bool is_conditional, Action action, bool is_truncate = false)
+  SchemaStatement(SchemaChange change, bool is_conditional, Action action,
+                  std::vector<std::string> options_without_effect = {}, bool is_truncate = false)
       : change_(std::move(change)),
         is_conditional_(is_conditional),
         action_(std::move(action)),
+        options_without_effect_(std::move(options_without_effect)),
         is_truncate_(is_truncate) {
     check_keyspace_writable(change_.keyspace);
   }
 
   Task<CqlResult<Response>> execute(const ExecutionContext& context) const override {
     topology::Catalog& catalog = context.services.catalog;
-    const Result<topology::UnfencedTables> unfenced = co_await prepare_change(context.services);
-    if (!unfenced) {
-      co_return std::unexpected(map_error({ErrorCode::unavailable, unfenced.error().message}));
+    if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
+      co_return std::unexpected(map_error({ErrorCode::unavailable, refreshed.error().message}));
     }
     const std::shared_ptr<const topology::Topology> previous = catalog.get_view().get_snapshot();
     const auto has_schema_changed = [&] {
@@ -66,8 +71,7 @@ class SchemaStatement final : public Statement {
       permissions_updated = co_await update_permissions_after(context, change_);
     }
     // Also after a no-op, which can be the retry of a statement that ended before it got here.
-    if (const Result<> published = co_await context.services.schema_synchronizer.publish_change(*unfenced);
-        !published) {
+    if (const Result<> published = co_await publish_change(context.services); !published) {
       co_return std::unexpected(map_error(published.error()));
     }
     if (!permissions_updated) {
@@ -76,22 +80,36 @@ class SchemaStatement final : public Statement {
       co_return std::unexpected(permissions_updated.error());
     }
     const bool is_reported = !is_truncate_ && result && has_schema_changed();
-    co_return is_reported ? encode_schema_change_result(change_) : encode_void_result();
+    Response response = is_reported ? encode_schema_change_result(change_) : encode_void_result();
+    if (!options_without_effect_.empty()) {
+      set_warning(response, fmt::format("These options have no effect in tabletdb: {}",
+                                        fmt::join(options_without_effect_, ", ")));
+    }
+    co_return response;
   }
 
  private:
-  // Refreshes the schema, and returns the tables that must be live or fenced before the statement succeeds. A
-  // new table needs that of its predecessors, which would otherwise acknowledge writes under its name.
-  Task<Result<topology::UnfencedTables>> prepare_change(const ShardServices& services) const {
-    CO_RETURN_IF_ERROR(co_await services.catalog.refresh_schema({}));
-    topology::UnfencedTableStore& store = services.schema_synchronizer.get_unfenced_tables();
-    if (is_truncate_ || (change_.kind == SchemaChangeKind::dropped && !change_.user_type)) {
-      co_return co_await store.prepare_drop({change_.keyspace, change_.table});
+  // A new table cannot be used until its predecessors are fenced, so its statement does that too.
+  Task<Result<>> publish_change(const ShardServices& services) const {
+    const bool is_keyspace_drop =
+        change_.kind == SchemaChangeKind::dropped && !change_.table && !change_.user_type;
+    std::vector<topology::TablePointer> tables =
+        services.catalog.get_view().get_snapshot()->get_unfenced_tables();
+    std::erase_if(tables, [&](const topology::TablePointer& table) {
+      return table->schema.keyspace != change_.keyspace ||
+             (!is_keyspace_drop && table->schema.name != change_.table);
+    });
+    for (const topology::TablePointer& table : tables) {
+      if (const Result<> fenced = co_await services.schema_synchronizer.fence_table(table->schema.id);
+          !fenced) {
+        co_return make_error(
+            ErrorCode::timeout,
+            "Table {}.{} is dropped, but its name is unavailable until the nodes have confirmed that: {}",
+            change_.keyspace, table->schema.name, fenced.error());
+      }
     }
-    if (change_.kind == SchemaChangeKind::created && change_.table) {
-      co_return co_await store.list_tables({change_.keyspace, change_.table});
-    }
-    co_return topology::UnfencedTables();
+    co_await services.schema_synchronizer.publish_change(std::move(tables));
+    co_return {};
   }
 
   [[nodiscard]] CqlError map_error(Error error) const {
@@ -112,6 +130,7 @@ class SchemaStatement final : public Statement {
   SchemaChange change_;
   bool is_conditional_;
   Action action_;
+  std::vector<std::string> options_without_effect_;
   bool is_truncate_;
 };
 
@@ -122,16 +141,44 @@ auto catch_invalid(Function function) {
       [](CqlError error) { return Error{ErrorCode::invalid_argument, std::move(error.message)}; });
 }
 
+std::vector<std::string> list_keyspace_options_without_effect(const topology::KeyspaceRecord& keyspace) {
+  return keyspace.durable_writes ? std::vector<std::string>() : std::vector<std::string>{"durable_writes"};
+}
+
 std::unexpected<Error> make_missing_table_error(const SchemaChange& change) {
   return make_error(ErrorCode::not_found, "Table {}.{} does not exist", change.keyspace, *change.table);
 }
 
-Result<TableId> find_table_id(topology::Catalog& catalog, const SchemaChange& change) {
-  const auto table = catalog.get_view().get_snapshot()->find_table(change.keyspace, *change.table);
+Result<topology::TablePointer> find_changed_table(topology::Catalog& catalog, const SchemaChange& change) {
+  auto table = catalog.get_view().get_snapshot()->find_table(change.keyspace, *change.table);
   if (!table) {
     return make_missing_table_error(change);
   }
-  return table->schema.id;
+  return table;
+}
+
+enum class Confirmation : std::uint8_t { every_quorum, every_node };
+
+// On success, no request that uses an older record of `table` than this shard's finds enough replicas. Before
+// a change, this shows that the change can be confirmed too, so that a partition leaves the table as it is.
+Task<Result<>> confirm_newest_record(const ShardServices& services, TableId table,
+                                     Confirmation confirmation) {
+  const topology::Topology& topology = *services.catalog.get_view().get_snapshot();
+  const topology::TablePointer record = topology.find_table(table);
+  return services.schema_synchronizer.confirm_table(
+      record,
+      confirmation == Confirmation::every_node ? 0 : topology::compute_fence_tolerance(topology, *record));
+}
+
+// For a change after which a node with the old record would give wrong results.
+Task<Result<>> run_confirmed_alteration(const ShardServices& services, TableId table,
+                                        Confirmation confirmation, Task<Result<>> alteration) {
+  CO_RETURN_IF_ERROR(co_await confirm_newest_record(services, table, confirmation));
+  CO_RETURN_IF_ERROR(co_await alteration);
+  if (const Result<> confirmed = co_await confirm_newest_record(services, table, confirmation); !confirmed) {
+    co_return make_error(ErrorCode::timeout, "The table is altered, but {}", confirmed.error());
+  }
+  co_return {};
 }
 
 Result<TableSchema> build_new_table(const topology::Topology& topology, const std::string& keyspace_name,
@@ -164,13 +211,10 @@ std::vector<ColumnId> list_replaced_columns(const TableSchema& table, const ast:
 // a name is reused only after every node has confirmed the drop.
 Task<Result<>> run_column_alteration(const ShardServices& services, const SchemaChange& change,
                                      const ast::AlterColumns& syntax) {
-  const auto known = services.catalog.get_view().get_snapshot()->find_table(change.keyspace, *change.table);
-  if (!known) {
-    co_return make_missing_table_error(change);
-  }
+  CO_ASSIGN_OR_RETURN(const auto known, find_changed_table(services.catalog, change));
   const std::vector<ColumnId> confirmed_ids = list_replaced_columns(known->schema, syntax);
   if (!confirmed_ids.empty()) {
-    if (const Result<> confirmed = co_await services.schema_synchronizer.confirm_on_all_nodes(known);
+    if (const Result<> confirmed = co_await services.schema_synchronizer.confirm_table(known, 0);
         !confirmed) {
       co_return make_error(ErrorCode::unavailable,
                            "Cannot reuse the name of a dropped column of table {}.{}: {}", change.keyspace,
@@ -193,12 +237,23 @@ Task<Result<>> run_column_alteration(const ShardServices& services, const Schema
     }
     return catch_invalid([&] { alter_columns(table->schema, syntax, schema.keyspace.user_types, now); });
   };
-  CO_RETURN_IF_ERROR(co_await services.catalog.update_keyspace_schema(change.keyspace, update, {}));
-  const auto altered = services.catalog.get_view().get_snapshot()->find_table(change.keyspace, *change.table);
-  if (!altered || syntax.dropped.empty()) {
-    co_return {};
+  Task<Result<>> alteration = services.catalog.update_keyspace_schema(change.keyspace, update, {});
+  co_return co_await run_confirmed_alteration(services, known->schema.id, Confirmation::every_quorum,
+                                              std::move(alteration));
+}
+
+std::vector<TableId> list_tables_using_type(const topology::Topology& topology, const SchemaChange& change) {
+  const auto has_type = [&](const Column& column) {
+    return topology::count_type_uses(column.type, *change.user_type) > 0;
+  };
+  std::vector<TableId> ids;
+  for (const auto& [id, table] : topology.get_tables()) {
+    if (table->state == topology::TableState::serving && table->schema.keyspace == change.keyspace &&
+        std::ranges::any_of(table->schema.columns, has_type)) {
+      ids.push_back(id);
+    }
   }
-  co_return co_await services.schema_synchronizer.confirm_column_drop(altered);
+  return ids;
 }
 
 // `alter` runs only if the type does not exist for a creation, and exists otherwise.
@@ -217,7 +272,15 @@ std::unique_ptr<Statement> create_type_statement(
   };
   return std::make_unique<SchemaStatement>(
       change, is_conditional, [change, update](const ShardServices& services) {
-        return services.catalog.update_keyspace_schema(change.keyspace, update, {});
+        Task<Result<>> alteration = services.catalog.update_keyspace_schema(change.keyspace, update, {});
+        if (change.kind == SchemaChangeKind::updated) {
+          for (const TableId table :
+               list_tables_using_type(*services.catalog.get_view().get_snapshot(), change)) {
+            alteration =
+                run_confirmed_alteration(services, table, Confirmation::every_quorum, std::move(alteration));
+          }
+        }
+        return alteration;
       });
 }
 
@@ -228,26 +291,29 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Use& 
   return std::make_unique<UseStatement>(syntax.keyspace);
 }
 
-std::unique_ptr<Statement> create_statement(Analyzer& /*analyzer*/, const ast::CreateKeyspace& syntax) {
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::CreateKeyspace& syntax) {
+  const topology::KeyspaceRecord keyspace = build_keyspace_record(syntax, analyzer.get_datacenter());
   return std::make_unique<SchemaStatement>(
       SchemaChange{SchemaChangeKind::created, syntax.name}, syntax.is_conditional,
-      [keyspace = build_keyspace_record(syntax)](const ShardServices& services) {
-        return services.catalog.create_keyspace(keyspace, {});
-      });
+      [keyspace](const ShardServices& services) { return services.catalog.create_keyspace(keyspace, {}); },
+      list_keyspace_options_without_effect(keyspace));
 }
 
-std::unique_ptr<Statement> create_statement(Analyzer& /*analyzer*/, const ast::AlterKeyspace& syntax) {
+std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::AlterKeyspace& syntax) {
+  const std::string& datacenter = analyzer.get_datacenter();
   topology::KeyspaceRecord validated_keyspace;  // So that `update` cannot throw.
-  apply_keyspace_options(validated_keyspace, syntax.properties);
-  const auto update = [properties = syntax.properties](topology::KeyspaceRecord& keyspace) -> Result<> {
-    apply_keyspace_options(keyspace, properties);
+  apply_keyspace_options(validated_keyspace, syntax.properties, datacenter);
+  const auto update = [properties = syntax.properties,
+                       datacenter](topology::KeyspaceRecord& keyspace) -> Result<> {
+    apply_keyspace_options(keyspace, properties, datacenter);
     return {};
   };
-  return std::make_unique<SchemaStatement>(SchemaChange{SchemaChangeKind::updated, syntax.name},
-                                           syntax.is_conditional,
-                                           [name = syntax.name, update](const ShardServices& services) {
-                                             return services.catalog.update_keyspace(name, update, {});
-                                           });
+  return std::make_unique<SchemaStatement>(
+      SchemaChange{SchemaChangeKind::updated, syntax.name}, syntax.is_conditional,
+      [name = syntax.name, update](const ShardServices& services) {
+        return services.catalog.update_keyspace(name, update, {});
+      },
+      list_keyspace_options_without_effect(validated_keyspace));
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& /*analyzer*/, const ast::DropKeyspace& syntax) {
@@ -263,14 +329,16 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Creat
                             syntax.table.name};
   check_table_options(syntax.properties);
   return std::make_unique<SchemaStatement>(
-      change, syntax.is_conditional, [change, syntax](const ShardServices& services) -> Task<Result<>> {
+      change, syntax.is_conditional,
+      [change, syntax](const ShardServices& services) -> Task<Result<>> {
         CO_ASSIGN_OR_RETURN(
             const TableSchema schema,
             build_new_table(*services.catalog.get_view().get_snapshot(), change.keyspace, syntax));
         CO_RETURN_IF_ERROR(
             co_await services.catalog.create_table(schema, topology::TableState::serving, {}, {}));
         co_return {};
-      });
+      },
+      list_options_without_effect(syntax.properties));
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::AlterTable& syntax) {
@@ -291,11 +359,24 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Alter
     }
     return {};
   };
+  // A coordinator applies these options before any replica can tell it of a newer record.
+  // Lowering the floor is the way to go on without a quorum, so it needs no confirmation.
+  TableOptions stated{.consistency_floor = Consistency::one};
+  apply_table_options(stated, syntax.properties);
+  const bool needs_confirmation =
+      stated.consistency_floor != Consistency::one || syntax.properties.contains("default_time_to_live");
   return std::make_unique<SchemaStatement>(
-      change, syntax.is_conditional, [change, update](const ShardServices& services) -> Task<Result<>> {
-        CO_ASSIGN_OR_RETURN(const TableId table, find_table_id(services.catalog, change));
-        co_return co_await services.catalog.update_table(table, update, {});
-      });
+      change, syntax.is_conditional,
+      [change, update, needs_confirmation](const ShardServices& services) -> Task<Result<>> {
+        CO_ASSIGN_OR_RETURN(const auto table, find_changed_table(services.catalog, change));
+        Task<Result<>> alteration = services.catalog.update_table(table->schema.id, update, {});
+        if (!needs_confirmation) {
+          co_return co_await alteration;
+        }
+        co_return co_await run_confirmed_alteration(services, table->schema.id, Confirmation::every_node,
+                                                    std::move(alteration));
+      },
+      list_options_without_effect(syntax.properties));
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::AlterColumns& syntax) {
@@ -330,8 +411,8 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::DropT
                             syntax.table.name};
   return std::make_unique<SchemaStatement>(
       change, syntax.is_conditional, [change](const ShardServices& services) -> Task<Result<>> {
-        CO_ASSIGN_OR_RETURN(const TableId table, find_table_id(services.catalog, change));
-        co_return co_await services.catalog.drop_table(table, {});
+        CO_ASSIGN_OR_RETURN(const auto table, find_changed_table(services.catalog, change));
+        co_return co_await services.catalog.drop_table(table->schema.id, {});
       });
 }
 
@@ -342,10 +423,12 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Trunc
   return std::make_unique<SchemaStatement>(
       change, false,
       [change](const ShardServices& services) -> Task<Result<>> {
-        CO_ASSIGN_OR_RETURN(const TableId table, find_table_id(services.catalog, change));
-        co_return co_await services.catalog.truncate_table(table, {});
+        CO_ASSIGN_OR_RETURN(const auto table, find_changed_table(services.catalog, change));
+        CO_RETURN_IF_ERROR(
+            co_await confirm_newest_record(services, table->schema.id, Confirmation::every_quorum));
+        co_return co_await services.catalog.truncate_table(table->schema.id, {});
       },
-      true);
+      std::vector<std::string>(), true);
 }
 
 }  // namespace tabletdb::cql

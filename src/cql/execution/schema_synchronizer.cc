@@ -1,6 +1,9 @@
 #include "cql/execution/schema_synchronizer.h"
 
-#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include <fmt/ranges.h>
 
 #include "topology/replica_messages.h"
 
@@ -15,8 +18,9 @@ constexpr Duration publish_timeout = 1500ms;
 constexpr Duration confirm_timeout = 4s;
 constexpr Duration confirm_interval = 100ms;
 // Covers the removal of a shard's replicas from its disk.
-constexpr Duration fence_timeout = 8s;
+constexpr Duration removal_timeout = 8s;
 constexpr std::size_t publish_concurrency = 1024;
+constexpr std::size_t max_named_node_count = 8;
 
 struct AwaitSchemaRequest {
   static constexpr std::string_view verb = "cql.await_schema";
@@ -44,7 +48,7 @@ struct ApplyClusterRequest {
 // Calls every shard of the nodes that are not removed, and returns the nodes of which a shard did not answer.
 template <typename Request>
 Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Topology& topology,
-                                       const Request& request, Duration timeout) {
+                                       const Request& request, rpc::CallOptions options) {
   std::set<NodeId> silent_nodes;
   std::vector<ShardAddress> targets;
   for (const auto& [id, node] : topology.get_nodes()) {
@@ -56,7 +60,7 @@ Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Top
       targets, publish_concurrency, [&](const ShardAddress& target) -> Task<Result<>> {
         bool has_answered = false;
         if (rpc.is_responsive(target.node)) {
-          has_answered = (co_await rpc.call(target, request, {.timeout = timeout})).has_value();
+          has_answered = (co_await rpc.call(target, request, options)).has_value();
         }
         if (!has_answered) {
           silent_nodes.insert(target.node);
@@ -64,21 +68,6 @@ Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Top
         co_return {};
       });
   co_return silent_nodes;
-}
-
-// A replica may have moved, so every silent node counts as one that has a replica.
-Result<> check_drop_confirmed(const topology::WeakestTablet& tablet, const TableSchema& table,
-                              std::size_t silent_node_count, std::string_view subject) {
-  const std::size_t unconfirmed_count =
-      std::min<std::size_t>(silent_node_count + tablet.removed_count, tablet.slot_count);
-  if (silent_node_count > 0 && unconfirmed_count > tablet.slot_count / 2) {
-    return make_error(
-        ErrorCode::timeout,
-        "{} {}.{} is dropped, but {} of the {} replicas of its tablet {} may be on nodes that have "
-        "not confirmed that they refuse writes",
-        subject, table.keyspace, table.name, unconfirmed_count, tablet.slot_count, tablet.range);
-  }
-  return {};
 }
 
 }  // namespace
@@ -101,20 +90,16 @@ std::shared_ptr<SchemaSynchronizer> SchemaSynchronizer::create(Runtime& runtime,
 }
 
 SchemaSynchronizer::SchemaSynchronizer(Runtime& runtime, topology::Catalog& catalog, rpc::RpcService& rpc)
-    : runtime_(runtime),
-      catalog_(catalog),
-      rpc_(rpc),
-      unfenced_tables_(runtime, catalog),
-      refresh_tasks_(runtime.executor) {}
+    : runtime_(runtime), catalog_(catalog), rpc_(rpc), tasks_(runtime.executor) {}
 
 Task<> SchemaSynchronizer::close() {
   handler_gate_.begin_close();
-  co_await refresh_tasks_.close();
+  co_await tasks_.close();
   co_await handler_gate_.close();
 }
 
 Task<Result<>> SchemaSynchronizer::refresh_schema() {
-  if (requested_count_ == served_count_ && !refresh_tasks_.spawn(run_refreshes())) {
+  if (requested_count_ == served_count_ && !tasks_.spawn(run_refreshes())) {
     co_return make_error(ErrorCode::closed, "the node is shutting down");
   }
   const std::uint64_t request_number = ++requested_count_;
@@ -131,7 +116,7 @@ Task<> SchemaSynchronizer::run_refreshes() {
   while (served_count_ < requested_count_) {
     const std::uint64_t request_count = requested_count_;
     runtime_.sync_points.mark("cql.schema_refresh");
-    last_result_ = co_await catalog_.refresh_schema(refresh_tasks_.get_stop_token());
+    last_result_ = co_await catalog_.refresh_schema(tasks_.get_stop_token());
     served_count_ = request_count;
     refresh_finished_.notify_all();
   }
@@ -145,8 +130,8 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::await_schema(Bytes schema_vers
   }
   topology::TopologyView& view = catalog_.get_view();
   const WaitStatus status = co_await view.get_change_condition().wait_until(
-      [&] { return view.get_snapshot()->get_schema_version() == schema_version; },
-      refresh_tasks_.get_stop_token(), runtime_.executor.get_deadline(watch_timeout));
+      [&] { return view.get_snapshot()->get_schema_version() == schema_version; }, tasks_.get_stop_token(),
+      runtime_.executor.get_deadline(watch_timeout));
   if (status != WaitStatus::ready) {
     CO_RETURN_IF_ERROR(co_await refresh_schema());
   }
@@ -176,83 +161,63 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::apply_cluster(topology::Cluste
 Task<> SchemaSynchronizer::publish_roles() {
   const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
   const ApplyClusterRequest request{current->get_cluster()};
-  for (const NodeId node : co_await call_all_shards(rpc_, *current, request, confirm_timeout)) {
+  for (const NodeId node : co_await call_all_shards(rpc_, *current, request, {.timeout = confirm_timeout})) {
     runtime_.logger.warn(
         "node {} has not confirmed a change of the roles; it applies it once it reaches etcd",
         current->get_nodes().at(node).name);
   }
 }
 
-Task<Result<>> SchemaSynchronizer::distribute_table(topology::TablePointer table, SilentNodeCheck check) {
+Task<Result<>> SchemaSynchronizer::confirm_table(topology::TablePointer table, std::uint32_t tolerance) {
   const TimePoint deadline = runtime_.executor.get_deadline(confirm_timeout);
   const ApplyTableRequest request{*table};
+  const rpc::CallOptions options{.timeout = publish_timeout, .stop = tasks_.get_stop_token()};
   while (true) {
     const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
-    const std::set<NodeId> silent_nodes = co_await call_all_shards(rpc_, *current, request, publish_timeout);
-    Result<> result = check(*current, silent_nodes);
-    if (result) {
+    const std::set<NodeId> silent_nodes = co_await call_all_shards(rpc_, *current, request, options);
+    if (silent_nodes.size() <= tolerance) {
       co_return {};
     }
-    const bool is_running = co_await sleep_for(confirm_interval, refresh_tasks_.get_stop_token());
+    const bool is_running = co_await sleep_for(confirm_interval, options.stop);
     if (!is_running || runtime_.executor.get_time() >= deadline) {
-      co_return result;
+      const auto get_name = [&](NodeId node) { return current->find_node(node)->name; };
+      co_return make_error(
+          ErrorCode::unavailable,
+          "{} nodes do not answer ({}), but at most {} may miss this change of table {}.{}",
+          silent_nodes.size(),
+          fmt::join(silent_nodes | std::views::take(max_named_node_count) | std::views::transform(get_name),
+                    ", "),
+          tolerance, table->schema.keyspace, table->schema.name);
     }
   }
 }
 
-Task<Result<>> SchemaSynchronizer::confirm_on_all_nodes(topology::TablePointer table) {
-  return distribute_table(
-      std::move(table),
-      [](const topology::Topology& current, const std::set<NodeId>& silent_nodes) -> Result<> {
-        if (silent_nodes.empty()) {
-          return {};
-        }
-        return make_error(ErrorCode::unavailable, "node {} has not confirmed that it has the current schema",
-                          current.get_nodes().at(*silent_nodes.begin()).name);
-      });
-}
-
-Task<Result<>> SchemaSynchronizer::confirm_column_drop(const topology::TablePointer& table) {
-  return distribute_table(
-      table, [table](const topology::Topology& current, const std::set<NodeId>& silent_nodes) {
-        return check_drop_confirmed(topology::find_weakest_tablet(current, table->schema.id), table->schema,
-                                    silent_nodes.size(), "the column of table");
-      });
-}
-
-Task<Result<>> SchemaSynchronizer::publish_change(topology::UnfencedTables tables) {
+Task<> SchemaSynchronizer::publish_change(std::vector<topology::TablePointer> dropped_tables) {
   const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
   const AwaitSchemaRequest request{current->get_schema_version()};
-  co_await call_all_shards(rpc_, *current, request, publish_timeout);
-  for (const auto& [key, table] : tables) {
-    CO_RETURN_IF_ERROR(co_await fence_if_dropped(key, table));
+  co_await call_all_shards(rpc_, *current, request, {.timeout = publish_timeout});
+  for (const topology::TablePointer& table : dropped_tables) {
+    const topology::FenceTableRequest removal{*current->find_table(table->schema.id)};
+    co_await call_all_shards(rpc_, *current, removal, {.timeout = removal_timeout});
   }
-  co_return {};
 }
 
-Task<Result<>> SchemaSynchronizer::fence_if_dropped(std::string key, topology::UnfencedTable unfenced) {
-  std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
-  topology::TablePointer table = current->find_table(unfenced.id);
+Task<Result<>> SchemaSynchronizer::fence_table(TableId table) {
+  const auto find_record = [&] { return catalog_.get_view().get_snapshot()->find_table(table); };
   // An interrupted DROP KEYSPACE leaves tables behind.
-  if (table && table->state != topology::TableState::dropped &&
-      current->find_keyspace(table->schema.keyspace) == nullptr) {
-    const Result<> dropped = co_await catalog_.drop_table(unfenced.id, {});
+  if (find_record()->state != topology::TableState::dropped) {
+    const Result<> dropped = co_await catalog_.drop_table(table, tasks_.get_stop_token());
     if (!dropped && dropped.error().code != ErrorCode::not_found) {
-      co_return make_error(ErrorCode::timeout, "{}", dropped.error().message);
+      co_return dropped;
     }
-    current = catalog_.get_view().get_snapshot();
-    table = current->find_table(unfenced.id);
   }
-  if (!table || table->state != topology::TableState::dropped) {
-    co_return {};
+  // Finds every node that joined before the drop.
+  CO_RETURN_IF_ERROR(co_await catalog_.refresh_schema(tasks_.get_stop_token()));
+  if (const topology::TablePointer record = find_record(); record->fence_tolerance) {
+    CO_RETURN_IF_ERROR(co_await confirm_table(record, *record->fence_tolerance));
   }
-  const topology::FenceTableRequest fence{*table};
-  const std::set<NodeId> silent_nodes = co_await call_all_shards(rpc_, *current, fence, fence_timeout);
-  CO_RETURN_IF_ERROR(
-      check_drop_confirmed(unfenced.weakest_tablet, table->schema, silent_nodes.size(), "table"));
-  // After a failure the next statement for the name only repeats the fence.
-  std::ignore = co_await unfenced_tables_.erase_table(std::move(key));
-  co_return {};
+  co_await runtime_.sync_points.reach("cql.drop_confirmed", tasks_.get_stop_token());
+  co_return co_await catalog_.mark_table_fenced(table, tasks_.get_stop_token());
 }
 
 }  // namespace tabletdb::cql

@@ -4,12 +4,10 @@
 #pragma once
 
 #include <memory>
-#include <set>
 
 #include "rpc/rpc_service.h"
 #include "runtime/task_group.h"
 #include "topology/catalog.h"
-#include "topology/unfenced_tables.h"
 
 namespace tabletdb::cql {
 
@@ -25,24 +23,21 @@ class SchemaSynchronizer {
   // of the metadata store. Takes at most one second.
   Task<Result<>> refresh_schema();
 
-  // Waits, for a bounded time, until every responsive shard of the cluster has this shard's schema. Fails
-  // with `timeout` if one of `tables` is dropped and a quorum of its replicas may still accept writes.
-  Task<Result<>> publish_change(topology::UnfencedTables tables);
-  [[nodiscard]] topology::UnfencedTableStore& get_unfenced_tables() { return unfenced_tables_; }
+  // Waits, for a bounded time, until every responsive shard of the cluster has this shard's schema, and has
+  // removed the replicas of `dropped_tables`.
+  Task<> publish_change(std::vector<topology::TablePointer> dropped_tables);
   // Sends this shard's roles to every responsive shard, which needs no etcd to apply them.
   Task<> publish_roles();
-  // These send the record `table` to every shard, which needs no etcd to apply it.
-  // Fails with `unavailable` unless all have done so.
-  Task<Result<>> confirm_on_all_nodes(topology::TablePointer table);
-  // Fails with `timeout` unless a replica in every quorum of the table has done so.
-  Task<Result<>> confirm_column_drop(const topology::TablePointer& table);
+  // Sends the record `table` to every shard, which needs no etcd to apply it. Fails with `unavailable` if
+  // more than `tolerance` nodes have not done so after a few seconds.
+  Task<Result<>> confirm_table(topology::TablePointer table, std::uint32_t tolerance);
+  // Completes the drop of one of Topology::get_unfenced_tables(), which frees its name.
+  Task<Result<>> fence_table(TableId table);
+
+  // For work that ends with close().
+  [[nodiscard]] TaskGroup& get_tasks() { return tasks_; }
 
  private:
-  using SilentNodeCheck = std::function<Result<>(const topology::Topology&, const std::set<NodeId>&)>;
-
-  // Repeats for a few seconds until `check` accepts the set of nodes that have not confirmed.
-  Task<Result<>> distribute_table(topology::TablePointer table, SilentNodeCheck check);
-  Task<Result<>> fence_if_dropped(std::string key, topology::UnfencedTable unfenced);
   Task<Result<Acknowledgement>> apply_table(topology::TablePointer table);
   Task<Result<Acknowledgement>> apply_cluster(topology::ClusterRecord cluster);
   Task<> run_refreshes();
@@ -51,9 +46,8 @@ class SchemaSynchronizer {
   Runtime& runtime_;
   topology::Catalog& catalog_;
   rpc::RpcService& rpc_;
-  topology::UnfencedTableStore unfenced_tables_;
   Gate handler_gate_;
-  TaskGroup refresh_tasks_;
+  TaskGroup tasks_;
   Condition refresh_finished_;
   std::uint64_t requested_count_ = 0;
   std::uint64_t served_count_ = 0;  // The requests that precede the start of the last finished refresh.

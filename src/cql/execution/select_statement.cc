@@ -1,3 +1,4 @@
+#include "coordinator/read_time.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/page_builder.h"
 #include "cql/execution/statement.h"
@@ -118,8 +119,8 @@ class SelectStatement final : public Statement {
     for (const ReadCommand& command : commands) {
       reads.push_back(is_system_table_
                           ? read_system_table(services, command)
-                          : services.coordinator.get_read_coordinator().read(
-                                plan_.table->schema, command, context.options.consistency, deadline));
+                          : services.coordinator.read_packed(plan_.table->schema, command,
+                                                             context.options.consistency, deadline));
     }
     std::vector<ReadOutcome> outcomes;
     if (reads.size() == 1) {
@@ -127,13 +128,21 @@ class SelectStatement final : public Statement {
     } else {
       outcomes = co_await wait_for_all(std::move(reads));
     }
-    const WallSeconds now = services.runtime.executor.get_wall_seconds();
     for (const ReadOutcome& outcome : outcomes) {
       if (!outcome) {
         co_return std::unexpected(map_read_error(outcome.error()));
       }
+      std::optional<WallSeconds> now = coordinator::try_get_read_time(services.runtime);
+      if (!now) {
+        const auto time = co_await coordinator::wait_for_read_time(services.runtime, outcome->result);
+        if (!time) {
+          co_return make_cql_error(CqlErrorCode::is_bootstrapping, "Cannot tell which data has expired: {}",
+                                   time.error());
+        }
+        now = *time;
+      }
       CO_ASSIGN_OR_RETURN(const bool needs_next,
-                          catch_cql_error([&] { return builder.add_result(outcome->result, now); }));
+                          catch_cql_error([&] { return builder.add_result(outcome->result, *now); }));
       if (!needs_next) {
         break;
       }

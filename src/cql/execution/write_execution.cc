@@ -1,5 +1,6 @@
 #include "cql/execution/write_execution.h"
 
+#include "coordinator/lifetime_admission.h"
 #include "cql/execution/list_edits.h"
 #include "cql/execution/schema_synchronizer.h"
 
@@ -50,15 +51,9 @@ CqlResult<Response> make_write_response(const coordinator::RequestResult<>& resu
 Task<coordinator::RequestResult<>> write_mutation(const ShardServices& services, Mutation& mutation,
                                                   Consistency consistency, TimePoint deadline) {
   coordinator::WriteCoordinator& writer = services.coordinator.get_write_coordinator();
-  auto started = writer.try_start_write(*mutation.table, mutation.partition, consistency, deadline);
-  if (!started) {
-    co_return co_await writer.write(*mutation.table, mutation.partition, consistency, deadline);
-  }
-  mutation.partition = {};
-  while (!started->is_decided()) {
-    co_await started->wait_for_change();
-  }
-  co_return co_await writer.finish_write(*mutation.table, *std::move(started), consistency);
+  coordinator::StartedWrite started =
+      writer.start_write(*mutation.table, std::exchange(mutation.partition, {}), consistency, deadline);
+  co_return co_await writer.finish_write(*mutation.table, std::move(started), consistency);
 }
 
 // Directs the mutations of truncated tables to their successors, which `successors` then owns. Returns false
@@ -105,6 +100,16 @@ Task<coordinator::BatchResult> write_batch(const ShardServices& services, std::s
   co_return {};
 }
 
+Task<Result<>> raise_lifetime_bounds(const ShardServices& services, std::span<const Mutation> mutations,
+                                     TimePoint deadline) {
+  for (const Mutation& mutation : mutations) {
+    if (!coordinator::is_within_lifetime_bound(services.catalog, mutation)) {
+      CO_RETURN_IF_ERROR(co_await coordinator::raise_lifetime_bound(services.catalog, mutation, deadline));
+    }
+  }
+  co_return {};
+}
+
 // `not_found` makes the request handler evaluate the request again, which gives new list positions and new
 // values of uuid(). So once a table that still exists may have a part, the same mutations are sent again.
 Task<coordinator::BatchResult> write_batch_across_truncates(const ShardServices& services,
@@ -123,8 +128,19 @@ Task<coordinator::BatchResult> write_batch_across_truncates(const ShardServices&
   std::vector<topology::TablePointer> successors;
   while (!result && result.error().error.code == ErrorCode::not_found) {
     std::ignore = co_await services.schema_synchronizer.refresh_schema();
-    if (!redirect_to_successors(*services.catalog.get_view().get_snapshot(), mutations, successors)) {
+    topology::TopologyView& view = services.catalog.get_view();
+    const auto is_unfenced = [&](const Mutation& mutation) {
+      return view.get_snapshot()->has_unfenced_drop(mutation.table->keyspace, mutation.table->name);
+    };
+    const WaitStatus status = co_await view.get_change_condition().wait_until(
+        [&] { return std::ranges::none_of(mutations, is_unfenced); }, {}, deadline);
+    if (status != WaitStatus::ready || !redirect_to_successors(*view.get_snapshot(), mutations, successors)) {
       break;
+    }
+    // A successor starts with the lifetime bound of its default TTL.
+    if (Result<> raised = co_await raise_lifetime_bounds(services, mutations, deadline); !raised) {
+      result.error().error = std::move(raised).error();
+      continue;
     }
     result = co_await write_batch(services, mutations, consistency, type, deadline);
   }
@@ -224,7 +240,8 @@ std::optional<SingleWrite> try_start_single_write(const ShardServices& services,
   WriteSet writes;
   if (!slot ||
       !catch_cql_error([&] { plan.add_mutations(evaluation, *options.default_timestamp, writes); }) ||
-      writes.has_list_edits() || writes.get_mutations().size() != 1) {
+      writes.has_list_edits() || writes.get_mutations().size() != 1 ||
+      !coordinator::is_within_lifetime_bound(services.catalog, writes.get_mutations().front())) {
     return std::nullopt;
   }
   std::optional<Semaphore::Permit> permit = admission.running_bytes.try_acquire(get_running_bytes(writes));
@@ -232,13 +249,10 @@ std::optional<SingleWrite> try_start_single_write(const ShardServices& services,
     return std::nullopt;
   }
   const Mutation& mutation = writes.get_mutations().front();
-  auto started = services.coordinator.get_write_coordinator().try_start_write(
+  auto started = services.coordinator.get_write_coordinator().start_write(
       *mutation.table, mutation.partition, options.consistency,
       services.runtime.executor.get_deadline(writes.get_timeout()));
-  if (!started) {
-    return std::nullopt;
-  }
-  return SingleWrite{mutation.table, options.consistency, *std::move(permit), *std::move(started),
+  return SingleWrite{mutation.table, options.consistency, *std::move(permit), std::move(started),
                      writes.is_idempotent()};
 }
 
@@ -264,6 +278,12 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphor
   }
   const std::span<Mutation> mutations = writes.get_mutations();
   const TimePoint deadline = services.runtime.executor.get_deadline(writes.get_timeout());
+  if (!std::ranges::all_of(
+          mutations, std::bind_front(coordinator::is_within_lifetime_bound, std::ref(services.catalog)))) {
+    if (auto raised = co_await raise_lifetime_bounds(services, mutations, deadline); !raised) {
+      co_return make_write_failure({std::move(raised).error(), consistency}, type, true);
+    }
+  }
   if (mutations.size() == 1 && (type != WriteType::batch || !is_divisible(mutations[0].partition))) {
     co_return make_write_response(co_await write_mutation(services, mutations[0], consistency, deadline),
                                   type, writes.is_idempotent());

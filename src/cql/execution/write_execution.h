@@ -24,17 +24,17 @@ struct SingleWrite {
   const TableSchema* table = nullptr;
   Consistency consistency{};
   Semaphore::Permit running_bytes;
-  coordinator::WriteCoordinator::StartedWrite started;
+  coordinator::StartedWrite started;
   bool is_idempotent = false;
 };
 
 // The fast path of Statement::execute(). Returns nothing, and has sent nothing, unless `plan` gives one
-// mutation that can be sent at once.
+// mutation that is admitted at once.
 [[nodiscard]] std::optional<SingleWrite> try_start_single_write(const ShardServices& services,
                                                                 const ModificationPlan& plan,
                                                                 const EvaluationContext& evaluation,
                                                                 const QueryOptions& options);
-// REQUIRES: write.started.is_decided(); the arguments and the plan outlive the task.
+// REQUIRES: the arguments and the plan outlive the task.
 [[nodiscard]] Task<CqlResult<Response>> finish_single_write(const ShardServices& services,
                                                             SingleWrite& write);
 

@@ -1,6 +1,9 @@
 #include "cql/functions/value_generator.h"
 
+#include "cql/cql_error.h"
 #include "cql/values/value.h"
+#include "model/dead_data.h"
+#include "runtime/cluster_clock_wait.h"
 
 namespace tabletdb::cql {
 
@@ -12,13 +15,35 @@ std::uint64_t set_uuid_variant(std::uint64_t low_bits) { return (low_bits >> 2) 
 
 }  // namespace
 
+void ValueGenerator::require_synchronization() {
+  if (!is_synchronized_) {
+    is_time_refused_ = true;
+    throw_error(CqlErrorCode::is_bootstrapping, "The request depends on the time, but {}",
+                make_unsynchronized_error().error());
+  }
+}
+
+void ValueGenerator::note_timestamp(Timestamp timestamp) {
+  if (timestamp == time_) {
+    require_synchronization();
+    needs_commit_wait_ = true;
+  }
+}
+
+void ValueGenerator::note_content(const Partition& content, bool has_list_edits) {
+  if (!is_synchronized_ && (has_list_edits || has_dead_data(content, last_expiry_time))) {
+    require_synchronization();
+  }
+}
+
 Timestamp ValueGenerator::get_time() {
+  note_timestamp(time_);
   is_used_ = true;
   return time_;
 }
 
 Bytes ValueGenerator::generate_time_uuid() {
-  const std::int64_t ticks = uuid_epoch_ticks + (time_ * (uuid_ticks_per_millisecond / 1000));
+  const std::int64_t ticks = uuid_epoch_ticks + (get_time() * (uuid_ticks_per_millisecond / 1000));
   return serialize_time_uuid(ticks + time_uuid_count_++, set_uuid_variant(get_request_id()));
 }
 
@@ -33,7 +58,7 @@ Bytes ValueGenerator::generate_random_uuid() {
 Bytes ValueGenerator::generate_list_path(bool is_prepended) {
   const std::uint64_t mask = is_prepended ? ~std::uint64_t{0} : 0;
   const std::uint64_t suffix = (get_request_id() << 24) | list_path_count_++;
-  return serialize_integer((static_cast<std::uint64_t>(time_) | sign_bit) ^ mask) +
+  return serialize_integer((static_cast<std::uint64_t>(get_time()) | sign_bit) ^ mask) +
          serialize_integer(suffix ^ mask).substr(1);
 }
 

@@ -10,8 +10,21 @@ namespace tabletdb::cql {
 class ValueGenerator {
  public:
   // `time` is in microseconds, and greater than that of the shard's earlier requests. `random` must outlive
-  // the generator.
-  ValueGenerator(Timestamp time, Random& random) : time_(time), random_(random) {}
+  // the generator. Unless `is_synchronized`, every use of the time throws CqlException.
+  ValueGenerator(Timestamp time, Random& random, bool is_synchronized = true)
+      : time_(time), random_(random), is_synchronized_(is_synchronized) {}
+
+  // Not a use of the time: whoever stores them calls note_timestamp() and note_content().
+  [[nodiscard]] Timestamp get_default_timestamp() const { return time_; }
+  [[nodiscard]] WallSeconds get_seconds() const {
+    return WallSeconds(std::chrono::seconds(time_ / 1'000'000));
+  }
+  void note_timestamp(Timestamp timestamp);
+  void note_content(const Partition& content, bool has_list_edits);
+  // True if the time orders this request's result before that of later requests.
+  [[nodiscard]] bool needs_commit_wait() const { return needs_commit_wait_; }
+  [[nodiscard]] WallTime get_commit_time() const { return WallTime(WallTime::duration(time_ + 1)); }
+  [[nodiscard]] bool is_time_refused() const { return is_time_refused_; }
 
   // True if another evaluation of the request would get other values.
   [[nodiscard]] bool is_used() const { return is_used_; }
@@ -25,9 +38,13 @@ class ValueGenerator {
  private:
   // Distinguishes this request from those of other shards that have the same time.
   std::uint64_t get_request_id();
+  void require_synchronization();
 
   Timestamp time_;
-  Random& random_;
+  std::reference_wrapper<Random> random_;
+  bool is_synchronized_;
+  bool is_time_refused_ = false;
+  bool needs_commit_wait_ = false;
   std::optional<std::uint64_t> request_id_;
   std::uint32_t time_uuid_count_ = 0;
   std::uint32_t list_path_count_ = 0;

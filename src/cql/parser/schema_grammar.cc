@@ -38,8 +38,12 @@ void parse_property(ParserCursor& cursor, ast::Properties& properties) {
   }
   ast::PropertyMap entries;
   for (std::size_t index = 0; index < value.children.size(); index += 2) {
-    entries[get_property_text(cursor, value.children[index])] =
-        get_property_text(cursor, value.children[index + 1]);
+    const std::string text = get_property_text(cursor, value.children[index + 1]);
+    if (const auto entry = entries.emplace(get_property_text(cursor, value.children[index]), text).first;
+        entry->second != text) {
+      cursor.throw_syntax_error(fmt::format("'{}' of option '{}' is set twice, to '{}' and '{}'",
+                                            entry->first, name, entry->second, text));
+    }
   }
   properties[name] = std::move(entries);
 }

@@ -36,6 +36,7 @@ enum class Opcode : std::uint8_t {
 inline constexpr std::uint8_t compression_flag = 0x01;
 inline constexpr std::uint8_t tracing_flag = 0x02;
 inline constexpr std::uint8_t custom_payload_flag = 0x04;
+inline constexpr std::uint8_t warning_flag = 0x08;
 
 struct FrameHeader {
   std::uint8_t version = protocol_version;  // With the direction bit.

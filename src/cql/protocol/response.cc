@@ -192,7 +192,15 @@ void set_custom_payload(Response& response, std::string_view key, BytesView valu
   write_string(writer, key);
   write_value(writer, ValueView(value));
   response.body.insert(0, payload);
-  response.has_custom_payload = true;
+  response.flags |= custom_payload_flag;
+}
+
+void set_warning(Response& response, std::string_view text) {
+  Bytes warnings = serialize_integer<std::uint16_t>(1);
+  ByteWriter writer(warnings);
+  write_string(writer, text);
+  response.body.insert(0, warnings);
+  response.flags |= warning_flag;
 }
 
 }  // namespace tabletdb::cql

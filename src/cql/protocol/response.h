@@ -12,7 +12,7 @@ namespace tabletdb::cql {
 struct Response {
   Opcode opcode = Opcode::result;
   Bytes body;
-  bool has_custom_payload = false;  // At the start of the body.
+  std::uint8_t flags = 0;  // Name what precedes the message in the body.
 };
 
 using SupportedOptions = std::map<std::string_view, std::string>;
@@ -63,5 +63,7 @@ struct SchemaChange {
 
 // REQUIRES: `response` has none yet.
 void set_custom_payload(Response& response, std::string_view key, BytesView value);
+// Drivers log it, and cqlsh prints it. REQUIRES: no custom payload is set later.
+void set_warning(Response& response, std::string_view text);
 
 }  // namespace tabletdb::cql

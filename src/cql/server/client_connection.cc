@@ -12,10 +12,18 @@ namespace {
 
 constexpr std::size_t min_read_buffer_bytes = 4 * kibibyte;
 constexpr std::size_t max_read_buffer_bytes = 64 * kibibyte;
+constexpr std::size_t max_burst_buffer_bytes = 512 * kibibyte;
 constexpr std::size_t max_small_request_bytes = max_read_buffer_bytes + request_overhead_bytes;
 // The second half of the memory for small frames is for connections with fewer requests in flight than this,
 // so the blocked requests of clients that do not read cannot exhaust it.
 constexpr std::size_t reserved_request_count = 16;
+// A backlog that lasts this long is no burst. It has ended when no request has waited for backlog_gap.
+constexpr Duration max_backlog_duration = 1s;
+constexpr Duration backlog_gap = 250ms;
+// A connection with such a backlog is refused while the shard has more requests in flight than this. They
+// keep the shard busy, and more would only slow every response. A client with a usual concurrency limit stays
+// below.
+constexpr std::size_t max_overloaded_request_count = 1024;
 constexpr Duration large_frame_timeout = 30s;
 // While others wait for its memory, a frame must arrive at about the rate that this timeout demands of the
 // largest one. Checks are counted, so that a pause of the node does not count against the client.
@@ -23,6 +31,10 @@ constexpr std::size_t min_progress_bytes = mebibyte;
 constexpr Duration progress_check_interval = 250ms;
 constexpr int max_stalled_check_count = 8;
 constexpr Duration final_write_timeout = 1s;
+// The Java driver needs a second to replace its control connection, and another to act on an event.
+constexpr Duration driver_close_timeout = 5s;
+constexpr Duration idle_input_interval = 20ms;
+constexpr Duration idle_input_timeout = 400ms;
 // A client without credentials holds neither a connection nor request memory for long.
 constexpr Duration login_timeout = 60s;
 constexpr std::size_t max_anonymous_frame_bytes = 4 * kibibyte;
@@ -45,8 +57,9 @@ ClientConnection::ClientConnection(ShardContext& shard, std::unique_ptr<Connecti
       socket_tasks_(shard.services.runtime.executor),
       request_tasks_(shard.services.runtime.executor),
       writer_(shard.services.runtime.executor, *socket_, shard.result_budget),
-      handler_(shard, writer_, request_tasks_.get_stop_token()),
-      buffer_(min_read_buffer_bytes, '\0') {}
+      handler_(shard, writer_, request_tasks_.get_stop_token(), socket_->get_peer().host),
+      buffer_(min_read_buffer_bytes, '\0'),
+      overload_response_(encode_error({CqlErrorCode::overloaded, "Too many requests are in flight"})) {}
 
 Task<> ClientConnection::run(std::stop_token stop) {
   Executor& executor = shard_.services.runtime.executor;
@@ -59,13 +72,44 @@ Task<> ClientConnection::run(std::stop_token stop) {
     });
   }
   socket_tasks_.spawn(run_reader());
-  socket_tasks_.spawn(writer_.run(socket_tasks_.get_stop_token()));
+  socket_tasks_.spawn(writer_.run(
+      shard_.services.runtime.send_pacer, [this] { return request_tasks_.get_task_count() > 0; },
+      socket_tasks_.get_stop_token()));
   co_await input_ended_.wait_until([this] { return has_input_ended_; }, stop);
+  if (!has_input_ended_) {
+    co_await drain_client();
+  }
   co_await request_tasks_.close();
+  writer_.pause_until(TimePoint::min());
   co_await writer_.get_progress_condition().wait_until([this] { return writer_.is_empty(); }, {},
                                                        executor.get_deadline(final_write_timeout));
   socket_->shut_down();
   co_await socket_tasks_.close();
+}
+
+Task<> ClientConnection::drain_client() {
+  if (get_driver_kind() == DriverKind::java && !is_registered_for(EventType::topology_change)) {
+    const TimePoint deadline = shard_.services.runtime.executor.get_deadline(driver_close_timeout);
+    co_await input_ended_.wait_until([this] { return has_input_ended_; }, {}, deadline);
+  }
+  if (get_driver_kind() != DriverKind::gocql) {
+    co_await request_tasks_.close();
+    // Without responses, a client soon has no request to send.
+    writer_.pause_until(no_deadline);
+  }
+  // A request that crosses the end of the connection fails.
+  co_await wait_for_idle_input();
+}
+
+Task<> ClientConnection::wait_for_idle_input() {
+  const Clock& clock = shard_.services.runtime.executor;
+  const TimePoint deadline = clock.get_time() + idle_input_timeout;
+  std::uint64_t previous_count = 0;
+  do {
+    previous_count = request_count_;
+    co_await sleep_for(idle_input_interval);
+  } while ((request_count_ != previous_count || request_tasks_.get_task_count() > 0) &&
+           clock.get_time() < deadline);
 }
 
 void ClientConnection::send_event(EventType type, const Response& event) {
@@ -90,7 +134,7 @@ Task<Result<>> ClientConnection::read_frames() {
       co_return make_error(ErrorCode::invalid_argument, "{}", validity.error().message);
     }
     const std::size_t body_bytes = header ? header->body_bytes : 0;
-    const bool is_large = frame_header_bytes + body_bytes > buffer_.size();
+    const bool is_large = frame_header_bytes + body_bytes > std::min(buffer_.size(), max_read_buffer_bytes);
     if (unread_.size() < frame_header_bytes + (is_large ? compression_prefix_bytes : body_bytes)) {
       CO_RETURN_IF_ERROR(co_await fill_buffer());
       continue;
@@ -107,12 +151,19 @@ Task<Result<>> ClientConnection::read_frames() {
     }
     if (memory_bytes > max_small_request_bytes || is_large) {
       CO_RETURN_IF_ERROR(co_await read_large_frame(*header, memory_bytes));
+    } else if (should_shed_request(*header)) {
+      record_backlog();
+      ++shard_.statistics.shed_request_count;
+      writer_.send_response(header->stream, overload_response_);
+      unread_.remove_prefix(frame_header_bytes + body_bytes);
     } else {
       auto permit = has_capacity() ? shard_.small_frame_bytes.try_acquire(memory_bytes) : std::nullopt;
       if (!permit) {
+        record_backlog();
         co_await wait_for_capacity();
         CO_ASSIGN_OR_RETURN(
             permit, co_await shard_.small_frame_bytes.acquire(memory_bytes, socket_tasks_.get_stop_token()));
+        backlog_end_time_ = shard_.services.runtime.executor.get_deadline(backlog_gap);
       }
       start_request(*header, Bytes(unread_.substr(frame_header_bytes, body_bytes)), *std::move(permit));
       unread_.remove_prefix(frame_header_bytes + body_bytes);
@@ -123,26 +174,37 @@ Task<Result<>> ClientConnection::read_frames() {
 Task<Result<>> ClientConnection::fill_buffer() {
   co_await maybe_yield();
   const std::size_t kept_bytes = unread_.size();
-  if (kept_bytes == 0) {
-    resize_buffer();
+  if (const std::size_t buffer_bytes = choose_buffer_bytes(); buffer_bytes != buffer_.size()) {
+    Bytes buffer(buffer_bytes, '\0');
+    std::ranges::copy(unread_, buffer.begin());
+    buffer_.swap(buffer);
   } else if (unread_.begin() != buffer_.data()) {
     std::ranges::copy(unread_, buffer_.begin());
   }
+  unread_ = BytesView(buffer_).substr(0, kept_bytes);
   CO_ASSIGN_OR_RETURN(const std::size_t read_bytes,
                       co_await socket_->read_some(std::span(buffer_).subspan(kept_bytes)));
-  unread_ = BytesView(buffer_).substr(0, kept_bytes + read_bytes);
+  filled_bytes_ = kept_bytes + read_bytes;
+  unread_ = BytesView(buffer_).substr(0, filled_bytes_);
   co_return {};
 }
 
-void ClientConnection::resize_buffer() {
-  const std::size_t share_bytes =
-      shard_.memory_limits.socket_buffer_bytes / shard_.statistics.connection_count;
-  const std::size_t buffer_bytes =
-      std::clamp(std::bit_floor(share_bytes), min_read_buffer_bytes, max_read_buffer_bytes);
-  if (buffer_bytes != buffer_.size()) {
-    unread_ = {};
-    buffer_ = Bytes(buffer_bytes, '\0');
+std::size_t ClientConnection::choose_buffer_bytes() {
+  const std::size_t share_bytes = std::clamp(
+      std::bit_floor(shard_.memory_limits.socket_buffer_bytes / shard_.statistics.connection_count),
+      min_read_buffer_bytes, max_read_buffer_bytes);
+  if (filled_bytes_ == buffer_.size() && buffer_.size() >= share_bytes &&
+      buffer_.size() < max_burst_buffer_bytes) {
+    if (auto permit = shard_.burst_buffer_bytes.try_acquire(2 * buffer_.size())) {
+      burst_buffer_permit_ = *std::move(permit);
+      return 2 * buffer_.size();
+    }
   }
+  if (!unread_.empty() || (burst_buffer_permit_ && filled_bytes_ > share_bytes / 4)) {
+    return buffer_.size();
+  }
+  burst_buffer_permit_.reset();
+  return share_bytes;
 }
 
 Task<Result<>> ClientConnection::read_large_frame(FrameHeader header, std::size_t memory_bytes) {
@@ -247,14 +309,36 @@ Task<> ClientConnection::wait_for_capacity() {
 
 bool ClientConnection::has_capacity() const {
   const bool is_contended =
-      shard_.small_frame_bytes.get_available() < shard_.memory_limits.small_frame_bytes / 2;
+      shard_.small_frame_bytes.get_available() < shard_.memory_limits.small_frame_bytes / 2 ||
+      shard_.running_requests.get_holder_count() >= max_shard_request_count;
   return request_tasks_.get_task_count() <
              (is_contended ? reserved_request_count : max_connection_request_count) &&
          !writer_.is_congested();
 }
 
+void ClientConnection::record_backlog() {
+  const TimePoint now = shard_.services.runtime.executor.get_time();
+  if (now > std::exchange(backlog_end_time_, now + backlog_gap)) {
+    backlog_start_time_ = now;
+  }
+}
+
+bool ClientConnection::should_shed_request(const FrameHeader& header) const {
+  if (shard_.running_requests.get_holder_count() <= max_overloaded_request_count) {
+    return false;
+  }
+  const TimePoint now = shard_.services.runtime.executor.get_time();
+  // A driver closes a connection whose heartbeat fails.
+  const bool is_statement =
+      header.opcode == Opcode::execute || header.opcode == Opcode::query || header.opcode == Opcode::batch;
+  return is_statement && now <= backlog_end_time_ && now - backlog_start_time_ >= max_backlog_duration &&
+         !writer_.is_congested();
+}
+
 void ClientConnection::start_request(const FrameHeader& header, Bytes body, Semaphore::Permit memory_permit) {
-  if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(memory_permit)))) {
+  ++request_count_;
+  if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(memory_permit),
+                                                    *shard_.running_requests.try_enter()))) {
     writer_.send_response(header.stream,
                           encode_error({CqlErrorCode::is_bootstrapping, "The node is shutting down"}));
   }

@@ -24,15 +24,14 @@ struct CheckServingRequest {
 EventPublisher::EventPublisher(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc,
                                EventSink sink, std::function<bool()> has_status_subscriber)
     : clock_(runtime.executor),
+      sync_points_(runtime.sync_points),
       view_(view),
       rpc_(rpc),
       sink_(std::move(sink)),
       has_status_subscriber_(std::move(has_status_subscriber)),
       tasks_(runtime.executor) {
   rpc.register_handler<CheckServingRequest>(
-      [is_serving = is_serving_](CheckServingRequest, const rpc::CallContext&) -> Task<Result<bool>> {
-        co_return *is_serving;
-      });
+      [this](CheckServingRequest, const rpc::CallContext&) -> Task<Result<bool>> { co_return is_serving_; });
 }
 
 void EventPublisher::start() {
@@ -42,21 +41,45 @@ void EventPublisher::start() {
 }
 
 Task<> EventPublisher::close() {
-  *is_serving_ = false;
+  is_serving_ = false;
   subscription_.reset();
   co_await tasks_.close();
+}
+
+void EventPublisher::announce_drain(NodeId node) {
+  const topology::NodeRecord* record = view_.get_snapshot()->find_node(node);
+  if (record == nullptr || record->is_removed()) {
+    return;
+  }
+  outages_.try_emplace(node, clock_.get_time());
+  // A driver reconnects only to nodes that it knows, so it must keep most of them when the whole cluster
+  // stops.
+  if (!may_be_isolated()) {
+    publish_node_event(EventType::topology_change, "REMOVED_NODE", *record, DriverKind::java);
+  }
+}
+
+bool EventPublisher::may_be_isolated() const {
+  const std::size_t node_count = std::ranges::count(view_.get_snapshot()->get_nodes() | std::views::values,
+                                                    false, &topology::NodeRecord::is_removed);
+  return 2 * outages_.size() >= node_count;
 }
 
 void EventPublisher::handle_update(const topology::TopologyUpdate& update) {
   const topology::Topology& current = *view_.get_snapshot();
   for (const topology::NodeRecord& node : update.nodes) {
     const topology::NodeRecord* previous = previous_->find_node(node.id);
-    if (previous == nullptr && !node.is_removed()) {
+    // NEW_NODE makes drivers read the addresses again.
+    if ((previous == nullptr || previous->get_ip_address() != node.get_ip_address()) && !node.is_removed()) {
       new_nodes_.insert(node.id);
     } else if (previous != nullptr && !previous->is_removed() && node.is_removed()) {
       new_nodes_.erase(node.id);
       outages_.erase(node.id);
       publish_node_event(EventType::topology_change, "REMOVED_NODE", node);
+    } else if (previous != nullptr && !node.is_removed() && node.boot_count != previous->boot_count) {
+      // A restart can fall between two probes, and without UP gocql avoids the node for a minute.
+      outages_.try_emplace(node.id, clock_.get_time());
+      last_return_time_ = clock_.get_time();
     }
   }
   for (const topology::KeyspaceRecord& keyspace : update.keyspaces) {
@@ -66,6 +89,10 @@ void EventPublisher::handle_update(const topology::TopologyUpdate& update) {
   }
   for (const topology::TablePointer& table : update.tables) {
     const TableSchema& schema = table->schema;
+    if (const auto known = previous_->find_table(schema.id);
+        known && known->state == topology::TableState::dropped) {
+      continue;
+    }
     publish_schema_change(previous_->find_table(schema.keyspace, schema.name) != nullptr,
                           current.find_table(schema.keyspace, schema.name) != nullptr,
                           {.keyspace = schema.keyspace, .table = schema.name});
@@ -99,12 +126,13 @@ void EventPublisher::publish_schema_change(bool existed, bool exists, SchemaChan
   if (existed || exists) {
     using enum SchemaChangeKind;
     change.kind = existed ? (exists ? updated : dropped) : created;
-    sink_(EventType::schema_change, encode_schema_change_event(change));
+    sink_(EventType::schema_change, encode_schema_change_event(change), std::nullopt);
   }
 }
 
 Task<> EventPublisher::monitor_nodes() {
   while (co_await sleep_for(probe_interval, tasks_.get_stop_token())) {
+    co_await sync_points_.reach("cql.before_node_probes", tasks_.get_stop_token());
     const std::vector<NodeId> targets = select_probe_targets();
     std::ignore = co_await for_each_concurrently(targets, probe_concurrency,
                                                  [this](NodeId node) { return probe_node(node); });
@@ -149,6 +177,7 @@ Task<Result<>> EventPublisher::probe_node(NodeId node) {
       publish_node_event(EventType::topology_change, "NEW_NODE", *record);
     }
     if (outages_.erase(node) > 0 || is_new) {
+      last_return_time_ = is_new ? last_return_time_ : clock_.get_time();
       publish_node_event(EventType::status_change, "UP", *record);
     }
   }
@@ -157,11 +186,9 @@ Task<Result<>> EventPublisher::probe_node(NodeId node) {
 
 void EventPublisher::announce_outages() {
   const topology::Topology& topology = *view_.get_snapshot();
-  const std::size_t node_count =
-      std::ranges::count(topology.get_nodes() | std::views::values, false, &topology::NodeRecord::is_removed);
-  const bool may_be_isolated = 2 * outages_.size() >= node_count;
+  const bool is_uncertain = may_be_isolated();
   for (auto& [id, outage] : outages_) {
-    if (may_be_isolated) {
+    if (is_uncertain) {
       outage.start_time = clock_.get_time();  // The peers get the full delay to become reachable again.
     }
     const topology::NodeRecord* node = topology.find_node(id);
@@ -173,8 +200,9 @@ void EventPublisher::announce_outages() {
 }
 
 void EventPublisher::publish_node_event(EventType type, std::string_view change,
-                                        const topology::NodeRecord& node) {
-  sink_(type, encode_node_event(type, change, {node.host, node.cql_port}));
+                                        const topology::NodeRecord& node,
+                                        std::optional<DriverKind> driver_kind) {
+  sink_(type, encode_node_event(type, change, {node.get_ip_address(), node.cql_port}), driver_kind);
 }
 
 }  // namespace tabletdb::cql

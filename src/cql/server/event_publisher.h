@@ -9,6 +9,7 @@
 #include <set>
 
 #include "cql/protocol/response.h"
+#include "cql/server/driver_kind.h"
 #include "rpc/rpc_service.h"
 #include "runtime/task_group.h"
 #include "topology/topology_view.h"
@@ -17,15 +18,20 @@ namespace tabletdb::cql {
 
 class EventPublisher {
  public:
-  using EventSink = std::function<void(EventType, const Response&)>;
+  // An event with a DriverKind is only for drivers of that kind.
+  using EventSink = std::function<void(EventType, const Response&, std::optional<DriverKind>)>;
 
-  // Registers an RPC handler, which may outlive this object.
+  // Registers an RPC handler.
   EventPublisher(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc, EventSink sink,
                  std::function<bool()> has_status_subscriber);
 
   void start();
-  // From then until close(), this shard tells its peers that the node serves CQL. They ask shard 0.
-  void set_serving() { *is_serving_ = true; }
+  // Whether this shard tells its peers that the node serves CQL. They ask shard 0.
+  void set_serving(bool is_serving) { is_serving_ = is_serving; }
+  // Sends REMOVED_NODE to Java drivers for a node that is about to close its connections. UP brings it back.
+  void announce_drain(NodeId node);
+  // When another node was last seen to restart or to serve again.
+  [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
   Task<> close();
 
  private:
@@ -41,18 +47,22 @@ class EventPublisher {
   Task<> monitor_nodes();
   [[nodiscard]] std::vector<NodeId> select_probe_targets();
   Task<Result<>> probe_node(NodeId node);
+  [[nodiscard]] bool may_be_isolated() const;
   void announce_outages();
-  void publish_node_event(EventType type, std::string_view change, const topology::NodeRecord& node);
+  void publish_node_event(EventType type, std::string_view change, const topology::NodeRecord& node,
+                          std::optional<DriverKind> driver_kind = std::nullopt);
 
   const Clock& clock_;
+  SyncPoints& sync_points_;
   topology::TopologyView& view_;
   rpc::RpcService& rpc_;
   EventSink sink_;
   std::function<bool()> has_status_subscriber_;
-  std::shared_ptr<bool> is_serving_ = std::make_shared<bool>(false);
+  bool is_serving_ = false;
   std::shared_ptr<const topology::Topology> previous_;
   std::set<NodeId> new_nodes_;
   std::map<NodeId, Outage> outages_;
+  TimePoint last_return_time_ = TimePoint::min();
   std::size_t probe_round_ = 0;
   topology::TopologyView::Subscription subscription_;
   TaskGroup tasks_;

@@ -1,17 +1,25 @@
 #include "cql/server/request_handler.h"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "cql/access/login.h"
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_retry.h"
 #include "cql/execution/write_execution.h"
 #include "cql/functions/value_generator.h"
 #include "cql/protocol/compression.h"
+#include "cql/server/request_description.h"
+#include "cql/values/display_text.h"
 #include "cql/values/temporal.h"
+#include "runtime/cluster_clock_wait.h"
 
 namespace tabletdb::cql {
 
 namespace {
+
+constexpr std::size_t max_client_name_bytes = 100;
+constexpr std::size_t max_slow_query_error_bytes = 300;
+constexpr Duration min_logged_query_duration = 1s;
 
 // An error that the statement itself causes is not a failure.
 void record_request(const ShardContext& shard, LatencyHistogram& histogram, TimePoint start_time,
@@ -22,6 +30,14 @@ void record_request(const ShardContext& shard, LatencyHistogram& histogram, Time
                                response.error().code != CqlErrorCode::function_failure);
 }
 
+QueryOptions* find_options(Request& request) {
+  if (auto* statement = std::get_if<StatementRequest>(&request)) {
+    return &statement->options;
+  }
+  auto* batch = std::get_if<BatchRequest>(&request);
+  return batch != nullptr ? &batch->options : nullptr;
+}
+
 }  // namespace
 
 struct RequestHandler::PreparedWrite {
@@ -30,18 +46,22 @@ struct RequestHandler::PreparedWrite {
   bool is_owned = false;  // By this shard.
 };
 
-Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore::Permit /*memory_permit*/) {
+Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore::Permit /*memory_permit*/,
+                                      Gate::Holder /*running_request*/) {
   CqlResult<Request> request = decode_frame(header, body);
   if (!request) {
     writer_.send_response(header.stream, encode_error(request.error()));
     co_return;
   }
+  const TimePoint start_time = shard_.services.runtime.executor.get_time();
+  ++total_request_count_;
+  ++recent_request_count_.get_current(start_time);
+  ValueGenerator generator = assign_time(*request);
   CqlResult<Response> response;
   // Such a write waits in this frame, because each further one would cost several cache misses.
-  if (std::optional<PreparedWrite> prepared = try_start_write(*request)) {
-    const TimePoint start_time = shard_.services.runtime.executor.get_time();
-    while (!prepared->write.started.is_decided()) {
-      co_await prepared->write.started.wait_for_change();
+  if (std::optional<PreparedWrite> prepared = try_start_write(*request, generator)) {
+    while (prepared->write.started.is_waiting()) {
+      co_await prepared->write.started.wait_for_replicas();
     }
     response = co_await finish_single_write(shard_.services, prepared->write);
     record_request(shard_, shard_.requests.writes, start_time, response);
@@ -51,22 +71,34 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore:
       report_routing(prepared->resolved, std::get<StatementRequest>(*request).call.bound.values, *response);
     }
   } else {
-    response = co_await dispatch_request(*request);
+    response = co_await dispatch_request(*request, generator);
+  }
+  const Runtime& runtime = shard_.services.runtime;
+  if (!response && generator.is_time_refused()) {
+    std::ignore = co_await wait_for_synchronization(runtime);
+    generator = assign_time(*request, generator.get_default_timestamp());
+    response = co_await dispatch_request(*request, generator);
   }
   // A failed attempt that is repeated has written nothing to a table that still exists.
-  for (bool is_refreshed = false; !response;) {
-    if (!response.error().has_newer_schema) {
-      if (!response.error().may_be_stale_schema || std::exchange(is_refreshed, true)) {
-        break;
-      }
-      if (const Result<> refreshed = co_await shard_.services.schema_synchronizer.refresh_schema();
-          !refreshed) {
-        response.error().message +=
-            fmt::format(" (this node could not refresh its schema: {})", refreshed.error());
-        break;
-      }
+  for (SchemaRetry retry(shard_.services); !response;) {
+    if (!co_await retry.prepare_retry(response.error())) {
+      break;
     }
-    response = co_await dispatch_request(*request);
+    response = co_await dispatch_request(*request, generator);
+  }
+  // The commit wait: afterwards every coordinator's time is later. Replication has usually taken longer.
+  if (const WallTime commit_time = generator.get_commit_time();
+      response && generator.needs_commit_wait() && runtime.cluster_clock.get_lower_bound() < commit_time) {
+    ++shard_.statistics.commit_wait_count;
+    if (const Result<> waited = co_await wait_for_cluster_time(runtime, commit_time); !waited) {
+      const Error error{ErrorCode::timeout, "the request was executed, but " + waited.error().message};
+      response =
+          std::unexpected(map_write_error({error, find_options(*request)->consistency}, WriteType::simple));
+    }
+  }
+  if (const Duration duration = runtime.executor.get_time() - start_time;
+      duration >= SlowQueryLog::min_duration && find_options(*request) != nullptr) {
+    record_slow_request(*request, duration, response);
   }
   if (!response) {
     response = encode_error(response.error());
@@ -83,7 +115,8 @@ CqlResult<Request> RequestHandler::decode_frame(FrameHeader header, Bytes& body)
   return decode_request(header, body);
 }
 
-std::optional<RequestHandler::PreparedWrite> RequestHandler::try_start_write(Request& request) {
+std::optional<RequestHandler::PreparedWrite> RequestHandler::try_start_write(Request& request,
+                                                                             ValueGenerator& generator) {
   auto* statement = std::get_if<StatementRequest>(&request);
   if (statement == nullptr || state_ != State::ready || !statement->call.is_prepared) {
     return std::nullopt;
@@ -94,26 +127,25 @@ std::optional<RequestHandler::PreparedWrite> RequestHandler::try_start_write(Req
   if (plan == nullptr || !authorize_and_bind(*resolved->statement, *statement)) {
     return std::nullopt;
   }
-  ValueGenerator generator(shard_.services.coordinator.generate_timestamp(), shard_.services.runtime.random);
-  const EvaluationContext evaluation{.variables = statement->call.bound.values,
-                                     .now = shard_.services.runtime.executor.get_wall_seconds(),
-                                     .generator = &generator};
+  const EvaluationContext evaluation{
+      .variables = statement->call.bound.values, .now = generator.get_seconds(), .generator = &generator};
   std::optional<SingleWrite> write =
       try_start_single_write(shard_.services, *plan, evaluation, statement->options);
   if (!write) {
     return std::nullopt;
   }
-  const bool is_owned = is_owning_shard(write->started.get_tablet(), shard_.address);
+  const topology::TabletRecord* tablet = write->started.find_tablet();
+  const bool is_owned = tablet != nullptr && is_owning_shard(*tablet, shard_.address);
   return PreparedWrite{*std::move(resolved), *std::move(write), is_owned};
 }
 
-Task<CqlResult<Response>> RequestHandler::dispatch_request(Request& request) {
+Task<CqlResult<Response>> RequestHandler::dispatch_request(Request& request, ValueGenerator& generator) {
   if (auto* statement = std::get_if<StatementRequest>(&request);
       statement != nullptr && state_ == State::ready) {
-    return execute_statement(*statement);
+    return execute_statement(*statement, generator);
   }
   if (auto* batch = std::get_if<BatchRequest>(&request); batch != nullptr && state_ == State::ready) {
-    return execute_batch(*batch);
+    return execute_batch(*batch, generator);
   }
   return answer_immediately(request);
 }
@@ -166,7 +198,15 @@ CqlResult<Response> RequestHandler::start_session(const StartupRequest& request)
                           "Unsupported compression algorithm '{}'; only '{}' is supported", compression,
                           compression_algorithm);
   }
+  driver_kind_ = identify_driver(get_option("DRIVER_NAME"));
   is_tablet_aware_ = request.options.contains(tablet_routing_option);
+  const auto join_options = [&](std::string_view name_key, std::string_view version_key) {
+    return make_display_text(
+        boost::trim_copy(fmt::format("{} {}", get_option(name_key), get_option(version_key))),
+        max_client_name_bytes);
+  };
+  client_.driver = join_options("DRIVER_NAME", "DRIVER_VERSION");
+  client_.application = join_options("APPLICATION_NAME", "APPLICATION_VERSION");
   state_ = is_login_required() ? State::awaiting_login : State::ready;
   return is_login_required() ? encode_authenticate() : Response{Opcode::ready};
 }
@@ -182,6 +222,7 @@ Task<CqlResult<Response>> RequestHandler::log_in(const LoginRequest& request) {
     co_return std::unexpected(std::move(principal).error());
   }
   principal_ = std::make_unique<Principal>(*std::move(principal));
+  client_.role = make_display_text(principal_->role, max_client_name_bytes);
   state_ = State::ready;
   co_return encode_auth_success();
 }
@@ -194,20 +235,17 @@ CqlResult<> RequestHandler::authorize_statement(const Statement& statement) cons
 
 CqlResult<> RequestHandler::authorize_and_bind(const Statement& statement, StatementRequest& request) {
   RETURN_IF_ERROR(authorize_statement(statement));
-  RETURN_IF_ERROR(bind_values(statement.metadata, request.call.bound));
-  assign_default_timestamp(request.options);
-  return {};
+  return bind_values(statement.metadata, request.call.bound);
 }
 
-Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& request) {
+Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& request,
+                                                            ValueGenerator& generator) {
   CO_ASSIGN_OR_RETURN(const ResolvedStatement resolved,
                       shard_.statements.resolve_statement(request.call, keyspace_));
   const StatementPointer& statement = resolved.statement;
   CO_RETURN_IF_ERROR(authorize_and_bind(*statement, request));
-  ValueGenerator generator(shard_.services.coordinator.generate_timestamp(), shard_.services.runtime.random);
-  const EvaluationContext evaluation{.variables = request.call.bound.values,
-                                     .now = shard_.services.runtime.executor.get_wall_seconds(),
-                                     .generator = &generator};
+  const EvaluationContext evaluation{
+      .variables = request.call.bound.values, .now = generator.get_seconds(), .generator = &generator};
   const ExecutionContext context{shard_.services, request.options,      evaluation,      keyspace_,
                                  stop_,           writer_.get_memory(), principal_.get()};
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
@@ -246,13 +284,11 @@ void RequestHandler::report_routing(const ResolvedStatement& resolved, std::span
   }
 }
 
-Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request) {
+Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, ValueGenerator& generator) {
   CO_RETURN_IF_ERROR(catch_cql_error([&] { check_batch_size(request.calls.size()); }));
-  assign_default_timestamp(request.options);
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
   CO_ASSIGN_OR_RETURN(auto slot, co_await acquire_evaluation_slot(shard_.services));
-  const WallSeconds now = shard_.services.runtime.executor.get_wall_seconds();
-  ValueGenerator generator(shard_.services.coordinator.generate_timestamp(), shard_.services.runtime.random);
+  const WallSeconds now = generator.get_seconds();
   std::vector<StatementPointer> statements;  // They own the schemas to which `writes` points.
   statements.reserve(request.calls.size());
   // As in Cassandra, an error in the text of any statement precedes an error in the values of another.
@@ -284,10 +320,45 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request) {
   co_return response;
 }
 
-void RequestHandler::assign_default_timestamp(QueryOptions& options) {
-  if (!options.default_timestamp) {
-    options.default_timestamp = shard_.services.coordinator.generate_timestamp();
+std::pair<ClientIdentity, ClientLoad> RequestHandler::describe_client() {
+  const TimePoint now = shard_.services.runtime.executor.get_time();
+  const auto& [current_count, previous_count] = recent_request_count_.list_periods(now);
+  return {
+      client_,
+      {total_request_count_, RecentWindow<std::uint64_t>::compute_rate(current_count + previous_count, now)}};
+}
+
+void RequestHandler::record_slow_request(const Request& request, Duration duration,
+                                         const CqlResult<Response>& response) {
+  const Runtime& runtime = shard_.services.runtime;
+  SlowQuery* query = shard_.slow_queries.add_query(duration, runtime.executor.get_time());
+  if (query == nullptr) {
+    return;
   }
+  describe_request(request, shard_.statements, *query);
+  query->end_time = runtime.cluster_clock.get_upper_bound();
+  query->client = client_.host;
+  query->role = client_.role;
+  query->response_bytes = response ? response->body.size() : 0;
+  // The message of an invalid statement can quote a password.
+  if (!response) {
+    query->error = response.error().code < CqlErrorCode::syntax
+                       ? make_display_text(response.error().message, max_slow_query_error_bytes)
+                       : "refused";
+  }
+  if (duration >= min_logged_query_duration) {
+    runtime.logger.warn("slow query of {} ms from {}: {}", duration / 1ms, query->client, query->statement);
+  }
+}
+
+ValueGenerator RequestHandler::assign_time(Request& request, Timestamp replaced_timestamp) {
+  Runtime& runtime = shard_.services.runtime;
+  const Timestamp timestamp = shard_.services.coordinator.generate_timestamp();
+  if (QueryOptions* options = find_options(request);
+      options != nullptr && options->default_timestamp.value_or(no_timestamp) == replaced_timestamp) {
+    options->default_timestamp = timestamp;
+  }
+  return {timestamp, runtime.random, runtime.cluster_clock.get_bounds().is_synchronized};
 }
 
 }  // namespace tabletdb::cql

@@ -3,11 +3,16 @@
 #pragma once
 
 #include "base/request_memory_limits.h"
+#include "cql/client_description.h"
 #include "cql/client_statistics.h"
+#include "cql/functions/value_generator.h"
 #include "cql/request_statistics.h"
+#include "cql/server/driver_kind.h"
 #include "cql/server/driver_routing.h"
 #include "cql/server/response_writer.h"
 #include "cql/server/statement_cache.h"
+#include "cql/slow_query_log.h"
+#include "runtime/gate.h"
 #include "runtime/semaphore.h"
 
 namespace tabletdb::cql {
@@ -24,22 +29,28 @@ struct ShardContext {
   // A large frame holds its bytes while it arrives, so a slow sender must not hold up small frames.
   Semaphore small_frame_bytes{memory_limits.small_frame_bytes};
   Semaphore large_frame_bytes{memory_limits.large_frame_bytes};
-  Semaphore incomplete_frame_bytes{memory_limits.large_frame_bytes};  // Never waited for.
+  Semaphore incomplete_frame_bytes{memory_limits.large_frame_bytes};    // Never waited for.
+  Semaphore burst_buffer_bytes{2 * memory_limits.socket_buffer_bytes};  // Never waited for.
+  Gate running_requests;                                                // Only counts them.
   RequestStatistics requests;
+  SlowQueryLog slow_queries;
 };
 
 class RequestHandler {
  public:
   // `stop` is requested when the connection begins to close.
-  RequestHandler(ShardContext& shard, ResponseWriter& writer, std::stop_token stop)
-      : shard_(shard), writer_(writer), stop_(std::move(stop)) {}
+  RequestHandler(ShardContext& shard, ResponseWriter& writer, std::stop_token stop, std::string client_host)
+      : shard_(shard), writer_(writer), stop_(std::move(stop)), client_{std::move(client_host)} {}
 
   // Sends exactly one response.
-  Task<> handle_request(FrameHeader header, Bytes body, Semaphore::Permit memory_permit);
+  Task<> handle_request(FrameHeader header, Bytes body, Semaphore::Permit memory_permit,
+                        Gate::Holder running_request);
 
+  [[nodiscard]] std::pair<ClientIdentity, ClientLoad> describe_client();
   [[nodiscard]] bool is_login_required() const {
     return shard_.services.password_hasher != nullptr && !principal_;
   }
+  [[nodiscard]] DriverKind get_driver_kind() const { return driver_kind_; }
   [[nodiscard]] bool is_registered_for(EventType type) const {
     return event_types_[std::to_underlying(type)];
   }
@@ -53,23 +64,30 @@ class RequestHandler {
   // The checks that every way to execute a single statement shares.
   CqlResult<> authorize_and_bind(const Statement& statement, StatementRequest& request);
   // The fast path of dispatch_request(), for a prepared write of one partition.
-  std::optional<PreparedWrite> try_start_write(Request& request);
-  Task<CqlResult<Response>> dispatch_request(Request& request);
+  std::optional<PreparedWrite> try_start_write(Request& request, ValueGenerator& generator);
+  Task<CqlResult<Response>> dispatch_request(Request& request, ValueGenerator& generator);
   Task<CqlResult<Response>> answer_immediately(const Request& request);
   CqlResult<Response> start_session(const StartupRequest& request);
   Task<CqlResult<Response>> log_in(const LoginRequest& request);
   [[nodiscard]] CqlResult<> authorize_statement(const Statement& statement) const;
-  Task<CqlResult<Response>> execute_statement(StatementRequest& request);
-  Task<CqlResult<Response>> execute_batch(BatchRequest& request);
+  Task<CqlResult<Response>> execute_statement(StatementRequest& request, ValueGenerator& generator);
+  Task<CqlResult<Response>> execute_batch(BatchRequest& request, ValueGenerator& generator);
   void report_routing(const ResolvedStatement& resolved, std::span<const ValueView> values,
                       Response& response);
-  void assign_default_timestamp(QueryOptions& options);
+  void record_slow_request(const Request& request, Duration duration, const CqlResult<Response>& response);
+  // Returns a generator with the current time. That time also becomes the default timestamp of `request`, if
+  // it has none or `replaced_timestamp`.
+  ValueGenerator assign_time(Request& request, Timestamp replaced_timestamp = no_timestamp);
 
   ShardContext& shard_;
   ResponseWriter& writer_;
   std::stop_token stop_;
+  ClientIdentity client_;
+  std::uint64_t total_request_count_ = 0;
+  RecentWindow<std::uint64_t> recent_request_count_;
   State state_ = State::initial;
   std::unique_ptr<Principal> principal_;
+  DriverKind driver_kind_ = DriverKind::other;
   bool is_tablet_aware_ = false;
   std::string keyspace_;
   EventTypeSet event_types_;

@@ -8,6 +8,7 @@ namespace tabletdb::cql {
 namespace {
 
 constexpr std::size_t max_retained_buffer_bytes = 2 * kibibyte;
+constexpr std::size_t max_paced_bytes = 4 * kibibyte;
 constexpr std::size_t write_chunk_bytes = mebibyte;
 constexpr Duration write_chunk_timeout = 30s;
 // Applies while unread responses keep the SELECT statements of other connections waiting.
@@ -15,11 +16,22 @@ constexpr Duration contended_write_chunk_timeout = 2s;
 
 }  // namespace
 
-Task<> ResponseWriter::run(std::stop_token stop) {
+Task<> ResponseWriter::run(SendPacer& pacer, std::function<bool()> expects_more_output,
+                           std::stop_token stop) {
   while (!stop.stop_requested()) {
     if (queued_.empty()) {
       co_await has_output_.wait(stop);
       continue;
+    }
+    if (pause_end_time_ != TimePoint::min()) {
+      co_await has_output_.wait(stop, pause_end_time_);
+      if (executor_.get_time() >= pause_end_time_) {
+        pause_end_time_ = TimePoint::min();
+      }
+      continue;
+    }
+    if (queued_.size() < max_paced_bytes && expects_more_output()) {
+      co_await pacer.wait_for_turn();
     }
     std::swap(queued_, writing_);
     queued_event_bytes_ = 0;
@@ -55,9 +67,8 @@ Task<Result<>> ResponseWriter::write_with_timeout(BytesView bytes) {
 void ResponseWriter::send_response(StreamId stream, const Response& response) {
   const std::optional<Bytes> compressed =
       is_compression_enabled_ ? compress_body(response.body) : std::nullopt;
-  append_response_frame(
-      queued_, stream, response.opcode, compressed ? *compressed : response.body,
-      (compressed ? compression_flag : 0) | (response.has_custom_payload ? custom_payload_flag : 0));
+  append_response_frame(queued_, stream, response.opcode, compressed ? *compressed : response.body,
+                        (compressed ? compression_flag : 0) | response.flags);
   memory_.set_bytes(queued_.size() + writing_.size());
   has_output_.notify_one();
 }

@@ -5,7 +5,7 @@
 #include "cql/execution/result_budget.h"
 #include "cql/limits.h"
 #include "cql/protocol/response.h"
-#include "runtime/condition.h"
+#include "runtime/send_pacer.h"
 #include "runtime/transport.h"
 
 namespace tabletdb::cql {
@@ -17,7 +17,8 @@ class ResponseWriter {
 
   // Writes until `stop` is requested. After a failure, or if the client stops reading, it shuts the socket
   // down and discards all output.
-  Task<> run(std::stop_token stop);
+  // While `expects_more_output()`, it waits for `pacer` before each small write.
+  Task<> run(SendPacer& pacer, std::function<bool()> expects_more_output, std::stop_token stop);
 
   void enable_compression() { is_compression_enabled_ = true; }
   [[nodiscard]] bool is_compression_enabled() const { return is_compression_enabled_; }
@@ -25,6 +26,12 @@ class ResponseWriter {
   void send_response(StreamId stream, const Response& response);
   // Events obey no backpressure, so a client that lets too many accumulate is disconnected.
   void send_event(const Response& event);
+
+  // Until `end_time`, the output is only queued.
+  void pause_until(TimePoint end_time) {
+    pause_end_time_ = end_time;
+    has_output_.notify_one();
+  }
 
   [[nodiscard]] bool is_empty() const { return queued_.empty() && writing_.empty(); }
   // True while the client reads too slowly. Producers then wait, which bounds the queue.
@@ -42,6 +49,7 @@ class ResponseWriter {
   Connection& socket_;
   ResultBudget::Output memory_;
   bool is_compression_enabled_ = false;
+  TimePoint pause_end_time_ = TimePoint::min();
   Bytes queued_;
   Bytes writing_;
   std::size_t queued_event_bytes_ = 0;

@@ -69,6 +69,10 @@ CqlResult<ResolvedStatement> StatementCache::resolve_statement(const StatementCa
   return ResolvedStatement{std::move(statement)};
 }
 
+PreparedSourcePointer StatementCache::find_source(BytesView id_bytes) {
+  return id_bytes.size() == sizeof(PreparedId) ? registry_.find_source(read_prepared_id(id_bytes)) : nullptr;
+}
+
 CqlResult<ResolvedStatement> StatementCache::resolve_prepared(BytesView id_bytes) {
   if (id_bytes.size() != sizeof(PreparedId)) {
     return make_unprepared_error(id_bytes, "is unknown");

@@ -24,6 +24,8 @@ class StatementCache {
   // unknown, or if its metadata is no longer what the last PREPARE returned.
   [[nodiscard]] CqlResult<ResolvedStatement> resolve_statement(const StatementCall& call,
                                                                std::string_view keyspace);
+  // Null unless `id_bytes` is the id of a prepared statement.
+  [[nodiscard]] PreparedSourcePointer find_source(BytesView id_bytes);
 
  private:
   struct Entry {

@@ -82,7 +82,7 @@ std::string format_create_keyspace(const topology::KeyspaceRecord& keyspace) {
   strategy.erase(0, strategy.rfind('.') + 1);
   return fmt::format("CREATE KEYSPACE {} WITH replication = {}  AND durable_writes = {};",
                      quote_identifier(keyspace.name), format_property_map(replication),
-                     keyspace.durable_writes);
+                     keyspace.durable_writes ? "true" : "false /* no effect */");
 }
 
 std::string format_create_type(const DataType& type) {

@@ -6,6 +6,7 @@
 #include "cql/protocol/frame.h"
 #include "cql/system/schema_listing.h"
 #include "cql/system/system_tables.h"
+#include "cql/system/token_ring.h"
 #include "cql/values/literal.h"
 #include "cql/values/value.h"
 
@@ -15,16 +16,12 @@ namespace {
 
 // Drivers choose their metadata queries by this version.
 constexpr std::string_view release_version = "5.0.0";
-constexpr std::uint32_t ring_token_count = 256;
 constexpr std::array<std::string_view, 4> kind_names{"partition_key", "clustering", "static", "regular"};
 
-// The ring has no relation to the tablets; it only spreads the clients of token-aware drivers evenly.
-Bytes serialize_ring_tokens(NodeId node) {
+Bytes serialize_ring_tokens(std::span<const Token> node_tokens) {
   std::vector<Bytes> tokens;
-  Bytes seed = serialize_id(node);
-  for (std::uint32_t index = 0; index < ring_token_count; ++index) {
-    seed.replace(sizeof node, sizeof index, serialize_integer(index));
-    tokens.push_back(std::to_string(compute_token(seed)));
+  for (const Token token : node_tokens) {
+    tokens.push_back(std::to_string(token));
   }
   std::ranges::sort(tokens);
   return serialize_list(tokens);
@@ -32,14 +29,14 @@ Bytes serialize_ring_tokens(NodeId node) {
 
 // The columns that system.local, system.peers and system.peers_v2 have for one node.
 SystemRow describe_node(const RowSource& source, const topology::NodeRecord& node) {
-  const Bytes address = serialize_inet(node.host).value_or("");
+  const Bytes address = serialize_inet(node.get_ip_address()).value_or("");
   const Bytes client_port = serialize_integer<std::int32_t>(node.cql_port);
   const Bytes internode_port = serialize_integer<std::int32_t>(node.rpc_port);
   SystemRow row{{"key", "local"},
                 {"bootstrapped", "COMPLETED"},
                 {"cluster_name", source.topology.get_cluster().name},
                 {"cql_version", Bytes(cql_version)},
-                {"data_center", Bytes(topology::datacenter_name)},
+                {"data_center", source.topology.get_cluster().datacenter},
                 {"host_id", serialize_id(node.id)},
                 {"native_protocol_version", std::to_string(protocol_version)},
                 {"partitioner", "org.apache.cassandra.dht.Murmur3Partitioner"},
@@ -56,18 +53,19 @@ SystemRow describe_node(const RowSource& source, const topology::NodeRecord& nod
                 {"peer_port", internode_port},
                 {"native_port", client_port},
                 {"rpc_port", client_port}};
-  if (source.is_needed(source.table.find_column("tokens")->id)) {
-    row["tokens"] = serialize_ring_tokens(node.id);
-  }
   return row;
 }
 
 std::vector<SystemRow> compute_node_rows(const RowSource& source) {
+  std::map<NodeId, std::vector<Token>> ring;
+  if (source.is_needed(source.table.find_column("tokens")->id)) {
+    ring = compute_token_ring(source.topology);
+  }
   std::vector<SystemRow> rows;
   for (const auto& [id, node] : source.topology.get_nodes()) {
     if (source.table.name == "local" ? id == source.local_node
                                      : id != source.local_node && !node.is_removed()) {
-      rows.push_back(describe_node(source, node));
+      rows.emplace_back(describe_node(source, node))["tokens"] = serialize_ring_tokens(ring[id]);
     }
   }
   return rows;

@@ -29,6 +29,7 @@ struct Profile {
   std::string unit_name;
   int validity_days = 0;
   std::map<int, std::string> extensions;  // By NID, in the syntax of OpenSSL's configuration files.
+  bool has_rsa_key = false;               // Otherwise P-256.
 };
 
 Stream open_text(const std::string& text) { return Stream(BIO_new_mem_buf(text.c_str(), -1)); }
@@ -71,7 +72,8 @@ bool set_fields(X509* certificate, const Profile& profile, X509* issuer) {
 
 // With a null `issuer`, the certificate is self-signed.
 Result<CertifiedKey> create_certificate(const Profile& profile, X509* issuer, EVP_PKEY* issuer_key) {
-  const PrivateKey key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  const PrivateKey key(profile.has_rsa_key ? EVP_PKEY_Q_keygen(nullptr, nullptr, "RSA", 2048UZ)
+                                           : EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   const Certificate certificate(X509_new());
   const Stream certificate_text(BIO_new(BIO_s_mem()));
   const Stream key_text(BIO_new(BIO_s_mem()));
@@ -86,7 +88,8 @@ Result<CertifiedKey> create_certificate(const Profile& profile, X509* issuer, EV
   return CertifiedKey{get_text(certificate_text), get_text(key_text)};
 }
 
-Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const std::string& host) {
+Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const std::string& host,
+                                       std::vector<std::string> other_hosts, bool is_rsa) {
   const Certificate issuer(
       PEM_read_bio_X509(open_text(authority.certificate).get(), nullptr, nullptr, nullptr));
   const PrivateKey issuer_key(
@@ -95,17 +98,23 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const std:
     return make_error(ErrorCode::corruption, "the certificate or the key of the authority is unusable: {}",
                       take_openssl_error());
   }
-  const std::string names =
-      fmt::format("{}:{},IP:127.0.0.1,DNS:localhost", SocketAddress::parse({host, 0}) ? "IP" : "DNS", host);
-  return create_certificate({host,
-                             certificate_validity_days,
-                             {{NID_basic_constraints, "critical,CA:FALSE"},
-                              {NID_key_usage, "critical,digitalSignature"},
-                              {NID_ext_key_usage, "serverAuth,clientAuth"},
-                              {NID_subject_key_identifier, "hash"},
-                              {NID_authority_key_identifier, "keyid"},
-                              {NID_subject_alt_name, names}}},
-                            issuer.get(), issuer_key.get());
+  other_hosts.insert(other_hosts.begin(), host);
+  std::string names;
+  for (const std::string& name : other_hosts) {
+    names += fmt::format("{}:{},", SocketAddress::parse({name, 0}) ? "IP" : "DNS", name);
+  }
+  names += "IP:127.0.0.1,DNS:localhost";
+  return create_certificate(
+      {host,
+       certificate_validity_days,
+       {{NID_basic_constraints, "critical,CA:FALSE"},
+        {NID_key_usage, is_rsa ? "critical,keyEncipherment" : "critical,digitalSignature"},
+        {NID_ext_key_usage, is_rsa ? "serverAuth" : "serverAuth,clientAuth"},
+        {NID_subject_key_identifier, "hash"},
+        {NID_authority_key_identifier, "keyid"},
+        {NID_subject_alt_name, names}},
+       is_rsa},
+      issuer.get(), issuer_key.get());
 }
 
 }  // namespace
@@ -120,19 +129,27 @@ Result<CertifiedKey> create_authority() {
 }
 
 Result<> write_certificate(const SecretsDirectory& directory, const CertifiedKey& authority,
-                           const std::string& host) {
-  ASSIGN_OR_RETURN(const CertifiedKey issued, issue_certificate(authority, host));
+                           const std::string& host, const std::vector<std::string>& other_hosts) {
+  ASSIGN_OR_RETURN(const CertifiedKey issued, issue_certificate(authority, host, other_hosts, false));
   RETURN_IF_ERROR(directory.write_secret(SecretsDirectory::authority_file, authority.certificate));
   RETURN_IF_ERROR(directory.write_secret(SecretsDirectory::certificate_file, issued.certificate));
   return directory.write_secret(SecretsDirectory::private_key_file, issued.private_key);
 }
 
-Result<std::chrono::days> check_certificate(const TlsFiles& files, const std::string& host) {
+Result<> write_rsa_certificate(const SecretsDirectory& directory, const CertifiedKey& authority,
+                               const std::string& host, const std::vector<std::string>& other_hosts) {
+  ASSIGN_OR_RETURN(const CertifiedKey issued, issue_certificate(authority, host, other_hosts, true));
+  RETURN_IF_ERROR(directory.write_secret(SecretsDirectory::rsa_certificate_file, issued.certificate));
+  return directory.write_secret(SecretsDirectory::rsa_private_key_file, issued.private_key);
+}
+
+Result<WallSeconds> check_certificate(const TlsFiles& files, const std::string& host) {
   ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(files));
   const TlsSession session = context.create_client_session(host);
   X509* certificate = SSL_get_certificate(session.get());
   STACK_OF(X509)* chain = nullptr;
   SSL_get0_chain_certs(session.get(), static_cast<void*>(&chain));
+  WallSeconds expiry_time = WallSeconds::max();
   for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {
     const Handle<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
     X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(SSL_get_SSL_CTX(session.get())), certificate,
@@ -146,10 +163,14 @@ Result<std::chrono::days> check_certificate(const TlsFiles& files, const std::st
                         files.certificate, host,
                         X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
     }
+    const STACK_OF(X509)* verified_chain = X509_STORE_CTX_get0_chain(verifier.get());
+    for (int index = 0; index < sk_X509_num(verified_chain); ++index) {
+      std::tm time{};
+      ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(verified_chain, index)), &time);
+      expiry_time = std::min(expiry_time, WallSeconds(std::chrono::seconds(timegm(&time))));
+    }
   }
-  int day_count = 0;
-  ASN1_TIME_diff(&day_count, nullptr, nullptr, X509_get0_notAfter(certificate));
-  return std::chrono::days(day_count);
+  return expiry_time;
 }
 
 }  // namespace tabletdb::real

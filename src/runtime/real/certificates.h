@@ -1,8 +1,9 @@
-// Issues and checks the X.509 certificates of a cluster, with P-256 keys.
+// Issues and checks the X.509 certificates of a cluster.
 #pragma once
 
-#include <chrono>
+#include <vector>
 
+#include "base/time.h"
 #include "runtime/real/secrets_directory.h"
 
 namespace tabletdb::real {
@@ -14,11 +15,14 @@ struct CertifiedKey {
 };
 
 Result<CertifiedKey> create_authority();
-// Issues a certificate that is valid for a server and for a client, at `host` and at localhost.
-// REQUIRES: `host` is an IP address or a DNS name.
+// Issues a certificate that is valid for a server and for a client, at `host`, `other_hosts` and localhost.
+// REQUIRES: each is an IP address or a DNS name.
 Result<> write_certificate(const SecretsDirectory& directory, const CertifiedKey& authority,
-                           const std::string& host);
-// Fails if a peer would refuse the certificate of `host`. Returns the time until it expires.
-Result<std::chrono::days> check_certificate(const TlsFiles& files, const std::string& host);
+                           const std::string& host, const std::vector<std::string>& other_hosts = {});
+// Likewise, but only for a server's RSA key exchange.
+Result<> write_rsa_certificate(const SecretsDirectory& directory, const CertifiedKey& authority,
+                               const std::string& host, const std::vector<std::string>& other_hosts);
+// Fails if a peer would refuse the certificate of `host`. Returns when it, or one of its issuers, expires.
+Result<WallSeconds> check_certificate(const TlsFiles& files, const std::string& host);
 
 }  // namespace tabletdb::real

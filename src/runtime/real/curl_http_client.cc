@@ -33,7 +33,7 @@ Task<Result<HttpResponse>> CurlHttpClient::send(HttpRequest request, std::stop_t
   const TaskContext context = co_await get_task_context();
   const auto on_body = std::exchange(request.on_body, nullptr);
   const auto transfer =
-      std::make_shared<HttpTransfer>(std::move(request), on_body != nullptr, *context.executor);
+      std::make_shared<HttpTransfer>(std::move(request), on_body != nullptr, *context.executor, pacer_);
   post_command([this, transfer] { start_transfer(transfer); });
 
   HttpTransfer::Output& output = transfer->get_output();
@@ -62,12 +62,15 @@ void CurlHttpClient::run_transfers() {
   pthread_setname_np(pthread_self(), "http");
   while (!is_stop_requested_) {
     if (commands_.begin_sleep()) {
-      curl_multi_poll(multi_handle_.get(), nullptr, 0, poll_timeout_ms, nullptr);
+      const int timeout_ms =
+          pacer_.has_sockets() ? static_cast<int>(DelayBasedRate::update_interval / 1ms) : poll_timeout_ms;
+      curl_multi_poll(multi_handle_.get(), nullptr, 0, timeout_ms, nullptr);
       commands_.end_sleep();
     }
     commands_.run_callbacks();
     int unused_count = 0;
     curl_multi_perform(multi_handle_.get(), &unused_count);
+    pacer_.update_rates();
     while (const CURLMsg* message = curl_multi_info_read(multi_handle_.get(), &unused_count)) {
       finish_transfer(message->easy_handle, message->data.result);
     }

@@ -28,6 +28,7 @@ class CurlHttpClient final : public HttpClient {
 
   std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi_handle_;
   std::map<CURL*, std::shared_ptr<HttpTransfer>> transfers_;
+  SocketPacer pacer_;
   bool is_stop_requested_ = false;
   PostQueue commands_;
   std::thread thread_;

@@ -39,18 +39,23 @@ void EventLoop::run(bool polls_when_idle) {
     if (polls_when_idle && !run_queues_.has_tasks()) {
       poll_for_events();
     }
+    TimePoint start_time = get_time();
     if (!run_queues_.has_tasks() && posted_callbacks_.begin_sleep()) {
       wait_for_events();
       posted_callbacks_.end_sleep();
+      start_time = update_time();
     } else {
       ring_.poll();
+      update_time();
     }
-    update_time();
     posted_callbacks_.run_callbacks();
     run_expired_timers();
     if (run_queues_.has_tasks()) {
       run_time_slice();
+    } else {
+      update_time();
     }
+    stalls_.record_iteration(start_time, get_time());
   }
   posted_callbacks_.wait_for_wake_ups();
 }

@@ -9,6 +9,7 @@
 #include "runtime/real/io_ring.h"
 #include "runtime/real/post_queue.h"
 #include "runtime/real/run_queues.h"
+#include "runtime/real/stall_recorder.h"
 
 namespace tabletdb::real {
 
@@ -21,6 +22,8 @@ class EventLoop final : public Executor {
   void request_stop() { is_stop_requested_ = true; }
 
   [[nodiscard]] IoRing& get_ring() { return ring_; }
+  // Thread-safe.
+  [[nodiscard]] StallStatistics get_stalls() const { return stalls_.get_statistics(); }
 
   // Cached: updated before each task resumes, and by should_yield().
   [[nodiscard]] TimePoint get_time() const override { return time_.load(std::memory_order_relaxed); }
@@ -49,6 +52,7 @@ class EventLoop final : public Executor {
   bool is_stop_requested_ = false;
   PostQueue posted_callbacks_;
   FileDescriptor wake_up_event_;
+  StallRecorder stalls_;
 };
 
 }  // namespace tabletdb::real

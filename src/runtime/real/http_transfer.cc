@@ -39,8 +39,8 @@ std::map<std::string, std::string> read_response_headers(CURL* handle) {
 
 }  // namespace
 
-HttpTransfer::HttpTransfer(HttpRequest request, bool is_streaming, Executor& caller)
-    : request_(std::move(request)), is_streaming_(is_streaming), caller_(caller) {}
+HttpTransfer::HttpTransfer(HttpRequest request, bool is_streaming, Executor& caller, SocketPacer& pacer)
+    : request_(std::move(request)), is_streaming_(is_streaming), caller_(caller), pacer_(pacer) {}
 
 bool HttpTransfer::acknowledge_streamed_bytes(std::size_t byte_count) {
   return unacknowledged_bytes_.fetch_sub(byte_count) >= max_unacknowledged_bytes;
@@ -63,7 +63,8 @@ CURL* HttpTransfer::create_handle() {
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, keepalive_seconds);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, keepalive_seconds);
-  if (is_loopback_url(request_.url)) {
+  // The proxy variables are meant for S3. Traffic within the cluster never takes a proxy.
+  if (!request_.s3_credentials || is_loopback_url(request_.url)) {
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
   }
   if (const auto& credentials = request_.s3_credentials) {
@@ -138,6 +139,11 @@ void HttpTransfer::set_callbacks() {
 // libcurl repeats a request if a reused connection ends before the response starts. The server may have
 // executed the first one, or may do so later, when a DELETE would remove a newer object.
 int HttpTransfer::handle_request_start() {
+  if (curl_socket_t socket = CURL_SOCKET_BAD;
+      request_.bulk_bytes_per_second &&
+      curl_easy_getinfo(get_handle(), CURLINFO_ACTIVESOCKET, &socket) == CURLE_OK) {
+    pacer_.add_socket(this, socket, *request_.bulk_bytes_per_second);
+  }
   const bool is_repeated = std::exchange(may_have_been_sent_, true);
   const bool is_sent_once = request_.method == "POST" || request_.method == "DELETE";
   return is_repeated && is_sent_once ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
@@ -163,6 +169,7 @@ void HttpTransfer::resume() { curl_easy_pause(get_handle(), CURLPAUSE_CONT); }
 
 void HttpTransfer::finish(CURLcode code) {
   Result<HttpResponse> result = build_result(code);
+  pacer_.remove_socket(this);
   handle_.reset();
   caller_.post([self = shared_from_this(), result = std::move(result)]() mutable {
     self->output_.result = std::move(result);

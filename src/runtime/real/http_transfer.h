@@ -9,6 +9,7 @@
 
 #include "runtime/condition.h"
 #include "runtime/http_client.h"
+#include "runtime/real/socket_pacer.h"
 
 namespace tabletdb::real {
 
@@ -22,7 +23,7 @@ class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
   };
 
   // If `is_streaming`, the body goes to Output::streamed_body.
-  HttpTransfer(HttpRequest request, bool is_streaming, Executor& caller);
+  HttpTransfer(HttpRequest request, bool is_streaming, Executor& caller, SocketPacer& pacer);
 
   [[nodiscard]] Output& get_output() { return output_; }
   // On the caller's shard. Returns true if the transfer may be paused, and then needs resume().
@@ -46,6 +47,7 @@ class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
   HttpRequest request_;
   bool is_streaming_;
   Executor& caller_;
+  SocketPacer& pacer_;
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error_text_{};
   std::unique_ptr<CURL, void (*)(CURL*)> handle_{nullptr, curl_easy_cleanup};

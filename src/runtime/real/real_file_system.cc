@@ -9,6 +9,7 @@
 #include <sys/uio.h>
 
 #include "runtime/path.h"
+#include "runtime/real/direct_appender.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/system_error.h"
 
@@ -16,9 +17,14 @@ namespace tabletdb::real {
 
 namespace {
 
+// Data directories and backups hold user data, so other users get no access, whatever the umask is.
+constexpr mode_t new_file_mode = 0660;
+constexpr mode_t new_directory_mode = 0770;
+
 // The kernel copies cached pages during submission, which would stall the event loop for a larger request.
 constexpr std::size_t max_transfer_bytes = mebibyte;
 constexpr std::size_t max_durable_transfer_bytes = 64 * mebibyte;
+constexpr std::size_t max_direct_transfer_bytes = 2 * mebibyte;  // It is copied to an aligned buffer.
 // A read allocates at most this much before the file has proven to be longer.
 constexpr std::size_t max_speculative_read_bytes = 16 * mebibyte;
 constexpr off_t truncation_step_bytes = mebibyte;
@@ -39,6 +45,7 @@ class RealFile final : public File {
         descriptor_(std::move(descriptor)),
         path_(std::move(path)) {}
   ~RealFile() override {
+    appender_.close();
     if (descriptor_.is_open()) {
       blocking_thread_.submit([descriptor = std::move(descriptor_)] {});
     }
@@ -74,11 +81,32 @@ class RealFile final : public File {
     return write_chunks(offset, bytes, RWF_DSYNC);
   }
 
+  Task<Result<>> append_durably(std::uint64_t offset, BytesView bytes) override {
+    while (!bytes.empty()) {
+      const BytesView chunk = bytes.substr(0, max_direct_transfer_bytes);
+      CO_ASSIGN_OR_RETURN(const bool is_appended, co_await appender_.try_append(offset, chunk, path_));
+      if (!is_appended) {
+        co_return co_await write_durably(offset, bytes);
+      }
+      offset += chunk.size();
+      bytes.remove_prefix(chunk.size());
+    }
+    co_return {};
+  }
+
   Task<Result<>> allocate(std::uint64_t offset, std::uint64_t size) override {
     const int error_number = co_await blocking_thread_.run([=, number = descriptor_.get_number()] {
       return posix_fallocate(number, static_cast<off_t>(offset), static_cast<off_t>(size));
     });
     co_return check_status(-error_number, "allocate space for", path_);
+  }
+
+  Task<Result<>> truncate(std::uint64_t size) override {
+    appender_.discard_cached_block();
+    const int status = co_await blocking_thread_.run([size, number = descriptor_.get_number()] {
+      return ftruncate(number, static_cast<off_t>(size)) == 0 ? 0 : -errno;
+    });
+    co_return check_status(status, "truncate", path_);
   }
 
   Task<Result<>> write_back(std::uint64_t offset, std::uint32_t size, PageRetention retention) override {
@@ -101,11 +129,13 @@ class RealFile final : public File {
 
   // Not IORING_OP_CLOSE, which frees the blocks of an unlinked file on the submitting thread.
   Task<> close() override {
+    appender_.close();
     co_await blocking_thread_.run([this] { return std::exchange(descriptor_, FileDescriptor()).is_open(); });
   }
 
  private:
   Task<Result<>> write_chunks(std::uint64_t offset, BytesView bytes, int flags) {
+    appender_.discard_cached_block();
     const auto prepare_write = [flags](io_uring_sqe* request, auto... arguments) {
       io_uring_prep_write(request, arguments...);
       request->rw_flags = flags;
@@ -131,6 +161,7 @@ class RealFile final : public File {
   BlockingThread& blocking_thread_;
   FileDescriptor descriptor_;
   std::string path_;
+  DirectAppender appender_{ring_, blocking_thread_, descriptor_.get_number()};
 };
 
 int get_open_flags(OpenMode mode) {
@@ -138,23 +169,42 @@ int get_open_flags(OpenMode mode) {
          (mode == OpenMode::create_new ? O_CREAT | O_EXCL : 0);
 }
 
-Result<std::vector<std::string>> read_directory(const std::string& path) {
+// Continues at `entry`, or opens the directory if that is absent.
+Result<std::vector<std::string>> read_directory(const std::string& path,
+                                                std::optional<std::filesystem::directory_iterator>& entry,
+                                                std::size_t max_name_count) {
   std::vector<std::string> names;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error); !error && entry != std::default_sentinel;
-       entry.increment(error)) {
-    names.push_back(entry->path().filename());
+  if (!entry) {
+    entry.emplace(path, error);
+  }
+  for (; !error && *entry != std::default_sentinel && names.size() < max_name_count;
+       entry->increment(error)) {
+    names.push_back((*entry)->path().filename());
   }
   RETURN_IF_ERROR(check_status(-error.value(), "list directory", path));
   std::ranges::sort(names);
   return names;
 }
 
+std::uint64_t get_metadata_bytes(const struct statx& status) {
+  constexpr std::uint64_t block_bytes = 4096;
+  const std::uint64_t block_count = status.stx_blocks * 512 / block_bytes;
+  if (S_ISDIR(status.stx_mode)) {
+    return block_count * block_bytes;
+  }
+  const std::uint64_t content_block_count = (status.stx_size + block_bytes - 1) / block_bytes;
+  // No extent tree is larger than this. The rest is preallocation, which XFS frees by itself.
+  const std::uint64_t max_tree_block_count = 1 + (content_block_count / 128);
+  return std::min(block_count - std::min(block_count, content_block_count), max_tree_block_count) *
+         block_bytes;
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<File>>> RealFileSystem::open_file(std::string path, OpenMode mode) {
-  const int status =
-      co_await ring_.execute(io_uring_prep_openat, AT_FDCWD, path.c_str(), get_open_flags(mode), 0666);
+  const int status = co_await ring_.execute(io_uring_prep_openat, AT_FDCWD, path.c_str(),
+                                            get_open_flags(mode), new_file_mode);
   CO_RETURN_IF_ERROR(check_status(status, "open", path));
   co_return std::make_unique<RealFile>(ring_, blocking_thread_, FileDescriptor(status), std::move(path));
 }
@@ -169,7 +219,7 @@ Task<Result<struct statx>> RealFileSystem::read_metadata(const std::string& path
 
 Task<Result<FileStatus>> RealFileSystem::get_file_status(std::string path) {
   CO_ASSIGN_OR_RETURN(const struct statx metadata, co_await read_metadata(path));
-  co_return FileStatus{metadata.stx_size, metadata.stx_ino, metadata.stx_nlink};
+  co_return FileStatus{metadata.stx_size, metadata.stx_ino, metadata.stx_nlink, get_metadata_bytes(metadata)};
 }
 
 Task<Result<>> RealFileSystem::remove_file(std::string path) {
@@ -212,10 +262,10 @@ Task<Result<>> RealFileSystem::create_directories(std::string path) {
   if (parts.name.empty() || parts.name == ".") {
     co_return {};
   }
-  int status = co_await ring_.execute(io_uring_prep_mkdirat, AT_FDCWD, path.c_str(), 0777);
+  int status = co_await ring_.execute(io_uring_prep_mkdirat, AT_FDCWD, path.c_str(), new_directory_mode);
   if (status == -ENOENT) {
     CO_RETURN_IF_ERROR(co_await create_directories(parts.directory));
-    status = co_await ring_.execute(io_uring_prep_mkdirat, AT_FDCWD, path.c_str(), 0777);
+    status = co_await ring_.execute(io_uring_prep_mkdirat, AT_FDCWD, path.c_str(), new_directory_mode);
   }
   if (status == -EEXIST) {
     CO_ASSIGN_OR_RETURN(const struct statx metadata, co_await read_metadata(path));
@@ -233,7 +283,21 @@ Task<Result<>> RealFileSystem::create_directories(std::string path) {
 }
 
 Task<Result<std::vector<std::string>>> RealFileSystem::list_directory(std::string path) {
-  return blocking_thread_.run([path = std::move(path)] { return read_directory(path); });
+  return blocking_thread_.run([path = std::move(path)] {
+    std::optional<std::filesystem::directory_iterator> entry;
+    return read_directory(path, entry, SIZE_MAX);
+  });
+}
+
+Task<Result<>> RealFileSystem::visit_directory(std::string path, NameBatchVisitor visit) {
+  constexpr std::size_t batch_name_count = 1000;
+  std::optional<std::filesystem::directory_iterator> entry;
+  const auto read_batch = [&] { return read_directory(path, entry, batch_name_count); };
+  do {
+    CO_ASSIGN_OR_RETURN(auto names, co_await blocking_thread_.run(read_batch));
+    CO_RETURN_IF_ERROR(co_await visit(std::move(names)));
+  } while (*entry != std::default_sentinel);
+  co_return {};
 }
 
 Task<Result<>> RealFileSystem::sync_directory(std::string path) {

@@ -21,6 +21,7 @@ class RealFileSystem final : public FileSystem {
   Task<Result<>> link_file(std::string existing_path, std::string new_path) override;
   Task<Result<>> create_directories(std::string path) override;
   Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
+  Task<Result<>> visit_directory(std::string path, NameBatchVisitor visit) override;
   Task<Result<>> sync_directory(std::string path) override;
   Task<Result<FileSystemSpace>> get_space(std::string path) override;
 

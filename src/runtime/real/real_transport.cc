@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration accept_retry_delay = 10ms;
 // The kernel copies the data during submission, which would stall the event loop for a larger request.
-constexpr std::size_t max_transfer_bytes = 512 * kibibyte;
+constexpr std::size_t max_socket_transfer_bytes = 512 * kibibyte;
 // Keepalive probes close the connections of peers that lost power, after about 2 minutes.
 constexpr int keepalive_idle_seconds = 30;
 constexpr int keepalive_interval_seconds = 10;
@@ -43,7 +43,7 @@ class RealConnection final : public Connection {
       : ring_(ring), socket_(std::move(socket)), peer_(std::move(peer)) {}
 
   Task<Result<std::size_t>> read_some(std::span<char> buffer) override {
-    const std::size_t size = std::min(buffer.size(), max_transfer_bytes);
+    const std::size_t size = std::min(buffer.size(), max_socket_transfer_bytes);
     const int status =
         co_await ring_.execute(io_uring_prep_recv, socket_.get_number(), buffer.data(), size, 0);
     if (status <= 0 || is_shut_down_) {
@@ -54,7 +54,7 @@ class RealConnection final : public Connection {
 
   Task<Result<>> write(BytesView bytes) override {
     while (!bytes.empty()) {
-      const BytesView chunk = bytes.substr(0, max_transfer_bytes);
+      const BytesView chunk = bytes.substr(0, max_socket_transfer_bytes);
       const int status = co_await ring_.execute(io_uring_prep_send, socket_.get_number(), chunk.data(),
                                                 chunk.size(), MSG_NOSIGNAL);
       if (status <= 0) {
@@ -148,8 +148,10 @@ Result<std::unique_ptr<Listener>> RealTransport::listen(const Endpoint& endpoint
 
 Task<Result<std::unique_ptr<Connection>>> RealTransport::connect(Endpoint endpoint, TimePoint deadline,
                                                                  std::stop_token stop) {
+  const Result<std::string> host = co_await resolver_.resolve_host(endpoint.host, deadline, stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
-  Result<SocketAddress> address = SocketAddress::parse(endpoint);
+  Result<SocketAddress> address = host.and_then(
+      [&](const std::string& numeric) { return SocketAddress::parse({numeric, endpoint.port}); });
   if (!address) {
     co_return make_error(ErrorCode::unavailable, "cannot connect to {}: {}", endpoint, address.error());
   }

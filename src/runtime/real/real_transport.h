@@ -3,14 +3,19 @@
 
 #include "runtime/real/endpoint_locks.h"
 #include "runtime/real/event_loop.h"
+#include "runtime/real/host_resolver.h"
 #include "runtime/transport.h"
 
 namespace tabletdb::real {
 
 class RealTransport final : public Transport {
  public:
-  RealTransport(EventLoop& loop, EndpointLocks& endpoint_locks, std::string source_host)
-      : loop_(loop), endpoint_locks_(endpoint_locks), source_host_(std::move(source_host)) {}
+  RealTransport(EventLoop& loop, EndpointLocks& endpoint_locks, HostResolver& resolver,
+                std::string source_host)
+      : loop_(loop),
+        endpoint_locks_(endpoint_locks),
+        resolver_(resolver),
+        source_host_(std::move(source_host)) {}
 
   Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) override;
   Task<Result<std::unique_ptr<Connection>>> connect(Endpoint endpoint, TimePoint deadline,
@@ -20,6 +25,7 @@ class RealTransport final : public Transport {
  private:
   EventLoop& loop_;
   EndpointLocks& endpoint_locks_;
+  HostResolver& resolver_;
   std::string source_host_;
 };
 

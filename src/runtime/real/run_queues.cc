@@ -40,8 +40,17 @@ SchedulingClass RunQueues::choose_class() {
 void RunQueues::charge_time(SchedulingClass scheduling_class, Duration cpu_time) {
   // A longer slice means that the thread was descheduled or paused, for which the class is not responsible.
   constexpr Duration max_charged_time = 5ms;
+  constexpr Duration max_foreground_burst = 5ms;
+  constexpr int backlogged_catch_up_cost = 5;
+  cpu_time = std::min(cpu_time, max_charged_time);
+  if (scheduling_class == SchedulingClass::foreground) {
+    foreground_backlog_time_ = has_tasks(scheduling_class) ? foreground_backlog_time_ + cpu_time : Duration();
+  } else if (scheduling_class == SchedulingClass::catch_up &&
+             foreground_backlog_time_ > max_foreground_burst) {
+    cpu_time *= backlogged_catch_up_cost;
+  }
   const std::size_t index = std::to_underlying(scheduling_class);
-  queues_[index].virtual_time += std::min(cpu_time, max_charged_time).count() / scheduling_weights[index];
+  queues_[index].virtual_time += cpu_time.count() / scheduling_weights[index];
 }
 
 }  // namespace tabletdb::real

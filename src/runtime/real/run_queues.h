@@ -1,7 +1,10 @@
 // The runnable tasks of one shard, and weighted fair sharing between their scheduling classes.
 //
 // Each class accumulates virtual time: its CPU time divided by its weight. The runnable class with the least
-// runs next. A class earns no credit while it is idle. Single thread.
+// runs next. A class earns no credit while it is idle.
+//
+// A shard whose requests queue up is skipped by coordinators, and must then catch up itself. So catch-up
+// gives up most of its share while the foreground queue does not drain. Single thread.
 #pragma once
 
 #include <array>
@@ -12,7 +15,7 @@
 namespace tabletdb::real {
 
 // Indexed by SchedulingClass. Flushes free memory and log space, on which foreground writes wait.
-inline constexpr std::array<std::uint64_t, scheduling_class_count> scheduling_weights{20, 10, 5, 4, 2};
+inline constexpr std::array<std::uint64_t, scheduling_class_count> scheduling_weights{20, 10, 5, 4, 2, 5};
 
 class RunQueues {
  public:
@@ -34,6 +37,7 @@ class RunQueues {
   };
 
   std::array<Queue, scheduling_class_count> queues_;
+  Duration foreground_backlog_time_{};  // Foreground CPU time since that queue was last empty.
 };
 
 }  // namespace tabletdb::real

@@ -15,6 +15,8 @@ struct SecretsDirectory {
   static constexpr std::string_view authority_file = "ca.crt";
   static constexpr std::string_view certificate_file = "tls.crt";
   static constexpr std::string_view private_key_file = "tls.key";
+  static constexpr std::string_view rsa_certificate_file = "tls-rsa.crt";
+  static constexpr std::string_view rsa_private_key_file = "tls-rsa.key";
   static constexpr std::string_view token_file = "admin.token";
   static constexpr std::string_view password_file = "superuser.password";
   static constexpr std::string_view password_hash_file = "superuser.hash";

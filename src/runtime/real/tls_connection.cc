@@ -10,11 +10,16 @@ namespace {
 
 constexpr std::size_t buffer_bytes = 65 * kibibyte;  // Four records of the maximum size.
 constexpr Duration handshake_timeout = 10s;
+// In the error format of the admin API, so that both a browser and the CLI show it.
+constexpr BytesView plain_http_response =
+    "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n"
+    R"({"error":"this node uses TLS, so its address needs https:// and a command needs --secrets"})";
 
 }  // namespace
 
-TlsConnection::TlsConnection(TlsSession session, std::unique_ptr<Connection> socket)
-    : session_(std::move(session)), socket_(std::move(socket)) {
+TlsConnection::TlsConnection(TlsSession session, std::unique_ptr<Connection> socket,
+                             std::shared_ptr<HandshakeLog> handshake_log)
+    : session_(std::move(session)), socket_(std::move(socket)), handshake_log_(std::move(handshake_log)) {
   BIO* session_side = nullptr;
   BIO_new_bio_pair(&session_side, buffer_bytes, std::out_ptr(buffers_), buffer_bytes);
   SSL_set_bio(session_.get(), session_side, session_side);
@@ -81,8 +86,14 @@ Task<Result<>> TlsConnection::run_handshake() {
     ERR_clear_error();
     const int status = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
     if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ && status != SSL_ERROR_WANT_WRITE) {
+      const bool is_http = ERR_GET_REASON(ERR_peek_error()) == SSL_R_HTTP_REQUEST;
       Error error = take_tls_error();
-      std::ignore = co_await send_output();  // The alert tells the peer the cause.
+      if (handshake_log_) {
+        handshake_log_->report_failure(error, context.executor->get_time());
+      }
+      // Either tells the peer the cause.
+      Task<Result<>> reply = is_http ? socket_->write(plain_http_response) : send_output();
+      std::ignore = co_await reply;
       co_return std::unexpected(std::move(error));
     }
     CO_RETURN_IF_ERROR(co_await send_output());

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "runtime/condition.h"
+#include "runtime/real/handshake_log.h"
 #include "runtime/real/tls_context.h"
 #include "runtime/transport.h"
 
@@ -11,7 +12,8 @@ namespace tabletdb::real {
 
 class TlsConnection final : public Connection {
  public:
-  TlsConnection(TlsSession session, std::unique_ptr<Connection> socket);
+  TlsConnection(TlsSession session, std::unique_ptr<Connection> socket,
+                std::shared_ptr<HandshakeLog> handshake_log = nullptr);
 
   Task<Result<std::size_t>> read_some(std::span<char> buffer) override;
   Task<Result<>> write(BytesView bytes) override;
@@ -37,6 +39,7 @@ class TlsConnection final : public Connection {
   TlsSession session_;
   std::unique_ptr<BIO, decltype(&BIO_free)> buffers_{nullptr, BIO_free};
   std::unique_ptr<Connection> socket_;
+  std::shared_ptr<HandshakeLog> handshake_log_;
   State state_ = State::initial;
   Error failure_;
   Condition handshake_ended_;

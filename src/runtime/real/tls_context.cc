@@ -6,8 +6,33 @@
 
 namespace tabletdb::real {
 
+namespace {
+
+// Spark's Cassandra connector offers only these two suites by default. They lack forward secrecy, so they
+// have their own key, and are never used between nodes or with a client that offers a better suite.
+int select_rsa_key_exchange(SSL* session, int* /*alert*/, void* rsa_context) {
+  const unsigned char* offered = nullptr;
+  const std::size_t size = SSL_client_hello_get0_ciphers(session, &offered);
+  const STACK_OF(SSL_CIPHER)* preferred = SSL_get_ciphers(session);
+  for (int index = 0; index < sk_SSL_CIPHER_num(preferred); ++index) {
+    const int id = SSL_CIPHER_get_protocol_id(sk_SSL_CIPHER_value(preferred, index));
+    for (std::size_t offset = 0; offset + 1 < size; offset += 2) {
+      if ((offered[offset] << 8) + offered[offset + 1] == id) {
+        return SSL_CLIENT_HELLO_SUCCESS;
+      }
+    }
+  }
+  if (SSL_get_verify_mode(session) == SSL_VERIFY_NONE) {
+    SSL_set_SSL_CTX(session, static_cast<SSL_CTX*>(rsa_context));
+    SSL_set_cipher_list(session, "AES256-SHA:AES128-SHA");
+  }
+  return SSL_CLIENT_HELLO_SUCCESS;
+}
+
+}  // namespace
+
 Result<TlsContext> TlsContext::load(const TlsFiles& files) {
-  const TlsContext loaded;
+  TlsContext loaded;
   SSL_CTX* context = loaded.context_.get();
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
@@ -34,6 +59,12 @@ Result<TlsContext> TlsContext::load(const TlsFiles& files) {
         check_status(SSL_CTX_use_PrivateKey_file(context, files.private_key.c_str(), SSL_FILETYPE_PEM),
                      files.private_key));
     RETURN_IF_ERROR(check_status(SSL_CTX_check_private_key(context), files.private_key));
+  }
+  if (!files.rsa_certificate.empty()) {
+    ASSIGN_OR_RETURN(const TlsContext rsa,
+                     load({files.authority, files.rsa_certificate, files.rsa_private_key}));
+    loaded.rsa_context_ = rsa.context_;
+    SSL_CTX_set_client_hello_cb(context, select_rsa_key_exchange, rsa.context_.get());
   }
   return loaded;
 }

@@ -18,11 +18,12 @@ class TlsContext {
   static Result<TlsContext> load(const TlsFiles& files);
 
   [[nodiscard]] TlsSession create_server_session(bool requires_client_certificate) const;
-  // The server's certificate must name the IP address `host`.
+  // The server's certificate must name `host`.
   [[nodiscard]] TlsSession create_client_session(const std::string& host) const;
 
  private:
   std::shared_ptr<SSL_CTX> context_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
+  std::shared_ptr<SSL_CTX> rsa_context_;
 };
 
 // Describes the oldest entry of this thread's OpenSSL error queue, and empties the queue.

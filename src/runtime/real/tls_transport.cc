@@ -8,15 +8,17 @@ namespace {
 
 class TlsListener final : public Listener {
  public:
-  TlsListener(std::unique_ptr<Listener> listener, TlsContext context, bool requires_client_certificate)
+  TlsListener(std::unique_ptr<Listener> listener, TlsContext context, bool requires_client_certificate,
+              const Logger& logger)
       : listener_(std::move(listener)),
         context_(std::move(context)),
-        requires_client_certificate_(requires_client_certificate) {}
+        requires_client_certificate_(requires_client_certificate),
+        handshake_log_(std::make_shared<HandshakeLog>(logger, listener_->get_local_endpoint().port)) {}
 
   Task<Result<std::unique_ptr<Connection>>> accept() override {
     CO_ASSIGN_OR_RETURN(auto socket, co_await listener_->accept());
     co_return std::make_unique<TlsConnection>(context_.create_server_session(requires_client_certificate_),
-                                              std::move(socket));
+                                              std::move(socket), handshake_log_);
   }
   void shut_down() override { listener_->shut_down(); }
   [[nodiscard]] Endpoint get_local_endpoint() const override { return listener_->get_local_endpoint(); }
@@ -25,13 +27,15 @@ class TlsListener final : public Listener {
   std::unique_ptr<Listener> listener_;
   TlsContext context_;
   bool requires_client_certificate_;
+  std::shared_ptr<HandshakeLog> handshake_log_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Listener>> TlsTransport::listen(const Endpoint& endpoint) {
   ASSIGN_OR_RETURN(auto listener, sockets_.listen(endpoint));
-  return std::make_unique<TlsListener>(std::move(listener), context_, !client_ports_.contains(endpoint.port));
+  return std::make_unique<TlsListener>(std::move(listener), context_, !client_ports_.contains(endpoint.port),
+                                       logger_);
 }
 
 Task<Result<std::unique_ptr<Connection>>> TlsTransport::connect(Endpoint endpoint, TimePoint deadline,

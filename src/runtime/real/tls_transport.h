@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "runtime/logger.h"
 #include "runtime/real/tls_context.h"
 #include "runtime/transport.h"
 
@@ -11,8 +12,11 @@ namespace tabletdb::real {
 
 class TlsTransport final : public Transport {
  public:
-  TlsTransport(Transport& sockets, TlsContext context, std::set<std::uint16_t> client_ports)
-      : sockets_(sockets), context_(std::move(context)), client_ports_(std::move(client_ports)) {}
+  TlsTransport(Transport& sockets, TlsContext context, std::set<std::uint16_t> client_ports, Logger logger)
+      : sockets_(sockets),
+        context_(std::move(context)),
+        client_ports_(std::move(client_ports)),
+        logger_(std::move(logger)) {}
 
   Result<std::unique_ptr<Listener>> listen(const Endpoint& endpoint) override;
   Task<Result<std::unique_ptr<Connection>>> connect(Endpoint endpoint, TimePoint deadline,
@@ -23,6 +27,7 @@ class TlsTransport final : public Transport {
   Transport& sockets_;
   TlsContext context_;
   std::set<std::uint16_t> client_ports_;
+  Logger logger_;
 };
 
 }  // namespace tabletdb::real

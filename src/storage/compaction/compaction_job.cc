@@ -3,15 +3,17 @@
 #include <ranges>
 
 #include "storage/compaction/purge_rules.h"
-#include "storage/file_stream.h"
-#include "storage/fragment_writer.h"
-#include "storage/shard_context.h"
+#include "storage/compaction/shadow_merge.h"
+#include "storage/files/file_stream.h"
+#include "storage/files/fragment_writer.h"
+#include "storage/shard_core.h"
 
 namespace tabletdb::storage {
 
 namespace {
 
 constexpr ByCompactionKind<std::string_view> sync_point_names = {{
+    "storage.compaction.expiry.before_publish",
     "storage.compaction.split.before_publish",
     "storage.compaction.major.before_publish",
     "storage.compaction.regular.before_publish",
@@ -19,14 +21,14 @@ constexpr ByCompactionKind<std::string_view> sync_point_names = {{
 
 class CompactionJob {
  public:
-  CompactionJob(ShardContext& shard, const GroupHolder& group, const CompactionPlan& plan,
+  CompactionJob(ShardCore& shard, const GroupHolder& group, const CompactionPlan& plan,
                 CompactionClaim& claim, CompactionResources resources)
       : shard_(shard),
         group_(group),
         plan_(plan),
         claim_(claim),
-        resources_(std::move(resources)),
-        reserved_bytes_(resources_.space.get_bytes()),
+        throttle_(std::move(resources.throttle)),
+        space_(std::make_shared<SpaceReservation>(std::move(resources.space))),
         inputs_(list_files(plan.inputs)) {}
 
   Task<Result<>> run() {
@@ -43,23 +45,52 @@ class CompactionJob {
   }
 
  private:
+  [[nodiscard]] std::vector<std::unique_ptr<PartitionStream>> open_files(
+      const std::vector<FileInfo>& files) const {
+    std::vector<FilePin> pins = group_->pin_files(files, FileHolder::compaction);
+    for (const std::shared_ptr<CompactionGroup>& pointer : group_->children) {
+      if (const std::optional<GroupHolder> child = pointer->try_enter()) {
+        pins.append_range(std::views::as_rvalue((*child)->pin_files(files, FileHolder::compaction)));
+      }
+    }
+    std::vector<std::unique_ptr<PartitionStream>> streams;
+    add_file_streams(shard_.reader, std::move(pins), create_scan_command(group_->key.range),
+                     {CachePolicy::bypass, throttle_}, streams);
+    return streams;
+  }
+
+  [[nodiscard]] std::vector<std::unique_ptr<PartitionStream>> open_sources() const {
+    if (plan_.shadows.empty()) {
+      return open_files(inputs_);
+    }
+    shard_.runtime.sync_points.mark("storage.compaction.read_shadows");
+    std::vector<std::unique_ptr<PartitionStream>> sources;
+    sources.push_back(
+        merge_with_shadows(open_files(inputs_), open_files(plan_.shadows),
+                           std::ranges::max(inputs_, {}, &FileInfo::max_timestamp).max_timestamp));
+    return sources;
+  }
+
   Task<Result<>> rewrite_inputs() {
     const TabletRange range = group_->key.range;
     const std::vector<TabletRange> fragments =
-        plan_fragments(range, inputs_, shard_.sizes.fragment_bytes, plan_.kind == CompactionKind::split);
-    const std::size_t step_size = is_incremental(plan_.inputs, shard_.sizes) ? 1 : fragments.size();
+        plan_fragments(range, inputs_, plan_.fragment_bytes, plan_.kind == CompactionKind::split);
+    const std::size_t step_size = plan_.is_incremental ? 1 : fragments.size();
     const auto steps = std::views::chunk(std::span(fragments), std::max<std::size_t>(step_size, 1));
     for (const std::span<const TabletRange> step : steps) {
       step_ends_.push_back(step.back().get_last_token());
     }
-    std::vector<std::unique_ptr<PartitionStream>> sources;
-    add_file_streams(shard_.reader, group_->pin_files(inputs_, FileHolder::compaction),
-                     create_scan_command(range), {CachePolicy::bypass, resources_.throttle}, sources);
-    FragmentWriter writer(shard_, std::move(sources), resources_.space,
-                          {.compaction = group_->policy.options,
-                           .stop = claim_.stop.get_token(),
-                           .epoch = std::ranges::max(inputs_, {}, &FileInfo::epoch).epoch,
-                           .dropped_column_ids = group_->policy.dropped_column_ids});
+    FragmentWriter writer(
+        shard_, open_sources(), *space_,
+        {.compaction = group_->policy.options,
+         .windows_per_run = plan_.windows_per_run,
+         .stop = claim_.stop.get_token(),
+         .epoch = std::ranges::max(inputs_, {}, &FileInfo::epoch).epoch,
+         .overwrite_time = std::ranges::max(inputs_, {}, &FileInfo::overwrite_time).overwrite_time,
+         .flush_time = plan_.shadows.empty() ? std::ranges::max(inputs_, {}, &FileInfo::flush_time).flush_time
+                                             : WallTime::max(),
+         .min_unrepaired_timestamp = get_min_unrepaired_timestamp(),
+         .dropped_column_ids = group_->policy.dropped_column_ids});
     for (const std::span<const TabletRange> step : steps) {
       CO_RETURN_IF_ERROR(co_await run_step(writer, step));
     }
@@ -76,25 +107,51 @@ class CompactionJob {
 
     if (writer.get_max_purged_timestamp() != no_timestamp) {
       shard_.runtime.sync_points.mark("storage.compaction.purged");
+      unpublished_purges_.push_back({{first_token, last_token}, writer.get_max_purged_timestamp()});
     }
-    if (const Timestamp purged_timestamp = writer.get_max_purged_timestamp();
-        purged_timestamp != no_timestamp &&
-        purged_timestamp >= get_purge_limits(first_token, last_token).min_overlapping_timestamp) {
-      shard_.runtime.sync_points.mark("storage.compaction.purge_conflict");
-      co_return make_error(ErrorCode::conflict,
-                           "data arrived that a purged tombstone of timestamp {} may hide", purged_timestamp);
-    }
+    unpublished_files_.append_range(std::views::as_rvalue(outputs));
     const auto is_finished = [&](const FileInfo& file) { return file.last_token <= last_token; };
     const auto finished_inputs = std::ranges::to<std::vector>(std::views::filter(inputs_, is_finished));
+    if (!try_add_growth(finished_inputs)) {
+      shard_.runtime.sync_points.mark("storage.compaction.deferred_step");
+      // A major compaction that ends here has found that it can free nothing in these windows.
+      if (last_token != step_ends_.back() || (plan_.kind == CompactionKind::major &&
+                                              plan_.next_major_cursor != group_->compaction.major_cursor)) {
+        co_return {};
+      }
+      co_return make_error(ErrorCode::disk_full,
+                           "the disk has no space for output that is larger than its inputs");
+    }
+    for (const auto& [tokens, purged_timestamp] : std::exchange(unpublished_purges_, {})) {
+      if (purged_timestamp >= get_purge_limits(tokens.first, tokens.last).min_overlapping_timestamp) {
+        shard_.runtime.sync_points.mark("storage.compaction.purge_conflict");
+        co_return make_error(ErrorCode::conflict,
+                             "data arrived that a purged tombstone of timestamp {} may hide",
+                             purged_timestamp);
+      }
+    }
     std::erase_if(inputs_, is_finished);
-    CO_RETURN_IF_ERROR(co_await publish(std::move(outputs), finished_inputs));
-    co_await shard_.ledger.wait_for_deletions();
-    reclaim_space(finished_inputs);
+    const std::uint64_t backup_bytes = shard_.registry.sum_held_bytes(finished_inputs, FileHolder::backup);
+    if (!shard_.budget.can_rewrite_backup_files(backup_bytes)) {
+      co_return make_error(ErrorCode::disk_full, "the disk has no space for {} bytes that a backup holds",
+                           backup_bytes);
+    }
+    const std::uint64_t kept_bytes = claim_input_space(finished_inputs);
+    CO_RETURN_IF_ERROR(co_await publish(std::exchange(unpublished_files_, {}), finished_inputs));
+    space_->forfeit(kept_bytes);
+    co_await shard_.registry.wait_for_deletions();
     co_return {};
   }
 
+  [[nodiscard]] Timestamp get_min_unrepaired_timestamp() const {
+    return std::ranges::min(std::views::transform(inputs_, [&](const FileInfo& file) {
+      return file.get_min_unrepaired_timestamp(group_->policy.repaired_version);
+    }));
+  }
+
   [[nodiscard]] PurgeLimits get_purge_limits(Token first_token, Token last_token) const {
-    PurgeLimits limits{.now = shard_.runtime.executor.get_wall_seconds()};
+    PurgeLimits limits{.now = shard_.runtime.cluster_clock.get_lower_bound_seconds(),
+                       .lifetime_horizon = group_->policy.lifetime_horizon};
     if (plan_.kind == CompactionKind::split) {
       return limits;
     }
@@ -125,37 +182,52 @@ class CompactionJob {
     co_return result;
   }
 
-  // Reserves again what the deleted inputs have freed. If that fails, the next output asks for its space.
-  void reclaim_space(const std::vector<FileInfo>& finished_inputs) {
-    std::uint64_t freed_bytes = 0;
-    for (const FileInfo& file : finished_inputs) {
-      if (shard_.ledger.is_held_by_backup(file.id) && shard_.budget.get_pin_excess_bytes() == 0) {
-        resources_.space.set_space_class(get_pinned_space_class(plan_.kind));
-      } else {
-        freed_bytes += round_up_to_blocks(file.size_bytes);
-      }
+  // What an edit adds stays on disk if the job then stops, so it cannot come from the reserve. Returns false
+  // if the disk has no room to replace `finished_inputs` by the unpublished files.
+  [[nodiscard]] bool try_add_growth(const std::vector<FileInfo>& finished_inputs) {
+    std::uint64_t growth_bytes = growth_bytes_;
+    for (const FilePin& file : unpublished_files_) {
+      growth_bytes += round_up_to_blocks(file.get_info().size_bytes);
     }
-    std::ignore =
-        resources_.space.grow(std::min(freed_bytes, reserved_bytes_ - resources_.space.get_bytes()));
+    growth_bytes -= std::min(growth_bytes, sum_sizes(group_into_runs(finished_inputs)));
+    if (growth_bytes > growth_bytes_ && !shard_.budget.has_room(SpacePriority::recovery, growth_bytes)) {
+      return false;
+    }
+    growth_bytes_ = growth_bytes;
+    return true;
   }
 
-  ShardContext& shard_;
+  // The space of each input returns to this job in the step of its deletion, so that no other writer takes
+  // it. Returns the bytes of the inputs that will stay on disk.
+  std::uint64_t claim_input_space(const std::vector<FileInfo>& finished_inputs) {
+    std::uint64_t kept_bytes = 0;
+    for (const FilePin& file : group_->pin_files(finished_inputs, FileHolder::compaction)) {
+      if (file.is_held_by(FileHolder::backup) || file.is_held_by(FileHolder::stream)) {
+        kept_bytes += round_up_to_blocks(file.get_info().size_bytes);
+      } else {
+        file.set_space_recipient(space_);
+      }
+    }
+    return kept_bytes;
+  }
+
+  ShardCore& shard_;
   const GroupHolder& group_;
   const CompactionPlan& plan_;
   CompactionClaim& claim_;
-  CompactionResources resources_;
-  const std::uint64_t reserved_bytes_;
+  const std::function<Task<Result<>>(std::uint64_t)> throttle_;
+  const std::shared_ptr<SpaceReservation> space_;
   std::vector<FileInfo> inputs_;  // Those that have not been released.
   std::vector<Token> step_ends_;
+  std::vector<FilePin> unpublished_files_;
+  std::vector<std::pair<TokenInterval, Timestamp>>
+      unpublished_purges_;          // With the greatest purged timestamp.
+  std::uint64_t growth_bytes_ = 0;  // By which the published files exceed the released inputs.
 };
 
 }  // namespace
 
-SpaceClass get_pinned_space_class(CompactionKind kind) {
-  return kind == CompactionKind::split ? SpaceClass::pinned_split : SpaceClass::pinned_compaction;
-}
-
-Task<Result<>> run_compaction(ShardContext& shard, const GroupHolder& group, const CompactionPlan& plan,
+Task<Result<>> run_compaction(ShardCore& shard, const GroupHolder& group, const CompactionPlan& plan,
                               CompactionClaim& claim, CompactionResources resources) {
   CompactionJob job(shard, group, plan, claim, std::move(resources));
   co_return co_await job.run();

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "storage/compaction/compaction_picker.h"
-#include "storage/compaction_group.h"
+#include "storage/tablet/compaction_group.h"
 
 namespace tabletdb::storage {
 
@@ -15,15 +15,20 @@ enum class CompactionAction : std::uint8_t {
   drop,      // Removes the inputs.
 };
 
+// Of a regular compaction.
+enum class CompactionGoal : std::uint8_t { fewer_runs, expiry, purge, overwrites };
+
 struct CompactionPlan {
   CompactionKind kind = CompactionKind::regular;
   CompactionAction action = CompactionAction::rewrite;
   std::vector<Run> inputs;
-  bool is_for_purge = false;
-  bool is_urgent = false;  // Expected to free space on a nearly full disk, so client writes wait for it.
-  std::optional<WallSeconds> reclaim_time;  // Set if it was planned, at this time, only to reclaim space.
-  std::uint64_t completed_major_count = 0;  // Takes effect on success, if it is greater than the group's.
-  std::int64_t temporary_bytes = 0;         // The part of its reservation that it returns at its end.
+  std::vector<FileInfo> shadows;  // Only read; see shadow_merge.h.
+  CompactionGoal goal = CompactionGoal::fewer_runs;
+  bool is_urgent = false;  // Expected to free space on a nearly full disk, so refused writes are retried.
+  std::optional<Timestamp> next_major_cursor;
+  bool is_incremental = false;
+  std::uint64_t fragment_bytes = 0;  // Of all output runs together.
+  std::int64_t windows_per_run = 1;
 };
 
 struct CompactionResources {
@@ -32,11 +37,8 @@ struct CompactionResources {
   std::function<Task<Result<>>(std::uint64_t)> throttle;
 };
 
-// The class of the space that a compaction needs if a backup holds some of its inputs.
-[[nodiscard]] SpaceClass get_pinned_space_class(CompactionKind kind);
-
 // REQUIRES: `claim` has the inputs, and is the group's claim for the plan's kind.
-Task<Result<>> run_compaction(ShardContext& shard, const GroupHolder& group, const CompactionPlan& plan,
+Task<Result<>> run_compaction(ShardCore& shard, const GroupHolder& group, const CompactionPlan& plan,
                               CompactionClaim& claim, CompactionResources resources);
 
 }  // namespace tabletdb::storage

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "model/timestamp_range.h"
-#include "storage/file_stream.h"
+#include "storage/files/file_stream.h"
 
 namespace tabletdb::storage {
 
@@ -98,6 +98,31 @@ std::vector<Run> limit_inputs(std::vector<Run> runs, const StorageSizes& sizes) 
   return runs;
 }
 
+std::uint64_t get_max_window_bytes(const std::vector<Run>& runs, const CompactionOptions& options) {
+  return std::ranges::max(
+      std::views::transform(std::views::values(group_by_window(runs, options)), sum_sizes));
+}
+
+std::uint64_t choose_fragment_bytes(const std::vector<Run>& runs, const CompactionOptions& options,
+                                    const StorageSizes& sizes) {
+  if (sum_sizes(runs) == 0) {
+    return sizes.fragment_bytes;
+  }
+  const double window_count =
+      static_cast<double>(sum_sizes(runs)) / static_cast<double>(get_max_window_bytes(runs, options));
+  return static_cast<std::uint64_t>(static_cast<double>(sizes.fragment_bytes) * window_count);
+}
+
+std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOptions& options,
+                                   const StorageSizes& sizes) {
+  runs = limit_inputs(std::move(runs), sizes);
+  while (sum_sizes(runs) >= sizes.max_working_bytes &&
+         get_max_window_bytes(runs, options) < sum_sizes(runs)) {
+    runs.pop_back();
+  }
+  return runs;
+}
+
 std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs, const CompactionOptions& options,
                                      const StorageSizes& sizes) {
   const auto windows = group_by_window(runs, options);
@@ -115,43 +140,40 @@ std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs, const Compact
 }
 
 std::vector<Run> pick_reclaim_inputs(const std::vector<Run>& runs, const CompactionOptions& options,
-                                     const StorageSizes& sizes, const ReclaimCriteria& criteria) {
-  const auto is_mostly_expired = [&](const FileInfo& file) {
-    return criteria.min_expiry_time < file.median_expiry_time && file.median_expiry_time <= criteria.now;
-  };
-  auto expired_runs = std::ranges::to<std::vector>(std::views::filter(
-      runs, [&](const Run& run) { return std::ranges::any_of(run.files, is_mostly_expired); }));
-  if (!expired_runs.empty()) {
-    // The largest are kept.
-    std::ranges::reverse(expired_runs);
-    expired_runs = limit_inputs(std::move(expired_runs), sizes);
-    std::ranges::reverse(expired_runs);
-    return expired_runs;
-  }
+                                     const StorageSizes& sizes, std::uint64_t overwrite_divisor) {
   for (const auto& [window, window_runs] : group_by_window(runs, options)) {
     const std::uint64_t largest_bytes = window_runs.back().size_bytes;
-    if ((sum_sizes(window_runs) - largest_bytes) * criteria.overwrite_divisor >= largest_bytes) {
+    if ((sum_sizes(window_runs) - largest_bytes) * overwrite_divisor >= largest_bytes) {
       return limit_inputs(window_runs, sizes);
     }
   }
   return {};
 }
 
-MajorPass pick_major_pass(const std::vector<Run>& runs, const CompactionOptions& options,
-                          const StorageSizes& sizes) {
-  if (limit_inputs(runs, sizes).size() == runs.size()) {
-    return {runs};
+MajorPass pick_major_pass(std::vector<Run> runs, const CompactionOptions& options, const StorageSizes& sizes,
+                          Timestamp cursor) {
+  std::erase_if(runs, [&](const Run& run) { return run.max_timestamp < cursor; });
+  MajorPass pass;
+  for (const auto& [window, window_runs] : group_by_window(runs, options)) {
+    if (pass.inputs.empty()) {
+      pass.inputs = limit_inputs(window_runs, sizes);
+      if (pass.inputs.size() < window_runs.size()) {
+        pass.next_cursor = cursor;
+      }
+      continue;
+    }
+    if (!pass.next_cursor) {
+      std::vector<Run> extended = pass.inputs;
+      extended.append_range(window_runs);
+      if (extended.size() <= max_input_run_count && sum_sizes(extended) < sizes.max_working_bytes) {
+        pass.inputs = std::move(extended);
+        continue;
+      }
+      pass.next_cursor = std::ranges::max_element(pass.inputs, {}, &Run::max_timestamp)->max_timestamp + 1;
+    }
+    pass.shadows.append_range(list_files(window_runs));
   }
-  // Merging runs of different windows would not reduce their number.
-  auto windows = group_by_window(runs, options);
-  std::erase_if(windows, [](const auto& window) { return window.second.size() < 2; });
-  if (windows.empty()) {
-    return {};
-  }
-  const std::vector<Run>& oldest_runs = windows.begin()->second;
-  std::vector<Run> inputs = limit_inputs(oldest_runs, sizes);
-  const bool is_last = windows.size() == 1 && inputs.size() == oldest_runs.size();
-  return {std::move(inputs), is_last};
+  return pass;
 }
 
 }  // namespace tabletdb::storage

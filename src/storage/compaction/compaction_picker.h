@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "model/schema.h"
-#include "storage/file_info.h"
-#include "storage/storage_sizes.h"
+#include "storage/files/file_info.h"
+#include "storage/space/storage_sizes.h"
 
 namespace tabletdb::storage {
 
@@ -30,31 +30,39 @@ struct Run {
 // Keeps the first runs, as many as one compaction has memory and working space for, and at least two.
 [[nodiscard]] std::vector<Run> limit_inputs(std::vector<Run> runs, const StorageSizes& sizes);
 
+// For a merge of `runs`. Each time window gets its own file in each fragment, so more windows need larger
+// fragments for files of the same size.
+[[nodiscard]] std::uint64_t choose_fragment_bytes(const std::vector<Run>& runs,
+                                                  const CompactionOptions& options,
+                                                  const StorageSizes& sizes);
+
+// REQUIRES: `runs` is not empty.
+[[nodiscard]] std::uint64_t get_max_window_bytes(const std::vector<Run>& runs,
+                                                 const CompactionOptions& options);
+// Takes several windows only if all their runs fit the working space. REQUIRES: `runs` is not empty.
+[[nodiscard]] std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOptions& options,
+                                                 const StorageSizes& sizes);
+
 // Returns nothing if no compaction is due.
 [[nodiscard]] std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs,
                                                    const CompactionOptions& options,
                                                    const StorageSizes& sizes);
 
-struct ReclaimCriteria {
-  // The runs of a window are merged once the others, which may overwrite its largest, are this fraction of
-  // it.
-  std::uint64_t overwrite_divisor = 1;
-  // A run is rewritten if half of one of its files has expired in this interval.
-  WallSeconds min_expiry_time;
-  WallSeconds now;
-};
-// For a nearly full disk. Returns nothing if no run is likely to hold overwritten or expired values.
+// For a nearly full disk. Picks the runs of a window once the others, which may overwrite its largest, are
+// 1/`overwrite_divisor` of it.
 [[nodiscard]] std::vector<Run> pick_reclaim_inputs(const std::vector<Run>& runs,
                                                    const CompactionOptions& options,
                                                    const StorageSizes& sizes,
-                                                   const ReclaimCriteria& criteria);
+                                                   std::uint64_t overwrite_divisor);
 
 struct MajorPass {
   std::vector<Run> inputs;
-  bool is_last = true;
+  std::vector<FileInfo> shadows;         // The files of later windows.
+  std::optional<Timestamp> next_cursor;  // Absent in the last pass.
 };
-// A major compaction takes several passes if one cannot merge all runs.
-[[nodiscard]] MajorPass pick_major_pass(const std::vector<Run>& runs, const CompactionOptions& options,
-                                        const StorageSizes& sizes);
+// A major compaction takes several passes, the oldest windows first, if one cannot merge all runs. The runs
+// before `cursor` are done.
+[[nodiscard]] MajorPass pick_major_pass(std::vector<Run> runs, const CompactionOptions& options,
+                                        const StorageSizes& sizes, Timestamp cursor);
 
 }  // namespace tabletdb::storage

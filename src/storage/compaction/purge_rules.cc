@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "model/timestamp_range.h"
-#include "storage/file_stream.h"
-#include "storage/shard_context.h"
+#include "storage/files/file_stream.h"
+#include "storage/shard_core.h"
 
 namespace tabletdb::storage {
 
@@ -30,6 +30,11 @@ std::vector<Run> select_runs_hidden_by(const FileInfo& file, const std::vector<R
 
 }  // namespace
 
+bool is_behind_horizon(const FileInfo& file, const LifetimeHorizon& horizon) {
+  return horizon.covers_expired(file.max_timestamp, file.max_expiry_time) &&
+         !file.may_have_tombstones_since(horizon.deletion_time);
+}
+
 Timestamp PurgeView::get_min_timestamp_outside(const std::set<FileId>& inputs, Token first_token,
                                                Token last_token) const {
   Timestamp timestamp = min_unflushed_timestamp;
@@ -41,19 +46,34 @@ Timestamp PurgeView::get_min_timestamp_outside(const std::set<FileId>& inputs, T
   return timestamp;
 }
 
-PurgeView create_purge_view(const ShardContext& shard, const GroupContents& group) {
+PurgeView create_purge_view(const ShardCore& shard, const GroupContents& group) {
+  const WallSeconds now = shard.runtime.cluster_clock.get_lower_bound_seconds();
+  // Format version 1 could store a horizon from a fast clock.
+  const bool is_horizon_valid = group.policy.purge_horizon <= now + 1min;
   PurgeView view{
       // Data that a reader of this node can still see is never purged.
-      .horizon = std::min(group.policy.purge_horizon, shard.runtime.executor.get_wall_seconds() + 1s),
+      .horizon = is_horizon_valid ? std::min(group.policy.purge_horizon, now + 1s) : WallSeconds(),
+      .lifetime_horizon = group.policy.lifetime_horizon,
       .files = group.list_files(),
-      .min_unflushed_timestamp =
-          std::min(group.memtables.get_min_timestamp(), shard.writes.get_min_pending_timestamp(group.key)),
+      .min_unflushed_timestamp = std::min(group.memtables.get_min_timestamp(),
+                                          shard.pending_writes.get_min_pending_timestamp(group.key)),
   };
   // A parent that cannot be entered is empty, or closes in the same step as this group.
   if (const std::optional<GroupHolder> parent = try_enter(group.parent)) {
     view.files.append_range((*parent)->list_files());
   }
+  for (const std::shared_ptr<CompactionGroup>& pointer : group.children) {
+    if (const std::optional<GroupHolder> child = pointer->try_enter()) {
+      view.files.append_range((*child)->list_files());
+      view.min_unflushed_timestamp =
+          std::min(view.min_unflushed_timestamp, (*child)->memtables.get_min_timestamp());
+    }
+  }
   return view;
+}
+
+bool is_wholly_purgeable(const FileInfo& file, WallSeconds horizon, const LifetimeHorizon& lifetime_horizon) {
+  return file.max_expiry_time < horizon || is_behind_horizon(file, lifetime_horizon);
 }
 
 std::vector<FileInfo> pick_expired_files(const PurgeView& view, const std::vector<FileInfo>& candidates) {
@@ -62,6 +82,9 @@ std::vector<FileInfo> pick_expired_files(const PurgeView& view, const std::vecto
   const std::set<FileId> expired_ids =
       collect_ids(std::ranges::to<std::vector>(std::views::filter(view.files, is_expired)));
   return std::ranges::to<std::vector>(std::views::filter(candidates, [&](const FileInfo& file) {
+    if (is_behind_horizon(file, view.lifetime_horizon)) {
+      return true;
+    }
     return is_expired(file) && file.max_timestamp < view.get_min_timestamp_outside(
                                                         expired_ids, file.first_token, file.last_token);
   }));

@@ -1,16 +1,18 @@
 // Decides which tombstones and expired data a group may drop. Dead data is purged only behind the horizon,
-// and only if nothing that it hides can outlive the manifest edit that drops it. Single shard.
+// and only if nothing that it hides can outlive the manifest edit that drops it; or behind the lifetime
+// horizon, where all that it hides has expired. Single shard.
 #pragma once
 
 #include "storage/compaction/compaction_picker.h"
-#include "storage/compaction_group.h"
+#include "storage/tablet/compaction_group.h"
 
 namespace tabletdb::storage {
 
 // Everything that may hold data of a group's range, in one step.
 struct PurgeView {
   WallSeconds horizon;
-  std::vector<FileInfo> files;  // Of the group and of its parent.
+  LifetimeHorizon lifetime_horizon;
+  std::vector<FileInfo> files;  // Of the group and of its parent or children.
   // Of the memtables, and of the log records that are unapplied or would be replayed.
   Timestamp min_unflushed_timestamp = 0;
 
@@ -19,8 +21,13 @@ struct PurgeView {
                                                     Token last_token) const;
 };
 
-[[nodiscard]] PurgeView create_purge_view(const ShardContext& shard, const GroupContents& group);
+[[nodiscard]] PurgeView create_purge_view(const ShardCore& shard, const GroupContents& group);
 
+// Such a file hides nothing, so it can be left out at any time and on any replica.
+[[nodiscard]] bool is_behind_horizon(const FileInfo& file, const LifetimeHorizon& horizon);
+// True if one of the horizons has passed all of the file.
+[[nodiscard]] bool is_wholly_purgeable(const FileInfo& file, WallSeconds horizon,
+                                       const LifetimeHorizon& lifetime_horizon);
 // Returns the candidates that hold only purgeable data, which can be dropped without rewriting anything.
 [[nodiscard]] std::vector<FileInfo> pick_expired_files(const PurgeView& view,
                                                        const std::vector<FileInfo>& candidates);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/codec.h"
+#include "storage/log/manifest.h"
 
 namespace tabletdb::storage {
 
@@ -15,10 +16,19 @@ constexpr std::uint8_t is_first_piece = 1;
 constexpr std::uint8_t is_last_piece = 2;
 constexpr std::uint64_t max_entry_header_bytes = 1 + sizeof(IncarnationId) + 5;
 constexpr std::uint64_t max_overhead_bytes = RecordFile::frame_header_bytes + max_entry_header_bytes;
+// A further record has a header, and can leave the end of a segment unused.
+static_assert(CommitLog::max_record_overhead_bytes >= max_entry_header_bytes + max_overhead_bytes);
 // A larger new log is only allocated before the node starts, which saves it up to a second.
 constexpr std::uint64_t max_immediate_prewrite_bytes = 32 * mebibyte;
 // Leaves most of the device to the moves that a new node receives, and stays ahead of small writes.
 constexpr Duration prewrite_interval = 3ms;
+
+// The annotation of a segment: what was durable when it was started.
+struct LogInventory {
+  std::uint64_t file_bytes = 0;
+  std::uint64_t manifest_edit_count = 0;
+  std::vector<LogPosition> end_positions;  // By segment index.
+};
 
 }  // namespace
 
@@ -51,26 +61,23 @@ struct CommitLog::PartialRecord {
   LogPosition continuation;  // Of the next piece.
 };
 
-CommitLog::CommitLog(Runtime& runtime, DiskBudget& budget, std::uint64_t segment_bytes)
+CommitLog::CommitLog(Runtime& runtime, DiskBudget& budget, DiskHealth& health, const Manifest& manifest,
+                     std::uint64_t segment_bytes)
     : runtime_(runtime),
       budget_(budget),
+      health_(health),
+      manifest_(manifest),
       segment_bytes_(segment_bytes),
       committer_(runtime.executor, [this](std::vector<Frame>& frames) { return write_frames(frames); }) {}
 
-Task<Result<>> CommitLog::open(std::string directory, LogPosition min_position, ReplayRecord replay_record) {
-  CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(directory));
-  const auto prewrite = segment_count * segment_bytes_ > max_immediate_prewrite_bytes
-                            ? RecordFile::Prewrite::deferred
-                            : RecordFile::Prewrite::immediate;
-  std::uint64_t last_sequence = min_position.segment_sequence;
+Task<Result<>> CommitLog::load(std::string directory, ReplayRecord replay_record) {
+  directory_ = std::move(directory);
+  std::uint64_t last_sequence = manifest_.get_state().get_max_log_position().segment_sequence;
   for (std::size_t index = 0; index < segment_count; ++index) {
-    const std::string path = fmt::format("{}/segment-{:02}", directory, index);
-    CO_ASSIGN_OR_RETURN(RecordFile file,
-                        co_await RecordFile::open(runtime_, budget_, path, segment_bytes_, prewrite));
-    last_sequence = std::max(last_sequence, file.get_sequence());
-    segments_.push_back({std::move(file)});
+    segments_.push_back({RecordFile(runtime_, budget_, fmt::format("{}/segment-{:02}", directory_, index))});
+    CO_RETURN_IF_ERROR(co_await segments_.back().file.load_header());
+    last_sequence = std::max(last_sequence, segments_.back().file.get_sequence());
   }
-  CO_RETURN_IF_ERROR(co_await runtime_.file_system.sync_directory(directory));
   next_position_ = {last_sequence + 1, 0};
   open_position_ = next_position_;
 
@@ -82,6 +89,61 @@ Task<Result<>> CommitLog::open(std::string directory, LogPosition min_position, 
   for (const std::size_t index : replay_order) {
     CO_RETURN_IF_ERROR(co_await replay_segment(index, partial_record, replay_record));
   }
+  co_return {};
+}
+
+Bytes CommitLog::encode_inventory(const RecordFile& file) const {
+  return encode(LogInventory{
+      file.get_size_bytes(), manifest_.get_edit_count(),
+      segments_ | std::views::transform(&Segment::end_position) | std::ranges::to<std::vector>()});
+}
+
+Result<> CommitLog::check_inventory() const {
+  const RecordFile& newest = std::ranges::max_element(segments_, {}, &Segment::end_position)->file;
+  if (newest.get_annotation().empty()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto inventory, decode<LogInventory>(newest.get_annotation()));
+  RETURN_IF_ERROR(newest.check_size(inventory.file_bytes));
+  for (const auto& [segment, expected] : std::views::zip(segments_, inventory.end_positions)) {
+    if (segment.end_position < expected) {
+      return make_error(ErrorCode::corruption,
+                        "{} ends at entry {} of sequence {}, but was synced up to entry {} of sequence {}",
+                        segment.file.get_path(), segment.end_position.entry_index,
+                        segment.end_position.segment_sequence, expected.entry_index,
+                        expected.segment_sequence);
+    }
+  }
+  if (manifest_.get_edit_count() < inventory.manifest_edit_count) {
+    return make_error(ErrorCode::corruption, "the manifest has {} edits, but had {} when {} was started",
+                      manifest_.get_edit_count(), inventory.manifest_edit_count, newest.get_path());
+  }
+  return {};
+}
+
+Result<> CommitLog::check_damage(bool must_exist) const {
+  for (const Segment& segment : segments_) {
+    RETURN_IF_ERROR(segment.file.check_damage());
+    if (must_exist) {
+      RETURN_IF_ERROR(segment.file.check_size(RecordFile::annotated_header_bytes));
+    }
+  }
+  return check_inventory();
+}
+
+Task<Result<>> CommitLog::make_writable() {
+  if (!check_inventory()) {
+    RecordFile& newest = std::ranges::max_element(segments_, {}, &Segment::end_position)->file;
+    newest.replace_annotation(encode_inventory(newest));
+  }
+  CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(directory_));
+  const auto prewrite = segment_count * segment_bytes_ > max_immediate_prewrite_bytes
+                            ? RecordFile::Prewrite::deferred
+                            : RecordFile::Prewrite::immediate;
+  for (Segment& segment : segments_) {
+    CO_RETURN_IF_ERROR(co_await segment.file.make_writable(segment_bytes_, prewrite));
+  }
+  CO_RETURN_IF_ERROR(co_await runtime_.file_system.sync_directory(directory_));
   prewriter_.spawn(prewrite_segments());
   co_return {};
 }
@@ -106,7 +168,7 @@ Task<Result<>> CommitLog::replay_segment(std::size_t segment_index,
                                          std::optional<PartialRecord>& partial_record,
                                          const ReplayRecord& replay_record) {
   RecordFile& file = segments_[segment_index].file;
-  CO_ASSIGN_OR_RETURN(const std::vector<Bytes> frames, co_await file.recover_frames());
+  CO_ASSIGN_OR_RETURN(const std::vector<Bytes> frames, co_await file.load_frames());
   LogPosition position{file.get_sequence(), 0};
   for (const Bytes& frame : frames) {
     for (ByteReader reader(frame); !reader.get_remaining().empty(); ++position.entry_index) {
@@ -134,7 +196,7 @@ Task<Result<>> CommitLog::replay_segment(std::size_t segment_index,
       co_await maybe_yield();
     }
   }
-  durable_position_ = position;
+  durable_position_ = segments_[segment_index].end_position = position;
   co_return {};
 }
 
@@ -155,7 +217,7 @@ std::uint64_t CommitLog::get_size_bytes() const {
 }
 
 std::uint64_t CommitLog::get_segment_payload_bytes() const {
-  return segment_bytes_ - RecordFile::header_bytes - max_overhead_bytes;
+  return segment_bytes_ - RecordFile::annotated_header_bytes - max_overhead_bytes;
 }
 
 std::uint64_t CommitLog::get_max_payload_bytes() const {
@@ -179,7 +241,7 @@ CommitLog::Frame& CommitLog::prepare_frame() {
       release_hold(*previous_segment);
       next_position_ = {next_position_.segment_sequence + 1, 0};
     }
-    remaining_bytes_ = segment_bytes_ - RecordFile::header_bytes;
+    remaining_bytes_ = segment_bytes_ - RecordFile::annotated_header_bytes;
   }
   if (needs_segment || frames.empty()) {
     frames.push_back({*current_segment_, next_position_.segment_sequence, needs_segment});
@@ -222,17 +284,19 @@ Task<Result<>> CommitLog::write_frames(std::vector<Frame>& frames) {
     Result<> result;
     if (frame.is_first_in_segment) {
       const auto permit = co_await prewrite_mutex_.acquire();
-      result = co_await file.reset(frame.segment_sequence);
+      result = co_await file.reset(frame.segment_sequence, encode_inventory(file));
     }
     if (result) {
       result = co_await file.append_in_place(frame.bytes);
     }
     if (result) {
       durable_position_ = {frame.segment_sequence, frame.end_entry_index};
+      segments_[frame.segment_index].end_position = durable_position_;
     } else {
       runtime_.logger.error("commit log write failed: {}", result.error());
       // Never `disk_full`, which tells the caller that nothing was logged.
       outcome = make_error(ErrorCode::io, "{}", result.error().message);
+      health_.record_error(outcome.error());
       if (frame.segment_sequence == next_position_.segment_sequence) {
         remaining_bytes_ = 0;
       }

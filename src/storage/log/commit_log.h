@@ -1,6 +1,7 @@
 // The commit log of one shard: a fixed set of segments, written by group commit. A segment is reused, in any
 // order, once no LogHold refers to it. A record that does not fit the rest of a segment continues in the
-// next ones. Single shard.
+// next ones. The header of each segment says how far the other segments and the manifest were synced, so that
+// no loss in those passes for a torn write. Single shard.
 #pragma once
 
 #include <bitset>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "runtime/semaphore.h"
+#include "storage/disk_health.h"
 #include "storage/group_committer.h"
 #include "storage/log/log_position.h"
 #include "storage/log/record_file.h"
@@ -15,32 +17,41 @@
 namespace tabletdb::storage {
 
 class LogHold;
+class Manifest;
 
 class CommitLog {
  public:
   static constexpr std::size_t segment_count = 16;
+  // Several records fit if has_capacity() holds for their payloads and this much for each but the first.
+  static constexpr std::uint64_t max_record_overhead_bytes = 64;
 
   struct Location;
   using ReplayRecord = std::function<Result<>(Location, IncarnationId, BytesView payload)>;
 
-  CommitLog(Runtime& runtime, DiskBudget& budget, std::uint64_t segment_bytes);
+  CommitLog(Runtime& runtime, DiskBudget& budget, DiskHealth& health, const Manifest& manifest,
+            std::uint64_t segment_bytes);
 
-  // Replays the records in order, including those of released segments that have not been reused.
-  // New records get positions after `min_position`.
-  Task<Result<>> open(std::string directory, LogPosition min_position, ReplayRecord replay_record);
+  // Replays the readable records in order, including those of released segments that have not been reused.
+  // Writes nothing. REQUIRES: the manifest is loaded.
+  Task<Result<>> load(std::string directory, ReplayRecord replay_record);
+  // Fails with `corruption` if synced data is missing or damaged. Only get_durable_position() shows a loss at
+  // the end of the newest segment.
+  [[nodiscard]] Result<> check_damage(bool must_exist) const;
+  // Precedes the first append(). Gives up what check_damage() reports.
+  Task<Result<>> make_writable();
   Task<> close();
 
   [[nodiscard]] std::uint64_t get_size_bytes() const;
   [[nodiscard]] std::uint64_t get_max_payload_bytes() const;
-  // The size of the segments that have been used since open(), less the rest of the current one.
+  // The size of the segments that have been used since load(), less the rest of the current one.
   [[nodiscard]] std::uint64_t get_appended_bytes() const {
     return (started_segment_count_ * segment_bytes_) - remaining_bytes_;
   }
   // No later record has a lower position.
   [[nodiscard]] LogPosition get_next_position() const { return next_position_; }
-  // The next position at the end of open().
+  // The next position at the end of load().
   [[nodiscard]] LogPosition get_open_position() const { return open_position_; }
-  // Follows the last synced entry. A later open() never finds a lower one, because a reused segment gets a
+  // Follows the last synced entry. A later load() never finds a lower one, because a reused segment gets a
   // higher sequence number in the write that discards its entries.
   [[nodiscard]] LogPosition get_durable_position() const { return durable_position_; }
   [[nodiscard]] bool has_capacity(std::uint64_t payload_bytes) const;
@@ -58,6 +69,7 @@ class CommitLog {
   struct Segment {
     RecordFile file;
     std::size_t hold_count = 0;
+    LogPosition end_position;  // Follows its last synced entry.
   };
   struct Frame {
     std::size_t segment_index = 0;
@@ -69,6 +81,8 @@ class CommitLog {
   struct PartialRecord;
 
   [[nodiscard]] std::uint64_t get_segment_payload_bytes() const;
+  [[nodiscard]] Bytes encode_inventory(const RecordFile& file) const;
+  [[nodiscard]] Result<> check_inventory() const;
   Task<> prewrite_segments();
   Frame& prepare_frame();
   Task<Result<>> write_frames(std::vector<Frame>& frames);
@@ -79,7 +93,10 @@ class CommitLog {
 
   Runtime& runtime_;
   DiskBudget& budget_;
+  DiskHealth& health_;
+  const Manifest& manifest_;
   const std::uint64_t segment_bytes_;
+  std::string directory_;
   std::vector<Segment> segments_;
   std::size_t free_segment_count_ = segment_count;
   std::optional<std::size_t> current_segment_;  // Has one hold of its own.

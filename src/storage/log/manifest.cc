@@ -12,12 +12,11 @@ namespace tabletdb::storage {
 namespace {
 
 // The first frame of a slot is a checkpoint, and is compressed.
-struct Frame {
+struct ManifestFrame {
   std::uint64_t edit_count = 0;  // Of the manifest, after these edits.
   std::vector<ManifestEdit> edits;
 };
 
-constexpr std::uint32_t format_version = 1;
 constexpr std::uint64_t max_checkpoint_bytes = 4 * gibibyte;
 
 Result<Bytes> compress_checkpoint(BytesView bytes) {
@@ -42,44 +41,59 @@ Result<Bytes> decompress_checkpoint(BytesView bytes) {
 
 }  // namespace
 
-Manifest::Manifest(Runtime& runtime, DiskBudget& budget, std::uint64_t slot_bytes)
+Manifest::Manifest(Runtime& runtime, DiskBudget& budget, DiskHealth& health, std::uint64_t slot_bytes)
     : runtime_(runtime),
       budget_(budget),
+      health_(health),
       slot_bytes_(slot_bytes),
       committer_(runtime.executor, [this](Batch& batch) { return write_batch(batch); }),
       retries_(runtime.executor) {}
 
-Task<Result<bool>> Manifest::open(std::string directory) {
+Task<Result<bool>> Manifest::load(std::string directory) {
+  directory_ = std::move(directory);
   for (std::size_t index = 0; index < 2; ++index) {
-    const std::string path = fmt::format("{}/manifest-{}", directory, index);
-    CO_ASSIGN_OR_RETURN(RecordFile slot, co_await RecordFile::open(runtime_, budget_, path, slot_bytes_));
-    slots_.push_back(std::move(slot));
+    slots_.emplace_back(runtime_, budget_, fmt::format("{}/manifest-{}", directory_, index));
+    CO_RETURN_IF_ERROR(co_await slots_.back().load_header());
   }
-  CO_RETURN_IF_ERROR(co_await runtime_.file_system.sync_directory(directory));
   const std::size_t newer_slot = slots_[1].get_sequence() > slots_[0].get_sequence() ? 1 : 0;
-  CO_ASSIGN_OR_RETURN(const bool has_checkpoint, co_await load_slot(newer_slot));
-  if (has_checkpoint) {
-    co_return true;
+  for (const std::size_t index : {newer_slot, 1 - newer_slot}) {
+    CO_ASSIGN_OR_RETURN(std::vector<Bytes> frames, co_await slots_[index].load_frames());
+    if (!frames.empty()) {
+      active_slot_ = index;
+      CO_RETURN_IF_ERROR(apply_frames(std::move(frames)));
+      co_return true;
+    }
   }
-  co_return co_await load_slot(1 - newer_slot);
+  co_return false;
 }
 
-Task<Result<bool>> Manifest::load_slot(std::size_t slot_index) {
-  CO_ASSIGN_OR_RETURN(std::vector<Bytes> frames, co_await slots_[slot_index].recover_frames());
-  if (frames.empty()) {
-    co_return false;
-  }
-  CO_ASSIGN_OR_RETURN(frames.front(), decompress_checkpoint(frames.front()));
+Result<> Manifest::apply_frames(std::vector<Bytes> frames) {
+  ASSIGN_OR_RETURN(frames.front(), decompress_checkpoint(frames.front()));
   for (const Bytes& payload : frames) {
-    CO_ASSIGN_OR_RETURN(const Frame frame, decode_versioned<Frame>(format_version, payload));
+    ASSIGN_OR_RETURN(const ManifestFrame frame, decode_stored<ManifestFrame>(payload));
     edit_count_ = frame.edit_count;
     for (const ManifestEdit& edit : frame.edits) {
       state_.apply(edit);
     }
   }
-  CO_RETURN_IF_ERROR(state_.validate());
-  active_slot_ = slot_index;
-  co_return true;
+  return state_.validate();
+}
+
+Result<> Manifest::check_damage() const {
+  for (std::size_t index = 0; index < 2; ++index) {
+    RETURN_IF_ERROR(slots_[index].check_damage());
+    if (slots_[1 - index].get_sequence() != 0) {
+      RETURN_IF_ERROR(slots_[index].check_size(RecordFile::header_bytes));
+    }
+  }
+  return {};
+}
+
+Task<Result<>> Manifest::make_writable() {
+  for (RecordFile& slot : slots_) {
+    CO_RETURN_IF_ERROR(co_await slot.make_writable(slot_bytes_));
+  }
+  co_return co_await runtime_.file_system.sync_directory(directory_);
 }
 
 Task<> Manifest::close() {
@@ -99,6 +113,10 @@ std::uint64_t Manifest::get_size_bytes() const {
 std::uint64_t Manifest::get_usable_bytes(bool may_add_entries) const {
   const std::uint64_t slot_bytes = std::min(slots_[0].get_size_bytes(), slots_[1].get_size_bytes());
   return may_add_entries ? slot_bytes - (slot_bytes / 16) : slot_bytes;
+}
+
+bool Manifest::is_shrink_due() const {
+  return get_size_bytes() > 2 * slot_bytes_ && state_.count_entries() < checkpoint_entry_count_ / 2;
 }
 
 Task<Result<>> Manifest::commit(ManifestEdit edit, Callback on_durable) {
@@ -125,12 +143,13 @@ Task<> Manifest::retry_until_consistent() {
 }
 
 Task<Result<>> Manifest::write_batch(Batch& batch) {
-  const Frame frame{edit_count_ + std::ranges::count(batch.edits, false, &ManifestEdit::is_empty),
-                    std::move(batch.edits)};
-  const Bytes payload = encode_versioned(format_version, frame);
+  const ManifestFrame frame{edit_count_ + std::ranges::count(batch.edits, false, &ManifestEdit::is_empty),
+                            std::move(batch.edits)};
+  const Bytes payload = encode_stored(frame);
   const std::uint64_t reserved_bytes = slots_[active_slot_].get_size_bytes() - get_usable_bytes(true);
   Result<> result;
-  if (!has_failed_edits_ && slots_[active_slot_].can_append(payload.size() + reserved_bytes)) {
+  if (!has_failed_edits_ && !is_shrink_due() &&
+      slots_[active_slot_].can_append(payload.size() + reserved_bytes)) {
     result = co_await slots_[active_slot_].append(payload);
   } else {
     result = co_await write_checkpoint(frame.edits, frame.edit_count);
@@ -138,6 +157,7 @@ Task<Result<>> Manifest::write_batch(Batch& batch) {
   has_failed_edits_ = !result;
   if (!result) {
     runtime_.logger.error("manifest write failed: {}", result.error());
+    health_.record_error(result.error());
     if (retries_.get_task_count() == 0) {
       retries_.spawn(retry_until_consistent());
     }
@@ -153,6 +173,30 @@ Task<Result<>> Manifest::write_batch(Batch& batch) {
   co_return {};
 }
 
+// Both slots grow before they must, so that a full disk finds unused space in them. On a full disk they grow
+// only as far as the checkpoint needs.
+Task<Result<>> Manifest::extend_slots(std::uint64_t checkpoint_bytes, bool adds_entries) {
+  const std::uint64_t required_bytes =
+      checkpoint_bytes + RecordFile::header_bytes + RecordFile::frame_header_bytes;
+  for (RecordFile& slot : slots_) {
+    if (slot.get_size_bytes() >= checkpoint_bytes * 5 / 4) {
+      continue;
+    }
+    const auto extend_slot = [&](SpacePriority priority, std::uint64_t size_bytes) -> Task<Result<>> {
+      size_bytes = round_up_to_blocks(size_bytes);
+      if (size_bytes > slot.get_size_bytes()) {
+        CO_RETURN_IF_ERROR(SpaceReservation(budget_, priority).grow(size_bytes - slot.get_size_bytes()));
+      }
+      co_return co_await slot.extend(size_bytes);
+    };
+    const Result<> result = co_await extend_slot(SpacePriority::recovery, checkpoint_bytes * 3 / 2);
+    if (!result && required_bytes > get_usable_bytes(adds_entries)) {
+      CO_RETURN_IF_ERROR(co_await extend_slot(SpacePriority::overhead, required_bytes * 9 / 8));
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> Manifest::write_checkpoint(const std::vector<ManifestEdit>& new_edits,
                                           std::uint64_t edit_count) {
   // The new edits are folded in, so that one which removes something never needs a larger slot.
@@ -160,29 +204,21 @@ Task<Result<>> Manifest::write_checkpoint(const std::vector<ManifestEdit>& new_e
   for (const ManifestEdit& edit : new_edits) {
     state.apply(edit);
   }
-  Frame frame{edit_count};
+  ManifestFrame frame{edit_count};
   frame.edits.push_back(state.create_checkpoint());
-  CO_ASSIGN_OR_RETURN(const Bytes payload, compress_checkpoint(encode_versioned(format_version, frame)));
+  CO_ASSIGN_OR_RETURN(const Bytes payload, compress_checkpoint(encode_stored(frame)));
 
-  // Both slots grow before they must, so that a full disk finds unused space in them.
-  const std::uint64_t min_size_bytes = payload.size() * 5 / 4;
-  for (RecordFile& slot : slots_) {
-    if (slot.get_size_bytes() >= min_size_bytes) {
-      continue;
-    }
-    if (const Result<> result = co_await slot.extend(round_up_to_blocks(payload.size() * 3 / 2)); !result) {
-      runtime_.logger.warn("cannot extend the manifest: {}", result.error());
-      if (payload.size() + RecordFile::header_bytes + RecordFile::frame_header_bytes >
-          get_usable_bytes(state.count_entries() > state_.count_entries())) {
-        co_return result;
-      }
-    }
-  }
+  CO_RETURN_IF_ERROR(co_await extend_slots(payload.size(), state.count_entries() > state_.count_entries()));
   RecordFile& slot = slots_[1 - active_slot_];
   CO_RETURN_IF_ERROR(co_await slot.reset(std::max(slots_[0].get_sequence(), slots_[1].get_sequence()) + 1));
   CO_RETURN_IF_ERROR(co_await slot.append(payload));
   active_slot_ = 1 - active_slot_;
+  checkpoint_entry_count_ = state.count_entries();
   runtime_.sync_points.mark("storage.manifest.checkpoint");
+  for (RecordFile& file : slots_) {
+    // The edits are durable, and the next checkpoint tries again.
+    std::ignore = co_await file.shrink(std::max(slot_bytes_, round_up_to_blocks(2 * payload.size())));
+  }
   co_return {};
 }
 

@@ -1,10 +1,11 @@
 // The durable record of a shard's replicas, live files and backup pins. It has two preallocated slots, so it
 // works on a full disk: edits are appended to one slot until it is full, and then the other slot gets a
-// checkpoint. Single shard.
+// checkpoint. The slots grow and shrink with the checkpoint. Single shard.
 #pragma once
 
 #include <functional>
 
+#include "storage/disk_health.h"
 #include "storage/group_committer.h"
 #include "storage/log/manifest_state.h"
 #include "storage/log/record_file.h"
@@ -15,10 +16,14 @@ class Manifest {
  public:
   using Callback = std::move_only_function<void()>;
 
-  Manifest(Runtime& runtime, DiskBudget& budget, std::uint64_t slot_bytes);
+  Manifest(Runtime& runtime, DiskBudget& budget, DiskHealth& health, std::uint64_t slot_bytes);
 
-  // Returns false if no edit has ever been committed. Writes no edit.
-  Task<Result<bool>> open(std::string directory);
+  // Returns false if no checkpoint is readable. Writes nothing.
+  Task<Result<bool>> load(std::string directory);
+  // Fails with `corruption` if load() has found damage.
+  [[nodiscard]] Result<> check_damage() const;
+  // Precedes the first commit(). Writes no edit.
+  Task<Result<>> make_writable();
   Task<> close();
 
   [[nodiscard]] const ManifestState& get_state() const { return state_; }
@@ -43,19 +48,24 @@ class Manifest {
   };
 
   [[nodiscard]] std::uint64_t get_usable_bytes(bool may_add_entries) const;
-  Task<Result<bool>> load_slot(std::size_t slot_index);
+  [[nodiscard]] bool is_shrink_due() const;
+  Result<> apply_frames(std::vector<Bytes> frames);
   Task<> retry_until_consistent();
   Task<Result<>> write_batch(Batch& batch);
+  Task<Result<>> extend_slots(std::uint64_t checkpoint_bytes, bool adds_entries);
   Task<Result<>> write_checkpoint(const std::vector<ManifestEdit>& new_edits, std::uint64_t edit_count);
 
   Runtime& runtime_;
   DiskBudget& budget_;
+  DiskHealth& health_;
   const std::uint64_t slot_bytes_;
+  std::string directory_;
   std::vector<RecordFile> slots_;
   std::size_t active_slot_ = 0;
   bool has_failed_edits_ = false;
   ManifestState state_;
   std::uint64_t edit_count_ = 0;
+  std::size_t checkpoint_entry_count_ = 0;
   GroupCommitter<Batch> committer_;
   TaskGroup retries_;
 };

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "base/result.h"
-#include "storage/file_info.h"
+#include "storage/files/file_info.h"
 #include "storage/log/log_position.h"
-#include "storage/replica_descriptor.h"
+#include "storage/tablet/replica_descriptor.h"
 
 namespace tabletdb::storage {
 

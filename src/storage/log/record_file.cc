@@ -9,14 +9,16 @@ namespace tabletdb::storage {
 namespace {
 
 constexpr std::uint32_t magic_number = 0x46524454;  // "TDRF"
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t plain_version = 1;
+constexpr std::uint32_t annotated_version = 2;
+constexpr std::uint64_t unused_check_bytes = 64 * kibibyte;
 constexpr std::uint64_t prewrite_bytes = 256 * kibibyte;
 
 std::uint64_t compute_checksum(BytesView bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-Bytes encode_header(std::uint32_t version, std::uint64_t sequence, std::uint64_t salt) {
+Bytes encode_header_prefix(std::uint32_t version, std::uint64_t sequence, std::uint64_t salt) {
   Bytes header;
   ByteWriter writer(header);
   writer.write_little_endian(magic_number);
@@ -29,26 +31,73 @@ Bytes encode_header(std::uint32_t version, std::uint64_t sequence, std::uint64_t
 
 }  // namespace
 
-Task<Result<RecordFile>> RecordFile::open(Runtime& runtime, DiskBudget& budget, std::string path,
-                                          std::uint64_t min_size_bytes, Prewrite prewrite) {
-  auto file = co_await runtime.file_system.open_file(path, OpenMode::read_write);
-  if (!file && file.error().code == ErrorCode::not_found) {
-    file = co_await runtime.file_system.open_file(path, OpenMode::create_new);
+Bytes RecordFile::encode_header() const {
+  if (annotation_.empty()) {
+    return encode_header_prefix(plain_version, sequence_, salt_);
   }
-  CO_ASSIGN_OR_RETURN(auto descriptor, std::move(file));
-  CO_ASSIGN_OR_RETURN(const FileStatus status, co_await runtime.file_system.get_file_status(path));
-  RecordFile record_file(runtime, budget, std::move(path), std::move(descriptor));
-  record_file.size_bytes_ = status.size_bytes;
+  Bytes header = encode_header_prefix(annotated_version, sequence_, salt_);
+  ByteWriter(header).write_length_prefixed(annotation_);
+  header.resize(annotated_header_bytes - sizeof(std::uint64_t));
+  const std::uint64_t checksum = compute_checksum(header, 0);
+  ByteWriter(header).write_little_endian(checksum);
+  return header;
+}
 
-  CO_RETURN_IF_ERROR(co_await record_file.extend(min_size_bytes, prewrite));
-  CO_RETURN_IF_ERROR(co_await record_file.read_header());
-  co_return record_file;
+Task<Result<>> RecordFile::make_writable(std::uint64_t min_size_bytes, Prewrite prewrite) {
+  if (!file_) {
+    CO_ASSIGN_OR_RETURN(file_, co_await runtime_->file_system.open_file(path_, OpenMode::create_new));
+  }
+  if (!damage_) {
+    CO_RETURN_IF_ERROR(co_await write_zeros(loaded_end_offset_, size_bytes_));
+    CO_RETURN_IF_ERROR(co_await file_->sync());
+  }
+  if (sequence_ != 0) {
+    // The last write of a killed process may be only in the page cache. If its sync failed, the pages count
+    // as clean, and another sync alone would not store them.
+    const Bytes header = encode_header();
+    CO_RETURN_IF_ERROR(co_await file_->write(0, header));
+    CO_RETURN_IF_ERROR(co_await file_->write(loaded_end_offset_ - last_frame_.size(), last_frame_));
+    CO_RETURN_IF_ERROR(co_await file_->sync());
+    Bytes().swap(last_frame_);
+  } else if (size_bytes_ > 0) {
+    // The same holds for the size of a file that it was creating.
+    CO_RETURN_IF_ERROR(co_await write_zeros(size_bytes_ - 1, size_bytes_));
+    CO_RETURN_IF_ERROR(co_await file_->sync());
+  }
+  co_return co_await extend(min_size_bytes, prewrite);
+}
+
+Task<> RecordFile::close() {
+  if (file_) {
+    co_await file_->close();
+  }
+}
+
+Task<Result<>> RecordFile::write_zeros(std::uint64_t offset, std::uint64_t end_offset) {
+  const Bytes zeros(std::min(end_offset - offset, mebibyte), '\0');
+  for (; offset < end_offset; offset += zeros.size()) {
+    CO_RETURN_IF_ERROR(co_await file_->write(offset, BytesView(zeros).substr(0, end_offset - offset)));
+  }
+  co_return {};
+}
+
+void RecordFile::update_charge(std::uint64_t size_bytes) {
+  charge_ = budget_->add_charge(
+      {.file = FileId::generate(runtime_->random), .allocated_bytes = round_up_to_blocks(size_bytes)});
+}
+
+Task<Result<>> RecordFile::shrink(std::uint64_t max_size_bytes) {
+  if (size_bytes_ > max_size_bytes) {
+    CO_RETURN_IF_ERROR(co_await file_->truncate(max_size_bytes));
+    size_bytes_ = max_size_bytes;
+    update_charge(size_bytes_);
+  }
+  co_return {};
 }
 
 Task<Result<>> RecordFile::extend(std::uint64_t min_size_bytes, Prewrite prewrite) {
   const std::uint64_t target_bytes = std::max(size_bytes_, min_size_bytes);
-  charge_ = budget_->add_charge(
-      {.file = FileId::generate(runtime_->random), .allocated_bytes = round_up_to_blocks(target_bytes)});
+  update_charge(target_bytes);
   if (target_bytes == size_bytes_) {
     co_return {};
   }
@@ -56,10 +105,7 @@ Task<Result<>> RecordFile::extend(std::uint64_t min_size_bytes, Prewrite prewrit
     unwritten_bytes_ = target_bytes - size_bytes_;
     CO_RETURN_IF_ERROR(co_await file_->allocate(size_bytes_, unwritten_bytes_));
   } else {
-    const Bytes zeros(std::min(target_bytes - size_bytes_, mebibyte), '\0');
-    for (std::uint64_t offset = size_bytes_; offset < target_bytes; offset += zeros.size()) {
-      CO_RETURN_IF_ERROR(co_await file_->write(offset, BytesView(zeros).substr(0, target_bytes - offset)));
-    }
+    CO_RETURN_IF_ERROR(co_await write_zeros(size_bytes_, target_bytes));
   }
   CO_RETURN_IF_ERROR(co_await file_->sync());
   size_bytes_ = target_bytes;
@@ -74,26 +120,40 @@ Task<Result<>> RecordFile::prewrite_blocks() {
   const Bytes zeros(std::min(unwritten_bytes_, prewrite_bytes), '\0');
   unwritten_bytes_ -= zeros.size();
   CO_RETURN_IF_ERROR(co_await file_->write(offset, zeros));
-  co_return co_await file_->write_back(offset, zeros.size(), PageRetention::keep);
+  co_return co_await file_->write_back(offset, zeros.size(), PageRetention::evict);
 }
 
-Task<Result<>> RecordFile::read_header() {
-  CO_ASSIGN_OR_RETURN(const Bytes header, co_await file_->read(0, header_bytes));
-  if (header == Bytes(header_bytes, '\0')) {
+Task<Result<>> RecordFile::load_header() {
+  auto file = co_await runtime_->file_system.open_file(path_, OpenMode::read_write);
+  if (!file && file.error().code == ErrorCode::not_found) {
     co_return {};
   }
-  ByteReader reader(header);
+  CO_ASSIGN_OR_RETURN(file_, std::move(file));
+  CO_ASSIGN_OR_RETURN(const FileStatus status, co_await runtime_->file_system.get_file_status(path_));
+  size_bytes_ = status.size_bytes;
+  // No frame is written before its header is synced, so an unused file has zeros after the header too.
+  CO_ASSIGN_OR_RETURN(const Bytes contents, co_await file_->read(0, unused_check_bytes));
+  if (contents.find_first_not_of('\0') == Bytes::npos) {
+    co_return {};
+  }
+  ByteReader reader(contents);
   reader.read_raw(sizeof magic_number);
   const auto version = reader.read_little_endian<std::uint32_t>();
   sequence_ = reader.read_little_endian<std::uint64_t>();
   salt_ = reader.read_little_endian<std::uint64_t>();
-  if (header != encode_header(version, sequence_, salt_)) {
-    co_return make_error(ErrorCode::corruption, "the header of {} is damaged", path_);
-  }
-  if (version != format_version) {
+  if (version > annotated_version && contents.starts_with(encode_header_prefix(version, sequence_, salt_))) {
     co_return make_error(ErrorCode::unsupported,
-                         "{} has format version {}, but this release reads version {}", path_, version,
-                         format_version);
+                         "{} has format version {}, but this release reads versions 1 to {}", path_, version,
+                         annotated_version);
+  }
+  if (version == annotated_version) {
+    reader.read_raw(sizeof(std::uint64_t));  // The checksum of the prefix.
+    annotation_ = reader.read_length_prefixed();
+  }
+  if (!contents.starts_with(encode_header())) {
+    damage_ = make_error(ErrorCode::corruption, "the header of {} is damaged", path_);
+    sequence_ = 0;
+    annotation_.clear();
   }
   co_return {};
 }
@@ -109,13 +169,13 @@ std::optional<BytesView> RecordFile::parse_frame(BytesView contents, std::size_t
   return payload;
 }
 
-Task<Result<std::vector<Bytes>>> RecordFile::recover_frames() {
+Task<Result<std::vector<Bytes>>> RecordFile::load_frames() {
   std::vector<Bytes> payloads;
   if (sequence_ == 0) {
     co_return payloads;
   }
   CO_ASSIGN_OR_RETURN(const Bytes contents, co_await file_->read(0, size_bytes_));
-  std::size_t end_offset = std::min(header_bytes, contents.size());
+  std::size_t end_offset = std::min(encode_header().size(), contents.size());
   std::size_t last_frame_offset = end_offset;
   while (const auto payload = parse_frame(contents, end_offset)) {
     last_frame_offset = end_offset;
@@ -127,29 +187,36 @@ Task<Result<std::vector<Bytes>>> RecordFile::recover_frames() {
   for (std::size_t offset = contents.find(salt, end_offset); offset != Bytes::npos;
        offset = contents.find(salt, offset + 1)) {
     if (parse_frame(contents, offset)) {
-      co_return make_error(ErrorCode::corruption,
+      damage_ = make_error(ErrorCode::corruption,
                            "the frame at offset {} of {} is damaged, and a valid frame follows at offset {}",
                            end_offset, path_, offset);
+      break;
     }
   }
-  // The last write of a killed process may be only in the page cache. If its sync failed, the pages count as
-  // clean, and another sync alone would not store them.
-  const BytesView view = contents;
-  CO_RETURN_IF_ERROR(co_await file_->write(0, view.substr(0, header_bytes)));
-  CO_RETURN_IF_ERROR(co_await file_->write(last_frame_offset,
-                                           view.substr(last_frame_offset, end_offset - last_frame_offset)));
-  CO_RETURN_IF_ERROR(co_await file_->sync());
+  last_frame_ = contents.substr(last_frame_offset, end_offset - last_frame_offset);
+  loaded_end_offset_ = end_offset;
   co_return payloads;
+}
+
+Result<> RecordFile::check_size(std::uint64_t min_size_bytes) const {
+  if (!file_) {
+    return make_error(ErrorCode::corruption, "{} is missing", path_);
+  }
+  if (size_bytes_ < min_size_bytes) {
+    return make_error(ErrorCode::corruption, "{} is truncated to {} bytes", path_, size_bytes_);
+  }
+  return {};
 }
 
 bool RecordFile::can_append(std::uint64_t payload_bytes) const {
   return append_offset_ && *append_offset_ + frame_header_bytes + payload_bytes <= size_bytes_;
 }
 
-Task<Result<>> RecordFile::reset(std::uint64_t sequence) {
+Task<Result<>> RecordFile::reset(std::uint64_t sequence, Bytes annotation) {
+  annotation_ = std::move(annotation);
   sequence_ = sequence;
   salt_ = runtime_->random();
-  co_return co_await write_durably(0, encode_header(format_version, sequence_, salt_));
+  co_return co_await write_durably(0, encode_header());
 }
 
 Task<Result<>> RecordFile::append(BytesView payload) {
@@ -175,7 +242,10 @@ Task<Result<>> RecordFile::append_in_place(Bytes& frame) {
 
 Task<Result<>> RecordFile::write_durably(std::uint64_t offset, BytesView bytes) {
   append_offset_.reset();
-  CO_RETURN_IF_ERROR(co_await file_->write_durably(offset, bytes));
+  // Zeros after a header could reach the disk without it, and damage the frames of the previous use.
+  const bool can_pad = offset > 0 && size_bytes_ % File::append_block_bytes == 0;
+  auto write = can_pad ? file_->append_durably(offset, bytes) : file_->write_durably(offset, bytes);
+  CO_RETURN_IF_ERROR(co_await write);
   append_offset_ = offset + bytes.size();
   co_return {};
 }

@@ -1,4 +1,4 @@
-// What the encoder and the decoder of an SSTable data block share (docs/sstable-format.md).
+// What the encoder and the decoder of an SSTable data block share (docs/internals/sstable-format.md).
 //
 // A block holds pieces of consecutive partitions. Only its first piece can start within its partition, and
 // only its last can end within it. The rows of all pieces are stored together, as columns. The structure of a

@@ -11,6 +11,8 @@ constexpr std::size_t filter_bits_per_token = 10;
 constexpr std::size_t min_filter_bytes = 8;
 constexpr std::uint32_t filter_probe_count = 7;
 constexpr std::size_t max_entry_count = std::size_t{1} << 22;
+// About a second of microseconds. Exact bounds would only enlarge the index.
+constexpr int omitted_timestamp_bit_count = 20;
 
 Bytes encode_token(Token token) {
   Bytes position;
@@ -45,7 +47,8 @@ Bytes encode_position(const PartitionKey& key, BytesView clustering_bound) {
 
 Bytes encode_position_after_token(Token token) { return get_bound_after(encode_token(token)); }
 
-void IndexNode::add_entry(BytesView separator, SectionLocation child) {
+void IndexNode::add_entry(BytesView separator, SectionLocation child, Timestamp max_timestamp) {
+  max_timestamps_.push_back(max_timestamp >> omitted_timestamp_bit_count);
   separators_.append(separator);
   offsets_.push_back(child.offset);
   sizes_.push_back(child.size);
@@ -70,6 +73,7 @@ void IndexNode::encode(Bytes& output) const {
   separators_.encode(output);
   encode_integers(output, offsets_);
   encode_integers(output, sizes_);
+  encode_integers(output, max_timestamps_);
 }
 
 std::optional<IndexNode> IndexNode::decode(BytesView bytes) {
@@ -84,6 +88,9 @@ std::optional<IndexNode> IndexNode::decode(BytesView bytes) {
   node.separators_ = BytesColumn::decode(reader, count);
   node.offsets_ = decode_integers(reader, count);
   node.sizes_ = decode_integers(reader, count);
+  if (!reader.get_remaining().empty()) {
+    node.max_timestamps_ = decode_integers(reader, count);
+  }
   if (reader.has_failed() || !reader.get_remaining().empty()) {
     return std::nullopt;
   }
@@ -92,12 +99,25 @@ std::optional<IndexNode> IndexNode::decode(BytesView bytes) {
 
 std::size_t IndexNode::get_memory_bytes() const {
   return sizeof(*this) + separators_.get_memory_bytes() + filter_.capacity() +
-         ((offsets_.capacity() + sizes_.capacity()) * sizeof(std::uint64_t));
+         ((offsets_.capacity() + sizes_.capacity() + max_timestamps_.capacity()) * sizeof(std::uint64_t));
 }
 
 bool IndexNode::may_contain(Token token) const {
   return visit_filter_bits(token, filter_.size(),
                            [&](std::size_t index, int mask) { return (filter_[index] & mask) != 0; });
+}
+
+bool IndexNode::skip_older_children(Bytes& position, Timestamp min_timestamp) const {
+  const std::size_t first = separators_.find_lower_bound(position, 0, get_entry_count());
+  std::size_t index = first;
+  while (index < max_timestamps_.size() &&
+         static_cast<Timestamp>(max_timestamps_[index]) < min_timestamp >> omitted_timestamp_bit_count) {
+    ++index;
+  }
+  if (index > first) {
+    position = Bytes(separators_[index - 1]) + '\0';
+  }
+  return index > first;
 }
 
 std::optional<SectionLocation> IndexNode::find_child(BytesView position) const {

@@ -20,7 +20,7 @@ namespace tabletdb::storage {
 class IndexNode {
  public:
   // REQUIRES: the separators ascend.
-  void add_entry(BytesView separator, SectionLocation child);
+  void add_entry(BytesView separator, SectionLocation child, Timestamp max_timestamp);
   // Makes this node a leaf. REQUIRES: `tokens` is not empty.
   void set_filter(std::span<const Token> tokens);
   void set_clustering_bounds(ClusteringRange bounds) { clustering_bounds_ = std::move(bounds); }
@@ -30,6 +30,10 @@ class IndexNode {
 
   [[nodiscard]] bool is_leaf() const { return !filter_.empty(); }
   [[nodiscard]] std::size_t get_entry_count() const { return offsets_.size(); }
+  [[nodiscard]] BytesView get_separator(std::size_t index) const { return separators_[index]; }
+  [[nodiscard]] SectionLocation get_child(std::size_t index) const {
+    return {offsets_[index], sizes_[index]};
+  }
   [[nodiscard]] std::size_t get_memory_bytes() const;
 
   // In the root: the file does not affect a read of clustering keys outside this range.
@@ -38,11 +42,15 @@ class IndexNode {
   [[nodiscard]] bool may_contain(Token token) const;
   // The first child whose separator is not less than `position`.
   [[nodiscard]] std::optional<SectionLocation> find_child(BytesView position) const;
+  // Advances `position` past the children from find_child() on that have only timestamps below
+  // `min_timestamp`. Returns true if it passed any.
+  bool skip_older_children(Bytes& position, Timestamp min_timestamp) const;
 
  private:
   BytesColumn separators_;
   IntegerColumn offsets_;
   IntegerColumn sizes_;
+  IntegerColumn max_timestamps_;  // Without their low bits. Empty in format version 1.
   Bytes filter_;
   ClusteringRange clustering_bounds_;
 };

@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "base/prefetch.h"
+#include "model/overwrites.h"
 #include "model/range_tombstones.h"
 #include "model/reconcile.h"
 #include "model/time_bounds.h"
@@ -20,6 +21,8 @@ namespace tabletdb::storage {
 namespace {
 
 constexpr std::size_t max_chunk_bytes = 64 * kibibyte;
+// Further updates of existing rows count as overwrites, because a comparison decodes the whole row.
+constexpr std::size_t max_row_comparison_count = 64;
 
 // What few partitions have.
 struct PartitionHeader {
@@ -223,11 +226,14 @@ struct Memtable::Contents {
   SortedSequence<PartitionSlot> partitions;
   // One partition of each token. A binary search takes several times the cache misses. Never iterated.
   boost::unordered_flat_map<Token, StoredPartition*> partitions_by_token;
+  std::size_t partition_count = 0;
   Token first_token = max_token;
   Token last_token = min_token;
   TimeBounds time_bounds;
   std::size_t overhead_bytes = 0;     // In memory, outside the arena.
   std::size_t header_disk_bytes = 0;  // Partition keys and range tombstones.
+  bool has_overwrites = false;        // Some write may hide a value of another.
+  std::size_t row_comparison_count = 0;
 
   [[nodiscard]] auto find_partition(Token token, BytesView key) const {
     return partitions.find_partition_point([&](const PartitionSlot& slot) {
@@ -245,6 +251,7 @@ struct Memtable::Contents {
         partitions[position].partition->get_key() == key) {
       return *partitions[position].partition;
     }
+    ++partition_count;
     overhead_bytes += partition_overhead_bytes + key.size();
     header_disk_bytes += sizeof(Token) + key.size();
     indexed = partitions.insert(position, {token, std::make_unique<StoredPartition>(key)}).partition.get();
@@ -260,6 +267,8 @@ struct Memtable::Contents {
       overhead_bytes += sizeof(PartitionHeader);
     }
     PartitionHeader& header = *stored.header;
+    has_overwrites |= partition.deletion.is_present() || !partition.range_tombstones.empty() ||
+                      header.static_row.is_present();
     time_bounds.add(compute_time_bounds(partition.deletion, partition.static_cells));
     header.deletion = std::max(header.deletion, partition.deletion);
     if (!partition.static_cells.empty()) {
@@ -271,6 +280,20 @@ struct Memtable::Contents {
       overhead_bytes += range_overhead_bytes + estimate_size(tombstone);
       header_disk_bytes += estimate_size(tombstone);
     }
+  }
+
+  bool may_overwrite(StoredRow existing, EncodedRow row) {
+    if (existing.has_newest_body(row.body)) {
+      return false;
+    }
+    if (++row_comparison_count > max_row_comparison_count) {
+      return true;
+    }
+    std::array versions{Partition{.rows = {existing.decode()}},
+                        Partition{.rows = {{Bytes(row.clustering_key)}}}};
+    ByteReader reader(row.body);
+    decode_row_body(reader, versions[1].rows[0]);
+    return has_overwritten_values(versions);
   }
 
   void apply_row(StoredPartition& stored, EncodedRow row) {
@@ -285,6 +308,7 @@ struct Memtable::Contents {
     }
     if (!is_first && position != stored.rows.get_end() &&
         stored.rows[position].get_key() == row.clustering_key) {
+      has_overwrites = has_overwrites || may_overwrite(stored.rows[position], row);
       stored.rows[position] = arena.add_version(stored.rows[position], row);
     } else {
       stored.rows.insert(position, arena.add_version({}, row));
@@ -351,15 +375,37 @@ class Memtable::Stream final : public PartitionStream {
     co_return read_next_chunk();
   }
 
+  [[nodiscard]] bool has_overwrites() const override { return memtable_->contents_->has_overwrites; }
+
  private:
   void begin_next_partition() {
     const Contents& contents = *memtable_->contents_;
-    const auto position = contents.find_partition(cursor_.get_key().token, cursor_.get_key().bytes);
-    if (position == contents.partitions.get_end()) {
+    if (std::exchange(partition_count_, contents.partition_count) == contents.partition_count &&
+        stored_ != nullptr) {
+      position_ = contents.partitions.get_next(position_);
+      prefetch_partitions(contents.partitions.get_rest_of_leaf(position_));
+    } else {
+      position_ = contents.find_partition(cursor_.get_key().token, cursor_.get_key().bytes);
+    }
+    if (position_ == contents.partitions.get_end()) {
       return cursor_.finish();
     }
-    stored_ = contents.partitions[position].partition.get();
-    cursor_.begin_partition(contents.partitions[position].token, stored_->get_key());
+    stored_ = contents.partitions[position_].partition.get();
+    cursor_.begin_partition(contents.partitions[position_].token, stored_->get_key());
+  }
+
+  // A partition, its array of rows and each row are three dependent cache misses. Each call advances three of
+  // the `next` partitions by one of them.
+  [[gnu::always_inline]] static void prefetch_partitions(std::span<const PartitionSlot> next) {
+    constexpr std::size_t max_prefetched_row_count = 8;
+    if (next.size() > 3) {
+      prefetch_object(*next[3].partition);
+      __builtin_prefetch(next[2].partition->rows.get_rest_of_leaf({}).data());
+      for (const StoredRow row :
+           std::views::take(next[1].partition->rows.get_rest_of_leaf({}), max_prefetched_row_count)) {
+        row.prefetch();
+      }
+    }
   }
 
   // Returns nothing unless all rows of the next chunk fit one RowColumns.
@@ -412,6 +458,9 @@ class Memtable::Stream final : public PartitionStream {
   std::shared_ptr<const Memtable> memtable_;
   ScanCursor cursor_;
   const StoredPartition* stored_ = nullptr;  // The cursor's partition; its address is stable.
+  SortedSequence<PartitionSlot>::Position
+      position_;  // Of stored_, while there are partition_count_ partitions.
+  std::size_t partition_count_ = 0;
   std::shared_ptr<RowColumns> row_columns_;  // Shared by consecutive slices, and only appended to.
   std::size_t row_column_bytes_ = 0;
   InsertedRow inserted_row_;  // A member only to reuse its capacity.
@@ -461,6 +510,7 @@ std::uint64_t Memtable::estimate_disk_bytes() const {
 
 Token Memtable::get_first_token() const { return contents_->first_token; }
 Token Memtable::get_last_token() const { return contents_->last_token; }
+WallSeconds Memtable::get_min_expiry_time() const { return contents_->time_bounds.min_end_time; }
 Timestamp Memtable::get_min_timestamp() const { return contents_->time_bounds.min_timestamp; }
 Timestamp Memtable::get_max_timestamp() const { return contents_->time_bounds.max_timestamp; }
 

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "storage/partition_stream.h"
+#include "storage/read/partition_stream.h"
 
 namespace tabletdb {
 struct EncodedPartition;
@@ -37,6 +37,7 @@ class Memtable : public std::enable_shared_from_this<Memtable> {
   [[nodiscard]] Token get_last_token() const;
   [[nodiscard]] Timestamp get_min_timestamp() const;
   [[nodiscard]] Timestamp get_max_timestamp() const;
+  [[nodiscard]] WallSeconds get_min_expiry_time() const;
 
   // The stream keeps the memtable alive. It yields every write applied before this call, and may yield later
   // ones, or parts of them.

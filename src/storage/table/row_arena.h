@@ -20,6 +20,7 @@ class StoredRow {
   [[nodiscard]] BytesView get_key() const { return {record_ + sizeof(Header), read_header().key_size}; }
   // Of the key and the newest body.
   [[nodiscard]] std::size_t get_size_bytes() const { return get_key().size() + get_body().size(); }
+  [[nodiscard]] bool has_newest_body(BytesView body) const { return get_body() == body; }
   // The merge of all versions.
   [[nodiscard]] Row decode() const;
   // Replaces `row`. Returns false unless this is one version of an inserted row.

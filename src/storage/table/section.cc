@@ -7,20 +7,20 @@ namespace {
 
 constexpr BytesView magic = "tdbs";
 
-std::uint64_t compute_checksum(BytesView contents, std::uint64_t offset) {
+std::uint64_t compute_section_checksum(BytesView contents, std::uint64_t offset) {
   return XXH3_64bits_withSeed(contents.begin(), contents.size(), offset);
 }
 
 }  // namespace
 
 void append_section_checksum(Bytes& contents, std::uint64_t offset) {
-  ByteWriter(contents).write_little_endian(compute_checksum(contents, offset));
+  ByteWriter(contents).write_little_endian(compute_section_checksum(contents, offset));
 }
 
 std::optional<BytesView> verify_section(BytesView section, std::uint64_t offset) {
   ByteReader reader(section);
   const BytesView contents = reader.read_raw(section.size() - sizeof(std::uint64_t));
-  if (reader.read_little_endian<std::uint64_t>() != compute_checksum(contents, offset) ||
+  if (reader.read_little_endian<std::uint64_t>() != compute_section_checksum(contents, offset) ||
       reader.has_failed()) {
     return std::nullopt;
   }
@@ -43,9 +43,10 @@ Result<std::uint64_t> decode_footer(BytesView contents) {
   if (reader.get_remaining() != magic) {
     return make_error(ErrorCode::corruption, "the footer does not end with \"{}\"", magic);
   }
-  if (version != sstable_format_version) {
-    return make_error(ErrorCode::unsupported, "its format version is {}, but this release reads version {}",
-                      version, sstable_format_version);
+  if (version == 0 || version > sstable_format_version) {
+    return make_error(ErrorCode::unsupported,
+                      "its format version is {}, but this release reads versions 1 to {}", version,
+                      sstable_format_version);
   }
   return root_size;
 }

@@ -10,7 +10,7 @@
 
 namespace tabletdb::storage {
 
-inline constexpr std::uint32_t sstable_format_version = 1;
+inline constexpr std::uint32_t sstable_format_version = 2;
 inline constexpr std::size_t footer_bytes = 24;
 
 // Includes the checksum.

@@ -10,6 +10,7 @@
 
 #include "model/ids.h"
 #include "runtime/semaphore.h"
+#include "storage/table/sstable_reader.h"
 
 namespace tabletdb::storage {
 
@@ -20,6 +21,9 @@ class SectionCache {
  public:
   using Key = std::pair<FileId, std::uint64_t>;  // The offset of the section in its file.
   using Section = std::variant<std::shared_ptr<const IndexNode>, std::shared_ptr<const DataBlock>>;
+
+  // The root is cached under this offset, because its own is known only from the footer.
+  static constexpr std::uint64_t root_offset = ~std::uint64_t{0};
 
   explicit SectionCache(std::size_t capacity_bytes)
       : capacity_bytes_(capacity_bytes), load_bytes_(capacity_bytes / 16) {}
@@ -36,6 +40,7 @@ class SectionCache {
   [[nodiscard]] std::size_t get_size_bytes() const { return size_bytes_; }
   // Bounds the large sections that are being read and decoded for the cache.
   [[nodiscard]] Semaphore& get_load_bytes() { return load_bytes_; }
+  [[nodiscard]] PartitionReadStatistics& get_statistics() { return statistics_; }
 
  private:
   struct Entry {
@@ -48,6 +53,7 @@ class SectionCache {
 
   std::size_t capacity_bytes_;
   Semaphore load_bytes_;
+  PartitionReadStatistics statistics_;
   std::size_t size_bytes_ = 0;
   std::list<Entry> entries_;  // The most recently used is first.
   boost::unordered_flat_map<Key, std::list<Entry>::iterator> entry_by_key_;

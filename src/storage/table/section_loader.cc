@@ -9,8 +9,6 @@ constexpr std::uint64_t bulk_read_bytes = 64 * kibibyte;
 constexpr std::uint64_t max_read_ahead_bytes = 256 * kibibyte;
 // A leaf can lie between two consecutive blocks.
 constexpr std::uint64_t max_sequential_gap_bytes = 16 * kibibyte;
-// The root is cached under this offset, because its own is known only from the footer.
-constexpr std::uint64_t root_cache_offset = ~std::uint64_t{0};
 
 }  // namespace
 
@@ -62,7 +60,10 @@ Task<Result<std::shared_ptr<const T>>> SectionLoader::load_section(SectionLocati
 }
 
 Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_root() {
-  if (std::shared_ptr<const IndexNode> cached = find_cached<IndexNode>(root_cache_offset)) {
+  if (statistics_ != nullptr) {
+    ++statistics_->file_count;
+  }
+  if (std::shared_ptr<const IndexNode> cached = find_cached<IndexNode>(SectionCache::root_offset)) {
     co_return cached;
   }
   const std::uint64_t tail_bytes = std::min(file_bytes_, cache_ ? tail_read_bytes : bulk_read_bytes);
@@ -76,7 +77,8 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_root() {
   if (!root_size) {
     co_return make_error(root_size.error().code, "cannot read SSTable {}: {}", file_id_, root_size.error());
   }
-  co_return co_await load_section<IndexNode>({footer_offset - *root_size, *root_size}, root_cache_offset);
+  co_return co_await load_section<IndexNode>({footer_offset - *root_size, *root_size},
+                                             SectionCache::root_offset);
 }
 
 Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_leaf(SectionLocation location) {
@@ -84,6 +86,9 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_leaf(SectionL
 }
 
 Task<Result<std::shared_ptr<const DataBlock>>> SectionLoader::load_block(SectionLocation location) {
+  if (statistics_ != nullptr) {
+    ++statistics_->block_count;
+  }
   is_backward_ = location.offset < previous_block_.offset;
   const std::uint64_t gap_bytes = is_backward_ ? previous_block_.offset - location.get_end()
                                                : location.offset - previous_block_.get_end();
@@ -106,6 +111,10 @@ Task<Result<>> SectionLoader::fill_buffer(SectionLocation extent) {
     suffix = BytesView(buffer_).substr(0, extent.get_end() - buffer_offset_);
   }
   const SectionLocation missing{extent.offset + prefix.size(), extent.size - prefix.size() - suffix.size()};
+  if (statistics_ != nullptr) {
+    ++statistics_->disk_read_count;
+    statistics_->disk_bytes += missing.size;
+  }
   CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source_->read(missing.offset, missing.size));
   if (bytes.size() != missing.size) {
     co_return make_corruption_error("the file is truncated", missing.offset + bytes.size());

@@ -13,9 +13,11 @@ namespace tabletdb::storage {
 class SectionLoader {
  public:
   // A null `cache` stands for CachePolicy::bypass.
-  SectionLoader(std::shared_ptr<ByteSource> source, const FileInfo& file, std::shared_ptr<SectionCache> cache)
+  SectionLoader(std::shared_ptr<ByteSource> source, const FileInfo& file, std::shared_ptr<SectionCache> cache,
+                bool is_partition_read = false)
       : source_(std::move(source)),
         cache_(std::move(cache)),
+        statistics_(cache_ && is_partition_read ? &cache_->get_statistics() : nullptr),
         file_id_(file.id),
         file_bytes_(file.size_bytes) {}
 
@@ -40,6 +42,7 @@ class SectionLoader {
 
   std::shared_ptr<ByteSource> source_;
   std::shared_ptr<SectionCache> cache_;
+  PartitionReadStatistics* statistics_;  // Of cache_, or null.
   FileId file_id_;
   std::uint64_t file_bytes_;
   Bytes buffer_;

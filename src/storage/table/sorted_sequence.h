@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <compare>
+#include <span>
 #include <vector>
 
 #include <boost/container/small_vector.hpp>
@@ -48,6 +49,11 @@ class SortedSequence {
   [[nodiscard]] Position get_previous(Position position) const {
     return position.index > 0 ? Position{position.leaf, position.index - 1}
                               : Position{position.leaf - 1, leaves_[position.leaf - 1].size() - 1};
+  }
+
+  // The elements from `position` on that are contiguous in memory.
+  [[nodiscard]] std::span<const T> get_rest_of_leaf(Position position) const {
+    return std::span(leaves_[position.leaf]).subspan(position.index);
   }
 
   // Loads the memory that an insertion at the end writes into the CPU cache.

@@ -33,6 +33,9 @@ class SSTableStream final : public PartitionStream {
     }
     if (!cursor_.is_finished() && !try_select_piece()) {
       CO_RETURN_IF_ERROR(co_await seek_piece());
+      if (has_skipped_blocks_) {
+        co_return cursor_.finish_chunk({cursor_.get_key()}, get_skipped_range());
+      }
       if (cursor_.is_finished() && has_yielded_gap_) {
         co_return PartitionChunk{{cursor_.get_key()}};
       }
@@ -49,8 +52,10 @@ class SSTableStream final : public PartitionStream {
       const auto [first, last] = block_->select_rows(piece_, covered, cursor_.get_chunk_row_limit(), false);
       co_return cursor_.finish_chunk(RowSlice{*row_columns_, first, last}, covered);
     }
-    std::optional<Partition> partition =
-        block_->read_piece(piece_, covered, cursor_.get_chunk_row_limit(), command.is_reversed);
+    // A merge takes a first chunk from every file, but one page of a scan reaches few of them.
+    const bool is_scan_start = !command.partition_key && !std::exchange(has_read_piece_, true);
+    std::optional<Partition> partition = block_->read_piece(
+        piece_, covered, is_scan_start ? 1 : cursor_.get_chunk_row_limit(), command.is_reversed);
     if (!partition) {
       co_return loader_.make_corruption_error("malformed partition in the block", block_location_.offset);
     }
@@ -109,6 +114,13 @@ class SSTableStream final : public PartitionStream {
                                               : stored.contains(range.start));
   }
 
+  // The part of the cursor's range that precedes block_.
+  [[nodiscard]] ClusteringRange get_skipped_range() const {
+    return block_ && has_piece_of_partition()
+               ? cursor_.get_range().intersect({.end = block_->get_piece_range(piece_).start})
+               : cursor_.get_range();
+  }
+
   Task<Result<>> seek_next_partition() {
     CO_RETURN_IF_ERROR(co_await seek_block(encode_position(cursor_.get_key(), {})));
     if (block_ && !try_begin_partition()) {
@@ -129,7 +141,7 @@ class SSTableStream final : public PartitionStream {
     const ReadCommand& command = cursor_.get_command();
     CO_RETURN_IF_ERROR(co_await seek_block(
         encode_position(cursor_.get_key(), command.is_reversed ? range.end : range.start + '\0')));
-    if (try_select_piece()) {
+    if (try_select_piece() || has_skipped_blocks_) {
       co_return {};
     }
     if (!command.partition_key || (block_ && has_piece_of_partition())) {
@@ -141,18 +153,29 @@ class SSTableStream final : public PartitionStream {
 
   // Sets block_ to the first block whose separator is not less than `position`. Sets it to null if there is
   // none, or if the filter excludes the one partition of the command.
+  // A forward scan skips the blocks that have nothing from the command's min_timestamp on.
   Task<Result<>> seek_block(Bytes position) {
-    std::optional<SectionLocation> location = root_->find_child(position);
-    if (root_->is_leaf()) {
-      leaf_ = root_;
-    } else if (location) {
-      if (*location != leaf_location_) {
-        CO_ASSIGN_OR_RETURN(leaf_, co_await loader_.load_leaf(*location));
-        leaf_location_ = *location;
+    const ReadCommand& command = cursor_.get_command();
+    const bool can_skip =
+        command.min_timestamp != no_timestamp && !command.partition_key && !command.is_reversed;
+    std::optional<SectionLocation> location;
+    for (has_skipped_blocks_ = false;; has_skipped_blocks_ = true) {
+      has_skipped_blocks_ |= can_skip && root_->skip_older_children(position, command.min_timestamp);
+      location = root_->find_child(position);
+      if (root_->is_leaf()) {
+        leaf_ = root_;
+      } else if (location) {
+        if (*location != leaf_location_) {
+          CO_ASSIGN_OR_RETURN(leaf_, co_await loader_.load_leaf(*location));
+          leaf_location_ = *location;
+        }
+        location = leaf_->find_child(position);
+        if (!location || !leaf_->is_leaf()) {
+          co_return make_index_error();
+        }
       }
-      location = leaf_->find_child(position);
-      if (!location || !leaf_->is_leaf()) {
-        co_return make_index_error();
+      if (!location || !can_skip || !leaf_->skip_older_children(position, command.min_timestamp)) {
+        break;
       }
     }
     if (!location || (cursor_.get_command().partition_key && !leaf_->may_contain(cursor_.get_key().token))) {
@@ -178,7 +201,9 @@ class SSTableStream final : public PartitionStream {
   SectionLocation block_location_;
   std::optional<std::shared_ptr<const RowColumns>> row_columns_;  // From block_->copy_row_columns().
   std::size_t piece_ = 0;
-  bool has_yielded_gap_ = false;  // Then the partition needs a last chunk, even if the file lacks it.
+  bool has_read_piece_ = false;
+  bool has_skipped_blocks_ = false;  // In the last seek_block().
+  bool has_yielded_gap_ = false;     // Then the partition needs a last chunk, even if the file lacks it.
 };
 
 }  // namespace
@@ -189,9 +214,19 @@ SSTableReader::SSTableReader(std::size_t cache_capacity_bytes)
 std::unique_ptr<PartitionStream> SSTableReader::create_stream(std::shared_ptr<ByteSource> source,
                                                               const FileInfo& file, ReadCommand command,
                                                               CachePolicy cache_policy) {
-  SectionLoader loader(std::move(source), file, cache_policy == CachePolicy::use ? cache_ : nullptr);
+  SectionLoader loader(std::move(source), file, cache_policy == CachePolicy::use ? cache_ : nullptr,
+                       command.partition_key.has_value());
   return std::make_unique<SSTableStream>(std::move(loader), file, std::move(command));
 }
+
+std::shared_ptr<const ClusteringRange> SSTableReader::find_clustering_bounds(FileId file) {
+  const auto* root =
+      std::get_if<std::shared_ptr<const IndexNode>>(cache_->find({file, SectionCache::root_offset}));
+  return root == nullptr ? nullptr
+                         : std::shared_ptr<const ClusteringRange>(*root, &(*root)->get_clustering_bounds());
+}
+
+PartitionReadStatistics SSTableReader::get_statistics() const { return cache_->get_statistics(); }
 
 std::size_t SSTableReader::get_cached_bytes() const { return cache_->get_size_bytes(); }
 

@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "storage/file_info.h"
-#include "storage/partition_stream.h"
+#include "storage/files/file_info.h"
+#include "storage/read/partition_stream.h"
 
 namespace tabletdb::storage {
 
@@ -25,6 +25,14 @@ enum class CachePolicy : std::uint8_t {
   bypass,  // For compaction and other bulk scans: neither reads nor fills the cache, and reads further ahead.
 };
 
+// The work of the reads of single partitions. Scans do not count.
+struct PartitionReadStatistics {
+  std::uint64_t file_count = 0;
+  std::uint64_t block_count = 0;
+  std::uint64_t disk_read_count = 0;
+  std::uint64_t disk_bytes = 0;
+};
+
 class SectionCache;
 
 class SSTableReader {
@@ -38,6 +46,10 @@ class SSTableReader {
                                                                const FileInfo& file, ReadCommand command,
                                                                CachePolicy cache_policy = CachePolicy::use);
 
+  // The file does not affect a read of clustering keys outside the result. Null unless the root is cached.
+  [[nodiscard]] std::shared_ptr<const ClusteringRange> find_clustering_bounds(FileId file);
+
+  [[nodiscard]] PartitionReadStatistics get_statistics() const;
   // The entries of a deleted file need no removal: they age out.
   [[nodiscard]] std::size_t get_cached_bytes() const;
   void set_cache_capacity_bytes(std::size_t capacity_bytes);

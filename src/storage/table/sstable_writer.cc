@@ -3,13 +3,14 @@
 #include <utility>
 
 #include <boost/random/splitmix64.hpp>
-#define XXH_STATIC_LINKING_ONLY
 #include <xxhash.h>
 
 #include "model/range_tombstones.h"
 #include "model/reconcile.h"
 #include "model/time_bounds.h"
+#include "model/timestamp_range.h"
 #include "storage/table/block_builder.h"
+#include "storage/table/content_summarizer.h"
 #include "storage/table/index_node.h"
 
 namespace tabletdb::storage {
@@ -89,7 +90,10 @@ class SSTableWriter::Encoder {
       }
       split_if_full(row.clustering_key);
       block_.add_row(row);
-      statistics_.add_item(compute_time_bounds(row));
+      const TimeBounds bounds = compute_time_bounds(row);
+      statistics_.add_item(bounds);
+      summarizer_.add_row(row);
+      block_timestamps_.add(bounds.max_timestamp);
     }
     for (; tombstone != partition.range_tombstones.end(); ++tombstone) {
       add_range_tombstone(*tombstone);
@@ -116,6 +120,7 @@ class SSTableWriter::Encoder {
     write_section();
     info_.checksum = XXH3_64bits_digest(&file_hash_);
     statistics_.write_to(info_);
+    info_.summary = summarizer_.finish();
     return {std::move(output_), info_};
   }
 
@@ -149,14 +154,21 @@ class SSTableWriter::Encoder {
     block_limit_bytes_ =
         std::max(target_block_bytes, min_block_to_header_ratio * estimate_header_size(partition));
     statistics_.add_item(compute_time_bounds(partition.deletion, partition.static_cells));
+    summarizer_.add_tombstone(partition.deletion);
+    summarizer_.add_cells(partition.static_cells);
   }
 
   void add_row_slice(const RowSlice& slice) {
     for (std::size_t next = slice.first; next < slice.last;) {
       split_if_full(Bytes(slice.rows->clustering_keys[next]));
+      const std::size_t first = next;
       next = block_.add_rows(*slice.rows, next, slice.last,
                              block_limit_bytes_ - std::min(block_limit_bytes_, piece_range_bytes_));
+      for (const Liveness& marker : std::span(slice.rows->markers).subspan(first, next - first)) {
+        block_timestamps_.add(marker.timestamp);
+      }
     }
+    summarizer_.add_row_slice(slice);
     for (const Liveness& marker : slice.get_markers()) {
       statistics_.add_item(
           {marker.timestamp, marker.timestamp, marker.get_end_time(), marker.get_end_time()});
@@ -169,6 +181,7 @@ class SSTableWriter::Encoder {
     merge_range_tombstones(piece_->range_tombstones, {&tombstone, 1});
     piece_range_bytes_ += estimate_size(tombstone);
     statistics_.add_item(compute_time_bounds(tombstone.deletion));
+    summarizer_.add_tombstone(tombstone.deletion);
   }
 
   void split_if_full(const Bytes& next_key) {
@@ -190,6 +203,7 @@ class SSTableWriter::Encoder {
 
   void finish_piece() {
     block_.finish_piece(*piece_);
+    block_timestamps_.add(*piece_);
     block_tokens_.push_back(piece_->key.token);
     piece_range_bytes_ = 0;
   }
@@ -200,7 +214,8 @@ class SSTableWriter::Encoder {
     }
     section_.reserve(block_.get_content_bytes() + section_slack_bytes);
     block_.finish_block(section_, {block_start_, end});
-    leaf_.add_entry(separator, write_section());
+    leaf_.add_entry(separator, write_section(), block_timestamps_.max);
+    leaf_timestamps_.add(std::exchange(block_timestamps_, {}).max);
     leaf_separator_ = separator;
     leaf_tokens_.append_range(block_tokens_);
     block_tokens_.clear();
@@ -211,7 +226,7 @@ class SSTableWriter::Encoder {
     leaf_tokens_.clear();
     std::exchange(leaf_, {}).encode(section_);
     const SectionLocation location = write_section();
-    root_.add_entry(leaf_separator_, location);
+    root_.add_entry(leaf_separator_, location, std::exchange(leaf_timestamps_, {}).max);
     return location;
   }
 
@@ -232,6 +247,7 @@ class SSTableWriter::Encoder {
   XXH3_state_t file_hash_;
   FileInfo info_;
   TimeStatistics statistics_;
+  ContentSummarizer summarizer_;
   Bytes section_;
   Bytes output_;
 
@@ -244,10 +260,12 @@ class SSTableWriter::Encoder {
   Bytes block_start_;
   std::size_t block_limit_bytes_ = 0;
   std::vector<Token> block_tokens_;
+  TimestampRange block_timestamps_;
 
   IndexNode leaf_;
   Bytes leaf_separator_;
   std::vector<Token> leaf_tokens_;
+  TimestampRange leaf_timestamps_;
   IndexNode root_;
 };
 

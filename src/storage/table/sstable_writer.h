@@ -1,11 +1,11 @@
-// Encodes one SSTable (docs/sstable-format.md). It does no I/O: the caller takes the finished bytes,
-// reserves space for them and appends them to the file. Single shard.
+// Encodes one SSTable (docs/internals/sstable-format.md). It does no I/O: the caller takes the finished
+// bytes, reserves space for them and appends them to the file. Single shard.
 #pragma once
 
 #include <memory>
 
-#include "storage/file_info.h"
-#include "storage/partition_stream.h"
+#include "storage/files/file_info.h"
+#include "storage/read/partition_stream.h"
 
 namespace tabletdb::storage {
 

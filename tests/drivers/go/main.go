@@ -1,4 +1,4 @@
-// The fleet application for gocql. docs/drivers.md has its contract.
+// The fleet application for gocql. docs/reference/drivers.md has its contract.
 package main
 
 import (

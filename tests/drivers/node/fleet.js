@@ -1,4 +1,4 @@
-// The fleet application for the Apache Node.js driver. docs/drivers.md has its contract.
+// The fleet application for the Apache Node.js driver. docs/reference/drivers.md has its contract.
 const assert = require('node:assert/strict');
 const fs = require('node:fs');
 const readline = require('node:readline');

@@ -1,4 +1,4 @@
-"""The fleet application for the Apache Python driver and scylla-driver. docs/drivers.md has its contract."""
+"""The fleet application for both Python drivers. docs/reference/drivers.md has its contract."""
 
 import logging
 import os

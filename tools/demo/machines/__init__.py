@@ -1,1 +1,1 @@
-"""The scale-out of the demo on separate machines. See docs/scale-out.md."""
+"""The scale-out of the demo on separate machines. See docs/reference/scale-out.md."""

@@ -6,8 +6,9 @@ import sys
 from pathlib import Path
 
 from tools.demo import processes
-from tools.demo.machines.client import Client
+from tools.demo.machines.client import Client, lock_client_state
 from tools.demo.machines.driver import Driver, create_tables, restore_backup
+from tools.demo.machines.merge import summarize_peak
 from tools.demo.machines.node import run_node
 from tools.demo.machines.plan import Plan
 from tools.demo.machines.records import append_records
@@ -16,9 +17,11 @@ from tools.local_cluster import CommandError
 from tools.minio_server import list_bucket_objects
 
 CLIENT_STEPS = {
+    "peak": (Client.offer_peak_load, "write without a rate limit for a short time"),
     "fill": (Client.fill_disks, "write until the disks are full enough"),
     "load": (Client.offer_load, "offer the load until SIGINT or SIGTERM"),
-    "verify": (Client.verify_rows, "read back the rows of this client, also from the restored keyspace"),
+    "verify": (Client.verify_rows, "read back the rows of this client"),
+    "verify-restored": (Client.verify_restored_rows, "read them from the restored cluster"),
 }
 
 
@@ -37,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     node = steps.add_parser("node", help="run and sample one server")
     node.add_argument("--host", required=True)
     node.add_argument("--data-directory", type=Path, required=True, help="on a file system of its own")
+    node.add_argument("--capacity-bytes", type=int, help="a ballast file takes the rest of that file system")
     node.add_argument("server_arguments", nargs="*", help="of `tabletdb server`, after --")
     steps.add_parser("create", help="create the tables")
     for name, (_, description) in CLIENT_STEPS.items():
@@ -44,10 +48,10 @@ def parse_arguments() -> argparse.Namespace:
         client.add_argument("--client-index", type=int, required=True, help="unique for each client")
         client.add_argument("--state-directory", type=Path, required=True)
     steps.add_parser("drive", help="run the backup, splits and compaction around the scale-out")
-    steps.add_parser("restore", help="restore the backup into another keyspace")
+    steps.add_parser("restore", help="restore the backup into an empty cluster on the same hosts")
     steps.add_parser("objects", help="record the upload times").add_argument("bucket_directory", type=Path)
-    report = steps.add_parser("report", help="judge the files of all machines, below --output-directory")
-    report.add_argument("--copy-bandwidth", type=float, required=True, help="bytes/s into all new nodes")
+    steps.add_parser("report", help="judge the files of all machines, below --output-directory")
+    steps.add_parser("report-peak", help="print the rate of the `peak` steps below --output-directory")
     return parser.parse_args()
 
 
@@ -56,7 +60,13 @@ def run_step(arguments: argparse.Namespace) -> bool:
     directory.mkdir(parents=True, exist_ok=True)
     match arguments.step:
         case "node":
-            run_node(arguments.host, arguments.data_directory, arguments.server_arguments, directory)
+            run_node(
+                arguments.host,
+                arguments.data_directory,
+                arguments.capacity_bytes,
+                arguments.server_arguments,
+                directory,
+            )
         case "create":
             create_tables(plan)
         case "drive":
@@ -69,9 +79,13 @@ def run_step(arguments: argparse.Namespace) -> bool:
             # Only the machine that reports needs Matplotlib.
             from tools.demo.machines.report import report_run
 
-            return report_run(plan, directory, arguments.copy_bandwidth)
+            return report_run(plan, directory)
+        case "report-peak":
+            print(summarize_peak(directory))
         case name:
-            CLIENT_STEPS[name][0](Client(plan, arguments.client_index, arguments.state_directory, directory))
+            index, state_directory = arguments.client_index, arguments.state_directory
+            with lock_client_state(state_directory, index):
+                CLIENT_STEPS[name][0](Client(plan, index, state_directory, directory))
     return True
 
 

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from cassandra.cluster import Cluster
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile
+from cassandra.policies import WhiteListRoundRobinPolicy
 
 from tools.demo import settings
 from tools.demo.bench_process import BenchProcess, Record
@@ -15,7 +16,6 @@ from tools.demo.machines.plan import (
     ARCHIVE_KEYSPACE,
     EXPIRING_KEYSPACE,
     PHASE_TIMEOUT_SECONDS,
-    RESTORED_KEYSPACE,
     TIME_TO_LIVE_SECONDS,
     Plan,
 )
@@ -30,18 +30,19 @@ SPLIT_SIZE_FACTOR = 1.1
 
 
 def create_tables(plan: Plan) -> None:
-    unused = format_tablets_option(1)
-    loaded = format_tablets_option(plan.tablet_count // 2)
+    def format_fraction(divisor: int) -> str:
+        return format_tablets_option(max(plan.tablet_count // divisor, 1))
+
     expiring = (
-        f"{format_tablets_option(max(plan.tablet_count // 64, 1))} AND gc_grace_seconds = 10"
+        f"{format_fraction(32)} AND gc_grace_seconds = 10"
         f" AND default_time_to_live = {TIME_TO_LIVE_SECONDS}"
         " AND compaction = {'class': 'TimeWindowCompactionStrategy',"
         " 'compaction_window_unit': 'SECONDS', 'compaction_window_size': 10}"
     )
     for keyspace, positions_options, payloads_options in (
-        (settings.KEYSPACE, loaded, loaded),
-        (ARCHIVE_KEYSPACE, unused, format_tablets_option(plan.tablet_count)),
-        (EXPIRING_KEYSPACE, unused, expiring),
+        (settings.KEYSPACE, format_fraction(2), format_fraction(4)),
+        (ARCHIVE_KEYSPACE, format_fraction(8), format_fraction(1)),
+        (EXPIRING_KEYSPACE, expiring, expiring),
     ):
         with BenchProcess(
             plan,
@@ -56,7 +57,7 @@ def create_tables(plan: Plan) -> None:
 
 
 def restore_backup(plan: Plan) -> None:
-    plan.run_command("restore", plan.backup_location, "--target-keyspace", RESTORED_KEYSPACE)
+    plan.run_command("restore", plan.backup_location)
 
 
 def _compute_live_percent(node: Record) -> float:
@@ -134,9 +135,7 @@ class Driver:
         plan = self._plan
         self._progress.print_step("Starting a backup, a major compaction and splits")
         plan.retry_command("throttle", "--compaction", plan.compaction_rate, "--upload", plan.upload_rate)
-        job = plan.run_command(
-            "backup", "create", plan.backup_location, "--keyspace", settings.KEYSPACE, "--detach"
-        )
+        job = plan.run_command("backup", "create", plan.backup_location, "--detach")
         self._wait_until(lambda: self._get_backup_state(job["id"]) != "preparing", "the snapshot is taken")
         plan.run_command("compact", settings.KEYSPACE, "--detach")
         self._lower_tablet_size()
@@ -149,7 +148,14 @@ class Driver:
         archive_bytes = capacity_bytes * (plan.fill_percent - plan.backup_fill_percent) / 100
         mean_bytes = archive_bytes / settings.REPLICATION_FACTOR / plan.tablet_count
         option = format_tablets_option(plan.tablet_count, round(SPLIT_SIZE_FACTOR * mean_bytes / 2))
-        with Cluster(plan.initial_hosts, port=plan.cql_port) as driver:
+        hosts = plan.list_healthy_hosts()[-1:]
+        # The token map and the connections to every node would take many seconds.
+        with Cluster(
+            hosts,
+            port=plan.cql_port,
+            execution_profiles={EXEC_PROFILE_DEFAULT: ExecutionProfile(WhiteListRoundRobinPolicy(hosts))},
+            token_metadata_enabled=False,
+        ) as driver:
             driver.connect().execute(f"ALTER TABLE {ARCHIVE_KEYSPACE}.sensor_payloads WITH {option}")
 
     def _finish_background_work(self, backup_id: str) -> None:

@@ -9,7 +9,7 @@ from tools.demo.disk_monitor import DiskHistory, DiskSample
 from tools.demo.machines.node import SAMPLE_INTERVAL_SECONDS
 from tools.demo.machines.plan import Plan
 from tools.demo.machines.records import load_records
-from tools.demo.observations import Observations, list_uploads
+from tools.demo.observations import Observations, find_handover_times, list_uploads
 from tools.local_cluster import CommandError, find_crash_reports
 
 NodeSamples = dict[str, list[Record]]  # By host, with the initial nodes first.
@@ -32,6 +32,9 @@ def load_observations(plan: Plan, directory: Path) -> tuple[Observations, NodeSa
     scale_out_time = min(samples[host][0]["time"] for host in plan.added_hosts)
     disk = merge_disk_samples(samples)
     filled = next(sample for sample in disk.samples if sample.time >= driver["background_work_time"])
+    object_times = {
+        key: time for store in load_records(directory, "objects.jsonl") for key, time in store.items()
+    }
     observed = Observations(
         capacity_bytes=capacity_bytes,
         upload_rate=plan.upload_rate,
@@ -42,12 +45,14 @@ def load_observations(plan: Plan, directory: Path) -> tuple[Observations, NodeSa
         scale_out_time=scale_out_time,
         settled_time=driver["settled_time"],
         disk=disk,
+        faulted_nodes=plan.faulted_hosts,
         live_bytes=[
             (status["time"], status["live_bytes"]) for status in load_records(directory, "status.jsonl")
         ],
         split_count=driver["split_count"],
         moves=[move for move in driver["moves"] if move["start_time"] >= scale_out_time],
-        uploads=list_uploads(log_files, load_records(directory, "objects.jsonl")[-1]),
+        uploads=list_uploads(log_files, object_times),
+        handover_times=find_handover_times(log_files),
         windows=merge_windows(
             [window for window in load["window"] if window["end_time"] > driver["start_time"]]
         ),
@@ -85,6 +90,23 @@ def merge_windows(windows: list[Record]) -> list[Record]:
     for window in windows:
         windows_by_second[int(window["end_time"])].append(window)
     return [merge_bench_records(group) for _, group in sorted(windows_by_second.items())]
+
+
+def summarize_peak(directory: Path) -> Record:
+    """The rates are those of the seconds in which every client was running."""
+    clients = [load_records(path.parent, path.name) for path in directory.rglob("peak-*.jsonl")]
+    records = load_records(directory, "peak-*.jsonl")
+    end_times = [[record["end_time"] for record in client if "end_time" in record] for client in clients]
+    first_time, last_time = max(map(min, end_times)) + 1, min(map(max, end_times)) - 2
+    rates = [
+        window["writes"]["count"] - window["writes"]["failed_count"]
+        for window in merge_windows([record for record in records if record["type"] == "window"])
+        if first_time <= window["end_time"] <= last_time
+    ]
+    if not rates:
+        raise CommandError(f"the {len(clients)} clients did not run at the same time")
+    summary = merge_bench_records([record for record in records if record["type"] == "summary"])
+    return {"writes_per_second": sum(rates) // len(rates), "rates": rates, "writes": summary["writes"]}
 
 
 def merge_disk_samples(samples: NodeSamples) -> DiskHistory:

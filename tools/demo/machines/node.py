@@ -15,11 +15,20 @@ from tools.local_cluster import BINARY, CommandError
 SAMPLE_INTERVAL_SECONDS = 0.5
 
 
-def run_node(host: str, data_directory: Path, server_arguments: list[str], output_directory: Path) -> None:
+def run_node(
+    host: str,
+    data_directory: Path,
+    capacity_bytes: int | None,
+    server_arguments: list[str],
+    output_directory: Path,
+) -> None:
     """Runs until a signal arrives or the server exits. A restart appends to the same files."""
     samples_path = output_directory / f"node-{host}.jsonl"
     data_directory.mkdir(parents=True, exist_ok=True)
     command = [str(BINARY), "server", "--insecure", f"--host={host}", f"--data-directory={data_directory}"]
+    if capacity_bytes is not None:
+        _allocate_ballast(data_directory, capacity_bytes)
+        command.append(f"--disk-capacity={capacity_bytes}")
     with (
         (output_directory / f"node-{host}.log").open("a") as log,
         subprocess.Popen(command + server_arguments, stdout=log, stderr=log) as server,
@@ -33,7 +42,9 @@ def run_node(host: str, data_directory: Path, server_arguments: list[str], outpu
                     if previous_files is None
                     else {"changed_files": list(files ^ previous_files)}
                 )
-                append_records(samples_path, changes | _measure_resources(data_directory, server.pid))
+                append_records(
+                    samples_path, changes | _measure_resources(data_directory, capacity_bytes, server.pid)
+                )
                 previous_files = files
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     server.wait(SAMPLE_INTERVAL_SECONDS)
@@ -44,14 +55,27 @@ def run_node(host: str, data_directory: Path, server_arguments: list[str], outpu
     raise CommandError(message)
 
 
-def _measure_resources(data_directory: Path, pid: int) -> Record:
+def _allocate_ballast(data_directory: Path, capacity_bytes: int) -> None:
+    """Leaves `capacity_bytes` free on the file system, unless an earlier start has done so."""
+    path = data_directory.with_name(f"{data_directory.name}.ballast")
+    if path.exists():
+        return
+    free_bytes = shutil.disk_usage(data_directory).free
+    if free_bytes <= capacity_bytes:
+        raise CommandError(f"--capacity-bytes is {capacity_bytes}, but only {free_bytes} bytes are free")
+    with path.open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, free_bytes - capacity_bytes)
+        os.fsync(file)
+
+
+def _measure_resources(data_directory: Path, capacity_bytes: int | None, pid: int) -> Record:
     usage = shutil.disk_usage(data_directory)
     # The first of these is field 3 in proc_pid_stat(5).
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return {
         "time": time.time(),
-        "capacity_bytes": usage.total,
-        "used_bytes": usage.used,
+        "capacity_bytes": capacity_bytes or usage.total,
+        "used_bytes": capacity_bytes - usage.free if capacity_bytes else usage.used,
         "cpu_seconds": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
         "resident_bytes": int(fields[21]) * os.sysconf("SC_PAGE_SIZE"),
     }

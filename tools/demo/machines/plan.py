@@ -6,17 +6,16 @@ import random
 import socket
 import subprocess
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from tools.demo.settings import MEBIBYTE
 from tools.local_cluster import BINARY, CommandError, run_json_command
 
-# The bulk of the data. It takes no load, and is not backed up.
+# The bulk of the data, in large rows.
 ARCHIVE_KEYSPACE = "archive"
 EXPIRING_KEYSPACE = "expiring"
-RESTORED_KEYSPACE = "restored"
 TIME_TO_LIVE_SECONDS = 20
 MIN_FILL_PERCENT = 85
 PHASE_TIMEOUT_SECONDS = 900
@@ -34,17 +33,23 @@ class Plan:
     initial_hosts: list[str]
     added_hosts: list[str]
     backup_location: str
+    # The rate at which the operator has capped the link of every node, in each direction.
+    link_bytes_per_second: float
+    # Initial nodes on which the operator injects faults. They get no request and no command.
+    faulted_hosts: list[str] = field(default_factory=list)
+    fault_seconds: float = 0  # Of the longest fault.
+    # Host i of each list is in rack i % rack_count.
+    rack_count: int = 3
     cql_port: int = 9042
     admin_port: int = 9180
-    # Of the archive. The two tables that take the load have half as many each.
+    # Of the archive's large rows. The other tables together have almost as many.
     tablet_count: int = 16_384
-    # The disks are filled to the first level in the keyspace that is backed up, then in the archive.
+    # The disks are filled to the first level in the two tables that take most requests, then in the archive.
     backup_fill_percent: float = 5
     fill_percent: float = 87
     # For each client.
     requests_per_second: int = 20_000
     client_thread_count: int = 2
-    batch_rows: int = 1
     baseline_seconds: int = 20
     # In bytes per second for each node.
     upload_rate: int = 4 * MEBIBYTE
@@ -54,11 +59,15 @@ class Plan:
     def load(cls, path: str) -> Self:
         return cls(**json.loads(Path(path).read_text()))
 
+    def list_healthy_hosts(self) -> list[str]:
+        return [host for host in self.initial_hosts if host not in self.faulted_hosts]
+
     def get_nodes(self) -> list[Address]:
-        return [Address(host, self.cql_port) for host in self.initial_hosts]
+        return [Address(host, self.cql_port) for host in self.list_healthy_hosts()]
 
     def _find_admin_url(self) -> str:
-        for host in random.sample(self.initial_hosts, len(self.initial_hosts)):
+        hosts = self.list_healthy_hosts()
+        for host in random.sample(hosts, len(hosts)):
             with (
                 contextlib.suppress(OSError),
                 socket.create_connection((host, self.admin_port), CONNECT_TIMEOUT_SECONDS),

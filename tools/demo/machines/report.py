@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+from dataclasses import replace
 from pathlib import Path
 
 from tools.demo.bench_process import Record, count_failed_requests
@@ -15,25 +16,44 @@ from tools.demo.machines.merge import (
 from tools.demo.machines.plan import MIN_FILL_PERCENT, Plan
 from tools.demo.machines.plots import count_moves_in_flight, save_plots
 from tools.demo.machines.records import load_records
+from tools.demo.machines.relief import measure_relief
 from tools.demo.observations import Observations
 from tools.demo.settings import MEBIBYTE
-from tools.demo.verdict import Check, list_checks, report_checks
+from tools.demo.verdict import MAX_RELEASE_SECONDS, Check, list_checks, report_checks
 
 
-def report_run(plan: Plan, directory: Path, copy_bandwidth: float) -> bool:
+def report_run(plan: Plan, directory: Path) -> bool:
     """Writes figures.json and the plots into `directory`. Returns whether every hard limit holds."""
     require_verifications(directory)
     observed, samples = load_observations(plan, directory)
-    observed.copy_bandwidth = copy_bandwidth
-    figures = compute_figures(observed)
+    observed.copy_bandwidth = plan.link_bytes_per_second * len(plan.added_hosts)
+    relief = measure_relief(plan, observed)
+    figures = compute_figures(observed, observed.scale_out_time + relief.seconds)
+    figures = replace(figures, floor_seconds=relief.floor_seconds, copy_seconds=relief.copy_seconds)
     save_plots(observed, directory)
     expired = merge_bench_records(load_records(directory, "expired-*.jsonl"))
     expired_count = f"of {expired['acknowledged_row_count']:,}"
+    uploaded_bytes = sum(upload.size_bytes for upload in observed.uploads)
+    fill = merge_bench_records(load_records(directory, "fill-*.jsonl"))
     checks = [
         *list_checks(figures, MIN_FILL_PERCENT),
+        Check(
+            "P6 upload until space is free, with a fault",
+            figures.releases.max_faulted_removal_seconds,
+            "s",
+            maximum=plan.fault_seconds + MAX_RELEASE_SECONDS,
+        ),
         Check("Expired rows returned", expired["returned_row_count"], "", expired_count, maximum=0),
         Check("Failed reads of expired rows", count_failed_requests(expired), maximum=0),
+        Check(
+            "Failed writes of the fill", count_failed_requests(fill), "", f"of {fill['writes']['count']:,}"
+        ),
+        Check("Floor of the slowest rack", relief.floor_seconds, "s"),
         Check("Replicas at the start", load_records(directory, "status.jsonl")[0]["replica_count"]),
+        Check("Files uploaded", len(observed.uploads), "", f"{uploaded_bytes // MEBIBYTE} MiB"),
+        Check(
+            "  more than once", len(observed.uploads) - len({upload.file_id for upload in observed.uploads})
+        ),
         Check("Most moves in flight", max(count for _, count in count_moves_in_flight(observed))),
         Check("Moved bytes over the minimum", figures.moved_bytes / figures.floor_bytes, "x", target=1.05),
         Check("Acknowledged rows", _compute_row_rate(directory), "/s"),
@@ -47,7 +67,7 @@ def _compute_row_rate(directory: Path) -> int:
     row_rate = 0.0
     for path in directory.rglob("load-*.jsonl"):
         records = load_records(path.parent, path.name)
-        checkpoint, summary, _ = (record for record in records if "acknowledged_row_count" in record)
+        checkpoint, summary, *_ = (record for record in records if "acknowledged_row_count" in record)
         seconds = max(record.get("end_time", 0) for record in records) - checkpoint["time"]
         row_rate += (summary["acknowledged_row_count"] - checkpoint["acknowledged_row_count"]) / seconds
     return round(row_rate)

@@ -1,4 +1,4 @@
-//! The fleet application for the `scylla` crate. docs/drivers.md has its contract.
+//! The fleet application for the `scylla` crate. docs/reference/drivers.md has its contract.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;

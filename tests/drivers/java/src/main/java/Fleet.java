@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** The fleet application for the Apache Java driver. docs/drivers.md has its contract. */
+/** The fleet application for the Apache Java driver. docs/reference/drivers.md has its contract. */
 public final class Fleet {
   private static final String NOTES = "inspected ".repeat(200);
 

@@ -1,0 +1,122 @@
+# Packets, wake-ups and syncs of a write
+
+**Problem.** A core of a 24-node cluster did 20,500 writes/s, and one of 3 nodes 38,700. The target is 50,000, and 35,000 without routing.
+
+All figures are from idle 32-core EPYC virtual machines, with 24 nodes of one shard in replica groups, one shared disk, 256 writes in flight for
+each core, and runs of 3 to 5 s. **One binary varied by up to 40% between runs**, so only large differences and the counters mean something. The
+reference load is 2,083 writes/s for each core. "Packets" are those that the servers send for each write.
+
+## Roofline
+
+| Cost | CPU | How it is known |
+|---|---|---|
+| A write with its three copies, in user space | 13 µs | Profile; flat, mostly cache misses |
+| A packet, at both ends, with its call | 15-20 µs | The slope of CPU time over packets |
+| A durable write | 100 µs | The table below |
+| A wake-up | About 20 µs | Profile at the reference load |
+
+An unbatched routed write has 5 packets and 3 syncs. 50,000 writes/s leave 20 µs: under 0.25 packets and 0.03 syncs. At the reference load a
+core gets two writes in a millisecond, so 90 µs need about one sync in 3 ms and half of the packets, which does not fit a p99 of 4 ms on this machine.
+
+## Direct I/O (kept)
+
+An earlier test with one to six logs had found no gain. With 24 it is the largest one.
+
+| | Page cache | `O_DIRECT` |
+|---|---|---|
+| 24 processes, durable writes of 4 KiB: rate; p99; CPU | 13,100/s; 5.4 ms; 200 µs | 26,200/s; 1.9 ms; 99 µs |
+| Peak writes/s for each core, routed; unrouted | 19,100; 11,700 | 36,300; 14,500 |
+| Reference load: CPU; median; p99 | 230 µs; 4.3 ms; 11.7 ms | 243 µs; 1.8 ms; 4.8 ms |
+
+## Fixed delays (rejected)
+
+Each alone, with direct I/O.
+
+| | Reference: CPU µs; median, p99 ms | Routed peak | Unrouted peak |
+|---|---|---|---|
+| None | 243; 1.8, 4.8 | 36,300 | 14,500 |
+| 1 ms between syncs | 239; 2.0, 5.8 | 28,800 | 16,400 |
+| 2 ms between syncs | 218; 3.4, 7.0 | 35,400 | 19,100 |
+| 1 ms between sends to replicas | 208; 2.5, 11.1 | 28,500 | 16,000 |
+| An idle loop sleeps for 250 µs whatever arrives | 193; 3.1, 5.2 | 23,300 | 14,300 |
+| 1.5 ms between syncs, and sleeps of 500 µs | 142; 3.6, 5.0 | 27,700 | 11,900 |
+
+They save CPU time only on a core that is half idle, and double the median latency.
+
+## Paced sends (kept)
+
+Each packet has a time cost, and further senders wait until it has passed, for 3 ms at most. So there is no delay at a low packet rate.
+
+| Cost of a packet | Routed peak; packets | Unrouted peak; packets | Reference: CPU µs; p99 ms |
+|---|---|---|---|
+| No pacing | 23,200, 32,500; 0.7 | 14,800, 19,800; 2.2 | 224; 10.4 |
+| 60 µs | 31,000, 34,300; 0.48 | 18,200, 22,100; 1.2 | 254; 5.8 |
+| 120 µs | 33,100, 33,000; 0.45 | 17,700, 25,100; 1.1 | 222; 4.4 |
+| 200 µs | 20,000; 0.48 | 15,500; 1.3 | |
+| 120 µs, and the replicas' responses are not paced | 35,600; 0.41 | 21,100; 1.1 | |
+| 120 µs, with time slices of 250 µs | 17,700; 0.52 | 14,200; 1.3 | |
+| 60 µs, with 1,024 in flight for each core | 41,200; 0.24 | 34,800; 0.52 | |
+
+The replicas' responses stay unpaced. Three alternating pairs on a much steadier host then showed that 120 µs is too much for routed writes:
+
+| | No pacing | 120 µs |
+|---|---|---|
+| Routed peak | 41,100, 41,600, 39,500 | 39,800, 34,800, 37,900 |
+| Unrouted peak | 20,400, 19,700, 19,300 | 26,600, 25,800, 26,700 |
+| Reference load: CPU, µs | 238, 235, 243 | 236, 242, 241 |
+| Reference load: p99, ms | 3.1, 3.1, 3.2 | 3.6, 3.4, 4.6 |
+| 3 nodes of 2 shards; of 8 shards; one run each | 77,800 | 68,800; 44,500 |
+
+**The choice is 60 µs.** It halves those delays, and saved about as many unrouted packets in the first table. It was not run on the steadier host.
+
+The writes in flight limit the batches: 256 are spread over about seven stages, and without routing over 60 sockets.
+
+## Forwarding to an owner (rejected)
+
+A coordinator without a replica sent each write to the replica in its rack (`ba80392`, removed by `e21ed1d`). Without pacing, the unrouted peak was
+16,600 against 14,500, and 21,800 against 14,800 and 19,800. With pacing it was 22,200 against 17,700 and 25,100, with more packets: 1.4 against 1.1.
+It also makes a write wait for one chosen node, so it would need ranking and hedging. With hundreds of peer shards, where
+pacing finds nothing to batch, it may still pay; that was not measured.
+
+## Direct connections (kept)
+
+On 3 nodes of 8 shards, in one run each, the peak rose from 30,200 to 35,300, and the CPU time at the reference load fell from 229 to 211 µs. Only busy pairs of
+shards get a connection: all pairs would need 40,000 sockets on each of 80 nodes of 16 shards. The server hands the accepted socket to its shard, so no port is added.
+
+## Ring tokens (kept)
+
+With the Apache Java driver at its defaults (`tools/bench/DriverLoad.java`), one run each: 62 µs and 1.33 packets for a write with random tokens, and 42 µs
+and 0.50 packets with tokens that follow the tablets. The client's eight cores limited both, to 277,000 and 286,000 writes/s.
+
+## Paired trials, and where the time goes
+
+Separate runs vary too much, so an experimental build read its constants from shared memory, and they changed each second under one continuous load. Each figure is the median
+of three or four such seconds, with one change alone.
+
+| | Reference: CPU µs; p99 ms | Routed peak | Unrouted peak |
+|---|---|---|---|
+| As built | 237; 4.4 | 35,900 | 23,000 |
+| No pacing | 236; 4.4 | 35,400 | 18,200 |
+| A packet costs 30 µs | 235; 3.9 | 35,400 | 21,700 |
+| Bursts of 32 packets instead of 4 | 235; 4.7 | 35,700 | 22,400 |
+| The local replica is not paced | 232; 4.4 | 34,600 | 23,300 |
+| That, 120 µs, and delays of up to 6 ms | | 34,300 | 24,700 |
+| A drained socket is polled before it is read | 237; 4.0 | 35,600 | 23,600 |
+| Time slices of 3 ms; of 0.3 ms | | 35,600; 32,600 | 23,400; 22,800 |
+| Background slices are not preempted | | 34,700 | 23,600 |
+
+Nothing was kept: the one gain above the noise, 7% unrouted, costs 4% routed. This also confirms 60 µs, which gains 26% unrouted and loses nothing.
+
+| Percent of the samples, by symbol name | Reference load | Routed peak | Unrouted peak |
+|---|---|---|---|
+| Kernel: network, with locks and interrupts | 35 | 16 | 25 |
+| Kernel: scheduling and wake-ups | 16 | 4 | 5 |
+| Kernel: disk, io_uring and the rest | 15 | 9 | 12 |
+| Log and memtable | 7 | 18 | 11 |
+| Flush and compaction | 1 | 10 | 7 |
+| Allocation and copies | 5 | 12 | 8 |
+| CQL, coordinator, replica and RPC | 13 | 22 | 20 |
+| Other user code | 9 | 11 | 9 |
+
+At the reference load the kernel alone takes 156 µs, so no change in user code reaches 90. The routed peak needs 26 µs to become 20, and no function has over 4%.
+A flush now keeps its position in the memtable and prefetches the next partitions. Its searches and their cache misses had up to 11% of a profile with a million partitions; the gain was not timed alone.

@@ -1,0 +1,534 @@
+#include "backup/capture/capture_collector.h"
+
+#include <algorithm>
+
+#include <fmt/ranges.h>
+
+#include "backup/capture/late_capture_check.h"
+#include "backup/objects/manifest_roles.h"
+#include "backup/shard_messages.h"
+#include "base/backoff.h"
+#include "model/reconcile.h"
+#include "runtime/cluster_clock_wait.h"
+#include "runtime/run_on.h"
+#include "runtime/semaphore.h"
+#include "runtime/task_group.h"
+#include "topology/tablet_listing.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+// Each response has a file list, and all can arrive at once.
+constexpr std::size_t max_captures_in_flight = 2048;
+// A round lasts as long as its slowest shard, which therefore gets the permits that the others no longer
+// need.
+constexpr std::size_t max_captures_in_flight_for_each_shard = 64;
+constexpr std::size_t max_capture_task_count = 6 * max_captures_in_flight;
+// A backup does not wait for a spare capture that keeps failing.
+constexpr std::size_t max_spare_round_count = 3;
+constexpr Duration capture_timeout = 10s;
+constexpr Duration min_round_delay = 10ms;
+constexpr Duration max_round_delay = 500ms;
+// The first captures are not simultaneous, so they can include deletions and overwrites from after the start.
+// This bounds how much later, also if the backup has to wait for a quorum or a leader.
+constexpr std::chrono::seconds max_snapshot_delay(60);
+// For a table whose floor is ONE: how long a shard may fail before the backup goes on without it.
+constexpr Duration optional_replica_timeout = 15s;
+
+bool is_dropped(const topology::Topology& topology, TableId id) {
+  const topology::TablePointer table = topology.find_table(id);
+  return !table || table->state == topology::TableState::dropped ||
+         topology.find_keyspace(table->schema.keyspace) == nullptr;
+}
+
+}  // namespace
+
+CaptureCollector::CaptureCollector(BackupContext& context, RunningJob& job, Spool& spool)
+    : context_(context),
+      job_(job),
+      spool_(spool),
+      table_ids_(job.get_record().tables),
+      snapshot_time_(
+          job.get_record().snapshot_time.value_or(job.get_record().status.start_time + max_snapshot_delay)) {}
+
+Task<> CaptureCollector::load_manifest(BackupManifest manifest) {
+  co_await clear_captures(manifest_);
+  for (auto&& [captures, spares] : std::views::zip(capture_sets_, spare_captures_)) {
+    co_await captures.clear();
+    co_await spares.clear();
+  }
+  manifest_ = std::move(manifest);
+  manifest_.tables.resize(table_ids_.size());
+  earlier_captures_.assign(table_ids_.size(), {});
+  unchecked_late_captures_.clear();
+  replicas_without_history_.clear();
+  capture_sets_.clear();
+  spare_captures_.clear();
+  for (const TableBackup& table : manifest_.tables) {
+    CaptureSet captures = co_await build_capture_set(table.captures);
+    capture_sets_.push_back(std::move(captures));
+    captures = co_await build_capture_set(table.spare_captures);
+    spare_captures_.push_back(std::move(captures));
+  }
+}
+
+Task<Result<>> CaptureCollector::capture_missing_ranges() {
+  if (manifest_.keyspaces.empty()) {
+    co_return co_await take_first_captures();
+  }
+  const auto table =
+      std::ranges::find_if(manifest_.tables, [](const TableBackup& other) { return other.ranges.empty(); });
+  if (table == manifest_.tables.end()) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await run_rounds());
+  CO_RETURN_IF_ERROR(co_await wait_for_clock());
+  const Duration age = context_.runtime.cluster_clock.get_upper_bound() - manifest_.start_time;
+  if (!co_await is_batch_log_idle(context_, manifest_.id, age, job_.get_stop_token())) {
+    co_return make_changed_data_error(get_qualified_name(table->schema),
+                                      "it may have a part of a later logged batch");
+  }
+  co_return {};
+}
+
+Task<Result<>> CaptureCollector::take_first_captures() {
+  CO_RETURN_IF_ERROR(co_await wait_for_clock());
+  const BackupManifest empty_manifest = manifest_;
+  while (true) {
+    BatchRecorder batches(context_, manifest_.id, job_.get_stop_token());
+    const Result<bool> is_captured = co_await try_capture_with_batches(batches);
+    co_await batches.close();
+    CO_RETURN_IF_ERROR(is_captured);
+    if (*is_captured) {
+      CO_RETURN_IF_ERROR(co_await wait_for_clock());
+      snapshot_time_ = std::min(snapshot_time_, context_.runtime.cluster_clock.get_upper_bound());
+      job_.set_snapshot_time(snapshot_time_);
+      co_return {};
+    }
+    context_.runtime.sync_points.mark("backup.batch_missed");
+    co_await load_manifest(empty_manifest);
+    co_await sleep_for(RunningJob::retry_delay, job_.get_stop_token());
+  }
+}
+
+Task<Result<bool>> CaptureCollector::try_capture_with_batches(BatchRecorder& batches) {
+  CO_RETURN_IF_ERROR(co_await job_.retry([&] { return batches.start(); }));
+  remaining_spare_round_count_ = max_spare_round_count;
+  CO_RETURN_IF_ERROR(co_await run_rounds());
+  remaining_spare_round_count_ = 0;
+  manifest_.roles = context_.get_topology()->get_cluster().roles;
+  manifest_.has_role_definitions = true;
+  if (const Selection& selection = job_.get_record().selection;
+      !selection.keyspace.empty() || !selection.tables.empty()) {
+    keep_only_grants(manifest_, selection.tables.empty());
+    manifest_.has_only_named_tables = !selection.tables.empty();
+  }
+  co_return co_await job_.retry([&]() -> Task<Result<bool>> {
+    auto mutations = co_await batches.read_mutations();
+    if (!mutations && mutations.error().code == ErrorCode::conflict) {
+      co_return false;
+    }
+    CO_RETURN_IF_ERROR(mutations);
+    CO_RETURN_IF_ERROR(co_await add_batch_mutations(*std::move(mutations)));
+    co_return true;
+  });
+}
+
+Task<Result<>> CaptureCollector::add_batch_mutations(std::vector<coordinator::LoggedMutation> mutations) {
+  if (mutations.empty()) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_clock());
+  const bool is_late = get_guaranteed_upper_bound(context_.runtime) > snapshot_time_;
+  // A batch can write a column that was added after the last capture.
+  CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_schema(job_.get_stop_token()));
+  std::map<TableId, TableBackup*> tables;
+  for (std::size_t index = 0; index < table_ids_.size(); ++index) {
+    tables[table_ids_[index]] = &manifest_.tables[index];
+    if (check_table(*context_.get_topology(), index)) {
+      copy_schema(*context_.get_topology(), index);
+    } else {
+      manifest_.tables[index].lifetime_bound = unbounded_lifetime;  // A batch can have raised it.
+    }
+  }
+  for (coordinator::LoggedMutation& mutation : mutations) {
+    const auto table = tables.find(mutation.table);
+    if (table == tables.end()) {
+      continue;
+    }
+    if (is_late) {
+      co_return make_changed_data_error(get_qualified_name(table->second->schema),
+                                        "later logged batches write to it");
+    }
+    const PartitionKey key = mutation.partition.key;
+    merge_partition(table->second->batch_partitions.try_emplace(key, key).first->second,
+                    std::move(mutation.partition));
+    co_await maybe_yield();
+  }
+  co_return {};
+}
+
+Task<Result<>> CaptureCollector::run_rounds() {
+  const std::stop_token stop = job_.get_stop_token();
+  for (Backoff backoff(min_round_delay, max_round_delay);;) {
+    // The manifest's schema is read after the last capture, so it has every column of the captured data.
+    if (const Result<> result = co_await context_.catalog.refresh_schema(stop); result) {
+      const auto topology = context_.get_topology();
+      // The captures must end before the snapshot time, also if clients and uploads saturate this shard.
+      const auto plan = [&] { return plan_round(*topology); };
+      CO_ASSIGN_OR_RETURN(const Round round, co_await run_in_class(SchedulingClass::flush, plan));
+      if (!round.voter_shortage.empty()) {
+        job_.set_wait_cause(round.voter_shortage);
+      } else if (round.captures.empty() && !round.has_incomplete_topology) {
+        if (round.skipped_replica_count > 0) {
+          job_.set_note(
+              NoteKind::unreachable_replicas,
+              fmt::format("{} unreachable replicas of tables with consistency_floor ONE are left out, "
+                          "with the writes that only they have",
+                          round.skipped_replica_count));
+        }
+        failures_.clear();
+        job_.set_wait_cause("");
+        co_return co_await complete_manifest(*topology);
+      }
+      CO_RETURN_IF_ERROR(co_await run_in_class(SchedulingClass::flush, [&] { return run_round(round); }));
+      remaining_spare_round_count_ -= std::min(remaining_spare_round_count_, 1UZ);
+    }
+    co_await sleep_for(backoff.take_delay(), stop);
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
+}
+
+Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate is_lost) {
+  LossCounts counts;
+  for (std::size_t index = 0; index < table_ids_.size(); ++index) {
+    TableBackup& table = manifest_.tables[index];
+    if (earlier_captures_[index].list_captures().empty()) {
+      earlier_captures_[index] = co_await build_capture_set(table.captures);
+    }
+    for (const Capture& capture : table.captures) {
+      co_await maybe_yield();
+      CO_ASSIGN_OR_RETURN(const bool is_capture_lost, co_await is_lost(capture));
+      if (!is_capture_lost) {
+        continue;
+      }
+      add_failure({capture.node, capture.shard});
+      if (try_replace_by_spare(index, capture)) {
+        ++counts.replaced_count;
+      } else {
+        ++counts.missing_count;
+        table.ranges.clear();
+      }
+    }
+    table.captures = co_await capture_sets_[index].copy_captures();
+    table.spare_captures = co_await spare_captures_[index].copy_captures();
+  }
+  co_return counts;
+}
+
+// Removes `lost` in any case.
+bool CaptureCollector::try_replace_by_spare(std::size_t table_index, const Capture& lost) {
+  CaptureSet& captures = capture_sets_[table_index];
+  const std::size_t slot_count = captures.count_covering_slots(lost.range);
+  // With parts of the range in different captures, the slots that cover all of it say too little.
+  const bool is_uniform =
+      std::ranges::all_of(captures.find_overlapping(lost.range),
+                          [&](const Capture* other) { return other->range.contains(lost.range); });
+  captures.remove_capture(lost);
+  for (const Capture* found : spare_captures_[table_index].find_overlapping(lost.range)) {
+    if (const Capture spare = *found;
+        spare.basis == lost.basis &&
+        (!is_uniform || captures.count_covering_slots(lost.range) < slot_count)) {
+      spare_captures_[table_index].remove_capture(spare);
+      captures.add_capture(spare);
+    }
+  }
+  return is_uniform && captures.count_covering_slots(lost.range) >= slot_count;
+}
+
+Task<Result<>> CaptureCollector::add_spare_files(FileIndex& files, CapturePredicate is_at_risk) const {
+  for (const auto& [spares, captures] : std::views::zip(spare_captures_, capture_sets_)) {
+    for (const Capture& spare : spares.list_captures()) {
+      for (const Capture* capture : captures.find_overlapping(spare.range)) {
+        CO_ASSIGN_OR_RETURN(const bool is_spare_needed, co_await is_at_risk(*capture));
+        if (is_spare_needed) {
+          CO_ASSIGN_OR_RETURN(const auto spare_files, co_await spare.files.read_files());
+          std::ranges::for_each(spare_files, std::bind_front(&FileIndex::add_file, &files));
+          break;
+        }
+      }
+      co_await maybe_yield();
+    }
+  }
+  co_return {};
+}
+
+Task<> CaptureCollector::discard_spare_captures() {
+  for (auto&& [table, spares] : std::views::zip(manifest_.tables, spare_captures_)) {
+    table.spare_captures.clear();
+    co_await spares.clear();
+  }
+}
+
+Result<> CaptureCollector::check_table(const topology::Topology& topology, std::size_t table_index) const {
+  const JobRecord& record = job_.get_record();
+  const std::string& name = record.status.tables[table_index];
+  if (is_dropped(topology, table_ids_[table_index])) {
+    return make_changed_data_error(name, "it was dropped or truncated");
+  }
+  // Like a deletion, a drop before the snapshot time may be in the backup. A job of format version 1 has no
+  // counts.
+  if (is_after_snapshot_time() && table_index < record.dropped_column_counts.size() &&
+      topology.find_table(table_ids_[table_index])->schema.dropped_column_ids.size() >
+          record.dropped_column_counts[table_index]) {
+    return make_changed_data_error(name, "one of its columns was dropped");
+  }
+  return {};
+}
+
+Task<Result<CaptureCollector::Round>> CaptureCollector::plan_round(const topology::Topology& topology) const {
+  Round round;
+  for (const CaptureSet& captures : capture_sets_) {
+    for (const Capture& capture : captures.list_captures()) {
+      ++round.capture_counts[capture.node];
+      co_await maybe_yield();
+    }
+  }
+  for (std::size_t index = 0; index < manifest_.tables.size(); ++index) {
+    if (!manifest_.tables[index].ranges.empty()) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(check_table(topology, index));
+    const topology::TablePointer table = topology.find_table(table_ids_[index]);
+    std::vector<topology::TabletPointer> tablets = co_await list_tablets_in_steps(topology, table->schema.id);
+    std::vector<TabletRange> ranges;
+    for (topology::TabletPointer& entry : tablets) {
+      const topology::TabletPointer tablet = std::move(entry);
+      ranges.push_back(tablet->range);
+      plan_tablet(index, tablet, table->get_stored_floor(), round);
+      CO_RETURN_IF_ERROR(round.outcome);
+      co_await maybe_yield();
+    }
+    round.has_incomplete_topology |= !is_ring_tiled(ranges);
+  }
+  co_return round;
+}
+
+void CaptureCollector::plan_tablet(std::size_t table_index, const topology::TabletPointer& tablet,
+                                   Consistency consistency_floor, Round& round) const {
+  const std::size_t slot_count = tablet->get_counted_slot_count();
+  std::vector<std::uint8_t> open_slots;
+  std::size_t covered_count = 0;
+  std::size_t unreachable_count = 0;
+  for (std::uint8_t slot = 0; slot < static_cast<std::uint8_t>(tablet->replicas.size()); ++slot) {
+    const topology::ReplicaLocation& replica = tablet->replicas[slot];
+    if (capture_sets_[table_index].is_covered(tablet->range, slot, get_capture_basis(*tablet).slot_version)) {
+      ++covered_count;
+    } else if (replica.is_voter() && !context_.is_removed(replica.node)) {
+      open_slots.push_back(slot);
+      const ShardFailures failures = get_failures(replica);
+      unreachable_count +=
+          failures.count > 1 && context_.get_time() > failures.first_time + optional_replica_timeout ? 1 : 0;
+    }
+  }
+  // A majority also meets the writes that were acknowledged before the last change of the slot count.
+  std::size_t required_count = (slot_count / 2) + 1;
+  if (consistency_floor == Consistency::one) {
+    const bool is_exhausted = covered_count > 0 && unreachable_count == open_slots.size();
+    required_count = is_exhausted ? covered_count : std::max(1UZ, covered_count + open_slots.size());
+    round.skipped_replica_count += slot_count - std::min(slot_count, required_count);
+  }
+  if (covered_count + open_slots.size() < required_count) {
+    round.voter_shortage = fmt::format(
+        "tablet {} of {} needs {} captures, but has only {} replicas until its rebuild ends", tablet->range,
+        job_.get_record().status.tables[table_index], required_count, covered_count + open_slots.size());
+  }
+  const auto is_history_missing = [&](const topology::ReplicaLocation& replica) {
+    return replicas_without_history_.contains({replica.incarnation, tablet->range});
+  };
+  std::ranges::stable_sort(open_slots, {}, [&](std::uint8_t slot) {
+    const topology::ReplicaLocation& replica = tablet->replicas[slot];
+    return std::tuple(is_history_missing(replica), get_failures(replica).count,
+                      !context_.rpc.is_responsive(replica.node), round.capture_counts[replica.node]);
+  });
+  for (const std::uint8_t slot : open_slots) {
+    const topology::ReplicaLocation& replica = tablet->replicas[slot];
+    if (covered_count++ < required_count) {
+      if (is_history_missing(replica)) {
+        round.outcome = make_changed_data_error(
+            job_.get_record().status.tables[table_index],
+            fmt::format("replicas of tablet {} may have been rebuilt or moved after rows were overwritten",
+                        tablet->range));
+      }
+      round.captures[{replica.node, replica.shard}].push_back({table_index, tablet, slot});
+      ++round.capture_counts[replica.node];
+    } else if (remaining_spare_round_count_ > 0 && get_failures(replica).count == 0 &&
+               context_.rpc.is_responsive(replica.node) &&
+               !spare_captures_[table_index].is_covered(tablet->range, slot)) {
+      round.captures[{replica.node, replica.shard}].push_back({table_index, tablet, slot, true});
+    }
+  }
+}
+
+CaptureCollector::ShardFailures CaptureCollector::get_failures(
+    const topology::ReplicaLocation& replica) const {
+  const auto failures = failures_.find({replica.node, replica.shard});
+  return failures == failures_.end() ? ShardFailures{} : failures->second;
+}
+
+void CaptureCollector::add_failure(ShardKey shard) {
+  ++failures_.try_emplace(shard, ShardFailures{.first_time = context_.get_time()}).first->second.count;
+}
+
+Task<Result<>> CaptureCollector::run_round(const Round& round) {
+  Result<> outcome;
+  const std::size_t captures_in_flight_for_each_shard = std::clamp(
+      max_capture_task_count / (round.captures.size() + 1), 1UZ, max_captures_in_flight_for_each_shard);
+  Semaphore permits(max_captures_in_flight);
+  const auto capture_on_shard = [&](const auto& entry) -> Task<Result<>> {
+    const ShardKey shard = entry.first;
+    const Result<> result = co_await for_each_concurrently(
+        entry.second, captures_in_flight_for_each_shard,
+        [&](const PlannedCapture& planned) -> Task<Result<>> {
+          CO_ASSIGN_OR_RETURN(const auto permit, co_await permits.acquire());
+          const Result<> captured = co_await request_capture(shard, planned);
+          if (!captured && captured.error().code == ErrorCode::corruption &&
+              planned.tablet->replicas.size() == 1) {
+            outcome = make_error(ErrorCode::corruption,
+                                 "the only replica of tablet {} of {}, on node {}, is corrupt: {}",
+                                 planned.tablet->range, job_.get_record().status.tables[planned.table_index],
+                                 context_.get_node_name(shard.first), captured.error());
+          }
+          co_return captured;
+        });
+    if (result) {
+      failures_.erase(shard);
+    } else {
+      add_failure(shard);
+      job_.set_wait_cause(fmt::format("a capture on node {} failed: {}", context_.get_node_name(shard.first),
+                                      result.error()));
+    }
+    co_return {};
+  };
+  std::ignore = co_await for_each_concurrently(round.captures, max_captures_in_flight, capture_on_shard);
+  // Above, an error of the spool has counted as one of a shard.
+  CO_RETURN_IF_ERROR(co_await spool_.spill());
+  co_return outcome;
+}
+
+Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCapture& planned) {
+  const bool needs_history = !has_only_expired_data(planned.table_index, planned.tablet->range);
+  const CaptureRequest request{manifest_.id, *planned.tablet, planned.slot, planned.is_spare,
+                               needs_history ? snapshot_time_ : WallTime::max()};
+  const rpc::CallOptions options{.timeout = capture_timeout, .stop = job_.get_stop_token()};
+  CO_ASSIGN_OR_RETURN(CaptureResponse response,
+                      co_await context_.call_shard(shard.first, shard.second, request, options));
+  if (response.capture) {
+    CO_RETURN_IF_ERROR(co_await wait_for_clock());
+    response.capture->files = response.capture->files.copy_to_spool(spool_);
+  }
+  if (response.capture && planned.is_spare) {
+    if (get_guaranteed_upper_bound(context_.runtime) <= snapshot_time_) {
+      spare_captures_[planned.table_index].add_capture(*std::move(response.capture));
+    }
+  } else if (response.capture) {
+    CO_RETURN_IF_ERROR(co_await add_capture(planned.table_index, *std::move(response.capture)));
+  } else if (response.is_history_missing) {
+    replicas_without_history_.insert(
+        {planned.tablet->replicas[planned.slot].incarnation, planned.tablet->range});
+  } else if (response.tablet) {
+    context_.catalog.get_view().apply(*std::move(response.tablet));
+  }
+  co_return co_await spool_.spill();
+}
+
+// Without the cluster time, everything would count as later than the snapshot time.
+Task<Result<>> CaptureCollector::wait_for_clock() {
+  if (context_.runtime.cluster_clock.get_bounds().is_synchronized) {
+    co_return {};  // retry() would clear the job's wait cause.
+  }
+  co_return co_await job_.retry([&] { return wait_for_synchronization(context_.runtime); });
+}
+
+bool CaptureCollector::is_after_snapshot_time() const {
+  return !manifest_.keyspaces.empty() || get_guaranteed_upper_bound(context_.runtime) > snapshot_time_;
+}
+
+// True if the earlier captures of `range` have no value left that a later write could hide.
+bool CaptureCollector::has_only_expired_data(std::size_t table_index, TabletRange range) const {
+  const WallSeconds now = context_.runtime.cluster_clock.get_lower_bound_seconds();
+  const auto is_expired = [&](const Capture* capture) {
+    return capture->files.get_summary().max_expiry_time < now;
+  };
+  const std::vector<const Capture*> captures = earlier_captures_[table_index].find_overlapping(range);
+  return !captures.empty() && std::ranges::all_of(captures, is_expired);
+}
+
+Task<Result<>> CaptureCollector::add_capture(std::size_t table_index, Capture capture) {
+  if (is_after_snapshot_time() && !has_only_expired_data(table_index, capture.range)) {
+    std::set<FileId> snapshot_files;
+    for (const Capture* earlier : earlier_captures_[table_index].find_overlapping(capture.range)) {
+      CO_ASSIGN_OR_RETURN(const auto earlier_files, co_await earlier->files.read_files());
+      for (const auto& [index, file] : std::views::enumerate(earlier_files)) {
+        if (!earlier->is_late_file(index)) {
+          snapshot_files.insert(file.id);
+        }
+      }
+    }
+    CO_ASSIGN_OR_RETURN(const auto files, co_await capture.files.read_files());
+    for (const auto& [index, file] : std::views::enumerate(files)) {
+      if (file.flush_time > snapshot_time_ && !snapshot_files.contains(file.id)) {
+        capture.late_file_indexes.push_back(index);
+      }
+    }
+    unchecked_late_captures_.emplace_back(table_index, capture);
+  }
+  capture_sets_[table_index].add_capture(std::move(capture));
+  co_return {};
+}
+
+Task<Result<>> CaptureCollector::complete_manifest(const topology::Topology& topology) {
+  for (const auto& [index, capture] : unchecked_late_captures_) {
+    CO_RETURN_IF_ERROR(co_await check_late_capture(topology, topology.find_table(table_ids_[index])->schema,
+                                                   capture, snapshot_time_));
+    co_await maybe_yield();
+  }
+  unchecked_late_captures_.clear();
+  for (const auto& [id, node] : topology.get_nodes()) {
+    if (!node.is_removed()) {
+      manifest_.racks[id] = node.rack;
+    }
+  }
+  for (std::size_t index = 0; index < table_ids_.size(); ++index) {
+    TableBackup& table = manifest_.tables[index];
+    if (!table.ranges.empty()) {
+      continue;
+    }
+    copy_schema(topology, index);
+    table.replica_shards.clear();
+    std::vector<topology::TabletPointer> tablets =
+        co_await list_tablets_in_steps(topology, table_ids_[index]);
+    for (topology::TabletPointer& entry : tablets) {
+      const topology::TabletPointer tablet = std::move(entry);
+      table.ranges.push_back(tablet->range);
+      auto& shards = table.replica_shards.emplace_back();
+      for (const topology::ReplicaLocation& replica : tablet->replicas) {
+        shards.emplace_back(replica.node, replica.shard);
+      }
+      co_await maybe_yield();
+    }
+    table.captures = co_await capture_sets_[index].copy_captures();
+    table.spare_captures = co_await spare_captures_[index].copy_captures();
+  }
+  co_return {};
+}
+
+void CaptureCollector::copy_schema(const topology::Topology& topology, std::size_t table_index) {
+  const TableSchema& schema = topology.find_table(table_ids_[table_index])->schema;
+  manifest_.tables[table_index].schema = schema;
+  manifest_.tables[table_index].lifetime_bound = topology.find_table(table_ids_[table_index])->lifetime_bound;
+  manifest_.keyspaces[schema.keyspace] = *topology.find_keyspace(schema.keyspace);
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,96 @@
+// Asks shards for captures, in rounds, until enough distinct slots cover every token of a backup's tables.
+// The other replicas take spare captures at the same time, so the loss of a node needs no later capture.
+// Each round plans from the newest tablet records, so it follows moves and splits. Runs on the leader's shard
+// 0.
+#pragma once
+
+#include "backup/capture/batch_recorder.h"
+#include "backup/jobs/running_job.h"
+#include "backup/objects/capture_set.h"
+#include "backup/objects/file_index.h"
+
+namespace tabletdb::backup {
+
+struct LossCounts {
+  std::size_t replaced_count = 0;  // By spare captures.
+  std::size_t missing_count = 0;
+};
+
+class CaptureCollector {
+ public:
+  using CapturePredicate = std::function<Task<Result<bool>>(const Capture&)>;
+
+  // The file lists of new captures go to `spool`.
+  CaptureCollector(BackupContext& context, RunningJob& job, Spool& spool);
+
+  // Replaces the captures. `manifest` is an earlier get_manifest() of the job, or has no tables.
+  Task<> load_manifest(BackupManifest manifest);
+  // On success every table of get_manifest() is complete. Fails with `not_found` if a missing range can no
+  // longer be captured as it was at the snapshot time, and with `corruption` if the only replica of a tablet
+  // is corrupt. It waits for one that is only unreadable.
+  Task<Result<>> capture_missing_ranges();
+  // Replaces them by spare captures where it can. The next captures avoid their shards.
+  Task<Result<LossCounts>> remove_captures_if(CapturePredicate is_lost);
+
+  [[nodiscard]] const BackupManifest& get_manifest() const { return manifest_; }
+  // Of the spare captures that overlap a capture which `is_at_risk`.
+  Task<Result<>> add_spare_files(FileIndex& files, CapturePredicate is_at_risk) const;
+  Task<> discard_spare_captures();
+
+ private:
+  struct PlannedCapture {
+    std::size_t table_index = 0;
+    topology::TabletPointer tablet;
+    std::uint8_t slot = 0;
+    bool is_spare = false;
+  };
+  struct Round {
+    std::map<ShardKey, std::vector<PlannedCapture>> captures;
+    std::map<NodeId, std::size_t> capture_counts;  // Taken and planned.
+    bool has_incomplete_topology = false;
+    std::size_t skipped_replica_count = 0;
+    std::string voter_shortage;  // Describes a tablet that must wait for a rebuild.
+    Result<> outcome;  // An error if a tablet has too few replicas with the history since the snapshot time.
+  };
+  struct ShardFailures {
+    std::size_t count = 0;
+    TimePoint first_time;
+  };
+
+  Task<Result<>> take_first_captures();
+  // Returns false if the captures may hold a part of a batch that `batches` has missed.
+  Task<Result<bool>> try_capture_with_batches(BatchRecorder& batches);
+  Task<Result<>> add_batch_mutations(std::vector<coordinator::LoggedMutation> mutations);
+  Task<Result<>> run_rounds();
+  [[nodiscard]] Result<> check_table(const topology::Topology& topology, std::size_t table_index) const;
+  Task<Result<Round>> plan_round(const topology::Topology& topology) const;
+  void plan_tablet(std::size_t table_index, const topology::TabletPointer& tablet,
+                   Consistency consistency_floor, Round& round) const;
+  [[nodiscard]] ShardFailures get_failures(const topology::ReplicaLocation& replica) const;
+  void add_failure(ShardKey shard);
+  Task<Result<>> run_round(const Round& round);
+  Task<Result<>> request_capture(ShardKey shard, const PlannedCapture& planned);
+  Task<Result<>> wait_for_clock();
+  [[nodiscard]] bool is_after_snapshot_time() const;
+  [[nodiscard]] bool has_only_expired_data(std::size_t table_index, TabletRange range) const;
+  Task<Result<>> add_capture(std::size_t table_index, Capture capture);
+  [[nodiscard]] bool try_replace_by_spare(std::size_t table_index, const Capture& lost);
+  Task<Result<>> complete_manifest(const topology::Topology& topology);
+  void copy_schema(const topology::Topology& topology, std::size_t table_index);
+
+  BackupContext& context_;
+  RunningJob& job_;
+  Spool& spool_;
+  BackupManifest manifest_;  // A table without ranges needs captures.
+  std::vector<CaptureSet> capture_sets_;
+  std::vector<CaptureSet> spare_captures_;
+  std::size_t remaining_spare_round_count_ = 0;
+  std::vector<CaptureSet> earlier_captures_;                              // From before the first removal.
+  std::vector<std::pair<std::size_t, Capture>> unchecked_late_captures_;  // With the index of the table.
+  std::set<storage::RangeKey> replicas_without_history_;  // See CaptureResponse::is_history_missing.
+  const std::vector<TableId> table_ids_;
+  WallTime snapshot_time_;  // Until the first captures are complete, the latest that it may be.
+  std::map<ShardKey, ShardFailures> failures_;  // Since the shard's last round without one.
+};
+
+}  // namespace tabletdb::backup

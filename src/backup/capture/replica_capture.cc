@@ -1,0 +1,96 @@
+#include "backup/capture/replica_capture.h"
+
+#include "runtime/cluster_clock_wait.h"
+#include "runtime/stop_scope.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+// Returns nothing unless all tokens of `range` have the same basis.
+std::optional<CaptureBasis> find_basis(const BackupContext& context, TableId table, TabletRange range) {
+  std::optional<CaptureBasis> basis;
+  for (const topology::TabletPointer& tablet : context.get_topology()->list_tablets(table, range)) {
+    if (basis && *basis != get_capture_basis(*tablet)) {
+      return std::nullopt;
+    }
+    basis = get_capture_basis(*tablet);
+  }
+  return basis;
+}
+
+Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, const CaptureRequest& request,
+                                                const rpc::CallContext& call) {
+  const topology::TabletRecord& tablet = request.tablet;
+  const topology::ReplicaLocation& location = tablet.replicas[request.slot];
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await context.replicas.find_serving_replica(
+                                              tablet.table, {location.incarnation, tablet.version},
+                                              tablet.range.get_first_token(), call));
+  // A crash or an unsynchronized clock can leave no bound. A voter without damage has ended its last copy.
+  if (replica->get_descriptor().history_start_time == WallTime::max()) {
+    CO_RETURN_IF_ERROR(co_await wait_for_synchronization(context.runtime));
+  }
+  if (const WallTime now = get_guaranteed_upper_bound(context.runtime);
+      replica->get_descriptor().history_start_time > now && !replica->is_corrupt()) {
+    CO_RETURN_IF_ERROR(co_await replica->set_history_start_time(now));
+  }
+  const TabletRange range = replica->get_descriptor().range;
+  // The horizon before the flush bounds the deletions that the files must have; the one after it bounds
+  // those that compaction can have purged.
+  const auto basis = find_basis(context, tablet.table, range);
+  const StopScope scope(context.runtime.executor, call.stop, call.deadline);
+  CO_RETURN_IF_ERROR(co_await replica->flush(scope.get_token()));
+  co_await context.runtime.sync_points.reach("backup.capture_flushed", scope.get_token());
+  CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
+  if (!basis || basis != find_basis(context, tablet.table, range) ||
+      basis->slot_version != get_capture_basis(tablet).slot_version) {
+    co_return make_error(ErrorCode::closed, "the purge horizon or the slots of tablet {} have changed",
+                         range);
+  }
+  CO_ASSIGN_OR_RETURN(auto snapshot, replica->take_snapshot(storage::FileHolder::backup));
+  snapshot.unflushed.reset();
+  for (const storage::FilePin& file : snapshot.files) {
+    CO_RETURN_IF_ERROR(file.check_damage());
+  }
+  if (const WallTime time = replica->get_descriptor().history_start_time;
+      time > request.max_history_start_time) {
+    if (time == WallTime::max()) {
+      co_return make_unsynchronized_error();
+    }
+    co_return CaptureResponse{.is_history_missing = true};
+  }
+  for (const storage::FilePin& file : snapshot.files) {
+    if (std::set<FileId>& spare_files = context.spare_files[request.backup]; request.is_spare) {
+      spare_files.insert(file.get_info().id);
+    } else {
+      spare_files.erase(file.get_info().id);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await context.storage.get_file_registry().add_backup_pins(
+      request.backup, tablet.table, snapshot.files));
+  FileList files({std::from_range, snapshot.files | std::views::transform(&storage::FilePin::get_info)});
+  co_return CaptureResponse{
+      .capture = Capture{range, request.slot, location.node, location.shard, *basis, std::move(files)}};
+}
+
+}  // namespace
+
+Task<Result<CaptureResponse>> capture_replica(BackupContext& context, CaptureRequest request,
+                                              rpc::CallContext call) {
+  if (request.slot >= request.tablet.replicas.size()) {
+    co_return make_error(ErrorCode::invalid_argument, "slot is {}, but the tablet has {} replicas",
+                         request.slot, request.tablet.replicas.size());
+  }
+  // Files that a move brought here were purged under a horizon that this shard may not know yet.
+  context.catalog.get_view().apply(request.tablet);
+  if (auto response = co_await pin_replica_files(context, request, call);
+      response || response.error().code != ErrorCode::closed) {
+    co_return response;
+  }
+  context.runtime.sync_points.mark("backup.capture_redirected");
+  const auto tablet =
+      context.get_topology()->find_tablet(request.tablet.table, request.tablet.range.get_first_token());
+  co_return CaptureResponse{.tablet = tablet ? std::optional(*tablet) : std::nullopt};
+}
+
+}  // namespace tabletdb::backup

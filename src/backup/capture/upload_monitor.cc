@@ -1,0 +1,169 @@
+#include "backup/capture/upload_monitor.h"
+
+#include "runtime/task_group.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::size_t poll_concurrency = 256;
+constexpr Duration min_poll_interval = 100ms;
+constexpr Duration poll_interval_for_each_shard = 200us;
+constexpr Duration poll_timeout = 5s;
+constexpr Duration unresponsive_poll_timeout = 500ms;
+
+}  // namespace
+
+UploadMonitor::ShardUploads& UploadMonitor::get_or_add_shard(ShardKey shard) {
+  return shards_.try_emplace(shard, ShardUploads{.response_time = context_.get_time()}).first->second;
+}
+
+Task<Result<>> UploadMonitor::estimate_remaining_bytes(const BackupManifest& manifest) {
+  for (ShardUploads& uploads : shards_ | std::views::values) {
+    uploads = {.response_time = uploads.is_reachable ? context_.get_time() : uploads.response_time};
+  }
+  captured_bytes_ = 0;
+  return visit_captures(manifest, [this](const Capture& capture, std::span<const storage::FileInfo> files) {
+    ShardUploads& uploads = get_or_add_shard({capture.node, capture.shard});
+    for (const storage::FileInfo& file : files) {
+      captured_bytes_ += file.size_bytes;
+      uploads.remaining_bytes += index_.is_stored(file.id) ? 0 : file.size_bytes;
+    }
+  });
+}
+
+Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Duration unreachable_timeout) {
+  const std::stop_token stop = job_.get_stop_token();
+  const auto are_all_shards = [&](bool ShardUploads::* state) {
+    return std::ranges::all_of(shards_ | std::views::values, [&](const ShardUploads& uploads) {
+      return uploads.is_reachable ? uploads.*state
+                                  : context_.get_time() - uploads.response_time >= unreachable_timeout;
+    });
+  };
+  for (bool was_idle = false; !stop.stop_requested();) {
+    co_await poll_shards();
+    report_progress(total_bytes);
+    if (are_all_shards(&ShardUploads::has_stayed_idle)) {
+      break;
+    }
+    const bool is_idle = are_all_shards(&ShardUploads::is_idle);
+    if (!std::exchange(was_idle, is_idle) && is_idle) {
+      // A node that has just joined can have adopted pins. Without etcd, none can have joined.
+      std::ignore = co_await context_.catalog.refresh_schema(stop);
+    } else {
+      co_await sleep_for(min_poll_interval + (shards_.size() * poll_interval_for_each_shard), stop);
+    }
+  }
+  co_return check_stop(stop);
+}
+
+Task<> UploadMonitor::poll_shards() {
+  for (const ShardKey& shard : context_.list_shards()) {
+    get_or_add_shard(shard);
+  }
+  std::erase_if(shards_, [this](const auto& entry) { return context_.is_removed(entry.first.first); });
+  std::ignore = co_await for_each_concurrently(
+      shards_, poll_concurrency, [this](auto& entry) { return poll_shard(entry.first, entry.second); });
+}
+
+rpc::CallOptions UploadMonitor::get_call_options(NodeId node, std::stop_token stop) const {
+  return {.timeout = context_.rpc.is_responsive(node) ? poll_timeout : unresponsive_poll_timeout,
+          .stop = std::move(stop)};
+}
+
+Task<Result<UploadProgress>> UploadMonitor::request_progress(ShardKey shard, ShardUploads& uploads) {
+  const std::uint64_t review_number = review_number_;
+  const UploadProgressRequest request{job_.get_record().status.id, uploads.review_number != review_number};
+  Semaphore::Permit review_slot;
+  if (request.lists_files && context_.rpc.is_responsive(shard.first)) {
+    CO_ASSIGN_OR_RETURN(review_slot, co_await review_slots_.acquire(1, job_.get_stop_token()));
+  }
+  const rpc::CallOptions options = get_call_options(shard.first, job_.get_stop_token());
+  CO_ASSIGN_OR_RETURN(UploadProgress progress,
+                      co_await context_.call_shard(shard.first, shard.second, request, options));
+  if (!progress.pinned_files.empty()) {
+    ReleasePinsRequest release{request.backup, std::vector<FileId>()};
+    for (const FileId file : progress.pinned_files) {
+      const bool is_captured = index_.contains(file);
+      if (!is_captured && spare_index_.contains(file)) {
+        release.spare_files.push_back(file);
+      } else if (!is_captured || index_.is_stored(file)) {
+        release.files->push_back(file);
+      }
+      co_await maybe_yield();
+    }
+    CO_RETURN_IF_ERROR(co_await context_.call_shard(shard.first, shard.second, release, options));
+    progress.pinned_file_count =
+        progress.pinned_files.size() - release.spare_files.size() - release.files->size();
+  }
+  // After an adoption or a restart, the shard does not know which of its files are spare.
+  uploads.review_number =
+      request.lists_files || progress.adoption_number == uploads.adoption_number ? review_number : 0;
+  co_return progress;
+}
+
+Task<Result<>> UploadMonitor::poll_shard(ShardKey shard, ShardUploads& uploads) {
+  const auto progress = co_await request_progress(shard, uploads);
+  const std::string node_name = context_.get_node_name(shard.first);
+  uploads.is_reachable = progress.has_value();
+  if (!progress) {
+    uploads.wait_cause = fmt::format("node {} does not answer: {}", node_name, progress.error());
+    uploads.is_idle = false;
+    co_return {};
+  }
+  uploads.response_time = context_.get_time();
+  const bool was_idle =
+      std::exchange(uploads.is_idle, progress->pinned_file_count == 0 && !progress->is_uploading);
+  const bool has_adopted =
+      std::exchange(uploads.adoption_number, progress->adoption_number) != progress->adoption_number;
+  uploads.has_stayed_idle = was_idle && uploads.is_idle && !has_adopted;
+  uploads.remaining_bytes = progress->remaining_bytes;
+  uploads.abandoned_bytes += progress->abandoned_bytes;
+  uploads.wait_cause = progress->store_error.empty()
+                           ? ""
+                           : fmt::format("node {} cannot upload: {}", node_name, progress->store_error);
+  if (progress->has_dropped_pins) {
+    job_.set_note(NoteKind::dropped_pins,
+                  fmt::format("node {} dropped pins because its disk was nearly full", node_name));
+  }
+  if (!progress->read_error.empty()) {
+    read_error_ = fmt::format("node {} reported: {}", node_name, progress->read_error);
+  }
+  co_return {};
+}
+
+void UploadMonitor::report_progress(std::uint64_t total_bytes) {
+  std::uint64_t missing_bytes = 0;
+  std::string wait_cause;
+  for (const ShardUploads& uploads : shards_ | std::views::values) {
+    missing_bytes += uploads.remaining_bytes + uploads.abandoned_bytes;
+    if (!uploads.is_idle && wait_cause.empty()) {
+      wait_cause = uploads.wait_cause;
+    }
+  }
+  if (captured_bytes_ > total_bytes) {
+    // Replicas share files after a rebuild. Each shard reports them, but `total_bytes` counts them once.
+    missing_bytes =
+        static_cast<std::uint64_t>(static_cast<double>(missing_bytes) / static_cast<double>(captured_bytes_) *
+                                   static_cast<double>(total_bytes));
+  }
+  job_.set_byte_counts(total_bytes, total_bytes - std::min(total_bytes, missing_bytes));
+  job_.set_wait_cause(std::move(wait_cause));
+}
+
+bool UploadMonitor::has_unreachable_shard() const {
+  return !std::ranges::all_of(shards_ | std::views::values, &ShardUploads::is_reachable);
+}
+
+Task<> UploadMonitor::release_all_pins(std::stop_token stop) {
+  const ReleasePinsRequest request{job_.get_record().status.id};
+  const std::vector<ShardKey> shards = context_.list_shards();
+  std::ignore =
+      co_await for_each_concurrently(shards, poll_concurrency, [&](ShardKey shard) -> Task<Result<>> {
+        std::ignore = co_await context_.call_shard(shard.first, shard.second, request,
+                                                   get_call_options(shard.first, stop));
+        co_return {};
+      });
+}
+
+}  // namespace tabletdb::backup

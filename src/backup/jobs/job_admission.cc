@@ -1,0 +1,318 @@
+#include "backup/jobs/job_admission.h"
+
+#include <algorithm>
+
+#include "backup/objects/backup_listing.h"
+#include "backup/restore/restore_placement.h"
+#include "backup/restore/restore_plan.h"
+#include "backup/restore/restore_selection.h"
+#include "runtime/cluster_clock_wait.h"
+#include "runtime/stop_scope.h"
+#include "runtime/task_group.h"
+#include "topology/batch_log_table.h"
+#include "topology/placement.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::size_t node_concurrency = 64;
+constexpr Duration node_check_timeout = 2s;
+constexpr Duration reconnection_timeout = 1s;
+constexpr Duration reconnection_retry_delay = 50ms;
+constexpr Duration probe_timeout = 20s;
+// The checks of a location end this long before the call's deadline, so that their error reaches the caller.
+constexpr Duration response_margin = 500ms;
+
+// The operator's location is at fault, whatever the store's error is.
+template <typename T>
+Result<T> describe_location_error(Result<T> result) {
+  if (result || result.error().code == ErrorCode::invalid_argument) {
+    return result;
+  }
+  return make_error(ErrorCode::invalid_argument, "the location cannot be used: {}",
+                    result.error().code == ErrorCode::cancelled ? "the store did not answer in time"
+                                                                : result.error().message);
+}
+
+// A node that does not answer is not checked; the job waits for it or goes on without it.
+Task<Result<>> check_location_on_all_nodes(BackupContext& context, CheckLocationRequest request,
+                                           std::stop_token stop) {
+  const auto nodes = context.list_nodes();
+  const auto check_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
+    // A node that has just started can still count as unreachable here.
+    const TimePoint retry_deadline = context.get_time() + reconnection_timeout;
+    const rpc::CallOptions options{
+        .timeout = context.rpc.is_responsive(node.id) ? node_check_timeout : reconnection_timeout,
+        .stop = stop};
+    auto check = co_await context.call_shard(node.id, 0, request, options);
+    while (!check && context.get_time() < retry_deadline && !stop.stop_requested()) {
+      co_await sleep_for(reconnection_retry_delay, stop);
+      check = co_await context.call_shard(node.id, 0, request, options);
+    }
+    if (check && check->error) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "every node must reach the location, but node {} cannot: {}", node.name,
+                           *check->error);
+    }
+    co_return {};
+  };
+  co_return co_await for_each_concurrently(nodes, node_concurrency, check_node);
+}
+
+Result<> select_tables(const topology::Topology& topology, const StartBackupRequest& request,
+                       JobRecord& job) {
+  const std::string& keyspace = job.selection.keyspace = request.keyspace;
+  ASSIGN_OR_RETURN(job.selection.tables, qualify_table_names(keyspace, request.tables));
+  if (!keyspace.empty() && topology.find_keyspace(keyspace) == nullptr) {
+    return make_error(ErrorCode::not_found, "the keyspace '{}' does not exist", keyspace);
+  }
+  std::map<std::string, TableId> tables;
+  for (const auto& [id, table] : topology.get_tables()) {
+    if (table->state == topology::TableState::serving && !topology::is_batch_log(table->schema) &&
+        job.selection.includes_table(get_qualified_name(table->schema))) {
+      tables.emplace(get_qualified_name(table->schema), id);
+    }
+  }
+  for (const std::string& name : job.selection.tables) {
+    if (!tables.contains(name)) {
+      return make_error(ErrorCode::not_found, "the table '{}' does not exist", name);
+    }
+  }
+  if (tables.empty()) {
+    return make_error(ErrorCode::not_found, "{} has no table to back up",
+                      keyspace.empty() ? "the cluster" : fmt::format("the keyspace '{}'", keyspace));
+  }
+  job.status.tables.assign_range(tables | std::views::keys);
+  job.tables.assign_range(tables | std::views::values);
+  for (const TableId table : job.tables) {
+    job.dropped_column_counts.push_back(topology.find_table(table)->schema.dropped_column_ids.size());
+  }
+  return {};
+}
+
+Result<> check_restored_tables(const topology::Topology& topology, const BackupManifest& manifest) {
+  for (const TableBackup& table : manifest.tables) {
+    const TableSchema& schema = table.schema;
+    if (table.ranges.empty()) {
+      return make_error(ErrorCode::corruption, "the manifest of backup {} is incomplete", manifest.id);
+    }
+    if (topology.find_table(schema.keyspace, schema.name)) {
+      return make_error(
+          ErrorCode::already_exists,
+          "the table {} already exists; drop it, select other tables, or restore it under another name",
+          get_qualified_name(schema));
+    }
+    const std::uint32_t replication_factor = get_replication_factor(topology, manifest, table);
+    if (replication_factor > count_active_nodes(topology)) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "the keyspace {} has replication factor {}, but the cluster has {} nodes; add nodes, or "
+          "create the keyspace with a lower replication factor first",
+          schema.keyspace, replication_factor, count_active_nodes(topology));
+    }
+  }
+  return {};
+}
+
+// Ends before the call does, so that an error of the store reaches the caller.
+TimePoint get_check_deadline(const rpc::CallContext& call) { return call.deadline - response_margin; }
+
+// Selects and reads the backup that a restore or a verification works on.
+Task<Result<BackupManifest>> select_backup(ObjectStore& store, std::optional<BackupId> backup, JobRecord& job,
+                                           std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(job.manifest_key,
+                      describe_location_error(co_await find_manifest_key(store, backup, stop)));
+  job.source_backup = parse_manifest_key(job.manifest_key);
+  co_return describe_location_error(co_await scan_manifest(store, job.manifest_key, nullptr, stop));
+}
+
+// A restore that names neither a backup nor tables must not silently leave out the tables of a wider backup.
+Task<Result<>> check_newest_backup_suffices(ObjectStore& store, const StartRestoreRequest& request,
+                                            const BackupManifest& newest, std::stop_token stop) {
+  const bool is_for_one_table = !request.partitions.empty() || !request.target_table.empty();
+  if (request.backup || !request.tables.empty() || is_for_one_table || !newest.has_only_named_tables) {
+    co_return {};
+  }
+  const std::vector<std::string> newest_tables = list_table_names(newest);
+  const Selection selection{request.keyspace};
+  CO_ASSIGN_OR_RETURN(const auto list, describe_location_error(co_await list_stored_backups(store, stop)));
+  for (const StoredBackup& backup : list.backups | std::views::reverse) {
+    for (const std::string& table : backup.tables) {
+      if (backup.state == StoredBackupState::complete && selection.includes_table(table) &&
+          !std::ranges::contains(newest_tables, table)) {
+        co_return make_error(
+            ErrorCode::invalid_argument,
+            "the newest backup {} has only selected tables, and lacks {} of the earlier backup {}; "
+            "name the backup or the tables to restore",
+            newest.id, table, backup.id);
+      }
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+JobRecord make_job(BackupContext& context, JobKind kind, std::string location) {
+  return {.kind = kind,
+          .status = {.id = BackupId::generate(context.runtime.random),
+                     .location = std::move(location),
+                     .start_time = context.runtime.cluster_clock.get_upper_bound()}};
+}
+
+Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest request,
+                                     rpc::CallContext call) {
+  // Retention orders backups by their start time.
+  CO_RETURN_IF_ERROR(co_await wait_for_synchronization(context.runtime));
+  co_return co_await admit_backup(context, make_job(context, JobKind::backup, request.location), request,
+                                  std::move(call));
+}
+
+Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, StartBackupRequest request,
+                                     rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store,
+                      describe_location_error(context.stores.open_store(job.status.location)));
+  CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
+  CO_RETURN_IF_ERROR(select_tables(*context.get_topology(), request, job));
+
+  const StopScope check_scope(context.runtime.executor, call.stop,
+                              std::min(get_check_deadline(call), context.get_time() + probe_timeout));
+  const std::stop_token stop = check_scope.get_token();
+  const CheckLocationRequest probe{job.status.location, get_pending_manifest_key(job.status.id)};
+  const BackupManifest empty_manifest{.id = job.status.id, .start_time = job.status.start_time};
+  CO_RETURN_IF_ERROR(
+      describe_location_error(co_await write_manifest(*store, probe.key, empty_manifest, stop)));
+  // The backup cannot complete without the permission to list.
+  const auto listing = co_await store->list_objects(std::string(pending_directory), stop);
+  Result<> result = describe_location_error(listing.transform([](const ObjectListing&) {}));
+  if (result) {
+    result = co_await check_location_on_all_nodes(context, probe, stop);
+  }
+  if (result) {
+    result = co_await context.jobs.create_job(job, call.stop);
+  }
+  if (!result) {
+    std::ignore = co_await store->delete_object(probe.key, stop);
+  }
+  co_return result.transform([&] { return job.status; });
+}
+
+Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request,
+                                      rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  JobRecord job = make_job(context, JobKind::restore, request.location);
+  job.target_keyspace = request.target_keyspace;
+  const StopScope check_scope(context.runtime.executor, call.stop, get_check_deadline(call));
+  const std::stop_token stop = check_scope.get_token();
+  CO_ASSIGN_OR_RETURN(BackupManifest manifest, co_await select_backup(*store, request.backup, job, stop));
+  CO_RETURN_IF_ERROR(co_await check_newest_backup_suffices(*store, request, manifest, stop));
+  CO_ASSIGN_OR_RETURN(job.selection, parse_selection(request, manifest));
+  CO_RETURN_IF_ERROR(apply_selection(manifest, job.selection, job.target_keyspace));
+  for (const TableBackup& table : manifest.tables) {
+    job.status.tables.push_back(get_qualified_name(table.schema));
+  }
+
+  CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
+  const auto topology = context.get_topology();
+  CO_RETURN_IF_ERROR(check_restored_tables(*topology, manifest));
+  CO_RETURN_IF_ERROR(co_await place_restored_tablets(context, manifest, job.selection.rows, stop));
+  co_await clear_captures(manifest);
+  const CheckLocationRequest probe{request.location, job.manifest_key};
+  CO_RETURN_IF_ERROR(co_await check_location_on_all_nodes(context, probe, stop));
+  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
+  co_return job.status;
+}
+
+Task<Result<JobStatus>> start_verification(BackupContext& context, StartVerificationRequest request,
+                                           rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  JobRecord job = make_job(context, JobKind::verification, request.location);
+  const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
+  CO_ASSIGN_OR_RETURN(BackupManifest manifest,
+                      co_await select_backup(*store, request.backup, job, scope.get_token()));
+  job.status.tables = list_table_names(manifest);
+  co_await clear_captures(manifest);
+  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
+  co_return job.status;
+}
+
+Task<Result<JobStatus>> start_deletion(BackupContext& context, StartDeletionRequest request,
+                                       rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
+  CO_ASSIGN_OR_RETURN(const auto keys,
+                      describe_location_error(co_await list_all_manifest_keys(*store, scope.get_token())));
+  // A backup that failed, or whose deletion was interrupted, has left only files.
+  CO_ASSIGN_OR_RETURN(const auto jobs, co_await context.jobs.list_jobs(call.stop));
+  const auto is_about_backup = [&](const JobRecord& job) {
+    return job.status.location == request.location &&
+           job.source_backup.value_or(job.status.id) == request.backup &&
+           (job.kind == JobKind::backup || job.kind == JobKind::deletion) &&
+           job.status.state != JobState::complete;
+  };
+  if (!std::ranges::contains(keys, request.backup, parse_manifest_key) &&
+      std::ranges::none_of(jobs, is_about_backup)) {
+    co_return make_error(ErrorCode::not_found, "there is no backup {} in {}", request.backup,
+                         store->describe_object(""));
+  }
+  JobRecord job = make_job(context, JobKind::deletion, request.location);
+  job.source_backup = request.backup;
+  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
+  co_return job.status;
+}
+
+Task<Result<JobStatus>> cancel_job(BackupContext& context, CancelJobRequest request, rpc::CallContext call) {
+  const auto set_cancelled = [](JobRecord& record) {
+    if (record.outcome == JobOutcome::undecided) {
+      record.outcome = JobOutcome::cancel;
+    }
+  };
+  const auto updated = co_await context.jobs.update_job(request.job, set_cancelled, call.stop);
+  if (!updated && updated.error().code != ErrorCode::closed) {
+    co_return std::unexpected(updated.error());
+  }
+  CO_ASSIGN_OR_RETURN(const auto job, co_await context.jobs.find_job(request.job, call.stop));
+  if (!job) {
+    co_return make_error(ErrorCode::not_found, "no job has the id {}", request.job);
+  }
+  if (job->outcome != JobOutcome::cancel) {
+    co_return make_error(ErrorCode::invalid_argument, "{} {} cannot be cancelled, because it {}", job->kind,
+                         request.job, job->is_finished() ? "has finished" : "is in its last step");
+  }
+  co_return job->status;
+}
+
+Task<Result<StoredBackupList>> list_backups(BackupContext& context, ListBackupsRequest request,
+                                            rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
+  co_return describe_location_error(co_await list_stored_backups(*store, scope.get_token()));
+}
+
+Task<Result<JobList>> list_jobs(BackupContext& context, ListJobsRequest /*request*/, rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(auto jobs, co_await context.jobs.list_jobs(call.stop));
+  JobList list;
+  const std::map<JobKind, std::vector<JobStatus>*> lists = {{JobKind::backup, &list.backups},
+                                                            {JobKind::restore, &list.restores},
+                                                            {JobKind::verification, &list.verifications},
+                                                            {JobKind::deletion, &list.deletions}};
+  for (JobRecord& job : jobs) {
+    lists.at(job.kind)->push_back(std::move(job.status));
+  }
+  co_return list;
+}
+
+Task<Result<LocationCheck>> check_location(BackupContext& context, CheckLocationRequest request,
+                                           rpc::CallContext call) {
+  const auto store = context.stores.open_store(request.location);
+  if (!store) {
+    co_return LocationCheck{store.error()};
+  }
+  const StopScope scope(context.runtime.executor, call.stop, call.deadline);
+  const auto first_byte = co_await (*store)->read_object(request.key, 0, 1, scope.get_token());
+  CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
+  co_return first_byte ? LocationCheck{} : LocationCheck{first_byte.error()};
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,83 @@
+#include "backup/jobs/job_scheduler.h"
+
+#include "backup/capture/backup_driver.h"
+#include "backup/jobs/backup_schedule.h"
+#include "backup/maintenance/deletion_driver.h"
+#include "backup/maintenance/verification.h"
+#include "backup/restore/abandoned_tables.h"
+#include "backup/restore/restore_driver.h"
+#include "runtime/run_on.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr Duration election_poll_interval = 100ms;
+// A watch on a broken connection looks the same as an idle one.
+constexpr Duration watch_lifetime = 10s;
+
+Task<> create_driver_task(BackupContext& context, RunningJob& job) {
+  switch (job.get_record().kind) {
+    case JobKind::backup:
+      return drive_backup(context, job);
+    case JobKind::restore:
+      return drive_restore(context, job);
+    case JobKind::deletion:
+      return drive_deletion(context, job);
+    default:
+      return drive_verification(context, job);
+  }
+}
+
+}  // namespace
+
+// A driver can have thousands of runnable tasks, behind which no client request may wait.
+Task<> drive_job(BackupContext& context, RunningJob& job) {
+  return run_in_class(SchedulingClass::backup, [&] { return create_driver_task(context, job); });
+}
+
+Task<> JobScheduler::follow_election() {
+  const std::stop_token stop = tasks_.get_stop_token();
+  while (co_await sleep_for(election_poll_interval, stop)) {
+    if (!election_.is_leader()) {
+      continue;
+    }
+    TaskGroup term(context_.runtime.executor);
+    term.spawn(watch_jobs(term));
+    term.spawn(run_schedule(context_, term.get_stop_token()));
+    term.spawn(drop_abandoned_tables(context_, term.get_stop_token()));
+    while (election_.is_leader() && !stop.stop_requested()) {
+      co_await sleep_for(election_poll_interval, stop);
+    }
+    co_await term.close();
+    running_jobs_.clear();
+  }
+}
+
+Task<> JobScheduler::watch_jobs(TaskGroup& term) {
+  const std::stop_token stop = term.get_stop_token();
+  const auto start_driver = [&](const JobRecord& job) {
+    if (!job.is_finished() && running_jobs_.insert(job.status.id).second) {
+      term.spawn(run_job(job, stop));
+    }
+  };
+  do {
+    const StopScope watch_scope(context_.runtime.executor, stop, context_.get_time() + watch_lifetime);
+    std::ignore = co_await context_.jobs.watch_jobs(start_driver, watch_scope.get_token());
+  } while (co_await sleep_for(election_poll_interval, stop));
+}
+
+Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {
+  const BackupId id = record.status.id;
+  RunningJob job(context_, std::move(record), stop);
+  // The watch can report an old version of a job that has finished; then this fails.
+  if (const Result<> result = co_await job.update_record([](JobRecord&) {}); result) {
+    TaskGroup publisher(context_.runtime.executor);
+    publisher.spawn(job.publish_progress(publisher.get_stop_token()));
+    co_await drive_job(context_, job);
+    co_await publisher.close();
+  }
+  running_jobs_.erase(id);
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,98 @@
+// The records of jobs, and the schedule, in etcd. Every change is a compare-and-swap, and a finished job
+// never changes again, so two nodes may drive one job. Single shard.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "backup/backup_messages.h"
+#include "backup/objects/backup_manifest.h"
+#include "backup/selection.h"
+#include "topology/metadata_client.h"
+
+namespace tabletdb::backup {
+
+enum class JobKind : std::uint8_t { backup, restore, verification, deletion };
+
+[[nodiscard]] std::string_view format_as(JobKind kind);
+
+// Facts that stay in the job's message.
+enum class NoteKind : std::uint8_t {
+  failure,
+  unreachable_replicas,
+  dropped_pins,
+  repeated_captures,
+  dropped_tables,
+  summary
+};
+
+// Decided once, so that one driver cannot drop the tables that another lets serve, and so that a cancelled
+// backup gets no manifest.
+enum class JobOutcome : std::uint8_t { undecided, commit, abort, cancel };
+
+struct JobRecord {
+  std::uint64_t version = 0;
+  std::uint64_t sequence = 0;  // The order of creation.
+  JobKind kind = JobKind::backup;
+  JobStatus status;
+  std::map<NoteKind, std::string> notes;
+  // In the order of JobStatus::tables. A restore sets them once it has created all its tables.
+  std::vector<TableId> tables;
+
+  JobOutcome outcome = JobOutcome::undecided;
+
+  bool has_pending_manifest = false;   // Of a backup: the store holds its captures.
+  std::optional<BackupSeries> series;  // Of a scheduled backup, or of the deletion that applies retention.
+  std::uint64_t retained_count = 0;    // Of that deletion.
+
+  // The backup that a restore, a verification or an operator's deletion works on.
+  std::optional<BackupId> source_backup;
+  std::string manifest_key;
+  std::string target_keyspace;
+
+  // Of a backup: the number of dropped columns of each of `tables` at its start.
+  std::vector<std::uint64_t> dropped_column_counts;
+  // Of a backup that has been `transferring`: no deletion or overwrite from after this time may be in it.
+  std::optional<WallTime> snapshot_time;
+  Selection selection;
+  std::set<BackupId>
+      expired_backups;  // Of a deletion that applies retention: those that it has begun to delete.
+
+  static constexpr std::array earlier_field_counts{13};
+
+  [[nodiscard]] bool is_finished() const { return status.is_finished(); }
+};
+
+class JobStore {
+ public:
+  static constexpr std::size_t max_running_job_count = 16;
+  static constexpr std::size_t max_finished_job_count = 100;
+
+  JobStore(Runtime& runtime, topology::MetadataStore& store) : store_(store), client_(runtime, store) {}
+
+  // Oldest first.
+  Task<Result<std::vector<JobRecord>>> list_jobs(std::stop_token stop);
+  Task<Result<std::optional<JobRecord>>> find_job(BackupId id, std::stop_token stop);
+  // Fails with `already_exists` if `job` and a running job restore the same table, or delete at the same
+  // location, or if one deletes the backup that the other uses. Deletes the oldest finished records beyond
+  // the limit.
+  Task<Result<>> create_job(JobRecord job, std::stop_token stop);
+  // Returns the new record. Calls `update` again after a conflict. Fails with `closed` if the job has
+  // finished.
+  Task<Result<JobRecord>> update_job(BackupId id, std::function<void(JobRecord&)> update,
+                                     std::stop_token stop);
+  // Reports every record, and then every change, until it fails.
+  Task<Result<>> watch_jobs(std::function<void(const JobRecord&)> on_job, std::stop_token stop);
+
+  Task<Result<std::optional<Schedule>>> find_schedule(std::stop_token stop);
+  // Returns the new schedule. Calls `update` again after a conflict.
+  Task<Result<std::optional<Schedule>>> update_schedule(std::function<void(std::optional<Schedule>&)> update,
+                                                        std::stop_token stop);
+
+ private:
+  topology::MetadataStore& store_;
+  topology::MetadataClient client_;
+};
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,88 @@
+// A job as its driver sees it: the last known record, and the progress that is published with the next
+// change of it. Single shard.
+#pragma once
+
+#include "backup/backup_context.h"
+#include "runtime/semaphore.h"
+#include "runtime/stop_scope.h"
+
+namespace tabletdb::backup {
+
+// True for an error that no retry can end.
+[[nodiscard]] bool is_permanent_error(const Error& error);
+
+class RunningJob {
+ public:
+  RunningJob(BackupContext& context, JobRecord record, const std::stop_token& stop);
+
+  // The reference stays valid, but its contents are replaced at any suspension.
+  [[nodiscard]] const JobRecord& get_record() const { return record_; }
+  // Triggered when this node stops leading, or the record is gone, or another node has finished the job.
+  [[nodiscard]] std::stop_token get_driver_stop_token() const { return driver_scope_.get_token(); }
+  // Also triggered when the job is cancelled.
+  [[nodiscard]] std::stop_token get_stop_token() const { return work_scope_.get_token(); }
+
+  void set_transferring() { progress_.is_transferring = true; }
+  void set_snapshot_time(WallTime time) { progress_.snapshot_time = time; }
+  void set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes);
+  void set_wait_cause(std::string wait_cause) { progress_.wait_cause = std::move(wait_cause); }
+  void set_note(NoteKind kind, std::string note) { progress_.notes[kind] = std::move(note); }
+
+  // These retry until they succeed or the driver must stop.
+  Task<Result<>> update_record(std::function<void(JobRecord&)> update);
+  // Sets the outcome from `result`, unless the record has one.
+  Task<Result<>> decide_outcome(Result<> result);
+  // A job that is not cancelled fails if its record then has a note of the kind `failure`.
+  Task<Result<>> finish();
+  // Both steps, for a job that has nothing to undo.
+  Task<> finish_with(Result<> result);
+  // Writes the progress to the record whenever it has changed, and otherwise rereads the record, until
+  // `stop`.
+  Task<> publish_progress(std::stop_token stop);
+
+  // Repeats `operation()` until it succeeds, fails permanently or is stopped. Meanwhile its error
+  // is the wait cause.
+  template <typename Operation>
+  auto retry(Operation operation) -> std::invoke_result_t<Operation&> {
+    return retry(std::move(operation), get_stop_token());
+  }
+  template <typename Operation>
+  auto retry(Operation operation, std::stop_token stop) -> std::invoke_result_t<Operation&> {
+    while (true) {
+      auto result = co_await operation();
+      if (result || is_permanent_error(result.error())) {
+        set_wait_cause("");
+        co_return result;
+      }
+      set_wait_cause(result.error().message);
+      co_await sleep_for(retry_delay, stop);
+      CO_RETURN_IF_ERROR(check_stop(stop));
+    }
+  }
+
+  static constexpr Duration retry_delay = 250ms;
+
+ private:
+  struct Progress {
+    bool is_transferring = false;
+    std::uint64_t total_bytes = 0;
+    std::uint64_t transferred_bytes = 0;
+    std::optional<WallTime> snapshot_time;
+    std::string wait_cause;
+    std::map<NoteKind, std::string> notes;
+
+    friend bool operator==(const Progress&, const Progress&) = default;
+  };
+
+  Task<Result<>> check_record(std::stop_token stop);
+
+  BackupContext& context_;
+  JobRecord record_;
+  Progress progress_;
+  Progress published_progress_;
+  Semaphore update_mutex_{1};
+  StopScope driver_scope_;
+  StopScope work_scope_;
+};
+
+}  // namespace tabletdb::backup

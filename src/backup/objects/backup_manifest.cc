@@ -1,0 +1,386 @@
+#include "backup/objects/backup_manifest.h"
+
+#include <algorithm>
+#include <generator>
+
+#include <fmt/chrono.h>
+#include <xxhash.h>
+
+#include "base/codec.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+// An object is the magic, the XXH3-64 of the rest, and the versioned encoding of the manifest.
+constexpr BytesView manifest_magic = "TDBBACKUP";
+constexpr std::size_t manifest_header_bytes = manifest_magic.size() + sizeof(std::uint64_t);
+constexpr std::size_t manifest_chunk_bytes = mebibyte;
+constexpr std::size_t id_digit_count = 32;
+constexpr std::string_view manifest_extension = ".manifest";
+
+Result<> check_tables(const BackupManifest& manifest) {
+  for (const TableBackup& table : manifest.tables) {
+    if (!std::ranges::all_of(table.spare_captures, &TabletRange::is_valid, &Capture::range) ||
+        !std::ranges::all_of(table.captures, &TabletRange::is_valid, &Capture::range) ||
+        (!table.ranges.empty() &&
+         (!is_ring_tiled(table.ranges) || !manifest.keyspaces.contains(table.schema.keyspace)))) {
+      return make_error(ErrorCode::corruption, "table {} has invalid ranges or no keyspace",
+                        table.schema.name);
+    }
+  }
+  return {};
+}
+
+class ManifestChecksum {
+ public:
+  ManifestChecksum() { XXH3_64bits_reset(state_.get()); }
+  void add_bytes(BytesView bytes) { XXH3_64bits_update(state_.get(), bytes.data(), bytes.size()); }
+  [[nodiscard]] std::uint64_t get_value() const { return XXH3_64bits_digest(state_.get()); }
+
+ private:
+  std::unique_ptr<XXH3_state_t, XXH_errorcode (*)(XXH3_state_t*)> state_{XXH3_createState(), XXH3_freeState};
+};
+
+template <typename... Values>
+Bytes encode_values(const Values&... values) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  (encode_value(writer, values), ...);
+  return bytes;
+}
+
+// A capture is encoded later, because its file list must be read first.
+using ManifestPiece = std::variant<Bytes, const Capture*>;
+
+Task<Result<Bytes>> encode_piece(ManifestPiece piece) {
+  co_await maybe_yield();
+  if (auto* bytes = std::get_if<Bytes>(&piece)) {
+    co_return std::move(*bytes);
+  }
+  Capture capture = *std::get<const Capture*>(piece);
+  CO_ASSIGN_OR_RETURN(capture.files, co_await capture.files.copy_to_memory());
+  co_return encode(capture);
+}
+
+// In small pieces, so that a large manifest is never in memory whole. The bindings fail to compile if a field
+// is added.
+std::generator<ManifestPiece> generate_pieces(const BackupManifest& manifest) {
+  const auto& [id, start_time, series, keyspaces, tables, roles, has_role_definitions, racks,
+               has_only_named_tables] = manifest;
+  co_yield encode_values(newest_format_version, id, start_time, series, keyspaces, tables.size());
+  for (const auto& [schema, ranges, captures, batch_partitions, replica_shards, spare_captures,
+                    lifetime_bound] : tables) {
+    co_yield encode_values(schema, ranges, captures.size());
+    for (const Capture& capture : captures) {
+      co_yield &capture;
+    }
+    co_yield encode(spare_captures.size());
+    for (const Capture& capture : spare_captures) {
+      co_yield &capture;
+    }
+    co_yield encode_values(lifetime_bound, replica_shards.size());
+    for (const auto& shards : replica_shards) {
+      co_yield encode(shards);
+    }
+    co_yield encode(batch_partitions.size());
+    for (const Partition& partition : batch_partitions | std::views::values) {
+      co_yield encode(partition);
+    }
+  }
+  co_yield encode_values(roles, has_role_definitions, racks, has_only_named_tables);
+}
+
+// Decodes the object while it is downloaded.
+class ManifestReader {
+ public:
+  // Receives each file list as soon as it is decoded, and may replace it.
+  using ListHandler = std::function<Task<Result<>>(FileList& files, bool is_spare)>;
+
+  ManifestReader(ObjectStore& store, std::string key, ListHandler handle_list, std::stop_token stop)
+      : store_(store), key_(std::move(key)), handle_list_(std::move(handle_list)), stop_(std::move(stop)) {}
+
+  Task<Result<BackupManifest>> read_manifest() {
+    CO_RETURN_IF_ERROR(co_await download_chunk());
+    const Bytes first_header = buffer_.substr(0, manifest_header_bytes);
+    ByteReader header(buffer_);
+    const bool has_magic = header.read_raw(manifest_magic.size()) == manifest_magic;
+    const auto expected_checksum = header.read_little_endian<std::uint64_t>();
+    BackupManifest manifest;
+    Result<> result = read_format_version(header);
+    if (result) {
+      format_version_ = header.get_format_version();
+      position_ = buffer_.size() - header.get_remaining().size();
+      result = co_await read_body(manifest);
+    }
+    if (!result && result.error().code != ErrorCode::corruption &&
+        result.error().code != ErrorCode::unsupported) {
+      co_return std::unexpected(result.error());
+    }
+    while (!is_at_end_) {
+      position_ = buffer_.size();
+      CO_RETURN_IF_ERROR(co_await download_chunk());
+    }
+    if (!has_magic || checksum_.get_value() != expected_checksum) {
+      // A pending manifest can be replaced between two range requests.
+      CO_ASSIGN_OR_RETURN(const Bytes current_header, co_await read_manifest_header(store_, key_, stop_));
+      if (current_header != first_header) {
+        co_return make_error(ErrorCode::conflict, "the manifest {} was replaced during its download",
+                             store_.describe_object(key_));
+      }
+      result = make_error(ErrorCode::corruption, "its {} bytes do not match its checksum", downloaded_bytes_);
+    }
+    if (!result) {
+      co_return make_error(result.error().code, "the manifest {} cannot be read: {}",
+                           store_.describe_object(key_), result.error());
+    }
+    co_return manifest;
+  }
+
+ private:
+  Task<Result<>> download_chunk() {
+    buffer_.erase(0, std::exchange(position_, 0));
+    const std::size_t size = std::max(manifest_chunk_bytes, buffer_.size());
+    CO_ASSIGN_OR_RETURN(const Bytes chunk, co_await store_.read_object(key_, downloaded_bytes_, size, stop_));
+    checksum_.add_bytes(
+        BytesView(chunk).substr(downloaded_bytes_ == 0 ? std::min(manifest_header_bytes, chunk.size()) : 0));
+    downloaded_bytes_ += chunk.size();
+    is_at_end_ = chunk.size() < size;
+    buffer_ += chunk;
+    co_return {};
+  }
+
+  template <typename... Values>
+  Task<Result<>> read_values(Values&... values) {
+    co_await maybe_yield();
+    while (true) {
+      ByteReader reader(BytesView(buffer_).substr(position_));
+      reader.set_format_version(format_version_);
+      (decode_value(reader, values = Values()), ...);
+      if (!reader.has_failed()) {
+        position_ = buffer_.size() - reader.get_remaining().size();
+        co_return {};
+      }
+      if (is_at_end_) {
+        co_return make_error(ErrorCode::corruption, "its encoding is malformed");
+      }
+      CO_RETURN_IF_ERROR(co_await download_chunk());
+    }
+  }
+
+  Task<Result<>> read_body(BackupManifest& manifest) {
+    std::size_t table_count = 0;
+    CO_RETURN_IF_ERROR(co_await read_values(manifest.id, manifest.start_time, manifest.series,
+                                            manifest.keyspaces, table_count));
+    while (manifest.tables.size() < table_count) {
+      CO_RETURN_IF_ERROR(co_await read_table(manifest.tables.emplace_back()));
+    }
+    if (format_version_ > 1) {
+      CO_RETURN_IF_ERROR(co_await read_values(manifest.roles, manifest.has_role_definitions, manifest.racks,
+                                              manifest.has_only_named_tables));
+    }
+    if (position_ != buffer_.size()) {
+      co_return make_error(ErrorCode::corruption, "it has bytes after its end");
+    }
+    co_return check_tables(manifest);
+  }
+
+  Task<Result<>> read_captures(std::vector<Capture>& captures, std::size_t range_count, bool is_spare) {
+    std::size_t count = 0;
+    CO_RETURN_IF_ERROR(co_await read_values(count));
+    captures.reserve(std::min<std::size_t>(count, range_count * topology::max_replication_factor));
+    while (captures.size() < count) {
+      CO_RETURN_IF_ERROR(co_await read_values(captures.emplace_back()));
+      CO_RETURN_IF_ERROR(co_await handle_list_(captures.back().files, is_spare));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> read_table(TableBackup& table) {
+    CO_RETURN_IF_ERROR(co_await read_values(table.schema, table.ranges));
+    CO_RETURN_IF_ERROR(co_await read_captures(table.captures, table.ranges.size(), /*is_spare=*/false));
+    if (format_version_ == 1) {
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await read_captures(table.spare_captures, table.ranges.size(), /*is_spare=*/true));
+    std::size_t count = 0;
+    CO_RETURN_IF_ERROR(co_await read_values(table.lifetime_bound, count));
+    while (table.replica_shards.size() < count) {
+      CO_RETURN_IF_ERROR(co_await read_values(table.replica_shards.emplace_back()));
+    }
+    CO_RETURN_IF_ERROR(co_await read_values(count));
+    for (; count > 0; --count) {
+      Partition partition;
+      CO_RETURN_IF_ERROR(co_await read_values(partition));
+      PartitionKey key = partition.key;
+      table.batch_partitions.emplace(std::move(key), std::move(partition));
+    }
+    co_return {};
+  }
+
+  ObjectStore& store_;
+  std::string key_;
+  ListHandler handle_list_;
+  std::stop_token stop_;
+  ManifestChecksum checksum_;
+  Bytes buffer_;
+  std::size_t position_ = 0;  // In `buffer_`.
+  std::uint64_t downloaded_bytes_ = 0;
+  bool is_at_end_ = false;
+  std::uint32_t format_version_ = 0;
+};
+
+Task<Result<BackupManifest>> download_manifest(ObjectStore& store, std::string key,
+                                               ManifestReader::ListHandler handle_list,
+                                               std::stop_token stop) {
+  while (true) {
+    ManifestReader reader(store, key, handle_list, stop);
+    Result<BackupManifest> manifest = co_await reader.read_manifest();
+    if (manifest || manifest.error().code != ErrorCode::conflict) {
+      co_return manifest;
+    }
+  }
+}
+
+}  // namespace
+
+std::string get_qualified_name(const TableSchema& schema) {
+  return fmt::format("{}.{}", schema.keyspace, schema.name);
+}
+
+std::string get_file_key(FileId file) { return fmt::format("{}/{}.sst", files_directory, file); }
+
+std::string get_manifest_key(BackupId backup, WallTime start_time) {
+  return fmt::format("{}/{:%Y%m%dT%H%M%S}Z-{}{}", manifests_directory, start_time, backup,
+                     manifest_extension);
+}
+
+std::string get_pending_manifest_key(BackupId backup) {
+  return fmt::format("{}/{}{}", pending_directory, backup, manifest_extension);
+}
+
+std::optional<FileId> parse_file_key(std::string_view key) {
+  const auto file =
+      FileId::parse(key.substr(std::min(key.size(), files_directory.size() + 1), id_digit_count));
+  return file && get_file_key(*file) == key ? file : std::nullopt;
+}
+
+std::optional<BackupId> parse_manifest_key(std::string_view key) {
+  const std::size_t suffix_size = id_digit_count + manifest_extension.size();
+  if (key.size() < suffix_size || !key.ends_with(manifest_extension)) {
+    return std::nullopt;
+  }
+  return BackupId::parse(key.substr(key.size() - suffix_size, id_digit_count));
+}
+
+Task<> clear_captures(BackupManifest& manifest) {
+  for (TableBackup& table : manifest.tables) {
+    for (std::vector<Capture>* captures : std::array{&table.captures, &table.spare_captures}) {
+      for (; !captures->empty(); captures->pop_back()) {
+        co_await maybe_yield();
+      }
+    }
+  }
+}
+
+Task<Result<>> visit_captures(const BackupManifest& manifest, CaptureVisitor visit) {
+  for (const TableBackup& table : manifest.tables) {
+    for (const Capture& capture : table.captures) {
+      CO_ASSIGN_OR_RETURN(const auto files, co_await capture.files.read_files());
+      visit(capture, files);
+      co_await maybe_yield();
+    }
+  }
+  co_return {};
+}
+
+std::uint64_t compute_total_bytes(std::span<const storage::FileInfo> files) {
+  return std::ranges::fold_left(files | std::views::transform(&storage::FileInfo::size_bytes),
+                                std::uint64_t{0}, std::plus());
+}
+
+bool is_ring_tiled(const std::vector<TabletRange>& ranges) {
+  const auto is_discontinuous = [](TabletRange left, TabletRange right) {
+    return left.get_last_token() == max_token || left.get_last_token() + 1 != right.get_first_token();
+  };
+  return !ranges.empty() && std::ranges::all_of(ranges, &TabletRange::is_valid) &&
+         ranges.front().get_first_token() == min_token && ranges.back().get_last_token() == max_token &&
+         std::ranges::adjacent_find(ranges, is_discontinuous) == ranges.end();
+}
+
+Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupManifest& manifest,
+                              std::stop_token stop) {
+  ManifestChecksum checksum;
+  std::uint64_t size_bytes = manifest_header_bytes;
+  for (ManifestPiece&& piece : generate_pieces(manifest)) {
+    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(std::move(piece)));
+    checksum.add_bytes(bytes);
+    size_bytes += bytes.size();
+  }
+  Bytes chunk(manifest_magic);
+  ByteWriter(chunk).write_little_endian<std::uint64_t>(checksum.get_value());
+  std::generator<ManifestPiece> pieces = generate_pieces(manifest);
+  auto next_piece = pieces.begin();
+  const auto encode_chunk = [&]() -> Task<Result<Bytes>> {
+    for (; next_piece != pieces.end() && chunk.size() < manifest_chunk_bytes; ++next_piece) {
+      CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(*next_piece));
+      chunk += bytes;
+    }
+    co_return std::exchange(chunk, {});
+  };
+  co_return co_await store.put_object(std::move(key), size_bytes, encode_chunk, std::move(stop));
+}
+
+Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, Spool* spool,
+                                           std::stop_token stop) {
+  const auto move_to_spool = [spool](FileList& files, bool /*is_spare*/) -> Task<Result<>> {
+    if (spool == nullptr) {
+      co_return {};
+    }
+    files = files.copy_to_spool(*spool);
+    co_return co_await spool->spill();
+  };
+  return download_manifest(store, std::move(key), move_to_spool, std::move(stop));
+}
+
+Task<Result<BackupManifest>> scan_manifest(ObjectStore& store, std::string key,
+                                           std::function<void(const storage::FileInfo&, bool is_spare)> visit,
+                                           std::stop_token stop) {
+  const auto visit_and_discard = [visit = std::move(visit)](FileList& files,
+                                                            bool is_spare) -> Task<Result<>> {
+    if (visit) {
+      for (const storage::FileInfo& file : files.decode_files()) {
+        visit(file, is_spare);
+      }
+    }
+    files = files.copy_summary();
+    co_return {};
+  };
+  return download_manifest(store, std::move(key), visit_and_discard, std::move(stop));
+}
+
+Task<Result<Bytes>> read_manifest_header(ObjectStore& store, std::string key, std::stop_token stop) {
+  return store.read_object(std::move(key), 0, manifest_header_bytes, std::move(stop));
+}
+
+Task<Result<std::vector<std::string>>> list_manifest_keys(ObjectStore& store, std::string_view directory,
+                                                          std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto listing, co_await store.list_objects(std::string(directory), stop));
+  std::vector<std::string> keys(std::from_range, listing | std::views::keys);
+  std::erase_if(keys, [](const std::string& key) { return !parse_manifest_key(key); });
+  co_return keys;
+}
+
+Task<Result<std::string>> find_manifest_key(ObjectStore& store, std::optional<BackupId> backup,
+                                            std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto keys, co_await list_manifest_keys(store, manifests_directory, stop));
+  for (const std::string& key : keys | std::views::reverse) {
+    if (!backup || parse_manifest_key(key) == backup) {
+      co_return key;
+    }
+  }
+  co_return make_error(ErrorCode::not_found, "there is no complete backup {}in {}",
+                       backup ? fmt::format("{} ", *backup) : "", store.describe_object(manifests_directory));
+}
+
+}  // namespace tabletdb::backup

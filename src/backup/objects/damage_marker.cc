@@ -1,0 +1,62 @@
+#include "backup/objects/damage_marker.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::string_view damaged_directory = "damaged";
+
+Result<std::optional<std::uint64_t>> allow_missing_object(const Result<std::uint64_t>& size_bytes) {
+  if (!size_bytes && size_bytes.error().code == ErrorCode::not_found) {
+    return std::nullopt;
+  }
+  return size_bytes;
+}
+
+Task<Result<std::optional<std::uint64_t>>> find_object_size(ObjectStore& store, std::string key,
+                                                            std::stop_token stop) {
+  co_return allow_missing_object(co_await store.get_object_size(std::move(key), stop));
+}
+
+}  // namespace
+
+Task<Result<std::set<FileId>>> list_damaged_files(ObjectStore& store, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto markers, co_await store.list_objects(std::string(damaged_directory), stop));
+  std::set<FileId> files;
+  for (const std::string& key : markers | std::views::keys) {
+    if (const auto file = FileId::parse(key.substr(damaged_directory.size() + 1))) {
+      files.insert(*file);
+    }
+  }
+  co_return files;
+}
+
+std::string get_damage_marker_key(FileId file) { return fmt::format("{}/{}", damaged_directory, file); }
+
+Task<Result<StoredFileState>> get_stored_file_state(ObjectStore& store, storage::FileInfo file,
+                                                    WallTime start_time, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto size_bytes, allow_missing_object(co_await store.get_reusable_object_size(
+                                                 get_file_key(file.id), start_time, stop)));
+  if (!size_bytes) {
+    co_return StoredFileState::missing;
+  }
+  CO_ASSIGN_OR_RETURN(const auto marker,
+                      co_await find_object_size(store, get_damage_marker_key(file.id), stop));
+  if (marker) {
+    co_return StoredFileState::damaged;
+  }
+  co_return size_bytes == file.size_bytes ? StoredFileState::intact : StoredFileState::missing;
+}
+
+Task<Result<>> delete_unused_damage_markers(ObjectStore& store, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto files, co_await list_damaged_files(store, stop));
+  for (const FileId file : files) {
+    CO_ASSIGN_OR_RETURN(const auto size_bytes, co_await find_object_size(store, get_file_key(file), stop));
+    if (!size_bytes) {
+      CO_RETURN_IF_ERROR(co_await store.delete_object(get_damage_marker_key(file), stop));
+    }
+  }
+  co_return {};
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,78 @@
+#include "backup/objects/deletion_marker.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::string_view deletions_directory = "deletions";
+constexpr std::uint32_t marker_format_version = 1;
+constexpr Duration max_expiry_wait = 1s;
+
+// Returns the time at which this shard first saw each marker, by key.
+Task<Result<std::map<std::string, TimePoint>>> list_markers(BackupContext& context, ObjectStore& store,
+                                                            std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto listing,
+                      co_await store.list_objects(std::string(deletions_directory), stop));
+  const std::string directory = store.describe_object(deletions_directory);
+  std::map<std::string, TimePoint>& markers = context.marker_discovery_times[directory];
+  std::erase_if(markers, [&](const auto& marker) { return !listing.contains(marker.first); });
+  for (const std::string& key : listing | std::views::keys) {
+    if (key.ends_with(".marker")) {
+      markers.try_emplace(key, context.get_time());
+    }
+  }
+  if (markers.empty()) {
+    context.marker_discovery_times.erase(directory);
+    co_return {};
+  }
+  co_return markers;
+}
+
+}  // namespace
+
+std::string get_deletion_marker_key(WallTime time, BackupId id) {
+  return fmt::format("{}/{:012}-{}.marker", deletions_directory,
+                     std::chrono::floor<std::chrono::seconds>(time).time_since_epoch().count(), id);
+}
+
+Task<Result<>> write_deletion_marker(ObjectStore& store, std::string key,
+                                     const std::vector<std::string>& file_keys, std::stop_token stop) {
+  return store.put_whole_object(std::move(key), encode_versioned(marker_format_version, file_keys),
+                                std::move(stop));
+}
+
+Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store, const FileIndex& files,
+                                      std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto markers, co_await list_markers(context, store, stop));
+  for (const auto& [key, discovery_time] : markers) {
+    // The caller's next attempt would come after the expiry.
+    if (const TimePoint expiry_time = discovery_time + deletion_marker_lifetime;
+        context.get_time() + max_expiry_wait > expiry_time) {
+      co_await sleep_until(expiry_time, stop);
+      CO_RETURN_IF_ERROR(check_stop(stop));
+      CO_RETURN_IF_ERROR(co_await store.delete_object(key, stop));
+      continue;
+    }
+    const Result<Bytes> contents = co_await store.read_whole_object(key, stop);
+    if (!contents && contents.error().code == ErrorCode::not_found) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(contents);
+    const auto file_keys = decode_versioned<std::vector<std::string>>(marker_format_version, *contents);
+    const auto is_needed = [&](const std::string& file_key) {
+      const std::optional<FileId> file = parse_file_key(file_key);
+      return file && files.contains(*file);
+    };
+    if (file_keys ? std::ranges::any_of(*file_keys, is_needed) : files.get_file_count() > 0) {
+      co_return make_error(ErrorCode::unavailable, "a deletion may be removing files of this backup, see {}",
+                           store.describe_object(key));
+    }
+  }
+  co_return {};
+}
+
+}  // namespace tabletdb::backup

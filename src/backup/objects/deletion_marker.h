@@ -1,0 +1,29 @@
+// Keeps a deletion from removing a file that a backup has just found in the store. The two can belong to
+// different clusters, so each announces itself in the store and then looks for the other:
+// - A deletion writes a marker that lists its files, reads all manifests, and keeps the files in those.
+// - A backup writes its pending manifest, waits for the markers that list one of its files, and lists files/.
+// The marker of a crashed deletion expires once one node has seen it for its whole lifetime, so no wall
+// clocks are compared. Single shard.
+#pragma once
+
+#include "backup/backup_context.h"
+#include "backup/objects/backup_manifest.h"
+#include "backup/objects/file_index.h"
+
+namespace tabletdb::backup {
+
+// A deletion starts no request later than this after it began to write its marker.
+inline constexpr Duration deletion_window = 1min;
+// The difference to the window allows for requests in flight.
+inline constexpr Duration deletion_marker_lifetime = 10min;
+
+// `id` is unique.
+[[nodiscard]] std::string get_deletion_marker_key(WallTime time, BackupId id);
+// REQUIRES: `file_keys` is sorted.
+Task<Result<>> write_deletion_marker(ObjectStore& store, std::string key,
+                                     const std::vector<std::string>& file_keys, std::stop_token stop);
+// Fails with `unavailable` while a marker lists one of `files`. Deletes the expired markers.
+Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store, const FileIndex& files,
+                                      std::stop_token stop);
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,71 @@
+#include "backup/objects/file_list.h"
+
+namespace tabletdb::backup {
+
+FileList::FileList(const std::vector<storage::FileInfo>& files) {
+  if (files.empty()) {
+    return;
+  }
+  Summary summary{.file_count = files.size()};
+  for (const storage::FileInfo& file : files) {
+    summary.total_bytes += file.size_bytes;
+    summary.allocated_bytes += storage::round_up_to_blocks(file.size_bytes);
+    summary.max_expiry_time = std::max(summary.max_expiry_time, file.max_expiry_time);
+  }
+  Bytes entries = encode(files);
+  entries.shrink_to_fit();
+  contents_ = std::make_shared<Contents>(summary, std::move(entries));
+}
+
+FileList FileList::replace_entries(decltype(Contents::entries) entries) const {
+  FileList list;
+  list.contents_ = std::make_shared<Contents>(contents_->summary, std::move(entries));
+  return list;
+}
+
+std::vector<storage::FileInfo> FileList::decode_files() const {
+  std::vector<storage::FileInfo> files;
+  if (!empty()) {
+    files.reserve(contents_->summary.file_count);
+    ByteReader reader(std::get<Bytes>(contents_->entries));
+    decode_value(reader, files);
+  }
+  return files;
+}
+
+FileList FileList::copy_to_spool(Spool& spool) const {
+  return empty() ? *this
+                 : replace_entries(SpooledEntries{&spool, spool.append(std::get<Bytes>(contents_->entries))});
+}
+
+FileList FileList::copy_summary() const { return empty() ? *this : replace_entries({}); }
+
+Task<Result<FileList>> FileList::copy_to_memory() const {
+  const auto* spooled = empty() ? nullptr : std::get_if<SpooledEntries>(&contents_->entries);
+  if (spooled == nullptr) {
+    co_return *this;
+  }
+  CO_ASSIGN_OR_RETURN(Bytes entries, co_await spooled->spool->read(spooled->extent));
+  co_return replace_entries(std::move(entries));
+}
+
+Task<Result<std::vector<storage::FileInfo>>> FileList::read_files() const {
+  CO_ASSIGN_OR_RETURN(const FileList list, co_await copy_to_memory());
+  co_return list.decode_files();
+}
+
+void encode_custom(ByteWriter& writer, const FileList& list) {
+  if (!list.empty() && writer.get_format_version() == newest_format_version) {
+    writer.write_raw(std::get<Bytes>(list.contents_->entries));
+  } else {
+    encode_value(writer, list.decode_files());
+  }
+}
+
+void decode_custom(ByteReader& reader, FileList& list) {
+  std::vector<storage::FileInfo> files;
+  decode_value(reader, files);
+  list = FileList(files);
+}
+
+}  // namespace tabletdb::backup

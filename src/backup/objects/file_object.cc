@@ -1,0 +1,55 @@
+#include "backup/objects/file_object.h"
+
+#include "backup/objects/damage_marker.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::size_t chunk_bytes = 4 * mebibyte;
+constexpr Duration base_download_timeout = 30s;
+constexpr std::uint64_t min_download_bytes_per_second = 256 * kibibyte;
+
+}  // namespace
+
+Duration compute_download_timeout(std::uint64_t byte_count) {
+  return base_download_timeout + std::chrono::seconds(byte_count / min_download_bytes_per_second);
+}
+
+Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, std::uint64_t offset,
+                                    std::size_t size, std::stop_token stop) {
+  const std::string key = get_file_key(file.id);
+  Result<Bytes> bytes = co_await store.read_object(key, offset, size, stop);
+  if (!bytes && bytes.error().code == ErrorCode::not_found) {
+    co_return make_error(ErrorCode::not_found, "the object {} is missing", store.describe_object(key));
+  }
+  if (bytes && bytes->size() != size) {
+    co_return make_error(ErrorCode::corruption, "the object {} is corrupt: it ends at byte {} of {}{}",
+                         store.describe_object(key), offset + bytes->size(), file.size_bytes,
+                         bytes->empty() && offset > 0 ? ", or earlier" : "");
+  }
+  co_return bytes;
+}
+
+Task<Error> mark_object_corrupt(ObjectStore& store, FileId file, Error cause, std::stop_token stop) {
+  std::ignore = co_await store.put_whole_object(get_damage_marker_key(file), {}, stop);
+  co_return Error{ErrorCode::corruption, fmt::format("the object {} is corrupt: {}",
+                                                     store.describe_object(get_file_key(file)), cause)};
+}
+
+Task<Result<>> read_file_object(ObjectStore& store, storage::FileInfo file, ChunkSink append,
+                                std::function<Task<Result<>>()> finish, std::stop_token stop) {
+  for (std::uint64_t offset = 0; offset < file.size_bytes; offset += chunk_bytes) {
+    CO_ASSIGN_OR_RETURN(
+        const Bytes chunk,
+        co_await read_file_range(store, file, offset, std::min(file.size_bytes - offset, chunk_bytes), stop));
+    CO_RETURN_IF_ERROR(co_await append(chunk));
+  }
+  const Result<> result = co_await finish();
+  if (!result && result.error().code == ErrorCode::corruption) {
+    co_return std::unexpected(co_await mark_object_corrupt(store, file.id, result.error(), stop));
+  }
+  co_return result;
+}
+
+}  // namespace tabletdb::backup

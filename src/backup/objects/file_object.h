@@ -1,0 +1,25 @@
+// Reads the object that holds one SSTable, for a restore or a verification. Single shard.
+#pragma once
+
+#include "backup/objects/backup_manifest.h"
+
+namespace tabletdb::backup {
+
+// For a call whose handler reads `byte_count` bytes from the store.
+[[nodiscard]] Duration compute_download_timeout(std::uint64_t byte_count);
+
+// Returns exactly `size` bytes. Fails with `not_found` or `corruption` if the object is missing or too short.
+Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, std::uint64_t offset,
+                                    std::size_t size, std::stop_token stop);
+
+// Writes the damage marker if the store permits it. Returns an error that names the object.
+Task<Error> mark_object_corrupt(ObjectStore& store, FileId file, Error cause, std::stop_token stop);
+
+using ChunkSink = std::function<Task<Result<>>(BytesView chunk)>;
+
+// Passes the object's bytes to `append` in order, and then calls `finish`, which checks their checksum. Fails
+// with `not_found` or `corruption`, and a message that names the object, if it is missing or damaged.
+Task<Result<>> read_file_object(ObjectStore& store, storage::FileInfo file, ChunkSink append,
+                                std::function<Task<Result<>>()> finish, std::stop_token stop);
+
+}  // namespace tabletdb::backup

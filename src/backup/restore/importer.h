@@ -1,0 +1,53 @@
+// The shard's side of a restore: merges files from the store into the replicas of restoring tables. Only the
+// output needs disk space. Single shard.
+//
+// A replica is filled by one manifest edit, and nothing else writes to a restoring table. So a replica that
+// has a file is complete, and a restore needs no other durable progress.
+#pragma once
+
+#include "backup/backup_context.h"
+#include "backup/objects/object_reader.h"
+#include "backup/shard_messages.h"
+#include "runtime/semaphore.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::backup {
+
+class Importer {
+ public:
+  explicit Importer(BackupContext& context);
+
+  void start();
+  Task<> close();
+
+  Task<Result<StartedImport>> start_import(ImportRequest request, rpc::CallContext call);
+  Task<Result<ImportProgress>> get_progress(ImportProgressRequest request, rpc::CallContext call);
+
+ private:
+  struct Import {
+    TableId table;
+    std::stop_source stop_source;
+    ImportProgress progress;
+    const ObjectReader* objects = nullptr;  // While it reads them.
+    Condition ended;
+  };
+
+  [[nodiscard]] bool is_restoring(TableId table) const;
+  void cancel_obsolete_imports();
+  Task<> run_import(ImportRequest request, std::shared_ptr<Import> import);
+  Task<Result<>> import_replica(const ImportRequest& request, Import& import);
+  Task<Result<>> fill_replica(const ImportRequest& request, Import& import,
+                              std::shared_ptr<storage::TabletReplica> replica);
+  Task<Result<>> merge_objects(const ImportRequest& request, ObjectReader& objects,
+                               storage::TabletReplica& replica, std::stop_token stop);
+
+  BackupContext& context_;
+  // An import stays until its end has been reported, or its table is no longer restoring.
+  std::map<std::pair<IncarnationId, TabletRange>, std::shared_ptr<Import>> imports_;
+  Semaphore merge_slots_;
+  storage::SSTableReader reader_{0};
+  topology::TopologyView::Subscription subscription_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,480 @@
+#include "backup/restore/restore_driver.h"
+
+#include <set>
+
+#include "backup/objects/manifest_roles.h"
+#include "backup/restore/restore_placement.h"
+#include "backup/restore/restore_plan.h"
+#include "backup/restore/restore_selection.h"
+#include "backup/shard_messages.h"
+#include "runtime/task_group.h"
+#include "topology/tablet_listing.h"
+#include "topology/user_types.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+constexpr std::size_t imports_in_flight_for_each_shard = 8;
+// A request that starts an import has its file list in memory.
+constexpr std::size_t import_starts_in_flight_for_each_node = 2;
+// Applying more records to the view in one step would stall the shard.
+constexpr std::size_t tablets_for_each_refresh = 512;
+constexpr Duration replica_creation_delay = 20ms;
+// A full disk fails the restore once no import has completed on the node for this long.
+constexpr Duration disk_full_timeout = 20s;
+
+topology::TablePointer find_restoring_table(const topology::Topology& topology, TableSchema schema) {
+  for (const auto& [id, table] : topology.get_tables()) {
+    schema.id = id;
+    if (table->state == topology::TableState::restoring && table->schema == schema) {
+      return table;
+    }
+  }
+  return nullptr;
+}
+
+class RestoreDriver {
+ public:
+  RestoreDriver(BackupContext& context, RunningJob& job)
+      : context_(context),
+        job_(job),
+        stop_(job.get_stop_token()),
+        import_scope_(stop_),
+        spool_(context.runtime, context.storage) {}
+
+  Task<Result<>> run();
+  // The destructor would stall the shard.
+  Task<> close();
+
+ private:
+  struct ReplicaImport {
+    ShardKey shard;
+    IncarnationId incarnation;
+    std::size_t table_index = 0;
+    TabletRange range;
+    std::uint64_t total_bytes = 0;
+    std::uint64_t downloaded_bytes = 0;
+  };
+
+  Task<Result<>> fill_tables();
+  // Without `spool`, the result has only the summaries of its file lists.
+  Task<Result<BackupManifest>> load_manifest(Spool* spool);
+  Task<Result<RestorePlacement>> place_tablets(const BackupManifest& manifest);
+  Task<Result<>> create_tables(const BackupManifest& manifest);
+  Task<Result<TableId>> create_table(const BackupManifest& manifest, const TableBackup& table,
+                                     const RestorePlacement::value_type& placement);
+  Task<Result<>> set_lifetime_bound(TableId table, Lifetime bound);
+  Task<Result<>> refresh_tables();
+  Task<Result<>> plan_imports();
+  Task<Result<>> plan_tablet(std::size_t table_index, const topology::TabletRecord& tablet);
+  Task<Result<>> run_imports();
+  Task<Result<>> import_replica(ReplicaImport& import);
+  Task<Result<>> start_import(const ReplicaImport& import);
+  Task<Result<ImportProgress>> request_progress(const ReplicaImport& import, bool is_started);
+  void set_downloaded_bytes(ReplicaImport& import, std::uint64_t downloaded_bytes);
+  [[nodiscard]] bool has_stayed_full(NodeId node);
+  Task<Result<>> restore_roles();
+  Task<Result<>> serve_table(TableId table);
+  Task<Result<>> drop_tables();
+
+  BackupContext& context_;
+  RunningJob& job_;
+  std::stop_token stop_;
+  StopScope import_scope_;
+  Spool spool_;
+  BackupManifest manifest_;
+  std::vector<TableId> table_ids_;        // Of each table of the manifest.
+  std::vector<CaptureSet> capture_sets_;  // The same. They replace the captures of `manifest_`.
+  std::map<ShardKey, std::vector<ReplicaImport>> imports_;
+  std::map<NodeId, Semaphore> start_slots_;
+  std::set<std::pair<IncarnationId, TabletRange>> complete_replicas_;
+  std::map<NodeId, TimePoint> disk_full_times_;  // The first since the node's last complete import.
+  std::uint64_t total_bytes_ = 0;
+  std::uint64_t downloaded_bytes_ = 0;
+};
+
+Task<Result<>> RestoreDriver::run() {
+  if (job_.get_record().outcome == JobOutcome::undecided) {
+    const Result<> result = co_await fill_tables();
+    CO_RETURN_IF_ERROR(co_await job_.decide_outcome(result));
+  }
+  stop_ = job_.get_driver_stop_token();
+  co_await context_.runtime.sync_points.reach("backup.restore_decided", stop_);
+  const JobRecord record = job_.get_record();
+  if (record.outcome != JobOutcome::commit) {
+    std::ignore = co_await job_.retry([this] { return drop_tables(); }, stop_);
+    CO_RETURN_IF_ERROR(check_stop(stop_));
+    co_return co_await job_.finish();
+  }
+  for (const auto& [table, name] : std::views::zip(record.tables, record.status.tables)) {
+    const Result<> result = co_await job_.retry([&] { return serve_table(table); }, stop_);
+    CO_RETURN_IF_ERROR(check_stop(stop_));
+    if (!result) {
+      job_.set_note(NoteKind::failure, fmt::format("the table {} cannot serve: {}", name, result.error()));
+    }
+  }
+  if (record.selection.includes_roles) {
+    const Result<> result = co_await job_.retry([this] { return restore_roles(); }, stop_);
+    CO_RETURN_IF_ERROR(check_stop(stop_));
+    if (!result) {
+      job_.set_note(NoteKind::failure, fmt::format("the roles cannot be restored: {}", result.error()));
+    }
+  }
+  co_return co_await job_.finish();
+}
+
+Task<> RestoreDriver::close() {
+  co_await clear_captures(manifest_);
+  for (CaptureSet& captures : capture_sets_) {
+    co_await captures.clear();
+  }
+  while (!complete_replicas_.empty()) {
+    complete_replicas_.erase(complete_replicas_.begin());
+    co_await maybe_yield();
+  }
+  co_await spool_.close();
+}
+
+Task<Result<>> RestoreDriver::restore_roles() {
+  CO_ASSIGN_OR_RETURN(BackupManifest manifest, co_await load_manifest(nullptr));
+  co_await clear_captures(manifest);
+  const auto add_roles = [&](topology::ClusterRecord& cluster) -> Result<> {
+    add_restored_roles(cluster, manifest);
+    return {};
+  };
+  co_return co_await context_.catalog.update_cluster(add_roles, stop_);
+}
+
+// Repeats until the current records have no replica that is not known to be complete.
+Task<Result<>> RestoreDriver::fill_tables() {
+  CO_ASSIGN_OR_RETURN(manifest_, co_await job_.retry([this] { return load_manifest(&spool_); }));
+  CO_RETURN_IF_ERROR(co_await create_tables(manifest_));
+  table_ids_ = job_.get_record().tables;
+  for (TableBackup& table : manifest_.tables) {
+    const std::vector<Capture> captures = std::exchange(table.captures, {});
+    CaptureSet set = co_await build_capture_set(captures);
+    capture_sets_.push_back(std::move(set));
+  }
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await job_.retry([this] { return plan_imports(); }));
+    if (imports_.empty()) {
+      co_return {};
+    }
+    job_.set_byte_counts(total_bytes_, downloaded_bytes_);
+    job_.set_transferring();
+    CO_RETURN_IF_ERROR(co_await run_imports());
+  }
+}
+
+Task<Result<>> RestoreDriver::run_imports() {
+  Result<> outcome;
+  const auto import_or_stop = [&](ReplicaImport& import) -> Task<Result<>> {
+    const Result<> result = co_await import_replica(import);
+    if (!result && outcome) {
+      outcome = result;
+      import_scope_.request_stop();
+    }
+    co_return result;
+  };
+  std::ignore = co_await for_each_concurrently(imports_, imports_.size(), [&](auto& shard) {
+    return for_each_concurrently(shard.second, imports_in_flight_for_each_shard, import_or_stop);
+  });
+  job_.set_wait_cause("");
+  co_return outcome;
+}
+
+Task<Result<BackupManifest>> RestoreDriver::load_manifest(Spool* spool) {
+  CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(job_.get_record().status.location));
+  const std::string key = job_.get_record().manifest_key;
+  auto download = spool != nullptr ? read_manifest(*store, key, spool, stop_)
+                                   : scan_manifest(*store, key, nullptr, stop_);
+  CO_ASSIGN_OR_RETURN(auto manifest, co_await download);
+  CO_RETURN_IF_ERROR(
+      apply_selection(manifest, job_.get_record().selection, job_.get_record().target_keyspace));
+  if (manifest.tables.size() != job_.get_record().status.tables.size()) {
+    co_return make_error(ErrorCode::corruption, "the manifest {} has changed since the restore started",
+                         store->describe_object(job_.get_record().manifest_key));
+  }
+  co_return manifest;
+}
+
+Task<Result<RestorePlacement>> RestoreDriver::place_tablets(const BackupManifest& manifest) {
+  auto result = co_await place_restored_tablets(context_, manifest, job_.get_record().selection.rows, stop_);
+  if (!result && result.error().code == ErrorCode::disk_full && has_stayed_full(NodeId())) {
+    result.error().code = ErrorCode::invalid_argument;
+  }
+  co_return result;
+}
+
+Task<Result<>> RestoreDriver::create_tables(const BackupManifest& manifest) {
+  RestorePlacement placement;
+  while (job_.get_record().tables.size() < manifest.tables.size()) {
+    const std::size_t index = job_.get_record().tables.size();
+    const auto place_and_create = [&]() -> Task<Result<TableId>> {
+      CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_schema(stop_));
+      // The keyspace can be created or altered after the placement.
+      if (placement.empty() ||
+          placement[index].front().size() !=
+              get_replication_factor(*context_.get_topology(), manifest, manifest.tables[index])) {
+        CO_ASSIGN_OR_RETURN(placement, co_await place_tablets(manifest));
+      }
+      co_return co_await create_table(manifest, manifest.tables[index], placement[index]);
+    };
+    CO_ASSIGN_OR_RETURN(const TableId table, co_await job_.retry(place_and_create));
+    CO_RETURN_IF_ERROR(co_await job_.retry(
+        [&] { return set_lifetime_bound(table, manifest.tables[index].lifetime_bound); }));
+    co_await context_.runtime.sync_points.reach("backup.table_created", stop_);
+    CO_RETURN_IF_ERROR(co_await job_.update_record([&](JobRecord& record) {
+      if (record.tables.size() == index) {
+        record.tables.push_back(table);
+      }
+    }));
+  }
+  co_return {};
+}
+
+// No other running job restores this name, so a restoring table that has it is empty and was created for us.
+Task<Result<TableId>> RestoreDriver::create_table(const BackupManifest& manifest, const TableBackup& table,
+                                                  const RestorePlacement::value_type& placement) {
+  if (context_.get_topology()->find_keyspace(table.schema.keyspace) == nullptr) {
+    const Result<> result =
+        co_await context_.catalog.create_keyspace(manifest.keyspaces.at(table.schema.keyspace), stop_);
+    if (!result && result.error().code != ErrorCode::already_exists) {
+      co_return std::unexpected(result.error());
+    }
+  }
+  TableSchema schema;
+  const auto import_types = [&](topology::KeyspaceSchema& target) {
+    schema = table.schema;
+    return topology::import_user_types(schema, manifest.keyspaces.at(schema.keyspace).user_types,
+                                       target.keyspace.user_types);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await context_.catalog.update_keyspace_schema(table.schema.keyspace, import_types, stop_));
+  const auto id = co_await context_.catalog.create_table(schema, topology::TableState::restoring,
+                                                         table.ranges, stop_, placement);
+  if (id || id.error().code != ErrorCode::already_exists) {
+    co_return id;
+  }
+  CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_schema(stop_));
+  const topology::TablePointer existing_table = find_restoring_table(*context_.get_topology(), schema);
+  co_return existing_table ? existing_table->schema.id : id;
+}
+
+// A restoring table is created without a bound, and takes no writes that could raise one.
+Task<Result<>> RestoreDriver::set_lifetime_bound(TableId table, Lifetime bound) {
+  const auto set_bound = [bound](topology::TableRecord& record) -> Result<> {
+    if (record.state == topology::TableState::restoring) {
+      record.lifetime_bound = bound;
+    }
+    return {};
+  };
+  if (bound == unbounded_lifetime) {
+    co_return {};
+  }
+  co_return co_await context_.catalog.update_table(table, set_bound, stop_);
+}
+
+Task<Result<>> RestoreDriver::refresh_tables() {
+  CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_schema(stop_));
+  for (const auto& [id, table] : std::views::zip(table_ids_, manifest_.tables)) {
+    const auto depth =
+        static_cast<std::uint8_t>(std::bit_width(table.ranges.size() / tablets_for_each_refresh));
+    for (TabletRange range{depth, 0}; range.index >> depth == 0; ++range.index) {
+      CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_tablets(id, range, stop_));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> RestoreDriver::plan_imports() {
+  CO_RETURN_IF_ERROR(co_await refresh_tables());
+  const auto topology = context_.get_topology();
+  imports_.clear();
+  total_bytes_ = downloaded_bytes_;
+  for (const auto& [table_index, id] : std::views::enumerate(table_ids_)) {
+    // A restored etcd can hold a record of this job from before its commit.
+    if (const auto stored = topology->find_table(id);
+        stored && stored->state == topology::TableState::serving) {
+      continue;
+    }
+    std::vector<TabletRange> ranges;
+    std::vector<topology::TabletPointer> tablets = co_await list_tablets_in_steps(*topology, id);
+    for (topology::TabletPointer& entry : tablets) {
+      const topology::TabletPointer tablet = std::move(entry);
+      ranges.push_back(tablet->range);
+      CO_RETURN_IF_ERROR(co_await plan_tablet(table_index, *tablet));
+      co_await maybe_yield();
+    }
+    if (!is_ring_tiled(ranges)) {
+      co_return make_error(ErrorCode::not_found, "the table {} was dropped during the restore",
+                           get_qualified_name(manifest_.tables[table_index].schema));
+    }
+  }
+  co_return {};
+}
+
+// A replica on a removed node is left to its rebuild, which starts only once the table serves.
+Task<Result<>> RestoreDriver::plan_tablet(std::size_t table_index, const topology::TabletRecord& tablet) {
+  const RowSelection rows = job_.get_record().selection.rows;
+  CO_ASSIGN_OR_RETURN(const auto files,
+                      co_await list_files_of_range(capture_sets_[table_index], tablet.range, rows));
+  const std::uint64_t tablet_bytes = compute_total_bytes(files);
+  std::size_t voter_count = 0;
+  for (const topology::ReplicaLocation& replica : tablet.replicas) {
+    if (context_.is_removed(replica.node)) {
+      continue;
+    }
+    ++voter_count;
+    if (!complete_replicas_.contains({replica.incarnation, tablet.range})) {
+      const ShardKey shard(replica.node, replica.shard);
+      imports_[shard].push_back({shard, replica.incarnation, table_index, tablet.range, tablet_bytes});
+      total_bytes_ += tablet_bytes;
+    }
+  }
+  if (voter_count < tablet.get_required_source_count()) {
+    co_return make_error(
+        ErrorCode::not_found,
+        "tablet {} of {} has only {} of its {} replicas, because nodes were removed; repeat the restore",
+        tablet.range, get_qualified_name(manifest_.tables[table_index].schema), voter_count,
+        tablet.replicas.size());
+  }
+  co_return {};
+}
+
+Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
+  const std::stop_token stop = import_scope_.get_token();
+  const NodeId node = import.shard.first;
+  bool is_started = false;
+  bool has_set_wait_cause = false;
+  while (!stop.stop_requested()) {
+    if (context_.is_removed(node)) {
+      set_downloaded_bytes(import, 0);
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(const ImportProgress progress, co_await request_progress(import, is_started));
+    is_started = !progress.error;
+    if (!progress.error) {
+      if (std::exchange(has_set_wait_cause, false)) {
+        job_.set_wait_cause("");
+      }
+      set_downloaded_bytes(import, progress.is_complete
+                                       ? import.total_bytes
+                                       : std::min(progress.downloaded_bytes, import.total_bytes));
+      if (progress.is_complete) {
+        disk_full_times_.erase(node);
+        complete_replicas_.emplace(import.incarnation, import.range);
+        co_return {};
+      }
+      continue;
+    }
+    const Error error{progress.error->code,
+                      fmt::format("node {} cannot import tablet {}: {}", context_.get_node_name(node),
+                                  import.range, *progress.error)};
+    if (is_permanent_error(error) || (error.code == ErrorCode::disk_full && has_stayed_full(node))) {
+      co_return std::unexpected(error);
+    }
+    has_set_wait_cause = true;
+    job_.set_wait_cause(error.message);
+    co_await sleep_for(error.code == ErrorCode::closed ? replica_creation_delay : RunningJob::retry_delay,
+                       stop);
+  }
+  co_return check_stop(stop);
+}
+
+// Notes a refusal for lack of space, on `node` or, for the default id, in the whole cluster.
+bool RestoreDriver::has_stayed_full(NodeId node) {
+  const TimePoint now = context_.get_time();
+  return now > disk_full_times_.emplace(node, now).first->second + disk_full_timeout;
+}
+
+Task<Result<>> RestoreDriver::start_import(const ReplicaImport& import) {
+  const rpc::CallOptions options{.stop = import_scope_.get_token()};
+  const auto [node, shard] = import.shard;
+  Semaphore& slots = start_slots_.try_emplace(node, import_starts_in_flight_for_each_node).first->second;
+  CO_ASSIGN_OR_RETURN(const auto slot, co_await slots.acquire(1, options.stop));
+  const CaptureSet& captures = capture_sets_[import.table_index];
+  const std::set<std::uint8_t> captured_slots(
+      std::from_range, captures.find_overlapping(import.range) | std::views::transform(&Capture::slot));
+  ImportRequest request{
+      .location = job_.get_record().status.location,
+      .table = table_ids_[import.table_index],
+      .incarnation = import.incarnation,
+      .range = import.range,
+      .batch_partitions = list_batch_partitions(manifest_.tables[import.table_index], import.range),
+      .rows = job_.get_record().selection.rows,
+      .slot_count = static_cast<std::uint32_t>(captured_slots.size())};
+  CO_ASSIGN_OR_RETURN(const auto files, co_await list_files_of_range(captures, import.range, request.rows));
+  request.files = FileList(files);
+  CO_RETURN_IF_ERROR(co_await context_.call_shard(node, shard, request, options));
+  co_return {};
+}
+
+// Fails only if the table has been dropped. The failure of a call is returned as that of the import.
+Task<Result<ImportProgress>> RestoreDriver::request_progress(const ReplicaImport& import, bool is_started) {
+  const topology::TablePointer table = context_.get_topology()->find_table(table_ids_[import.table_index]);
+  if (!table || table->state != topology::TableState::restoring) {
+    co_return make_error(ErrorCode::not_found, "the table {} was dropped during the restore",
+                         get_qualified_name(manifest_.tables[import.table_index].schema));
+  }
+  if (!is_started) {
+    if (const Result<> started = co_await start_import(import); !started) {
+      co_return ImportProgress{.error = started.error()};
+    }
+  }
+  const ImportProgressRequest request{import.incarnation, import.range};
+  const rpc::CallOptions options{.stop = import_scope_.get_token()};
+  const auto progress =
+      co_await context_.call_shard(import.shard.first, import.shard.second, request, options);
+  co_return progress ? *progress : ImportProgress{.error = progress.error()};
+}
+
+void RestoreDriver::set_downloaded_bytes(ReplicaImport& import, std::uint64_t downloaded_bytes) {
+  downloaded_bytes_ += downloaded_bytes - std::exchange(import.downloaded_bytes, downloaded_bytes);
+  job_.set_byte_counts(total_bytes_, downloaded_bytes_);
+}
+
+Task<Result<>> RestoreDriver::serve_table(TableId table) {
+  return context_.catalog.update_table(
+      table,
+      [](topology::TableRecord& record) -> Result<> {
+        if (record.state == topology::TableState::dropped) {
+          return make_error(ErrorCode::not_found, "it was dropped during the restore");
+        }
+        record.state = topology::TableState::serving;
+        return {};
+      },
+      stop_);
+}
+
+// Never drops a serving table. The last table that was created may be missing from the record.
+Task<Result<>> RestoreDriver::drop_tables() {
+  CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_schema(stop_));
+  const auto topology = context_.get_topology();
+  const JobRecord record = job_.get_record();
+  const std::size_t next_index = record.tables.size();
+  for (const auto& [id, table] : topology->get_tables()) {
+    const bool is_next = next_index < record.status.tables.size() &&
+                         record.status.tables[next_index] == get_qualified_name(table->schema);
+    if (table->state == topology::TableState::restoring &&
+        (is_next || std::ranges::contains(record.tables, id))) {
+      const Result<> result = co_await context_.catalog.drop_table(id, stop_);
+      if (!result && result.error().code != ErrorCode::not_found) {
+        co_return result;
+      }
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<> drive_restore(BackupContext& context, RunningJob& job) {
+  RestoreDriver driver(context, job);
+  // It fails only when the driver must stop.
+  std::ignore = co_await driver.run();
+  co_await driver.close();
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,22 @@
+// Reduces a manifest to what one restore creates, under the names that it gives. Pure functions.
+#pragma once
+
+#include "backup/backup_messages.h"
+#include "backup/objects/backup_manifest.h"
+#include "backup/selection.h"
+
+namespace tabletdb::backup {
+
+// Returns the names as "keyspace.table", sorted and unique. One without a keyspace is in `keyspace`.
+[[nodiscard]] Result<std::vector<std::string>> qualify_table_names(const std::string& keyspace,
+                                                                   std::vector<std::string> tables);
+
+[[nodiscard]] Result<Selection> parse_selection(const StartRestoreRequest& request,
+                                                const BackupManifest& manifest);
+
+// Of the roles it leaves all, or for selected tables only the grants on those, or none. It joins the ranges
+// that have no selected row. An empty `target_keyspace` keeps the names.
+[[nodiscard]] Result<> apply_selection(BackupManifest& manifest, const Selection& selection,
+                                       const std::string& target_keyspace);
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,120 @@
+#include "backup/upload/pin_receiver.h"
+
+#include "runtime/stop_scope.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+// A copy goes only to a disk that stays emptier by this fraction, so it is not sent back.
+constexpr double min_used_fraction_difference = 0.02;
+constexpr std::size_t file_copy_concurrency = 8;
+constexpr Duration store_check_timeout = 200ms;
+constexpr Duration sender_upload_timeout = 2s;
+
+}  // namespace
+
+double get_used_fraction(const storage::DiskBudget& budget) {
+  return static_cast<double>(budget.get_used_bytes()) / static_cast<double>(budget.get_capacity_bytes());
+}
+
+Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc::CallContext call) {
+  CO_RETURN_IF_ERROR(co_await check_store_access(request, call.stop));
+  const StopScope scope(context_.runtime.executor, call.stop, call.deadline);
+  std::vector<storage::FilePin> files = co_await obtain_files(request, scope.get_token());
+  if (files.empty()) {
+    co_return AdoptedPins{};
+  }
+  co_await context_.runtime.sync_points.reach("backup.handover.files_present", scope.get_token());
+  CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
+  std::erase_if(files, [this](const storage::FilePin& file) { return !try_lock_file(file.get_info().id); });
+  // If this is stale, the driver corrects it when it sees the new adoption number.
+  context_.spare_files[request.backup].insert_range(request.spare_files);
+  const Result<> result =
+      co_await context_.storage.get_file_registry().add_backup_pins(request.backup, request.table, files);
+  ++adoption_number_;
+  AdoptedPins adopted;
+  for (const storage::FilePin& file : std::exchange(files, {})) {
+    unlock_file(file.get_info().id);
+    adopted.files.push_back(file.get_info().id);
+  }
+  CO_RETURN_IF_ERROR(result);
+  for (const FileId file : adopted.files) {
+    adopted_files_[file] = {request.earlier_holders[file], context_.get_time()};
+  }
+  context_.storage.get_file_registry().get_backup_pin_condition().notify_all();
+  co_await context_.runtime.sync_points.reach("backup.handover.adopted", scope.get_token());
+  co_return adopted;
+}
+
+// The node may have joined after the backup checked the location, and may lack credentials or the mount of a
+// directory. A store that fails or does not answer does so for the sender too.
+Task<Result<>> PinReceiver::check_store_access(const AdoptPinsRequest& request, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
+  if (checked_backup_ == request.backup) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await store->check_credentials(stop));
+  const StopScope scope(context_.runtime.executor, stop, context_.get_time() + store_check_timeout);
+  const auto size_bytes =
+      co_await store->get_object_size(get_pending_manifest_key(request.backup), scope.get_token());
+  if (!size_bytes && size_bytes.error().code == ErrorCode::not_found) {
+    co_return std::unexpected(size_bytes.error());
+  }
+  checked_backup_ = request.backup;
+  co_return {};
+}
+
+bool PinReceiver::has_space_for_copies(const AdoptPinsRequest& request) const {
+  const storage::DiskBudget& budget = context_.storage.get_budget();
+  const double added_fraction = static_cast<double>(compute_total_bytes(request.files)) /
+                                static_cast<double>(budget.get_capacity_bytes());
+  return get_used_fraction(budget) + added_fraction + min_used_fraction_difference <
+         request.sender_used_fraction;
+}
+
+Task<std::vector<storage::FilePin>> PinReceiver::obtain_files(const AdoptPinsRequest& request,
+                                                              std::stop_token stop) {
+  // Incoming moves need the link, and will fill the disk further.
+  const bool can_copy = request.copy_source && has_space_for_copies(request) &&
+                        context_.replicas.get_status().incoming_move_count == 0;
+  std::vector<storage::FilePin> files;
+  const auto obtain_file = [&](const storage::FileInfo& info) -> Task<Result<>> {
+    std::optional<storage::FilePin> file =
+        context_.storage.get_file_registry().try_pin(info.id, storage::FileHolder::reader);
+    if (file && file->is_held_by(storage::FileHolder::live_set)) {
+      if (!file->is_damaged() && file->get_info().checksum == info.checksum) {
+        files.push_back(*std::move(file));
+      }
+    } else if (can_copy) {
+      if (Result<storage::FilePin> copy = co_await copy_file(*request.copy_source, info, stop); copy) {
+        files.push_back(*std::move(copy));
+      }
+    }
+    co_return {};
+  };
+  std::ignore = co_await for_each_concurrently(request.files, file_copy_concurrency, obtain_file);
+  co_return files;
+}
+
+Task<Result<storage::FilePin>> PinReceiver::copy_file(ShardAddress source, storage::FileInfo file,
+                                                      std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto staged, co_await context_.replicas.pull_file(std::move(source), file, stop));
+  CO_RETURN_IF_ERROR(co_await context_.storage.get_file_registry().sync_directory());
+  context_.runtime.sync_points.mark("backup.handover.file_copied");
+  co_return staged->pin_finished_file();
+}
+
+bool PinReceiver::may_sender_be_uploading(FileId file) const {
+  return is_adopted(file) && context_.get_time() < adopted_files_.at(file).time + sender_upload_timeout;
+}
+
+void PinReceiver::forget_unpinned_files(const std::vector<storage::BackupPin>& pins) {
+  decltype(adopted_files_) pinned_files;
+  for (const storage::BackupPin& pin : pins) {
+    pinned_files.insert(adopted_files_.extract(pin.file.id));
+  }
+  adopted_files_ = std::move(pinned_files);
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,309 @@
+#include "backup/upload/uploader.h"
+
+#include <algorithm>
+#include <set>
+
+namespace tabletdb::backup {
+
+namespace {
+
+// Ranking visits every pin; this pause after it keeps its share of the core at a few percent.
+constexpr Duration ranking_pause_for_each_pin = 10us;
+constexpr Duration max_ranking_interval = 1s;
+constexpr Duration job_check_interval = 5s;
+constexpr Duration retry_delay = 250ms;
+constexpr Duration min_release_interval = 5ms;
+
+}  // namespace
+
+Uploader::Uploader(BackupContext& context, PinReceiver& pin_receiver)
+    : context_(context),
+      pin_receiver_(pin_receiver),
+      pin_sender_(context, pin_receiver),
+      resources_{.limiter = RateLimiter(context.runtime.executor)},
+      tasks_(context.runtime.executor, SchedulingClass::backup) {
+  resources_.on_unreadable_file = [this](const PendingFile& file, const Error& error) {
+    context_.runtime.logger.error("file {} cannot be uploaded: {}", file.info.id, error);
+    for (const BackupId backup : file.backups) {
+      jobs_[backup].progress.abandoned_bytes += file.info.size_bytes;
+      jobs_[backup].progress.read_error = error.message;
+    }
+  };
+}
+
+void Uploader::start() {
+  apply_rate_limit();
+  subscription_ = context_.catalog.get_view().subscribe(
+      [this](const topology::TopologyUpdate& update) { apply_topology_update(update); });
+  tasks_.spawn(watch_pins());
+  tasks_.spawn(run_ranking());
+  tasks_.spawn(run_job_checks());
+  // This one must keep up with client writes.
+  tasks_.spawn(run_space_checks(), SchedulingClass::foreground);
+}
+
+Task<> Uploader::close() {
+  subscription_.reset();
+  co_await tasks_.close();
+  co_await pin_sender_.close();
+  for (UploadQueue& queue : queues_ | std::views::values) {
+    co_await queue.close();
+  }
+}
+
+void Uploader::request_ranking() {
+  is_ranking_stale_ = true;
+  ranking_requested_.notify_all();
+}
+
+void Uploader::apply_topology_update(const topology::TopologyUpdate& update) {
+  if (update.cluster || !update.nodes.empty()) {
+    apply_rate_limit();
+  }
+  const NodeId local_node = context_.rpc.get_local_address().node;
+  const auto has_local_replica = [&](const topology::TabletPointer& tablet) {
+    return std::ranges::contains(tablet->replicas, local_node, &topology::ReplicaLocation::node);
+  };
+  if (!jobs_.empty() && (update.cluster || std::ranges::any_of(update.tablets, has_local_replica))) {
+    request_ranking();
+  }
+}
+
+void Uploader::apply_rate_limit() {
+  const auto topology = context_.get_topology();
+  const topology::NodeRecord* node = topology->find_node(context_.rpc.get_local_address().node);
+  const std::uint64_t shard_count = node != nullptr ? node->shard_count : 1;
+  const std::uint64_t node_rate = topology->get_cluster().upload_bytes_per_second;
+  resources_.bytes_per_second = node_rate == 0 ? 0 : std::max<std::uint64_t>(1, node_rate / shard_count);
+  resources_.node_bytes_per_second = node_rate;
+  resources_.limiter.set_rate(resources_.bytes_per_second);
+  resources_.limiter.set_paused(topology->get_cluster().is_upload_paused);
+}
+
+Task<> Uploader::watch_pins() {
+  Condition& pin_condition = context_.storage.get_file_registry().get_backup_pin_condition();
+  while (co_await pin_condition.wait(tasks_.get_stop_token()) == WaitStatus::ready) {
+    request_ranking();
+  }
+}
+
+Task<> Uploader::run_ranking() {
+  const std::stop_token stop = tasks_.get_stop_token();
+  while (!stop.stop_requested()) {
+    is_ranking_stale_ = false;
+    const std::vector<storage::BackupPin> pins = context_.storage.get_file_registry().list_backup_pins();
+    rank_pins(pins);
+    co_await sleep_for(pins.size() * ranking_pause_for_each_pin, stop);
+    co_await ranking_requested_.wait_until(
+        [this] { return is_ranking_stale_; }, stop,
+        pins.empty() && queues_.empty() ? no_deadline : context_.get_time() + max_ranking_interval);
+  }
+}
+
+void Uploader::rank_pins(const std::vector<storage::BackupPin>& pins) {
+  const auto topology = context_.get_topology();
+  std::map<std::string, std::map<FileId, PendingFile>> files_by_location;
+  std::vector<HeldPin> held_pins;
+  pin_receiver_.forget_unpinned_files(pins);
+  for (PinningJob& job : jobs_ | std::views::values) {
+    job.has_pins = false;
+  }
+  for (const storage::BackupPin& pin : pins) {
+    PinningJob& job = jobs_[pin.backup];
+    job.has_pins = true;
+    if (std::exchange(job.is_released, false)) {
+      job.check_time = context_.get_time();
+    }
+    if (!job.location.empty()) {
+      // The pins of one backup are in the order of their ids.
+      auto& files = files_by_location[job.location];
+      PendingFile& file = files.try_emplace(files.end(), pin.file.id)->second;
+      file.info = pin.file;
+      file.rank =
+          std::min(file.backups.empty() ? UploadRank::spare : file.rank, compute_rank(*topology, pin));
+      file.backups.push_back(pin.backup);
+      file.start_time = std::max(file.start_time, job.start_time);
+      if (pin.state != storage::FileState::live) {
+        held_pins.push_back({pin, job.location});
+      }
+    }
+  }
+  pin_sender_.offer_pins(held_pins);
+  for (const std::string& location : files_by_location | std::views::keys) {
+    queues_.try_emplace(location, context_, resources_, location);
+  }
+  for (auto& [location, queue] : queues_) {
+    queue.set_files(std::move(files_by_location[location]));
+  }
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.is_idle(); });
+  pins_ranked_.notify_all();
+}
+
+UploadRank Uploader::compute_rank(const topology::Topology& topology, const storage::BackupPin& pin) const {
+  if (pin.state == storage::FileState::cleaned_up) {
+    return UploadRank::cleaned_up;
+  }
+  if (pin_receiver_.may_sender_be_uploading(pin.file.id)) {
+    return UploadRank::spare;
+  }
+  if (pin.state == storage::FileState::compacted) {
+    return pin_receiver_.is_adopted(pin.file.id) ? UploadRank::adopted : UploadRank::compacted;
+  }
+  if (context_.is_spare(pin)) {
+    return UploadRank::spare;
+  }
+  if (pin_receiver_.is_adopted(pin.file.id)) {
+    return UploadRank::adopted;
+  }
+  const topology::TabletPointer tablet = topology.find_tablet(pin.table, pin.file.first_token);
+  if (!tablet) {
+    return UploadRank::moving;
+  }
+  const ShardAddress& local = context_.rpc.get_local_address();
+  const auto replica = std::ranges::find_if(tablet->replicas, [&](const topology::ReplicaLocation& location) {
+    return location.is_on_shard(local);
+  });
+  const bool is_leaving = replica == tablet->replicas.end() ||
+                          (tablet->move && tablet->move->slot == replica - tablet->replicas.begin());
+  return is_leaving ? UploadRank::moving : UploadRank::live;
+}
+
+Task<> Uploader::run_job_checks() {
+  const std::stop_token stop = tasks_.get_stop_token();
+  const auto get_check_time = [](const auto& entry) { return entry.second.check_time; };
+  while (!stop.stop_requested()) {
+    const auto job = std::ranges::min_element(jobs_, {}, get_check_time);
+    if (job == jobs_.end() || job->second.check_time > context_.get_time()) {
+      co_await pins_ranked_.wait(stop, job == jobs_.end() ? no_deadline : job->second.check_time);
+    } else if (!job->second.has_pins) {
+      context_.spare_files.erase(job->first);
+      jobs_.erase(job);
+    } else {
+      job->second.check_time = context_.get_time() + job_check_interval;
+      // Only this task erases jobs.
+      if (!co_await check_job(job->first)) {
+        job->second.check_time = context_.get_time() + retry_delay;
+      }
+    }
+  }
+}
+
+Task<Result<>> Uploader::check_job(BackupId backup) {
+  CO_ASSIGN_OR_RETURN(const auto record, co_await context_.jobs.find_job(backup, tasks_.get_stop_token()));
+  // A job is created before its first capture, so one without a record has finished.
+  if (!record || record->is_finished()) {
+    context_.runtime.sync_points.mark("backup.pins_of_finished_job");
+    const ReleasePinsRequest request{backup};
+    CO_RETURN_IF_ERROR(co_await release_pins(request, {}));
+    jobs_[backup].is_released = true;
+    request_ranking();
+    co_return {};
+  }
+  jobs_[backup].location = record->status.location;
+  jobs_[backup].start_time = record->status.start_time;
+  request_ranking();
+  co_return {};
+}
+
+Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rpc::CallContext /*call*/) {
+  std::vector<FileId> files;
+  for (const storage::BackupPin& pin : context_.storage.get_file_registry().list_backup_pins()) {
+    if (pin.backup == request.backup &&
+        (!request.files || std::ranges::binary_search(*request.files, pin.file.id))) {
+      files.push_back(pin.file.id);
+    }
+  }
+  if (!files.empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.storage.get_file_registry().release_backup_pins(request.backup, std::move(files)));
+  }
+  context_.spare_files.erase(request.backup);
+  if (!request.spare_files.empty()) {
+    context_.spare_files[request.backup].insert_range(request.spare_files);
+  }
+  request_ranking();
+  co_return ReleasedPins{};
+}
+
+Task<> Uploader::run_space_checks() {
+  const std::stop_token stop = tasks_.get_stop_token();
+  while (const std::uint64_t revoked_bytes =
+             co_await context_.storage.get_file_registry().wait_for_backup_revocation(stop)) {
+    // A failed release is repeated.
+    std::ignore = co_await drop_pins(revoked_bytes);
+    co_await sleep_for(min_release_interval, stop);
+  }
+}
+
+// Drops the pins of files that are not live, the spare ones and then the least urgent uploads first, until
+// they add up to `byte_count`.
+Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
+  std::vector<storage::BackupPin> pins = context_.storage.get_file_registry().list_backup_pins();
+  std::erase_if(pins, [](const storage::BackupPin& pin) { return pin.state == storage::FileState::live; });
+  std::ranges::sort(pins, std::greater(), [this](const storage::BackupPin& pin) {
+    // In token order, so that few captures are lost.
+    return std::tuple(context_.is_spare(pin), pin.state, pin.table, pin.file.first_token, pin.file.id,
+                      pin.backup);
+  });
+  std::map<BackupId, std::vector<FileId>> files_by_backup;
+  std::set<FileId> files;
+  std::uint64_t dropped_bytes = 0;
+  for (const storage::BackupPin& pin : pins) {
+    if (dropped_bytes >= byte_count && !files.contains(pin.file.id)) {
+      break;
+    }
+    dropped_bytes += files.insert(pin.file.id).second ? pin.file.size_bytes : 0;
+    files_by_backup[pin.backup].push_back(pin.file.id);
+    jobs_[pin.backup].progress.abandoned_bytes += context_.is_spare(pin) ? 0 : pin.file.size_bytes;
+    jobs_[pin.backup].progress.has_dropped_pins = true;
+  }
+  for (auto& [backup, backup_files] : files_by_backup) {
+    context_.runtime.sync_points.mark("backup.pins_dropped");
+    context_.runtime.logger.warn("the disk is nearly full: backup {} drops {} pins", backup,
+                                 backup_files.size());
+    CO_RETURN_IF_ERROR(
+        co_await context_.storage.get_file_registry().release_backup_pins(backup, std::move(backup_files)));
+  }
+  request_ranking();
+  co_return {};
+}
+
+Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest request,
+                                                    rpc::CallContext /*call*/) {
+  UploadProgress progress;
+  const UploadQueue* queue = nullptr;
+  if (const auto entry = jobs_.find(request.backup); entry != jobs_.end()) {
+    PinningJob& job = entry->second;
+    progress = std::exchange(job.progress, {});
+    if (const auto location = queues_.find(job.location); location != queues_.end()) {
+      queue = &location->second;
+      progress.is_uploading = queue->is_uploading(request.backup);
+      progress.store_error = queue->get_store_error();
+      job.check_time = context_.get_time() + job_check_interval;
+    }
+  }
+  for (const storage::BackupPin& pin : context_.storage.get_file_registry().list_backup_pins()) {
+    if (pin.backup == request.backup && request.lists_files) {
+      progress.pinned_files.push_back(pin.file.id);
+    }
+    if (pin.backup == request.backup && !context_.is_spare(pin)) {
+      ++progress.pinned_file_count;
+      progress.remaining_bytes +=
+          pin.file.size_bytes - (queue != nullptr ? queue->get_sent_bytes(pin.file.id) : 0);
+    }
+  }
+  progress.adoption_number = pin_receiver_.get_adoption_number();
+  co_return progress;
+}
+
+UploadStatistics Uploader::get_statistics() const {
+  UploadStatistics statistics = resources_.statistics;
+  boost::unordered_flat_set<FileId> files;
+  for (const storage::BackupPin& pin : context_.storage.get_file_registry().list_backup_pins()) {
+    statistics.pending_bytes += files.insert(pin.file.id).second ? pin.file.size_bytes : 0;
+  }
+  statistics.pending_file_count = files.size();
+  return statistics;
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,59 @@
+// Ends every backup pin of one shard: by an upload or a handover, because its job is over or does not need
+// it, or because the disk is nearly full. The durable pins are its only state, so it resumes after a restart
+// and needs no leader. Single shard.
+#pragma once
+
+#include "backup/shard_messages.h"
+#include "backup/upload/pin_sender.h"
+#include "backup/upload/upload_queue.h"
+
+namespace tabletdb::backup {
+
+class Uploader {
+ public:
+  Uploader(BackupContext& context, PinReceiver& pin_receiver);
+
+  void start();
+  Task<> close();
+
+  Task<Result<UploadProgress>> get_progress(UploadProgressRequest request, rpc::CallContext call);
+  Task<Result<ReleasedPins>> release_pins(ReleasePinsRequest request, rpc::CallContext call);
+  [[nodiscard]] UploadStatistics get_statistics() const;
+
+ private:
+  struct PinningJob {
+    std::string location;  // Empty until the job's record has been read.
+    WallTime start_time;
+    TimePoint check_time;  // When to read the record, unless the job's driver calls before.
+    bool has_pins = false;
+    bool is_released = false;  // It has finished, so any pin is from a late capture.
+    UploadProgress progress;   // Only the fields on abandoned pins.
+  };
+
+  void request_ranking();
+  void apply_topology_update(const topology::TopologyUpdate& update);
+  void apply_rate_limit();
+  Task<> watch_pins();
+  Task<> run_ranking();
+  void rank_pins(const std::vector<storage::BackupPin>& pins);
+  [[nodiscard]] UploadRank compute_rank(const topology::Topology& topology,
+                                        const storage::BackupPin& pin) const;
+  Task<> run_job_checks();
+  Task<Result<>> check_job(BackupId backup);
+  Task<> run_space_checks();
+  Task<Result<>> drop_pins(std::uint64_t byte_count);
+
+  BackupContext& context_;
+  PinReceiver& pin_receiver_;
+  PinSender pin_sender_;
+  UploadResources resources_;
+  std::map<BackupId, PinningJob> jobs_;
+  std::map<std::string, UploadQueue> queues_;  // By location, so that one outage does not stop the others.
+  bool is_ranking_stale_ = true;
+  Condition ranking_requested_;
+  Condition pins_ranked_;
+  topology::TopologyView::Subscription subscription_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,1 @@
+add_module(clock tabletdb_topology tabletdb_rpc)

@@ -1,0 +1,360 @@
+#include "coordinator/write_sender.h"
+
+#include <ranges>
+
+#include "base/prefetch.h"
+
+namespace tabletdb::coordinator {
+
+namespace {
+
+constexpr std::size_t round_overhead_bytes = 768;
+// A pending write also has copies in the send queue, or in the request and log frame of a local replica.
+constexpr std::size_t backlog_copy_count = 4;
+// Bounds the step in which a replica logs or applies a batch.
+constexpr std::size_t max_batch_write_count = 128;
+// A batch has the deadline of its first write, so the others can time out this much early.
+constexpr Duration max_deadline_difference = 5ms;
+// The first skipped write costs a catch-up, and further ones little more. So a destination that was just
+// skipped leaves more of the memory to those that are not behind yet.
+constexpr std::size_t lagging_backlog_weight = 4;
+constexpr Duration skipped_lag_duration = 1s;
+// A destination without credit counts as stalled after this long without an acknowledgement.
+constexpr Duration stalled_destination_timeout = 250ms;
+// Clients with a usual concurrency limit stay below this, so a stall delays them but fails none.
+constexpr std::size_t max_stalled_round_count = 1024;
+
+std::size_t get_backlog_bytes(const WriteRound& round) {
+  return (backlog_copy_count * round.request.partition.size()) + round_overhead_bytes;
+}
+
+}  // namespace
+
+struct OutgoingWriteBatch {
+  struct Entry {
+    WriteRoundPointer round;
+    std::size_t slot = 0;
+
+    [[nodiscard]] const topology::ReplicaLocation& get_replica() const {
+      return round->quorum.tablet->replicas[slot];
+    }
+  };
+
+  WriteDestination& destination;
+  TimePoint deadline;
+  bool is_deferred = false;  // Its writes are for one tablet, and wait for their replica together.
+  std::vector<Entry> entries;
+  std::size_t size_bytes = 0;
+
+  [[nodiscard]] bool can_add(const WriteRound& round) const {
+    return entries.size() < max_batch_write_count &&
+           size_bytes + round.request.partition.size() <= topology::WriteBatchRequest::target_bytes &&
+           round.deadline >= deadline && round.deadline - deadline <= max_deadline_difference;
+  }
+  void add_entry(Entry entry) {
+    size_bytes += entry.round->request.partition.size();
+    entries.push_back(std::move(entry));
+  }
+  void seal() {
+    if (destination.open_batch == this) {
+      destination.open_batch = nullptr;
+    }
+  }
+};
+
+WriteSender::WriteSender(const RequestContext& context, MissedWrites& missed_writes)
+    : context_(context), missed_writes_(missed_writes), tasks_(context.runtime.executor) {}
+
+void WriteSender::start_round(const WriteRoundPointer& round) {
+  for (const auto& [slot, replica] : std::views::enumerate(round->quorum.tablet->replicas)) {
+    round->voting_slots[slot] = replica.is_voter();
+    round->destinations[slot] = &destinations_[{replica.node, replica.shard}];
+    round->skipped_slots[slot] = !has_credit(*round->destinations[slot]);
+  }
+  ++awaited_round_count_;
+  if (!round->has_predecessor) {
+    round->interval = missed_writes_.begin_write();
+  }
+  if (round->skipped_slots.any() && should_refuse(*round)) {
+    round->skipped_slots.reset();
+    round->failed_slots = round->voting_slots;
+    round->error = {
+        ErrorCode::overloaded,
+        fmt::format("the quorum of tablet {} needs a replica that has stalled, and {} writes are waiting",
+                    round->quorum.tablet->range, max_stalled_round_count)};
+    return;
+  }
+  for (std::size_t slot = 0; slot < round->quorum.tablet->replicas.size(); ++slot) {
+    if (round->skipped_slots[slot]) {
+      context_.runtime.sync_points.mark("coordinator.write.skipped_replica");
+      round->destinations[slot]->lag_end_time = context_.runtime.executor.get_deadline(skipped_lag_duration);
+    } else {
+      add_to_batch(round, slot);
+    }
+  }
+  while (!round->is_quorum(round->pending_slots)) {
+    const std::optional<std::size_t> slot = select_skipped_voter(*round);
+    if (!slot) {
+      break;
+    }
+    add_to_batch(round, *slot);
+  }
+}
+
+bool WriteSender::has_credit(const WriteDestination& destination) const {
+  const std::size_t limit_bytes = context_.memory_limits.background_write_bytes;
+  // Writes in flight can become the backlog of one slow destination all at once, and exhaust the limit.
+  if (2 * destination.backlog_bytes * destinations_.size() < limit_bytes) {
+    return true;
+  }
+  const bool is_behind = context_.runtime.executor.get_time() < destination.lag_end_time;
+  return ((is_behind ? lagging_backlog_weight : 1) * destination.backlog_bytes) + backlog_bytes_ <
+         limit_bytes;
+}
+
+bool WriteSender::should_refuse(const WriteRound& round) const {
+  if (awaited_round_count_ <= max_stalled_round_count) {
+    return false;
+  }
+  const TimePoint stall_time = context_.runtime.executor.get_time() - stalled_destination_timeout;
+  WriteRound::SlotSet usable_slots;
+  WriteRound::SlotSet responsive_slots;
+  for (const auto& [slot, replica] : std::views::enumerate(round.quorum.tablet->replicas)) {
+    responsive_slots[slot] = context_.is_responsive(replica);
+    usable_slots[slot] =
+        !round.skipped_slots[slot] || round.destinations[slot]->acknowledgement_time > stall_time;
+  }
+  return !round.is_quorum(usable_slots & responsive_slots);
+}
+
+std::optional<std::size_t> WriteSender::select_skipped_voter(const WriteRound& round) const {
+  const auto& replicas = round.quorum.tablet->replicas;
+  auto slots = std::views::iota(0UZ, replicas.size()) | std::views::filter([&](std::size_t slot) {
+                 return round.skipped_slots[slot] && round.voting_slots[slot];
+               });
+  const auto best = std::ranges::min_element(slots, {}, [&](std::size_t slot) {
+    return std::pair(!context_.is_responsive(replicas[slot]), round.destinations[slot]->backlog_bytes);
+  });
+  return best != slots.end() ? std::optional(*best) : std::nullopt;
+}
+
+void WriteSender::send_to_voters(const WriteRoundPointer& round, WriteRound::SlotSet slots) {
+  slots &= round->voting_slots & ~round->acknowledged_slots & ~round->pending_slots;
+  for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot]) {
+      add_to_batch(round, slot);
+    }
+  }
+}
+
+void WriteSender::release_round(const WriteRoundPointer& round) {
+  round->is_released = true;
+  --awaited_round_count_;
+  if (round->pending_slots.none()) {
+    finish_round(round);
+  } else {
+    add_to_backlog(*round);
+  }
+}
+
+void WriteSender::add_to_backlog(const WriteRound& round) {
+  backlog_bytes_ += get_backlog_bytes(round);
+  for (std::size_t slot = 0; slot < round.pending_slots.size(); ++slot) {
+    if (round.pending_slots[slot]) {
+      round.destinations[slot]->backlog_bytes += get_backlog_bytes(round);
+    }
+  }
+}
+
+void WriteSender::add_to_batch(const WriteRoundPointer& round, std::size_t slot) {
+  round->pending_slots[slot] = true;
+  round->skipped_slots[slot] = false;
+  round->failed_slots[slot] = false;
+  WriteDestination& destination = *round->destinations[slot];
+  if (destination.open_batch != nullptr && destination.open_batch->can_add(*round)) {
+    destination.open_batch->add_entry({round, slot});
+    return;
+  }
+  const auto batch = std::make_shared<OutgoingWriteBatch>(destination, round->deadline);
+  batch->add_entry({round, slot});
+  destination.open_batch = batch.get();
+  start_batch(batch);
+}
+
+void WriteSender::start_batch(const BatchPointer& batch) {
+  if (!tasks_.spawn(send_batch(batch))) {
+    batch->seal();
+    fail_batch(*batch, {ErrorCode::unavailable, "this node is shutting down"});
+  }
+}
+
+// Starts after the tasks that were runnable when the batch was opened.
+Task<> WriteSender::send_batch(BatchPointer batch) {
+  co_await context_.runtime.send_pacer.wait_for_turn();
+  batch->seal();
+  context_.runtime.sync_points.mark(batch->is_deferred ? "coordinator.write.deferred"
+                                                       : "coordinator.write.batched");
+  if (const auto response = co_await call_destination(*batch)) {
+    complete_batch(*batch, *response);
+  } else {
+    fail_batch(*batch, response.error());
+  }
+}
+
+Task<Result<topology::WriteBatchResponse>> WriteSender::call_destination(const OutgoingWriteBatch& batch) {
+  CO_ASSIGN_OR_RETURN(ShardAddress address, context_.find_address(batch.entries.front().get_replica()));
+  const auto build_request = [&] {
+    topology::WriteBatchRequest request{.can_wait = batch.is_deferred || batch.entries.size() == 1,
+                                        .progress = missed_writes_.get_progress()};
+    request.writes.reserve(batch.entries.size());
+    request.partitions.reserve(batch.size_bytes + (batch.entries.size() * sizeof(std::uint16_t)));
+    for (const OutgoingWriteBatch::Entry& entry : batch.entries) {
+      request.timestamps.add(entry.round->timestamps);
+      request.add_write(entry.round->request,
+                        {entry.get_replica().incarnation, entry.round->quorum.tablet->version});
+    }
+    return request;
+  };
+  const NodeId node = address.node;
+  const TimePoint start_time = context_.runtime.executor.get_time();
+  const Duration timeout = batch.deadline - start_time;
+  // The request is destroyed before the wait.
+  auto call = context_.rpc.call(std::move(address), build_request(), {.timeout = timeout});
+  auto response = co_await call;
+  context_.record_response(node, start_time);
+  co_return response;
+}
+
+void WriteSender::complete_batch(const OutgoingWriteBatch& batch,
+                                 const topology::WriteBatchResponse& response) {
+  for (const OutgoingWriteBatch::Entry& entry : batch.entries) {
+    prefetch_object(*entry.round);
+  }
+  if (response.unapplied_writes.empty()) {
+    batch.destination.acknowledgement_time = context_.runtime.executor.get_time();
+  }
+  std::map<std::pair<IncarnationId, TabletRange>, BatchPointer> deferred_batches;
+  std::span<const topology::UnappliedWrites> runs = response.unapplied_writes;
+  for (const auto& [index, entry] : std::views::enumerate(batch.entries)) {
+    if (!runs.empty() && index >= runs.front().end_index) {
+      runs = runs.subspan(1);
+    }
+    const WriteRoundPointer& round = entry.round;
+    if (runs.empty() || index < runs.front().first_index) {
+      record_acknowledgement(round, entry.slot);
+      continue;
+    }
+    round->may_be_written |= runs.front().is_logged;
+    if (const auto* error = std::get_if<Error>(&runs.front().cause)) {
+      record_error(round, entry.slot, *error,
+                   error->code == ErrorCode::disk_full ? response.expects_space : is_transient(error->code));
+    } else if (const auto* redirect = std::get_if<topology::Redirect>(&runs.front().cause)) {
+      context_.apply_redirect(*redirect);
+      round->redirected_slots.set(entry.slot);
+      round->is_redirected |= round->voting_slots[entry.slot];
+      complete_slot(round, entry.slot);
+    } else {
+      BatchPointer& deferred =
+          deferred_batches[{entry.get_replica().incarnation, round->quorum.tablet->range}];
+      if (!deferred) {
+        deferred = std::make_shared<OutgoingWriteBatch>(batch.destination, batch.deadline, true);
+      }
+      deferred->add_entry(entry);
+    }
+  }
+  for (const BatchPointer& deferred : std::views::values(deferred_batches)) {
+    start_batch(deferred);
+  }
+}
+
+void WriteSender::fail_batch(const OutgoingWriteBatch& batch, const Error& error) {
+  for (const auto& [round, slot] : batch.entries) {
+    round->may_be_written |= !is_rejection(error.code) && error.code != ErrorCode::invalid_argument;
+    record_error(round, slot, error, is_transient(error.code));
+  }
+}
+
+void WriteSender::record_acknowledgement(const WriteRoundPointer& round, std::size_t slot) {
+  round->acknowledged_slots[slot] = true;
+  round->may_be_written = true;
+  complete_slot(round, slot);
+}
+
+void WriteSender::record_error(const WriteRoundPointer& round, std::size_t slot, const Error& error,
+                               bool is_retryable) {
+  if (round->voting_slots[slot] && !round->has_quorum()) {
+    if (round->failed_slots.none() && (!is_retryable || !round->error || is_transient(round->error->code))) {
+      round->error = error;
+    }
+    round->failed_slots[slot] = !is_retryable;
+  }
+  complete_slot(round, slot);
+}
+
+void WriteSender::complete_slot(const WriteRoundPointer& round, std::size_t slot) {
+  round->pending_slots[slot] = false;
+  if (!round->is_released) {
+    if (round->is_decided()) {
+      round->decided.notify_all();
+    }
+    return;
+  }
+  round->destinations[slot]->backlog_bytes -= get_backlog_bytes(*round);
+  if (round->pending_slots.none()) {
+    backlog_bytes_ -= get_backlog_bytes(*round);
+    finish_round(round);
+  }
+}
+
+void WriteSender::finish_round(const WriteRoundPointer& round) {
+  if (round->has_successor) {
+    return;
+  }
+  if (round->redirected_slots.any() && round->has_quorum() &&
+      std::exchange(round->may_follow_redirects, false)) {
+    round->is_released = false;  // A send that fails at once has no backlog to subtract.
+    follow_redirects(round);
+    round->is_released = true;
+  }
+  if (round->pending_slots.any()) {
+    add_to_backlog(*round);
+  } else {
+    record_missed_slots(*round);
+  }
+}
+
+void WriteSender::follow_redirects(const WriteRoundPointer& round) {
+  const topology::TabletRecord& older = *round->quorum.tablet;
+  topology::TabletPointer newest =
+      context_.view.get_snapshot()->find_tablet(older.table, round->request.token);
+  // The client may have deleted the row since. Only a later horizon can have purged that deletion.
+  if (!newest || newest->next_purge_horizon != older.next_purge_horizon ||
+      newest->merge_version != older.merge_version || newest->replicas.size() != older.replicas.size()) {
+    return;
+  }
+  context_.runtime.sync_points.mark("coordinator.write.followed_redirect");
+  round->quorum.tablet = std::move(newest);
+  for (const auto& [slot, replica] : std::views::enumerate(round->quorum.tablet->replicas)) {
+    round->destinations[slot] = &destinations_[{replica.node, replica.shard}];
+    if (round->redirected_slots[slot] && !round->acknowledged_slots[slot] &&
+        has_credit(*round->destinations[slot])) {
+      add_to_batch(round, slot);
+    }
+  }
+}
+
+void WriteSender::record_missed_slots(const WriteRound& round) {
+  const topology::TabletRecord& tablet = *round.quorum.tablet;
+  missed_writes_.end_write(round.interval);
+  if (!(round.may_be_written || round.has_predecessor) || round.timestamps.is_empty()) {
+    return;
+  }
+  for (std::size_t slot = 0; slot < tablet.replicas.size(); ++slot) {
+    if (!round.acknowledged_slots[slot]) {
+      missed_writes_.add(tablet, slot, round.request.token, round.timestamps,
+                         round.acknowledged_slots.count(), round.row_count);
+    }
+  }
+}
+
+}  // namespace tabletdb::coordinator

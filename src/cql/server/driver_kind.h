@@ -1,0 +1,26 @@
+// Protocol v4 cannot tell a client to stop using a connection, so a node that stops treats drivers
+// differently.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include <boost/algorithm/string/predicate.hpp>
+
+namespace tabletdb::cql {
+
+enum class DriverKind : std::uint8_t {
+  other,  // Repeats a request on another node after IS_BOOTSTRAPPING.
+  java,   // After REMOVED_NODE, sends no more requests and closes its connections when the last is answered.
+  gocql,  // Repeats no request by default, and closes connections with requests in flight after DOWN.
+};
+
+// `driver_name` is the option DRIVER_NAME of STARTUP.
+[[nodiscard]] inline DriverKind identify_driver(std::string_view driver_name) {
+  if (boost::algorithm::icontains(driver_name, "java driver")) {
+    return DriverKind::java;
+  }
+  return boost::algorithm::icontains(driver_name, "gocql") ? DriverKind::gocql : DriverKind::other;
+}
+
+}  // namespace tabletdb::cql

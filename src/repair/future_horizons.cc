@@ -1,0 +1,50 @@
+#include "repair/future_horizons.h"
+
+#include "runtime/cluster_clock_wait.h"
+
+namespace tabletdb::repair {
+
+namespace {
+
+constexpr Duration horizon_retry_interval = 1s;
+
+// Replicas purge nothing under a future horizon, so they have purged only what was deleted before now.
+Task<bool> try_lower_horizons(Runtime& runtime, topology::Catalog& catalog, NodeId node,
+                              std::stop_token stop) {
+  // Taken before the time, so that it has no later horizon from a right clock.
+  const auto topology = catalog.get_view().get_snapshot();
+  const ClockBounds now = runtime.cluster_clock.get_bounds();
+  if (!now.is_synchronized) {
+    co_return false;
+  }
+  const auto limit = std::chrono::ceil<std::chrono::seconds>(now.upper + max_clock_uncertainty);
+  bool is_complete = true;
+  for (const auto& [id, table] : topology->get_tables()) {
+    for (const topology::TabletPointer& tablet : topology->list_tablets(id)) {
+      if (tablet->next_purge_horizon > limit &&
+          std::ranges::contains(tablet->replicas, node, &topology::ReplicaLocation::node)) {
+        topology::TabletRecord replacement = *tablet;
+        replacement.purge_horizon = {};
+        replacement.next_purge_horizon = std::chrono::floor<std::chrono::seconds>(now.upper);
+        replacement.repair_time = {};
+        const Result<> result = co_await catalog.change_tablets({{*tablet, {std::move(replacement)}}}, stop);
+        is_complete = is_complete && result;
+      }
+      co_await maybe_yield();
+    }
+  }
+  co_return is_complete;
+}
+
+}  // namespace
+
+Task<> lower_future_horizons(Runtime& runtime, topology::Catalog& catalog, NodeId node,
+                             std::stop_token stop) {
+  while (!co_await try_lower_horizons(runtime, catalog, node, stop)) {
+    if (!co_await sleep_for(horizon_retry_interval, stop)) {
+      break;
+    }
+  }
+}
+
+}  // namespace tabletdb::repair

@@ -1,0 +1,35 @@
+// The step that catch-up and repair share: one voter pulls what it lacks from another. Single shard.
+#pragma once
+
+#include "coordinator/quorum.h"
+#include "replica/replica_service.h"
+#include "replica/sync/sync.h"
+
+namespace tabletdb::repair {
+
+// Pulls the next page. It reads and writes only under the version of `tablet`, and fails with `closed` once a
+// replica's fence is above that.
+struct PullPageRequest {
+  static constexpr std::string_view verb = "repair.pull_page";
+  using Response = replica::PullProgress;
+
+  topology::TabletRecord tablet;
+  std::size_t destination_slot = 0;
+  std::size_t source_slot = 0;
+  DirtyRange range;
+  std::optional<ReadPosition> resume_after;
+  topology::WriteOrigin origin = topology::WriteOrigin::repair;
+  SchedulingClass scheduling_class = SchedulingClass::streaming;
+  std::vector<FileId> copied_files;  // See replica::PullOptions.
+};
+
+// Runs on the shard of the destination.
+Task<Result<replica::PullProgress>> pull_replica_page(const coordinator::RequestContext& context,
+                                                      replica::ReplicaService& replicas,
+                                                      PullPageRequest request, rpc::CallContext call);
+
+// Sends `request` to the shard of its destination.
+Task<Result<replica::PullProgress>> request_page_pull(const coordinator::RequestContext& context,
+                                                      const PullPageRequest& request, std::stop_token stop);
+
+}  // namespace tabletdb::repair

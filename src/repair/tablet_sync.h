@@ -1,0 +1,40 @@
+// Gives every voter of a tablet what any voter has applied since the tablet's last repair. The first voter
+// pulls from each of the others, which then pull from it the ranges in which any of them differed. Single
+// shard.
+#pragma once
+
+#include <deque>
+
+#include "repair/replica_pull.h"
+
+namespace tabletdb::repair {
+
+class TabletSync {
+ public:
+  // After a failure, another call resumes if the tablet still has the same range and replicas.
+  Task<Result<>> run(const coordinator::RequestContext& context, const topology::TabletRecord& tablet,
+                     std::stop_token stop);
+
+  [[nodiscard]] std::uint64_t get_partition_count() const { return partition_count_; }  // Sent to a replica.
+  [[nodiscard]] std::uint64_t get_page_count() const { return page_count_; }
+
+ private:
+  struct Pull {
+    std::size_t destination_slot = 0;
+    std::size_t source_slot = 0;
+    DirtyRange range;
+    std::optional<ReadPosition> resume_after;
+  };
+
+  Task<Result<>> run_pulls(const coordinator::RequestContext& context, const topology::TabletRecord& tablet,
+                           std::stop_token stop);
+
+  TabletRange range_;
+  std::vector<topology::ReplicaLocation> replicas_;
+  std::deque<Pull> pulls_;
+  std::optional<DirtyRanges> differing_ranges_;  // Set until the first voter has pulled everything.
+  std::uint64_t partition_count_ = 0;
+  std::uint64_t page_count_ = 0;
+};
+
+}  // namespace tabletdb::repair

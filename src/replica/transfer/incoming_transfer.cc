@@ -1,0 +1,309 @@
+#include "replica/transfer/incoming_transfer.h"
+
+#include "base/backoff.h"
+#include "replica/sync/sync.h"
+#include "replica/tablet_records.h"
+#include "replica/transfer/snapshot_io.h"
+#include "storage/tablet/replica_importer.h"
+
+namespace tabletdb::replica {
+
+namespace {
+
+using topology::ReplicaLocation;
+
+constexpr Duration source_review_interval = 50ms;
+// The data of another voter than the leaving one must also be compared with it, and often crosses racks.
+constexpr double other_voter_cost = 4;
+// Keeps the source from changing with the noise of the rates.
+constexpr double source_change_cost = 1.25;
+// A transfer that would take longer tries another voter even if no faster source is known.
+constexpr double min_exploring_seconds = 5;
+constexpr double assumed_speedup = 8;
+// How long the received files of a voter are worth waiting for it.
+constexpr Duration failing_voter_timeout = 15s;
+// Files are fetched in rounds until this little is new, or until a round no longer shrinks the next.
+constexpr std::uint64_t last_round_bytes = 32 * mebibyte;
+constexpr std::size_t staging_concurrency = 16;
+
+std::uint64_t sum_file_bytes(const std::vector<storage::FileInfo>& files) {
+  return std::ranges::fold_left(std::views::transform(files, &storage::FileInfo::size_bytes), 0UL,
+                                std::plus());
+}
+
+// True if `newer` has in `slot` the voter of `older`, or the destination to which that was moving.
+bool has_same_voter(const topology::TabletRecord& older, const topology::TabletRecord& newer,
+                    std::size_t slot) {
+  if (slot >= newer.replicas.size()) {
+    return false;
+  }
+  const IncarnationId incarnation = newer.replicas[slot].incarnation;
+  return incarnation == older.replicas[slot].incarnation ||
+         (older.move && older.move->slot == slot && incarnation == older.move->destination.incarnation);
+}
+
+}  // namespace
+
+bool is_transient_transfer_error(const Error& error) {
+  using enum ErrorCode;
+  return std::ranges::contains(
+      std::array{closed, timeout, connection_lost, unavailable, overloaded, conflict, cancelled}, error.code);
+}
+
+IncomingTransfer::IncomingTransfer(Receiver& receiver, TransferKind kind, TableId table,
+                                   std::function<void()> on_reserved)
+    : shard_(receiver.shard), fetcher_(receiver, kind), table_(table), on_reserved_(std::move(on_reserved)) {}
+
+IncomingTransfer::~IncomingTransfer() { retain_files(); }
+
+Task<> IncomingTransfer::reuse_files(storage::TabletReplica& replica, std::stop_token stop) {
+  const auto files = list_live_files(replica).value_or(std::vector<storage::FileInfo>());
+  for (const storage::FileInfo& file : files) {
+    if (stop.stop_requested()) {
+      break;
+    }
+    if (auto copy = co_await shard_.storage.get_received_files().take_file(
+            file, storage::SpacePriority::background)) {
+      files_.push_back(*std::move(copy));
+    }
+  }
+}
+
+void IncomingTransfer::retain_files() {
+  for (auto& file : std::exchange(files_, {})) {
+    if (file && !is_linked_ && !is_table_dropped(shard_.get_topology(), table_)) {
+      shard_.storage.get_received_files().retain_file(std::move(file));
+    }
+  }
+}
+
+std::uint64_t IncomingTransfer::get_received_bytes() const {
+  std::uint64_t byte_count = memtable_bytes_;
+  for (const auto& file : files_) {
+    byte_count += file ? file->get_received_bytes() : 0;
+  }
+  return byte_count;
+}
+
+std::uint64_t IncomingTransfer::count_missing_bytes(const std::vector<storage::FileInfo>& files) const {
+  std::map<FileId, std::uint64_t> received_bytes;
+  for (const auto& file : files_) {
+    if (file) {
+      received_bytes[file->get_info().id] = file->get_received_bytes();
+    }
+  }
+  std::uint64_t byte_count = 0;
+  for (const storage::FileInfo& file : files) {
+    const std::uint64_t retained_bytes = shard_.storage.get_received_files().get_received_bytes(file.id);
+    byte_count +=
+        file.size_bytes - std::min(file.size_bytes, std::max(received_bytes[file.id], retained_bytes));
+  }
+  return byte_count;
+}
+
+ReplicaLocation IncomingTransfer::choose_voter(const std::vector<ReplicaLocation>& voters,
+                                               std::optional<IncarnationId> preferred) {
+  const ReceiveScheduler& scheduler = fetcher_.get_receiver().scheduler;
+  // A voter whose files are unknown counts as complete, so that they are listed.
+  const auto get_missing_bytes = [&](const ReplicaLocation& voter) {
+    const auto& files = voters_[voter.incarnation].files;
+    return files ? static_cast<double>(count_missing_bytes(*files)) : 0;
+  };
+  double unlimited_rate = std::max(scheduler.get_peak_rate(), 1.0);
+  bool is_preferred_slow = false;
+  for (const ReplicaLocation& voter : voters) {
+    if (const std::optional<double> limit = scheduler.find_source_limit(voter.node)) {
+      if (get_missing_bytes(voter) / *limit > min_exploring_seconds) {
+        unlimited_rate = std::max(unlimited_rate, assumed_speedup * *limit);
+      }
+      is_preferred_slow |= voter.incarnation == preferred && other_voter_cost * *limit < unlimited_rate;
+    }
+  }
+  const auto get_cost = [&](const ReplicaLocation& voter) {
+    const VoterState& state = voters_[voter.incarnation];
+    const bool is_other = preferred && voter.incarnation != preferred;
+    const bool is_excluded =
+        is_other && (shard_.get_time() >= state.excluded_from.value_or(no_deadline) ||
+                     !(state.files || (is_preferred_slow && shard_.rpc.is_responsive(voter.node))));
+    // A limit can be outdated, or be that of this node's link, so it never outweighs a nearly complete copy.
+    const double rate = std::max(scheduler.find_source_limit(voter.node).value_or(unlimited_rate),
+                                 unlimited_rate / assumed_speedup);
+    const double seconds = get_missing_bytes(voter) / rate;
+    const double cost =
+        (is_other ? other_voter_cost : 1) * (voter.incarnation == current_voter_ ? 1 : source_change_cost);
+    return std::tuple(is_excluded, seconds * cost, is_other);
+  };
+  return std::ranges::min(voters, {}, get_cost);
+}
+
+Task<Result<ReplicaLocation>> IncomingTransfer::fetch_bulk(std::vector<ReplicaLocation> voters,
+                                                           std::optional<IncarnationId> preferred,
+                                                           SnapshotOpener open_snapshot,
+                                                           std::stop_token stop) {
+  std::ranges::shuffle(voters, shard_.runtime.random);
+  std::uint64_t round_bytes = 0;
+  const auto run_round = [&](ReplicaLocation voter) -> Task<Result<bool>> {
+    CO_ASSIGN_OR_RETURN(const RemoteSnapshot snapshot, co_await open_snapshot(voter));
+    voters_[voter.incarnation].files = snapshot.get_info().files;
+    round_bytes = count_missing_bytes(snapshot.get_info().files);
+    co_return co_await fetch_while(snapshot, [&] { return choose_voter(voters, preferred) == voter; }, stop);
+  };
+  for (std::uint64_t previous_round_bytes = UINT64_MAX;;) {
+    const ReplicaLocation voter = choose_voter(voters, preferred);
+    const Result<bool> is_complete = co_await run_round(voter);
+    std::optional<TimePoint>& excluded_from = voters_[voter.incarnation].excluded_from;
+    if (!is_complete) {
+      const bool can_wait =
+          current_voter_ == voter.incarnation && is_transient_transfer_error(is_complete.error());
+      excluded_from = std::min(excluded_from.value_or(no_deadline),
+                               shard_.get_time() + (can_wait ? failing_voter_timeout : Duration()));
+      const bool is_other = preferred && voter.incarnation != preferred;
+      co_return std::unexpected(
+          Error{is_other ? ErrorCode::unavailable : is_complete.error().code, is_complete.error().message});
+    }
+    if (*is_complete && (round_bytes <= last_round_bytes || round_bytes > previous_round_bytes / 4 * 3)) {
+      co_return voter;
+    }
+    previous_round_bytes = *is_complete ? round_bytes : UINT64_MAX;
+  }
+}
+
+Task<Result<bool>> IncomingTransfer::fetch_while(const RemoteSnapshot& snapshot,
+                                                 std::function<bool()> is_best_source, std::stop_token stop) {
+  fetcher_.set_source_fullness(snapshot.get_info().disk_used_permille);
+  if (!is_best_source()) {
+    co_return false;
+  }
+  StopScope scope(stop);
+  TaskGroup reviewer(shard_.runtime.executor);
+  reviewer.spawn([&]() -> Task<> {
+    while (co_await sleep_for(source_review_interval, reviewer.get_stop_token())) {
+      // While files are being staged, their received bytes are unknown.
+      if (!std::ranges::contains(files_, nullptr, &std::unique_ptr<storage::StagedFile>::get) &&
+          !is_best_source()) {
+        shard_.runtime.sync_points.mark("replica.transfer.changed_source");
+        scope.request_stop();
+      }
+    }
+  });
+  const Result<> result = co_await fetch_files(snapshot, scope.get_token());
+  co_await reviewer.close();
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  if (!result && scope.get_token().stop_requested()) {
+    co_return false;
+  }
+  co_return result.transform([] { return true; });
+}
+
+Task<Result<>> IncomingTransfer::stage_files(const SnapshotInfo& snapshot, std::stop_token stop) {
+  total_bytes_ = sum_file_bytes(snapshot.files);
+  files_.resize(snapshot.files.size());
+  is_linked_ = snapshot.link_paths.size() == snapshot.files.size();
+  const auto priority = fetcher_.get_kind() == TransferKind::rebuild ? storage::SpacePriority::recovery
+                                                                     : storage::SpacePriority::background;
+  const auto stage_file = [&](std::size_t index) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    auto staging = is_linked_
+                       ? shard_.storage.stage_link(snapshot.files[index], snapshot.link_paths[index])
+                       : shard_.storage.get_received_files().take_file(snapshot.files[index], priority);
+    CO_ASSIGN_OR_RETURN(files_[index], co_await staging);
+    co_return {};
+  };
+  co_return co_await for_each_concurrently(std::views::iota(0UZ, files_.size()),
+                                           is_linked_ ? staging_concurrency : 1, stage_file);
+}
+
+Task<Result<>> IncomingTransfer::fetch_files(const RemoteSnapshot& snapshot, std::stop_token stop) {
+  if (!snapshot.get_info().damage.files.empty()) {
+    co_return make_error(ErrorCode::corruption, "replica {} has a corrupt file",
+                         snapshot.get_voter().incarnation);
+  }
+  if (std::exchange(current_voter_, snapshot.get_voter().incarnation) == snapshot.get_voter().incarnation) {
+    // A file that the voter has dropped never returns.
+    const std::set<FileId> ids = storage::collect_ids(snapshot.get_info().files);
+    std::erase_if(files_, [&](const auto& file) { return !file || !ids.contains(file->get_info().id); });
+  }
+  retain_files();
+  Result<> result = co_await stage_files(snapshot.get_info(), stop);
+  if (result) {
+    on_reserved_();
+    result = co_await fetcher_.fetch_files(snapshot.get_address(), files_, stop);
+  }
+  if (!result && result.error().code == ErrorCode::disk_full) {
+    release_files();
+  } else if (!result &&
+             (result.error().code == ErrorCode::corruption || result.error().code == ErrorCode::not_found)) {
+    snapshot.report_corruption();
+  }
+  co_return result;
+}
+
+Task<Result<>> IncomingTransfer::adopt_snapshot(const RemoteSnapshot& snapshot,
+                                                storage::TabletReplica& replica, std::stop_token stop) {
+  co_await shard_.runtime.sync_points.reach("replica.transfer.before_attach", stop);
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  CO_RETURN_IF_ERROR(co_await adopt_fence(replica, snapshot.get_info().fence));
+  std::vector<std::unique_ptr<storage::StagedFile>> new_files;
+  CO_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> live_files, list_live_files(replica));
+  const std::set<FileId> live_ids = storage::collect_ids(live_files);
+  const auto finish_file = [&](const std::unique_ptr<storage::StagedFile>& file) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await file->finish());
+    if (!live_ids.contains(file->get_info().id)) {
+      new_files.push_back(file->clone_finished());
+    }
+    co_return {};
+  };
+  if (Result<> finished = co_await for_each_concurrently(files_, staging_concurrency, finish_file);
+      !finished) {
+    release_files();
+    co_return finished;
+  }
+  if (!new_files.empty()) {
+    CO_RETURN_IF_ERROR(co_await storage::ReplicaImporter(replica).attach_files(std::move(new_files)));
+  }
+  co_await shard_.runtime.sync_points.reach("replica.transfer.before_memtables", stop);
+  CO_ASSIGN_OR_RETURN(memtable_bytes_, co_await snapshot.copy_memtables(fetcher_, replica, stop));
+  co_return {};
+}
+
+// The voter may move meanwhile. Its successor in the slot has all its data.
+Task<Result<>> IncomingTransfer::pull_missing_rows(const topology::TabletRecord& tablet, std::size_t slot,
+                                                   ReplicaPointer replica, std::stop_token stop) {
+  co_await shard_.runtime.sync_points.reach("replica.transfer.before_compare", stop);
+  const PullDestination destination{
+      .find_replica = [&](Token) -> Task<Result<ReplicaPointer>> { co_return replica; },
+      .write_mutations =
+          [&](const std::vector<Bytes>& mutations) {
+            return write_mutations(shard_, *replica, mutations, shard_.get_time() + transfer_call_timeout);
+          }};
+  PullProgress progress;
+  TimePoint deadline = no_deadline;
+  for (Backoff backoff(10ms, 1s);; co_await sleep_for(backoff.take_delay(), stop)) {
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    const topology::TabletPointer newest =
+        shard_.get_topology().find_tablet(table_, tablet.range.get_first_token());
+    if (!newest || !has_same_voter(tablet, *newest, slot)) {
+      co_return make_error(ErrorCode::conflict, "the voter in slot {} has been replaced", slot);
+    }
+    const ReplicaLocation& voter = newest->replicas[slot];
+    CO_ASSIGN_OR_RETURN(const ShardAddress address, shard_.get_address(voter));
+    const PullOptions options{.source = address,
+                              .table = table_,
+                              .target = {voter.incarnation, newest->version},
+                              .range = make_dirty_range(tablet.range),
+                              .repaired_version = tablet.is_data_loss_accepted ? 0 : tablet.repaired_version,
+                              .purge_horizon = tablet.purge_horizon,
+                              .stop = stop,
+                              .scheduler = &fetcher_.get_receiver().scheduler};
+    const std::optional<ReadPosition> start_position = progress.position;
+    Result<> result = co_await pull_differences(shard_.runtime, shard_.rpc, options, destination, progress);
+    if (deadline == no_deadline || progress.position != start_position) {
+      deadline = shard_.get_time() + failing_voter_timeout;
+    }
+    if (result || !is_transient_transfer_error(result.error()) || shard_.get_time() >= deadline) {
+      co_return result;
+    }
+  }
+}
+
+}  // namespace tabletdb::replica

@@ -1,0 +1,97 @@
+#include "replica/transfer/snapshot_io.h"
+
+#include "model/reconcile.h"
+#include "runtime/cluster_clock_wait.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::replica {
+
+namespace {
+
+// Mutations in flight share one sync of the log.
+constexpr std::size_t log_concurrency = 1024;
+
+}  // namespace
+
+Task<Result<>> adopt_fence(storage::TabletReplica& replica, std::uint64_t fence) {
+  if (fence <= replica.get_descriptor().fence) {
+    co_return {};
+  }
+  co_return co_await replica.raise_fence(fence);
+}
+
+Task<Result<>> restart_history(const ReplicaContext& shard, storage::TabletReplica& replica) {
+  co_return co_await replica.set_history_start_time(get_guaranteed_upper_bound(shard.runtime));
+}
+
+Result<std::vector<storage::FileInfo>> list_live_files(storage::TabletReplica& replica) {
+  ASSIGN_OR_RETURN(const auto snapshot, replica.take_snapshot(storage::FileHolder::reader));
+  return std::ranges::to<std::vector>(std::views::transform(snapshot.files, &storage::FilePin::get_info));
+}
+
+Task<Result<>> for_each_until_failure(std::size_t count, std::size_t concurrency, StopScope& scope,
+                                      std::function<Task<Result<>>(std::size_t)> function) {
+  const auto run_step = [&](std::size_t index) -> Task<Result<>> {
+    Result<> result = co_await function(index);
+    if (!result) {
+      scope.request_stop();
+    }
+    co_return result;
+  };
+  co_return co_await for_each_concurrently(std::views::iota(0UZ, count), concurrency, run_step);
+}
+
+Task<Result<Bytes>> read_extent(const storage::FilePin& file, std::uint64_t offset,
+                                std::uint64_t size_bytes) {
+  CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file.read(offset, size_bytes));
+  if (bytes.size() != size_bytes) {
+    co_return make_error(ErrorCode::corruption, "{} is shorter than its recorded size of {} bytes",
+                         file.get_path(), file.get_info().size_bytes);
+  }
+  co_return bytes;
+}
+
+Task<Result<MutationBatch>> read_chunks(std::unique_ptr<storage::PartitionStream>& stream,
+                                        std::size_t size_bytes) {
+  MutationBatch batch;
+  for (std::size_t batch_bytes = 0; stream && batch_bytes < size_bytes;) {
+    CO_ASSIGN_OR_RETURN(auto chunk, co_await stream->read_chunk());
+    batch.has_overwrites |= stream->has_overwrites();
+    if (chunk) {
+      batch_bytes += estimate_size(batch.chunks.emplace_back(*std::move(chunk)).partition);
+    } else {
+      stream.reset();
+    }
+    co_await maybe_yield();
+  }
+  batch.is_last = !stream;
+  co_return batch;
+}
+
+std::vector<Bytes> encode_mutations(const std::vector<storage::PartitionChunk>& chunks) {
+  std::vector<Bytes> mutations;
+  for (const storage::PartitionChunk& chunk : chunks) {
+    if (!chunk.partition.is_empty()) {
+      mutations.push_back(encode(chunk.partition));
+    }
+  }
+  return mutations;
+}
+
+Task<Result<>> write_mutations(const ReplicaContext& shard, storage::TabletReplica& replica,
+                               const std::vector<Bytes>& mutations, TimePoint deadline) {
+  const IncarnationId incarnation = replica.get_descriptor().incarnation;
+  co_return co_await for_each_concurrently(
+      mutations, log_concurrency, [&](const Bytes& mutation) -> Task<Result<>> {
+        const std::array inputs{storage::WriteInput{incarnation, mutation, storage::SpacePriority::recovery}};
+        CO_ASSIGN_OR_RETURN(auto logged_writes, co_await shard.storage.log_writes(inputs, deadline));
+        CO_ASSIGN_OR_RETURN(auto logged, std::move(logged_writes.front()));
+        co_return replica.apply(std::move(logged));
+      });
+}
+
+Task<> verify_files(ReplicaPointer replica, std::stop_token stop) {
+  std::ignore = co_await replica->verify_files(std::move(stop));
+}
+
+}  // namespace tabletdb::replica

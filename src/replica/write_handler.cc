@@ -1,0 +1,196 @@
+#include "replica/write_handler.h"
+
+#include <ranges>
+
+#include "base/prefetch.h"
+
+namespace tabletdb::replica {
+
+using topology::UnappliedWrites;
+
+namespace {
+
+// Bounds the memory of small writes while the disk stalls. The RPC layer bounds their bytes.
+constexpr std::size_t max_logging_write_count = 32'768;
+
+storage::SpacePriority get_space_priority(topology::WriteOrigin origin) {
+  if (origin == topology::WriteOrigin::logged_deletion) {
+    return storage::SpacePriority::reclaim;
+  }
+  return origin == topology::WriteOrigin::read_repair ? storage::SpacePriority::recovery
+                                                      : storage::SpacePriority::write;
+}
+
+ReplicaQuery make_query(const topology::WriteRequest& request) {
+  return {request.table, request.target, request.token, false, std::nullopt, request.table_version};
+}
+
+// A full or overloaded shard refuses most writes of a batch, and says so once.
+bool can_share_cause(const UnappliedWrites::Cause& left, const UnappliedWrites::Cause& right) {
+  const auto* left_error = std::get_if<Error>(&left);
+  const auto* right_error = std::get_if<Error>(&right);
+  return left_error != nullptr && right_error != nullptr && left_error->code == right_error->code &&
+         (left_error->code == ErrorCode::disk_full || left_error->code == ErrorCode::overloaded);
+}
+
+}  // namespace
+
+struct WriteHandler::Batch {
+  const topology::WriteBatchRequest& request;
+  rpc::CallContext context;  // For the waits for replicas.
+  std::vector<storage::WriteInput> inputs;
+  std::vector<std::uint32_t> input_indexes;  // In the request.
+  std::vector<UnappliedWrites> unapplied_writes;
+
+  [[nodiscard]] bool is_unapplied(std::uint32_t index) const {
+    return std::ranges::any_of(unapplied_writes, [&](const UnappliedWrites& writes) {
+      return index >= writes.first_index && index < writes.end_index;
+    });
+  }
+  void add_unapplied_write(std::uint32_t index, bool is_logged, UnappliedWrites::Cause cause) {
+    UnappliedWrites* last = unapplied_writes.empty() ? nullptr : &unapplied_writes.back();
+    if (last != nullptr && last->end_index == index && last->is_logged == is_logged &&
+        can_share_cause(last->cause, cause)) {
+      ++last->end_index;
+    } else {
+      unapplied_writes.push_back({index, index + 1, is_logged, std::move(cause)});
+    }
+  }
+};
+
+WriteHandler::WriteHandler(ReplicaContext shard, Admission& admission, RecentWrites& recent_writes,
+                           const RequestMemoryLimits& memory_limits)
+    : shard_(shard),
+      admission_(admission),
+      recent_writes_(recent_writes),
+      max_waiting_bytes_(memory_limits.replica_request_bytes / 2) {
+  shard.register_handler(this, &WriteHandler::handle_writes);
+  shard.rpc.limit_running_requests(topology::WriteBatchRequest::verb, memory_limits.replica_request_bytes);
+}
+
+Task<Result<topology::WriteBatchResponse>> WriteHandler::handle_writes(topology::WriteBatchRequest request,
+                                                                       rpc::CallContext context) {
+  const TimePoint start_time = shard_.get_time();
+  if (start_time >= context.deadline) {
+    shard_.runtime.sync_points.mark("replica.write.expired");
+    co_return make_error(ErrorCode::overloaded, "the writes timed out before the replica could start them");
+  }
+  if (logging_write_count_ >= max_logging_write_count) {
+    co_return make_error(ErrorCode::overloaded, "{} writes are waiting for the commit log of the replica",
+                         logging_write_count_);
+  }
+  if (!request.timestamps.is_empty()) {
+    recent_writes_.record_writes(context.caller, request.progress, request.timestamps);
+  }
+  Batch batch{request, context};
+  while (const std::optional<std::uint32_t> index = admit_writes(batch)) {
+    co_await wait_for_replica(batch, *index, false);
+  }
+  logging_write_count_ += batch.inputs.size();
+  auto logged_writes = co_await shard_.storage.log_writes(batch.inputs, context.deadline);
+  logging_write_count_ -= batch.inputs.size();
+  if (!logged_writes) {
+    co_return std::unexpected(std::move(logged_writes).error());
+  }
+
+  prefetch_bytes(request.writes.data(), std::span(request.writes).size_bytes());
+  for (auto [index, input, logged] : std::views::zip(batch.input_indexes, batch.inputs, *logged_writes)) {
+    if (!logged) {
+      refuse_write(batch, index, false, std::move(logged).error());
+      continue;
+    }
+    std::optional<ServingReplica> serving = admission_.try_admit(make_query(request.writes[index]));
+    if (!serving) {
+      shard_.runtime.sync_points.mark("replica.write.stopped_after_log");
+      serving = co_await wait_for_replica(batch, index, true);
+    }
+    if (Result<> applied = serving ? apply_write(*serving, *std::move(logged), input.partition) : Result<>();
+        !applied) {
+      refuse_write(batch, index, true, std::move(applied).error());
+    } else if (serving) {
+      admission_.get_activity().record_write(serving->replica->get_descriptor(), input.partition, start_time,
+                                             shard_.get_time());
+    }
+  }
+  std::ranges::sort(batch.unapplied_writes, {}, &UnappliedWrites::first_index);
+  const bool expects_space = !batch.unapplied_writes.empty() && shard_.storage.expects_space();
+  co_return topology::WriteBatchResponse{std::move(batch.unapplied_writes), expects_space};
+}
+
+std::optional<std::uint32_t> WriteHandler::admit_writes(Batch& batch) const {
+  const std::vector<topology::WriteRequest>& writes = batch.request.writes;
+  batch.inputs.clear();
+  batch.inputs.reserve(writes.size());
+  batch.input_indexes.clear();
+  batch.input_indexes.reserve(writes.size());
+  ByteReader partitions(batch.request.partitions);
+  for (std::uint32_t index = 0; index < writes.size(); ++index) {
+    const BytesView partition = partitions.read_length_prefixed();  // Storage refuses a missing one.
+    if (batch.is_unapplied(index)) {
+      continue;
+    }
+    if (const std::optional<ServingReplica> serving = admission_.try_admit(make_query(writes[index]))) {
+      // The incarnation differs from the request's in the upper half of a tablet that is yet to be merged.
+      batch.inputs.push_back({serving->replica->get_descriptor().incarnation, partition,
+                              get_space_priority(writes[index].origin)});
+      batch.input_indexes.push_back(index);
+    } else if (batch.request.can_wait) {
+      return index;
+    } else {
+      batch.add_unapplied_write(index, false, UnappliedWrites::Deferral());
+    }
+  }
+  return std::nullopt;
+}
+
+Task<std::optional<ServingReplica>> WriteHandler::wait_for_replica(Batch& batch, std::uint32_t index,
+                                                                   bool is_logged) {
+  if (!batch.request.can_wait) {
+    batch.add_unapplied_write(index, is_logged, UnappliedWrites::Deferral());
+    co_return std::nullopt;
+  }
+  Result<ServingReplica> serving;
+  if (waiting_bytes_ < max_waiting_bytes_) {
+    const std::size_t batch_bytes =
+        batch.request.partitions.size() + std::span(batch.request.writes).size_bytes();
+    waiting_bytes_ += batch_bytes;
+    serving = co_await admission_.admit(make_query(batch.request.writes[index]), batch.context);
+    waiting_bytes_ -= batch_bytes;
+  } else {
+    serving = make_error(ErrorCode::overloaded, "writes of {} bytes are waiting for replicas of this shard",
+                         waiting_bytes_);
+  }
+  if (serving) {
+    co_return *std::move(serving);
+  }
+  Error error = std::move(serving).error();
+  if (error.code == ErrorCode::unavailable) {
+    batch.context.deadline = shard_.get_time();  // The other writes do not repeat the wait.
+  }
+  if (is_logged && (error.code == ErrorCode::unavailable || error.code == ErrorCode::overloaded)) {
+    error.code = ErrorCode::timeout;
+  }
+  refuse_write(batch, index, is_logged, std::move(error));
+  co_return std::nullopt;
+}
+
+void WriteHandler::refuse_write(Batch& batch, std::uint32_t index, bool is_logged, Error error) const {
+  if (error.code == ErrorCode::closed) {
+    batch.add_unapplied_write(index, is_logged,
+                              admission_.make_redirect(make_query(batch.request.writes[index])));
+  } else {
+    batch.add_unapplied_write(index, is_logged, std::move(error));
+  }
+}
+
+Result<> WriteHandler::apply_write(const ServingReplica& serving, storage::LoggedWrite logged,
+                                   BytesView partition) {
+  RETURN_IF_ERROR(serving.replica->apply(std::move(logged)));
+  admission_.count_request(*serving.replica);
+  if (serving.forwards != nullptr) {
+    serving.forwards->push(partition);
+  }
+  return {};
+}
+
+}  // namespace tabletdb::replica

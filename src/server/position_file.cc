@@ -1,0 +1,131 @@
+#include "server/position_file.h"
+
+#include <xxhash.h>
+
+#include "server/node_identity.h"
+#include "server/position_tracker.h"
+
+namespace tabletdb::server {
+
+namespace {
+
+constexpr Duration position_save_interval = 250ms;
+constexpr Duration idle_probe_interval = 2s;
+constexpr Duration disk_stall_timeout = 10s;
+// Divides a sector, so a torn write leaves each entry either old or new.
+constexpr std::size_t position_entry_bytes = 64;
+
+struct PositionEntry {
+  DurablePosition position;
+  std::uint64_t boot_count = 0;
+  bool is_stopped = false;
+};
+
+std::string get_position_path(const std::string& data_directory) { return data_directory + "/positions"; }
+
+Bytes encode_position_entry(BytesView payload, NodeId node, std::size_t shard_index) {
+  const Bytes input = encode(node).append(payload);
+  Bytes entry;
+  ByteWriter writer(entry);
+  writer.write_length_prefixed(payload);
+  writer.write_little_endian(XXH3_64bits_withSeed(input.data(), input.size(), shard_index));
+  entry.resize(position_entry_bytes);
+  return entry;
+}
+
+}  // namespace
+
+Task<Result<SavedPositions>> load_positions(FileSystem& file_system, std::string data_directory,
+                                            NodeId node) {
+  Result<Bytes> result = co_await read_whole_file(file_system, get_position_path(data_directory));
+  SavedPositions saved;
+  if (!result && result.error().code == ErrorCode::not_found) {
+    co_return saved;
+  }
+  CO_ASSIGN_OR_RETURN(const Bytes contents, std::move(result));
+  for (std::size_t index = 0; index < contents.size() / position_entry_bytes; ++index) {
+    const BytesView bytes = BytesView(contents).substr(index * position_entry_bytes, position_entry_bytes);
+    const BytesView payload = ByteReader(bytes).read_length_prefixed();
+    const auto entry = decode_stored<PositionEntry>(payload);
+    if (entry && bytes == encode_position_entry(payload, node, index)) {
+      advance_position(saved.positions, index, entry->position);
+      if (entry->boot_count > saved.boot_count) {
+        saved.boot_count = entry->boot_count;
+        saved.is_stopped = entry->is_stopped;
+      }
+    }
+  }
+  co_return saved;
+}
+
+PositionFile::PositionFile(const ShardList& shards, std::string data_directory, NodeId node,
+                           std::uint64_t boot_count)
+    : shards_(shards),
+      runtime_(shards.front()->runtime),
+      data_directory_(std::move(data_directory)),
+      node_(node),
+      state_{.boot_count = boot_count},
+      tasks_(runtime_.executor) {}
+
+Task<> PositionFile::start() {
+  charge_ = shards_.front()->storage->get_budget().add_charge(
+      {.file = FileId::generate(runtime_.random),
+       .allocated_bytes = storage::round_up_to_blocks(shards_.size() * position_entry_bytes)});
+  co_await save_positions();
+  tasks_.spawn(save_periodically());
+}
+
+Task<> PositionFile::close() {
+  co_await tasks_.close();
+  state_.is_stopped = true;
+  co_await save_positions();
+}
+
+Task<> PositionFile::save_periodically() {
+  TimePoint probe_time = runtime_.executor.get_deadline(idle_probe_interval);
+  while (co_await sleep_for(position_save_interval, tasks_.get_stop_token())) {
+    const PositionList positions = co_await get_local_positions(shards_);
+    if (positions != state_.positions || runtime_.executor.get_time() >= probe_time) {
+      co_await save_positions();
+      probe_time = runtime_.executor.get_deadline(idle_probe_interval);
+    }
+  }
+}
+
+Task<> PositionFile::save_positions() {
+  state_.positions = co_await get_local_positions(shards_);
+  storage::DiskHealth& health = shards_.front()->storage->get_disk_health();
+  TaskGroup watchdog(runtime_.executor);
+  watchdog.spawn([&]() -> Task<> {
+    while (co_await sleep_for(disk_stall_timeout, watchdog.get_stop_token())) {
+      health.record_error({ErrorCode::io, fmt::format("a write to {} takes more than {} s", data_directory_,
+                                                      disk_stall_timeout / 1s)});
+    }
+  });
+  const Result<> result = co_await write_entries();
+  co_await watchdog.close();
+  if (!result) {
+    if (result.error().code == ErrorCode::io && health.get_failure().empty()) {
+      runtime_.logger.error("the disk is failing: {}", result.error());
+    }
+    health.record_error(result.error());
+  }
+}
+
+Task<Result<>> PositionFile::write_entries() {
+  Bytes contents;
+  for (const auto& [index, position] : std::views::enumerate(state_.positions)) {
+    contents += encode_position_entry(
+        encode_stored(PositionEntry{position, state_.boot_count, state_.is_stopped}), node_, index);
+  }
+  CO_ASSIGN_OR_RETURN(const auto file,
+                      co_await open_or_create_file(runtime_.file_system, get_position_path(data_directory_)));
+  CO_RETURN_IF_ERROR(co_await file->write_durably(0, contents));
+  if (!is_name_durable_) {
+    CO_RETURN_IF_ERROR(co_await runtime_.file_system.sync_directory(data_directory_));
+    is_name_durable_ = true;
+  }
+  co_return {};
+}
+
+}  // namespace tabletdb::server

@@ -1,0 +1,44 @@
+// A second copy of how much each shard has made durable. The end of a log looks the same after a torn write
+// and after damage; a position in this file that the log does not reach proves damage. It is written in the
+// background, so no client write waits for it, and these writes also probe the disk. Runs on shard 0.
+#pragma once
+
+#include "server/shard.h"
+
+namespace tabletdb::server {
+
+struct SavedPositions {
+  PositionList positions;
+  std::uint64_t boot_count = 0;
+  bool is_stopped = false;  // The process of that boot has closed its storage.
+};
+
+// A missing or damaged entry counts as zero, since it is only evidence about other files.
+Task<Result<SavedPositions>> load_positions(FileSystem& file_system, std::string data_directory, NodeId node);
+
+class PositionFile {
+ public:
+  // REQUIRES: the storage of every shard is writable.
+  PositionFile(const ShardList& shards, std::string data_directory, NodeId node, std::uint64_t boot_count);
+
+  // Saves once, and then in the background.
+  Task<> start();
+  // REQUIRES: the storage of every shard is closed.
+  Task<> close();
+
+ private:
+  Task<> save_periodically();
+  Task<> save_positions();
+  Task<Result<>> write_entries();
+
+  const ShardList& shards_;
+  Runtime& runtime_;
+  std::string data_directory_;
+  NodeId node_;
+  SavedPositions state_;
+  bool is_name_durable_ = false;
+  storage::DiskBudget::Charge charge_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::server

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+
+#include "model/partition.h"
+
+namespace tabletdb::storage {
+
+struct ExpiryTimes {
+  WallSeconds first;
+  WallSeconds median;
+  WallSeconds last;
+
+  friend bool operator==(const ExpiryTimes&, const ExpiryTimes&) = default;
+};
+
+// Tells expiring values from the markers that they leave, and both from tombstones.
+struct ContentSummary {
+  WallSeconds max_deletion_time;      // The epoch if there is no tombstone.
+  std::uint8_t expiring_percent = 0;  // The share of the uncompressed bytes that is in values with a TTL.
+  ExpiryTimes value_expiry_times;     // Of those bytes.
+  bool has_mixed_windows = false;     // A rewrite would cut it into several time windows.
+
+  friend bool operator==(const ContentSummary&, const ContentSummary&) = default;
+};
+
+// What the manifest, a move and a backup know of an SSTable without opening it.
+struct FileInfo {
+  static constexpr std::array earlier_field_counts{13};
+
+  FileId id;
+  FileId run;  // Files with the same run id are disjoint in key order.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t checksum = 0;  // XXH3-64 of the whole file.
+  std::uint64_t row_count = 0;
+  Token first_token = 0;  // Inclusive.
+  Token last_token = 0;
+  Timestamp min_timestamp = 0;
+  Timestamp max_timestamp = 0;
+  // The earliest and the latest expiry or deletion time; WallSeconds::max() stands for data that never
+  // expires.
+  WallSeconds min_expiry_time;
+  WallSeconds max_expiry_time;
+  // By this time about half of the rows and tombstones are wholly expired or deleted. From a sample.
+  WallSeconds median_expiry_time;
+  // At least the fence that the replica had when it applied any of the data. Not stored in the file.
+  std::uint64_t epoch = 0;
+  // After this time, no memtable or merge from which the file descends has discarded a value because of an
+  // overwrite or a deletion. Not stored in the file.
+  WallTime overwrite_time;
+  // Set by a compaction: a repair has already covered all data of the file with a lower timestamp.
+  std::optional<Timestamp> min_unrepaired_timestamp;
+  std::optional<ContentSummary> summary;  // Absent for a file of format version 1.
+  // Every write in the file, or that a merge has applied to it, had been flushed by this time. Not stored in
+  // the file.
+  WallTime flush_time = WallTime::max();
+
+  // A lower bound of the data that the repairs up to TabletRecord::repaired_version have not covered. Version
+  // 0 has covered nothing, also of a file that was restored from another table.
+  [[nodiscard]] Timestamp get_min_unrepaired_timestamp(std::uint64_t repaired_version) const {
+    if (epoch < repaired_version) {
+      return std::numeric_limits<Timestamp>::max();
+    }
+    return repaired_version == 0 ? min_timestamp
+                                 : std::max(min_timestamp, min_unrepaired_timestamp.value_or(min_timestamp));
+  }
+  [[nodiscard]] bool has_mixed_windows() const { return summary && summary->has_mixed_windows; }
+  [[nodiscard]] bool may_have_tombstones_since(WallSeconds deletion_time) const {
+    return may_have_tombstones() && (summary ? summary->max_deletion_time : max_expiry_time) >= deletion_time;
+  }
+  [[nodiscard]] bool may_have_tombstones() const {
+    return summary ? summary->max_deletion_time != WallSeconds() : min_expiry_time != WallSeconds::max();
+  }
+  friend bool operator==(const FileInfo&, const FileInfo&) = default;
+};
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,476 @@
+#include "storage/files/file_registry.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "storage/backoff.h"
+#include "storage/log/manifest.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+constexpr std::string_view file_extension = ".sst";
+constexpr std::string_view retained_extension = ".unlisted";
+constexpr std::size_t recovery_concurrency = 32;
+// A sync of the commit log waits for the requests in the device's queue, which include the discards of
+// deleted files (journal/scale-out-speed.md).
+constexpr std::size_t deletion_concurrency = 4;
+constexpr std::uint64_t min_gradual_deletion_bytes = mebibyte;
+constexpr std::size_t write_back_concurrency = 2;
+
+Result<> ignore_not_found(Result<> result) {
+  return result || result.error().code == ErrorCode::not_found ? Result<>() : std::move(result);
+}
+
+std::uint64_t& select_counter(SpaceUsage& usage, const RegistryEntry& entry) {
+  const std::array<std::pair<FileHolder, std::uint64_t*>, 5> counters = {{
+      {FileHolder::live_set, &usage.live_bytes},
+      {FileHolder::backup, &usage.backup_bytes},
+      {FileHolder::stream, &usage.stream_bytes},
+      {FileHolder::compaction, &usage.compaction_bytes},
+      {FileHolder::reader, &usage.reader_bytes},
+  }};
+  for (const auto& [holder, counter] : counters) {
+    if (entry.is_held_by(holder)) {
+      return *counter;
+    }
+  }
+  return usage.deleting_bytes;
+}
+
+}  // namespace
+
+FilePin::FilePin(RegistryEntry& entry, FileHolder holder) : entry_(&entry, Release{holder}) {
+  if (entry.pin_counts[std::to_underlying(holder)]++ == 0 && holder == FileHolder::live_set) {
+    entry.registry.notify_if_held_by_backup(entry);
+  }
+  entry.registry.update_reclaimable(entry);
+}
+
+void FilePin::Release::operator()(RegistryEntry* entry) const { entry->registry.release_pin(*entry, holder); }
+
+std::string FilePin::get_path() const { return entry_->registry.get_path(entry_->info.id); }
+
+Task<Result<Bytes>> FilePin::read(std::uint64_t offset, std::size_t size) const {
+  return entry_->registry.read_file(*entry_, offset, size);
+}
+
+FileRegistry::FileRegistry(Runtime& runtime, DiskBudget& budget, Manifest& manifest, std::string directory,
+                           std::size_t max_descriptor_count)
+    : runtime_(runtime),
+      budget_(budget),
+      manifest_(manifest),
+      directory_(std::move(directory)),
+      max_descriptor_count_(max_descriptor_count),
+      deletion_slots_(deletion_concurrency),
+      write_back_slots_(write_back_concurrency),
+      tasks_(runtime.executor),
+      directory_syncs_(runtime.executor,
+                       [this](std::monostate&) { return runtime_.file_system.sync_directory(directory_); }) {}
+
+FileRegistry::~FileRegistry() = default;
+
+Task<Result<std::map<FileId, FilePin>>> FileRegistry::load(bool has_manifest) {
+  std::map<FileId, FilePin> files;
+  for (const auto& [key, group] : manifest_.get_state().groups) {
+    for (const auto& [id, info] : group.files) {
+      files.emplace(id, FilePin(get_or_add_entry(info), FileHolder::reader));
+    }
+  }
+  for (const auto& [key, pin] : manifest_.get_state().backup_pins) {
+    files.emplace(pin.file.id, FilePin(get_or_add_entry(pin.file), FileHolder::reader));
+    backup_pins_.emplace(key, files.at(pin.file.id).clone(FileHolder::backup));
+  }
+  if (!has_manifest) {
+    CO_ASSIGN_OR_RETURN(const auto paths, co_await find_unlisted_files());
+    if (!paths.empty()) {
+      co_return make_error(ErrorCode::corruption,
+                           "{} holds {} SSTables, but the manifest is missing or damaged", directory_,
+                           paths.size());
+    }
+  }
+  // An unusable file costs its replica, not the shard.
+  const auto charge_listed_file = [&](auto& element) -> Task<Result<>> {
+    RegistryEntry& entry = element.second;
+    const Result<> result = co_await charge_file(entry);
+    if (!result && result.error().code == ErrorCode::io) {
+      // The error can be transient. The first read of the file finds out.
+      entry.is_complete = true;
+      co_return entry.reservation.grow(round_up_to_blocks(entry.info.size_bytes));
+    }
+    if (!result) {
+      mark_damaged(element.first, result.error());
+    }
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(entries_, recovery_concurrency, charge_listed_file));
+  co_return files;
+}
+
+Task<Result<std::vector<std::string>>> FileRegistry::find_unlisted_files() {
+  const auto names = co_await runtime_.file_system.list_directory(directory_);
+  if (!names && names.error().code != ErrorCode::not_found) {
+    co_return names;
+  }
+  std::vector<std::string> paths;
+  for (const std::string_view name : names.value_or(std::vector<std::string>())) {
+    const auto id = FileId::parse(name.substr(0, name.find('.')));
+    if (id &&
+        (name.ends_with(retained_extension) || (name.ends_with(file_extension) && !entries_.contains(*id)))) {
+      paths.push_back(fmt::format("{}/{}", directory_, name));
+    }
+  }
+  co_return paths;
+}
+
+bool FileRegistry::has_missing_files() const {
+  return std::ranges::any_of(std::views::keys(damaged_files_), [this](FileId file) {
+    const auto entry = entries_.find(file);
+    return entry != entries_.end() && !entry->second.is_complete;
+  });
+}
+
+Task<Result<>> FileRegistry::remove_unlisted_files() {
+  FileSystem& file_system = runtime_.file_system;
+  CO_RETURN_IF_ERROR(co_await file_system.create_directories(directory_));
+  CO_ASSIGN_OR_RETURN(const auto paths, co_await find_unlisted_files());
+  if (!has_missing_files()) {
+    co_return co_await for_each_concurrently(
+        paths, recovery_concurrency, [&](const std::string& path) { return file_system.remove_file(path); });
+  }
+  std::map<std::string, DiskBudget::Charge> files;
+  for (const std::string& path : paths) {
+    const std::string new_path = fmt::format("{}{}", path.substr(0, path.rfind('.')), retained_extension);
+    CO_ASSIGN_OR_RETURN(const FileStatus status, co_await file_system.get_file_status(path));
+    CO_RETURN_IF_ERROR(co_await file_system.rename_file(path, new_path));
+    files[new_path] = budget_.add_charge({.file = FileId::generate(runtime_.random),
+                                          .allocated_bytes = round_up_to_blocks(status.size_bytes)});
+  }
+  tasks_.spawn(remove_retained_files(std::move(files)));
+  co_return {};
+}
+
+Task<> FileRegistry::remove_retained_files(std::map<std::string, DiskBudget::Charge> files) {
+  if (co_await entries_changed_.wait_until([this] { return !has_missing_files(); },
+                                           tasks_.get_stop_token()) == WaitStatus::ready) {
+    for (const std::string& path : std::views::keys(files)) {
+      std::ignore = co_await runtime_.file_system.remove_file(path);  // The next start tries again.
+    }
+  }
+}
+
+Task<> FileRegistry::close() {
+  is_deletion_enabled_ = false;
+  co_await tasks_.close();
+  co_await directory_syncs_.close();
+  while (!open_entries_.empty()) {
+    const std::shared_ptr<File> descriptor = take_descriptor(*open_entries_.front());
+    if (descriptor.use_count() == 1) {
+      co_await descriptor->close();
+    }
+  }
+}
+
+std::string FileRegistry::get_path(FileId file) const {
+  if (const auto entry = entries_.find(file); entry != entries_.end() && entry->second.partial_of) {
+    return fmt::format("{}/{}.{}{}", directory_, *entry->second.partial_of, file, partial_extension);
+  }
+  return fmt::format("{}/{}{}", directory_, file, file_extension);
+}
+
+RegistryEntry& FileRegistry::get_or_add_entry(const FileInfo& info) {
+  return entries_.try_emplace(info.id, *this, info, SpaceReservation(budget_, SpacePriority::committed))
+      .first->second;
+}
+
+FilePin FileRegistry::allocate_file(FileHolder holder) {
+  return {get_or_add_entry({.id = FileId::generate(runtime_.random)}), holder};
+}
+
+FilePin FileRegistry::add_partial_file(FileId file, FileId temporary_id, std::uint64_t size_bytes) {
+  auto& entry = get_or_add_entry({.id = temporary_id});
+  entry.partial_of = file;
+  std::ignore = entry.reservation.grow(round_up_to_blocks(size_bytes));  // It has no limit.
+  return {entry, FileHolder::stream};
+}
+
+Task<Result<>> FileRegistry::charge_file(RegistryEntry& entry) {
+  CO_ASSIGN_OR_RETURN(const FileStatus status,
+                      co_await runtime_.file_system.get_file_status(get_path(entry.info.id)));
+  entry.charge = budget_.add_charge(
+      {entry.info.id, status.inode, round_up_to_blocks(status.size_bytes) + status.metadata_bytes},
+      entry.reservation);
+  entry.is_complete = true;
+  if (status.size_bytes != entry.info.size_bytes) {
+    co_return mark_damaged(entry.info.id,
+                           make_error(ErrorCode::corruption, "SSTable {} has {} bytes; expected {}",
+                                      entry.info.id, status.size_bytes, entry.info.size_bytes)
+                               .error());
+  }
+  damaged_files_.erase(entry.info.id);
+  co_return {};
+}
+
+Task<Result<>> FileRegistry::complete_file(const FilePin& file, FileInfo info) {
+  file.entry_->info = info;
+  return charge_file(*file.entry_);
+}
+
+Task<Result<std::optional<FilePin>>> FileRegistry::find_intact_copy(FileInfo info) {
+  std::optional<FilePin> copy = try_pin(info.id, FileHolder::stream);
+  if (!copy) {
+    co_return std::nullopt;
+  }
+  if (copy->get_info() != info) {
+    co_return make_error(ErrorCode::invalid_argument, "file {} exists on this shard with other metadata",
+                         info.id);
+  }
+  const Result<> verification = co_await copy->verify({});
+  if (copy->is_damaged()) {
+    co_return std::nullopt;
+  }
+  CO_RETURN_IF_ERROR(verification);
+  runtime_.sync_points.mark("storage.stage.reused_file");
+  co_return copy;
+}
+
+Task<Result<FilePin>> FileRegistry::adopt_file(FilePin temporary, FileInfo info) {
+  const auto is_available = [&] {
+    const auto entry = entries_.find(info.id);
+    return entry == entries_.end() || (!entry->second.is_being_deleted && !entry->second.is_being_replaced);
+  };
+  const TimePoint deadline = runtime_.executor.get_time() + 10s;
+  if (co_await entries_changed_.wait_until(is_available, {}, deadline) != WaitStatus::ready) {
+    co_return make_error(ErrorCode::io, "the previous copy of {} cannot be deleted", get_path(info.id));
+  }
+  RegistryEntry& entry = get_or_add_entry(info);
+  FilePin file(entry, FileHolder::stream);
+  if (entry.is_complete && !file.is_damaged()) {
+    co_return file;
+  }
+  entry.is_being_replaced = true;
+  Result<> result = co_await runtime_.file_system.rename_file(temporary.get_path(), file.get_path());
+  if (result) {
+    take_descriptor(entry);
+    entry.reservation.merge(std::move(temporary.entry_->reservation));
+    result = co_await charge_file(entry);
+  }
+  entry.is_being_replaced = false;
+  entries_changed_.notify_all();
+  CO_RETURN_IF_ERROR(std::move(result));
+  co_return file;
+}
+
+std::optional<FilePin> FileRegistry::try_pin(FileId file, FileHolder holder) {
+  const auto entry = entries_.find(file);
+  if (entry == entries_.end() || !entry->second.is_complete || entry->second.is_being_deleted) {
+    return std::nullopt;
+  }
+  return FilePin(entry->second, holder);
+}
+
+SpaceUsage FileRegistry::get_space_usage() const {
+  SpaceUsage usage;
+  for (const auto& [id, entry] : entries_) {
+    select_counter(usage, entry) +=
+        entry.charge ? round_up_to_blocks(entry.info.size_bytes) : entry.reservation.get_bytes();
+  }
+  return usage;
+}
+
+std::map<BackupId, std::uint64_t> FileRegistry::get_backup_space_usage() const {
+  std::map<BackupId, std::uint64_t> usage;
+  for (const auto& [key, pin] : backup_pins_) {
+    if (!pin.is_held_by(FileHolder::live_set)) {
+      usage[key.first] += round_up_to_blocks(pin.get_info().size_bytes);
+    }
+  }
+  return usage;
+}
+
+Task<Result<>> FileRegistry::add_backup_pins(BackupId backup, TableId table,
+                                             const std::vector<FilePin>& files) {
+  const auto infos = std::ranges::to<std::vector>(std::views::transform(files, &FilePin::get_info));
+  ManifestEdit edit{.backup_pins = {{backup, table, infos}}};
+  co_return co_await manifest_.commit(std::move(edit), [&] {
+    for (const FilePin& file : files) {
+      backup_pins_.emplace(std::pair(backup, file.get_info().id), file.clone(FileHolder::backup));
+    }
+    backup_pins_changed_.notify_all();
+  });
+}
+
+Task<Result<>> FileRegistry::release_backup_pins(BackupId backup, std::vector<FileId> files) {
+  ManifestEdit edit{.backup_pins = {{.backup = backup, .removed_files = files}}};
+  CO_RETURN_IF_ERROR(co_await manifest_.commit(std::move(edit), [&] {
+    for (const FileId file : files) {
+      backup_pins_.erase({backup, file});
+    }
+  }));
+  co_await wait_for_deletions();
+  co_return {};
+}
+
+std::vector<BackupPin> FileRegistry::list_backup_pins() const {
+  std::vector<BackupPin> pins;
+  pins.reserve(backup_pins_.size());
+  for (const auto& [stored, held] : std::views::zip(manifest_.get_state().backup_pins, backup_pins_)) {
+    const auto& [key, pin] = stored;
+    const RegistryEntry& entry = *held.second.entry_;
+    const FileState state = entry.is_held_by(FileHolder::live_set) ? FileState::live : entry.dropped_state;
+    pins.push_back({key.first, pin.table, pin.file, state});
+  }
+  return pins;
+}
+
+Task<std::uint64_t> FileRegistry::wait_for_backup_revocation(std::stop_token stop) {
+  while (co_await backup_pins_changed_.wait_until([this] { return backup_bytes_ > 0; }, stop) ==
+         WaitStatus::ready) {
+    if (!co_await budget_.wait_for_revocation(RevocableHolder::backup, stop)) {
+      break;
+    }
+    co_await wait_for_deletions();
+    const double share = static_cast<double>(backup_bytes_) /
+                         static_cast<double>(std::max<std::uint64_t>(budget_.get_backup_bytes(), 1));
+    const double bytes = share * static_cast<double>(budget_.get_revoked_bytes(RevocableHolder::backup));
+    if (bytes > 0) {
+      co_return static_cast<std::uint64_t>(std::ceil(bytes));
+    }
+  }
+  co_return 0;
+}
+
+std::uint64_t FileRegistry::sum_held_bytes(const std::vector<FileInfo>& files, FileHolder holder) const {
+  std::uint64_t bytes = 0;
+  for (const FileInfo& file : files) {
+    const auto entry = entries_.find(file.id);
+    bytes +=
+        entry != entries_.end() && entry->second.is_held_by(holder) ? round_up_to_blocks(file.size_bytes) : 0;
+  }
+  return bytes;
+}
+
+void FileRegistry::notify_if_held_by_backup(const RegistryEntry& entry) {
+  if (entry.is_held_by(FileHolder::backup)) {
+    if (!entry.is_held_by(FileHolder::live_set) && entry.dropped_state == FileState::cleaned_up) {
+      ++backup_cleanup_count_;
+    }
+    backup_pins_changed_.notify_all();
+  }
+}
+
+Task<Result<Bytes>> FileRegistry::read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size) {
+  // This reference keeps the descriptor open if it is evicted during the read.
+  std::shared_ptr<File> descriptor = entry.descriptor;
+  if (descriptor) {
+    open_entries_.splice(open_entries_.end(), open_entries_, entry.descriptor_position);
+  } else {
+    auto file = co_await runtime_.file_system.open_file(get_path(entry.info.id), OpenMode::read);
+    if (!file && file.error().code == ErrorCode::not_found) {
+      co_return mark_damaged(entry.info.id, file.error());
+    }
+    if (!file) {
+      co_return check_read(entry, offset, size, std::unexpected(std::move(file).error()));
+    }
+    descriptor = *std::move(file);
+    take_descriptor(entry);
+    entry.descriptor = descriptor;
+    entry.descriptor_position = open_entries_.insert(open_entries_.end(), &entry);
+    if (open_entries_.size() > max_descriptor_count_) {
+      take_descriptor(*open_entries_.front());
+    }
+  }
+  Result<Bytes> bytes = co_await descriptor->read(offset, size);
+  co_return check_read(entry, offset, size, std::move(bytes));
+}
+
+std::shared_ptr<File> FileRegistry::take_descriptor(RegistryEntry& entry) {
+  if (entry.descriptor) {
+    open_entries_.erase(entry.descriptor_position);
+  }
+  return std::move(entry.descriptor);
+}
+
+void FileRegistry::set_reclaimable(RegistryEntry& entry, bool is_reclaimable) {
+  const auto bytes =
+      static_cast<std::int64_t>(is_reclaimable ? round_up_to_blocks(entry.info.size_bytes) : 0);
+  if (const std::int64_t change = bytes - std::exchange(entry.backup_bytes, bytes); change != 0) {
+    backup_bytes_ += change;
+    budget_.add_backup_bytes(change);
+    backup_pins_changed_.notify_all();
+  }
+}
+
+void FileRegistry::update_reclaimable(RegistryEntry& entry) {
+  set_reclaimable(entry, entry.is_held_by(FileHolder::backup) && !entry.is_held_by(FileHolder::live_set));
+}
+
+void FileRegistry::release_pin(RegistryEntry& entry, FileHolder holder) {
+  if (--entry.pin_counts[std::to_underlying(holder)] > 0) {
+    return;
+  }
+  if (!is_deletion_enabled_) {
+    return update_reclaimable(entry);
+  }
+  if (holder == FileHolder::live_set) {
+    notify_if_held_by_backup(entry);
+  }
+  if (std::ranges::max(entry.pin_counts) == 0) {
+    entry.is_being_deleted = true;
+    pending_deletions_.insert(++deletion_count_);
+    // In the foreground class of a saturated shard, each step would wait behind all queued requests.
+    tasks_.spawn(run_deletion(entry, deletion_count_), SchedulingClass::flush);
+  } else {
+    update_reclaimable(entry);
+  }
+}
+
+Task<> FileRegistry::run_deletion(RegistryEntry& entry, std::uint64_t deletion_number) {
+  for (std::size_t failure_count = 1;; ++failure_count) {
+    const Result<> result = co_await delete_file(entry);
+    pending_deletions_.erase(deletion_number);
+    // The charge of a deleted file goes first, because other shards watch the count.
+    if (result) {
+      entry.charge.reset();
+      if (const std::shared_ptr<SpaceReservation> recipient = entry.space_recipient.lock()) {
+        recipient->refill(round_up_to_blocks(entry.info.size_bytes));
+      }
+    }
+    set_reclaimable(entry, false);
+    entries_changed_.notify_all();
+    if (result) {
+      damaged_files_.erase(entry.info.id);
+      entries_.erase(FileId(entry.info.id));
+      co_return;
+    }
+    runtime_.logger.error("cannot delete file {}: {}", entry.info.id, result.error());
+    if (!co_await sleep_for(get_backoff_delay(failure_count), tasks_.get_stop_token())) {
+      co_return;
+    }
+  }
+}
+
+// The one function that deletes an SSTable of a running shard. The removal need not be durable, because
+// open() deletes what the manifest does not list.
+Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
+  if (const std::shared_ptr<File> descriptor = take_descriptor(entry)) {
+    co_await descriptor->close();
+  }
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await deletion_slots_.acquire());
+  // A failed edit may list the file.
+  CO_RETURN_IF_ERROR(co_await manifest_.discard_failed_edits());
+  const bool is_gradual = entry.info.size_bytes > min_gradual_deletion_bytes && !budget_.is_nearly_full();
+  auto removal = is_gradual ? runtime_.file_system.remove_file_gradually(get_path(entry.info.id))
+                            : runtime_.file_system.remove_file(get_path(entry.info.id));
+  co_return ignore_not_found(co_await removal);
+}
+
+Task<> FileRegistry::wait_for_deletions() {
+  co_await entries_changed_.wait_until([this, last_deletion = deletion_count_] {
+    return pending_deletions_.empty() || *pending_deletions_.begin() > last_deletion;
+  });
+}
+
+}  // namespace tabletdb::storage

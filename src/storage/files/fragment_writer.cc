@@ -1,0 +1,201 @@
+#include "storage/files/fragment_writer.h"
+
+#include "model/dropped_columns.h"
+#include "model/timestamp_range.h"
+#include "runtime/cluster_clock_wait.h"
+#include "storage/files/file_stream.h"
+#include "storage/shard_core.h"
+
+namespace tabletdb::storage {
+
+namespace {
+
+constexpr std::size_t write_size_bytes = 256 * kibibyte;
+
+double count_tokens(Token first_token, Token last_token) {
+  return static_cast<double>(static_cast<std::uint64_t>(last_token) -
+                             static_cast<std::uint64_t>(first_token)) +
+         1;
+}
+
+}  // namespace
+
+std::vector<TabletRange> plan_fragments(TabletRange range, std::span<const FileInfo> sources,
+                                        std::uint64_t fragment_bytes, bool must_halve) {
+  std::vector<FileInfo> overlapping;
+  double divisible_bytes = 0;
+  for (const FileInfo& source : sources) {
+    if (!overlaps(source, range.get_first_token(), range.get_last_token())) {
+      continue;
+    }
+    overlapping.push_back(source);
+    if (source.first_token != source.last_token) {
+      divisible_bytes += static_cast<double>(source.size_bytes) *
+                         count_tokens(std::max(source.first_token, range.get_first_token()),
+                                      std::min(source.last_token, range.get_last_token())) /
+                         count_tokens(source.first_token, source.last_token);
+    }
+  }
+  if (overlapping.empty()) {
+    return {};
+  }
+  const bool is_small = divisible_bytes <= static_cast<double>(fragment_bytes);
+  if ((is_small && !must_halve) || range.depth >= TabletRange::max_depth) {
+    return {range};
+  }
+  std::vector<TabletRange> fragments = plan_fragments(range.get_child(0), overlapping, fragment_bytes);
+  fragments.append_range(plan_fragments(range.get_child(1), overlapping, fragment_bytes));
+  return fragments;
+}
+
+FragmentWriter::FragmentWriter(ShardCore& shard, std::vector<std::unique_ptr<PartitionStream>> sources,
+                               SpaceReservation& space, FragmentOptions options)
+    : shard_(shard),
+      source_(merge_streams_detecting_overwrites(std::move(sources))),
+      space_(space),
+      options_(std::move(options)) {
+  source_->enable_row_slices();
+}
+
+Task<Result<std::vector<FilePin>>> FragmentWriter::write_fragments(std::span<const TabletRange> fragments,
+                                                                   PurgeLimits limits) {
+  max_purged_timestamp_ = no_timestamp;
+  for (const TabletRange fragment : fragments) {
+    CO_RETURN_IF_ERROR(co_await write_fragment(fragment.get_last_token(), limits));
+  }
+  if (!finished_files_.empty()) {
+    CO_RETURN_IF_ERROR(co_await shard_.registry.sync_directory());
+  }
+  co_return std::exchange(finished_files_, {});
+}
+
+Task<Result<>> FragmentWriter::write_fragment(Token last_token, const PurgeLimits& limits) {
+  while (!is_source_exhausted_) {
+    CO_RETURN_IF_ERROR(check_stop(options_.stop));
+    if (!next_chunk_) {
+      CO_ASSIGN_OR_RETURN(next_chunk_, co_await source_->read_chunk());
+      is_source_exhausted_ = !next_chunk_;
+    }
+    if (!next_chunk_ || next_chunk_->partition.key.token > last_token) {
+      break;
+    }
+    if (PartitionChunk& chunk = *next_chunk_; can_copy_slices(chunk, limits.now)) {
+      CO_RETURN_IF_ERROR(co_await add_chunk(get_run(chunk.row_slices[0].get_markers()[0].timestamp), chunk));
+    } else {
+      chunk.expand_row_slices();
+      remove_dropped_cells(chunk.partition, options_.dropped_column_ids);
+      max_purged_timestamp_ = std::max(max_purged_timestamp_, compact_partition(chunk.partition, limits));
+      for (const auto& [run, piece] : cut_by_window(std::move(chunk))) {
+        CO_RETURN_IF_ERROR(co_await add_chunk(*run, piece));
+      }
+    }
+    next_chunk_.reset();
+    options_.report_progress();
+    co_await maybe_yield();
+  }
+  for (auto& [window, run] : runs_) {
+    if (run.file) {
+      CO_RETURN_IF_ERROR(co_await finish_file(*std::exchange(run.file, std::nullopt),
+                                              !window || options_.windows_per_run > 1));
+    }
+  }
+  co_return {};
+}
+
+// True if the chunk has row slices, and those are live, in one time window and without dropped columns.
+bool FragmentWriter::can_copy_slices(const PartitionChunk& chunk, WallSeconds now) const {
+  TimeBounds bounds;
+  for (const RowSlice& slice : chunk.row_slices) {
+    for (const ColumnId id : options_.dropped_column_ids) {
+      if (std::ranges::binary_search(slice.rows->columns, id, {}, &RowColumns::Column::id)) {
+        return false;
+      }
+    }
+    for (const Liveness& marker : slice.get_markers()) {
+      bounds.add(marker.timestamp, marker.get_end_time());
+    }
+  }
+  return !bounds.is_empty() && bounds.min_end_time > now &&
+         get_time_window(bounds.min_timestamp, options_.compaction) ==
+             get_time_window(bounds.max_timestamp, options_.compaction);
+}
+
+FragmentWriter::OutputRun& FragmentWriter::get_run(Timestamp timestamp) {
+  std::optional<std::int64_t> window =
+      get_time_window(timestamp, options_.compaction) / options_.windows_per_run;
+  if (!runs_.contains(window) && runs_.size() >= options_.max_window_count) {
+    window.reset();
+  }
+  return runs_[window];
+}
+
+std::vector<std::pair<FragmentWriter::OutputRun*, PartitionChunk>> FragmentWriter::cut_by_window(
+    PartitionChunk chunk) {
+  std::vector<std::pair<OutputRun*, PartitionChunk>> pieces;
+  Partition& partition = chunk.partition;
+  if (partition.is_empty()) {
+    return pieces;
+  }
+  if (options_.compaction.strategy != CompactionStrategy::time_window) {
+    pieces.emplace_back(&get_run(0), std::move(chunk));
+    return pieces;
+  }
+  const auto get_piece = [&](Timestamp timestamp) -> Partition& {
+    OutputRun* run = &get_run(timestamp);
+    const auto piece = std::ranges::find(pieces, run, [](const auto& element) { return element.first; });
+    return piece != pieces.end()
+               ? piece->second.partition
+               : pieces.emplace_back(run, PartitionChunk{{.key = partition.key}, chunk.bound})
+                     .second.partition;
+  };
+  if (partition.deletion.is_present()) {
+    get_piece(partition.deletion.timestamp).deletion = partition.deletion;
+  }
+  for (Cell& cell : partition.static_cells) {
+    get_piece(cell.liveness.timestamp).static_cells.push_back(std::move(cell));
+  }
+  for (RangeTombstone& tombstone : partition.range_tombstones) {
+    get_piece(tombstone.deletion.timestamp).range_tombstones.push_back(std::move(tombstone));
+  }
+  for (Row& row : partition.rows) {
+    get_piece(get_timestamp_range(row).max).rows.push_back(std::move(row));
+  }
+  return pieces;
+}
+
+Task<Result<>> FragmentWriter::add_chunk(OutputRun& run, const PartitionChunk& chunk) {
+  if (!run.file) {
+    FileOutput output(shard_.runtime.file_system, shard_.registry.allocate_file(options_.holder));
+    run.id = run.id.value_or(output.get_id());
+    SSTableWriter writer(output.get_id(), *run.id);
+    run.file.emplace(std::move(output), std::move(writer));
+  }
+  run.file->writer.add_chunk(chunk);
+  if (run.file->writer.get_output_bytes() >= write_size_bytes) {
+    const Bytes bytes = run.file->writer.take_output();
+    CO_RETURN_IF_ERROR(co_await run.file->output.append(bytes, space_));
+  }
+  co_return {};
+}
+
+Task<Result<>> FragmentWriter::finish_file(OpenFile file, bool may_mix_windows) {
+  FinishedSSTable table = file.writer.finish();
+  table.info.summary->has_mixed_windows =
+      may_mix_windows && get_time_window(table.info.min_timestamp, options_.compaction) !=
+                             get_time_window(table.info.max_timestamp, options_.compaction);
+  table.info.epoch = options_.epoch;
+  const WallTime now = get_guaranteed_upper_bound(shard_.runtime);
+  table.info.overwrite_time = source_->has_overwrites() ? now : options_.overwrite_time;
+  table.info.flush_time = std::min(now, options_.flush_time);
+  if (options_.min_unrepaired_timestamp > table.info.min_timestamp) {
+    table.info.min_unrepaired_timestamp = options_.min_unrepaired_timestamp;
+  }
+  CO_RETURN_IF_ERROR(co_await file.output.append(table.tail, space_));
+  CO_ASSIGN_OR_RETURN(FilePin pin, co_await file.output.finish());
+  CO_RETURN_IF_ERROR(co_await shard_.registry.complete_file(pin, table.info));
+  finished_files_.push_back(std::move(pin));
+  options_.report_progress();
+  co_return {};
+}
+
+}  // namespace tabletdb::storage

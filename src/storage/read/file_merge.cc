@@ -1,0 +1,89 @@
+#include "storage/read/file_merge.h"
+
+#include <algorithm>
+
+#include "storage/table/scan_cursor.h"
+
+namespace tabletdb::storage {
+namespace {
+
+class DeferredFiles final : public DeferredSources {
+ public:
+  DeferredFiles(SSTableReader& reader, std::vector<SourceFile> files, const ReadCommand& command)
+      : reader_(reader), files_(std::move(files)), command_(command) {}
+
+  // Defers or skips the files whose bounds allow it, and returns the others.
+  std::vector<SourceFile> take_leading_files() {
+    ScanCursor cursor(command_);
+    if (!cursor.is_finished()) {
+      cursor.begin_partition(command_.first_token, *command_.partition_key);
+    }
+    if (cursor.is_finished() || cursor.get_range().is_empty()) {
+      return std::move(files_);
+    }
+    const bool is_reversed = command_.is_reversed;
+    const Bytes& start = is_reversed ? command_.clustering_ranges.front().start : cursor.get_range().start;
+    const Bytes& end = is_reversed ? cursor.get_range().end : command_.clustering_ranges.back().end;
+    std::vector<SourceFile> leading_files;
+    heap_.reserve(files_.size());
+    for (SourceFile& file : files_) {
+      std::shared_ptr<const ClusteringRange> bounds = reader_.find_clustering_bounds(file.info.id);
+      if (bounds && (end <= bounds->start || bounds->end <= start)) {
+        continue;
+      }
+      if (!bounds || (is_reversed ? end <= bounds->end : bounds->start <= start)) {
+        leading_files.push_back(std::move(file));
+      } else {
+        const Bytes* bound = is_reversed ? &bounds->end : &bounds->start;
+        heap_.push_back({{std::move(bounds), bound}, &file});
+      }
+    }
+    std::ranges::make_heap(heap_, LaterBound{is_reversed});
+    return leading_files;
+  }
+
+  [[nodiscard]] const Bytes* find_next_bound() const override {
+    return heap_.empty() ? nullptr : heap_.front().bound.get();
+  }
+
+  std::unique_ptr<PartitionStream> open_next_source() override {
+    SourceFile& file = *heap_.front().file;
+    std::ranges::pop_heap(heap_, LaterBound{command_.is_reversed});
+    heap_.pop_back();
+    return reader_.create_stream(std::move(file.contents), file.info, command_);
+  }
+
+ private:
+  struct Entry {
+    std::shared_ptr<const Bytes> bound;
+    SourceFile* file = nullptr;
+  };
+  struct LaterBound {
+    bool is_reversed = false;
+
+    bool operator()(const Entry& left, const Entry& right) const {
+      return is_reversed ? *left.bound < *right.bound : *right.bound < *left.bound;
+    }
+  };
+
+  SSTableReader& reader_;
+  std::vector<SourceFile> files_;
+  const ReadCommand& command_;
+  std::vector<Entry> heap_;
+};
+
+}  // namespace
+
+std::unique_ptr<PartitionStream> merge_files(SSTableReader& reader, std::vector<SourceFile> files,
+                                             const ReadCommand& command,
+                                             std::vector<std::unique_ptr<PartitionStream>> sources) {
+  std::unique_ptr<DeferredFiles> deferred;
+  if (command.partition_key && files.size() > 1) {
+    deferred = std::make_unique<DeferredFiles>(reader, std::move(files), command);
+    files = deferred->take_leading_files();
+  }
+  add_file_streams(reader, std::move(files), command, CachePolicy::use, sources);
+  return merge_streams(std::move(sources), command.is_reversed, std::move(deferred));
+}
+
+}  // namespace tabletdb::storage

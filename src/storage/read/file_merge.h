@@ -1,0 +1,15 @@
+// Merges the files of a replica for one read. A table with time windows has a file for each window at every
+// token, but few of them can hold the first rows of a partition. So a read of one partition opens a file only
+// when it reaches the file's clustering bounds. Single shard.
+#pragma once
+
+#include "storage/files/file_stream.h"
+
+namespace tabletdb::storage {
+
+// Merges `files` with `sources`, through the cache. REQUIRES: `reader` and `command` outlive the stream.
+[[nodiscard]] std::unique_ptr<PartitionStream> merge_files(
+    SSTableReader& reader, std::vector<SourceFile> files, const ReadCommand& command,
+    std::vector<std::unique_ptr<PartitionStream>> sources);
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,97 @@
+// The interface between memtables, SSTables, merging, reads and compaction. Single shard.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "model/packed_result.h"
+#include "runtime/task.h"
+#include "storage/files/file_info.h"
+#include "storage/table/row_columns.h"
+
+namespace tabletdb::storage {
+
+// A bounded piece of a partition, so that one far larger than memory can stream.
+struct PartitionChunk {
+  // Every chunk has the partition tombstone and the static cells, and all rows and range tombstone parts
+  // between the previous chunk's bound and its own.
+  Partition partition;
+  // As ReadPosition::clustering_bound. Absent in the last chunk of a partition, which can have no rows.
+  std::optional<Bytes> bound;
+  // Ascending, and each not empty. If there is one, `partition` has only its key.
+  boost::container::small_vector<RowSlice, 1> row_slices;
+
+  // Moves the rows of `row_slices` into `partition`.
+  void expand_row_slices();
+};
+
+// For base/codec.h. REQUIRES: the chunk has no row_slices.
+void encode_custom(ByteWriter& writer, const PartitionChunk& chunk);
+void decode_custom(ByteReader& reader, PartitionChunk& chunk);
+
+// Lets a read leave out `copied_files`, and the files and memtables that have only later timestamps. One with
+// a tombstone from before `purge_horizon` stays, because the result may go to a replica that has purged that
+// tombstone.
+struct TimestampLimit {
+  Timestamp max_timestamp = std::numeric_limits<Timestamp>::max();
+  WallSeconds purge_horizon;
+  std::vector<FileId> copied_files;
+
+  [[nodiscard]] bool excludes(Timestamp min_timestamp, WallSeconds min_expiry_time) const {
+    return min_timestamp > max_timestamp && min_expiry_time >= purge_horizon;
+  }
+  [[nodiscard]] bool excludes(const FileInfo& file) const {
+    return (file.min_timestamp > max_timestamp || std::ranges::contains(copied_files, file.id)) &&
+           file.min_expiry_time >= purge_horizon;
+  }
+};
+
+// Yields what a ReadCommand selects, in its order. The command's limits are only a hint for chunk size and
+// read-ahead. A chunk can be empty. Bounds advance strictly within a partition. If the source takes writes
+// meanwhile, a later chunk can have a newer partition tombstone or static cells than an earlier one.
+class PartitionStream {
+ public:
+  virtual ~PartitionStream() = default;
+
+  // Returns nothing at the end. The stream must not be used after an error.
+  virtual Task<Result<std::optional<PartitionChunk>>> read_chunk() = 0;
+  // Lets later chunks have row_slices. REQUIRES: the command is not reversed.
+  virtual void enable_row_slices() { has_row_slices_ = true; }
+  // True if the chunks so far may lack a value that was written to the source; see model/overwrites.h. Only
+  // memtables and merge_streams_detecting_overwrites() report it.
+  [[nodiscard]] virtual bool has_overwrites() const { return false; }
+
+ protected:
+  [[nodiscard]] bool has_row_slices() const { return has_row_slices_; }
+
+ private:
+  bool has_row_slices_ = false;
+};
+
+// Sources of a read of one partition that each have no data before a known clustering bound.
+class DeferredSources {
+ public:
+  virtual ~DeferredSources() = default;
+
+  // The first of those bounds in read order, or null if no source is left. It is after the start of the read.
+  [[nodiscard]] virtual const Bytes* find_next_bound() const = 0;
+  // Returns the source of that bound, which yields a last chunk even if it lacks the partition.
+  virtual std::unique_ptr<PartitionStream> open_next_source() = 0;
+};
+
+// Merges in the order of the first rows, so that pieces that do not overlap are only appended.
+// Clears `pieces`. REQUIRES: `pieces` is not empty.
+[[nodiscard]] Partition merge_pieces(std::vector<Partition>& pieces);
+
+// Reconciles the sources with merge_partition. REQUIRES: they were created for commands of this direction.
+[[nodiscard]] std::unique_ptr<PartitionStream> merge_streams(
+    std::vector<std::unique_ptr<PartitionStream>> sources, bool is_reversed,
+    std::unique_ptr<DeferredSources> deferred = nullptr);
+// The same in ascending order, with has_overwrites().
+[[nodiscard]] std::unique_ptr<PartitionStream> merge_streams_detecting_overwrites(
+    std::vector<std::unique_ptr<PartitionStream>> sources);
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,13 @@
+// Collects one page of a read from a PartitionStream. Single shard.
+#pragma once
+
+#include "storage/read/partition_stream.h"
+
+namespace tabletdb::storage {
+
+// Reads until a limit of `command` is reached or the stream ends. `filter`, unless null, may remove data from
+// each chunk after the chunk has counted towards the limits.
+Task<Result<PackedResult>> collect_packed_result(PartitionStream& stream, const ReadCommand& command,
+                                                 std::function<void(Partition&)> filter);
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,24 @@
+// One shard's storage engine. Writes and compactions ask for flushes; no other of the three knows another.
+// Internal to storage. Single shard.
+#pragma once
+
+#include "storage/compaction/compaction_scheduler.h"
+#include "storage/shard_core.h"
+#include "storage/write/flusher.h"
+#include "storage/write/write_path.h"
+
+namespace tabletdb::storage {
+
+struct ShardEngine : ShardCore {
+  ShardEngine(Runtime& shard_runtime, DiskBudget& node_budget, StorageOptions storage_options)
+      : ShardCore(shard_runtime, node_budget, std::move(storage_options)) {
+    on_files_changed = std::bind_front(&CompactionScheduler::schedule, &compactions);
+  }
+
+  ReceivedFiles received_files{*this};
+  Flusher flusher{*this};
+  CompactionScheduler compactions{*this, flusher, runtime.executor};
+  WritePath writes{*this, flusher};
+};
+
+}  // namespace tabletdb::storage

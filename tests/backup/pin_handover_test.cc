@@ -1,0 +1,154 @@
+#include "tests/backup/backup_cluster.h"
+
+namespace tabletdb::backup {
+namespace {
+
+// Node 0 is two thirds full, and a backup whose store is down pins all its files. Node 1 is empty.
+class PinHandover : public testing::Test {
+ protected:
+  PinHandover() {
+    cluster.write_rows(schema, rows);
+    cluster.add_node();
+    set_compaction_paused(true);
+    cluster.set_upload_rate(stalled_rate);
+    backup = cluster.run_until_transferring(cluster.start_backup()).id;
+    cluster.set_store_down(true);
+    cluster.set_upload_rate(0);
+    // After these overwrites, the loss of any pin fails the backup.
+    cluster.write_rows(schema, generate_rows(0, 200, 8));
+    cluster.flush_all_replicas();
+  }
+
+  void set_compaction_paused(bool is_paused) {
+    cluster.update_cluster([&](topology::ClusterRecord& record) { record.is_compaction_paused = is_paused; });
+  }
+
+  [[nodiscard]] std::uint64_t get_held_bytes(std::size_t node_index) {
+    return cluster.get_shard(node_index).storage->get_file_registry().get_space_usage().backup_bytes;
+  }
+
+  void expect_complete_without_a_second_capture() {
+    cluster.set_store_down(false);
+    EXPECT_EQ(cluster.expect_complete(backup).message, "");
+    EXPECT_EQ(get_held_bytes(0) + get_held_bytes(1), 0);
+    BackupCluster target({.seed = 2, .node_count = 1});
+    target.copy_store_from(cluster);
+    EXPECT_TRUE(target.restore_rows("events") == rows);
+  }
+
+  BackupCluster cluster{{.node_count = 1, .shard_count = 1, .disk_capacity_bytes = 16 * mebibyte}};
+  TableSchema schema = cluster.create_table("events", 1, 16, make_unsplit_options());
+  std::vector<topology::TabletRecord> tablets = cluster.list_tablets(schema.id);
+  RowMap rows = generate_rows(0, 1200, 8000);
+  BackupId backup;
+};
+
+TEST_F(PinHandover, FreesTheSourceOfAMoveWhileTheStoreIsDown) {
+  const std::size_t pin_count = cluster.list_pins().size();
+  const std::uint64_t used_bytes = cluster.get_disk(0).get_used_bytes();
+  for (const topology::TabletRecord& tablet : tablets | std::views::take(8)) {
+    cluster.begin_move(schema.id, tablet.range, 0, 1);
+  }
+  ASSERT_TRUE(cluster.run_until_settled());
+  cluster.get_simulation().run_for(200ms);
+  EXPECT_EQ(get_held_bytes(0) + get_held_bytes(1), 0);
+  EXPECT_LT(cluster.get_disk(0).get_used_bytes(), used_bytes - 4'000'000);
+  EXPECT_EQ(cluster.list_pins().size(), pin_count);
+  expect_complete_without_a_second_capture();
+}
+
+TEST_F(PinHandover, ADestinationDoesNotRewriteFilesBeforeTheirOffer) {
+  cluster.hold_everywhere("replica.move.before_handoff");
+  cluster.hold_everywhere("backup.handover.before_offer");
+  cluster.begin_split(schema.id, tablets[0].range);
+  cluster.begin_move(schema.id, tablets[0].range, 0, 1);
+  cluster.run_until_held("replica.move.before_handoff");
+  set_compaction_paused(false);
+  cluster.release_everywhere("replica.move.before_handoff");
+  cluster.run_until_held("backup.handover.before_offer");
+  cluster.get_simulation().run_for(1s);
+  cluster.release_everywhere("backup.handover.before_offer");
+  cluster.get_simulation().run_for(500ms);
+  EXPECT_EQ(
+      std::ranges::count(cluster.list_pins(), storage::FileState::cleaned_up, &storage::BackupPin::state), 0);
+  expect_complete_without_a_second_capture();
+}
+
+TEST_F(PinHandover, ASourceDefersSplitsOfPinnedFilesUntilItsMovesEnd) {
+  cluster.hold_everywhere("backup.handover.before_offer");
+  cluster.hold_everywhere("replica.move.before_handoff");
+  cluster.begin_move(schema.id, tablets[0].range, 0, 1);
+  cluster.run_until_held("replica.move.before_handoff");
+  set_compaction_paused(false);
+  for (const topology::TabletRecord& tablet : tablets | std::views::drop(12)) {
+    cluster.begin_split(schema.id, tablet.range);
+    cluster.get_simulation().run_for(500ms);
+  }
+  const std::uint64_t held_bytes = get_held_bytes(0);
+  EXPECT_GT(held_bytes, 0);
+  EXPECT_LT(held_bytes, 1'600'000);  // One tablet has about 600 KB.
+  cluster.release_everywhere("replica.move.before_handoff");
+  cluster.run_until([&] { return get_held_bytes(0) > held_bytes; }, "another split has rewritten its files");
+  cluster.release_everywhere("backup.handover.before_offer");
+  expect_complete_without_a_second_capture();
+}
+
+// Node 0 learns of the adoption only after the tablet has come back, and node 1 has offered the same pins.
+TEST_F(PinHandover, CrossingOffersKeepAPin) {
+  cluster.get_shard(0).runtime.sync_points.hold("backup.handover.confirmed");
+  cluster.begin_move(schema.id, tablets[0].range, 0, 1);
+  cluster.run_until_held("backup.handover.confirmed");
+  ASSERT_TRUE(cluster.run_until_settled());
+  cluster.begin_move(schema.id, tablets[0].range, 0, 0);
+  ASSERT_TRUE(cluster.run_until_settled());
+  cluster.get_simulation().run_for(1s);
+  cluster.release_everywhere("backup.handover.confirmed");
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(get_held_bytes(1), 0);
+  expect_complete_without_a_second_capture();
+}
+
+TEST_F(PinHandover, AnAdoptionAfterTheEndOfTheBackupLeavesNoPin) {
+  cluster.hold_everywhere("backup.handover.files_present");
+  cluster.begin_move(schema.id, tablets[0].range, 0, 1);
+  cluster.run_until_held("backup.handover.files_present");
+  require(cluster.call_operator(CancelJobRequest{backup}));
+  cluster.run_until_finished(backup);
+  cluster.release_everywhere("backup.handover.files_present");
+  cluster.get_simulation().run_for(1s);
+  EXPECT_EQ(cluster.count_hits("backup.handover.adopted"), 1);
+  EXPECT_THAT(cluster.list_pins(), testing::IsEmpty());
+}
+
+// The step, the node that loses power at it, and whether compaction has dropped the files, so that they are
+// copied.
+class PinHandoverCrash : public PinHandover,
+                         public testing::WithParamInterface<std::tuple<std::string, std::size_t, bool>> {};
+
+TEST_P(PinHandoverCrash, LosesAndLeaksNoPin) {
+  const auto& [step, node_index, is_copy] = GetParam();
+  const std::string sync_point = "backup.handover." + step;
+  cluster.hold_everywhere(sync_point);
+  if (is_copy) {
+    set_compaction_paused(false);
+    cluster.compact_replica(tablets[0], 0);
+  } else {
+    cluster.begin_move(schema.id, tablets[0].range, 0, 1);
+  }
+  cluster.run_until_held(sync_point);
+  cluster.crash_node(node_index);
+  cluster.release_everywhere(sync_point);
+  cluster.get_simulation().run_for(1s);
+  cluster.restart_node(node_index);
+  ASSERT_TRUE(cluster.run_until_settled());
+  cluster.run_until([&] { return get_held_bytes(0) == 0; }, "node 0 holds no dropped file");
+  expect_complete_without_a_second_capture();
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, PinHandoverCrash,
+                         testing::Combine(testing::Values("before_offer", "files_present", "adopted",
+                                                          "confirmed", "released"),
+                                          testing::Values(0, 1), testing::Bool()));
+
+}  // namespace
+}  // namespace tabletdb::backup

@@ -1,0 +1,1 @@
+add_module_test(clock tabletdb_test_support)

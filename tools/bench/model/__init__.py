@@ -1,0 +1,1 @@
+"""A scale model of the reference cluster on one machine."""

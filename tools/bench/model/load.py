@@ -1,0 +1,94 @@
+"""The client load of the model. Every answer is checked."""
+
+import logging
+import math
+import os
+import statistics
+import time
+from pathlib import Path
+
+from tools.bench.model.cluster import ModelCluster
+from tools.bench.system import REPLICATION_FACTOR
+from tools.bench.trial import DRIVER_TIMEOUT_SECONDS, check_answers
+from tools.demo.bench_process import BenchProcess, Record, count_failed_requests
+from tools.local_cluster import CommandError
+
+# The ratios of the reference cluster.
+LINK_BYTES_PER_SECOND_PER_CORE = 625e6 / 8
+WRITES_PER_SECOND_PER_CORE = 2083
+REPLICAS_PER_CORE = 100
+
+PAYLOAD_BYTES = 4096
+MAX_FILL_ROUND_COUNT = 8
+
+
+def compute_tablet_count(core_count: int) -> int:
+    return 1 << round(math.log2(core_count * REPLICAS_PER_CORE / REPLICATION_FACTOR))
+
+
+class ModelLoad:
+    def __init__(self, state: Path, positions_options: str, payloads_options: str) -> None:
+        self.failed_request_count = 0
+        self.state = state
+        self.checkpoint = state.with_suffix(".checkpoint")
+        self._client_options: dict[str, object] = {
+            "state": state,
+            "threads": max(1, len(os.sched_getaffinity(0)) - 1),
+            "consistency": "QUORUM",
+        }
+        self._data_options: dict[str, object] = {
+            "seed": int(time.time()),
+            "vehicles": 200_000,
+            "zipf_exponent": 0.7,
+            "payload_bytes": PAYLOAD_BYTES,
+            "positions_options": positions_options,
+            "payloads_options": payloads_options,
+        }
+
+    def start(self, cluster: ModelCluster, **options: object) -> BenchProcess:
+        return self._start_bench(cluster, **(self._data_options | options))
+
+    def finish(self, process: BenchProcess) -> Record:
+        summary = check_answers(process)
+        self.failed_request_count += count_failed_requests(summary)
+        return summary
+
+    def verify(self, cluster: ModelCluster, **options: object) -> None:
+        """Reads back every acknowledged row."""
+        logging.info("reading back the rows")
+        with self._start_bench(cluster, "verify", timeout=DRIVER_TIMEOUT_SECONDS, **options) as process:
+            if failure := check_answers(process)["first_failure"]:
+                raise CommandError(f"the verification is incomplete: {failure}")
+
+    def fill_disks(self, cluster: ModelCluster, target_fraction: float) -> None:
+        logging.info("filling the disks")
+        capacity_bytes = len(cluster.nodes) * cluster.hardware.get_node_bytes()
+        for _ in range(MAX_FILL_ROUND_COUNT):
+            fraction = statistics.mean(
+                (node["live_bytes"] + node["log_bytes"]) / node["capacity_bytes"]
+                for node in cluster.run("space")["nodes"]
+            )
+            if fraction > target_fraction - 0.005:
+                logging.info(
+                    "the disks are %.1f%% full; waiting until the cluster is settled", 100 * fraction
+                )
+                cluster.run("wait", "--timeout", 120)
+                logging.info("the cluster is settled")
+                return
+            # The estimate ignores keys and file overhead, so each round writes only a part of the remainder.
+            row_count = (
+                0.96 * (target_fraction - fraction) * capacity_bytes / REPLICATION_FACTOR / PAYLOAD_BYTES
+            )
+            # At QUORUM the slowest replica would be skipped, and its catch-up can take minutes.
+            mix = {"read_fraction": 0, "late_fraction": 0, "payload_fraction": 1, "consistency": "ALL"}
+            with self.start(
+                cluster, round_robin=True, routing=True, requests=round(row_count), **mix
+            ) as process:
+                check_answers(process)
+            cluster.run("flush")
+        raise CommandError(f"the disks are {fraction:.0%} full after {MAX_FILL_ROUND_COUNT} rounds of writes")
+
+    def _start_bench(self, cluster: ModelCluster, *subcommand: str, **options: object) -> BenchProcess:
+        if cluster.get_nodes() != cluster.nodes:
+            options["no_discovery"] = True
+        return BenchProcess(cluster, *subcommand, **(self._client_options | options))

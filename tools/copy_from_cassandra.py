@@ -1,0 +1,380 @@
+#!/usr/bin/env python3
+"""Copies a table from Cassandra to tabletdb with the timestamp and the remaining TTL of each cell.
+
+Needs only `pip install cassandra-driver`. See docs/guide/from-cassandra.md.
+"""
+
+import argparse
+import functools
+import multiprocessing
+import os
+import ssl
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
+
+from cassandra import ConsistencyLevel
+from cassandra.auth import PlainTextAuthProvider
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile
+from cassandra.concurrent import execute_concurrent
+from cassandra.cqltypes import BytesType
+from cassandra.metadata import protect_name
+from cassandra.policies import FallthroughRetryPolicy
+from cassandra.protocol import ProtocolHandler, ResultMessage
+from cassandra.query import tuple_factory
+
+# CQL does not reveal the timestamp of a row without values. With the oldest, every deletion still wins.
+UNKNOWN_TIMESTAMP = 0
+MAX_TTL_SECONDS = 20 * 365 * 86400
+WRITE_ATTEMPT_COUNT = 8
+USING = "USING TIMESTAMP ? AND TTL ?"
+
+
+class Write(NamedTuple):
+    text: str
+    values: list[bytes]
+    # A write that is not idempotent is skipped if this query, with `key`, returns `timestamp`.
+    timestamp_query: str = ""
+    key: tuple[bytes, ...] = ()
+    timestamp: bytes = b""
+
+
+class Liveness(NamedTuple):
+    timestamp: int
+    ttl: int  # 0: never expires.
+
+    def serialize(self) -> list[bytes]:
+        return [encode_integer(self.timestamp, 8), encode_integer(self.ttl)]
+
+
+class Cell(NamedTuple):
+    column: str
+    assignment: str
+    value: bytes
+    liveness: Liveness
+
+
+def encode_integer(value: int, size: int = 4) -> bytes:
+    return value.to_bytes(size, "big", signed=True)
+
+
+def decode_integer(value: bytes | None) -> int:
+    return int.from_bytes(value or b"", "big", signed=True)
+
+
+def split_values(serialized: bytes) -> list[Any]:
+    """Splits the fields of a user-defined type, or a collection without its count. A null is None."""
+    values, offset = [], 0
+    while offset < len(serialized):
+        size = decode_integer(serialized[offset : offset + 4])
+        values.append(serialized[offset + 4 : offset + 4 + size] if size >= 0 else None)
+        offset += 4 + max(size, 0)
+    return values
+
+
+def merge_liveness(entries: list[Liveness]) -> Liveness:
+    """Returns the newest timestamp and the longest TTL."""
+    ttls = [entry.ttl for entry in entries]
+    return Liveness(max(entry.timestamp for entry in entries), 0 if 0 in ttls else max(ttls))
+
+
+def create_whole_cell(column: Any, value: bytes, liveness: Liveness) -> Cell:
+    name = protect_name(column.name)
+    # A list precedes the elements that were appended on the target since it was read.
+    return Cell(
+        name,
+        f"{name} = ? + {name}" if column.cql_type.startswith("list<") else f"{name} = ?",
+        value,
+        liveness,
+    )
+
+
+class SerializedResult(ResultMessage):  # type: ignore[misc]
+    """Leaves values serialized, because Python's types cannot hold every CQL value."""
+
+    @classmethod
+    def read_type(cls, stream: Any, user_types: Any) -> Any:
+        ResultMessage.read_type(stream, user_types)
+        return BytesType
+
+
+class SerializedResultHandler(ProtocolHandler):  # type: ignore[misc]
+    message_types_by_opcode = ProtocolHandler.message_types_by_opcode | {
+        ResultMessage.opcode: SerializedResult
+    }
+
+
+@functools.cache
+def open_session(side: str, address: str, authority: str | None) -> Any:
+    url = urlsplit(f"//{address}")
+    password = os.environ.get(f"{side}_PASSWORD", "")
+    profile = ExecutionProfile(
+        consistency_level=ConsistencyLevel.LOCAL_QUORUM,
+        request_timeout=120,
+        row_factory=tuple_factory,
+        retry_policy=FallthroughRetryPolicy() if side == "TARGET" else None,
+    )
+    session = Cluster(
+        [url.hostname],
+        port=url.port or 9042,
+        protocol_version=4,
+        execution_profiles={EXEC_PROFILE_DEFAULT: profile},
+        auth_provider=PlainTextAuthProvider(url.username, password) if url.username else None,
+        ssl_context=ssl.create_default_context(cafile=authority) if authority else None,
+    ).connect()
+    session.client_protocol_handler = SerializedResultHandler
+    return session
+
+
+@functools.cache
+def prepare_statement(session: Any, text: str) -> Any:
+    """Its parameters are serialized values."""
+    statement = session.prepare(text)
+    statement.column_metadata = [column._replace(type=BytesType) for column in statement.column_metadata]
+    return statement
+
+
+def get_table(session: Any, name: str, side: str) -> Any:
+    keyspace, _, table = name.partition(".")
+    try:
+        return session.cluster.metadata.keyspaces[keyspace].tables[table]
+    except KeyError:
+        raise ValueError(f"the {side} has no table {name}") from None
+
+
+class TableCopier:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.source = open_session("SOURCE", arguments.source, arguments.source_authority)
+        self.target = open_session("TARGET", arguments.target, arguments.target_authority)
+        if not (partitioner := self.source.cluster.metadata.partitioner).endswith("Murmur3Partitioner"):
+            raise ValueError(f"the source uses {partitioner}; only Murmur3Partitioner is supported")
+        table = get_table(self.source, arguments.table, "source")
+        get_table(self.target, arguments.table, "target")
+        self.name = f"{protect_name(table.keyspace_name)}.{protect_name(table.name)}"
+        self.user_types = self.source.cluster.metadata.keyspaces[table.keyspace_name].user_types
+        self.partition_key = [protect_name(column.name) for column in table.partition_key]
+        self.primary_key = [protect_name(column.name) for column in table.primary_key]
+        self.columns = [
+            column for column in table.columns.values() if protect_name(column.name) not in self.primary_key
+        ]
+        self.timed_columns = [
+            column
+            for column in self.columns
+            if not (arguments.whole_collections and self.has_elements(column))
+        ]
+
+    def get_assumed_liveness(self) -> Liveness:
+        if self.arguments.row_ttl is None:
+            raise ValueError(
+                f"a row of {self.name} has no value whose TTL can be read; "
+                "give such rows a TTL with --row-ttl SECONDS, or 0 to keep them"
+            )
+        return Liveness(UNKNOWN_TIMESTAMP, self.arguments.row_ttl)
+
+    def has_elements(self, column: Any) -> bool:
+        return (
+            column.cql_type.startswith(("list<", "set<", "map<"))
+            or column.cql_type.strip('"') in self.user_types
+        )
+
+    def split_elements(self, column: Any, value: bytes, timestamps: bytes, ttls: bytes) -> Iterator[Cell]:
+        name = protect_name(column.name)
+        entries = {
+            index: Liveness(decode_integer(timestamp), decode_integer(ttl))
+            for index, (timestamp, ttl) in enumerate(
+                zip(split_values(timestamps[4:]), split_values(ttls[4:]), strict=True)
+            )
+            if timestamp is not None
+        }
+        if column.cql_type.startswith("list<"):
+            yield create_whole_cell(column, value, merge_liveness(list(entries.values())))
+        elif user_type := self.user_types.get(column.cql_type.strip('"')):
+            fields = split_values(value)
+            for index, liveness in entries.items():
+                yield Cell(
+                    name, f"{name}.{protect_name(user_type.field_names[index])} = ?", fields[index], liveness
+                )
+        else:
+            parts, width = split_values(value[4:]), 2 if column.cql_type.startswith("map<") else 1
+            for index, liveness in entries.items():
+                element = b"".join(
+                    encode_integer(len(part)) + part for part in parts[index * width : (index + 1) * width]
+                )
+                yield Cell(name, f"{name} = {name} + ?", encode_integer(1) + element, liveness)
+
+    def list_cells(self, fields: tuple[Any, ...], is_static: bool) -> list[Cell]:
+        """`fields` has the values of the columns, and then the WRITETIME and TTL of the timed ones."""
+        metadata = iter(fields[len(self.columns) :])
+        times = {column.name: (next(metadata), next(metadata)) for column in self.timed_columns}
+        cells: list[Cell] = []
+        untimed_values = []
+        for column, value in zip(self.columns, fields, strict=False):
+            if value is None or column.is_static != is_static:
+                continue
+            if column.name not in times:
+                untimed_values.append((column, value))
+            elif self.has_elements(column):
+                cells += self.split_elements(column, value, *times[column.name])
+            else:
+                cells.append(
+                    create_whole_cell(column, value, Liveness(*map(decode_integer, times[column.name])))
+                )
+        if not untimed_values:
+            return cells
+        liveness = merge_liveness([cell.liveness for cell in cells] or [self.get_assumed_liveness()])
+        return cells + [create_whole_cell(column, value, liveness) for column, value in untimed_values]
+
+    def build_writes(self, row: tuple[Any, ...], is_static: bool) -> Iterator[Write]:
+        names = self.partition_key if is_static else self.primary_key
+        key = list(row[: len(names)])
+        if None in key:  # A partition with only static columns.
+            return
+        cells = self.list_cells(row[len(self.primary_key) :], is_static)
+        groups: dict[Liveness, list[Cell]] = defaultdict(list)
+        for cell in cells:
+            groups[cell.liveness].append(cell)
+        if not is_static:
+            # The row itself lives as long as its longest-lived cell.
+            row_liveness = max(
+                groups or [self.get_assumed_liveness()],
+                key=lambda entry: (entry.ttl or sys.maxsize, -entry.timestamp),
+            )
+            inserted = [cell for cell in groups[row_liveness] if cell.assignment == f"{cell.column} = ?"]
+            groups[row_liveness] = [cell for cell in groups[row_liveness] if cell not in inserted]
+            columns = names + [cell.column for cell in inserted]
+            text = f"INSERT INTO {self.name} ({', '.join(columns)}) VALUES ({', '.join('?' * len(columns))})"
+            yield Write(
+                f"{text} {USING}", [*key, *(cell.value for cell in inserted), *row_liveness.serialize()]
+            )
+        condition = " AND ".join(f"{name} = ?" for name in names)
+        for liveness, group in groups.items():
+            for cell in group:
+                text = f"UPDATE {self.name} {USING} SET {cell.assignment} WHERE {condition}"
+                if cell.assignment != f"{cell.column} = ? + {cell.column}":
+                    yield Write(text, [*liveness.serialize(), cell.value, *key])
+                    continue
+                # Two writes of a list with one timestamp would double it, so the copy is 1 microsecond newer.
+                yield Write(
+                    f"DELETE {cell.column} FROM {self.name} USING TIMESTAMP ? WHERE {condition}",
+                    [liveness.serialize()[0], *key],
+                )
+                timestamp, ttl = Liveness(liveness.timestamp + 1, liveness.ttl).serialize()
+                query = f"SELECT WRITETIME({cell.column}) FROM {self.name} WHERE {condition}"
+                yield Write(text, [timestamp, ttl, cell.value, *key], query, tuple(key), timestamp)
+
+    def remove_applied_writes(self, writes: list[Write]) -> list[Write]:
+        guarded = [write for write in writes if write.timestamp_query]
+        queries = [(prepare_statement(self.target, write.timestamp_query), write.key) for write in guarded]
+        return [write for write in writes if not write.timestamp_query] + [
+            write
+            for write, (_, rows) in zip(guarded, execute_concurrent(self.target, queries), strict=True)
+            if not any(write.timestamp in split_values((row[0] or b"")[4:]) for row in rows)
+        ]
+
+    def execute_writes(self, pending: list[Write]) -> None:
+        for attempt_count in range(1, WRITE_ATTEMPT_COUNT + 1):
+            pending = self.remove_applied_writes(pending)
+            statements = [(prepare_statement(self.target, write.text), write.values) for write in pending]
+            results = execute_concurrent(
+                self.target, statements, raise_on_first_error=attempt_count == WRITE_ATTEMPT_COUNT
+            )
+            pending = [write for write, result in zip(pending, results, strict=True) if not result.success]
+            if not pending:
+                return
+            time.sleep(0.05 * 2**attempt_count)
+
+    def copy_range(self, index: int) -> int:
+        """Returns the number of rows."""
+        selectors = self.primary_key + [protect_name(column.name) for column in self.columns]
+        for column in self.timed_columns:
+            selectors += [f"{function}({protect_name(column.name)})" for function in ("WRITETIME", "TTL")]
+        token = f"token({', '.join(self.partition_key)})"
+        text = f"SELECT {', '.join(selectors)} FROM {self.name} WHERE {token} >= ? AND {token} <= ?"
+        start, end = (number * 2**64 // self.arguments.ranges - 2**63 for number in (index, index + 1))
+        result = self.source.execute(
+            prepare_statement(self.source, text), [encode_integer(start, 8), encode_integer(end - 1, 8)]
+        )
+        row_count, partition = 0, None
+        while True:
+            writes: list[Write] = []
+            for row in result.current_rows:
+                if partition != (partition := row[: len(self.partition_key)]):
+                    writes += self.build_writes(row, is_static=True)
+                writes += self.build_writes(row, is_static=False)
+            self.execute_writes(writes)
+            row_count += len(result.current_rows)
+            if not result.has_more_pages:
+                return row_count
+            result.fetch_next_page()
+
+
+def run_worker(arguments: argparse.Namespace, index: int) -> int:
+    try:
+        return TableCopier(arguments).copy_range(index)
+    except Exception as error:  # Not all errors of the driver can be sent to the parent process.
+        raise RuntimeError(f"range {index} failed: {error}") from None
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("table", help="KEYSPACE.TABLE, which must exist on both sides")
+    for side in ("source", "target"):
+        parser.add_argument(
+            f"--{side}", required=True, help=f"[ROLE@]HOST[:PORT]; reads {side.upper()}_PASSWORD"
+        )
+        parser.add_argument(f"--{side}-authority", help="the CA certificate; turns on TLS")
+    parser.add_argument(
+        "--state", type=Path, required=True, help="lists the copied ranges; a rerun skips them"
+    )
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="processes")
+    parser.add_argument("--ranges", type=int, default=1024, help="the number of token ranges")
+    parser.add_argument(
+        "--part", type=int, nargs=2, default=(1, 1), metavar=("I", "N"), help="for machine I of N"
+    )
+    parser.add_argument(
+        "--whole-collections",
+        action="store_true",
+        help="before Cassandra 5: a collection gets the newest timestamp and longest TTL of its row",
+    )
+    parser.add_argument(
+        "--row-ttl", type=int, metavar="SECONDS", help="for rows without values; 0: they never expire"
+    )
+    arguments = parser.parse_args()
+    if not 0 <= (arguments.row_ttl or 0) <= MAX_TTL_SECONDS:
+        parser.error(f"--row-ttl must be from 0 to {MAX_TTL_SECONDS}, got {arguments.row_ttl}")
+    if not 1 <= arguments.part[0] <= arguments.part[1] <= arguments.ranges or arguments.jobs < 1:
+        parser.error("expected 1 <= I <= N <= ranges, and at least one job")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    arguments.state.touch()
+    copied_names = set(arguments.state.read_text().splitlines())
+    names = {
+        index: name
+        for index in range(arguments.part[0] - 1, arguments.ranges, arguments.part[1])
+        if (name := f"{arguments.table} {index}/{arguments.ranges}") not in copied_names
+    }
+    total_count = 0
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(arguments.jobs, context) as pool, arguments.state.open("a") as state:
+        try:
+            row_counts = pool.map(functools.partial(run_worker, arguments), names)
+            for name, row_count in zip(names.values(), row_counts, strict=True):
+                total_count += row_count
+                print(name, file=state, flush=True)
+                print(f"{name}: {total_count} rows so far", file=sys.stderr)
+        except RuntimeError as error:
+            sys.exit(f"{error}\nRun the command again to continue.")
+    print(f"Copied {total_count} rows.")
+
+
+if __name__ == "__main__":
+    main()
