@@ -385,7 +385,8 @@ NodeRecord Node::create_record(NodeId id, std::uint64_t boot_count) const {
 }
 
 Task<Result<>> Node::register_node(std::stop_token stop) {
-  const NodeRecord record = create_record(identity_.node, record_files_->get_boot_count());
+  NodeRecord record = create_record(identity_.node, record_files_->get_boot_count());
+  record.max_write_bytes = shards_.front()->storage->get_max_write_bytes();
   const topology::Registration registration{.checked_version =
                                                 checked_record_ ? checked_record_->version : 0};
   co_return co_await retry_transient_errors(

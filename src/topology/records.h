@@ -66,7 +66,8 @@ struct NodeRecord {
   std::optional<NodeId> replacement;
   // Written to the node's disk first, so a disk with a lower count was rolled back.
   std::uint64_t boot_count = 0;
-  std::string resolved_address;  // If `host` is a name: its IP address when the node started.
+  std::string resolved_address;       // If `host` is a name: its IP address when the node started.
+  std::uint64_t max_write_bytes = 0;  // The largest mutation that its commit logs take. 0: unknown.
 
   [[nodiscard]] const std::string& get_ip_address() const {
     return resolved_address.empty() ? host : resolved_address;
@@ -82,13 +83,16 @@ inline constexpr std::uint32_t max_replication_factor = 5;
 using UserTypes = std::map<std::string, DataType>;  // By name; not frozen.
 
 struct KeyspaceRecord {
+  static constexpr std::array earlier_field_counts{7};
+
   RecordVersion version = 0;
   std::string name;
   std::uint32_t replication_factor = 0;
   std::map<std::string, std::string> replication;  // As system_schema.keyspaces shows it.
   UserTypes user_types;
   bool is_dropped = false;
-  bool durable_writes = true;  // The CQL option, which is only shown: every write is durable.
+  bool durable_writes = true;    // The CQL option, which is only shown: every write is durable.
+  UserTypes initial_user_types;  // Of each altered type, its definition before the first ALTER TYPE.
 
   friend bool operator==(const KeyspaceRecord&, const KeyspaceRecord&) = default;
 };

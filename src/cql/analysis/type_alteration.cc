@@ -114,6 +114,9 @@ void alter_user_type(topology::KeyspaceSchema& schema, const ast::AlterType& sta
   const topology::UserTypes changed{{name, build_altered_type(schema.keyspace, statement)}};
   const bool has_new_field =
       changed.at(name).parameters.size() > schema.keyspace.user_types.at(name).parameters.size();
+  if (const DataType& previous = schema.keyspace.user_types.at(name); previous != changed.at(name)) {
+    schema.keyspace.initial_user_types.emplace(name, previous);
+  }
   for (DataType& type : schema.keyspace.user_types | std::views::values) {
     if (update_copies(type, changed)) {
       check_keyspace_size(schema.keyspace);
@@ -126,6 +129,7 @@ void alter_user_type(topology::KeyspaceSchema& schema, const ast::AlterType& sta
 
 void drop_user_type(topology::KeyspaceSchema& schema, const std::string& name) {
   schema.keyspace.user_types.erase(name);
+  schema.keyspace.initial_user_types.erase(name);
   for (const auto& [other_name, type] : schema.keyspace.user_types) {
     if (count_type_uses(type, name) > 0) {
       throw_invalid("Cannot drop type {}, which type {} uses", name, other_name);
