@@ -59,7 +59,7 @@ struct TableOptions {
   CompactionOptions compaction;
   std::chrono::seconds default_ttl{0};
   // A tombstone is kept at least this long, to cover writes that arrive with an older timestamp.
-  std::chrono::seconds gc_grace = std::chrono::hours(3);
+  std::chrono::seconds gc_grace = std::chrono::days(10);
   Consistency consistency_floor = Consistency::quorum;  // `one` or `quorum`.
   std::uint32_t initial_tablet_count = 0;               // 0: derived from the number of shards.
   std::uint64_t target_tablet_bytes = 0;  // 0: derived from disk capacity. Splits at twice this.
