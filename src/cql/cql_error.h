@@ -95,6 +95,9 @@ template <typename Function>
     }
   } catch (CqlException& exception) {
     return std::unexpected(std::move(exception.error));
+  } catch (const std::exception& exception) {
+    return make_cql_error(CqlErrorCode::server, "Unexpected exception in the evaluation of the request: {}",
+                          exception.what());
   }
 }
 

@@ -210,7 +210,7 @@ Bytes restore_uuid(TypeKind kind, BytesView encoding) {
 }
 
 // Collections and tuples: the elements, then end_marker. Trailing null fields are omitted, so the keys of a
-// user-defined type stay valid when it gains a field.
+// user-defined type stay valid when it gains a field. A field that `type` does not have yet counts as a blob.
 
 void append_elements(Bytes& output, const DataType& type, BytesView elements) {
   ByteReader reader(elements);
@@ -220,7 +220,11 @@ void append_elements(Bytes& output, const DataType& type, BytesView elements) {
       ++null_count;
     } else {
       output.append(std::exchange(null_count, 0), null_marker);
-      append_comparable(output, type.parameters[index % type.parameters.size()], reader.read_raw(size));
+      if (type.has_fields() && index >= type.parameters.size()) {
+        append_comparable(output, {TypeKind::blob}, reader.read_raw(size));
+      } else {
+        append_comparable(output, type.parameters[index % type.parameters.size()], reader.read_raw(size));
+      }
     }
   }
   output.push_back(end_marker);

@@ -67,11 +67,8 @@ class SelectStatement final : public Statement {
     const Clock& clock = context.services.runtime.executor;
     const TimePoint start_time = clock.get_time();
     for (bool is_first_round = true; !builder->is_complete(); is_first_round = false) {
-      CO_RETURN_IF_ERROR(co_await read_round(context, *builder, read_bytes, clock.get_deadline(timeout)));
-      // A later change is concurrent with the statement, and must not restart a long scan.
-      if (is_first_round && !is_system_table_ && is_table_altered(context.services)) {
-        co_return std::unexpected(CqlError{.has_newer_schema = true});
-      }
+      CO_RETURN_IF_ERROR(
+          co_await read_round(context, *builder, read_bytes, clock.get_deadline(timeout), is_first_round));
       const Duration elapsed = clock.get_time() - start_time;
       if (builder->is_complete() ||
           (builder->can_end_early() &&
@@ -98,10 +95,18 @@ class SelectStatement final : public Statement {
   }
 
  private:
-  // After a read, the view has the newest table record that any of its replicas had.
-  [[nodiscard]] bool is_table_altered(const ShardServices& services) const {
-    return services.catalog.get_view().get_snapshot()->get_tables().at(plan_.table->schema.id)->version >
-           plan_.table->version;
+  // After a read, the view has the newest table record that any of its replicas had. A change after the first
+  // round is concurrent with the statement, so it restarts a long scan only if rows now read differently.
+  [[nodiscard]] bool is_plan_outdated(const ShardServices& services, bool is_first_round) const {
+    const TableSchema& planned = plan_.table->schema;
+    const topology::TableRecord& current =
+        *services.catalog.get_view().get_snapshot()->get_tables().at(planned.id);
+    const auto has_other_type = [&](const Column& column) {
+      const Column* successor = current.schema.find_column(column.id);
+      return successor == nullptr || successor->type != column.type;
+    };
+    return current.version > plan_.table->version &&
+           (is_first_round || std::ranges::any_of(planned.columns, has_other_type));
   }
 
   Task<ReadOutcome> read_system_table(const ShardServices& services, const ReadCommand& command) const {
@@ -112,7 +117,7 @@ class SelectStatement final : public Statement {
   }
 
   Task<CqlResult<>> read_round(const ExecutionContext& context, PageBuilder& builder, std::size_t read_bytes,
-                               TimePoint deadline) const {
+                               TimePoint deadline, bool is_first_round) const {
     const ShardServices& services = context.services;
     const KeyList<ReadCommand> commands = builder.plan_reads(read_bytes);
     std::vector<Task<ReadOutcome>> reads;
@@ -140,6 +145,9 @@ class SelectStatement final : public Statement {
                                    time.error());
         }
         now = *time;
+      }
+      if (!is_system_table_ && is_plan_outdated(services, is_first_round)) {
+        co_return std::unexpected(CqlError{.has_newer_schema = true});
       }
       CO_ASSIGN_OR_RETURN(const bool needs_next,
                           catch_cql_error([&] { return builder.add_result(outcome->result, *now); }));
