@@ -156,6 +156,13 @@ TEST_F(Analysis, PreparedStatementFollowsItsTableOnEveryShard) {
 
   create_table("CREATE TABLE u (k float PRIMARY KEY)");
   EXPECT_THAT(resolve_id(), FailsWithCql(CqlErrorCode::unprepared, "schema change"));
+  const Bytes float_id = prepare_id("INSERT INTO u (k) VALUES (?)", "fleet");
+  EXPECT_TRUE(second_shard.resolve_statement({true, float_id}, "other"));
+  EXPECT_THAT(resolve_id(), FailsWithCql(CqlErrorCode::invalid, "have other types"));
+  EXPECT_THAT(second_shard.resolve_statement({true, id}, "other", true),
+              FailsWithCql(CqlErrorCode::unprepared, "schema change"));
+
+  create_table("CREATE TABLE u (k int PRIMARY KEY)");
   EXPECT_EQ(prepare_id("INSERT INTO u (k) VALUES (?)", "fleet"), id);
   EXPECT_TRUE(resolve_id());
 }

@@ -15,6 +15,9 @@ enum class DriverKind : std::uint8_t {
   gocql,  // Repeats no request by default, and closes connections with requests in flight after DOWN.
 };
 
+// True if, after UNPREPARED, the driver takes the new id and serializes its values for the new types.
+[[nodiscard]] inline bool can_rebind_values(DriverKind kind) { return kind == DriverKind::gocql; }
+
 // `driver_name` is the option DRIVER_NAME of STARTUP.
 [[nodiscard]] inline DriverKind identify_driver(std::string_view driver_name) {
   if (boost::algorithm::icontains(driver_name, "java driver")) {

@@ -4,9 +4,13 @@
 
 #include <openssl/sha.h>
 
+#include "base/codec.h"
+
 namespace tabletdb::cql {
 
 namespace {
+
+constexpr std::size_t type_digest_bytes = 4;  // The end of an id.
 
 PreparedId read_prepared_id(BytesView bytes) {
   PreparedId id;
@@ -15,11 +19,43 @@ PreparedId read_prepared_id(BytesView bytes) {
   return id;
 }
 
-Bytes compute_id_bytes(const PreparedSource& source) {
-  const std::string input = source.keyspace + '\0' + source.text;
+// The key of the caches, which all ids of one text share.
+PreparedId remove_type_digest(PreparedId id) { return {id.high, id.low >> (8 * type_digest_bytes)}; }
+
+Bytes compute_digest(BytesView input, std::size_t byte_count) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest.data());
-  return {digest.begin(), digest.begin() + sizeof(PreparedId)};
+  return {digest.begin(), digest.begin() + byte_count};
+}
+
+// Values stay valid across ALTER TYPE, so a user-defined type counts with its first definition.
+void write_type_signature(ByteWriter& writer, const DataType& type, const topology::Topology& topology) {
+  const DataType* definition = &type;
+  if (const topology::KeyspaceRecord* keyspace = topology.find_keyspace(type.keyspace)) {
+    for (const topology::UserTypes* types : {&keyspace->user_types, &keyspace->initial_user_types}) {
+      if (const auto entry = types->find(type.name); entry != types->end()) {
+        definition = &entry->second;
+      }
+    }
+  }
+  encode_value(writer, definition->kind);
+  encode_value(writer, definition->dimension);
+  encode_value(writer, definition->field_names);
+  encode_value(writer, definition->parameters.size());
+  for (const DataType& parameter : definition->parameters) {
+    write_type_signature(writer, parameter, topology);
+  }
+}
+
+Bytes compute_id_bytes(const PreparedSource& source, const StatementMetadata& metadata,
+                       const topology::Topology& topology) {
+  Bytes signature;
+  ByteWriter writer(signature);
+  for (const ColumnSpecification& variable : metadata.variables) {
+    write_type_signature(writer, variable.type, topology);
+  }
+  return compute_digest(source.keyspace + '\0' + source.text, sizeof(PreparedId) - type_digest_bytes) +
+         compute_digest(signature, type_digest_bytes);
 }
 
 std::unexpected<CqlError> make_unprepared_error(BytesView id_bytes, std::string_view cause) {
@@ -50,19 +86,19 @@ CqlResult<Response> StatementCache::prepare_statement(std::string_view text, std
   ASSIGN_OR_RETURN(const StatementPointer statement, compile_statement(analyzer, text));
   const auto source = std::make_shared<PreparedSource>(
       std::string(analyzer.has_used_session_keyspace() ? keyspace : ""), std::string(text));
-  const Bytes id_bytes = compute_id_bytes(*source);
+  const Bytes id_bytes = compute_id_bytes(*source, statement->metadata, *view_.get_snapshot());
   Response response = encode_prepared_result(id_bytes, statement->metadata);
   source->response_body = response.body;
   const PreparedId id = read_prepared_id(id_bytes);
-  registry_.insert_source(id, source);
+  registry_.insert_source(remove_type_digest(id), source);
   cache_statement(id, *source, statement);
   return response;
 }
 
 CqlResult<ResolvedStatement> StatementCache::resolve_statement(const StatementCall& call,
-                                                               std::string_view keyspace) {
+                                                               std::string_view keyspace, bool can_rebind) {
   if (call.is_prepared) {
-    return resolve_prepared(call.text_or_id);
+    return resolve_prepared(call.text_or_id, can_rebind);
   }
   Analyzer analyzer(*view_.get_snapshot(), system_tables_, keyspace);
   ASSIGN_OR_RETURN(StatementPointer statement, compile_statement(analyzer, call.text_or_id));
@@ -70,26 +106,42 @@ CqlResult<ResolvedStatement> StatementCache::resolve_statement(const StatementCa
 }
 
 PreparedSourcePointer StatementCache::find_source(BytesView id_bytes) {
-  return id_bytes.size() == sizeof(PreparedId) ? registry_.find_source(read_prepared_id(id_bytes)) : nullptr;
+  return id_bytes.size() == sizeof(PreparedId)
+             ? registry_.find_source(remove_type_digest(read_prepared_id(id_bytes)))
+             : nullptr;
 }
 
-CqlResult<ResolvedStatement> StatementCache::resolve_prepared(BytesView id_bytes) {
+CqlResult<ResolvedStatement> StatementCache::resolve_prepared(BytesView id_bytes, bool can_rebind) {
   if (id_bytes.size() != sizeof(PreparedId)) {
     return make_unprepared_error(id_bytes, "is unknown");
   }
   const PreparedId id = read_prepared_id(id_bytes);
-  const Entry* entry = entries_.find_value(id);
-  if (entry != nullptr && entry->schema_generation == schema_generation_) {
+  const Entry* entry = entries_.find_value(remove_type_digest(id));
+  if (entry != nullptr && entry->schema_generation == schema_generation_ && entry->id == id) {
     return entry->resolved;
   }
-  const PreparedSourcePointer source = registry_.find_source(id);
+  const PreparedSourcePointer source = find_source(id_bytes);
   if (!source) {
     return make_unprepared_error(id_bytes, "is unknown");
   }
   Analyzer analyzer(*view_.get_snapshot(), system_tables_, source->keyspace);
   ASSIGN_OR_RETURN(StatementPointer statement, compile_statement(analyzer, source->text));
-  if (encode_prepared_result(id_bytes, statement->metadata).body != source->response_body) {
-    return make_unprepared_error(id_bytes, "has other variables or result columns since a schema change");
+  const Bytes current_id = compute_id_bytes(*source, statement->metadata, *view_.get_snapshot());
+  const bool has_other_types = current_id != id_bytes;
+  if (encode_prepared_result(current_id, statement->metadata).body != source->response_body ||
+      (has_other_types && can_rebind)) {
+    auto error =
+        make_unprepared_error(id_bytes, "has other variables or result columns since a schema change");
+    error.error().may_be_stale_schema = has_other_types;
+    return error;
+  }
+  if (has_other_types) {
+    auto error = make_cql_error(
+        CqlErrorCode::invalid,
+        "The variables of the prepared statement {} have other types since a schema change; prepare it again",
+        id);
+    error.error().may_be_stale_schema = true;
+    return error;
   }
   return cache_statement(id, *source, std::move(statement));
 }
@@ -104,7 +156,7 @@ ResolvedStatement StatementCache::cache_statement(PreparedId id, const PreparedS
       resolved.routing_table = table->schema.id;
     }
   }
-  entries_.insert_value(id, {resolved, schema_generation_}, source.get_weight());
+  entries_.insert_value(remove_type_digest(id), {resolved, schema_generation_, id}, source.get_weight());
   return resolved;
 }
 

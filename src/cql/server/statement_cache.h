@@ -17,13 +17,16 @@ class StatementCache {
   StatementCache(topology::TopologyView& view, const SystemTables& system_tables,
                  PreparedStatementRegistry& registry);
 
-  // Returns the PREPARED result. The id depends only on the text and on the keyspace that the text needs.
+  // Returns the PREPARED result. The id depends on the text, on the keyspace that the text needs, and on the
+  // types of the variables, because an EXECUTE does not say for which types its values are serialized.
   [[nodiscard]] CqlResult<Response> prepare_statement(std::string_view text, std::string_view keyspace);
 
   // A prepared statement is analyzed again after a schema change. Fails with `unprepared` if its id is
-  // unknown, or if its metadata is no longer what the last PREPARE returned.
+  // unknown, or if its metadata is no longer what the last PREPARE returned. An id for other types than those
+  // of the last PREPARE is `invalid`, since most drivers would send it again, unless `can_rebind`.
   [[nodiscard]] CqlResult<ResolvedStatement> resolve_statement(const StatementCall& call,
-                                                               std::string_view keyspace);
+                                                               std::string_view keyspace,
+                                                               bool can_rebind = false);
   // Null unless `id_bytes` is the id of a prepared statement.
   [[nodiscard]] PreparedSourcePointer find_source(BytesView id_bytes);
 
@@ -31,9 +34,10 @@ class StatementCache {
   struct Entry {
     ResolvedStatement resolved;
     std::uint64_t schema_generation = 0;
+    PreparedId id;  // For the types of that generation.
   };
 
-  CqlResult<ResolvedStatement> resolve_prepared(BytesView id_bytes);
+  CqlResult<ResolvedStatement> resolve_prepared(BytesView id_bytes, bool can_rebind);
   ResolvedStatement cache_statement(PreparedId id, const PreparedSource& source, StatementPointer statement);
 
   topology::TopologyView& view_;
