@@ -23,6 +23,16 @@ Cell make_cell(ColumnId column, Bytes path, ValueView value, const Liveness& liv
   return {column, CellKind::deleted, {liveness.timestamp, 0, now}, std::move(path)};
 }
 
+bool contains_fields(const DataType& type) {
+  return type.has_fields() || std::ranges::any_of(type.parameters, contains_fields);
+}
+
+// As in Cassandra, list elements are equal if their bytes are. But trailing null fields can be omitted, as in
+// a value from before ALTER TYPE ADD.
+Bytes get_equality_key(const DataType& type, BytesView value) {
+  return contains_fields(type) ? get_sort_key(type, value) : Bytes(value);
+}
+
 void check_operation(const Column& column, const ast::Assignment& syntax) {
   const DataType& type = column.type;
   if (syntax.kind == AssignmentKind::set) {
@@ -59,11 +69,15 @@ std::vector<Cell> ListEdit::build_cells(std::span<const Cell> elements) const {
     return {
         make_cell(column->id, elements[*index].path, value ? ValueView(*value) : ValueView(), liveness, now)};
   }
-  std::vector<ValueView> removed = split_elements(column->type, *value);
-  std::ranges::sort(removed, {}, &ValueView::bytes);
+  const DataType& element_type = column->type.parameters.front();
+  std::vector<Bytes> removed;
+  for (const ValueView& element : split_elements(column->type, *value)) {
+    removed.push_back(get_equality_key(element_type, element.bytes));
+  }
+  std::ranges::sort(removed);
   std::vector<Cell> cells;
   for (const Cell& element : elements) {
-    if (std::ranges::binary_search(removed, BytesView(element.value), {}, &ValueView::bytes)) {
+    if (std::ranges::binary_search(removed, get_equality_key(element_type, element.value))) {
       cells.push_back(make_cell(column->id, element.path, {}, liveness, now));
     }
   }
