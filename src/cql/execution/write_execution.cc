@@ -285,8 +285,10 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphor
     }
   }
   if (mutations.size() == 1 && (type != WriteType::batch || !is_divisible(mutations[0].partition))) {
+    // The write type BATCH would promise a replay.
     co_return make_write_response(co_await write_mutation(services, mutations[0], consistency, deadline),
-                                  type, writes.is_idempotent());
+                                  type == WriteType::batch ? WriteType::batch_log : type,
+                                  writes.is_idempotent());
   }
   if (type != WriteType::batch || mutations.empty()) {
     type = WriteType::unlogged_batch;
