@@ -17,7 +17,7 @@ struct RequestError {
   Consistency consistency = Consistency::quorum;  // After the table's floor was applied.
   std::uint32_t required_count = 0;
   std::uint32_t received_count = 0;  // For `unavailable`, the number of live replicas.
-  bool may_be_written = false;       // Valid for `disk_full`, and for every error of write_once().
+  bool may_be_written = false;       // By a replica, although others may have refused it.
 };
 
 template <typename T = void>
@@ -94,8 +94,8 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
 [[nodiscard]] std::optional<Quorum> try_plan_quorum(const RequestContext& context, TableId table, Token token,
                                                     Consistency consistency);
 
-// True for a failure after which a replica does not have the write, and which drivers retry even if the
-// request is not idempotent.
+// True for a failure after which a replica does not have the write, and which tells a client that
+// nothing was written.
 [[nodiscard]] bool is_rejection(ErrorCode code);
 // True for a failure that a later round may not have.
 [[nodiscard]] bool is_transient(ErrorCode code);

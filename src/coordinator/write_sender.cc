@@ -269,7 +269,7 @@ void WriteSender::complete_batch(const OutgoingWriteBatch& batch,
 
 void WriteSender::fail_batch(const OutgoingWriteBatch& batch, const Error& error) {
   for (const auto& [round, slot] : batch.entries) {
-    round->may_be_written |= !is_rejection(error.code) && error.code != ErrorCode::invalid_argument;
+    round->may_be_written |= !is_rejection(error.code);
     record_error(round, slot, error, is_transient(error.code));
   }
 }

@@ -66,8 +66,9 @@ TEST_P(NonIdempotentWrite, IsOverloadedOnlyIfNoReplicaHasIt) {
   fill_disk(2);
   EXPECT_THAT(client.run_query(GetParam()), FailsWithCql(CqlErrorCode::overloaded, ""));
   fillers.pop_back();
-  EXPECT_THAT(client.run_query(GetParam()), FailsWithCql(CqlErrorCode::write_timeout, "not idempotent"));
-  EXPECT_THAT(run_prepared("INSERT INTO k.t (p) VALUES (?)"), FailsWithCql(CqlErrorCode::overloaded, ""));
+  EXPECT_THAT(client.run_query(GetParam()), FailsWithCql(CqlErrorCode::write_timeout, "may have the write"));
+  EXPECT_THAT(run_prepared("INSERT INTO k.t (p) VALUES (?)"),
+              FailsWithCql(CqlErrorCode::write_timeout, "may have the write"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Server, NonIdempotentWrite,
@@ -82,7 +83,7 @@ TEST_F(NonIdempotentWrite, IsRecognizedOnTheFastPath) {
   fill_disk(0);
   fill_disk(1);
   EXPECT_THAT(run_prepared("UPDATE k.lists SET l = l + [4] WHERE p = ?"),
-              FailsWithCql(CqlErrorCode::write_timeout, "not idempotent"));
+              FailsWithCql(CqlErrorCode::write_timeout, "may have the write"));
 }
 
 TEST_F(NonIdempotentWrite, DoesNotTimeOutWithWriteTypeBatchLog) {

@@ -11,9 +11,9 @@ from pathlib import Path
 from typing import Any
 
 # The errors with which a server states that nothing was written.
-REFUSAL_ERRORS = frozenset({"Unavailable", "IsBootstrappingErrorMessage"})
+REFUSAL_ERRORS = frozenset({"Unavailable", "IsBootstrappingErrorMessage", "OverloadedErrorMessage"})
 # The errors that are a server's reply. After any other, the request may still be in a socket buffer.
-SERVER_ERRORS = REFUSAL_ERRORS | {"WriteTimeout", "WriteFailure", "OverloadedErrorMessage"}
+SERVER_ERRORS = REFUSAL_ERRORS | {"WriteTimeout", "WriteFailure"}
 # The driver has closed a connection after opening another to the same node, as it can when a node joins.
 CONNECTION_REPLACED = "ConnectionReplaced"
 

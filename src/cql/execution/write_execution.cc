@@ -28,9 +28,9 @@ std::size_t get_running_bytes(const WriteSet& writes) {
 // The Python drivers resend every request after Overloaded, and after a timeout with write type BATCH_LOG.
 std::unexpected<CqlError> make_write_failure(coordinator::RequestError failure, WriteType type,
                                              bool is_idempotent) {
-  if (!is_idempotent && failure.error.code == ErrorCode::disk_full && failure.may_be_written) {
+  if (failure.may_be_written && coordinator::is_rejection(failure.error.code)) {
     failure.error = {ErrorCode::timeout,
-                     "the write is not idempotent, and a replica may have it: " + failure.error.message};
+                     "a replica may have the write, but others refused it: " + failure.error.message};
   }
   if (!is_idempotent && type == WriteType::batch_log) {
     type = WriteType::simple;
