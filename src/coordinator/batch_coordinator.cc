@@ -53,11 +53,11 @@ BatchCoordinator::BatchCoordinator(const RequestContext& context, WriteCoordinat
 
 Task<RequestResult<>> BatchCoordinator::write_unlogged(std::span<const Mutation> mutations,
                                                        Consistency consistency, TimePoint deadline) {
-  bool may_have_written = false;
-  RequestResult<> result = co_await write_partitions(mutations, consistency, deadline, may_have_written);
-  if (!result && may_have_written && is_rejection(result.error().error.code)) {
+  RequestResult<> result = co_await write_partitions(mutations, consistency, deadline);
+  if (!result && result.error().may_be_written && is_rejection(result.error().error.code)) {
     Error& error = result.error().error;
-    error = {ErrorCode::timeout, "some partitions were not written: " + error.message};
+    error = {ErrorCode::timeout,
+             "a replica may have the write, but some partitions were not written: " + error.message};
   }
   co_return result;
 }
@@ -87,8 +87,7 @@ Task<BatchResult> BatchCoordinator::write_logged(topology::Catalog& catalog,
     co_return make_batch_error(std::move(location).error(), false);
   }
   co_await context_.runtime.sync_points.reach("batch.logged", deletions_.get_stop_token());
-  bool may_have_written = false;
-  if (auto result = co_await write_partitions(mutations, consistency, deadline, may_have_written); !result) {
+  if (auto result = co_await write_partitions(mutations, consistency, deadline); !result) {
     Error& error = result.error().error;
     error.code = is_rejection(error.code) ? ErrorCode::timeout : error.code;
     error.message = "the batch is in the batch log, but not yet fully applied: " + error.message;
@@ -247,14 +246,14 @@ Task<> BatchCoordinator::delete_entry(TableId log, EntryLocation location) {
 }
 
 Task<RequestResult<>> BatchCoordinator::write_partitions(std::span<const Mutation> mutations,
-                                                         Consistency consistency, TimePoint deadline,
-                                                         bool& may_have_written) {
+                                                         Consistency consistency, TimePoint deadline) {
   RequestResult<> outcome;
+  bool may_be_written = false;
   std::ignore = co_await for_each_concurrently(
       mutations, max_write_concurrency, [&](const Mutation& mutation) -> Task<Result<>> {
         const auto result =
             co_await writes_.write(*mutation.table, mutation.partition, consistency, deadline);
-        may_have_written = may_have_written || result || !is_rejection(result.error().error.code);
+        may_be_written = may_be_written || result || result.error().may_be_written;
         if (result) {
           co_return {};
         }
@@ -269,9 +268,11 @@ Task<RequestResult<>> BatchCoordinator::write_partitions(std::span<const Mutatio
         if (outcome) {
           outcome = result;
         }
-        outcome.error().may_be_written |= result.error().may_be_written;
         co_return std::unexpected(result.error().error);
       });
+  if (!outcome) {
+    outcome.error().may_be_written = may_be_written;
+  }
   co_return outcome;
 }
 

@@ -53,9 +53,9 @@ class BatchCoordinator {
   Task<RequestResult<EntryLocation>> write_entry(const TableSchema& log, std::span<const Mutation> mutations,
                                                  TimePoint deadline);
   Task<> delete_entry(TableId log, EntryLocation location);
-  // Returns the first failure unchanged, and sets `may_have_written`.
+  // Returns the first failure with a `may_be_written` that covers all partitions.
   Task<RequestResult<>> write_partitions(std::span<const Mutation> mutations, Consistency consistency,
-                                         TimePoint deadline, bool& may_have_written);
+                                         TimePoint deadline);
 
   const RequestContext& context_;
   WriteCoordinator& writes_;
