@@ -11,11 +11,30 @@ constexpr std::size_t max_write_concurrency = 256;
 constexpr std::size_t max_pending_deletion_count = 4096;
 constexpr std::size_t max_full_tablet_count = 65'536;
 constexpr std::size_t max_log_selection_count = 16;
+// Covers the key and the timestamp of an entry, under any version that a replay gives it.
+constexpr std::size_t entry_overhead_bytes = 128;
 constexpr Duration deletion_timeout = 2s;
 constexpr Duration creation_retry_delay = 20ms;
 
 std::unexpected<BatchError> make_batch_error(RequestError failure, bool is_logged) {
   return std::unexpected(BatchError{std::move(failure), is_logged});
+}
+
+// The entry and its parts can move to any node before they are replayed.
+RequestResult<> check_entry_size(const topology::Topology& topology, BytesView mutations) {
+  const std::size_t byte_count = mutations.size() + entry_overhead_bytes;
+  if (byte_count <= small_write_bytes) {
+    return {};
+  }
+  for (const auto& [id, node] : topology.get_nodes()) {
+    if (!node.is_removed() && node.max_write_bytes != 0 && byte_count > node.max_write_bytes) {
+      return std::unexpected(RequestError{
+          {ErrorCode::invalid_argument,
+           fmt::format("the logged batch has {} bytes, but the commit log of node {} takes at most {}",
+                       byte_count, node.name, node.max_write_bytes)}});
+    }
+  }
+  return {};
 }
 
 // Succeeds if another shard has done the same.
@@ -53,6 +72,9 @@ BatchCoordinator::BatchCoordinator(const RequestContext& context, WriteCoordinat
 
 Task<RequestResult<>> BatchCoordinator::write_unlogged(std::span<const Mutation> mutations,
                                                        Consistency consistency, TimePoint deadline) {
+  for (const Mutation& mutation : mutations) {
+    CO_RETURN_IF_ERROR(check_write_size(context_, mutation.table->id, mutation.partition, consistency));
+  }
   RequestResult<> result = co_await write_partitions(mutations, consistency, deadline);
   if (!result && result.error().may_be_written && is_rejection(result.error().error.code)) {
     Error& error = result.error().error;
@@ -215,7 +237,11 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
     const topology::TabletPointer& tablet = quorum->tablet;
     EntryLocation location{compute_batch_log_partition_key(tablet->range), {tablet->version, batch_id}};
     Partition partition{location.partition};
-    partition.rows.push_back(create_entry_row({location.key, encode_logged_mutations(mutations)}));
+    BatchLogEntry entry{location.key, encode_logged_mutations(mutations)};
+    if (auto checked = check_entry_size(*context_.view.get_snapshot(), entry.mutations); !checked) {
+      co_return report(std::move(checked).error());
+    }
+    partition.rows.push_back(create_entry_row(std::move(entry)));
     auto result = co_await writes_.write_once(tablet, std::move(partition), origin, deadline);
     if (result) {
       co_return location;

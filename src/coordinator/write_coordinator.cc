@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "model/dropped_columns.h"
+#include "model/reconcile.h"
 
 namespace tabletdb::coordinator {
 
@@ -114,6 +115,37 @@ RequestResult<> check_columns(const RequestContext& context, const TableSchema& 
   return {};
 }
 
+RequestResult<> check_write_size(const RequestContext& context, const Quorum& quorum,
+                                 std::size_t byte_count) {
+  if (byte_count <= small_write_bytes) {
+    return {};
+  }
+  std::size_t accepting_count = quorum.tablet->replicas.size();
+  for (const topology::ReplicaLocation& replica : quorum.tablet->replicas) {
+    const topology::NodeRecord* node = context.view.get_snapshot()->find_node(replica.node);
+    if (node == nullptr || node->max_write_bytes == 0 || byte_count <= node->max_write_bytes) {
+      continue;
+    }
+    if (--accepting_count < quorum.required_count) {
+      return quorum.make_failure(
+          {ErrorCode::invalid_argument,
+           fmt::format("the mutation has {} bytes, but the commit log of node {} takes at most {}",
+                       byte_count, node->name, node->max_write_bytes)},
+          0);
+    }
+  }
+  return {};
+}
+
+RequestResult<> check_write_size(const RequestContext& context, TableId table, const Partition& partition,
+                                 Consistency consistency) {
+  if (estimate_size(partition) <= small_write_bytes) {
+    return {};
+  }
+  const std::optional<Quorum> quorum = try_plan_quorum(context, table, partition.key.token, consistency);
+  return quorum ? check_write_size(context, *quorum, encode(partition).size()) : RequestResult<>();
+}
+
 std::vector<std::size_t> list_responsive_voters(const RequestContext& context,
                                                 const topology::TabletRecord& tablet) {
   std::vector<std::size_t> slots;
@@ -172,8 +204,10 @@ StartedWrite WriteCoordinator::start_write(const TableSchema& schema, const Part
       quorum && check_columns(context_, schema, partition) && context_.runtime.executor.get_time() < deadline;
   StartedWrite write(create_round(can_send ? *std::move(quorum) : Quorum(), partition,
                                   topology::WriteOrigin::client, deadline));
-  if (can_send) {
+  if (can_send && check_write_size(context_, write.round_->quorum, write.round_->request.partition.size())) {
     sender_.start_round(write.round_);
+  } else {
+    write.round_->quorum = {};
   }
   return write;
 }
@@ -232,6 +266,7 @@ Task<RequestResult<>> WriteCoordinator::send_again(const TableSchema& schema, Co
     sender_.send_to_voters(round, ~round->skipped_slots);
     co_return {};
   }
+  CO_RETURN_IF_ERROR(check_write_size(context_, quorum, round->request.partition.size()));
   const Partition partition = *decode<Partition>(round->request.partition);
   if (auto checked = check_columns(context_, schema, partition); !checked) {
     co_return quorum.make_failure(std::move(checked).error().error, 0);
@@ -292,6 +327,7 @@ Task<RequestResult<>> WriteCoordinator::write_once(topology::TabletPointer table
     co_return quorum.make_failure(std::move(error), 0);
   }
   const WriteRoundPointer round = create_round(quorum, std::exchange(partition, {}), origin, deadline);
+  CO_RETURN_IF_ERROR(check_write_size(context_, quorum, round->request.partition.size()));
   round->may_follow_redirects = false;
   // Entries of the batch log live for milliseconds.
   if (const topology::TablePointer log = context_.view.get_snapshot()->find_batch_log();

@@ -15,6 +15,15 @@ namespace tabletdb::coordinator {
 [[nodiscard]] RequestResult<> check_columns(const RequestContext& context, const TableSchema& schema,
                                             const Partition& partition);
 
+// The commit log of every node takes a mutation of several times this size.
+inline constexpr std::size_t small_write_bytes = 16 * kibibyte;
+// Fails with `invalid_argument` if too few replicas for `quorum` take a mutation of `byte_count` bytes.
+[[nodiscard]] RequestResult<> check_write_size(const RequestContext& context, const Quorum& quorum,
+                                               std::size_t byte_count);
+// The same for the current quorum of `partition`. Succeeds if there is none.
+[[nodiscard]] RequestResult<> check_write_size(const RequestContext& context, TableId table,
+                                               const Partition& partition, Consistency consistency);
+
 // A write between its two steps. REQUIRES: it is passed to WriteCoordinator::finish_write().
 class StartedWrite {
  public:
