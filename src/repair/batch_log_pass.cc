@@ -97,17 +97,26 @@ Task<Result<>> BatchLogPass::replay_newest_entries() {
 }
 
 Task<Result<>> BatchLogPass::replay_entries(ReadCommand command) {
+  // A failure that is due to the entry itself fails the pass only after the other entries are replayed.
+  Result<> outcome;
+  const auto replay = [&](const BatchLogEntry& entry, TopologyPointer topology) -> Task<Result<>> {
+    Result<> result = co_await replay_entry(entry, std::move(topology));
+    if (result || coordinator::is_transient(result.error().code)) {
+      co_return result;
+    }
+    outcome = std::move(result);
+    co_return {};
+  };
   do {
     CO_RETURN_IF_ERROR(check_stop(stop_));
     const TopologyPointer topology = context_.view.get_snapshot();
     CO_ASSIGN_OR_RETURN(ReadResult page, co_await read_page(command));
     const std::vector<BatchLogEntry> entries = coordinator::extract_live_entries(std::move(page.partitions));
     CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-        entries, entry_concurrency,
-        [&](const BatchLogEntry& entry) { return replay_entry(entry, topology); }));
+        entries, entry_concurrency, [&](const BatchLogEntry& entry) { return replay(entry, topology); }));
     command.resume_after = std::move(page.stopped_at);
   } while (command.resume_after && command.resume_after->clustering_bound);
-  co_return {};
+  co_return outcome;
 }
 
 // Not any quorum: a replica that is not fenced can receive an entry after it has answered.
@@ -134,13 +143,12 @@ Task<Result<>> BatchLogPass::replay_entry(const BatchLogEntry& entry, TopologyPo
   CO_ASSIGN_OR_RETURN(const auto mutations, coordinator::decode_logged_mutations(entry.mutations));
   const coordinator::BatchLogKey new_key{tablet_->version, entry.key.batch_id};
   Result<> result;
+  bool is_copied = false;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     // Before any part is visible, a quorum has the entry under a version that no earlier pass deletes. This
     // also proves that no later pass had finished when `topology` was current.
     co_await sync_points.reach("batch.replay.read", stop_);
-    Partition copy{key_};
-    copy.rows.push_back(coordinator::create_entry_row({new_key, entry.mutations}));
-    CO_RETURN_IF_ERROR(co_await write_to_log(std::move(copy)));
+    CO_ASSIGN_OR_RETURN(is_copied, co_await copy_entry(entry, new_key, mutations));
     co_await sync_points.reach("batch.replay.copied", stop_);
     result = co_await write_mutations(mutations, *topology);
     const bool has_newer_records = topology != context_.view.get_snapshot();
@@ -148,6 +156,11 @@ Task<Result<>> BatchLogPass::replay_entry(const BatchLogEntry& entry, TopologyPo
       break;
     }
     topology = context_.view.get_snapshot();
+  }
+  if (!result && !is_copied) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a logged batch of {} bytes can be neither copied nor completed: {}",
+                         entry.mutations.size(), result.error());
   }
   if (!result) {
     context_.runtime.logger.debug("the replay of a logged batch is postponed: {}", result.error());
@@ -162,6 +175,27 @@ Task<Result<>> BatchLogPass::replay_entry(const BatchLogEntry& entry, TopologyPo
     deletion.rows.push_back(coordinator::create_entry_deletion(new_key, now));
   }
   co_return co_await write_to_log(std::move(deletion));
+}
+
+// The commit logs can have become smaller since the entry was written. An empty write then confirms the
+// version, and the entry stays under its old one until it is applied.
+Task<Result<bool>> BatchLogPass::copy_entry(const BatchLogEntry& entry,
+                                            const coordinator::BatchLogKey& new_key,
+                                            const std::vector<LoggedMutation>& mutations) {
+  Partition copy{key_};
+  copy.rows.push_back(coordinator::create_entry_row({new_key, entry.mutations}));
+  const Result<> copied = co_await write_to_log(std::move(copy));
+  if (copied || copied.error().code != ErrorCode::invalid_argument) {
+    co_return copied.transform([] { return true; });
+  }
+  for (const auto& [table, partition] : mutations) {
+    if (auto checked = check_write_size(context_, table, partition, Consistency::quorum); !checked) {
+      co_return std::unexpected(std::move(checked).error().error);
+    }
+  }
+  Partition empty{key_};
+  CO_RETURN_IF_ERROR(co_await write_to_log(std::move(empty)));
+  co_return false;
 }
 
 // Only under the records of `topology`, never redirected: a fence that was raised since may stand for the

@@ -34,6 +34,10 @@ class BatchLogPass {
   Task<Result<ReadResult>> read_page(const ReadCommand& command);
   // `topology` is from before the entry was read.
   Task<Result<>> replay_entry(const coordinator::BatchLogEntry& entry, TopologyPointer topology);
+  // Returns false if the entry is too large to be written again, but its `mutations` may be applied.
+  Task<Result<bool>> copy_entry(const coordinator::BatchLogEntry& entry,
+                                const coordinator::BatchLogKey& new_key,
+                                const std::vector<coordinator::LoggedMutation>& mutations);
   Task<Result<>> write_mutations(const std::vector<coordinator::LoggedMutation>& mutations,
                                  const topology::Topology& topology);
   Task<Result<>> write_to_log(Partition partition);

@@ -407,6 +407,30 @@ TEST_F(BatchLogTest, AFailureAfterTheLogWriteIsATimeout) {
   EXPECT_EQ(count_rows(0), partition_count);
 }
 
+TEST_F(BatchLogTest, AnEntryThatIsTooLargeToCopyIsAppliedAndBlocksNoOther) {
+  create_log();
+  const std::uint64_t entry_bytes = cluster.get_shard(0).storage->get_max_write_bytes() / 10 * 9;
+  abandon_batch(create_batch(0, Bytes(entry_bytes / partition_count, 'x')));
+  constexpr std::int64_t batch_count = 16;
+  for (std::int64_t position = 1; position < batch_count; ++position) {
+    abandon_batch(create_batch(position));
+  }
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
+    cluster.crash_node(index);
+    cluster.configure_node(index,
+                           [](server::NodeOptions& options) { options.disk_capacity_bytes = 40 * mebibyte; });
+    cluster.begin_restart_node(index);
+  }
+  simulation.run_for(1min);
+  ASSERT_LT(cluster.get_shard(0).storage->get_max_write_bytes(), entry_bytes);
+  for (std::int64_t position = 0; position < batch_count; ++position) {
+    EXPECT_EQ(count_rows(position), partition_count) << position;
+  }
+  EXPECT_TRUE(cluster.run([&](Shard& shard) {
+    return repair::wait_for_logged_batches(*shard.coordinator, *shard.catalog, schema.id, {});
+  }));
+}
+
 class ThreeNodeBatchLogTest : public BatchLogTest {
  protected:
   ThreeNodeBatchLogTest() : BatchLogTest({.node_count = 3, .disk_capacity_bytes = 32 * mebibyte}) {}
