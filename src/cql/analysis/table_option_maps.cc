@@ -56,7 +56,7 @@ constexpr auto compaction_rules = std::to_array<EntryRule>({
     {"sstable_size_in_mb", "Leveled Incremental", integer, 1},
     {"compaction_window_size", "TimeWindow", integer, 1, 1'000'000},
     make_choice_rule("compaction_window_unit", "TimeWindow", "SECONDS|MINUTES|HOURS|DAYS"),
-    make_choice_rule("timestamp_resolution", "TimeWindow", "SECONDS|MILLISECONDS|MICROSECONDS|NANOSECONDS"),
+    make_choice_rule("timestamp_resolution", "TimeWindow", "MICROSECONDS"),
     {"expired_sstable_check_frequency_seconds", "TimeWindow Unified", integer, 0, max_int64},
     make_choice_rule("unsafe_aggressive_sstable_expiration", "TimeWindow Unified"),
     {"base_shard_count", "Unified", integer, 1},
