@@ -32,6 +32,7 @@ class ExtremumAccumulator final : public Accumulator {
     }
   }
   [[nodiscard]] std::optional<Bytes> compute_result() const override { return value_; }
+  [[nodiscard]] std::size_t get_value_bytes() const override { return value_ ? value_->size() : 0; }
 
  private:
   const DataType& type_;

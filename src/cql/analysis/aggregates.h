@@ -30,6 +30,8 @@ class Accumulator {
   // Null values are not added. For row_count, the caller adds an empty value for each row.
   virtual void add_value(BytesView value) = 0;
   [[nodiscard]] virtual std::optional<Bytes> compute_result() const = 0;
+  // The size of the value that it keeps, which has a sort key of about the same size.
+  [[nodiscard]] virtual std::size_t get_value_bytes() const { return 0; }
 };
 
 // `call` must outlive the accumulator.

@@ -26,6 +26,7 @@ class Analyzer {
   [[nodiscard]] DataType resolve_type(const std::string& keyspace, const ast::TypeName& name);
   // Each expression holds a copy of its type. Throws when the copies of the statement exceed a limit.
   void count_type_nodes(const DataType& type);
+  [[nodiscard]] std::size_t get_type_node_count() const { return type_node_count_; }
 
   // A cast of a value to its own type is left out of the name of a result column.
   void mark_redundant_cast(const ast::Term& cast) { redundant_casts_.insert(&cast); }

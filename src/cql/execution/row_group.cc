@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cql/limits.h"
 #include "cql/values/value.h"
 #include "model/reconcile.h"
 
@@ -57,7 +58,12 @@ void RowGroup::add_row(const EvaluationContext& context) {
                                 ? ValueView(BytesView())
                                 : evaluate_expression(call.argument, context, buffer);
     if (value.is_present()) {
+      value_bytes_ -= accumulator->get_value_bytes();
       accumulator->add_value(value.bytes);
+      value_bytes_ += accumulator->get_value_bytes();
+    }
+    if (value_bytes_ > max_result_bytes) {
+      throw_invalid("The aggregates exceed the limit of {} bytes for one response", max_result_bytes);
     }
   }
 }

@@ -19,7 +19,7 @@ class RowGroup {
   // Calls `use_context` with the context in which the selectors give the result row.
   void visit_result(EvaluationContext context,
                     const std::function<void(const EvaluationContext&)>& use_context) const;
-  [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
+  [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_ + (2 * value_bytes_); }
 
  private:
   [[nodiscard]] std::optional<Bytes> evaluate_grouping_function(const EvaluationContext& context) const;
@@ -32,6 +32,7 @@ class RowGroup {
   std::vector<Bytes> clustering_values_;
   std::optional<Bytes> function_value_;
   std::size_t memory_bytes_ = 0;
+  std::size_t value_bytes_ = 0;  // In the accumulators.
 };
 
 }  // namespace tabletdb::cql

@@ -1,7 +1,7 @@
 #include "coordinator/read_time.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/page_builder.h"
-#include "cql/execution/statement.h"
+#include "cql/execution/result_memory.h"
 #include "cql/limits.h"
 #include "cql/system/system_tables.h"
 #include "runtime/task_group.h"
@@ -27,17 +27,8 @@ std::size_t choose_read_bytes(const ExecutionContext& context, std::size_t min_b
 
 Task<CqlResult<>> wait_for_memory(const ExecutionContext& context, ResultBudget::Reservation& memory,
                                   std::size_t read_bytes, Duration timeout) {
-  Runtime& runtime = context.services.runtime;
-  runtime.sync_points.mark("cql.select_waited_for_memory");
-  if (!co_await memory.grow(read_bytes * reservation_factor, context.stop,
-                            runtime.executor.get_deadline(timeout))) {
-    co_return make_cql_error(
-        CqlErrorCode::overloaded,
-        "The SELECT got no memory: other statements or unread responses hold the shard's {} bytes "
-        "for results, or the share of this connection",
-        context.output.get_budget().get_capacity_bytes());
-  }
-  co_return {};
+  context.services.runtime.sync_points.mark("cql.select_waited_for_memory");
+  return reserve_result_memory(context, memory, read_bytes * reservation_factor, timeout);
 }
 
 class SelectStatement final : public Statement {

@@ -11,6 +11,8 @@ namespace tabletdb::cql {
 namespace {
 
 constexpr std::size_t type_digest_bytes = 4;  // The end of an id.
+// A short text can need many of them: INSERT JSON has one, with its expression, for each column.
+constexpr std::size_t type_node_bytes = 512;
 
 PreparedId read_prepared_id(BytesView bytes) {
   PreparedId id;
@@ -91,7 +93,7 @@ CqlResult<Response> StatementCache::prepare_statement(std::string_view text, std
   source->response_body = response.body;
   const PreparedId id = read_prepared_id(id_bytes);
   registry_.insert_source(remove_type_digest(id), source);
-  cache_statement(id, *source, statement);
+  cache_statement(id, *source, statement, analyzer);
   return response;
 }
 
@@ -143,11 +145,11 @@ CqlResult<ResolvedStatement> StatementCache::resolve_prepared(BytesView id_bytes
     error.error().may_be_stale_schema = true;
     return error;
   }
-  return cache_statement(id, *source, std::move(statement));
+  return cache_statement(id, *source, std::move(statement), analyzer);
 }
 
 ResolvedStatement StatementCache::cache_statement(PreparedId id, const PreparedSource& source,
-                                                  StatementPointer statement) {
+                                                  StatementPointer statement, const Analyzer& analyzer) {
   ResolvedStatement resolved{std::move(statement)};
   if (const StatementMetadata& metadata = resolved.statement->metadata;
       !metadata.partition_key_indexes.empty()) {
@@ -156,7 +158,8 @@ ResolvedStatement StatementCache::cache_statement(PreparedId id, const PreparedS
       resolved.routing_table = table->schema.id;
     }
   }
-  entries_.insert_value(remove_type_digest(id), {resolved, schema_generation_, id}, source.get_weight());
+  entries_.insert_value(remove_type_digest(id), {resolved, schema_generation_, id},
+                        source.get_weight() + (analyzer.get_type_node_count() * type_node_bytes));
   return resolved;
 }
 

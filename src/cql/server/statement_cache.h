@@ -38,7 +38,8 @@ class StatementCache {
   };
 
   CqlResult<ResolvedStatement> resolve_prepared(BytesView id_bytes, bool can_rebind);
-  ResolvedStatement cache_statement(PreparedId id, const PreparedSource& source, StatementPointer statement);
+  ResolvedStatement cache_statement(PreparedId id, const PreparedSource& source, StatementPointer statement,
+                                    const Analyzer& analyzer);
 
   topology::TopologyView& view_;
   const SystemTables& system_tables_;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "cql/cql_error.h"
+#include "cql/limits.h"
+
 namespace tabletdb::cql {
 
 namespace {
@@ -65,10 +68,16 @@ Bytes normalize_value(const DataType& type, BytesView value) {
   std::vector<ValueView> elements = split_elements(type, value);
   std::vector<Bytes> buffers;
   buffers.reserve(std::ranges::any_of(type.parameters, needs_normalization) ? elements.size() : 0);
+  std::size_t total_bytes = 0;
   for (std::size_t index = 0; index < elements.size(); ++index) {
     const DataType& element_type = get_element_type(type, index);
     if (elements[index].is_present() && needs_normalization(element_type)) {
       elements[index].bytes = buffers.emplace_back(normalize_value(element_type, elements[index].bytes));
+      total_bytes += buffers.back().size();
+    }
+    if (total_bytes > max_expanded_request_bytes) {
+      throw_invalid("With its omitted fields, a value of type {} exceeds the limit of {} bytes", type,
+                    max_expanded_request_bytes);
     }
   }
   const bool is_sorted_type = type.kind == TypeKind::set || type.kind == TypeKind::map;

@@ -18,7 +18,7 @@ namespace tabletdb::cql {
 [[nodiscard]] Bytes join_elements(const DataType& type, std::span<const ValueView> elements);
 
 // Sorts set elements and map keys at every depth, and removes their duplicates; the last value of a map key
-// remains. Other values are unchanged.
+// remains. Other values are unchanged. Throws CqlException if omitted fields make the result too large.
 [[nodiscard]] Bytes normalize_value(const DataType& type, BytesView value);
 // False if normalize_value() changes no value of `type`.
 [[nodiscard]] bool needs_normalization(const DataType& type);
