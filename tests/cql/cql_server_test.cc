@@ -98,6 +98,64 @@ TEST_F(NonIdempotentWrite, DoesNotTimeOutWithWriteTypeBatchLog) {
   }
 }
 
+TEST_F(NonIdempotentWrite, InABatchIsUnavailableOnlyIfNoReplicaHasIt) {
+  run_statement(
+      "CREATE KEYSPACE single WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+  constexpr int table_count = 6;  // A batch writes its tables in the order of their random ids.
+  for (int index = 0; index < table_count; ++index) {
+    for (const char* keyspace : {"k", "single"}) {
+      run_statement(fmt::format("CREATE TABLE {}.t{} (p int PRIMARY KEY, l list<int>)", keyspace, index));
+    }
+  }
+  simulation.run_for(5s);
+  fill_disk(0);
+  Bytes parameters = encode_parameters();
+  parameters[1] = static_cast<char>(Consistency::three);
+  int timeout_count = 0;
+  for (int key = 0; key < table_count * table_count; ++key) {
+    const std::string text = fmt::format(
+        "BEGIN UNLOGGED BATCH UPDATE k.t{} SET l = l + [1] WHERE p = {} INSERT INTO single.t{} (p) VALUES "
+        "(1) APPLY BATCH",
+        key / table_count, key, key % table_count);
+    client.send_frames(Opcode::query, encode_long_string(text) + parameters);
+    const auto response = client.receive_response();
+    ASSERT_FALSE(response);
+    if (response.error().code == CqlErrorCode::write_timeout) {
+      ++timeout_count;
+      continue;
+    }
+    EXPECT_THAT(
+        client.run_query(fmt::format("SELECT count(*) FROM k.t{} WHERE p = {}", key / table_count, key)),
+        SucceedsWithSuffix(serialize_integer<std::int64_t>(0)));
+  }
+  EXPECT_GT(timeout_count, 0);
+}
+
+TEST_F(Server, LoggedBatchOnOneRowDoesNotPromiseAReplay) {
+  set_node_isolated(0, 1, true);
+  set_node_isolated(0, 2, true);
+  const auto response = client.run_query(
+      "BEGIN BATCH INSERT INTO k.t (p) VALUES (1) USING TIMEOUT 50ms UPDATE k.t SET v = 0x WHERE p = 1 APPLY "
+      "BATCH");
+  ASSERT_THAT(response, FailsWithCql(CqlErrorCode::write_timeout, ""));
+  EXPECT_THAT(response.error().details, testing::EndsWith(encode_short_string("BATCH_LOG")));
+}
+
+TEST_F(Server, BatchWithAnOversizedPartWritesNothing) {
+  const Bytes value(cluster.get_shard(0).storage->get_max_write_bytes() / 2, 'x');
+  run_statement("ALTER TABLE k.t ADD w blob");
+  for (const char* kind : {"UNLOGGED", ""}) {
+    const std::string text = fmt::format(
+        "BEGIN {} BATCH INSERT INTO k.t (p) VALUES (1) INSERT INTO k.t (p, v, w) VALUES (2, ?, ?) APPLY "
+        "BATCH",
+        kind);
+    EXPECT_THAT(client.run_query(text, {value, value}), FailsWithCql(CqlErrorCode::invalid, "takes at most"));
+  }
+  simulation.run_for(20s);
+  EXPECT_THAT(client.run_query("SELECT count(*) FROM k.t"),
+              SucceedsWithSuffix(serialize_integer<std::int64_t>(0)));
+}
+
 TEST_F(Server, FloodIsAnsweredUnderBackpressure) {
   constexpr StreamId request_count = 3 * max_connection_request_count;
   client.send_query("INSERT INTO k.t (p) VALUES (1)", {}, request_count);

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from tools.faults import schema
-from tools.faults.history import SERVER_ERRORS, Read, Violation, Write
+from tools.faults.history import REFUSAL_ERRORS, SERVER_ERRORS, Read, Violation, Write
 
 # A request without a reply can wait this long in the socket buffer of a paused node.
 MAX_DELIVERY_DELAY_SECONDS = 30
@@ -43,7 +43,8 @@ def must_be_dead(write: Write, read: Read) -> bool:
 
 def may_be_renewed(write: Write, read: Read) -> bool:
     """True if `read` can have seen a failed attempt expire, before a later attempt restarted the TTL."""
-    attempt_count = len(write.failed_attempts) + (write.error is None)
+    attempt_count = sum(attempt.error not in REFUSAL_ERRORS for attempt in write.failed_attempts)
+    attempt_count += write.error is None
     return attempt_count > 1 and may_be_dead(write, read) and read.start_time < get_latest_arrival_time(write)
 
 
