@@ -76,6 +76,7 @@ TEST_F(Expressions, ArithmeticFollowsJava) {
                   {"1 / 2.0", "0.5"},
                   {"(decimal) 1.50 / 7", "0.21428571428571428571428571428571"},
                   {"100 % (decimal) 1.50", "1.00"},
+                  {"(bigint) 9007199254740993 + (decimal) 0.5", "9007199254740993.5"},
                   {"'a' + 'b'", R"("ab")"},
                   {"1 + i", "null"},
                   {"1 / 0", "The operation 'int / int' failed: division by zero"}});

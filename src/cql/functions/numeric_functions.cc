@@ -129,9 +129,11 @@ struct NumericOperation {
     }
   }
 
-  // As in Cassandra, a fixed-size operand becomes a decimal by way of a double.
+  // As in Cassandra, a fixed-size operand becomes a decimal by way of a double, unless that would lose
+  // digits of a bigint.
   [[nodiscard]] Decimal read_decimal_operand(TypeKind kind, BytesView value) const {
-    if (is_big_number(kind)) {
+    constexpr std::int64_t max_exact_integer = std::int64_t{1} << std::numeric_limits<double>::digits;
+    if (is_big_number(kind) || (kind == bigint && abs(deserialize_varint(value)) > max_exact_integer)) {
       return read_exact_number(kind, value);
     }
     const Bytes widened = convert_number(kind, float64, value);
