@@ -13,18 +13,26 @@ using topology::NodeRecord;
 using topology::NodeState;
 
 constexpr Duration load_timeout = 3s;
+constexpr int max_departure_check_count = 10;
+
+Result<> check_node_version(const NodeRecord& node, const NodeRecord& current) {
+  if (current.version != node.version) {
+    return make_error(ErrorCode::conflict,
+                      "node {} has restarted or changed meanwhile; run the command again", node.name);
+  }
+  return {};
+}
 
 // Stores `node` unless the record has changed since it was read.
-CommandResult store_node(const Command& command, NodeRecord node) {
+CommandResult store_node(const Command& command, NodeRecord node,
+                         std::optional<topology::Revision> checked_revision = std::nullopt) {
   const auto replace_record = [&](NodeRecord& stored) -> Result<> {
-    if (stored.version != node.version) {
-      return make_error(ErrorCode::conflict,
-                        "node {} has restarted or changed meanwhile; run the command again", node.name);
-    }
+    RETURN_IF_ERROR(check_node_version(node, stored));
     stored = node;
     return {};
   };
-  CO_RETURN_IF_ERROR(co_await command.context.catalog.update_node(node.id, replace_record, command.stop));
+  CO_RETURN_IF_ERROR(
+      co_await command.context.catalog.update_node(node.id, replace_record, command.stop, checked_revision));
   json::object result;
   result["name"] = node.name;
   result["id"] = to_json(node.id);
@@ -33,13 +41,20 @@ CommandResult store_node(const Command& command, NodeRecord node) {
 }
 
 CommandResult check_and_store_node(const Command& command, NodeRecord node, balancer::ClusterLoads loads) {
-  const Result<> allowed =
-      co_await balancer::check_decommission(*command.get_topology(), std::move(loads), node);
-  if (!allowed) {
-    co_return make_error(allowed.error().code, "node {} cannot leave: {}", node.name,
-                         allowed.error().message);
+  for (int check_count = 1;; ++check_count) {
+    CO_ASSIGN_OR_RETURN(const topology::Revision revision,
+                        co_await command.context.catalog.refresh_for_departure(command.stop));
+    CO_RETURN_IF_ERROR(check_node_version(node, *command.get_topology()->find_node(node.id)));
+    const Result<> allowed = co_await balancer::check_decommission(*command.get_topology(), loads, node);
+    if (!allowed) {
+      co_return make_error(allowed.error().code, "node {} cannot leave: {}", node.name,
+                           allowed.error().message);
+    }
+    auto result = co_await store_node(command, node, revision);
+    if (result || result.error().code != ErrorCode::conflict || check_count == max_departure_check_count) {
+      co_return result;
+    }
   }
-  co_return co_await store_node(command, std::move(node));
 }
 
 std::size_t count_rebuilding_replicas(const topology::Topology& topology) {

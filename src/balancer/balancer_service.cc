@@ -187,13 +187,18 @@ class BalancerService::Term {
       const topology::DrainClientsRequest request{*view_.get_snapshot()->find_node(node)};
       std::ignore = co_await service_.rpc_.call(request.node.get_address(0), request, options);
     }
+    // During the drain of its clients, the decommissioning can be cancelled and begin again.
+    CO_ASSIGN_OR_RETURN(const topology::Revision revision, co_await catalog_.refresh_for_departure(stop));
+    if (topology::count_node_replicas(*view_.get_snapshot(), node) > 0) {
+      co_return {};
+    }
     const auto remove_unless_cancelled = [](topology::NodeRecord& record) -> Result<> {
       if (record.state == topology::NodeState::decommissioning) {
         record.state = topology::NodeState::removed;
       }
       return {};
     };
-    co_return co_await catalog_.update_node(node, remove_unless_cancelled, stop);
+    co_return co_await catalog_.update_node(node, remove_unless_cancelled, stop, revision);
   }
 
   // Halves a batch that conflicts, so that only the stale changes are left out.

@@ -130,11 +130,16 @@ TopologyView& Catalog::get_view() { return view_; }
 MetadataStore& Catalog::get_store() { return store_; }
 
 Task<Result<>> Catalog::refresh(std::stop_token stop) {
+  CO_RETURN_IF_ERROR(co_await refresh_for_departure(stop));
+  co_return {};
+}
+
+Task<Result<Revision>> Catalog::refresh_for_departure(std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const Listing listing, co_await client_.list_prefix(std::string(watched_prefix), stop));
   TopologyUpdate update;
   CO_RETURN_IF_ERROR(co_await append_records(listing, update));
   view_.apply(update);
-  co_return {};
+  co_return listing.revision;
 }
 
 Task<Result<>> Catalog::refresh_schema(std::stop_token stop) {
@@ -274,8 +279,11 @@ Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop, Reg
 }
 
 Task<Result<>> Catalog::update_node(NodeId node, std::function<Result<>(NodeRecord&)> update,
-                                    std::stop_token stop) {
+                                    std::stop_token stop, std::optional<Revision> checked_revision) {
   const auto write_update = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    if (checked_revision) {
+      transaction.require_unchanged({std::string(schema_prefix)}, *checked_revision);
+    }
     const std::string key = format_key(node_prefix, node);
     CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
     if (!stored) {

@@ -41,6 +41,8 @@ class Catalog {
 
   // Reads all records linearizably.
   Task<Result<>> refresh(std::stop_token stop);
+  // The same. Returns the revision of the records, which is the checked_revision of a node's departure.
+  Task<Result<Revision>> refresh_for_departure(std::stop_token stop);
   // Reads the cluster, node, keyspace and table records linearizably; cheap with many tablets.
   Task<Result<>> refresh_schema(std::stop_token stop);
   // Reads linearizably a table of the view. Fails with `not_found` if it has been dropped.
@@ -58,8 +60,10 @@ class Catalog {
   // address of another.
   Task<Result<>> register_node(NodeRecord node, std::stop_token stop, Registration registration = {});
   // Fails with `not_found` for an unknown node. A removed node stays removed, and its name and address are
-  // free for a new node.
-  Task<Result<>> update_node(NodeId node, std::function<Result<>(NodeRecord&)> update, std::stop_token stop);
+  // free for a new node. Fails with `conflict` if a check of the node's departure at `checked_revision` is
+  // obsolete.
+  Task<Result<>> update_node(NodeId node, std::function<Result<>(NodeRecord&)> update, std::stop_token stop,
+                             std::optional<Revision> checked_revision = std::nullopt);
 
   // Fail with `already_exists`, `not_found` or `invalid_argument`, and a message fit for a CQL client.
   Task<Result<>> create_keyspace(KeyspaceRecord keyspace, std::stop_token stop);

@@ -84,7 +84,8 @@ Task<Result<Transaction>> MetadataClient::run_transaction(Body body, std::stop_t
     if (result) {
       co_return transaction;
     }
-    if (result.error().code != ErrorCode::conflict || runtime_.executor.get_time() >= deadline) {
+    if (result.error().code != ErrorCode::conflict || !transaction.unchanged_prefixes.empty() ||
+        runtime_.executor.get_time() >= deadline) {
       co_return std::unexpected(std::move(result).error());
     }
     CO_RETURN_IF_ERROR(co_await back_off(backoff.take_delay(), stop));

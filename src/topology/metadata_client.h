@@ -31,6 +31,11 @@ class TransactionBuilder {
   }
   // Adds an entry that was read in another way to the conditions.
   void require(KeyValue entry) { transaction_.conditions.push_back(std::move(entry)); }
+  // A transaction with such a condition is not repeated after a conflict.
+  void require_unchanged(std::vector<std::string> prefixes, Revision checked_revision) {
+    transaction_.unchanged_prefixes = std::move(prefixes);
+    transaction_.checked_revision = checked_revision;
+  }
   // Replaces an earlier change of the same key, which etcd would refuse.
   void write(KeyValue entry) {
     std::erase_if(transaction_.changes, [&](const KeyValue& change) { return change.key == entry.key; });

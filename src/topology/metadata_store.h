@@ -27,6 +27,9 @@ struct Transaction {
 
   std::vector<KeyValue> conditions;  // Each key must have exactly this value.
   std::vector<KeyValue> changes;     // Distinct keys.
+  // Each is one more condition: no existing key with this prefix was written after `checked_revision`.
+  std::vector<std::string> unchanged_prefixes;
+  Revision checked_revision = 0;
 };
 
 struct Listing {

@@ -19,12 +19,14 @@ constexpr Duration simulated_request_timeout = 1s;
 constexpr Duration max_late_commit_delay = 4s;
 
 Result<> validate_transaction(const Transaction& transaction) {
+  const std::size_t operation_count = std::max(
+      transaction.conditions.size() + transaction.unchanged_prefixes.size(), transaction.changes.size());
+  if (operation_count > Transaction::max_operation_count) {
+    return make_error(ErrorCode::invalid_argument, "the transaction has {} operations, but the limit is {}",
+                      operation_count, Transaction::max_operation_count);
+  }
   std::size_t byte_count = 0;
   for (const auto* entries : {&transaction.conditions, &transaction.changes}) {
-    if (entries->size() > Transaction::max_operation_count) {
-      return make_error(ErrorCode::invalid_argument, "the transaction has {} operations, but the limit is {}",
-                        entries->size(), Transaction::max_operation_count);
-    }
     for (const KeyValue& entry : *entries) {
       byte_count += entry.key.size() + (entry.value ? entry.value->size() : 0);
     }
@@ -87,6 +89,13 @@ struct SimulatedMetadataServer::State {
     for (const KeyValue& condition : transaction.conditions) {
       if (get_value(condition.key) != condition.value) {
         return make_error(ErrorCode::conflict, "key {} does not have the expected value", condition.key);
+      }
+    }
+    for (const std::string& prefix : transaction.unchanged_prefixes) {
+      const auto has_key = [this](const KeyValue& entry) { return values.contains(entry.key); };
+      if (transaction.checked_revision < compacted_revision ||
+          std::ranges::any_of(list_changes(prefix, transaction.checked_revision).entries, has_key)) {
+        return make_error(ErrorCode::conflict, "a key with the prefix {} has changed", prefix);
       }
     }
     Listing step{.revision = revision + 1};

@@ -36,6 +36,23 @@ TEST_P(MetadataStoreContractTest, ConditionsDistinguishAbsentEmptyAndBinaryValue
   EXPECT_EQ(commit({{"a", std::nullopt}}).value(), revision + 1);
 }
 
+TEST_P(MetadataStoreContractTest, OneConditionCoversMoreKeysThanTheOperationLimit) {
+  const auto commit_if_unchanged = [&](Revision revision) {
+    return run(store->commit(
+        {.changes = {{"other", "1"}}, .unchanged_prefixes = {"empty/", "key/"}, .checked_revision = revision},
+        {}));
+  };
+  ASSERT_TRUE(commit(make_entries(0, 128)));
+  Revision revision = commit(make_entries(128, 128)).value();
+  for (const std::size_t index : {200, 300}) {
+    EXPECT_TRUE(commit_if_unchanged(revision));
+    EXPECT_TRUE(commit_if_unchanged(revision));
+    const Revision next_revision = commit(make_entries(index, 1)).value();
+    EXPECT_THAT(commit_if_unchanged(next_revision - 1), FailsWith(ErrorCode::conflict));
+    revision = next_revision;
+  }
+}
+
 TEST_P(MetadataStoreContractTest, ListsExactlyThePrefixInOrder) {
   const Revision revision = commit({{"a\xff"
                                      "b",

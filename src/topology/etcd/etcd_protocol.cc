@@ -131,6 +131,13 @@ Bytes format_transaction_request(const Transaction& transaction) {
             ? json::object{{"key", encode_base64(key)}, {"target", "VALUE"}, {"value", encode_base64(*value)}}
             : json::object{{"key", encode_base64(key)}, {"target", "CREATE"}, {"create_revision", 0}});
   }
+  for (const std::string& prefix : transaction.unchanged_prefixes) {
+    conditions.push_back(json::object{{"key", encode_base64(prefix)},
+                                      {"range_end", encode_base64(compute_prefix_end(prefix))},
+                                      {"target", "MOD"},
+                                      {"result", "LESS"},
+                                      {"mod_revision", transaction.checked_revision + 1}});
+  }
   json::array changes;
   for (const auto& [key, value] : transaction.changes) {
     json::object request{{"key", encode_base64(key)}};
