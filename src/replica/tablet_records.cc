@@ -37,7 +37,7 @@ Task<Result<>> refresh_after_conflict(topology::Catalog& catalog, TableId table,
   Result<> refreshed = co_await catalog.refresh_tablets(table, range, stop);
   if (refreshed &&
       catalog.get_view().get_snapshot()->find_tablet(table, range.get_first_token()) == expected) {
-    // The record is unchanged, so the conflict was with a drop of the table.
+    // The record is unchanged, so the conflict was with a drop of the table or a change of a node.
     refreshed = co_await catalog.refresh_schema(stop);
   }
   co_return make_error(ErrorCode::conflict, "the record of tablet {} of table {} has changed{}", range, table,

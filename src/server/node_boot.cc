@@ -299,16 +299,15 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
   co_return defect;
 }
 
-// The removal is conditional on newest_departure_key, so it fails if any node has left since the check began.
+// The removal fails if a node has left, a slot was dropped or `node` has gained a vote since the check began.
 Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId successor, std::string reason,
                                   std::stop_token stop) {
   Shard& shard = *shards_.front();
   const bool has_stale_data = node.id == stored_.node;
   // Returns the number of tablets whose verification has not finished; 0 if the node was replaced.
   const auto check_and_replace = [&]() -> Task<Result<std::size_t>> {
-    topology::KeyValue departure{.key = std::string(topology::newest_departure_key)};
-    CO_ASSIGN_OR_RETURN(departure.value, co_await shard.metadata_store->get_value(departure.key, stop));
-    CO_RETURN_IF_ERROR(co_await shard.catalog->refresh(stop));
+    CO_ASSIGN_OR_RETURN(const topology::Revision revision,
+                        co_await shard.catalog->refresh_for_departure(stop));
     if (get_topology().find_node(successor) != nullptr) {
       co_return 0;  // An earlier attempt with an unknown outcome was applied.
     }
@@ -329,7 +328,7 @@ Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId 
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
     CO_RETURN_IF_ERROR(check_ports());
     co_await runtime_.sync_points.reach("server.boot.replacement", stop);
-    const topology::Registration registration{.predecessor = current, .newest_departure = departure.value};
+    const topology::Registration registration{.predecessor = current, .checked_revision = revision};
     Result<> result = co_await shard.catalog->register_node(create_record(successor, 0), stop, registration);
     if (!result && result.error().code == ErrorCode::conflict) {
       result.error().code = ErrorCode::unavailable;

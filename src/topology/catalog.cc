@@ -51,16 +51,24 @@ void write_departure(TransactionBuilder& transaction, Random& random) {
   transaction.write(encode_entry(std::string(newest_departure_key), NodeId::generate(random)));
 }
 
+// Tablet records change too often to be compared, so the changes that matter to a departure write these keys.
+void require_unchanged_votes(TransactionBuilder& transaction, NodeId node, std::string_view other_prefix,
+                             Revision checked_revision) {
+  transaction.require_unchanged(
+      {format_key(newest_vote_prefix, node), std::string(newest_slot_drop_key), std::string(other_prefix)},
+      checked_revision);
+}
+
 Task<Result<>> remove_predecessor(TransactionBuilder& transaction, const Registration& registration,
                                   NodeId successor) {
   NodeRecord node = *registration.predecessor;
   const std::string key = format_key(node_prefix, node.id);
   CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
-  CO_ASSIGN_OR_RETURN(const auto departure,
-                      co_await transaction.read<NodeId>(std::string(newest_departure_key)));
-  if (stored != node || departure.transform(encode_stored<NodeId>) != registration.newest_departure) {
-    co_return make_error(ErrorCode::conflict, "node {} has changed, or another has left, during the check",
-                         node.name);
+  if (stored != node) {
+    co_return make_error(ErrorCode::conflict, "node {} has changed during the check", node.name);
+  }
+  if (registration.checked_revision) {
+    require_unchanged_votes(transaction, node.id, newest_departure_key, *registration.checked_revision);
   }
   ++node.version;
   node.state = NodeState::removed;
@@ -116,6 +124,36 @@ Result<> validate_change(const TabletChange& change) {
         ErrorCode::invalid_argument,
         "tablet {} must be replaced by one well-formed record of its range, or by its two children",
         expected.range);
+  }
+  return {};
+}
+
+bool has_vote_on_node(const TabletRecord& tablet, NodeId node) {
+  return std::ranges::any_of(tablet.replicas, [node](const ReplicaLocation& replica) {
+    return replica.is_voter() && replica.node == node;
+  });
+}
+
+// Serializes `changes` with the removal of each node that gains a vote.
+Result<> add_vote_conditions(const Topology& topology, const std::vector<TabletChange>& changes,
+                             Transaction& transaction) {
+  std::set<NodeId> nodes;
+  for (const TabletChange& change : changes) {
+    for (const ReplicaLocation& replica : change.replacements.front().replicas) {
+      if (replica.is_voter() && !has_vote_on_node(change.expected, replica.node)) {
+        nodes.insert(replica.node);
+      }
+    }
+  }
+  for (const NodeId id : nodes) {
+    const NodeRecord* node = topology.find_node(id);
+    if (node != nullptr && node->is_removed()) {
+      return make_error(ErrorCode::invalid_argument, "node {} is removed, so it cannot gain a vote",
+                        node->name);
+    }
+    const std::string key = format_key(node_prefix, id);
+    transaction.conditions.push_back(node != nullptr ? encode_entry(key, *node) : KeyValue{.key = key});
+    transaction.changes.push_back({format_key(newest_vote_prefix, id), Bytes()});
   }
   return {};
 }
@@ -282,7 +320,7 @@ Task<Result<>> Catalog::update_node(NodeId node, std::function<Result<>(NodeReco
                                     std::stop_token stop, std::optional<Revision> checked_revision) {
   const auto write_update = [&](TransactionBuilder& transaction) -> Task<Result<>> {
     if (checked_revision) {
-      transaction.require_unchanged({std::string(schema_prefix)}, *checked_revision);
+      require_unchanged_votes(transaction, node, schema_prefix, *checked_revision);
     }
     const std::string key = format_key(node_prefix, node);
     CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
@@ -315,12 +353,49 @@ Task<Result<>> Catalog::save_records(TableId table, TabletRange range, std::stop
   co_return co_await record_saver_(view_.get_snapshot(), table, range);
 }
 
+// The remaining voters of one batch can be on more nodes than a transaction has conditions.
+Task<Result<>> Catalog::add_slot_drop_conditions(const std::vector<TabletChange>& changes,
+                                                 Transaction& transaction, std::stop_token stop) {
+  auto drops = changes | std::views::filter([](const TabletChange& change) {
+                 return change.replacements.front().replicas.size() < change.expected.replicas.size();
+               });
+  if (drops.empty()) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const Listing listing, co_await client_.list_prefix(std::string(node_prefix), stop));
+  TopologyUpdate update;
+  CO_RETURN_IF_ERROR(co_await append_records(listing, update));
+  view_.apply(update);
+  const auto count_voters = [this](const TabletRecord& tablet, bool is_removed) {
+    return std::ranges::count_if(tablet.replicas, [&](const ReplicaLocation& replica) {
+      const NodeRecord* node = view_.get_snapshot()->find_node(replica.node);
+      return replica.is_voter() && node != nullptr && node->is_removed() == is_removed;
+    });
+  };
+  for (const TabletChange& change : drops) {
+    const TabletRecord& replacement = change.replacements.front();
+    if (count_voters(replacement, false) < count_voters(change.expected, false) &&
+        count_voters(replacement, true) > 0) {
+      co_return make_error(ErrorCode::conflict, "a remaining voter of tablet {} is on a removed node",
+                           replacement.range);
+    }
+  }
+  transaction.unchanged_prefixes = {std::string(node_prefix)};
+  transaction.checked_revision = listing.revision;
+  transaction.changes.push_back({std::string(newest_slot_drop_key), Bytes()});
+  co_return {};
+}
+
 Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::stop_token stop) {
   Transaction transaction;
   TopologyUpdate update;
   std::set<TableId> tables;
-  for (TabletChange& change : changes) {
+  for (const TabletChange& change : changes) {
     CO_RETURN_IF_ERROR(validate_change(change));
+  }
+  CO_RETURN_IF_ERROR(co_await add_slot_drop_conditions(changes, transaction, stop));
+  CO_RETURN_IF_ERROR(add_vote_conditions(*view_.get_snapshot(), changes, transaction));
+  for (TabletChange& change : changes) {
     if (tables.insert(change.expected.table).second) {
       transaction.conditions.push_back(
           encode_tablet_set(change.expected.table, {.state = TabletSet::State::live}));

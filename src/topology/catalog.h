@@ -29,7 +29,7 @@ struct Registration {
   std::optional<RecordVersion> checked_version;
   // Is removed by the same transaction. The node takes its replicas, and may take its name and address.
   std::optional<NodeRecord> predecessor;
-  std::optional<Bytes> newest_departure;  // With a predecessor: the value of newest_departure_key.
+  std::optional<Revision> checked_revision;  // Of the records with which the removal was checked.
 };
 
 class Catalog {
@@ -95,6 +95,7 @@ class Catalog {
   // One transaction; fails with `conflict` if any expected record is not current, or its table is dropped.
   // Does not retry: after any error but `conflict`, `unavailable` or `invalid_argument`, the change may have
   // been applied or may be applied later.
+  // A removed node gains no vote, and no voter is dropped in favor of one on a removed node.
   // REQUIRES: at most max_tablet_change_count changes.
   static constexpr std::size_t max_tablet_change_count = 40;
   Task<Result<>> change_tablets(std::vector<TabletChange> changes, std::stop_token stop);
@@ -109,6 +110,8 @@ class Catalog {
  private:
   Task<Result<>> refresh_after_error(Error error, std::stop_token stop);
   Task<Result<>> run_transaction(MetadataClient::Body body, std::stop_token stop);
+  Task<Result<>> add_slot_drop_conditions(const std::vector<TabletChange>& changes, Transaction& transaction,
+                                          std::stop_token stop);
   Task<Result<>> write_new_tablets(const std::vector<TabletPointer>& tablets, std::stop_token stop);
   // `replaced` is the table that has the name and is dropped by the same transaction, or null.
   Task<Result<TableId>> add_table(TableSchema schema, TableState state, std::vector<TabletRange> ranges,

@@ -36,6 +36,10 @@ inline constexpr std::string_view table_name_prefix = "tabletdb/catalog/table_na
 inline constexpr std::string_view newest_table_prefix = "tabletdb/catalog/newest_tables/";
 // A random NodeId that is new each time that a node stops being active.
 inline constexpr std::string_view newest_departure_key = "tabletdb/catalog/newest_departure";
+// For each node, an empty value that is written whenever the node gains a vote in an existing tablet.
+inline constexpr std::string_view newest_vote_prefix = "tabletdb/catalog/newest_votes/";
+// An empty value that is written whenever a tablet loses a slot.
+inline constexpr std::string_view newest_slot_drop_key = "tabletdb/catalog/newest_slot_drop";
 inline constexpr std::string_view tablet_set_prefix = "tabletdb/catalog/tablet_sets/";  // TabletSet.
 // An empty value proves that one transaction was applied, and any other that it never will be.
 inline constexpr std::string_view receipt_prefix = "tabletdb/catalog/receipts/";
