@@ -149,7 +149,10 @@ CommandResult get_removal_progress(const Command& command) {
   for (const NodeRecord& node : topology->get_nodes() | std::views::values) {
     if (node.id.to_string() == id) {
       CO_ASSIGN_OR_RETURN(json::object progress, co_await get_settlement(command));
-      progress["state"] = to_json(node.state);
+      // A leaving node that has lost its disk goes on leaving under a new id.
+      const NodeRecord* successor = node.replacement ? topology->find_node(*node.replacement) : nullptr;
+      progress["state"] =
+          to_json(successor != nullptr && successor->name == node.name ? successor->state : node.state);
       progress["replica_count"] = topology::count_node_replicas(*topology, node.id);
       progress["rebuild_count"] = count_rebuilding_replicas(*topology);
       co_return progress;

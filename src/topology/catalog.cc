@@ -307,6 +307,9 @@ Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop, Reg
     if (registration.predecessor) {
       CO_RETURN_IF_ERROR(co_await remove_predecessor(transaction, registration, node.id));
       previous = *registration.predecessor;
+      if (previous.name == node.name && previous.state == NodeState::decommissioning) {
+        node.state = previous.state;
+      }
       write_departure(transaction, runtime_.random);
     }
     CO_RETURN_IF_ERROR(co_await claim_node_keys(transaction, node, previous));

@@ -373,6 +373,19 @@ TEST_P(DiskRecoveryTest, RemovedNodeStopsServing) {
   expect_rows_on_every_node();
 }
 
+TEST_P(DiskRecoveryTest, DecommissioningGoesOnAfterARestartWithAnEmptyDisk) {
+  create_cluster(4, 3);
+  const NodeId old_id = cluster_->get_node_id(2);
+  cluster_->replace_disk(2);
+  set_node_state(old_id, topology::NodeState::decommissioning);
+  cluster_->begin_restart_node(2);
+  run_for(60s);
+  EXPECT_TRUE(get_record(get_record(old_id).replacement.value()).is_removed());
+  EXPECT_FALSE(cluster_->is_serving(2));
+  cluster_->crash_node(0);
+  expect_rows_on_every_node();
+}
+
 }  // namespace
 
 }  // namespace tabletdb::test
