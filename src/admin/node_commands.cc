@@ -118,8 +118,19 @@ CommandResult remove_node(const Command& command) {
     }
     node.replacement = replacement.id;
   }
-  node.state = NodeState::removed;
-  co_return co_await check_and_store_node(command, std::move(node), std::move(loads));
+  NodeRecord removed = node;
+  removed.state = NodeState::removed;
+  auto result = co_await check_and_store_node(command, std::move(removed), std::move(loads));
+  if (result || result.error().code != ErrorCode::invalid_argument || !node.is_data_loss_accepted ||
+      node.replacement) {
+    co_return result;
+  }
+  // The cluster needs a successor, which may start only once the loss is accepted.
+  CO_RETURN_IF_ERROR(co_await store_node(command, node));
+  co_return make_error(ErrorCode::invalid_argument,
+                       "{}. The loss of its data is accepted until it serves again, so it can now start with "
+                       "an empty directory",
+                       result.error().message);
 }
 
 CommandResult decommission_node(const Command& command) {

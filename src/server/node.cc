@@ -260,6 +260,7 @@ Task<Result<>> Node::join_cluster() {
   const std::stop_token stop = background_tasks_.get_stop_token();
   Shard& first = *shards_.front();
   CO_RETURN_IF_ERROR(co_await register_node(stop));
+  background_tasks_.spawn(revoke_loss_acceptances(stop));
   std::vector<topology::TopologyWatcher::Shard> views;
   views.reserve(shards_.size());
   for (const auto& shard : shards_) {

@@ -95,6 +95,8 @@ class Node {
   Task<Result<>> adopt_successor();
   [[nodiscard]] topology::NodeRecord create_record(NodeId id, std::uint64_t boot_count) const;
   Task<Result<>> register_node(std::stop_token stop);
+  // A node that was only cut off does not register again, which would clear is_data_loss_accepted.
+  Task<> revoke_loss_acceptances(std::stop_token stop);
   Task<Result<>> report_removal();
 
   NodeEnvironment environment_;

@@ -319,11 +319,13 @@ Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId 
     if (!has_ip_address_of(node)) {
       CO_RETURN_IF_ERROR(co_await check_silent(shard, rpc, node, stop));
     }
-    CO_ASSIGN_OR_RETURN(
-        const std::size_t unverified_count,
-        co_await check_replaceable(shard.view.get_snapshot(), rpc, node.id, has_stale_data, stop));
-    if (unverified_count > 0) {
-      co_return unverified_count;
+    if (has_stale_data || !current.is_data_loss_accepted) {
+      CO_ASSIGN_OR_RETURN(
+          const std::size_t unverified_count,
+          co_await check_replaceable(shard.view.get_snapshot(), rpc, node.id, has_stale_data, stop));
+      if (unverified_count > 0) {
+        co_return unverified_count;
+      }
     }
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
     CO_RETURN_IF_ERROR(check_ports());
@@ -390,6 +392,19 @@ Task<Result<>> Node::register_node(std::stop_token stop) {
                                                 checked_record_ ? checked_record_->version : 0};
   co_return co_await retry_transient_errors(
       runtime_, stop, [&] { return shards_.front()->catalog->register_node(record, stop, registration); });
+}
+
+Task<> Node::revoke_loss_acceptances(std::stop_token stop) {
+  const auto revoke_acceptance = [](NodeRecord& record) -> Result<> {
+    record.is_data_loss_accepted &= record.is_removed();
+    return {};
+  };
+  const auto is_accepted = [this] { return get_topology().find_node(identity_.node)->is_data_loss_accepted; };
+  Shard& shard = *shards_.front();
+  while (co_await shard.view.get_change_condition().wait_until(is_accepted, stop) == WaitStatus::ready &&
+         co_await sleep_for(retry_delay, stop) && !get_topology().find_node(identity_.node)->is_removed()) {
+    std::ignore = co_await shard.catalog->update_node(identity_.node, revoke_acceptance, stop);
+  }
 }
 
 Task<Result<>> Node::report_removal() {

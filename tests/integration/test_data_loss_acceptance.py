@@ -9,6 +9,17 @@ from tests.integration.test_node_commands import list_replica_nodes
 from tools.local_cluster import CommandError
 
 
+def replace_disk_with_acceptance(cluster, expected_refusal):
+    cluster.kill_nodes("node3")
+    shutil.rmtree(cluster.get_nodes()[2].data_directory)
+    with pytest.raises(CommandError, match=expected_refusal):
+        cluster.restart_nodes("node3")
+    with pytest.raises(CommandError, match="can now start with an empty directory"):
+        cluster.run("node", "remove", "node3", "--accept-data-loss")
+    cluster.restart_nodes("node3")
+    cluster.run("wait", "--timeout", 60)
+
+
 def test_empty_disk_waits_for_acceptance(start_cluster, connect):
     cluster = start_cluster()
     session = connect(cluster)
@@ -24,3 +35,17 @@ def test_empty_disk_waits_for_acceptance(start_cluster, connect):
     cluster.run("wait", "--timeout", 60)
     assert list_replica_nodes(cluster) == [["node1", "node2", "node3"]] * 2
     assert_rows(connect(cluster))
+
+
+def test_only_replica_is_replaced_although_no_node_can_leave(start_cluster, connect):
+    cluster = start_cluster()
+    session = connect(cluster)
+    create_rows(session)
+    session.execute(
+        "CREATE KEYSPACE scratch WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}"
+    )
+    session.execute("CREATE TABLE scratch.rows (id int PRIMARY KEY) WITH tablets = {'initial_count': 8}")
+    replace_disk_with_acceptance(cluster, "has no other replica")
+    session = connect(cluster)
+    assert list(session.execute("SELECT * FROM scratch.rows")) == []
+    assert_rows(session)
