@@ -135,8 +135,7 @@ Task<Result<std::size_t>> check_replaceable(std::shared_ptr<const topology::Topo
                            describe_tablet(*topology, *tablet));
     }
     if (auto voters = list_other_voters(*topology, *tablet, node)) {
-      if (has_stale_data &&
-          topology->find_table(tablet->table)->schema.options.consistency_floor == Consistency::one) {
+      if (topology->find_table(tablet->table)->get_stored_floor() == Consistency::one) {
         co_return make_error(ErrorCode::invalid_argument,
                              "{} has consistency_floor ONE, so this node can have the only copy of a write",
                              describe_tablet(*topology, *tablet));

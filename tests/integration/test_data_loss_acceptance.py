@@ -26,8 +26,21 @@ def test_empty_disk_waits_for_acceptance(start_cluster, connect):
     create_rows(session)
     session.execute("ALTER TABLE fleet.trucks WITH consistency_floor = 'ONE'")
     assert cluster.run("tablet", "accept-data-loss") == {"tablet_count": 0}
+    replace_disk_with_acceptance(cluster, "consistency_floor ONE")
+    assert list_replica_nodes(cluster) == [["node1", "node2", "node3"]] * 2
+    assert_rows(connect(cluster))
+
+
+def test_missing_files_wait_for_acceptance(start_cluster, connect):
+    cluster = start_cluster()
+    session = connect(cluster)
+    create_rows(session)
+    session.execute("ALTER TABLE fleet.trucks WITH consistency_floor = 'ONE'")
+    cluster.run("wait", "--timeout", 60)
+    cluster.run("flush")
     cluster.kill_nodes("node3")
-    shutil.rmtree(cluster.get_nodes()[2].data_directory)
+    for path in list(cluster.get_nodes()[2].data_directory.rglob("*.sst")):
+        path.unlink()
     cluster.restart_nodes("node3")
     with pytest.raises(CommandError, match="consistency_floor ONE"):
         cluster.run("wait", "--timeout", 3)

@@ -256,8 +256,12 @@ TEST_P(DiskRecoveryTest, TableWithConsistencyFloorOneIsNeitherDeletedNorRebuiltW
   EXPECT_THAT(get_error_message(cluster_->try_restart_node(2)), HasSubstr("consistency_floor ONE"));
   EXPECT_FALSE(get_record(old_id).is_removed());
 
-  // An empty disk has nothing to keep, so the other tables are rebuilt.
+  // The directory of a disk that is not mounted yet is empty too.
   cluster_->replace_disk(2);
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(2)), HasSubstr("consistency_floor ONE"));
+  EXPECT_FALSE(get_record(old_id).is_removed());
+
+  set_node_state(old_id, topology::NodeState::removed);
   cluster_->restart_node(2);
   run_for(10s);
   for (const topology::TabletRecord& tablet : cluster_->list_tablets(weak.id)) {
