@@ -66,19 +66,17 @@ Task<Result<>> Node::start(std::stop_token stop) {
 }
 
 Task<Result<>> Node::wait_until_removed(std::stop_token stop) {
-  const auto is_removed = [this] {
-    const topology::NodeRecord* record = get_topology().find_node(identity_.node);
-    return record != nullptr && (record->is_removed() || record->boot_count > boot_count_);
-  };
-  if (co_await shards_.front()->view.get_change_condition().wait_until(is_removed, stop) !=
+  const auto must_stop = [this] { return delayed_start_error_ || !check_own_record(); };
+  if (co_await shards_.front()->view.get_change_condition().wait_until(must_stop, stop) !=
       WaitStatus::ready) {
     co_return {};
   }
-  if (const topology::NodeRecord* record = get_topology().find_node(identity_.node); !record->is_removed()) {
-    co_return make_error(ErrorCode::invalid_argument, "another process has started as node {} at {}",
-                         record->name, record->get_address(0).endpoint);
+  if (const topology::NodeRecord* record = get_topology().find_node(identity_.node);
+      record != nullptr && record->is_removed()) {
+    co_return co_await report_removal();
   }
-  co_return co_await report_removal();
+  CO_RETURN_IF_ERROR(check_own_record());
+  co_return make_error(delayed_start_error_->code, "cannot complete the start: {}", *delayed_start_error_);
 }
 
 Task<> Node::close() {
@@ -131,7 +129,8 @@ Task<Result<>> Node::run_until_frozen(Task<Result<>> task, std::stop_token stop)
     *outcome = co_await task;
     monitor_->get_change_condition().notify_all();
     if (!**outcome && outcome.use_count() == 1 && !background_tasks_.get_stop_token().stop_requested()) {
-      runtime_.logger.error("cannot complete the start: {}", (*outcome)->error());
+      delayed_start_error_ = (*outcome)->error();
+      shards_.front()->view.get_change_condition().notify_all();
     }
   });
   co_await monitor_->get_change_condition().wait_until([&] { return *outcome || monitor_->is_frozen(); },

@@ -37,8 +37,8 @@ class Node {
 
   // Waits for etcd until `stop`. REQUIRES: close() follows, also after a failure.
   Task<Result<>> start(std::stop_token stop);
-  // Returns the reason once the node is removed or another process has its id, after which it must be closed;
-  // or returns success at `stop`. REQUIRES: start() has succeeded.
+  // Returns the reason once the node is removed, another process has its id, or a delayed step of the start
+  // has failed, after which it must be closed; or returns success at `stop`. REQUIRES: start() has succeeded.
   Task<Result<>> wait_until_removed(std::stop_token stop);
   // REQUIRES: start() has returned.
   Task<> close();
@@ -62,6 +62,9 @@ class Node {
   Task<Result<>> run_until_frozen(Task<Result<>> task, std::stop_token stop);
   [[nodiscard]] const topology::Topology& get_topology() const {
     return *shards_.front()->view.get_snapshot();
+  }
+  [[nodiscard]] std::string get_marker_path(std::string_view name) const {
+    return fmt::format("{}/{}", options_.data_directory, name);
   }
   Task<Result<>> create_budget();
   Task<Result<>> connect_metadata();
@@ -94,6 +97,8 @@ class Node {
                               std::string reason, std::stop_token stop);
   Task<Result<>> adopt_successor();
   [[nodiscard]] topology::NodeRecord create_record(NodeId id, std::uint64_t boot_count) const;
+  // Fails if the view shows that this process may not serve under its id.
+  [[nodiscard]] Result<> check_own_record() const;
   Task<Result<>> register_node(std::stop_token stop);
   // A node that was only cut off does not register again, which would clear is_data_loss_accepted.
   Task<> revoke_loss_acceptances(std::stop_token stop);
@@ -106,6 +111,7 @@ class Node {
   StoredIdentity stored_;
   std::optional<topology::NodeRecord> checked_record_;  // This node's record when the boot began.
   std::uint64_t boot_count_ = 0;
+  std::optional<Error> delayed_start_error_;  // Of a step that run_until_frozen() did not wait for.
   rpc::NodeIdentity identity_;
   topology::MetadataGuard guard_;
   std::unique_ptr<storage::DiskBudget> budget_;

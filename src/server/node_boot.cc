@@ -136,11 +136,17 @@ Task<Result<>> Node::open_trusted_storage(rpc::RpcService& rpc, std::stop_token 
   if (options_.name.empty()) {
     options_.name = checked_record_ ? checked_record_->name : options_.host;
   }
-  if (checked_record_ && checked_record_->is_removed()) {
+  CO_ASSIGN_OR_RETURN(
+      const bool is_marked_removed,
+      co_await has_marker(runtime_.file_system, options_.data_directory, removal_marker_name));
+  if (checked_record_ && (checked_record_->is_removed() || is_marked_removed)) {
     co_return co_await report_removal();
   }
   CO_RETURN_IF_ERROR(co_await check_addresses(rpc, stop));
   if (!checked_record_) {
+    if (is_marked_removed) {
+      CO_RETURN_IF_ERROR(co_await runtime_.file_system.remove_file(get_marker_path(removal_marker_name)));
+    }
     co_return co_await open_new_storage(rpc, stop);
   }
   if (has_successor) {
@@ -385,6 +391,19 @@ NodeRecord Node::create_record(NodeId id, std::uint64_t boot_count) const {
           .resolved_address = options_.resolved_address};
 }
 
+Result<> Node::check_own_record() const {
+  const NodeRecord* record = get_topology().find_node(identity_.node);
+  if (record != nullptr && record->is_removed()) {
+    return make_error(ErrorCode::invalid_argument, "node {} was removed from the cluster", record->name);
+  }
+  if (record != nullptr && record->boot_count > boot_count_) {
+    return make_error(ErrorCode::invalid_argument,
+                      "another process has started as node {} at {}, or {} was rolled back", record->name,
+                      record->get_address(0).endpoint, options_.data_directory);
+  }
+  return {};
+}
+
 Task<Result<>> Node::register_node(std::stop_token stop) {
   NodeRecord record = create_record(identity_.node, record_files_->get_boot_count());
   record.max_write_bytes = shards_.front()->storage->get_max_write_bytes();
@@ -408,8 +427,8 @@ Task<> Node::revoke_loss_acceptances(std::stop_token stop) {
 }
 
 Task<Result<>> Node::report_removal() {
-  std::ignore = co_await write_file_atomically(
-      runtime_.file_system, fmt::format("{}/{}", options_.data_directory, removal_marker_name), {});
+  std::ignore =
+      co_await write_file_atomically(runtime_.file_system, get_marker_path(removal_marker_name), {});
   co_return make_error(ErrorCode::invalid_argument,
                        "node {} ({}) was removed from the cluster and never serves again; to join as a new "
                        "node, delete the contents of {}",

@@ -76,6 +76,11 @@ Task<Result<>> delete_shard_files(FileSystem& file_system, std::string data_dire
   co_return {};
 }
 
+Task<Result<bool>> has_marker(FileSystem& file_system, std::string data_directory, std::string_view name) {
+  CO_ASSIGN_OR_RETURN(const auto names, co_await file_system.list_directory(data_directory));
+  co_return std::ranges::contains(names, name);
+}
+
 Task<Result<std::unique_ptr<File>>> open_or_create_file(FileSystem& file_system, std::string path) {
   auto file = co_await file_system.open_file(path, OpenMode::read_write);
   if (!file && file.error().code == ErrorCode::not_found) {

@@ -19,7 +19,7 @@ struct StoredIdentity {
   std::optional<NodeId> successor;
 };
 
-// An empty file in the data directory of a node that has learned of its removal, for process supervisors.
+// An empty file in the data directory of a node that has learned of its removal.
 inline constexpr std::string_view removal_marker_name = "removed";
 
 // Returns nothing for a new data directory. Fails if the directory has shards but no identity, because a new
@@ -30,6 +30,7 @@ Task<Result<>> store_identity(FileSystem& file_system, std::string data_director
 // Durably deletes every file in the directories of the shards.
 Task<Result<>> delete_shard_files(FileSystem& file_system, std::string data_directory);
 
+Task<Result<bool>> has_marker(FileSystem& file_system, std::string data_directory, std::string_view name);
 Task<Result<std::unique_ptr<File>>> open_or_create_file(FileSystem& file_system, std::string path);
 [[nodiscard]] std::string get_shard_directory(const std::string& data_directory, ShardIndex shard);
 

@@ -262,6 +262,16 @@ TEST_P(MetadataRecoveryTest, RebuildRaisesVersionsAboveFences) {
   expect_rows_on_every_node();
 }
 
+TEST_P(MetadataRecoveryTest, NodeThatKnowsOfItsRemovalDoesNotStartAfterAWipe) {
+  create_cluster(4, 3);
+  cluster_->crash_node(3);
+  set_node_state(cluster_->get_node_id(3), topology::NodeState::removed);
+  ASSERT_FALSE(cluster_->try_restart_node(3));
+  crash_all_nodes();
+  restore_snapshot({});
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(3)), HasSubstr("was removed from the cluster"));
+}
+
 }  // namespace
 
 }  // namespace tabletdb::test

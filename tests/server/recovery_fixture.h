@@ -33,6 +33,15 @@ class RecoveryFixture : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  void set_node_state(NodeId node, topology::NodeState state) {
+    const auto set_state = [state](topology::NodeRecord& record) -> Result<> {
+      record.state = state;
+      return {};
+    };
+    require(
+        cluster_->run([&](server::Shard& shard) { return shard.catalog->update_node(node, set_state, {}); }));
+  }
+
   void crash_all_nodes() {
     for (std::size_t index = 0; index < cluster_->get_node_count(); ++index) {
       cluster_->crash_node(index);
