@@ -81,8 +81,10 @@ Task<Result<>> ReplicaService::start(std::stop_token stop) {
   co_return {};
 }
 
+void ReplicaService::stop_serving() { components_->admission.close(); }
+
 Task<> ReplicaService::close() {
-  components_->admission.close();
+  stop_serving();
   co_await components_->incoming_moves.close();
   co_await components_->snapshot_server.close();
   co_await components_->reconciler.close();

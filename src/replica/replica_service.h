@@ -34,6 +34,8 @@ class ReplicaService {
   // Restarts the outgoing moves of the previous run in etcd, then serves.
   // REQUIRES: the view was refreshed from etcd after this process started, and has this node's record.
   Task<Result<>> start(std::stop_token stop);
+  // Admits no further request.
+  void stop_serving();
   // REQUIRES: RpcNode::close() has completed.
   Task<> close();
 

@@ -4,6 +4,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/backoff.h"
 #include "runtime/run_on.h"
 #include "server/peer_calls.h"
 
@@ -69,6 +70,7 @@ Task<Result<>> MetadataMonitor::consult_peers(rpc::RpcService& rpc, NodeId local
                                             topology::MetadataStatusRequest{}, options);
   CO_ASSIGN_OR_RETURN(const Listing listing,
                       co_await store_.list_prefix(std::string(topology::recovery_prefix), stop));
+  consulted_peers_.insert_range(statuses | std::views::transform(&topology::MetadataStatus::node));
   const auto is_ahead = [&](const topology::MetadataStatus& status) {
     return !status.freeze_reason.empty() || status.revision > listing.revision;
   };
@@ -78,6 +80,59 @@ Task<Result<>> MetadataMonitor::consult_peers(rpc::RpcService& rpc, NodeId local
     co_return co_await verify_records(stop);
   }
   co_return {};
+}
+
+int MetadataMonitor::get_consulted_margin() const {
+  int margin = 1;
+  for (const auto& [id, node] : view_.get_snapshot()->get_nodes()) {
+    if (!node.is_removed() && id != shards_.front()->rpc->get_local_address().node) {
+      margin += consulted_peers_.contains(id) ? 1 : -1;
+    }
+  }
+  return margin;
+}
+
+Task<> MetadataMonitor::apply_node_record(topology::NodeRecord record) {
+  const TopologyUpdate update{.nodes = {std::move(record)}};
+  std::ignore = co_await run_on_shards(shards_, [&](Shard& shard) -> Task<Result<>> {
+    shard.view.apply(update);
+    co_return {};
+  });
+}
+
+Task<> MetadataMonitor::start_exchanges() {
+  if (is_frozen()) {
+    co_await exchange_node_records();
+  }
+  tasks_.spawn([this]() -> Task<> {
+    for (Backoff backoff(50ms, poll_interval);
+         is_frozen() && co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token());) {
+      co_await exchange_node_records();
+    }
+  });
+}
+
+Task<> MetadataMonitor::exchange_node_records() {
+  rpc::RpcService& rpc = *shards_.front()->rpc;
+  auto peers = list_peers(*view_.get_snapshot(), rpc.get_local_address().node);
+  std::erase_if(peers,
+                [this](const topology::NodeRecord& peer) { return informed_peers_.contains(peer.id); });
+  const auto exchange_with_peer = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
+    const auto own_record =
+        co_await rpc.call(peer.get_address(0), topology::ExchangeNodeRecordsRequest{peer},
+                          {.timeout = boot_call_timeout, .stop = tasks_.get_stop_token()});
+    if (!own_record) {
+      co_return {};
+    }
+    if (*own_record) {
+      co_await apply_node_record(**own_record);
+    }
+    informed_peers_.insert(peer.id);
+    consulted_peers_.insert(peer.id);
+    changed_.notify_all();
+    co_return {};
+  };
+  std::ignore = co_await for_each_concurrently(peers, peer_call_concurrency, exchange_with_peer);
 }
 
 Task<Result<>> MetadataMonitor::verify_records(std::stop_token stop) {
@@ -93,8 +148,16 @@ Task<Result<>> MetadataMonitor::verify_manifests(std::stop_token stop) {
 
 void MetadataMonitor::register_handlers(rpc::RpcService& rpc) {
   rpc.register_handler<topology::MetadataStatusRequest>(
-      [this](auto /*request*/, rpc::CallContext) -> Task<Result<topology::MetadataStatus>> {
-        co_return topology::MetadataStatus{guard_.get_revision(), freeze_reason_};
+      [this, &rpc](auto /*request*/, rpc::CallContext) -> Task<Result<topology::MetadataStatus>> {
+        co_return topology::MetadataStatus{guard_.get_revision(), freeze_reason_,
+                                           rpc.get_local_address().node};
+      });
+  rpc.register_handler<topology::ExchangeNodeRecordsRequest>(
+      [this](topology::ExchangeNodeRecordsRequest request,
+             rpc::CallContext call) -> Task<Result<std::optional<topology::NodeRecord>>> {
+        co_await apply_node_record(std::move(request.receiver));
+        const topology::NodeRecord* caller = view_.get_snapshot()->find_node(call.caller);
+        co_return caller != nullptr ? std::optional(*caller) : std::nullopt;
       });
   rpc.register_handler<topology::KnownRecordsRequest>(
       [this](auto /*request*/, rpc::CallContext) -> Task<Result<topology::KnownRecords>> {

@@ -38,10 +38,15 @@ class MetadataMonitor {
 
   void register_handlers(rpc::RpcService& rpc);
   void start();
+  // Exchanges node records with each peer while the metadata is frozen. REQUIRES: the node accepts calls.
+  Task<> start_exchanges();
   Task<> close();
 
   [[nodiscard]] bool is_frozen() const { return !freeze_reason_.empty(); }
-  // Notified when is_frozen() changes.
+  // The number of members that have answered since this node's start, itself included, minus that of the
+  // others.
+  [[nodiscard]] int get_consulted_margin() const;
+  // Notified when is_frozen() changes, or a further peer has answered.
   [[nodiscard]] Condition& get_change_condition() { return changed_; }
 
  private:
@@ -52,6 +57,8 @@ class MetadataMonitor {
     topology::Revision revision = 0;
   };
 
+  Task<> apply_node_record(topology::NodeRecord record);
+  Task<> exchange_node_records();
   Task<> run_polls();
   Task<Result<>> poll(std::stop_token stop);
   Task<Result<topology::Listing>> list_recovery_keys(std::stop_token stop);
@@ -87,6 +94,8 @@ class MetadataMonitor {
   std::optional<Bytes> rebuild_id_;
   std::optional<topology::Listing> verified_listing_;
   bool is_comparison_due_ = true;
+  std::set<NodeId> consulted_peers_;
+  std::set<NodeId> informed_peers_;  // Have answered an ExchangeNodeRecordsRequest.
   Condition changed_;
   TaskGroup tasks_;
 };

@@ -75,6 +75,11 @@ Task<Result<>> Node::wait_until_removed(std::stop_token stop) {
       record != nullptr && record->is_removed()) {
     co_return co_await report_removal();
   }
+  // The replicas must not vote while close() drains the clients.
+  std::ignore = co_await run_on_all_shards([](Shard& shard) -> Task<Result<>> {
+    shard.replicas->stop_serving();
+    co_return {};
+  });
   CO_RETURN_IF_ERROR(check_own_record());
   co_return make_error(delayed_start_error_->code, "cannot complete the start: {}", *delayed_start_error_);
 }
@@ -300,14 +305,25 @@ Task<Result<>> Node::create_superuser() {
   });
 }
 
+Task<Result<>> Node::start_replicas(std::stop_token stop) {
+  const auto is_record_current = [this] { return is_boot_counted_ || monitor_->get_consulted_margin() > 0; };
+  if (!is_record_current()) {
+    runtime_.logger.warn(
+        "the replicas of this node wait until most nodes have answered or the metadata is rebuilt");
+  }
+  co_await monitor_->get_change_condition().wait_until(is_record_current, stop);
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  CO_RETURN_IF_ERROR(check_own_record());
+  co_return co_await run_on_all_shards(stop, [](Shard& shard, std::stop_token shard_stop) {
+    return shard.replicas->start(std::move(shard_stop));
+  });
+}
+
 Task<Result<>> Node::start_services(std::stop_token stop) {
   // A shard that needs etcd to settle its moves must not keep the node from taking part in a rebuild of etcd.
-  const auto start_replicas = [](Shard& shard, std::stop_token shard_stop) {
-    return shard.replicas->start(std::move(shard_stop));
-  };
-  CO_RETURN_IF_ERROR(
-      co_await run_until_frozen(run_on_all_shards(background_tasks_.get_stop_token(), start_replicas), stop));
+  CO_RETURN_IF_ERROR(co_await run_until_frozen(start_replicas(background_tasks_.get_stop_token()), stop));
   CO_RETURN_IF_ERROR(co_await rpc_->start());
+  co_await monitor_->start_exchanges();
   co_await time_service_.start();
   background_tasks_.spawn(repair::lower_future_horizons(runtime_, *shards_.front()->catalog, identity_.node,
                                                         background_tasks_.get_stop_token()));

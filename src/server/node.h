@@ -77,6 +77,7 @@ class Node {
   Task<Result<>> create_services();
   Task<Result<>> join_cluster();
   Task<Result<>> create_superuser();
+  Task<Result<>> start_replicas(std::stop_token stop);
   Task<Result<>> start_services(std::stop_token stop);
 
   // In node_boot.cc.
@@ -111,6 +112,7 @@ class Node {
   StoredIdentity stored_;
   std::optional<topology::NodeRecord> checked_record_;  // This node's record when the boot began.
   std::uint64_t boot_count_ = 0;
+  bool is_boot_counted_ = false;
   std::optional<Error> delayed_start_error_;  // Of a step that run_until_frozen() did not wait for.
   rpc::NodeIdentity identity_;
   topology::MetadataGuard guard_;

@@ -74,7 +74,10 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
   identity_ = {stored_.cluster, stored_.node, options_.get_listen_endpoint(options_.rpc_port)};
   CO_RETURN_IF_ERROR(
       co_await retry_transient_errors(runtime_, stop, [&] { return monitor_->verify_manifests(stop); }));
-  CO_RETURN_IF_ERROR(co_await record_files_->save_boot_count(++boot_count_));
+  // While the records may be old, a higher count would hide a rollback from the peers that know the newest.
+  is_boot_counted_ = !monitor_->is_frozen();
+  boot_count_ += is_boot_counted_ ? 1 : 0;
+  CO_RETURN_IF_ERROR(co_await record_files_->save_boot_count(boot_count_));
   position_file_ =
       std::make_unique<PositionFile>(shards_, options_.data_directory, stored_.node, boot_count_);
   co_await position_file_->start();
@@ -405,6 +408,15 @@ Result<> Node::check_own_record() const {
 }
 
 Task<Result<>> Node::register_node(std::stop_token stop) {
+  if (!is_boot_counted_) {
+    CO_RETURN_IF_ERROR(co_await retry_transient_errors(
+        runtime_, stop, [&] { return shards_.front()->catalog->refresh_schema(stop); }));
+    CO_RETURN_IF_ERROR(check_own_record());
+    CO_RETURN_IF_ERROR(co_await record_files_->save_boot_count(++boot_count_));
+    position_file_->set_boot_count(boot_count_);
+    is_boot_counted_ = true;
+    monitor_->get_change_condition().notify_all();
+  }
   NodeRecord record = create_record(identity_.node, record_files_->get_boot_count());
   record.max_write_bytes = shards_.front()->storage->get_max_write_bytes();
   const topology::Registration registration{.checked_version =

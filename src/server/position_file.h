@@ -23,6 +23,7 @@ class PositionFile {
 
   // Saves once, and then in the background.
   Task<> start();
+  void set_boot_count(std::uint64_t boot_count) { state_.boot_count = boot_count; }
   // REQUIRES: the storage of every shard is closed.
   Task<> close();
 

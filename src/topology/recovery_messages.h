@@ -9,6 +9,7 @@ namespace tabletdb::topology {
 struct MetadataStatus {
   Revision revision = 0;      // The highest that the node has seen.
   std::string freeze_reason;  // Empty unless the metadata is frozen.
+  NodeId node;
 };
 
 struct MetadataStatusRequest {
@@ -25,6 +26,14 @@ struct KnownRecords {
 struct KnownRecordsRequest {
   static constexpr std::string_view verb = "server.get_known_records";
   using Response = KnownRecords;
+};
+
+// Each side learns the other's copy of its own record, which can prove that it was removed or rolled back.
+struct ExchangeNodeRecordsRequest {
+  static constexpr std::string_view verb = "server.exchange_node_records";
+  using Response = std::optional<NodeRecord>;
+
+  NodeRecord receiver;
 };
 
 struct RebuildReport {

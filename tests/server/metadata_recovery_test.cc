@@ -68,6 +68,23 @@ class MetadataRecoveryTest : public RecoveryFixture {
     return cluster_->run([&](server::Shard& shard) { return shard.catalog->drop_table(table, {}); });
   }
 
+  // Starts the last node before all others, which know that its disk is stale.
+  void expect_stale_node_to_stop() {
+    const std::size_t stale_index = cluster_->get_node_count() - 1;
+    cluster_->restart_node(stale_index);
+    run_for(5s);
+    cluster_->restart_node(stale_index);
+    for (std::int64_t key = 0; key < 40; ++key) {
+      const auto read_key = [&](server::Shard& shard) { return read_rows(shard, table_, key); };
+      ASSERT_FALSE(cluster_->run(read_key)) << key;
+    }
+    for (std::size_t index = 0; index < stale_index; ++index) {
+      cluster_->restart_node(index);
+    }
+    run_for(2s);
+    EXPECT_FALSE(cluster_->is_serving(stale_index));
+  }
+
   void expect_service_and_rebuild() {
     expect_frozen(true);
     expect_rows_on_every_node();
@@ -270,6 +287,36 @@ TEST_P(MetadataRecoveryTest, NodeThatKnowsOfItsRemovalDoesNotStartAfterAWipe) {
   crash_all_nodes();
   restore_snapshot({});
   EXPECT_THAT(get_error_message(cluster_->try_restart_node(3)), HasSubstr("was removed from the cluster"));
+}
+
+TEST_P(MetadataRecoveryTest, NodeThatMissedItsRemovalDoesNotServeAfterAWipe) {
+  create_cluster(3, 1);
+  run_for(1s);
+  cluster_->crash_node(2);
+  set_node_state(cluster_->get_node_id(2), topology::NodeState::removed);
+  run_for(1s);
+  crash_all_nodes();
+  restore_snapshot({});
+  expect_stale_node_to_stop();
+}
+
+TEST_P(MetadataRecoveryTest, RolledBackNodeThatStartsFirstAfterAWipeIsRebuilt) {
+  create_cluster(3, 3);
+  run_for(1s);
+  const NodeId old_id = cluster_->get_node_id(2);
+  cluster_->crash_node(2);
+  const auto image = cluster_->get_disk(2).create_image();
+  cluster_->restart_node(2);
+  write_new_rows();
+  run_for(1s);
+  crash_all_nodes();
+  restore_snapshot({});
+  cluster_->replace_disk(2, image);
+  expect_stale_node_to_stop();
+  expect_rows_on_every_node();
+  require(call_node(0, topology::RebuildMetadataRequest{.skip_unreachable = true}));
+  cluster_->restart_node(2);
+  EXPECT_NE(cluster_->get_node_id(2), old_id);
 }
 
 }  // namespace
