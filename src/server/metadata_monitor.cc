@@ -104,10 +104,13 @@ Task<> MetadataMonitor::start_exchanges() {
   if (is_frozen()) {
     co_await exchange_node_records();
   }
+  guard_.set_in_minority(get_consulted_margin() < 0);
   tasks_.spawn([this]() -> Task<> {
     for (Backoff backoff(50ms, poll_interval);
-         is_frozen() && co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token());) {
+         (is_frozen() || guard_.is_in_minority()) &&
+         co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token());) {
       co_await exchange_node_records();
+      guard_.set_in_minority(guard_.is_in_minority() && get_consulted_margin() < 0);
     }
   });
 }

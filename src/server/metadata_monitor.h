@@ -38,7 +38,8 @@ class MetadataMonitor {
 
   void register_handlers(rpc::RpcService& rpc);
   void start();
-  // Exchanges node records with each peer while the metadata is frozen. REQUIRES: the node accepts calls.
+  // Exchanges node records with each peer while the metadata is frozen or most have not answered.
+  // REQUIRES: the node accepts calls.
   Task<> start_exchanges();
   Task<> close();
 

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "runtime/condition.h"
 #include "topology/metadata_keys.h"
 
 namespace tabletdb::topology {
 
 namespace {
+
+constexpr Duration minority_poll_interval = 20ms;
+constexpr int max_minority_poll_count = 100;
 
 class GuardedStore final : public MetadataStore {
  public:
@@ -27,6 +31,15 @@ class GuardedStore final : public MetadataStore {
   }
 
   Task<Result<Revision>> commit(Transaction transaction, std::stop_token stop) override {
+    const auto is_tablet = [](const KeyValue& entry) { return entry.key.starts_with(tablet_prefix); };
+    for (int poll_count = 0; guard_.is_in_minority() && std::ranges::any_of(transaction.changes, is_tablet);
+         ++poll_count) {
+      if (poll_count == max_minority_poll_count || !co_await sleep_for(minority_poll_interval, stop)) {
+        co_return make_error(ErrorCode::unavailable,
+                             "most nodes have not answered since this node started, so it changes no tablet; "
+                             "start or remove them");
+      }
+    }
     // A tablet change expects the record of the view, but a schema change expects what it has read from etcd.
     const auto is_schema = [](const KeyValue& entry) { return entry.key.starts_with(schema_prefix); };
     if (std::ranges::any_of(transaction.changes, is_schema)) {

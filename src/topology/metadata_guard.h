@@ -19,6 +19,10 @@ class MetadataGuard {
   // The records at `revision` are at least as new as all that this node knows.
   void set_verified(Revision revision);
   [[nodiscard]] Result<> check_usable() const;
+  // While most nodes have not answered since this one started, they may know changes that etcd has lost.
+  // A commit of a tablet record then waits briefly, and fails with `unavailable`.
+  void set_in_minority(bool is_in_minority) { is_in_minority_ = is_in_minority; }
+  [[nodiscard]] bool is_in_minority() const { return is_in_minority_; }
 
   // `minimum` is the value of get_revision() before the request whose response has `revision`.
   void observe_revision(Revision revision, Revision minimum);
@@ -28,6 +32,7 @@ class MetadataGuard {
 
  private:
   std::atomic<bool> is_frozen_ = false;
+  std::atomic<bool> is_in_minority_ = false;
   std::atomic<bool> has_revision_decreased_ = false;
   std::atomic<Revision> revision_ = 0;
 };

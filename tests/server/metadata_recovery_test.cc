@@ -319,6 +319,42 @@ TEST_P(MetadataRecoveryTest, RolledBackNodeThatStartsFirstAfterAWipeIsRebuilt) {
   EXPECT_NE(cluster_->get_node_id(2), old_id);
 }
 
+TEST_P(MetadataRecoveryTest, MinorityThatMissedTheLostChangesDoesNotForkATablet) {
+  create_cluster(5, 3);
+  run_for(1s);
+  cluster_->crash_node(3);
+  cluster_->crash_node(4);
+  const Snapshot snapshot = create_snapshot();
+  const auto set_repair_time = [&](std::chrono::seconds time) {
+    const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
+    topology::TabletChange change{tablet, {tablet}};
+    change.replacements[0].repair_time = WallSeconds(time);
+    return cluster_->run([&](server::Shard& shard) { return shard.catalog->change_tablets({change}, {}); });
+  };
+  require(set_repair_time(1s));
+  run_for(1s);
+  crash_all_nodes();
+  restore_snapshot(snapshot);
+  cluster_->restart_node(3);
+  cluster_->restart_node(4);
+  EXPECT_THAT(get_error_message(set_repair_time(2s)), HasSubstr("most nodes"));
+  for (const std::size_t index : {0, 1, 2}) {
+    cluster_->restart_node(index);
+  }
+  expect_service_and_rebuild();
+}
+
+TEST_P(MetadataRecoveryTest, MinorityChangesTabletsOnceTheDeadNodesAreRemoved) {
+  create_cluster(1, 1);
+  const NodeId dead_node = cluster_->get_node_id(cluster_->add_node());
+  cluster_->add_node();
+  crash_all_nodes();
+  cluster_->restart_node(0);
+  expect_rows_on_every_node();
+  set_node_state(dead_node, topology::NodeState::removed);
+  EXPECT_EQ(cluster_->list_tablets(cluster_->create_table("later", 1, 2).id).size(), 2);
+}
+
 }  // namespace
 
 }  // namespace tabletdb::test
