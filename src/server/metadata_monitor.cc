@@ -139,8 +139,10 @@ Task<> MetadataMonitor::exchange_node_records() {
 }
 
 Task<Result<>> MetadataMonitor::verify_records(std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await poll_lock_.acquire(1, stop));
   is_comparison_due_ = true;
-  return poll(std::move(stop));
+  checkpoint_.reset();
+  co_return co_await poll(stop);
 }
 
 Task<Result<>> MetadataMonitor::verify_manifests(std::stop_token stop) {
@@ -197,6 +199,10 @@ Task<> MetadataMonitor::close() {
 
 Task<> MetadataMonitor::run_polls() {
   while (co_await sleep_for(poll_interval, tasks_.get_stop_token())) {
+    const auto permit = co_await poll_lock_.acquire(1, tasks_.get_stop_token());
+    if (!permit) {
+      break;
+    }
     if (const Result<> result = co_await poll(tasks_.get_stop_token()); !result) {
       runtime_.logger.debug("cannot poll etcd: {}", result.error());
     }
@@ -401,15 +407,11 @@ Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcSe
 Task<Result<topology::RebuildReport>> MetadataMonitor::rebuild(topology::RebuildMetadataRequest request,
                                                                rpc::CallContext context) {
   const std::stop_token stop = context.stop;
-  CO_ASSIGN_OR_RETURN(const auto marker, co_await store_.get_value(std::string(topology::freeze_key), stop));
-  if (!marker && !is_frozen()) {
-    co_return topology::RebuildReport{};
-  }
   verified_listing_.reset();
   CO_RETURN_IF_ERROR(co_await load_stored_records(view_.get_snapshot()->get_cluster().id, stop));
   rpc::RpcService& rpc = *shards_.front()->rpc;
   std::vector<VersionBound> bounds = co_await merge_shard_views();
-  topology::RebuildReport report{.was_frozen = true};
+  topology::RebuildReport report;
   CO_ASSIGN_OR_RETURN(report.skipped_nodes,
                       co_await fetch_records(rpc, rpc.get_local_address().node,
                                              {.timeout = fetch_timeout, .stop = stop}, bounds));
@@ -418,6 +420,11 @@ Task<Result<topology::RebuildReport>> MetadataMonitor::rebuild(topology::Rebuild
                          "{} did not answer and may have the newest records; start every node, or pass "
                          "--skip-unreachable for nodes that are lost",
                          fmt::join(report.skipped_nodes, ", "));
+  }
+  CO_RETURN_IF_ERROR(co_await verify_records(stop));
+  report.was_frozen = is_frozen();
+  if (!report.was_frozen) {
+    co_return report;
   }
   CO_ASSIGN_OR_RETURN(report.record_count, co_await topology::rebuild_metadata(
                                                runtime_, store_, *view_.get_snapshot(), bounds, stop));

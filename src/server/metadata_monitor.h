@@ -27,9 +27,9 @@ class MetadataMonitor {
   Task<Result<>> load_stored_records(std::optional<ClusterId> cluster, std::stop_token stop);
   // Learns the records of the peers that can be reached, if there is a sign that etcd has lost changes.
   Task<Result<>> consult_peers(rpc::RpcService& rpc, NodeId local_node, std::stop_token stop);
-  // Compares now, and freezes or unfreezes. Fails if etcd cannot be reached. REQUIRES: before start().
+  // Compares now, and freezes or unfreezes. Fails if etcd cannot be reached.
   Task<Result<>> verify_records(std::stop_token stop);
-  // The same, but lists the records again only if a manifest is newer than them.
+  // The same, but lists the records again only if a manifest is newer than them. REQUIRES: before start().
   Task<Result<>> verify_manifests(std::stop_token stop);
   // Returns, once, the listing of the last comparison, unless etcd may have lost changes since.
   [[nodiscard]] std::optional<topology::Listing> take_verified_listing() {
@@ -97,6 +97,7 @@ class MetadataMonitor {
   bool is_comparison_due_ = true;
   std::set<NodeId> consulted_peers_;
   std::set<NodeId> informed_peers_;  // Have answered an ExchangeNodeRecordsRequest.
+  Semaphore poll_lock_{1};
   Condition changed_;
   TaskGroup tasks_;
 };

@@ -116,9 +116,9 @@ TEST_P(MetadataRecoveryTest, OutagesFreezeNothingAndListNothing) {
     change_topology();
   }
   expect_frozen(false);
-  EXPECT_FALSE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
   EXPECT_GE(cluster_->get_hit_counts()["server.mirror_compared"], cluster_->get_node_count());
   EXPECT_EQ(cluster_->get_hit_counts()["topology.all_records_listed"], listing_count);
+  EXPECT_FALSE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
 }
 
 TEST_P(MetadataRecoveryTest, RestoreWhoseRevisionHasCaughtUpDuringAnOutage) {
@@ -353,6 +353,35 @@ TEST_P(MetadataRecoveryTest, MinorityChangesTabletsOnceTheDeadNodesAreRemoved) {
   expect_rows_on_every_node();
   set_node_state(dead_node, topology::NodeState::removed);
   EXPECT_EQ(cluster_->list_tablets(cluster_->create_table("later", 1, 2).id).size(), 2);
+}
+
+TEST_P(MetadataRecoveryTest, RebuildFindsAWipeThatNoPollHasSeen) {
+  create_cluster(3, 3);
+  restore_snapshot({});
+  EXPECT_TRUE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+  expect_frozen(false);
+}
+
+TEST_P(MetadataRecoveryTest, RebuildFindsALostChangeThatOnlyAPeerKnows) {
+  create_cluster(3, 3);
+  cluster_->crash_node(2);
+  const Snapshot snapshot = create_snapshot();
+  const TableSchema later = cluster_->create_table("later", 1, 2);
+  run_for(1s);
+  for (const std::size_t index : {0, 1}) {
+    cluster_->set_metadata_reachable(index, false);
+    cluster_->get_process(index).set_paused(true);
+  }
+  restore_snapshot(snapshot);
+  cluster_->restart_node(2);
+  EXPECT_THAT(get_error_message(call_node(2, topology::RebuildMetadataRequest{})),
+              HasSubstr("did not answer"));
+  for (const std::size_t index : {0, 1}) {
+    cluster_->get_process(index).set_paused(false);
+  }
+  run_for(5s);
+  EXPECT_TRUE(require(call_node(2, topology::RebuildMetadataRequest{})).was_frozen);
+  EXPECT_TRUE(create_snapshot().values.contains(topology::format_key(topology::table_prefix, later.id)));
 }
 
 }  // namespace
