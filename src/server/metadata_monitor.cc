@@ -20,6 +20,8 @@ using topology::VersionBound;
 
 constexpr Duration poll_interval = 500ms;
 constexpr Duration fetch_timeout = 5s;
+// A longer time between two polls counts as an outage, because etcd can have been restored during it.
+constexpr Duration max_poll_gap = 3s;
 // A response holds all records, several megabytes in a large cluster.
 constexpr std::size_t fetch_concurrency = 16;
 
@@ -206,6 +208,7 @@ Task<> MetadataMonitor::run_polls() {
     if (const Result<> result = co_await poll(tasks_.get_stop_token()); !result) {
       runtime_.logger.debug("cannot poll etcd: {}", result.error());
     }
+    poll_deadline_ = runtime_.executor.get_deadline(max_poll_gap);
   }
 }
 
@@ -214,7 +217,8 @@ Task<Result<Listing>> MetadataMonitor::list_recovery_keys(std::stop_token stop) 
   Result<Listing> listing = co_await store_.list_prefix(std::string(topology::recovery_prefix), stop);
   if (listing) {
     guard_.observe_revision(listing->revision, minimum);
-  } else {
+  }
+  if (runtime_.executor.get_time() > std::exchange(poll_deadline_, no_deadline) || !listing) {
     is_comparison_due_ = true;  // A restore may also set a higher revision.
     verified_listing_.reset();
     uncompared_state_.reset();

@@ -97,6 +97,7 @@ class MetadataMonitor {
   bool is_comparison_due_ = true;
   std::set<NodeId> consulted_peers_;
   std::set<NodeId> informed_peers_;  // Have answered an ExchangeNodeRecordsRequest.
+  TimePoint poll_deadline_ = no_deadline;
   Semaphore poll_lock_{1};
   Condition changed_;
   TaskGroup tasks_;

@@ -384,6 +384,24 @@ TEST_P(MetadataRecoveryTest, RebuildFindsALostChangeThatOnlyAPeerKnows) {
   EXPECT_TRUE(create_snapshot().values.contains(topology::format_key(topology::table_prefix, later.id)));
 }
 
+TEST_P(MetadataRecoveryTest, NodeThatIsPausedDuringARestoreGetsTheLaterChanges) {
+  create_cluster(3, 3);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  const Snapshot snapshot = create_snapshot();
+  run_for(30s);
+  cluster_->get_process(2).set_paused(true);
+  restore_snapshot(snapshot);
+  run_for(3s);
+  const TableSchema later = cluster_->create_table("later", 3, 2);
+  cluster_->update_cluster([](topology::ClusterRecord& cluster) { cluster.roles["reader"] = {}; });
+  run_for(40s);
+  cluster_->get_process(2).set_paused(false);
+  run_for(10s);
+  const auto known = cluster_->get_shard(2, 1).view.get_snapshot();
+  EXPECT_TRUE(known->find_table(later.id));
+  EXPECT_TRUE(known->get_cluster().roles.contains("reader"));
+}
+
 }  // namespace
 
 }  // namespace tabletdb::test
