@@ -28,6 +28,7 @@ struct ScriptedGateway final : HttpClient {
   // The last response is repeated, and a watch stays open.
   Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) override {
     request_bodies.push_back(request.body);
+    request_urls.push_back(request.url);
     for (const Message& message : responses[std::min(request_bodies.size(), responses.size()) - 1]) {
       co_await sleep_for(message.delay, stop);
       CO_RETURN_IF_ERROR(check_stop(stop));
@@ -42,6 +43,7 @@ struct ScriptedGateway final : HttpClient {
 
   std::vector<std::vector<Message>> responses;
   std::vector<Bytes> request_bodies;
+  std::vector<std::string> request_urls;
 };
 
 class ScriptedEtcdTest : public StoreFixture {
@@ -99,6 +101,16 @@ TEST_F(ScriptedEtcdTest, AListingWhoseRevisionDisappearsCanBeRetried) {
         {{1ms, R"({"code":11,"error":"etcdserver: mvcc: required revision )" + reason + R"("})"}}};
     EXPECT_THAT(run(store->list_prefix("key", {})), test::FailsWith(ErrorCode::unavailable, reason));
   }
+}
+
+TEST_F(ScriptedEtcdTest, RequestsLeaveASlowMember) {
+  const Bytes response = "{" + format_header(10) + "}";
+  gateway.responses = {{{650ms, response}}, {{1ms, response}}};
+  for (int request_count = 0; request_count < 3; ++request_count) {
+    ASSERT_TRUE(run(store->get_value("key", {})));
+  }
+  EXPECT_NE(gateway.request_urls[0], gateway.request_urls[1]);
+  EXPECT_EQ(gateway.request_urls[1], gateway.request_urls[2]);
 }
 
 }  // namespace

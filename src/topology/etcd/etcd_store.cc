@@ -14,6 +14,9 @@ namespace tabletdb::topology {
 namespace {
 
 constexpr Duration request_timeout = 2s;
+// After a slower response the next member is preferred. With three in a row, the cluster leader's term
+// lapses.
+constexpr Duration slow_response_duration = 400ms;
 // The JSON gateway parses and re-encodes a request before etcd sees it.
 constexpr Duration request_timeout_per_kibibyte = 4ms;
 // Several heartbeats of the cluster leader, which every node's watch includes.
@@ -203,17 +206,20 @@ class EtcdStore final : public MetadataStore {
     const std::size_t first_index = preferred_index_;
     for (std::size_t attempt = 0;; ++attempt) {
       const std::size_t index = (first_index + attempt) % endpoint_urls_.size();
+      const TimePoint slow_time = runtime_.executor.get_deadline(slow_response_duration);
       const Result<HttpResponse> reply =
           co_await http_client_.send(make_request(index, method, body, timeout), stop);
       Result<etcd::Response> response = reply.and_then(
           [](const HttpResponse& http_response) { return etcd::parse_response(http_response.body); });
+      const bool is_degraded =
+          response ? runtime_.executor.get_time() > slow_time : is_transient(response.error().code);
+      if (is_degraded && preferred_index_ == index) {
+        preferred_index_ = (index + 1) % endpoint_urls_.size();
+      }
       if (response) {
         co_return response;
       }
       const ErrorCode code = response.error().code;
-      if (is_transient(code) && preferred_index_ == index) {
-        preferred_index_ = (index + 1) % endpoint_urls_.size();
-      }
       const bool can_repeat =
           repetition == Repetition::safe ? is_transient(code) : code == ErrorCode::unavailable;
       if (!can_repeat || attempt + 1 == endpoint_urls_.size()) {

@@ -1,0 +1,13 @@
+# One slow etcd member stalled the jobs (N45)
+
+**Found by** an independent test of membership changes and recovery.
+
+**Symptom.** With one of three members answering 0.65 s late, a backup was still preparing after 60 s, with no message.
+
+**Cause.** A node left a member only after a failure. With responses slower than 0.53 s, the leader's term of 2 s lapsed before each renewal.
+
+**Fix.** After a response that took more than 0.4 s, the node prefers the next member.
+
+**Test.** `ScriptedEtcdTest.RequestsLeaveASlowMember`.
+
+**Limit.** The term still lapses if every member is that slow.
