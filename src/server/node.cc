@@ -190,6 +190,8 @@ Task<Result<>> Node::save_records(std::shared_ptr<const topology::Topology> topo
 
 Task<Result<>> Node::load_storage(std::size_t existing_shard_count) {
   return run_on_all_shards([this, existing_shard_count](Shard& shard) -> Task<Result<>> {
+    const PositionList& offsets = stored_.accepted_positions;
+    shard.position_offset = shard.index < offsets.size() ? offsets[shard.index] : DurablePosition();
     storage::StorageOptions options{
         .directory = get_shard_directory(options_.data_directory, shard.index),
         .shard_count = shards_.size(),
@@ -226,7 +228,7 @@ Task<Result<>> Node::create_services() {
     shard.rpc = &rpc_->get_service(shard.index);
     const RequestMemoryLimits memory_limits{shard.storage->get_memory_limit_bytes()};
     shard.rpc->limit_unsent_responses(memory_limits.unsent_response_bytes);
-    shard.rpc->set_position_source([&shard] { return shard.storage->get_durable_position(); });
+    shard.rpc->set_position_source([&shard] { return shard.get_reported_position(); });
     shard.replicas = std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog,
                                                                *shard.rpc, inbound_link_);
     shard.coordinator =

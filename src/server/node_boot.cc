@@ -36,13 +36,8 @@ auto retry_transient_errors(Runtime& runtime, std::stop_token stop, Attempt atte
   }
 }
 
-// Returns an empty string if `positions` include what is `expected`, apart from what the operator has given
-// up.
-std::string describe_position_gap(PositionList positions, const PositionList& expected,
-                                  const PositionList& accepted) {
-  for (const auto& [index, position] : std::views::enumerate(accepted)) {
-    advance_position(positions, index, position);
-  }
+// Returns an empty string if `positions` include what is `expected`.
+std::string describe_position_gap(const PositionList& positions, const PositionList& expected) {
   for (std::size_t index = 0; index < std::min(positions.size(), expected.size()); ++index) {
     if (!positions[index].includes(expected[index])) {
       return fmt::format("shard {} is at log position {} and manifest position {}, but has synced {} and {}",
@@ -262,9 +257,11 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
   const std::uint64_t saved_boot_count = std::max(record_files_->get_boot_count(), saved.boot_count);
   boot_count_ = std::max(saved_boot_count, record.boot_count);
   if (options_.accept_rollback) {
+    for (const auto& [index, position] : std::views::enumerate(seen)) {
+      advance_position(stored_.accepted_positions, index, position);
+    }
     CO_RETURN_IF_ERROR(co_await load_storage(0));
     stored_.rollback_evidence.clear();
-    stored_.accepted_positions = seen;
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
     co_return "";
   }
@@ -281,8 +278,8 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
     }
     if (loaded) {
       const PositionList positions = co_await get_local_positions(shards_);
-      damage = describe_position_gap(positions, saved.positions, {});
-      evidence = describe_position_gap(positions, seen, stored_.accepted_positions);
+      damage = describe_position_gap(positions, saved.positions);
+      evidence = describe_position_gap(positions, seen);
     } else {
       damage = loaded.error().message;
     }

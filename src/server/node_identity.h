@@ -14,7 +14,7 @@ struct StoredIdentity {
   NodeId node;
   ShardIndex shard_count = 0;
   std::string rollback_evidence;    // Not empty once the disk is known to be rolled back.
-  PositionList accepted_positions;  // The operator has given up the data below these positions.
+  PositionList accepted_positions;  // Reported before an accepted rollback, and added to all later ones.
   // The id that is to replace `node`. The data is deleted once etcd has a record of it.
   std::optional<NodeId> successor;
 };

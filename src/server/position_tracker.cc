@@ -68,7 +68,7 @@ Task<PositionList> get_local_positions(const ShardList& shards) {
   PositionList positions;
   for (const auto& shard : shards) {
     positions.push_back(co_await run_on(shard->runtime.executor, [&]() -> Task<DurablePosition> {
-      co_return shard->storage->get_durable_position();
+      co_return shard->get_reported_position();
     }));
   }
   co_return positions;

@@ -24,6 +24,7 @@ struct Shard {
   std::unique_ptr<topology::MetadataStore> metadata_store;
   std::unique_ptr<topology::Catalog> catalog;
   std::unique_ptr<storage::ShardStorage> storage;
+  DurablePosition position_offset;  // From StoredIdentity::accepted_positions.
   rpc::RpcService* rpc = nullptr;
   std::unique_ptr<replica::ReplicaService> replicas;
   std::unique_ptr<coordinator::Coordinator> coordinator;
@@ -33,6 +34,12 @@ struct Shard {
   std::unique_ptr<admin::ShardService> admin;
   std::unique_ptr<cql::CqlServer> cql;
   std::unique_ptr<admin::DiagnosticsService> diagnostics;
+
+  // Unlike that of the storage, it does not decrease at an accepted rollback.
+  [[nodiscard]] DurablePosition get_reported_position() const {
+    const DurablePosition position = storage->get_durable_position();
+    return {position.log + position_offset.log, position.manifest + position_offset.manifest};
+  }
 };
 
 using ShardList = std::vector<std::unique_ptr<Shard>>;
