@@ -4,6 +4,7 @@
 #include "runtime/run_on.h"
 #include "server/address_checks.h"
 #include "server/file_system_monitor.h"
+#include "server/rollback_recovery.h"
 
 namespace tabletdb::server {
 
@@ -278,7 +279,18 @@ Task<Result<>> Node::join_cluster() {
   CO_RETURN_IF_ERROR(co_await watcher_->start(stop, monitor_->take_verified_listing()));
   CO_RETURN_IF_ERROR(
       co_await watcher_->wait_until_published(*get_topology().find_node(identity_.node), stop));
+  if (is_rolled_back_) {
+    CO_RETURN_IF_ERROR(co_await require_full_repairs(first, identity_.node, stop));
+    background_tasks_.spawn(finish_rollback_recovery(stop));
+  }
   co_return co_await record_files_->save_view();
+}
+
+Task<> Node::finish_rollback_recovery(std::stop_token stop) {
+  if (!stop.stop_requested()) {
+    // If the marker stays, the next start repeats the recovery.
+    std::ignore = co_await runtime_.file_system.remove_file(get_marker_path(rollback_marker_name));
+  }
 }
 
 Task<Result<>> Node::create_superuser() {

@@ -76,6 +76,7 @@ class Node {
   Task<> close_storage();
   Task<Result<>> create_services();
   Task<Result<>> join_cluster();
+  Task<> finish_rollback_recovery(std::stop_token stop);
   Task<Result<>> create_superuser();
   Task<Result<>> start_replicas(std::stop_token stop);
   Task<Result<>> start_services(std::stop_token stop);
@@ -113,6 +114,7 @@ class Node {
   std::optional<topology::NodeRecord> checked_record_;  // This node's record when the boot began.
   std::uint64_t boot_count_ = 0;
   bool is_boot_counted_ = false;
+  bool is_rolled_back_ = false;               // The data directory had rollback_marker_name at the start.
   std::optional<Error> delayed_start_error_;  // Of a step that run_until_frozen() did not wait for.
   rpc::NodeIdentity identity_;
   topology::MetadataGuard guard_;

@@ -4,6 +4,7 @@
 #include "server/address_checks.h"
 #include "server/node.h"
 #include "server/replacement_check.h"
+#include "server/rollback_recovery.h"
 #include "topology/rack_warning.h"
 
 namespace tabletdb::server {
@@ -62,6 +63,8 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
   const Result<> result = co_await open_trusted_storage(boot_rpc.get_service(0), stop);
   co_await boot_rpc.close();
   CO_RETURN_IF_ERROR(result);
+  CO_ASSIGN_OR_RETURN(is_rolled_back_, co_await has_marker(runtime_.file_system, options_.data_directory,
+                                                           rollback_marker_name));
   // After the new shards have found space for their logs, and before a replica can be placed on them.
   if (std::exchange(stored_.shard_count, shards_.size()) != shards_.size()) {
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
@@ -261,6 +264,8 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
       advance_position(stored_.accepted_positions, index, position);
     }
     CO_RETURN_IF_ERROR(co_await load_storage(0));
+    CO_RETURN_IF_ERROR(
+        co_await write_file_atomically(runtime_.file_system, get_marker_path(rollback_marker_name), {}));
     stored_.rollback_evidence.clear();
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
     co_return "";

@@ -20,6 +20,26 @@ class AcceptedRollbackTest : public RecoveryFixture {
     cluster_->restart_node(node_index);
     cluster_->configure_node(node_index, [](auto& options) { options.accept_rollback = false; });
   }
+
+  Task<Result<std::uint64_t>> repair_table(server::Shard& shard) {
+    return repair::repair_range(*shard.coordinator, *shard.catalog, table_.id, {}, {});
+  }
+
+  std::size_t count_local_rows(std::size_t node_index) {
+    std::size_t row_count = 0;
+    for (const std::size_t shard_index : {0, 1}) {
+      server::Shard& shard = cluster_->get_shard(node_index, shard_index);
+      for (const auto& replica : shard.storage->list_replicas()) {
+        const ReadCommand command{table_.id, replica->get_descriptor().range.get_first_token()};
+        const ReadResult result =
+            require(cluster_->run_on_shard(shard, [&](server::Shard&) { return replica->read(command); }));
+        for (const Partition& partition : result.partitions) {
+          row_count += partition.rows.size();
+        }
+      }
+    }
+    return row_count;
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AcceptedRollbackTest, testing::Range<std::uint64_t>(1, 4));
@@ -46,6 +66,25 @@ TEST_P(AcceptedRollbackTest, TheNextRollbackIsDetected) {
   cluster_->replace_disk(2, second_image);
   cluster_->restart_node(2);
   EXPECT_NE(cluster_->get_node_id(2), old_id);
+}
+
+TEST_P(AcceptedRollbackTest, RepairReturnsDataThatWasAlreadyRepaired) {
+  create_cluster(3, 3);
+  const auto flush_nodes = [&] {
+    run_for(1s);
+    for (std::size_t index = 0; index < 6; ++index) {
+      flush_shard(index / 2, index % 2);
+    }
+  };
+  flush_nodes();
+  const DiskImage image = create_image(2);
+  write_new_rows();
+  flush_nodes();
+  require(cluster_->run([&](server::Shard& shard) { return repair_table(shard); }));
+  accept_rollback(2, image);
+  run_for(1s);
+  require(cluster_->run([&](server::Shard& shard) { return repair_table(shard); }));
+  EXPECT_EQ(count_local_rows(2), rows_.size());
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# Repair skipped a rolled-back replica (N10)
+
+**Found by** an independent test of membership changes and recovery.
+
+**Symptom.** After `--accept-rollback`, `repair` succeeded and copied none of 500 missing rows. Rows that were deleted after the rollback returned (200 of 200).
+
+**Cause.** The tablet's `repaired_version` still claimed that every replica had the repaired data. The rolled-back fence was below it, so new files counted as
+repaired too.
+
+**Fix.** Before it serves, the node sets `repaired_version` of its tablets to 0 and makes a repair due. The file `rolled-back` makes a restart repeat that.
+
+**Test.** `AcceptedRollbackTest.RepairReturnsDataThatWasAlreadyRepaired`.
+
+**Rejected.** Raising the local fences covers only the new files.
+
+**Cost.** Each start with the flag causes one comparison of all data of the node.

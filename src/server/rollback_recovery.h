@@ -1,0 +1,14 @@
+// Limits the loss after an accepted rollback to what no disk has any more.
+#pragma once
+
+#include "server/shard.h"
+
+namespace tabletdb::server {
+
+// An empty file in the data directory, from the acceptance of a rollback until these steps have ended.
+inline constexpr std::string_view rollback_marker_name = "rolled-back";
+
+// Makes a repair of all data due for each tablet that has a replica on `node`. Waits for etcd until `stop`.
+Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token stop);
+
+}  // namespace tabletdb::server
