@@ -460,6 +460,10 @@ Task<> Reconciler::notify_destination(ShardAddress destination, NotifyCommitRequ
 }
 
 Task<Result<>> Reconciler::clean_up(const Key& key, Entry& entry) {
+  // The hook can be replaced while this copy runs.
+  if (const CleanupHook hook = cleanup_hook_) {
+    CO_RETURN_IF_ERROR(co_await hook(*entry.replica, tasks_.get_stop_token()));
+  }
   co_await shard_.runtime.sync_points.reach("replica.cleanup.before_remove", tasks_.get_stop_token());
   CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token()));
   CO_ASSIGN_OR_RETURN(const auto removal, co_await shard_.storage.remove_replica(entry.replica));

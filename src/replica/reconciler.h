@@ -12,6 +12,7 @@
 #include "replica/move/move_server.h"
 #include "replica/move_report.h"
 #include "replica/rebuild/rebuild.h"
+#include "replica/replica_service.h"
 #include "replica/transfer/stream_limiter.h"
 #include "runtime/task_group.h"
 
@@ -27,6 +28,7 @@ class Reconciler {
   // REQUIRES: Admission::close() has been called.
   Task<> close();
 
+  void set_cleanup_hook(CleanupHook hook) { cleanup_hook_ = std::move(hook); }
   // Starts to reconcile a replica that exists in storage. Idempotent.
   void add_replica(const ReplicaPointer& replica);
 
@@ -91,6 +93,7 @@ class Reconciler {
   StreamLimiter& stream_limiter_;
   MoveServer& move_server_;
   Receiver& receiver_;
+  CleanupHook cleanup_hook_;
   std::map<Key, Entry> entries_;
   Condition entry_erased_;
   bool has_started_ = false;

@@ -81,6 +81,10 @@ Task<Result<>> ReplicaService::start(std::stop_token stop) {
   co_return {};
 }
 
+void ReplicaService::set_cleanup_hook(CleanupHook hook) {
+  components_->reconciler.set_cleanup_hook(std::move(hook));
+}
+
 void ReplicaService::stop_serving() { components_->admission.close(); }
 
 Task<> ReplicaService::close() {

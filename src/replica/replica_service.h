@@ -24,6 +24,9 @@ struct ReplicaStatus {
   std::uint64_t lost_replica_count = 0;       // Missing or corrupt.
 };
 
+// Runs before a replica that the records no longer list is deleted, and again after each failure.
+using CleanupHook = std::function<Task<Result<>>(storage::TabletReplica&, std::stop_token)>;
+
 class ReplicaService {
  public:
   // Registers the RPC handlers. Also applies the cluster's compaction and stream throughput limits.
@@ -34,6 +37,7 @@ class ReplicaService {
   // Restarts the outgoing moves of the previous run in etcd, then serves.
   // REQUIRES: the view was refreshed from etcd after this process started, and has this node's record.
   Task<Result<>> start(std::stop_token stop);
+  void set_cleanup_hook(CleanupHook hook);
   // Admits no further request.
   void stop_serving();
   // REQUIRES: RpcNode::close() has completed.

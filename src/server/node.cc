@@ -248,6 +248,9 @@ Task<Result<>> Node::create_services() {
         shard.cql->get_request_statistics(), runtime.cluster_clock, *shard.rpc);
     shard.diagnostics = std::make_unique<admin::DiagnosticsService>(
         shard.coordinator->get_context(), *shard.storage, shard.replicas->get_activity(), *shard.cql);
+    if (is_rolled_back_) {
+      begin_orphan_recovery(shard);
+    }
     co_return {};
   }));
   register_probe_handler(*first.rpc);
@@ -287,7 +290,7 @@ Task<Result<>> Node::join_cluster() {
 }
 
 Task<> Node::finish_rollback_recovery(std::stop_token stop) {
-  if (!stop.stop_requested()) {
+  if (co_await run_on_all_shards(stop, end_orphan_recovery)) {
     // If the marker stays, the next start repeats the recovery.
     std::ignore = co_await runtime_.file_system.remove_file(get_marker_path(rollback_marker_name));
   }

@@ -1,5 +1,6 @@
 #include "server/rollback_recovery.h"
 
+#include "replica/sync/hashed_page.h"
 #include "replica/tablet_records.h"
 #include "runtime/task_group.h"
 #include "topology/metadata_recovery.h"
@@ -10,6 +11,66 @@ namespace {
 
 constexpr Duration recovery_retry_delay = 200ms;
 constexpr std::size_t recovery_concurrency = 16;
+constexpr Duration orphan_write_timeout = 10s;
+
+// Also true for a half of a merged tablet, which becomes an orphan if the other half is missing.
+bool is_orphan(const topology::Topology& topology, const storage::ReplicaDescriptor& descriptor) {
+  return std::ranges::any_of(
+      topology.list_tablets(descriptor.table, descriptor.range), [&](const auto& tablet) {
+        return replica::is_dropped_by(*tablet, descriptor) || tablet->range.depth < descriptor.range.depth;
+      });
+}
+
+// Cuts `result` into mutations that are small enough for one write each.
+Task<Result<replica::FetchedItems>> encode_mutations(PackedResult result) {
+  const replica::SummarizePageRequest unfiltered;
+  CO_ASSIGN_OR_RETURN(const auto page, co_await replica::HashedPage::create(std::move(result), unfiltered));
+  const auto bucket_count = static_cast<std::uint32_t>(page->create_buckets({max_token}).size());
+  const replica::FetchItemsRequest request{
+      .bucket_indexes = std::ranges::to<std::vector>(std::views::iota(0U, bucket_count))};
+  co_return co_await page->encode_items(request);
+}
+
+// Continues after `position`, and advances it.
+Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan,
+                           std::optional<ReadPosition>& position, std::stop_token stop) {
+  const storage::ReplicaDescriptor& descriptor = orphan.get_descriptor();
+  const topology::TablePointer table = shard.view.get_snapshot()->find_table(descriptor.table);
+  if (!table || table->state != topology::TableState::serving) {
+    co_return {};
+  }
+  const auto write_mutation = [&](const Bytes& mutation) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    CO_ASSIGN_OR_RETURN(const Partition partition, decode<Partition>(mutation));
+    const auto written =
+        co_await shard.coordinator->write(table->schema, partition, Consistency::quorum,
+                                          shard.runtime.executor.get_deadline(orphan_write_timeout));
+    if (!written) {
+      co_return make_error(written.error().error.code,
+                           "cannot return the rows from before the rollback to the table: {}",
+                           written.error().error);
+    }
+    co_return {};
+  };
+  do {
+    const ReadCommand command{.table = descriptor.table,
+                              .first_token = descriptor.range.get_first_token(),
+                              .last_token = descriptor.range.get_last_token(),
+                              .resume_after = position};
+    Result<PackedResult> page = co_await orphan.read_packed(command);
+    if (!page && page.error().code == ErrorCode::corruption) {
+      shard.runtime.logger.error("the rest of replica {} from before the rollback is lost: {}",
+                                 descriptor.incarnation, page.error());
+      break;
+    }
+    CO_RETURN_IF_ERROR(page);
+    std::optional<ReadPosition> page_end = page->stopped_at;
+    CO_ASSIGN_OR_RETURN(const auto items, co_await encode_mutations(*std::move(page)));
+    CO_RETURN_IF_ERROR(co_await for_each_concurrently(items.mutations, recovery_concurrency, write_mutation));
+    position = std::move(page_end);
+  } while (position);
+  co_return {};
+}
 
 }  // namespace
 
@@ -38,6 +99,35 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
     co_return {};
   };
   co_return co_await for_each_concurrently(tablets, recovery_concurrency, update_range);
+}
+
+void begin_orphan_recovery(Shard& shard) {
+  // Has the incarnations that the disk had at the start. A split gives one several ranges.
+  using Positions = std::map<IncarnationId, std::map<TabletRange, std::optional<ReadPosition>>>;
+  const auto positions = std::make_shared<Positions>();
+  for (const auto& replica : shard.storage->list_replicas()) {
+    positions->try_emplace(replica->get_descriptor().incarnation);
+  }
+  shard.replicas->set_cleanup_hook(
+      [&shard, positions](storage::TabletReplica& orphan, std::stop_token stop) -> Task<Result<>> {
+        const auto entry = positions->find(orphan.get_descriptor().incarnation);
+        if (entry == positions->end()) {
+          co_return {};
+        }
+        co_return co_await copy_orphan(shard, orphan, entry->second[orphan.get_descriptor().range], stop);
+      });
+}
+
+Task<Result<>> end_orphan_recovery(Shard& shard, std::stop_token stop) {
+  const auto is_pending = [&](const auto& replica) {
+    return is_orphan(*shard.view.get_snapshot(), replica->get_descriptor());
+  };
+  while (std::ranges::any_of(shard.storage->list_replicas(), is_pending)) {
+    co_await sleep_for(recovery_retry_delay, stop);
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
+  shard.replicas->set_cleanup_hook({});
+  co_return {};
 }
 
 }  // namespace tabletdb::server

@@ -25,6 +25,36 @@ class AcceptedRollbackTest : public RecoveryFixture {
     return repair::repair_range(*shard.coordinator, *shard.catalog, table_.id, {}, {});
   }
 
+  void accept_data_loss() {
+    std::vector<topology::TabletChange> changes;
+    for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+      changes.push_back({tablet, {tablet}});
+      changes.back().replacements[0].is_data_loss_accepted = true;
+    }
+    require(cluster_->run([&](server::Shard& shard) { return shard.catalog->change_tablets(changes, {}); }));
+  }
+
+  // Rolls every node back to before `change_topology`.
+  void expect_rows_after_rollback_of(const std::function<void()>& change_topology) {
+    const std::array images{create_image(0), create_image(1), create_image(2)};
+    change_topology();
+    run_for(5s);
+    crash_all_nodes();
+    for (const std::size_t index : {0, 1, 2}) {
+      accept_rollback(index, images[index]);
+    }
+    run_for(5s);
+    restart_all_nodes();
+    run_for(5s);
+    accept_data_loss();
+    run_for(60s);
+    EXPECT_EQ(cluster_->read_all_rows(table_), rows_);
+    EXPECT_TRUE(cluster_->run_until_settled());
+    for (const std::size_t index : {0, 1, 2}) {
+      EXPECT_FALSE(cluster_->get_disk(index).has_file("/data/rolled-back"));
+    }
+  }
+
   std::size_t count_local_rows(std::size_t node_index) {
     std::size_t row_count = 0;
     for (const std::size_t shard_index : {0, 1}) {
@@ -85,6 +115,31 @@ TEST_P(AcceptedRollbackTest, RepairReturnsDataThatWasAlreadyRepaired) {
   run_for(1s);
   require(cluster_->run([&](server::Shard& shard) { return repair_table(shard); }));
   EXPECT_EQ(count_local_rows(2), rows_.size());
+}
+
+TEST_P(AcceptedRollbackTest, RowsOfReplicasThatHaveMovedSinceAreKept) {
+  create_cluster(3, 1);
+  expect_rows_after_rollback_of([&] {
+    cluster_->begin_split(table_.id, cluster_->list_tablets(table_.id).front().range);
+    ASSERT_TRUE(cluster_->run_until_settled());
+    const auto tablets = cluster_->list_tablets(table_.id);
+    for (const topology::TabletRecord& tablet : tablets | std::views::drop(1)) {
+      const std::size_t source_index = cluster_->get_node_index(tablet.replicas[0].node);
+      cluster_->begin_move(table_.id, tablet.range, 0, (source_index + 1) % 3);
+    }
+  });
+}
+
+TEST_P(AcceptedRollbackTest, RowsOfTabletsThatHaveMergedSinceAreKept) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .shard_count = 1});
+  table_ = cluster_->create_table("rows", 3, 2);
+  write_new_rows();
+  expect_rows_after_rollback_of([&] {
+    const auto halves = cluster_->list_tablets(table_.id);
+    const topology::TabletChange merge{
+        halves[0], {topology::merge_tablets(halves[0], halves[1]).value()}, halves[1]};
+    require(cluster_->run([&](server::Shard& shard) { return shard.catalog->change_tablets({merge}, {}); }));
+  });
 }
 
 }  // namespace
