@@ -108,9 +108,10 @@ Task<> MetadataMonitor::start_exchanges() {
   }
   guard_.set_in_minority(get_consulted_margin() < 0);
   tasks_.spawn([this]() -> Task<> {
-    for (Backoff backoff(50ms, poll_interval);
-         (is_frozen() || guard_.is_in_minority()) &&
-         co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token());) {
+    for (Backoff backoff(50ms, poll_interval); is_frozen() || guard_.is_in_minority();) {
+      if (!co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token())) {
+        break;
+      }
       co_await exchange_node_records();
       guard_.set_in_minority(guard_.is_in_minority() && get_consulted_margin() < 0);
     }

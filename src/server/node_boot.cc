@@ -434,8 +434,11 @@ Task<> Node::revoke_loss_acceptances(std::stop_token stop) {
   };
   const auto is_accepted = [this] { return get_topology().find_node(identity_.node)->is_data_loss_accepted; };
   Shard& shard = *shards_.front();
-  while (co_await shard.view.get_change_condition().wait_until(is_accepted, stop) == WaitStatus::ready &&
-         co_await sleep_for(retry_delay, stop) && !get_topology().find_node(identity_.node)->is_removed()) {
+  while (co_await shard.view.get_change_condition().wait_until(is_accepted, stop) == WaitStatus::ready) {
+    co_await sleep_for(retry_delay, stop);
+    if (stop.stop_requested() || get_topology().find_node(identity_.node)->is_removed()) {
+      break;
+    }
     std::ignore = co_await shard.catalog->update_node(identity_.node, revoke_acceptance, stop);
   }
 }

@@ -34,7 +34,8 @@ class GuardedStore final : public MetadataStore {
     const auto is_tablet = [](const KeyValue& entry) { return entry.key.starts_with(tablet_prefix); };
     for (int poll_count = 0; guard_.is_in_minority() && std::ranges::any_of(transaction.changes, is_tablet);
          ++poll_count) {
-      if (poll_count == max_minority_poll_count || !co_await sleep_for(minority_poll_interval, stop)) {
+      co_await sleep_for(minority_poll_interval, stop);
+      if (poll_count == max_minority_poll_count || stop.stop_requested()) {
         co_return make_error(ErrorCode::unavailable,
                              "most nodes have not answered since this node started, so it changes no tablet; "
                              "start or remove them");
