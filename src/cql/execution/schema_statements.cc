@@ -157,6 +157,27 @@ Result<topology::TablePointer> find_changed_table(topology::Catalog& catalog, co
   return table;
 }
 
+// The catalog knows a table by its id, which a TRUNCATE replaces. Calls `operation` again if it has lost the
+// race against a change of the table's record.
+Task<Result<>> run_on_named_table(const ShardServices& services, const SchemaChange& change,
+                                  std::function<Task<Result<>>(topology::TablePointer)> operation) {
+  constexpr int max_attempt_count = 16;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const auto table, find_changed_table(services.catalog, change));
+    const Result<> result = co_await operation(table);
+    if (result ||
+        (result.error().code != ErrorCode::not_found && result.error().code != ErrorCode::conflict)) {
+      co_return result;
+    }
+    CO_RETURN_IF_ERROR(co_await services.catalog.refresh_schema({}));
+    if (find_changed_table(services.catalog, change).value_or(nullptr) == table) {
+      co_return result;
+    }
+  }
+  co_return make_error(ErrorCode::overloaded, "Table {}.{} has changed {} times during the statement",
+                       change.keyspace, *change.table, max_attempt_count);
+}
+
 enum class Confirmation : std::uint8_t { every_quorum, every_node };
 
 // On success, no request that uses an older record of `table` than this shard's finds enough replicas. Before
@@ -164,7 +185,10 @@ enum class Confirmation : std::uint8_t { every_quorum, every_node };
 Task<Result<>> confirm_newest_record(const ShardServices& services, TableId table,
                                      Confirmation confirmation) {
   const topology::Topology& topology = *services.catalog.get_view().get_snapshot();
-  const topology::TablePointer record = topology.find_table(table);
+  topology::TablePointer record = topology.find_table(table);
+  if (auto successor = topology.find_table(record->schema.keyspace, record->schema.name)) {
+    record = std::move(successor);
+  }
   return services.schema_synchronizer.confirm_table(
       record,
       confirmation == Confirmation::every_node ? 0 : topology::compute_fence_tolerance(topology, *record));
@@ -179,6 +203,20 @@ Task<Result<>> run_confirmed_alteration(const ShardServices& services, TableId t
     co_return make_error(ErrorCode::timeout, "The table is altered, but {}", confirmed.error());
   }
   co_return {};
+}
+
+// If another statement replaces the table meanwhile, this one takes effect just before that.
+Task<Result<>> run_truncation(const ShardServices& services, const SchemaChange& change) {
+  CO_ASSIGN_OR_RETURN(const auto initial, find_changed_table(services.catalog, change));
+  const TableId id = initial->schema.id;
+  const auto truncate_table = [&](topology::TablePointer current) -> Task<Result<>> {
+    if (current->schema.id != id) {
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await confirm_newest_record(services, id, Confirmation::every_quorum));
+    co_return co_await services.catalog.truncate_table(id, {});
+  };
+  co_return co_await run_on_named_table(services, change, truncate_table);
 }
 
 Result<TableSchema> build_new_table(const topology::Topology& topology, const std::string& keyspace_name,
@@ -367,14 +405,15 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Alter
       stated.consistency_floor != Consistency::one || syntax.properties.contains("default_time_to_live");
   return std::make_unique<SchemaStatement>(
       change, syntax.is_conditional,
-      [change, update, needs_confirmation](const ShardServices& services) -> Task<Result<>> {
-        CO_ASSIGN_OR_RETURN(const auto table, find_changed_table(services.catalog, change));
-        Task<Result<>> alteration = services.catalog.update_table(table->schema.id, update, {});
-        if (!needs_confirmation) {
-          co_return co_await alteration;
-        }
-        co_return co_await run_confirmed_alteration(services, table->schema.id, Confirmation::every_node,
-                                                    std::move(alteration));
+      [change, update, needs_confirmation](const ShardServices& services) {
+        return run_on_named_table(services, change, [&](const topology::TablePointer& table) {
+          Task<Result<>> alteration = services.catalog.update_table(table->schema.id, update, {});
+          if (!needs_confirmation) {
+            return alteration;
+          }
+          return run_confirmed_alteration(services, table->schema.id, Confirmation::every_node,
+                                          std::move(alteration));
+        });
       },
       list_options_without_effect(syntax.properties));
 }
@@ -410,9 +449,10 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::DropT
   const SchemaChange change{SchemaChangeKind::dropped, analyzer.resolve_keyspace_name(syntax.table),
                             syntax.table.name};
   return std::make_unique<SchemaStatement>(
-      change, syntax.is_conditional, [change](const ShardServices& services) -> Task<Result<>> {
-        CO_ASSIGN_OR_RETURN(const auto table, find_changed_table(services.catalog, change));
-        co_return co_await services.catalog.drop_table(table->schema.id, {});
+      change, syntax.is_conditional, [change](const ShardServices& services) {
+        return run_on_named_table(services, change, [&](const topology::TablePointer& table) {
+          return services.catalog.drop_table(table->schema.id, {});
+        });
       });
 }
 
@@ -421,13 +461,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Trunc
   const SchemaChange change{SchemaChangeKind::updated, analyzer.resolve_keyspace_name(syntax.table),
                             syntax.table.name};
   return std::make_unique<SchemaStatement>(
-      change, false,
-      [change](const ShardServices& services) -> Task<Result<>> {
-        CO_ASSIGN_OR_RETURN(const auto table, find_changed_table(services.catalog, change));
-        CO_RETURN_IF_ERROR(
-            co_await confirm_newest_record(services, table->schema.id, Confirmation::every_quorum));
-        co_return co_await services.catalog.truncate_table(table->schema.id, {});
-      },
+      change, false, [change](const ShardServices& services) { return run_truncation(services, change); },
       std::vector<std::string>(), true);
 }
 
