@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "topology/fence_tolerance.h"
+#include "topology/statement_record.h"
 
 namespace tabletdb::topology {
 
@@ -42,7 +43,9 @@ Task<Result<>> drop_keyspace_tables(MetadataClient& client, Topology topology, K
 Task<Result<>> GarbageCollector::collect_garbage(std::stop_token stop) {
   CO_RETURN_IF_ERROR(co_await collect_keyspaces(stop));
   CO_RETURN_IF_ERROR(co_await collect_tablet_sets(stop));
-  co_return co_await collect_receipts(stop);
+  CO_RETURN_IF_ERROR(co_await collect_expired_keys(receipt_prefix, receipt_times_, expiry_timeout, stop));
+  co_return co_await collect_expired_keys(statement_prefix, statement_times_, statement_record_lifetime,
+                                          stop);
 }
 
 Task<Result<>> GarbageCollector::collect_keyspaces(std::stop_token stop) {
@@ -75,7 +78,7 @@ Task<Result<>> GarbageCollector::collect_tablet_sets(std::stop_token stop) {
       CO_RETURN_IF_ERROR(co_await delete_entries(std::move(tablets.entries), stop));
     }
   }
-  for (const KeyValue& entry : select_expired(creations, creation_times_)) {
+  for (const KeyValue& entry : select_expired(creations, creation_times_, expiry_timeout)) {
     Transaction abandonment{{entry},
                             {encode_entry(entry.key, TabletSet{.state = TabletSet::State::garbage})}};
     CO_RETURN_IF_ERROR(co_await store_.commit(std::move(abandonment), stop));
@@ -83,10 +86,10 @@ Task<Result<>> GarbageCollector::collect_tablet_sets(std::stop_token stop) {
   co_return {};
 }
 
-Task<Result<>> GarbageCollector::collect_receipts(std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const Listing receipts,
-                      co_await client_.list_prefix(std::string(receipt_prefix), stop));
-  co_return co_await delete_entries(select_expired(receipts.entries, receipt_times_), stop);
+Task<Result<>> GarbageCollector::collect_expired_keys(std::string_view prefix, ObservationTimes& times,
+                                                      Duration lifetime, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const Listing listing, co_await client_.list_prefix(std::string(prefix), stop));
+  co_return co_await delete_entries(select_expired(listing.entries, times, lifetime), stop);
 }
 
 Task<Result<>> GarbageCollector::delete_entries(std::vector<KeyValue> entries, std::stop_token stop) {
@@ -101,14 +104,14 @@ Task<Result<>> GarbageCollector::delete_entries(std::vector<KeyValue> entries, s
 }
 
 std::vector<KeyValue> GarbageCollector::select_expired(const std::vector<KeyValue>& entries,
-                                                       ObservationTimes& times) const {
+                                                       ObservationTimes& times, Duration lifetime) const {
   const TimePoint now = runtime_.executor.get_time();
   ObservationTimes previous_times = std::exchange(times, {});
   std::vector<KeyValue> expired;
   for (const KeyValue& entry : entries) {
     const auto& observation = *previous_times.try_emplace({entry.key, *entry.value}, now).first;
     times.insert(observation);
-    if (now - observation.second >= expiry_timeout) {
+    if (now - observation.second >= lifetime) {
       expired.push_back(entry);
     }
   }

@@ -24,8 +24,8 @@ class GarbageCollector {
   GarbageCollector(Runtime& runtime, MetadataStore& store)
       : runtime_(runtime), store_(store), client_(runtime, store) {}
 
-  // Drops the tables of dropped keyspaces, and deletes expired receipts and the tablet records of dropped
-  // tables and abandoned creations.
+  // Drops the tables of dropped keyspaces, and deletes expired receipts and statement records, and the tablet
+  // records of dropped tables and abandoned creations.
   Task<Result<>> collect_garbage(std::stop_token stop);
 
  private:
@@ -33,16 +33,19 @@ class GarbageCollector {
 
   Task<Result<>> collect_keyspaces(std::stop_token stop);
   Task<Result<>> collect_tablet_sets(std::stop_token stop);
-  Task<Result<>> collect_receipts(std::stop_token stop);
+  Task<Result<>> collect_expired_keys(std::string_view prefix, ObservationTimes& times, Duration lifetime,
+                                      std::stop_token stop);
   Task<Result<>> delete_entries(std::vector<KeyValue> entries, std::stop_token stop);
-  // Returns the entries that `times` has had for expiry_timeout, and makes `times` track exactly `entries`.
-  std::vector<KeyValue> select_expired(const std::vector<KeyValue>& entries, ObservationTimes& times) const;
+  // Returns the entries that `times` has had for `lifetime`, and makes `times` track exactly `entries`.
+  std::vector<KeyValue> select_expired(const std::vector<KeyValue>& entries, ObservationTimes& times,
+                                       Duration lifetime) const;
 
   Runtime& runtime_;
   MetadataStore& store_;
   MetadataClient client_;
   ObservationTimes creation_times_;
   ObservationTimes receipt_times_;
+  ObservationTimes statement_times_;
 };
 
 }  // namespace tabletdb::topology

@@ -2,6 +2,7 @@
 #include "cql/access/role_statements.h"
 
 #include "cql/access/role_edits.h"
+#include "cql/execution/commit_guard.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "runtime/password_hasher.h"
@@ -14,8 +15,7 @@ namespace {
 constexpr std::size_t max_encoded_role_bytes = 128 * kibibyte;
 
 std::unexpected<CqlError> map_error(Error error) {
-  return std::unexpected(
-      map_write_error({.error = std::move(error), .required_count = 1}, WriteType::simple));
+  return std::unexpected(map_metadata_error(std::move(error)));
 }
 
 // `edit` throws CqlException.
@@ -42,6 +42,19 @@ Task<CqlResult<>> commit_role_edit(const ShardServices& services,
   co_return {};
 }
 
+CommitScope build_commit_scope(const RoleEdit& edit) {
+  CommitScope scope{list_scope_objects(edit.resource)};
+  scope.objects.push_back(fmt::format("<role {}>", edit.syntax.role));
+  if (edit.syntax.resource) {
+    scope.properties = {"the permissions on " + format_resource(edit.resource)};
+  } else if (!edit.syntax.granted_role.empty()) {
+    scope.properties = {fmt::format("the membership in <role {}>", edit.syntax.granted_role)};
+  } else if (edit.syntax.kind == ast::RoleChange::Kind::alter) {
+    scope.properties = {"the options"};
+  }
+  return scope;
+}
+
 class RoleStatement final : public Statement {
  public:
   explicit RoleStatement(RoleEdit edit) : edit_(std::move(edit)) {}
@@ -50,6 +63,7 @@ class RoleStatement final : public Statement {
     // A refused statement costs no hash and no etcd request. The transaction checks the stored roles.
     CO_RETURN_IF_ERROR(catch_cql_error(
         [&] { authorize_role_edit(context.services.get_roles(), get_principal(context), edit_); }));
+    CommitGuard guard(context, build_commit_scope(edit_));
     RoleEdit edit = edit_;
     if (edit.syntax.password) {
       Result<std::string> hash =
@@ -63,7 +77,7 @@ class RoleStatement final : public Statement {
       authorize_role_edit(cluster.roles, *context.principal, edit);
       apply_role_edit(cluster, edit);
     };
-    CO_RETURN_IF_ERROR(co_await commit_role_edit(context.services, apply));
+    CO_RETURN_IF_ERROR(co_await commit_role_edit(guard.get_services(), apply));
     co_return encode_void_result();
   }
 

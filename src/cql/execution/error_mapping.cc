@@ -61,4 +61,11 @@ CqlError map_write_error(const RequestError& error, WriteType type) {
   return mapped;
 }
 
+CqlError map_metadata_error(Error error) {
+  if (error.code == ErrorCode::closed) {
+    error.code = ErrorCode::unavailable;
+  }
+  return map_write_error({.error = std::move(error), .required_count = 1}, WriteType::simple);
+}
+
 }  // namespace tabletdb::cql

@@ -8,6 +8,7 @@
 #include "cql/analysis/schema_alteration.h"
 #include "cql/analysis/schema_definition.h"
 #include "cql/analysis/table_options.h"
+#include "cql/execution/commit_guard.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "cql/execution/statement.h"
@@ -38,16 +39,19 @@ class SchemaStatement final : public Statement {
   using Action = std::function<Task<Result<>>(const ShardServices&)>;
 
   SchemaStatement(SchemaChange change, bool is_conditional, Action action,
-                  std::vector<std::string> options_without_effect = {}, bool is_truncate = false)
+                  std::vector<std::string> options_without_effect = {},
+                  std::vector<std::string> altered_properties = {}, bool is_truncate = false)
       : change_(std::move(change)),
         is_conditional_(is_conditional),
         action_(std::move(action)),
         options_without_effect_(std::move(options_without_effect)),
+        altered_properties_(std::move(altered_properties)),
         is_truncate_(is_truncate) {
     check_keyspace_writable(change_.keyspace);
   }
 
   Task<CqlResult<Response>> execute(const ExecutionContext& context) const override {
+    CommitGuard guard(context, build_commit_scope());
     topology::Catalog& catalog = context.services.catalog;
     if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
       co_return std::unexpected(map_error({ErrorCode::unavailable, refreshed.error().message}));
@@ -56,7 +60,7 @@ class SchemaStatement final : public Statement {
     const auto has_schema_changed = [&] {
       return catalog.get_view().get_snapshot()->get_schema_version() != previous->get_schema_version();
     };
-    Result<> result = co_await action_(context.services);
+    Result<> result = co_await action_(guard.get_services());
     // Drivers resend after Unavailable, which must mean that no transaction of the statement has committed.
     if (!result && result.error().code == ErrorCode::unavailable && has_schema_changed()) {
       result.error().code = ErrorCode::timeout;
@@ -89,6 +93,20 @@ class SchemaStatement final : public Statement {
   }
 
  private:
+  [[nodiscard]] CommitScope build_commit_scope() const {
+    CommitScope scope{list_scope_objects({change_.keyspace, change_.table.value_or("")}),
+                      altered_properties_};
+    if (change_.user_type) {
+      scope.objects.push_back(fmt::format("<type {}.{}>", change_.keyspace, *change_.user_type));
+    } else if (!change_.table) {
+      scope.commit_prefix = topology::keyspace_prefix;
+    }
+    if (change_.kind == SchemaChangeKind::created) {
+      scope.objects = {scope.objects.back()};  // It undoes nothing in a newer keyspace.
+    }
+    return scope;
+  }
+
   // A new table cannot be used until its predecessors are fenced, so its statement does that too.
   Task<Result<>> publish_change(const ShardServices& services) const {
     const bool is_keyspace_drop =
@@ -124,13 +142,14 @@ class SchemaStatement final : public Statement {
         error.code == ErrorCode::conflict) {
       return {CqlErrorCode::invalid, std::move(error.message)};
     }
-    return map_write_error({.error = std::move(error), .required_count = 1}, WriteType::simple);
+    return map_metadata_error(std::move(error));
   }
 
   SchemaChange change_;
   bool is_conditional_;
   Action action_;
   std::vector<std::string> options_without_effect_;
+  std::vector<std::string> altered_properties_;
   bool is_truncate_;
 };
 
@@ -143,6 +162,22 @@ auto catch_invalid(Function function) {
 
 std::vector<std::string> list_keyspace_options_without_effect(const topology::KeyspaceRecord& keyspace) {
   return keyspace.durable_writes ? std::vector<std::string>() : std::vector<std::string>{"durable_writes"};
+}
+
+std::vector<std::string> list_altered_properties(const ast::Properties& properties) {
+  return properties | std::views::keys | std::ranges::to<std::vector>();
+}
+
+std::vector<std::string> list_altered_properties(const ast::AlterColumns& syntax) {
+  std::vector<std::string> names = syntax.dropped;
+  std::ranges::transform(syntax.added, std::back_inserter(names), &ast::ColumnDefinition::name);
+  for (const auto& [old_name, new_name] : syntax.renamed) {
+    names.insert(names.end(), {old_name, new_name});
+  }
+  for (std::string& name : names) {
+    name.insert(0, "column ");
+  }
+  return names;
 }
 
 std::unexpected<Error> make_missing_table_error(const SchemaChange& change) {
@@ -351,7 +386,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Alter
       [name = syntax.name, update](const ShardServices& services) {
         return services.catalog.update_keyspace(name, update, {});
       },
-      list_keyspace_options_without_effect(validated_keyspace));
+      list_keyspace_options_without_effect(validated_keyspace), list_altered_properties(syntax.properties));
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& /*analyzer*/, const ast::DropKeyspace& syntax) {
@@ -415,16 +450,18 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Alter
                                           std::move(alteration));
         });
       },
-      list_options_without_effect(syntax.properties));
+      list_options_without_effect(syntax.properties), list_altered_properties(syntax.properties));
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::AlterColumns& syntax) {
   const SchemaChange change{SchemaChangeKind::updated, analyzer.resolve_keyspace_name(syntax.table),
                             syntax.table.name};
-  return std::make_unique<SchemaStatement>(change, syntax.is_conditional,
-                                           [change, syntax](const ShardServices& services) {
-                                             return run_column_alteration(services, change, syntax);
-                                           });
+  return std::make_unique<SchemaStatement>(
+      change, syntax.is_conditional,
+      [change, syntax](const ShardServices& services) {
+        return run_column_alteration(services, change, syntax);
+      },
+      std::vector<std::string>(), list_altered_properties(syntax));
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::CreateType& syntax) {
@@ -462,7 +499,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Trunc
                             syntax.table.name};
   return std::make_unique<SchemaStatement>(
       change, false, [change](const ShardServices& services) { return run_truncation(services, change); },
-      std::vector<std::string>(), true);
+      std::vector<std::string>(), std::vector<std::string>(), true);
 }
 
 }  // namespace tabletdb::cql

@@ -7,6 +7,7 @@
 #include "coordinator/coordinator.h"
 #include "cql/access/permissions.h"
 #include "cql/analysis/expression.h"
+#include "cql/execution/client_clock.h"
 #include "cql/execution/result_budget.h"
 #include "runtime/password_hasher.h"
 #include "topology/catalog.h"
@@ -35,8 +36,9 @@ struct ExecutionContext {
   const QueryOptions& options;  // Has a default timestamp.
   EvaluationContext evaluation;
   std::string& session_keyspace;
-  const std::stop_token& stop;           // Requested when the connection closes; ends only a long scan.
+  const std::stop_token& stop;           // Requested when the connection closes; does not end a write.
   ResultBudget::Output& output;          // Of the connection.
+  ClientClock& client_clock;             // Of the connection.
   const Principal* principal = nullptr;  // Null without authentication.
 };
 

@@ -100,6 +100,9 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore:
       duration >= SlowQueryLog::min_duration && find_options(*request) != nullptr) {
     record_slow_request(*request, duration, response);
   }
+  if (const QueryOptions* options = find_options(*request)) {
+    client_clock_.add_sample(*options->default_timestamp, generator.get_default_timestamp());
+  }
   if (!response) {
     response = encode_error(response.error());
   }
@@ -246,8 +249,8 @@ Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& re
   CO_RETURN_IF_ERROR(authorize_and_bind(*statement, request));
   const EvaluationContext evaluation{
       .variables = request.call.bound.values, .now = generator.get_seconds(), .generator = &generator};
-  const ExecutionContext context{shard_.services, request.options,      evaluation,      keyspace_,
-                                 stop_,           writer_.get_memory(), principal_.get()};
+  const ExecutionContext context{shard_.services, request.options,      evaluation,    keyspace_,
+                                 stop_,           writer_.get_memory(), client_clock_, principal_.get()};
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
   CqlResult<Response> response = co_await statement->execute(context);
   if (statement->find_modification() != nullptr) {

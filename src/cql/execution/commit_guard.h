@@ -1,0 +1,56 @@
+// Keeps a schema or role statement from committing after its client has abandoned it. It wraps the metadata
+// store for that statement, and adds its checks to the transaction that is the commit point. Single shard.
+#pragma once
+
+#include "cql/execution/statement.h"
+#include "topology/statement_record.h"
+
+namespace tabletdb::cql {
+
+// Names what a statement changes. Each name has a topology::StatementRecord.
+struct CommitScope {
+  // The object and those that enclose it, the innermost last.
+  std::vector<std::string> objects;
+  // What is altered in the last object. If empty, that object is created, truncated or dropped.
+  std::vector<std::string> properties;
+  // The transaction that changes such a key is the commit point.
+  std::string_view commit_prefix = topology::schema_prefix;
+};
+
+// Returns the keyspace and the table of `resource`, if it has them, for CommitScope::objects.
+[[nodiscard]] std::vector<std::string> list_scope_objects(const DataResource& resource);
+
+class CommitGuard final : private topology::MetadataStore {
+ public:
+  // REQUIRES: `context` outlives the guard.
+  CommitGuard(const ExecutionContext& context, CommitScope scope);
+
+  // Their catalog fails with `closed`, and has changed nothing, if the connection has closed, the deadline
+  // has passed, or a statement that was sent later has changed a part of the scope.
+  [[nodiscard]] const ShardServices& get_services() const { return services_; }
+
+ private:
+  Task<Result<std::optional<Bytes>>> get_value(std::string key, std::stop_token stop) override;
+  Task<Result<topology::Listing>> list_prefix(std::string prefix, std::stop_token stop) override;
+  Task<Result<topology::Revision>> commit(topology::Transaction transaction, std::stop_token stop) override;
+  Task<Error> watch_prefix(std::string prefix, topology::Revision revision,
+                           std::function<void(topology::Listing)> on_changes, std::stop_token stop) override;
+  Task<Result<>> compact_history(topology::Revision revision, std::stop_token stop) override;
+
+  Task<Result<>> add_operations(topology::TransactionBuilder& transaction);
+  // Fails if a later statement has changed `name`, unless this one is younger than `tolerated_age`.
+  Task<Result<>> check_order(topology::TransactionBuilder& transaction, std::string name, bool is_changed,
+                             Duration tolerated_age);
+  [[nodiscard]] Result<> check_client_waits() const;
+
+  const ExecutionContext& context_;
+  CommitScope scope_;
+  topology::MetadataStore& store_;
+  topology::Catalog catalog_;
+  ShardServices services_;
+  topology::StatementRecord record_;
+  WallTime send_time_;
+  TimePoint deadline_;
+};
+
+}  // namespace tabletdb::cql

@@ -1,0 +1,22 @@
+// When the last CQL statement that changed an object was sent, so that a delayed earlier one cannot undo it.
+// See cql/execution/commit_guard.h.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace tabletdb::topology {
+
+// Below catalog_prefix.
+inline constexpr std::string_view statement_prefix = "tabletdb/catalog/statements/";
+// Far longer than a driver keeps a connection that does not respond.
+inline constexpr Duration statement_record_lifetime = 1h;
+
+struct StatementRecord {
+  std::int64_t client_timestamp = 0;
+  WallTime start_time;  // A lower bound of the cluster time when its coordinator began it.
+};
+
+}  // namespace tabletdb::topology

@@ -1,0 +1,110 @@
+// Schema statements that reach their commit after the client has stopped waiting for them.
+#include "tests/cql/server_fixture.h"
+
+namespace tabletdb::cql {
+namespace {
+
+class AbandonedStatement : public Server {
+ protected:
+  WallTime get_time() { return cluster.get_shard(0).runtime.cluster_clock.get_upper_bound(); }
+
+  static CqlResult<Bytes> run_with_timestamp(SimulatedClient& sender, std::string_view text, WallTime time) {
+    sender.send_frames(Opcode::query, encode_long_string(text) + Bytes("\x00\x01\x20", 3) +
+                                          serialize_integer<std::int64_t>(time.time_since_epoch().count()));
+    return sender.receive_response();
+  }
+
+  void expect_row() {
+    EXPECT_THAT(client.run_query("SELECT v FROM k.t"), SucceedsWithSuffix(encode_long_string("*")));
+  }
+
+  // The client sends `delayed` first, but it arrives last.
+  void expect_refusal_after(std::string_view delayed, const std::vector<std::string_view>& statements,
+                            std::chrono::seconds clock_offset = 0s) {
+    SimulatedClient delayed_client(cluster, 2);
+    ASSERT_TRUE(run_with_timestamp(delayed_client, "SELECT v FROM k.t", get_time() + clock_offset));
+    const WallTime send_time = get_time() + clock_offset;
+    simulation.run_for(2s);
+    SimulatedClient later_client(cluster, 0);
+    for (const std::string_view statement : statements) {
+      ASSERT_THAT(run_with_timestamp(later_client, statement, get_time() + clock_offset),
+                  SucceedsWithSuffix(""));
+    }
+    run_statement(insert);
+    EXPECT_THAT(run_with_timestamp(delayed_client, delayed, send_time),
+                FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+    expect_row();
+  }
+
+  SyncPoints& hold_truncate(SimulatedClient& sender) {
+    run_statement(insert);
+    SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
+    points.hold("topology.tablets_written");
+    sender.send_query("TRUNCATE k.t");
+    EXPECT_TRUE(simulation.run_until([&] { return points.get_held_count("topology.tablets_written") > 0; }));
+    return points;
+  }
+
+  static constexpr std::string_view insert = "INSERT INTO k.t (p, v) VALUES (1, 0x2a)";
+  static constexpr std::string_view creation = "CREATE TABLE k.t (p int PRIMARY KEY, v blob)";
+};
+
+TEST_F(AbandonedStatement, DoesNotTruncateAgainWhateverTheClientClock) {
+  for (const std::chrono::seconds clock_offset : {0s, -600s, 600s}) {
+    expect_refusal_after("TRUNCATE k.t", {"TRUNCATE k.t"}, clock_offset);
+  }
+}
+
+TEST_F(AbandonedStatement, DoesNotDropASuccessor) {
+  expect_refusal_after("DROP TABLE k.t", {"DROP TABLE k.t", creation});
+  expect_refusal_after("ALTER TABLE k.t DROP v", {"ALTER TABLE k.t DROP v", "ALTER TABLE k.t ADD v blob"});
+  expect_refusal_after(
+      "DROP KEYSPACE k",
+      {"DROP KEYSPACE k",
+       "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
+       creation});
+}
+
+TEST_F(AbandonedStatement, DoesNotUndoALaterAlteration) {
+  expect_refusal_after("ALTER TABLE k.t WITH default_time_to_live = 1",
+                       {"ALTER TABLE k.t WITH default_time_to_live = 0 AND comment = 'kept'"});
+}
+
+TEST_F(AbandonedStatement, DoesNotCommitAfterItsConnectionHasClosed) {
+  std::optional<SimulatedClient> sender(std::in_place, cluster, 0);
+  SyncPoints& points = hold_truncate(*sender);
+  sender.reset();
+  simulation.run_for(1s);
+  points.release("topology.tablets_written");
+  simulation.run_for(5s);
+  expect_row();
+}
+
+TEST_F(AbandonedStatement, DoesNotCommitAfterItsDeadline) {
+  SyncPoints& points = hold_truncate(client);
+  simulation.run_for(46s);
+  points.release("topology.tablets_written");
+  EXPECT_THAT(client.receive_response(), FailsWithCql(CqlErrorCode::unavailable, "within 45 s"));
+  expect_row();
+}
+
+TEST_F(AbandonedStatement, IsNotAssumedOfAClientWithASlowClock) {
+  SimulatedClient used(cluster, 1);
+  SimulatedClient unused(cluster, 1);
+  SimulatedClient second_unused(cluster, 2);
+  ASSERT_TRUE(run_with_timestamp(used, "SELECT v FROM k.t", get_time() - 600s));
+  const auto truncate_after = [&](std::chrono::seconds earlier_clock_offset, SimulatedClient& sender) {
+    simulation.run_for(1s);
+    SimulatedClient earlier(cluster, 0);
+    EXPECT_TRUE(run_with_timestamp(earlier, "TRUNCATE k.t", get_time() + earlier_clock_offset));
+    return run_with_timestamp(sender, "TRUNCATE k.t", get_time() - 600s);
+  };
+  EXPECT_THAT(truncate_after(600s, used), SucceedsWithSuffix(""));
+  EXPECT_THAT(truncate_after(-600s, unused), SucceedsWithSuffix(""));
+  // Only a repetition distinguishes the first request of an old connection from a delayed one.
+  EXPECT_THAT(truncate_after(0s, second_unused), FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+  EXPECT_THAT(truncate_after(0s, second_unused), SucceedsWithSuffix(""));
+}
+
+}  // namespace
+}  // namespace tabletdb::cql

@@ -1,0 +1,62 @@
+"""Roles and permissions while a node is paused or busy."""
+
+import contextlib
+import time
+from pathlib import Path
+
+import pytest
+from cassandra import Unavailable, WriteTimeout
+from cassandra.policies import FallthroughRetryPolicy
+from cassandra.query import SimpleStatement
+
+from tests.integration.conftest import open_session
+from tests.integration.test_cql_roles import (
+    PASSWORD,
+    create_role_and_keyspace,
+    expect_refusal,
+    list_grants,
+)
+from tools.local_cluster import pause_processes, wait_until
+
+GRANT = "GRANT SELECT ON KEYSPACE fleet TO fleet"
+REVOKE = "REVOKE SELECT ON KEYSPACE fleet FROM fleet"
+TIMEOUT_SECONDS = 60
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(node_count=3, shard_count=1, is_secure=True)
+
+
+@pytest.fixture
+def admin(cluster):
+    with open_session(cluster) as session:
+        session.default_timeout = TIMEOUT_SECONDS
+        create_role_and_keyspace(session, "fleet")
+        yield session
+
+
+def list_hosts(cluster, session):
+    """Returns the driver's hosts in the order of the nodes."""
+    wait_until(lambda: len(session.get_pools()) == 3, "the driver has connected to all nodes")
+    return [session.cluster.metadata.get_host(node.host, node.cql_port) for node in cluster.get_nodes()]
+
+
+def test_delayed_grant_does_not_undo_a_later_revocation(cluster, admin):
+    hosts = list_hosts(cluster, admin)
+    pid = cluster.get_nodes()[2].pid
+    with pause_processes([pid]):
+        wait_until(
+            lambda: all(
+                "(stopped)" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")
+            ),
+            "every thread has stopped",
+        )
+        # A driver does not retry a request that has timed out.
+        grant = admin.execute_async(SimpleStatement(GRANT, FallthroughRetryPolicy()), host=hosts[2])
+        time.sleep(2)  # The Java driver's timeout.
+        with contextlib.suppress(WriteTimeout):
+            admin.execute(REVOKE, host=hosts[0])
+    with pytest.raises(Unavailable, match="was sent later"):
+        grant.result()
+    assert not list_grants(admin, "ALL OF fleet")
