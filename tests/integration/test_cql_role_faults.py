@@ -60,3 +60,21 @@ def test_delayed_grant_does_not_undo_a_later_revocation(cluster, admin):
     with pytest.raises(Unavailable, match="was sent later"):
         grant.result()
     assert not list_grants(admin, "ALL OF fleet")
+
+
+def test_interrupted_drop_of_a_keyspace_has_revoked_its_permissions(cluster, admin):
+    hosts = list_hosts(cluster, admin)
+    admin.cluster.schema_metadata_enabled = False
+    for index in range(20):
+        admin.execute(
+            f"CREATE TABLE fleet.t{index} (k int PRIMARY KEY) WITH tablets = {{'initial_count': 1}}"
+        )
+    admin.execute(GRANT)
+    coordinator_pid = cluster.get_nodes()[2].pid
+    admin.execute_async("DROP KEYSPACE fleet", host=hosts[2])
+    query = "SELECT * FROM system_schema.keyspaces WHERE keyspace_name = 'fleet'"
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while admin.execute(query, host=hosts[0]).one():
+        assert time.monotonic() < deadline, "the keyspace was not dropped"
+    with pause_processes([coordinator_pid]):
+        assert list(admin.execute("LIST ALL OF fleet", host=hosts[0])) == []

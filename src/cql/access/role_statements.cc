@@ -5,6 +5,7 @@
 #include "cql/execution/commit_guard.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/schema_synchronizer.h"
+#include "cql/system/system_tables.h"
 #include "runtime/password_hasher.h"
 
 namespace tabletdb::cql {
@@ -19,18 +20,45 @@ std::unexpected<CqlError> map_error(Error error) {
 }
 
 // `edit` throws CqlException.
+CqlResult<> edit_roles(topology::ClusterRecord& cluster,
+                       const std::function<void(topology::ClusterRecord&)>& edit) {
+  return catch_cql_error([&] {
+    const std::size_t previous_bytes = encode(cluster.roles).size();
+    edit(cluster);
+    if (encode(cluster.roles).size() > std::max(previous_bytes, max_encoded_role_bytes)) {
+      throw_invalid("The roles and their permissions would exceed the limit of {} bytes",
+                    max_encoded_role_bytes);
+    }
+  });
+}
+
+// A permission that is granted after the drop of its resource would pass to a restored one.
+Task<Result<>> require_granted_resource(topology::TransactionBuilder& transaction, const RoleEdit& edit) {
+  const DataResource& resource = edit.resource;
+  if (edit.syntax.kind != ast::RoleChange::Kind::grant_permissions || resource.keyspace.empty() ||
+      is_system_keyspace(resource.keyspace)) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const auto keyspace,
+                      co_await transaction.read<topology::KeyspaceRecord>(
+                          topology::format_key(topology::keyspace_prefix, resource.keyspace)));
+  bool exists = keyspace && !keyspace->is_dropped;
+  if (exists && !resource.table.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto table, co_await transaction.read<TableId>(topology::format_table_name_key(
+                                              resource.keyspace, resource.table)));
+    exists = table.has_value();
+  }
+  if (!exists) {
+    co_return make_error(ErrorCode::invalid_argument, "{} does not exist", format_resource(resource));
+  }
+  co_return {};
+}
+
 Task<CqlResult<>> commit_role_edit(const ShardServices& services,
                                    std::function<void(topology::ClusterRecord&)> edit) {
   CqlResult<> edited;
   const auto update = [&](topology::ClusterRecord& cluster) {
-    edited = catch_cql_error([&] {
-      const std::size_t previous_bytes = encode(cluster.roles).size();
-      edit(cluster);
-      if (encode(cluster.roles).size() > std::max(previous_bytes, max_encoded_role_bytes)) {
-        throw_invalid("The roles and their permissions would exceed the limit of {} bytes",
-                      max_encoded_role_bytes);
-      }
-    });
+    edited = edit_roles(cluster, edit);
     return edited.transform_error([](const CqlError&) { return Error{ErrorCode::invalid_argument}; });
   };
   const Result<> committed = co_await services.catalog.update_cluster(update, {});
@@ -63,7 +91,9 @@ class RoleStatement final : public Statement {
     // A refused statement costs no hash and no etcd request. The transaction checks the stored roles.
     CO_RETURN_IF_ERROR(catch_cql_error(
         [&] { authorize_role_edit(context.services.get_roles(), get_principal(context), edit_); }));
-    CommitGuard guard(context, build_commit_scope(edit_));
+    CommitGuard guard(context, build_commit_scope(edit_), [&](topology::TransactionBuilder& transaction) {
+      return require_granted_resource(transaction, edit_);
+    });
     RoleEdit edit = edit_;
     if (edit.syntax.password) {
       Result<std::string> hash =
@@ -87,20 +117,30 @@ class RoleStatement final : public Statement {
 
 }  // namespace
 
-Task<CqlResult<>> update_permissions_after(const ExecutionContext& context, const SchemaChange& change) {
-  if (context.principal == nullptr || change.user_type || change.kind == SchemaChangeKind::updated) {
-    co_return {};
+Task<Result<bool>> write_permission_reset(topology::TransactionBuilder& transaction,
+                                          const Principal* principal, const SchemaChange& change) {
+  if (principal == nullptr || change.user_type || change.kind == SchemaChangeKind::updated) {
+    co_return false;
   }
-  const auto reset = [&](topology::ClusterRecord& cluster) {
-    reset_permissions(cluster.roles, {change.keyspace, change.table.value_or("")},
-                      change.kind == SchemaChangeKind::created ? context.principal : nullptr);
-  };
-  topology::ClusterRecord preview{.roles = context.services.get_roles()};
-  reset(preview);
-  if (preview.roles == context.services.get_roles()) {
-    co_return {};
+  const std::string key(topology::cluster_key);
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<topology::ClusterRecord>(key));
+  if (!stored) {
+    co_return make_error(ErrorCode::unavailable, "etcd has no cluster record");
   }
-  co_return co_await commit_role_edit(context.services, reset);
+  topology::ClusterRecord cluster = *stored;
+  const CqlResult<> edited = edit_roles(cluster, [&](topology::ClusterRecord& record) {
+    reset_permissions(record.roles, {change.keyspace, change.table.value_or("")},
+                      change.kind == SchemaChangeKind::created ? principal : nullptr);
+  });
+  if (!edited) {
+    co_return make_error(ErrorCode::invalid_argument, "{}", edited.error().message);
+  }
+  if (cluster == *stored) {
+    co_return false;
+  }
+  ++cluster.version;
+  transaction.write(topology::encode_entry(key, cluster));
+  co_return true;
 }
 
 const Principal& get_principal(const ExecutionContext& context) {

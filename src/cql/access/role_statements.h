@@ -4,9 +4,11 @@
 
 namespace tabletdb::cql {
 
-// Call after a keyspace or table was created or dropped. Permissions do not pass to a later object of the
-// same name, and the creator gets all of them. Does nothing for other changes, or without authentication.
-Task<CqlResult<>> update_permissions_after(const ExecutionContext& context, const SchemaChange& change);
+// For the transaction that creates or drops a keyspace or table. Permissions do not pass to a later object of
+// the same name, and the creator gets all of them. Does nothing for other changes, or without authentication.
+// Returns true if the transaction changes the roles.
+Task<Result<bool>> write_permission_reset(topology::TransactionBuilder& transaction,
+                                          const Principal* principal, const SchemaChange& change);
 
 // Throws if this node has no authentication.
 const Principal& get_principal(const ExecutionContext& context);

@@ -28,9 +28,11 @@ std::vector<std::string> list_scope_objects(const DataResource& resource) {
   return objects;
 }
 
-CommitGuard::CommitGuard(const ExecutionContext& context, CommitScope scope)
+CommitGuard::CommitGuard(const ExecutionContext& context, CommitScope scope,
+                         topology::MetadataClient::Body extension)
     : context_(context),
       scope_(std::move(scope)),
+      extension_(std::move(extension)),
       store_(context.services.catalog.get_store()),
       catalog_(context.services.runtime, *this, context.services.catalog.get_view()),
       services_{context.services.runtime,       catalog_,
@@ -90,7 +92,7 @@ Task<Result<>> CommitGuard::add_operations(topology::TransactionBuilder& transac
     const std::string name = fmt::format("{} of {}", property, scope_.objects.back());
     CO_RETURN_IF_ERROR(co_await check_order(transaction, name, true, concurrent_alteration_age));
   }
-  co_return {};
+  co_return co_await extension_(transaction);
 }
 
 // The client timestamps and the cluster times must agree on the order, so that one wrong clock refuses

@@ -22,8 +22,8 @@ struct CommitScope {
 
 class CommitGuard final : private topology::MetadataStore {
  public:
-  // REQUIRES: `context` outlives the guard.
-  CommitGuard(const ExecutionContext& context, CommitScope scope);
+  // `extension` adds its reads and writes to the commit point. REQUIRES: `context` outlives the guard.
+  CommitGuard(const ExecutionContext& context, CommitScope scope, topology::MetadataClient::Body extension);
 
   // Their catalog fails with `closed`, and has changed nothing, if the connection has closed, the deadline
   // has passed, or a statement that was sent later has changed a part of the scope.
@@ -45,6 +45,7 @@ class CommitGuard final : private topology::MetadataStore {
 
   const ExecutionContext& context_;
   CommitScope scope_;
+  topology::MetadataClient::Body extension_;
   topology::MetadataStore& store_;
   topology::Catalog catalog_;
   ShardServices services_;

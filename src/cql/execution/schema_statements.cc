@@ -51,7 +51,14 @@ class SchemaStatement final : public Statement {
   }
 
   Task<CqlResult<Response>> execute(const ExecutionContext& context) const override {
-    CommitGuard guard(context, build_commit_scope());
+    bool may_change_roles = false;
+    const auto reset_permissions = [&](topology::TransactionBuilder& transaction) -> Task<Result<>> {
+      CO_ASSIGN_OR_RETURN(const bool changes_roles,
+                          co_await write_permission_reset(transaction, context.principal, change_));
+      may_change_roles |= changes_roles;
+      co_return {};
+    };
+    CommitGuard guard(context, build_commit_scope(), reset_permissions);
     topology::Catalog& catalog = context.services.catalog;
     if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
       co_return std::unexpected(map_error({ErrorCode::unavailable, refreshed.error().message}));
@@ -70,18 +77,15 @@ class SchemaStatement final : public Statement {
     if (!result && !(is_conditional_ && result.error().code == no_op_code)) {
       co_return std::unexpected(map_error(result.error()));
     }
-    CqlResult<> permissions_updated;
-    if (result || change_.kind == SchemaChangeKind::dropped) {
-      permissions_updated = co_await update_permissions_after(context, change_);
+    if (may_change_roles) {
+      if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
+        co_return std::unexpected(map_error({ErrorCode::timeout, refreshed.error().message}));
+      }
+      co_await context.services.schema_synchronizer.publish_roles();
     }
     // Also after a no-op, which can be the retry of a statement that ended before it got here.
     if (const Result<> published = co_await publish_change(context.services); !published) {
       co_return std::unexpected(map_error(published.error()));
-    }
-    if (!permissions_updated) {
-      permissions_updated.error().message.insert(
-          0, "The schema has changed, but the permissions may not have: ");
-      co_return std::unexpected(permissions_updated.error());
     }
     const bool is_reported = !is_truncate_ && result && has_schema_changed();
     Response response = is_reported ? encode_schema_change_result(change_) : encode_void_result();
