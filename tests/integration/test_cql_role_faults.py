@@ -78,3 +78,17 @@ def test_interrupted_drop_of_a_keyspace_has_revoked_its_permissions(cluster, adm
         assert time.monotonic() < deadline, "the keyspace was not dropped"
     with pause_processes([coordinator_pid]):
         assert list(admin.execute("LIST ALL OF fleet", host=hosts[0])) == []
+
+
+def test_abandoned_burst_of_role_statements_does_not_block_another(cluster, admin):
+    with open_session(cluster) as session:
+        hosts = list_hosts(cluster, session)
+        for index in range(1200):
+            session.execute_async(f"CREATE ROLE r{index}", host=hosts[index % 3])
+        wait_until(lambda: len(list(admin.execute("LIST ROLES"))) > 4, "the burst has begun")
+    admin.execute("DROP ROLE fleet")
+    role_count = len(list(admin.execute("LIST ROLES")))
+    for _ in range(10):
+        admin.execute("DROP ROLE IF EXISTS fleet")
+    # Each shard can have had one transaction in flight.
+    assert len(list(admin.execute("LIST ROLES"))) <= role_count + 3

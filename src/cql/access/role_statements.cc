@@ -14,6 +14,7 @@ namespace {
 
 // The roles are one etcd value, and each change sends all of them to every shard.
 constexpr std::size_t max_encoded_role_bytes = 128 * kibibyte;
+constexpr Duration role_lock_timeout = 30s;
 
 std::unexpected<CqlError> map_error(Error error) {
   return std::unexpected(map_metadata_error(std::move(error)));
@@ -94,6 +95,8 @@ class RoleStatement final : public Statement {
     CommitGuard guard(context, build_commit_scope(edit_), [&](topology::TransactionBuilder& transaction) {
       return require_granted_resource(transaction, edit_);
     });
+    Semaphore& lock = context.services.schema_synchronizer.get_role_lock(
+        is_superuser(context.services.get_roles(), context.principal->role));
     RoleEdit edit = edit_;
     if (edit.syntax.password) {
       Result<std::string> hash =
@@ -102,6 +105,13 @@ class RoleStatement final : public Statement {
         co_return map_error(hash.error());
       }
       edit.password_hash = *std::move(hash);
+    }
+    const Result<Semaphore::Permit> permit = co_await lock.acquire(
+        1, context.stop, context.services.runtime.executor.get_deadline(role_lock_timeout));
+    if (!permit) {
+      co_return make_cql_error(CqlErrorCode::overloaded,
+                               "The statement was not run: {} role statements are waiting",
+                               lock.get_waiter_count() + 1);
     }
     const auto apply = [&](topology::ClusterRecord& cluster) {
       authorize_role_edit(cluster.roles, *context.principal, edit);

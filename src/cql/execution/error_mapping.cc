@@ -64,6 +64,9 @@ CqlError map_write_error(const RequestError& error, WriteType type) {
 CqlError map_metadata_error(Error error) {
   if (error.code == ErrorCode::closed) {
     error.code = ErrorCode::unavailable;
+  } else if (error.code == ErrorCode::conflict) {
+    error = {ErrorCode::overloaded,
+             "The statement conflicts with concurrent ones, and is safe to repeat: " + error.message};
   }
   return map_write_error({.error = std::move(error), .required_count = 1}, WriteType::simple);
 }

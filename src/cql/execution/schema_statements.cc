@@ -142,8 +142,7 @@ class SchemaStatement final : public Statement {
       write_string(writer, change_.table.value_or(""));
       return mapped;
     }
-    if (error.code == ErrorCode::already_exists || error.code == ErrorCode::not_found ||
-        error.code == ErrorCode::conflict) {
+    if (error.code == ErrorCode::already_exists || error.code == ErrorCode::not_found) {
       return {CqlErrorCode::invalid, std::move(error.message)};
     }
     return map_metadata_error(std::move(error));

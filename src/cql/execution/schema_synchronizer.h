@@ -34,6 +34,12 @@ class SchemaSynchronizer {
   // Completes the drop of one of Topology::get_unfenced_tables(), which frees its name.
   Task<Result<>> fence_table(TableId table);
 
+  // All role statements change one etcd key, so concurrent ones would only conflict. Superusers have their
+  // own queue, which other roles cannot fill.
+  [[nodiscard]] Semaphore& get_role_lock(bool is_superuser) {
+    return is_superuser ? superuser_role_lock_ : role_lock_;
+  }
+
   // For work that ends with close().
   [[nodiscard]] TaskGroup& get_tasks() { return tasks_; }
 
@@ -46,6 +52,8 @@ class SchemaSynchronizer {
   Runtime& runtime_;
   topology::Catalog& catalog_;
   rpc::RpcService& rpc_;
+  Semaphore role_lock_{1};
+  Semaphore superuser_role_lock_{1};
   Gate handler_gate_;
   TaskGroup tasks_;
   Condition refresh_finished_;
