@@ -92,3 +92,23 @@ def test_abandoned_burst_of_role_statements_does_not_block_another(cluster, admi
         admin.execute("DROP ROLE IF EXISTS fleet")
     # Each shard can have had one transaction in flight.
     assert len(list(admin.execute("LIST ROLES"))) <= role_count + 3
+
+
+def test_revocation_is_not_acknowledged_while_a_node_can_miss_it(cluster, admin, connect):
+    hosts = list_hosts(cluster, admin)
+    admin.execute(GRANT)
+    with pause_processes([cluster.get_nodes()[2].pid]):
+        with pytest.raises(WriteTimeout, match=cluster.get_nodes()[2].name):
+            admin.execute(REVOKE, host=hosts[0])
+        assert list(admin.execute("LIST ALL OF fleet", host=hosts[1])) == []
+        admin.execute("CREATE ROLE other", host=hosts[0])
+
+    def is_revocation_acknowledged():
+        with contextlib.suppress(WriteTimeout):
+            admin.execute(REVOKE, host=hosts[0])
+            return True
+
+    wait_until(is_revocation_acknowledged, "every node has confirmed the revocation")
+    user = connect(cluster, "fleet", PASSWORD)
+    list_hosts(cluster, user)
+    expect_refusal(user, "SELECT * FROM fleet.t", "no SELECT permission")

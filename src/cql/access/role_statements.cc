@@ -67,7 +67,21 @@ Task<CqlResult<>> commit_role_edit(const ShardServices& services,
   if (!committed) {
     co_return map_error(committed.error());
   }
-  co_await services.schema_synchronizer.publish_roles();
+  co_return {};
+}
+
+// A node that misses an edit goes on with the old roles, so one that can take a right away needs every node.
+Task<CqlResult<>> publish_role_edit(SchemaSynchronizer& synchronizer, ast::RoleChange::Kind kind) {
+  using Kind = ast::RoleChange::Kind;
+  if (kind == Kind::create || kind == Kind::grant_role || kind == Kind::grant_permissions) {
+    co_await synchronizer.publish_roles();
+    co_return {};
+  }
+  if (const Result<> confirmed = co_await synchronizer.confirm_roles(); !confirmed) {
+    co_return map_error(
+        {ErrorCode::timeout,
+         "The change is stored and applies on the nodes that answer, but " + confirmed.error().message});
+  }
   co_return {};
 }
 
@@ -118,6 +132,7 @@ class RoleStatement final : public Statement {
       apply_role_edit(cluster, edit);
     };
     CO_RETURN_IF_ERROR(co_await commit_role_edit(guard.get_services(), apply));
+    CO_RETURN_IF_ERROR(co_await publish_role_edit(context.services.schema_synchronizer, edit.syntax.kind));
     co_return encode_void_result();
   }
 

@@ -70,6 +70,32 @@ Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Top
   co_return silent_nodes;
 }
 
+// Repeats `request` until all but `tolerance` nodes have answered it.
+template <typename Request>
+Task<Result<>> confirm_change(const Clock& clock, rpc::RpcService& rpc, topology::Catalog& catalog,
+                              Request request, std::uint32_t tolerance, std::string subject,
+                              std::stop_token stop) {
+  const TimePoint deadline = clock.get_deadline(confirm_timeout);
+  const rpc::CallOptions options{.timeout = publish_timeout, .stop = std::move(stop)};
+  while (true) {
+    const std::shared_ptr<const topology::Topology> current = catalog.get_view().get_snapshot();
+    const std::set<NodeId> silent_nodes = co_await call_all_shards(rpc, *current, request, options);
+    if (silent_nodes.size() <= tolerance) {
+      co_return {};
+    }
+    const bool is_running = co_await sleep_for(confirm_interval, options.stop);
+    if (!is_running || clock.get_time() >= deadline) {
+      const auto get_name = [&](NodeId node) { return current->find_node(node)->name; };
+      co_return make_error(
+          ErrorCode::unavailable, "{} nodes do not answer ({}), but at most {} may miss this change of {}",
+          silent_nodes.size(),
+          fmt::join(silent_nodes | std::views::take(max_named_node_count) | std::views::transform(get_name),
+                    ", "),
+          tolerance, subject);
+    }
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<SchemaSynchronizer> SchemaSynchronizer::create(Runtime& runtime, topology::Catalog& catalog,
@@ -168,28 +194,19 @@ Task<> SchemaSynchronizer::publish_roles() {
   }
 }
 
+Task<Result<>> SchemaSynchronizer::confirm_roles() {
+  // Finds every node that joined before the change. The others get it even if this fails.
+  const Result<> refreshed = co_await catalog_.refresh_schema(tasks_.get_stop_token());
+  const ApplyClusterRequest request{catalog_.get_view().get_snapshot()->get_cluster()};
+  CO_RETURN_IF_ERROR(co_await confirm_change(runtime_.executor, rpc_, catalog_, request, 0, "the roles",
+                                             tasks_.get_stop_token()));
+  co_return refreshed;
+}
+
 Task<Result<>> SchemaSynchronizer::confirm_table(topology::TablePointer table, std::uint32_t tolerance) {
-  const TimePoint deadline = runtime_.executor.get_deadline(confirm_timeout);
-  const ApplyTableRequest request{*table};
-  const rpc::CallOptions options{.timeout = publish_timeout, .stop = tasks_.get_stop_token()};
-  while (true) {
-    const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
-    const std::set<NodeId> silent_nodes = co_await call_all_shards(rpc_, *current, request, options);
-    if (silent_nodes.size() <= tolerance) {
-      co_return {};
-    }
-    const bool is_running = co_await sleep_for(confirm_interval, options.stop);
-    if (!is_running || runtime_.executor.get_time() >= deadline) {
-      const auto get_name = [&](NodeId node) { return current->find_node(node)->name; };
-      co_return make_error(
-          ErrorCode::unavailable,
-          "{} nodes do not answer ({}), but at most {} may miss this change of table {}.{}",
-          silent_nodes.size(),
-          fmt::join(silent_nodes | std::views::take(max_named_node_count) | std::views::transform(get_name),
-                    ", "),
-          tolerance, table->schema.keyspace, table->schema.name);
-    }
-  }
+  return confirm_change(runtime_.executor, rpc_, catalog_, ApplyTableRequest{*table}, tolerance,
+                        fmt::format("table {}.{}", table->schema.keyspace, table->schema.name),
+                        tasks_.get_stop_token());
 }
 
 Task<> SchemaSynchronizer::publish_change(std::vector<topology::TablePointer> dropped_tables) {

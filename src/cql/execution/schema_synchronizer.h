@@ -28,6 +28,8 @@ class SchemaSynchronizer {
   Task<> publish_change(std::vector<topology::TablePointer> dropped_tables);
   // Sends this shard's roles to every responsive shard, which needs no etcd to apply them.
   Task<> publish_roles();
+  // The same, but fails with `unavailable` if any node has not applied them after a few seconds.
+  Task<Result<>> confirm_roles();
   // Sends the record `table` to every shard, which needs no etcd to apply it. Fails with `unavailable` if
   // more than `tolerance` nodes have not done so after a few seconds.
   Task<Result<>> confirm_table(topology::TablePointer table, std::uint32_t tolerance);
