@@ -410,9 +410,15 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Creat
         CO_ASSIGN_OR_RETURN(
             const TableSchema schema,
             build_new_table(*services.catalog.get_view().get_snapshot(), change.keyspace, syntax));
-        CO_RETURN_IF_ERROR(
-            co_await services.catalog.create_table(schema, topology::TableState::serving, {}, {}));
-        co_return {};
+        const Result<TableId> id =
+            co_await services.catalog.create_table(schema, topology::TableState::serving, {}, {});
+        // A conditional creation that succeeds promises a usable table.
+        if (!id && id.error().code == ErrorCode::already_exists && syntax.is_conditional &&
+            !find_changed_table(services.catalog, change)) {
+          co_return make_error(ErrorCode::closed, "Table {}.{} is being restored or dropped", change.keyspace,
+                               *change.table);
+        }
+        co_return id.transform([](TableId) {});
       },
       list_options_without_effect(syntax.properties));
 }
