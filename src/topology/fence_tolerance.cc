@@ -17,8 +17,9 @@ std::uint32_t compute_fence_tolerance(const Topology& topology, const TableRecor
       const NodeRecord* node = topology.find_node(replica.node);
       return node != nullptr && node->is_removed();
     });
-    tolerance =
-        std::min(tolerance, static_cast<std::int64_t>(tablet->get_counted_slot_count() / 2) - removed_count);
+    // Until the repair that follows an added slot, a stale node counts its quorum among fewer slots.
+    const std::int64_t spare_count = tablet->get_counted_slot_count() - tablet->get_required_source_count();
+    tolerance = std::min(tolerance, spare_count - removed_count);
   }
   return std::max<std::int64_t>(tolerance, 0);
 }
