@@ -236,10 +236,19 @@ class ReplicationPlanner {
                            .role = role};
   }
 
+  // A shrinking tablet needs two replicas for each request, whatever its consistency_floor.
+  [[nodiscard]] bool should_suspend_shrinking(const TabletModel& tablet) const {
+    return model_.tables[tablet.table].record->schema.options.consistency_floor == Consistency::one &&
+           !std::ranges::all_of(tablet.get_replicas(), [this](const ReplicaModel& replica) {
+             return get_node(replica).is_reachable;
+           });
+  }
+
   void change_slot_count(TabletModel& tablet) {
     const TabletRecord& record = *tablet.record;
     const std::size_t replication_factor = model_.tables[tablet.table].replication_factor;
-    if (tablet.replica_count <= replication_factor && record.is_shrinking) {
+    if (record.is_shrinking &&
+        (tablet.replica_count <= replication_factor || should_suspend_shrinking(tablet))) {
       draft_.edit_tablet(tablet).is_shrinking = false;
     } else if (record.is_repair_required() || record.has_unmerged_replica()) {
       set_blocked_reason(tablet, "the repair or merge that precedes a change of the replication factor");

@@ -27,6 +27,10 @@ std::uint32_t get_required_count(Consistency consistency, std::uint32_t replica_
 
 Quorum apply_floor(topology::TabletPointer tablet, Consistency requested, Consistency floor) {
   const auto replica_count = static_cast<std::uint32_t>(tablet->get_counted_slot_count());
+  // Any one replica can be dropped without another repair, so none may have the only copy of a write.
+  if (tablet->is_shrinking && floor == Consistency::one) {
+    floor = Consistency::two;
+  }
   const Consistency consistency =
       get_required_count(requested, replica_count) < get_required_count(floor, replica_count) ? floor
                                                                                               : requested;
@@ -69,7 +73,9 @@ Error describe_unavailability(const TableSchema& schema, const Quorum& quorum, C
       fmt::format("{} of the {} replicas of tablet {} of {}.{} respond, but {} are required", live_count,
                   quorum.tablet->replicas.size(), quorum.tablet->range, schema.keyspace, schema.name,
                   quorum.required_count);
-  if (quorum.consistency != requested) {
+  if (quorum.consistency != requested && quorum.consistency == Consistency::two) {
+    message += ". A request needs two replicas while the replication factor of its tablet falls";
+  } else if (quorum.consistency != requested) {
     message +=
         ". The table raised the request to QUORUM; with the table option consistency_floor = 'ONE' one "
         "replica is enough, but reads can be stale";

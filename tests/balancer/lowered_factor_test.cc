@@ -1,0 +1,117 @@
+// Faults while the replication factor falls, with whole simulated nodes.
+#include <gmock/gmock.h>
+
+#include "tests/support/simulated_cluster.h"
+
+namespace tabletdb::balancer {
+namespace {
+
+// Every node has a replica of every tablet.
+class ShrinkingCluster : public test::SimulatedCluster {
+ public:
+  ShrinkingCluster(std::uint32_t node_count, std::uint32_t tablet_count, Consistency floor)
+      : SimulatedCluster({.node_count = node_count, .shard_count = 1, .is_balancer_paused = false}),
+        schema(create_table("trips", node_count, tablet_count, {.consistency_floor = floor})) {}
+
+  void lower_factor(std::uint32_t replication_factor) {
+    const auto update = [=](topology::KeyspaceRecord& keyspace) -> Result<> {
+      keyspace.replication_factor = replication_factor;
+      return {};
+    };
+    test::require(run(
+        [&](server::Shard& shard) { return shard.catalog->update_keyspace(schema.keyspace, update, {}); }));
+  }
+
+  topology::TabletRecord wait_for_shrinking_tablet(bool is_repaired) {
+    topology::TabletPointer tablet;
+    for (std::size_t node = 0; node < get_node_count(); ++node) {
+      EXPECT_TRUE(get_simulation().run_until([&] {
+        tablet = get_shard(node).view.get_snapshot()->find_tablet(schema.id, 0);
+        return tablet->is_shrinking && tablet->is_repair_required() != is_repaired;
+      }));
+    }
+    return *tablet;
+  }
+
+  void remove_node(std::size_t node_index, bool is_data_loss_accepted) {
+    const auto update = [=](topology::NodeRecord& node) -> Result<> {
+      node.state = topology::NodeState::removed;
+      node.is_data_loss_accepted = is_data_loss_accepted;
+      return {};
+    };
+    test::require(run([&](server::Shard& shard) {
+      return shard.catalog->update_node(get_node_id(node_index), update, {});
+    }));
+  }
+
+  // At ONE. Adds the row to acknowledged_rows if it returns true.
+  bool try_write_row(std::size_t node_index, std::int64_t key) {
+    const Partition partition = test::make_row_write(schema, key, 0, "value", 1);
+    const auto result = run_on_shard(get_shard(node_index), [&](server::Shard& shard) {
+      return shard.coordinator->write(schema, partition, Consistency::one,
+                                      shard.runtime.executor.get_deadline(200ms));
+    });
+    if (result) {
+      acknowledged_rows[{key, 0}] = "value";
+    }
+    return result.has_value();
+  }
+
+  void expect_all_rows(std::size_t replica_count) {
+    get_simulation().run_for(60s);
+    ASSERT_TRUE(run_until_settled());
+    for (const topology::TabletRecord& tablet : list_tablets(schema.id)) {
+      ASSERT_EQ(tablet.replicas.size(), replica_count);
+      EXPECT_FALSE(tablet.is_repair_required() || tablet.is_data_loss_accepted);
+    }
+    EXPECT_EQ(read_all_rows(schema), acknowledged_rows);
+  }
+
+  TableSchema schema;
+  test::RowMap acknowledged_rows;
+};
+
+TEST(LoweredFactor, DropsNoReplicaWithTheOnlyCopyOfAWrite) {
+  ShrinkingCluster cluster(2, 1, Consistency::one);
+  ASSERT_TRUE(cluster.try_write_row(0, 0));
+  cluster.lower_factor(1);
+  const topology::TabletRecord repaired = cluster.wait_for_shrinking_tablet(true);
+  const auto set_partitioned = [&](bool is_partitioned) {
+    cluster.get_metadata_server().set_available(!is_partitioned);
+    cluster.get_simulation().set_link_blocked(cluster.get_host(0), cluster.get_host(1), is_partitioned);
+    cluster.get_simulation().set_link_blocked(cluster.get_host(1), cluster.get_host(0), is_partitioned);
+  };
+  set_partitioned(true);
+  cluster.try_write_row(0, 1);
+  cluster.try_write_row(1, 2);
+
+  // The leader's decision from before the partition.
+  cluster.get_metadata_server().set_available(true);
+  topology::TabletRecord shrunk = repaired;
+  shrunk.replicas.pop_back();
+  shrunk.is_shrinking = false;
+  test::require(cluster.run(
+      [&](server::Shard& shard) { return shard.catalog->change_tablets({{repaired, {shrunk}}}, {}); }));
+  cluster.get_simulation().run_for(30s);
+  cluster.crash_node(0);  // Discards the writes in flight.
+  cluster.crash_node(1);
+  set_partitioned(false);
+  cluster.begin_restart_node(0);
+  cluster.restart_node(1);
+  cluster.get_simulation().run_for(30s);
+  EXPECT_THAT(cluster.read_all_rows(cluster.schema), testing::IsSupersetOf(cluster.acknowledged_rows));
+}
+
+TEST(LoweredFactor, OneReplicaServesAtFloorOneWhileTheOtherIsDown) {
+  ShrinkingCluster cluster(2, 1, Consistency::one);
+  cluster.lower_factor(1);
+  cluster.wait_for_shrinking_tablet(false);
+  cluster.crash_node(1);
+  cluster.get_simulation().run_for(15s);
+  EXPECT_TRUE(cluster.try_write_row(0, 1));
+  cluster.restart_node(1);
+  cluster.expect_all_rows(1);
+}
+
+}  // namespace
+}  // namespace tabletdb::balancer
