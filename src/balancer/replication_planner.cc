@@ -106,21 +106,34 @@ class ReplicationPlanner {
       draft_.edit_tablet(tablet).replicas.pop_back();
       return true;
     }
-    if (record.is_repair_required() || tablet.count_intact_voters() + 1 != tablet.replica_count) {
+    // There may be no node on which to rebuild the slot of a removed one, so other failures do not keep it.
+    const auto replicas = tablet.get_replicas();
+    const std::size_t intact_count = tablet.count_intact_voters();
+    const auto dropped = std::ranges::find_if(replicas, [&](const ReplicaModel& replica) {
+      return get_node(replica).record->is_removed() ||
+             (!replica.is_intact() && intact_count + 1 == replicas.size());
+    });
+    const bool lacks_sources = intact_count < record.get_required_source_count();
+    if (record.is_repair_required() || dropped == replicas.end() ||
+        (lacks_sources && !is_data_loss_accepted(tablet))) {
       return false;
     }
-    const auto replicas = tablet.get_replicas();
-    drop_slot(tablet, std::ranges::find_if_not(replicas, &ReplicaModel::is_intact) - replicas.begin());
+    drop_slot(tablet, dropped - replicas.begin()).is_data_loss_accepted |= lacks_sources;
     return true;
+  }
+
+  [[nodiscard]] bool is_data_loss_accepted(const TabletModel& tablet) const {
+    return tablet.record->is_data_loss_accepted ||
+           std::ranges::any_of(tablet.get_replicas(), [this](const ReplicaModel& replica) {
+             return get_node(replica).record->is_data_loss_accepted;
+           });
   }
 
   void replace_slots(TabletModel& tablet) {
     TabletRecord record = *tablet.record;
     const std::size_t intact_count = tablet.count_intact_voters();
     if (intact_count < record.get_required_source_count()) {
-      record.is_data_loss_accepted |= std::ranges::any_of(
-          tablet.get_replicas(),
-          [this](const ReplicaModel& replica) { return get_node(replica).record->is_data_loss_accepted; });
+      record.is_data_loss_accepted = is_data_loss_accepted(tablet);
       if (!record.is_data_loss_accepted) {
         draft_.data_loss_reason = fmt::format(
             "`tabletdb tablet accept-data-loss`: {} has {} intact replicas, but a rebuild that loses no "
@@ -283,13 +296,14 @@ class ReplicationPlanner {
                             });
   }
 
-  void drop_slot(TabletModel& tablet, std::size_t slot) {
+  TabletRecord& drop_slot(TabletModel& tablet, std::size_t slot) {
     TabletRecord& record = draft_.edit_tablet(tablet);
     record.replicas.erase(record.replicas.begin() + slot);
     record.required_repair_version = record.version + 1;
     record.is_shrinking = record.replicas.size() > model_.tables[tablet.table].replication_factor;
     model_.account_replica(tablet, slot, -1);
     tablet.replicas[slot] = tablet.replicas[--tablet.replica_count];
+    return record;
   }
 
   PlanDraft& draft_;

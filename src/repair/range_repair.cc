@@ -129,17 +129,16 @@ class RangeRepair {
   }
 
   Task<Result<>> raise_fence(const TabletRecord& tablet) {
-    co_return co_await for_each_concurrently(
-        std::views::iota(0UZ, tablet.replicas.size()), tablet.replicas.size(),
-        [&](std::size_t slot) -> Task<Result<>> {
-          topology::FenceRequest request{.table = tablet.table, .range = tablet.range};
-          CO_ASSIGN_OR_RETURN(const auto response,
-                              co_await context_.call_replica(tablet, slot, request, get_step_deadline()));
-          if (response.redirect) {
-            co_return make_error(ErrorCode::closed, "tablet {} changed during its repair", tablet.range);
-          }
-          co_return {};
-        });
+    const std::vector<std::size_t> slots = list_repaired_slots(*context_.view.get_snapshot(), tablet);
+    co_return co_await for_each_concurrently(slots, slots.size(), [&](std::size_t slot) -> Task<Result<>> {
+      topology::FenceRequest request{.table = tablet.table, .range = tablet.range};
+      CO_ASSIGN_OR_RETURN(const auto response,
+                          co_await context_.call_replica(tablet, slot, request, get_step_deadline()));
+      if (response.redirect) {
+        co_return make_error(ErrorCode::closed, "tablet {} changed during its repair", tablet.range);
+      }
+      co_return {};
+    });
   }
 
   Task<Result<>> sync_tablet(const TabletRecord& tablet) {
@@ -162,10 +161,11 @@ class RangeRepair {
 
 bool can_repair(const coordinator::RequestContext& context, const TabletRecord& tablet,
                 bool allows_joining_replica) {
-  return std::ranges::all_of(tablet.replicas, [&](const topology::ReplicaLocation& replica) {
-    return replica.is_voter() ? context.is_responsive(replica)
-                              : allows_joining_replica && replica.role == topology::ReplicaRole::joining;
-  });
+  const auto is_responsive_voter = [&](std::size_t slot) {
+    return tablet.replicas[slot].is_voter() && context.is_responsive(tablet.replicas[slot]);
+  };
+  return (allows_joining_replica || tablet.get_counted_slot_count() == tablet.replicas.size()) &&
+         std::ranges::all_of(list_repaired_slots(*context.view.get_snapshot(), tablet), is_responsive_voter);
 }
 
 Task<Result<std::uint64_t>> repair_range(coordinator::Coordinator& coordinator, topology::Catalog& catalog,

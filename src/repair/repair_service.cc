@@ -2,6 +2,7 @@
 
 #include "repair/range_repair.h"
 #include "repair/replica_pull.h"
+#include "repair/tablet_sync.h"
 
 namespace tabletdb::repair {
 
@@ -68,11 +69,13 @@ Task<> RepairService::publish_repaired_versions() {
 
 bool RepairService::is_due(const LocalTablet& local) const {
   const TimePoint now = context_.runtime.executor.get_time();
-  if (local.slot != 0 || now < local.next_repair_time ||
-      !context_.runtime.cluster_clock.get_bounds().is_synchronized) {
+  if (now < local.next_repair_time || !context_.runtime.cluster_clock.get_bounds().is_synchronized) {
     return false;
   }
   const topology::TabletRecord& tablet = *local.record;
+  if (tablet.is_repair_required()) {
+    return local.slot == list_repaired_slots(*context_.view.get_snapshot(), tablet).front();
+  }
   const TableOptions& options = context_.view.get_snapshot()->get_tables().at(tablet.table)->schema.options;
   const std::chrono::seconds interval =
       std::clamp(options.gc_grace / 3, min_repair_interval, max_repair_interval);
@@ -82,7 +85,7 @@ bool RepairService::is_due(const LocalTablet& local) const {
       tablet.repair_time == WallSeconds()
           ? std::chrono::floor<std::chrono::seconds>(now - start_time_) - offset
           : std::chrono::abs(context_.runtime.cluster_clock.get_lower_bound_seconds() - tablet.repair_time);
-  return tablet.is_repair_required() || age >= interval;
+  return local.slot == 0 && age >= interval;
 }
 
 Task<> RepairService::repair_tablet(LocalTablet& tablet) {

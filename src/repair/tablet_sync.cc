@@ -4,23 +4,48 @@
 
 namespace tabletdb::repair {
 
+std::vector<std::size_t> list_repaired_slots(const topology::Topology& topology,
+                                             const topology::TabletRecord& tablet) {
+  // A joining replica is last.
+  auto slots = std::views::iota(0UZ, tablet.get_counted_slot_count()) | std::ranges::to<std::vector>();
+  const topology::TablePointer table =
+      tablet.is_repair_required() ? topology.find_table(tablet.table) : nullptr;
+  const topology::KeyspaceRecord* keyspace = table ? topology.find_keyspace(table->schema.keyspace) : nullptr;
+  if (keyspace == nullptr || slots.size() <= keyspace->replication_factor) {
+    return slots;
+  }
+  std::vector<std::size_t> remaining_slots;
+  bool is_data_loss_accepted = tablet.is_data_loss_accepted;
+  for (const std::size_t slot : slots) {
+    const topology::NodeRecord* node = topology.find_node(tablet.replicas[slot].node);
+    if (node != nullptr && node->is_removed()) {
+      is_data_loss_accepted |= node->is_data_loss_accepted;
+    } else {
+      remaining_slots.push_back(slot);
+    }
+  }
+  const std::size_t required_count = is_data_loss_accepted ? 1 : tablet.get_required_source_count();
+  return remaining_slots.size() >= required_count ? remaining_slots : slots;
+}
+
 Task<Result<>> TabletSync::run(const coordinator::RequestContext& context,
                                const topology::TabletRecord& tablet, std::stop_token stop) {
-  // A joining replica is last.
-  const auto other_slots = std::views::iota(1UZ, tablet.get_counted_slot_count());
-  if (tablet.range != range_ || tablet.replicas != replicas_) {
+  const std::vector<std::size_t> slots = list_repaired_slots(*context.view.get_snapshot(), tablet);
+  const auto other_slots = slots | std::views::drop(1);
+  if (tablet.range != range_ || tablet.replicas != replicas_ || slots != slots_) {
+    slots_ = slots;
     range_ = tablet.range;
     replicas_ = tablet.replicas;
     differing_ranges_ = replica::PullProgress().differing_ranges;
     pulls_.clear();
     for (const std::size_t slot : other_slots) {
-      pulls_.push_back({0, slot, make_dirty_range(range_)});
+      pulls_.push_back({slots.front(), slot, make_dirty_range(range_)});
     }
   }
   CO_RETURN_IF_ERROR(co_await run_pulls(context, tablet, stop));
   if (const std::optional<DirtyRanges> differing = std::exchange(differing_ranges_, {})) {
     for (const auto& [slot, range] : std::views::cartesian_product(other_slots, differing->ranges)) {
-      pulls_.push_back({slot, 0, range});
+      pulls_.push_back({slot, slots.front(), range});
     }
   }
   co_return co_await run_pulls(context, tablet, stop);

@@ -9,6 +9,12 @@
 
 namespace tabletdb::repair {
 
+// Returns the slots that a repair makes equal: all but a joining one. The repair that lets a tablet drop the
+// slot of a removed node omits that slot, if the others have every write that was acknowledged at QUORUM or
+// the loss is accepted.
+[[nodiscard]] std::vector<std::size_t> list_repaired_slots(const topology::Topology& topology,
+                                                           const topology::TabletRecord& tablet);
+
 class TabletSync {
  public:
   // After a failure, another call resumes if the tablet still has the same range and replicas.
@@ -31,6 +37,7 @@ class TabletSync {
 
   TabletRange range_;
   std::vector<topology::ReplicaLocation> replicas_;
+  std::vector<std::size_t> slots_;
   std::deque<Pull> pulls_;
   std::optional<DirtyRanges> differing_ranges_;  // Set until the first voter has pulled everything.
   std::uint64_t partition_count_ = 0;

@@ -113,5 +113,43 @@ TEST(LoweredFactor, OneReplicaServesAtFloorOneWhileTheOtherIsDown) {
   cluster.expect_all_rows(1);
 }
 
+TEST(LoweredFactor, EndsIfANodeDiesBeforeTheRepair) {
+  for (const std::uint32_t node_count : {2, 3, 4, 5}) {
+    SCOPED_TRACE(node_count);
+    ShrinkingCluster cluster(node_count, 8, Consistency::quorum);
+    for (std::int64_t key = 0; key < 32; ++key) {
+      ASSERT_TRUE(cluster.try_write_row(0, key));
+    }
+    cluster.lower_factor(node_count - 1);
+    cluster.wait_for_shrinking_tablet(false);
+    cluster.crash_node(1);
+    cluster.remove_node(1, node_count == 2);
+    cluster.expect_all_rows(node_count - 1);
+  }
+}
+
+TEST(LoweredFactor, SpreadsTheOnlyRemainingCopyBeforeTwoDeadNodesLeave) {
+  ShrinkingCluster cluster(5, 16, Consistency::quorum);
+  cluster.crash_node(1);
+  cluster.crash_node(2);
+  for (std::int64_t key = 0; key < 64; ++key) {
+    ASSERT_TRUE(cluster.try_write_row(0, key));
+  }
+  cluster.crash_node(3);
+  cluster.crash_node(4);
+  cluster.lower_factor(3);
+  cluster.remove_node(3, false);
+  cluster.remove_node(4, false);
+  cluster.get_simulation().run_for(60s);
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(cluster.schema.id)) {
+    EXPECT_EQ(tablet.get_majority_count(), 3);  // Every quorum includes node 0.
+  }
+  cluster.restart_node(1);
+  cluster.restart_node(2);
+  ASSERT_NO_FATAL_FAILURE(cluster.expect_all_rows(3));
+  cluster.crash_node(0);
+  EXPECT_EQ(cluster.read_all_rows(cluster.schema), cluster.acknowledged_rows);
+}
+
 }  // namespace
 }  // namespace tabletdb::balancer
