@@ -51,7 +51,7 @@ struct TimestampLimit {
 
 // Yields what a ReadCommand selects, in its order. The command's limits are only a hint for chunk size and
 // read-ahead. A chunk can be empty. Bounds advance strictly within a partition. If the source takes writes
-// meanwhile, a later chunk can have a newer partition tombstone or static cells than an earlier one.
+// meanwhile, the chunks of a partition have each of them whole or not at all.
 class PartitionStream {
  public:
   virtual ~PartitionStream() = default;

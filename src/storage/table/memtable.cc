@@ -24,11 +24,25 @@ constexpr std::size_t max_chunk_bytes = 64 * kibibyte;
 // Further updates of existing rows count as overwrites, because a comparison decodes the whole row.
 constexpr std::size_t max_row_comparison_count = 64;
 
+using RangeTombstoneMap = std::map<Bytes, RangeTombstone>;  // Disjoint, by the end of the range.
+
 // What few partitions have.
 struct PartitionHeader {
   Tombstone deletion;
   StoredRow static_row;
-  std::map<Bytes, RangeTombstone> range_tombstones;  // Disjoint, by the end of the range.
+  std::shared_ptr<RangeTombstoneMap> range_tombstones;  // Can be null. A write copies it if it is shared.
+};
+
+// What a stream needs to yield a partition as it was at the stream's first chunk of it.
+struct PartitionSnapshot {
+  std::optional<PartitionHeader> header;
+  // The version, present or not, that each row written since then had. The arena holds the keys and versions.
+  std::map<BytesView, StoredRow> replaced_rows;
+
+  [[nodiscard]] StoredRow find_version(StoredRow current) const {
+    const auto replaced = replaced_rows.find(current.get_key());
+    return replaced == replaced_rows.end() ? current : replaced->second;
+  }
 };
 
 // The first 16 bytes of a key, padded with zeros. A lesser prefix implies a lesser key.
@@ -134,7 +148,11 @@ constexpr std::size_t row_overhead_bytes = sizeof(StoredRow) * 3 / 2;
 constexpr std::size_t partition_overhead_bytes = sizeof(StoredPartition) + (sizeof(PartitionSlot) * 3);
 constexpr std::size_t range_overhead_bytes = sizeof(RangeTombstone) + sizeof(Bytes) + (4 * sizeof(void*));
 
-void add_range_tombstone(std::map<Bytes, RangeTombstone>& tombstones, const RangeTombstone& added) {
+void add_range_tombstone(std::shared_ptr<RangeTombstoneMap>& shared, const RangeTombstone& added) {
+  if (shared.use_count() != 1) {
+    shared = shared ? std::make_shared<RangeTombstoneMap>(*shared) : std::make_shared<RangeTombstoneMap>();
+  }
+  RangeTombstoneMap& tombstones = *shared;
   std::vector<RangeTombstone> merged;
   auto next = tombstones.upper_bound(added.range.start);
   for (; next != tombstones.end() && next->second.range.start < added.range.end;
@@ -169,7 +187,7 @@ class ChunkBudget {
 
 // The next two return what fits in one chunk, and shrink `covered` to exclude the rest.
 
-std::vector<RangeTombstone> read_range_tombstones(const std::map<Bytes, RangeTombstone>& tombstones,
+std::vector<RangeTombstone> read_range_tombstones(const RangeTombstoneMap& tombstones,
                                                   const ScanCursor& cursor, ClusteringRange& covered) {
   const bool is_reversed = cursor.get_command().is_reversed;
   auto first = tombstones.upper_bound(covered.start);
@@ -192,8 +210,8 @@ std::vector<RangeTombstone> read_range_tombstones(const std::map<Bytes, RangeTom
   return parts;
 }
 
-std::vector<Row> read_rows(const StoredPartition& stored, const ScanCursor& cursor,
-                           ClusteringRange& covered) {
+std::vector<Row> read_rows(const StoredPartition& stored, const PartitionSnapshot& snapshot,
+                           const ScanCursor& cursor, ClusteringRange& covered) {
   const bool is_reversed = cursor.get_command().is_reversed;
   auto first = stored.find_row(covered.start);
   auto last = stored.find_row(covered.end);
@@ -206,11 +224,12 @@ std::vector<Row> read_rows(const StoredPartition& stored, const ScanCursor& curs
     }
     if (is_reversed) {
       last = stored.rows.get_previous(last);
-      rows.push_back(stored.rows[last].decode());
-    } else {
-      rows.push_back(stored.rows[first].decode());
-      first = stored.rows.get_next(first);
     }
+    const StoredRow current =
+        stored.rows[is_reversed ? last : std::exchange(first, stored.rows.get_next(first))];
+    const StoredRow version = snapshot.find_version(current);
+    // normalize_partition() removes an empty row.
+    rows.push_back(version.is_present() ? version.decode() : Row{Bytes(current.get_key())});
   }
   if (is_reversed) {
     std::ranges::reverse(rows);
@@ -226,6 +245,9 @@ struct Memtable::Contents {
   SortedSequence<PartitionSlot> partitions;
   // One partition of each token. A binary search takes several times the cache misses. Never iterated.
   boost::unordered_flat_map<Token, StoredPartition*> partitions_by_token;
+  // Of the streams that are between two chunks of a partition. The order of the entries has no effect.
+  using Snapshots = std::multimap<const StoredPartition*, PartitionSnapshot*>;
+  Snapshots snapshots;
   std::size_t partition_count = 0;
   Token first_token = max_token;
   Token last_token = min_token;
@@ -296,6 +318,14 @@ struct Memtable::Contents {
     return has_overwritten_values(versions);
   }
 
+  StoredRow add_row_version(const StoredPartition& stored, StoredRow existing, EncodedRow row) {
+    const StoredRow added = arena.add_version(existing, row);
+    for (auto [entry, end] = snapshots.equal_range(&stored); entry != end; ++entry) {
+      entry->second->replaced_rows.try_emplace(added.get_key(), existing);
+    }
+    return added;
+  }
+
   void apply_row(StoredPartition& stored, EncodedRow row) {
     const KeyPrefix prefix = get_key_prefix(row.clustering_key);
     const bool is_first = prefix < stored.min_prefix;
@@ -309,9 +339,9 @@ struct Memtable::Contents {
     if (!is_first && position != stored.rows.get_end() &&
         stored.rows[position].get_key() == row.clustering_key) {
       has_overwrites = has_overwrites || may_overwrite(stored.rows[position], row);
-      stored.rows[position] = arena.add_version(stored.rows[position], row);
+      stored.rows[position] = add_row_version(stored, stored.rows[position], row);
     } else {
-      stored.rows.insert(position, arena.add_version({}, row));
+      stored.rows.insert(position, add_row_version(stored, {}, row));
       overhead_bytes += row_overhead_bytes;
     }
   }
@@ -353,11 +383,14 @@ struct Memtable::Contents {
   }
 };
 
-// Keeps only keys between chunks, so writes cannot invalidate it.
+// Keeps only keys and a snapshot between chunks, so writes cannot invalidate it.
 class Memtable::Stream final : public PartitionStream {
  public:
   Stream(std::shared_ptr<const Memtable> memtable, ReadCommand command)
       : memtable_(std::move(memtable)), cursor_(std::move(command)) {}
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  ~Stream() override { release_snapshot(); }
 
   Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
     co_await maybe_yield();
@@ -367,19 +400,32 @@ class Memtable::Stream final : public PartitionStream {
     if (cursor_.is_finished()) {
       co_return std::nullopt;
     }
-    if (has_row_slices() && !stored_->header) {
-      if (std::optional<PartitionChunk> chunk = try_read_slice()) {
-        co_return chunk;
-      }
+    std::optional<PartitionChunk> chunk =
+        has_row_slices() && !snapshot_.header ? try_read_slice() : std::nullopt;
+    if (!chunk) {
+      chunk = read_next_chunk();
     }
-    co_return read_next_chunk();
+    if (!cursor_.is_in_partition()) {
+      release_snapshot();
+    } else if (!snapshot_entry_) {
+      snapshot_entry_ = memtable_->contents_->snapshots.emplace(stored_, &snapshot_);
+    }
+    co_return chunk;
   }
 
   [[nodiscard]] bool has_overwrites() const override { return memtable_->contents_->has_overwrites; }
 
  private:
+  void release_snapshot() {
+    if (const auto entry = std::exchange(snapshot_entry_, std::nullopt)) {
+      memtable_->contents_->snapshots.erase(*entry);
+    }
+    snapshot_ = {};
+  }
+
   void begin_next_partition() {
-    const Contents& contents = *memtable_->contents_;
+    Contents& contents = *memtable_->contents_;
+    contents.apply_queued_writes();  // Later writes can have bypassed the queue.
     if (std::exchange(partition_count_, contents.partition_count) == contents.partition_count &&
         stored_ != nullptr) {
       position_ = contents.partitions.get_next(position_);
@@ -391,6 +437,9 @@ class Memtable::Stream final : public PartitionStream {
       return cursor_.finish();
     }
     stored_ = contents.partitions[position_].partition.get();
+    if (stored_->header) {
+      snapshot_.header = *stored_->header;
+    }
     cursor_.begin_partition(contents.partitions[position_].token, stored_->get_key());
   }
 
@@ -424,12 +473,13 @@ class Memtable::Stream final : public PartitionStream {
     }
     const std::size_t first_index = row_columns_->markers.size();
     for (ChunkBudget budget(cursor_); next < end; next = rows.get_next(next)) {
-      const StoredRow row = rows[next];
       if (budget.is_exhausted()) {
-        covered.end = row.get_key();
+        covered.end = rows[next].get_key();
         break;
       }
-      if (!row.parse_inserted(inserted_row_) || !row_columns_->try_add_row(row.get_key(), inserted_row_)) {
+      const StoredRow row = snapshot_.find_version(rows[next]);
+      if (!row.is_present() || !row.parse_inserted(inserted_row_) ||
+          !row_columns_->try_add_row(row.get_key(), inserted_row_)) {
         row_columns_.reset();
         return std::nullopt;
       }
@@ -442,14 +492,16 @@ class Memtable::Stream final : public PartitionStream {
   PartitionChunk read_next_chunk() {
     Partition partition{cursor_.get_key()};
     ClusteringRange covered = cursor_.get_range();
-    if (const PartitionHeader* header = stored_->header.get()) {
+    if (const std::optional<PartitionHeader>& header = snapshot_.header) {
       partition.deletion = header->deletion;
       if (header->static_row.is_present()) {
         partition.static_cells = header->static_row.decode().cells;
       }
-      partition.range_tombstones = read_range_tombstones(header->range_tombstones, cursor_, covered);
+      if (header->range_tombstones) {
+        partition.range_tombstones = read_range_tombstones(*header->range_tombstones, cursor_, covered);
+      }
     }
-    partition.rows = read_rows(*stored_, cursor_, covered);
+    partition.rows = read_rows(*stored_, snapshot_, cursor_, covered);
     partition.range_tombstones = clip_range_tombstones(partition.range_tombstones, covered);
     normalize_partition(partition);
     return cursor_.finish_chunk(std::move(partition), covered);
@@ -461,6 +513,8 @@ class Memtable::Stream final : public PartitionStream {
   SortedSequence<PartitionSlot>::Position
       position_;  // Of stored_, while there are partition_count_ partitions.
   std::size_t partition_count_ = 0;
+  PartitionSnapshot snapshot_;  // Of stored_.
+  std::optional<Contents::Snapshots::iterator> snapshot_entry_;
   std::shared_ptr<RowColumns> row_columns_;  // Shared by consecutive slices, and only appended to.
   std::size_t row_column_bytes_ = 0;
   InsertedRow inserted_row_;  // A member only to reuse its capacity.

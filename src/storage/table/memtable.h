@@ -39,8 +39,8 @@ class Memtable : public std::enable_shared_from_this<Memtable> {
   [[nodiscard]] Timestamp get_max_timestamp() const;
   [[nodiscard]] WallSeconds get_min_expiry_time() const;
 
-  // The stream keeps the memtable alive. It yields every write applied before this call, and may yield later
-  // ones, or parts of them.
+  // The stream keeps the memtable alive. It yields each partition with exactly the writes that were applied
+  // before its first chunk of that partition.
   [[nodiscard]] std::unique_ptr<PartitionStream> create_stream(ReadCommand command) const;
 
  private:
