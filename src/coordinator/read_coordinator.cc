@@ -15,6 +15,9 @@ namespace {
 constexpr Duration min_hedge_delay = 2ms;
 constexpr Duration max_hedge_delay = 50ms;
 constexpr Duration latency_probe_timeout = 1s;
+constexpr std::uint32_t max_repair_row_limit = std::numeric_limits<std::uint32_t>::max();
+constexpr std::uint64_t max_repair_byte_limit = mebibyte;
+constexpr std::uint64_t repair_byte_limit_growth = 8;
 
 using Slots = std::bitset<topology::max_replication_factor>;
 
@@ -28,6 +31,26 @@ void set_continuation(PackedResult& result, Token last_read_token, Token last_to
   if (!result.stopped_at->partition_key && result.stopped_at->token >= last_token) {
     result.stopped_at.reset();
   }
+}
+
+// True if `difference` can make a row disappear.
+bool deletes_rows(const Partition& difference) {
+  return difference.deletion.is_present() || !difference.range_tombstones.empty() ||
+         std::ranges::any_of(difference.rows, [](const Row& row) {
+           return !row.marker.is_present() && std::ranges::all_of(row.cells, [](const Cell& cell) {
+             return cell.is_tombstone() || cell.column == original_key_column;
+           });
+         });
+}
+
+// True if a repair would delete rows of a partition that was read only in part. The rows that replace them
+// can be in the rest, and the repaired replica would then hold half of a batch.
+bool has_partial_deletion(const ReadResult& merged, const std::vector<std::vector<Partition>>& differences) {
+  const std::optional<ReadPosition>& end = merged.stopped_at;
+  return end && end->clustering_bound && std::ranges::any_of(differences, [&](const auto& partitions) {
+           return !partitions.empty() && partitions.back().key.bytes == end->partition_key &&
+                  deletes_rows(partitions.back());
+         });
 }
 
 }  // namespace
@@ -51,6 +74,7 @@ struct ReadCoordinator::Round {
   Slots unrepaired_slots;
   std::optional<Error> storage_error;  // Of one of unrepaired_slots.
   bool asks_all_replicas = false;      // Because a replica could not store the repair of an earlier round.
+  bool needs_more_rows = false;        // The round has no result; see has_partial_deletion().
   Condition changed;
 
   [[nodiscard]] bool has_quorum() const { return responding_slots.size() >= quorum.required_count; }
@@ -65,16 +89,22 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
                                                           TimePoint deadline) {
   const Token token = command.get_start_token();
   bool asks_all_replicas = false;
+  std::uint32_t row_limit = command.row_limit;
   while (true) {
     const auto round = std::make_shared<Round>();
     CO_ASSIGN_OR_RETURN(round->quorum, co_await plan_quorum(context_, schema, token, consistency, deadline));
     const topology::TabletRecord& tablet = *round->quorum.tablet;
     round->request.command = command;
+    round->request.command.row_limit = row_limit;
     round->request.command.last_token = std::min(command.last_token, tablet.range.get_last_token());
     round->request.table_version = round->quorum.table_version;
     round->deadline = deadline;
     round->asks_all_replicas = asks_all_replicas;
     Result<ReconciledRead> read = co_await run_round(round);
+    if (round->needs_more_rows) {
+      row_limit = max_repair_row_limit;
+      continue;
+    }
     if (read && !read->is_repair_complete && !std::exchange(asks_all_replicas, true)) {
       context_.runtime.sync_points.mark("coordinator.read.asked_all_replicas");
       continue;
@@ -123,6 +153,20 @@ Task<Result<ReconciledRead>> ReadCoordinator::reconcile_round(std::shared_ptr<Ro
   auto [merged, differences] =
       reconcile_responses(round->asks_all_replicas ? responses : std::exchange(responses, {}), is_reversed,
                           context_.runtime.cluster_clock.get_lower_bound_seconds());
+  if (has_partial_deletion(merged, differences)) {
+    const ReadCommand& command = round->request.command;
+    round->needs_more_rows = command.row_limit < max_repair_row_limit;
+    if (round->needs_more_rows) {
+      co_return ReconciledRead{};
+    }
+    // A caller that accepts refusals reserves the memory, and reads again.
+    if (command.byte_limit < max_repair_byte_limit &&
+        command.max_result_bytes != std::numeric_limits<std::uint64_t>::max()) {
+      const std::uint64_t byte_limit =
+          std::min(command.byte_limit * repair_byte_limit_growth, max_repair_byte_limit);
+      co_return ReconciledRead{.result = {.refused_bytes = byte_limit}};
+    }
+  }
   round->merged = std::move(merged);
   for (std::size_t index = 0; index < differences.size(); ++index) {
     const std::size_t slot = round->responding_slots[index];

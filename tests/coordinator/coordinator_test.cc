@@ -106,6 +106,22 @@ TEST_F(CoordinatorTest, ReportsAnUnknownOutcomeAsTimeout) {
   EXPECT_EQ(write(2, Consistency::quorum).error().error.code, ErrorCode::timeout);
 }
 
+TEST_F(CoordinatorTest, LimitedReadDoesNotRepairADeletionWithoutTheRowsOfItsBatch) {
+  for (const std::size_t slot : {0, 1, 2}) {
+    write_to_replica(slot, make_row_write(schema, 1, 0, "old", 1));
+  }
+  Partition batch = make_row_deletion(schema, 1, 0, {2, get_wall_seconds()});
+  merge_partition(batch, make_row_write(schema, 1, 1, "new", 2));
+  write_to_replica(0, batch);
+  const ReadCommand command{.table = schema.id, .row_limit = 1};
+  require(cluster.run([&](Shard& shard) {
+    return shard.coordinator->read_packed(schema, command, Consistency::all, get_deadline(shard));
+  }));
+  for (const std::size_t slot : {1, 2}) {
+    EXPECT_TRUE(read_from_replica(slot).partitions == std::vector{batch}) << slot;
+  }
+}
+
 struct TimedWrite {
   bool is_acknowledged = false;
   Duration latency{};

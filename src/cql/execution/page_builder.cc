@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::uint64_t read_row_count_limit = 5000;
 constexpr std::uint64_t read_row_count_growth = 8;
+// More rows than fit target_page_bytes.
+constexpr std::uint64_t max_reread_row_count = target_page_bytes / 8;
 constexpr std::size_t max_read_concurrency = 16;
 constexpr std::uint64_t no_row_limit = std::numeric_limits<std::uint64_t>::max();
 
@@ -132,6 +134,7 @@ KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
     command.row_limit = static_cast<std::uint32_t>(row_limit);
     command.byte_limit = static_cast<std::uint32_t>(read_bytes / command_count);
     command.max_result_bytes = 2 * std::uint64_t{command.byte_limit};
+    read_limits_ = {command.row_limit, command.byte_limit};
   }
   read_concurrency_ = std::min(read_concurrency_ * 2, max_read_concurrency);
   pause_bytes_ = rows_.get_size_bytes() + (2 * read_bytes);
@@ -144,9 +147,19 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now) {
     return false;
   }
   context_.now = now;
-  has_progress_ = true;
   skipped_row_count_ = 0;
   std::optional<ReadPosition> position = add_partitions(result);
+  if (std::exchange(must_reread_, false)) {
+    const ReadLimits limits = grow_read_limits(result);
+    min_read_row_count_ = limits.row_count;
+    if (limits.byte_count > read_limits_.byte_count) {
+      min_read_bytes_ = limits.byte_count;
+    }
+    read_concurrency_ = 1;
+    return false;
+  }
+  has_progress_ = true;
+  is_within_partition_ = position && position->clustering_bound;
   // Reads grow while they stop at their limit, as on dead or filtered rows. They shrink to twice their useful
   // part when they end in rows that a limit on the partition discards.
   if (position && position->partition_key) {
@@ -162,32 +175,74 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now) {
   return !must_pause() && cursor_.get_command_count() > 0;
 }
 
+PageBuilder::ReadLimits PageBuilder::grow_read_limits(const PackedResult& result) const {
+  auto [row_count, byte_count] = read_limits_;
+  if (count_read_rows(result) >= row_count) {
+    row_count = count_read_rows(result) * read_row_count_growth;
+  } else if (result.estimated_bytes < byte_count && row_count < max_reread_row_count) {
+    row_count = max_reread_row_count;  // A replica has counted rows that are not in the result.
+  } else if (byte_count < target_page_bytes) {
+    byte_count = std::min<std::size_t>(byte_count * read_row_count_growth, target_page_bytes);
+  }
+  return {std::min(row_count, max_reread_row_count), byte_count};
+}
+
 // Returns the position up to which the command has now been read, or nothing at its end.
+// Two reads can see different states of a partition. So if the page needs more of the last partition than
+// `result` has, that partition is discarded and read again, until it fills the largest read alone.
 std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& result) {
   std::optional<ReadPosition> position = result.stopped_at;
+  std::optional<ReadPosition> previous_end;
+  const auto can_reread = [&] {
+    return previous_end || (!is_within_partition_ && grow_read_limits(result) != read_limits_);
+  };
+  const auto plan_reread = [&] {
+    must_reread_ = !previous_end;
+    return previous_end;
+  };
   for (const PackedPartition& partition : result.partitions) {
     // The rest of the previous partition had no live data.
     if (partition_key_ && *partition_key_ != partition.header.key) {
-      if (ReadPosition end = finish_partition(); must_pause()) {
-        return end;
+      previous_end = finish_partition();
+      if (must_pause()) {
+        return previous_end;
       }
     }
     const bool is_continued = ends_within(result.stopped_at, partition.header.key);
+    const bool is_tentative = is_continued && can_reread();
+    if (is_tentative && plan_.is_single_group() && !plan_.reads_first_rows_only) {
+      return plan_reread();
+    }
+    const ResultRows::Checkpoint checkpoint = rows_.get_checkpoint();
+    const PartitionProgress initial_progress = partition_;
+    const bool is_resumed = partition_key_.has_value();
     std::optional<ReadPosition> stop_position = add_partition(partition, is_continued);
+    if (is_tentative && !stop_position && !is_full()) {
+      rows_.restore_checkpoint(checkpoint);
+      partition_ = initial_progress;
+      if (!is_resumed) {
+        partition_key_.reset();
+      }
+      if (plan_.grouping) {
+        group_.reset();
+      }
+      return plan_reread();
+    }
     if (stop_position && stop_position->clustering_bound) {
       return stop_position;
     }
     if (stop_position || !is_continued) {
-      ReadPosition end = finish_partition();
+      previous_end = finish_partition();
       if (is_continued || (must_pause() && &partition != &result.partitions.back())) {
-        return end;
+        return previous_end;
       }
     }
   }
   if (partition_key_ && !ends_within(position, *partition_key_)) {
-    finish_partition();
+    previous_end = finish_partition();
   }
-  return position;
+  const bool ends_in_absent_partition = position && position->clustering_bound && !partition_key_;
+  return ends_in_absent_partition && can_reread() ? plan_reread() : position;
 }
 
 std::optional<ReadPosition> PageBuilder::add_partition(const PackedPartition& partition, bool is_continued) {

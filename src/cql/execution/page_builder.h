@@ -37,6 +37,15 @@ class PageBuilder {
   [[nodiscard]] Page finish_page();
 
  private:
+  struct ReadLimits {
+    std::uint64_t row_count = 0;
+    std::size_t byte_count = 0;
+
+    friend bool operator==(const ReadLimits&, const ReadLimits&) = default;
+  };
+
+  // Raises the one of read_limits_ at which `result` stopped, unless it has its maximum.
+  [[nodiscard]] ReadLimits grow_read_limits(const PackedResult& result) const;
   [[nodiscard]] bool has_reached_limit() const;
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool must_pause() const { return is_full() || rows_.get_size_bytes() >= pause_bytes_; }
@@ -70,6 +79,9 @@ class PageBuilder {
   std::optional<RowGroup> group_;
   Bytes group_start_bound_;  // The clustering bound before the first row of group_.
   bool has_progress_ = false;
+  bool is_within_partition_ = false;  // This page has taken a result that ended within a partition.
+  bool must_reread_ = false;          // add_partitions() has taken nothing of the current result.
+  ReadLimits read_limits_;            // Of the current result.
 
   // The size of the next reads.
   std::uint64_t min_read_row_count_ = 1;

@@ -50,6 +50,13 @@ void ResultRows::add_row(const EvaluationContext& context) {
   }
 }
 
+void ResultRows::restore_checkpoint(const Checkpoint& checkpoint) {
+  page_.row_count = checkpoint.row_count;
+  page_.rows.resize(checkpoint.row_bytes);
+  sort_entries_.resize(plan_.sorts_across_partitions() ? checkpoint.row_count : 0);
+  sort_entry_bytes_ = checkpoint.sort_entry_bytes;
+}
+
 Page ResultRows::take_page(std::uint64_t row_limit) {
   if (!plan_.sorts_across_partitions()) {
     return std::move(page_);

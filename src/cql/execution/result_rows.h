@@ -7,6 +7,12 @@ namespace tabletdb::cql {
 
 class ResultRows {
  public:
+  struct Checkpoint {
+    std::uint32_t row_count = 0;
+    std::size_t row_bytes = 0;
+    std::size_t sort_entry_bytes = 0;
+  };
+
   // `plan` must outlive this object.
   explicit ResultRows(const SelectPlan& plan) : plan_(plan) {}
 
@@ -14,6 +20,12 @@ class ResultRows {
   void add_row(const EvaluationContext& context);
   [[nodiscard]] std::uint32_t get_row_count() const { return page_.row_count; }
   [[nodiscard]] std::size_t get_size_bytes() const { return page_.rows.size() + sort_entry_bytes_; }
+
+  [[nodiscard]] Checkpoint get_checkpoint() const {
+    return {page_.row_count, page_.rows.size(), sort_entry_bytes_};
+  }
+  // Removes the rows that were added after `checkpoint`.
+  void restore_checkpoint(const Checkpoint& checkpoint);
 
   // If the plan sorts across partitions, sorts the rows and keeps the first `row_limit`.
   [[nodiscard]] Page take_page(std::uint64_t row_limit);
