@@ -69,7 +69,12 @@ std::vector<Bytes> create_seeds() {
 bool run_input(BytesView input) {
   const auto file = std::make_shared<MemoryFile>();
   file->contents = input;
-  file->info = {.size_bytes = input.size(), .first_token = min_token, .last_token = max_token};
+  // The id and the format version of the seeds.
+  file->info = {.id = {0, 1},
+                .size_bytes = input.size(),
+                .first_token = min_token,
+                .last_token = max_token,
+                .summary = ContentSummary{}};
   simulation::Simulation simulation(1);
   return simulation.run(simulation.get_executor(), [&] { return read_file(file); });
 }

@@ -273,7 +273,7 @@ TEST_F(SSTableTest, OtherFormatVersionIsUnsupported) {
   const std::size_t footer_offset = file->contents.size() - footer_bytes;
   Bytes footer = file->contents.substr(footer_offset, 16);
   footer[8] = 3;
-  append_section_checksum(footer, footer_offset);
+  append_section_checksum(footer, footer_offset + compute_checksum_salt(file->info.id));
   file->contents.replace(footer_offset, footer_bytes, footer);
   const Error error = read_file(file, {}).error();
   EXPECT_EQ(error.code, ErrorCode::unsupported);

@@ -2,25 +2,29 @@
 
 #include <xxhash.h>
 
+#include "base/codec.h"
+
 namespace tabletdb::storage {
 namespace {
 
 constexpr BytesView magic = "tdbs";
 
-std::uint64_t compute_section_checksum(BytesView contents, std::uint64_t offset) {
-  return XXH3_64bits_withSeed(contents.begin(), contents.size(), offset);
+std::uint64_t compute_section_checksum(BytesView contents, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(contents.begin(), contents.size(), seed);
 }
 
 }  // namespace
 
-void append_section_checksum(Bytes& contents, std::uint64_t offset) {
-  ByteWriter(contents).write_little_endian(compute_section_checksum(contents, offset));
+std::uint64_t compute_checksum_salt(FileId file) { return compute_section_checksum(encode(file), 0); }
+
+void append_section_checksum(Bytes& contents, std::uint64_t seed) {
+  ByteWriter(contents).write_little_endian(compute_section_checksum(contents, seed));
 }
 
-std::optional<BytesView> verify_section(BytesView section, std::uint64_t offset) {
+std::optional<BytesView> verify_section(BytesView section, std::uint64_t seed) {
   ByteReader reader(section);
   const BytesView contents = reader.read_raw(section.size() - sizeof(std::uint64_t));
-  if (reader.read_little_endian<std::uint64_t>() != compute_section_checksum(contents, offset) ||
+  if (reader.read_little_endian<std::uint64_t>() != compute_section_checksum(contents, seed) ||
       reader.has_failed()) {
     return std::nullopt;
   }

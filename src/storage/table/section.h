@@ -1,5 +1,5 @@
 // An SSTable is a sequence of sections: data blocks, index nodes and, last, the footer. Each ends with a
-// checksum of its contents and its offset, so bytes that are intact but misplaced are detected too.
+// checksum of its contents, its offset and its file's id, so intact but misplaced bytes are detected too.
 // Pure functions.
 #pragma once
 
@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "model/ids.h"
 
 namespace tabletdb::storage {
 
@@ -22,10 +23,11 @@ struct SectionLocation {
   friend bool operator==(const SectionLocation&, const SectionLocation&) = default;
 };
 
-// Appends the checksum to `contents`, which will start at `offset` in the file.
-void append_section_checksum(Bytes& contents, std::uint64_t offset);
+// The `seed` of a section is its offset plus this. In format version 1 it is only the offset.
+[[nodiscard]] std::uint64_t compute_checksum_salt(FileId file);
+void append_section_checksum(Bytes& contents, std::uint64_t seed);
 // Returns the contents, or nothing if the checksum does not match.
-[[nodiscard]] std::optional<BytesView> verify_section(BytesView section, std::uint64_t offset);
+[[nodiscard]] std::optional<BytesView> verify_section(BytesView section, std::uint64_t seed);
 
 // The contents of the footer, which directly follows the root of the index.
 [[nodiscard]] Bytes encode_footer(std::uint64_t root_size);

@@ -1,5 +1,7 @@
 #include "storage/table/section_loader.h"
 
+#include <xxhash.h>
+
 namespace tabletdb::storage {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr std::uint64_t bulk_read_bytes = 64 * kibibyte;
 constexpr std::uint64_t max_read_ahead_bytes = 256 * kibibyte;
 // A leaf can lie between two consecutive blocks.
 constexpr std::uint64_t max_sequential_gap_bytes = 16 * kibibyte;
+// The sections of format version 1 do not identify their file. A file up to this size is verified whole.
+constexpr std::uint64_t max_verified_file_bytes = mebibyte;
 
 }  // namespace
 
@@ -66,8 +70,13 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_root() {
   if (std::shared_ptr<const IndexNode> cached = find_cached<IndexNode>(SectionCache::root_offset)) {
     co_return cached;
   }
-  const std::uint64_t tail_bytes = std::min(file_bytes_, cache_ ? tail_read_bytes : bulk_read_bytes);
+  const bool verifies_file = !has_checksum_salt_ && file_bytes_ <= max_verified_file_bytes;
+  const std::uint64_t tail_bytes =
+      verifies_file ? file_bytes_ : std::min(file_bytes_, cache_ ? tail_read_bytes : bulk_read_bytes);
   CO_RETURN_IF_ERROR(co_await fill_buffer({file_bytes_ - tail_bytes, tail_bytes}));
+  if (verifies_file && XXH3_64bits(buffer_.data(), buffer_.size()) != file_checksum_) {
+    co_return make_corruption_error("checksum mismatch in the file", 0);
+  }
   const std::uint64_t footer_offset = file_bytes_ - footer_bytes;
   CO_ASSIGN_OR_RETURN(const BytesView footer, co_await read_section({footer_offset, footer_bytes}));
   const Result<std::uint64_t> root_size = decode_footer(footer);
@@ -135,8 +144,9 @@ Task<Result<BytesView>> SectionLoader::read_section(SectionLocation location,
     CO_RETURN_IF_ERROR(co_await fill_buffer(
         {location.offset - (is_backward_ ? extra_bytes : 0), location.size + extra_bytes}));
   }
-  const std::optional<BytesView> contents = verify_section(
-      BytesView(buffer_).substr(location.offset - buffer_offset_, location.size), location.offset);
+  const std::optional<BytesView> contents =
+      verify_section(BytesView(buffer_).substr(location.offset - buffer_offset_, location.size),
+                     location.offset + (has_checksum_salt_ ? compute_checksum_salt(file_id_) : 0));
   if (!contents) {
     co_return make_corruption_error("checksum mismatch in the section", location.offset);
   }

@@ -19,7 +19,9 @@ class SectionLoader {
         cache_(std::move(cache)),
         statistics_(cache_ && is_partition_read ? &cache_->get_statistics() : nullptr),
         file_id_(file.id),
-        file_bytes_(file.size_bytes) {}
+        file_bytes_(file.size_bytes),
+        file_checksum_(file.checksum),
+        has_checksum_salt_(file.summary.has_value()) {}
 
   Task<Result<std::shared_ptr<const IndexNode>>> load_root();
   Task<Result<std::shared_ptr<const IndexNode>>> load_leaf(SectionLocation location);
@@ -45,6 +47,8 @@ class SectionLoader {
   PartitionReadStatistics* statistics_;  // Of cache_, or null.
   FileId file_id_;
   std::uint64_t file_bytes_;
+  std::uint64_t file_checksum_;
+  bool has_checksum_salt_;  // Not from the footer, which could be that of another file.
   Bytes buffer_;
   std::uint64_t buffer_offset_ = 0;
   SectionLocation previous_block_;

@@ -231,7 +231,7 @@ class SSTableWriter::Encoder {
   }
 
   SectionLocation write_section() {
-    append_section_checksum(section_, info_.size_bytes);
+    append_section_checksum(section_, info_.size_bytes + compute_checksum_salt(info_.id));
     const SectionLocation location{info_.size_bytes, section_.size()};
     XXH3_64bits_update(&file_hash_, section_.data(), section_.size());
     info_.size_bytes += section_.size();
