@@ -235,9 +235,12 @@ class MergingStream final : public PartitionStream {
     if (!try_concatenate_slices(merged)) {
       for (MergeInput* input : active_) {
         pieces_.push_back(input->take_until(bound, is_reversed_));
+        merged.hidden_bytes +=
+            std::exchange(input->chunk.hidden_bytes, 0) + estimate_row_bytes(pieces_.back());
       }
       has_overwrites_ = has_overwrites_ || (detects_overwrites_ && has_overwritten_values(pieces_));
       merged.partition = merge_pieces(pieces_);
+      merged.hidden_bytes -= estimate_row_bytes(merged.partition);
     }
     for (MergeInput* input : active_) {
       if (input->chunk.bound == bound) {
@@ -263,6 +266,14 @@ class MergingStream final : public PartitionStream {
 };
 
 }  // namespace
+
+std::size_t estimate_row_bytes(const Partition& partition) {
+  std::size_t row_bytes = 0;
+  for (const Row& row : partition.rows) {
+    row_bytes += estimate_size(row);
+  }
+  return row_bytes;
+}
 
 void encode_custom(ByteWriter& writer, const PartitionChunk& chunk) {
   encode_value(writer, chunk.partition);

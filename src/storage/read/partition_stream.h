@@ -23,10 +23,14 @@ struct PartitionChunk {
   std::optional<Bytes> bound;
   // Ascending, and each not empty. If there is one, `partition` has only its key.
   boost::container::small_vector<RowSlice, 1> row_slices;
+  // The estimated size of the row data that was read for this chunk, but is deleted or overwritten.
+  std::size_t hidden_bytes = 0;
 
   // Moves the rows of `row_slices` into `partition`.
   void expand_row_slices();
 };
+
+[[nodiscard]] std::size_t estimate_row_bytes(const Partition& partition);
 
 // For base/codec.h. REQUIRES: the chunk has no row_slices.
 void encode_custom(ByteWriter& writer, const PartitionChunk& chunk);

@@ -30,6 +30,7 @@ class ResultBuilder {
     if (!chunk.bound && !has_rows_ && has_data_) {
       ++row_count_;
     }
+    hidden_bytes_ += chunk.hidden_bytes;
     const bool is_end = !chunk.bound && command_.partition_key;
     if (!is_end && is_limit_reached()) {
       result_.stopped_at = {partition.key.token, partition.key.bytes, chunk.bound};
@@ -59,9 +60,12 @@ class ResultBuilder {
 
  private:
   static constexpr std::size_t min_row_count_for_slices = 32;
+  // Bounds the work of a read whose rows are hidden, and so reach no other limit.
+  static constexpr std::size_t max_hidden_bytes = 16 * mebibyte;
 
   [[nodiscard]] bool is_limit_reached() const {
-    return row_count_ >= command_.row_limit || byte_count_ >= command_.byte_limit;
+    return row_count_ >= command_.row_limit || byte_count_ >= command_.byte_limit ||
+           hidden_bytes_ >= max_hidden_bytes + command_.byte_limit;
   }
 
   // The removed rows count towards row_limit, which so bounds the work of a read.
@@ -144,6 +148,7 @@ class ResultBuilder {
   bool has_rows_ = false;
   std::size_t row_count_ = 0;
   std::size_t byte_count_ = 0;
+  std::size_t hidden_bytes_ = 0;
 };
 
 }  // namespace

@@ -503,8 +503,11 @@ class Memtable::Stream final : public PartitionStream {
     }
     partition.rows = read_rows(*stored_, snapshot_, cursor_, covered);
     partition.range_tombstones = clip_range_tombstones(partition.range_tombstones, covered);
+    const std::size_t stored_bytes = estimate_row_bytes(partition);
     normalize_partition(partition);
-    return cursor_.finish_chunk(std::move(partition), covered);
+    PartitionChunk chunk = cursor_.finish_chunk(std::move(partition), covered);
+    chunk.hidden_bytes = stored_bytes - estimate_row_bytes(chunk.partition);
+    return chunk;
   }
 
   std::shared_ptr<const Memtable> memtable_;
