@@ -20,7 +20,7 @@ class ResultBuilder {
       chunk.expand_row_slices();
     }
     if (!partition.is_empty() && !std::exchange(has_data_, true)) {
-      byte_count_ += estimate_header_size(partition);
+      header_bytes_ = estimate_header_size(partition);
     }
     has_rows_ = has_rows_ || !partition.rows.empty();
     count_rows(chunk);
@@ -30,6 +30,8 @@ class ResultBuilder {
     if (!chunk.bound && !has_rows_ && has_data_) {
       ++row_count_;
     }
+    // Every page repeats the header, so a large one would leave no room for rows if it counted first.
+    byte_count_ += chunk.bound ? 0 : std::exchange(header_bytes_, 0);
     hidden_bytes_ += chunk.hidden_bytes;
     const bool is_end = !chunk.bound && command_.partition_key;
     if (!is_end && is_limit_reached()) {
@@ -90,15 +92,13 @@ class ResultBuilder {
 
   // Takes all rows of the slices without building them, unless they reach a limit.
   bool try_pack_slices(const PartitionChunk& chunk) {
-    const std::size_t header_bytes = has_data_ ? 0 : estimate_header_size(chunk.partition);
     std::size_t row_count = 0;
     std::size_t row_bytes = 0;
     for (const RowSlice& slice : chunk.row_slices) {
       row_count += slice.last - slice.first;
       row_bytes += slice.estimate_size();
     }
-    if (row_count_ + row_count >= command_.row_limit ||
-        byte_count_ + header_bytes + row_bytes >= command_.byte_limit) {
+    if (row_count_ + row_count >= command_.row_limit || byte_count_ + row_bytes >= command_.byte_limit) {
       return false;
     }
     for (const RowSlice& slice : chunk.row_slices) {
@@ -107,9 +107,12 @@ class ResultBuilder {
     if (pieces_.empty()) {
       pieces_.push_back(chunk.partition);
     }
-    has_data_ = has_rows_ = true;
+    if (!std::exchange(has_data_, true)) {
+      header_bytes_ = estimate_header_size(chunk.partition);
+    }
+    has_rows_ = true;
     row_count_ += row_count;
-    byte_count_ += header_bytes + row_bytes;
+    byte_count_ += row_bytes;
     partition_.row_count += row_count;
     result_.estimated_bytes += row_bytes;
     return true;
@@ -148,6 +151,7 @@ class ResultBuilder {
   bool has_rows_ = false;
   std::size_t row_count_ = 0;
   std::size_t byte_count_ = 0;
+  std::size_t header_bytes_ = 0;  // Of partition_. They count when it ends.
   std::size_t hidden_bytes_ = 0;
 };
 
