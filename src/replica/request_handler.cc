@@ -39,12 +39,13 @@ Task<Result<PackedReadResponse>> RequestHandler::handle_read(topology::PackedRea
   if (!permit) {
     CO_ASSIGN_OR_RETURN(permit, co_await read_limiter_.acquire(request.command, context));
   }
+  const TimePoint deadline = context.deadline;
   auto serving = co_await admission_.admit(query, std::move(context));
   if (!serving) {
     co_return make_refusal<PackedReadResponse>(query, std::move(serving).error());
   }
   admission_.count_request(*serving->replica);
-  auto result = co_await serving->replica->read_packed(request.command);
+  auto result = co_await serving->replica->read_packed(request.command, {}, deadline);
   if (!result) {
     co_return make_refusal<PackedReadResponse>(query, std::move(result).error());
   }

@@ -158,13 +158,17 @@ class ResultBuilder {
 }  // namespace
 
 Task<Result<PackedResult>> collect_packed_result(PartitionStream& stream, const ReadCommand& command,
-                                                 std::function<void(Partition&)> filter) {
+                                                 std::function<void(Partition&)> filter,
+                                                 std::function<Result<>()> check_deadline) {
   ResultBuilder builder(command, std::move(filter));
   bool has_enabled_slices = false;
   while (true) {
     CO_ASSIGN_OR_RETURN(std::optional<PartitionChunk> chunk, co_await stream.read_chunk());
     if (!chunk || !builder.add_chunk(*std::move(chunk))) {
       co_return builder.finish();
+    }
+    if (check_deadline) {
+      CO_RETURN_IF_ERROR(check_deadline());
     }
     if (builder.prefers_slices() && !std::exchange(has_enabled_slices, true)) {
       stream.enable_row_slices();

@@ -130,7 +130,8 @@ Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command) {
   co_return unpack_result(std::move(result));
 }
 
-Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command, TimestampLimit limit) {
+Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command, TimestampLimit limit,
+                                                      TimePoint deadline) {
   CO_RETURN_IF_ERROR(check_open());
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   const Token start_token = command.get_start_token();
@@ -161,8 +162,14 @@ Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command
       remove_dropped_cells(partition, dropped_column_ids);
     };
   }
+  const auto check_deadline = [&clock = shard_.runtime.executor, deadline]() -> Result<> {
+    if (clock.get_time() > deadline) {
+      return make_error(ErrorCode::timeout, "the read did not end before its deadline");
+    }
+    return {};
+  };
   CO_ASSIGN_OR_RETURN(PackedResult result,
-                      co_await collect_packed_result(*stream, command, std::move(filter)));
+                      co_await collect_packed_result(*stream, command, std::move(filter), check_deadline));
   if (!result.stopped_at && last_token < command.last_token) {
     result.stopped_at = ReadPosition{last_token};
   }

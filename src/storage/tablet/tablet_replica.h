@@ -88,8 +88,10 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   // Makes the write visible in this step, in the group that covers its token now.
   [[nodiscard]] Result<> apply(LoggedWrite write);
   // Sees every write applied before the task starts. Returns tombstones too. Stops at the last token of this
-  // replica if the command goes on. REQUIRES: the replica covers command.get_start_token().
-  Task<Result<PackedResult>> read_packed(const ReadCommand& command, TimestampLimit limit = {});
+  // replica if the command goes on. Fails with `timeout` after `deadline`.
+  // REQUIRES: the replica covers command.get_start_token().
+  Task<Result<PackedResult>> read_packed(const ReadCommand& command, TimestampLimit limit = {},
+                                         TimePoint deadline = no_deadline);
   Task<Result<ReadResult>> read(const ReadCommand& command);
   // A lower bound of the timestamps of the data within `tokens` that the repairs up to `repaired_version`
   // have not covered; max_timestamp if there is none.
