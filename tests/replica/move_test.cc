@@ -1,6 +1,7 @@
 // What a move carries, and at what cost.
 #include <gmock/gmock.h>
 
+#include "model/reconcile.h"
 #include "tests/replica/scenario.h"
 
 namespace tabletdb::test {
@@ -52,6 +53,32 @@ TEST(Move, ReportsWhatItSentAndDropped) {
                report.overlapped_major_compaction || report.overlapped_split_compaction);
   EXPECT_EQ(scenario.get_source().replicas->get_status().pending_cleanup_count, 0);
   scenario.verify();
+}
+
+TEST(Move, CarriesAnUnflushedRowAboveTheLargestWriteOfTheDestination) {
+  SimulatedCluster cluster({.node_count = 1, .disk_capacity_bytes = 512 * mebibyte});
+  const TableSchema schema = cluster.create_table("table", 1, 1, make_table_options());
+  const std::size_t destination = cluster.begin_add_node(
+      [](server::NodeOptions& options) { options.disk_capacity_bytes = 32 * mebibyte; });
+  ASSERT_TRUE(cluster.get_simulation().run_until([&] { return cluster.is_serving(destination); }));
+  Partition expected{make_partition_key(1)};
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    Partition write = make_row_write(schema, 1, 0, make_value(1, index, 50 * kibibyte), 1);
+    write.rows[0].cells[0].path = std::to_string(index);
+    require(cluster.run([&](server::Shard& shard) { return write_partition(shard, schema, write); }));
+    merge_partition(expected, write);
+  }
+  ASSERT_GT(estimate_size(expected), cluster.get_shard(destination).storage->get_max_write_bytes());
+  server::Shard& source = cluster.get_shard(cluster.list_tablets(schema.id).at(0).replicas[0]);
+  const MoveId move = cluster.begin_move(schema.id, {}, 0, destination);
+  ASSERT_EQ(run_until_ended(cluster, source, move).stage, MoveStage::done);
+  const topology::ReplicaLocation location = cluster.list_tablets(schema.id).at(0).replicas[0];
+  const ReadCommand command{.table = schema.id};
+  const ReadResult result =
+      require(cluster.run_on_shard(cluster.get_shard(location), [&](server::Shard& shard) {
+        return shard.storage->find_replica(location.incarnation, 0)->read(command);
+      }));
+  EXPECT_TRUE(result.partitions == std::vector{expected});
 }
 
 TEST(Move, ReportsABackupPinThatComesAndGoesDuringIt) {

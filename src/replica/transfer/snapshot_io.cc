@@ -1,5 +1,7 @@
 #include "replica/transfer/snapshot_io.h"
 
+#include "base/codec.h"
+#include "model/partition_split.h"
 #include "model/reconcile.h"
 #include "runtime/cluster_clock_wait.h"
 #include "runtime/task_group.h"
@@ -10,6 +12,15 @@ namespace {
 
 // Mutations in flight share one sync of the log.
 constexpr std::size_t log_concurrency = 1024;
+
+Task<Result<>> write_mutation(const ReplicaContext& shard, storage::TabletReplica& replica,
+                              BytesView mutation, TimePoint deadline) {
+  const IncarnationId incarnation = replica.get_descriptor().incarnation;
+  const std::array inputs{storage::WriteInput{incarnation, mutation, storage::SpacePriority::recovery}};
+  CO_ASSIGN_OR_RETURN(auto logged_writes, co_await shard.storage.log_writes(inputs, deadline));
+  CO_ASSIGN_OR_RETURN(auto logged, std::move(logged_writes.front()));
+  co_return replica.apply(std::move(logged));
+}
 
 }  // namespace
 
@@ -80,13 +91,18 @@ std::vector<Bytes> encode_mutations(const std::vector<storage::PartitionChunk>& 
 
 Task<Result<>> write_mutations(const ReplicaContext& shard, storage::TabletReplica& replica,
                                const std::vector<Bytes>& mutations, TimePoint deadline) {
-  const IncarnationId incarnation = replica.get_descriptor().incarnation;
   co_return co_await for_each_concurrently(
       mutations, log_concurrency, [&](const Bytes& mutation) -> Task<Result<>> {
-        const std::array inputs{storage::WriteInput{incarnation, mutation, storage::SpacePriority::recovery}};
-        CO_ASSIGN_OR_RETURN(auto logged_writes, co_await shard.storage.log_writes(inputs, deadline));
-        CO_ASSIGN_OR_RETURN(auto logged, std::move(logged_writes.front()));
-        co_return replica.apply(std::move(logged));
+        if (mutation.size() <= shard.storage.get_max_write_bytes()) {
+          co_return co_await write_mutation(shard, replica, mutation, deadline);
+        }
+        CO_ASSIGN_OR_RETURN(Partition partition, decode<Partition>(mutation));
+        const std::vector<Partition> pieces = split_partition(std::move(partition));
+        const auto write_piece = [&](const Partition& piece) -> Task<Result<>> {
+          const Bytes encoded = encode(piece);
+          co_return co_await write_mutation(shard, replica, encoded, deadline);
+        };
+        co_return co_await for_each_concurrently(pieces, log_concurrency, write_piece);
       });
 }
 
