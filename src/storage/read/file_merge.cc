@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/read/merge_memory.h"
 #include "storage/table/scan_cursor.h"
 
 namespace tabletdb::storage {
@@ -9,8 +10,9 @@ namespace {
 
 class DeferredFiles final : public DeferredSources {
  public:
-  DeferredFiles(SSTableReader& reader, std::vector<SourceFile> files, const ReadCommand& command)
-      : reader_(reader), files_(std::move(files)), command_(command) {}
+  DeferredFiles(SSTableReader& reader, std::vector<SourceFile> files, const ReadCommand& command,
+                std::shared_ptr<MergeMemory> memory)
+      : reader_(reader), files_(std::move(files)), command_(command), memory_(std::move(memory)) {}
 
   // Defers or skips the files whose bounds allow it, and returns the others.
   std::vector<SourceFile> take_leading_files() {
@@ -50,7 +52,7 @@ class DeferredFiles final : public DeferredSources {
     SourceFile& file = *heap_.front().file;
     std::ranges::pop_heap(heap_, LaterBound{command_.is_reversed});
     heap_.pop_back();
-    return reader_.create_stream(std::move(file.contents), file.info, command_);
+    return limit_merge_memory(reader_.create_stream(std::move(file.contents), file.info, command_), memory_);
   }
 
  private:
@@ -69,6 +71,7 @@ class DeferredFiles final : public DeferredSources {
   SSTableReader& reader_;
   std::vector<SourceFile> files_;
   const ReadCommand& command_;
+  std::shared_ptr<MergeMemory> memory_;
   std::vector<Entry> heap_;
 };
 
@@ -76,13 +79,20 @@ class DeferredFiles final : public DeferredSources {
 
 std::unique_ptr<PartitionStream> merge_files(SSTableReader& reader, std::vector<SourceFile> files,
                                              const ReadCommand& command,
-                                             std::vector<std::unique_ptr<PartitionStream>> sources) {
+                                             std::vector<std::unique_ptr<PartitionStream>> sources,
+                                             TimePoint deadline) {
+  const auto memory =
+      files.size() > 1 ? std::make_shared<MergeMemory>(reader.get_large_merge_slots(), deadline) : nullptr;
   std::unique_ptr<DeferredFiles> deferred;
   if (command.partition_key && files.size() > 1) {
-    deferred = std::make_unique<DeferredFiles>(reader, std::move(files), command);
+    deferred = std::make_unique<DeferredFiles>(reader, std::move(files), command, memory);
     files = deferred->take_leading_files();
   }
+  const std::size_t first_file_index = sources.size();
   add_file_streams(reader, std::move(files), command, CachePolicy::use, sources);
+  for (std::size_t index = first_file_index; memory && index < sources.size(); ++index) {
+    sources[index] = limit_merge_memory(std::move(sources[index]), memory);
+  }
   return merge_streams(std::move(sources), command.is_reversed, std::move(deferred));
 }
 

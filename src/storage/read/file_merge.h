@@ -10,6 +10,6 @@ namespace tabletdb::storage {
 // Merges `files` with `sources`, through the cache. REQUIRES: `reader` and `command` outlive the stream.
 [[nodiscard]] std::unique_ptr<PartitionStream> merge_files(
     SSTableReader& reader, std::vector<SourceFile> files, const ReadCommand& command,
-    std::vector<std::unique_ptr<PartitionStream>> sources);
+    std::vector<std::unique_ptr<PartitionStream>> sources, TimePoint deadline = no_deadline);
 
 }  // namespace tabletdb::storage

@@ -42,7 +42,7 @@ class ResultBuilder {
     }
     if (!partition.is_empty()) {
       result_.pack_rows(partition_, std::exchange(partition.rows, {}));
-      pieces_.push_back(std::move(partition));
+      add_header_piece(std::move(partition));
     }
     if (!chunk.bound) {
       finish_partition();
@@ -130,6 +130,17 @@ class ResultBuilder {
         chunk.bound = get_position_after_row({}, row.clustering_key, is_reversed).clustering_bound;
         return clip_partition(chunk.partition, get_range_before(*chunk.bound, is_reversed));
       }
+    }
+  }
+
+  // Every chunk repeats the partition tombstone and the static cells, so only the first piece keeps those.
+  void add_header_piece(Partition piece) {
+    if (!pieces_.empty()) {
+      merge_partition(pieces_.front(),
+                      {piece.key, std::exchange(piece.deletion, {}), std::exchange(piece.static_cells, {})});
+    }
+    if (pieces_.empty() || !piece.is_empty()) {
+      pieces_.push_back(std::move(piece));
     }
   }
 

@@ -226,6 +226,8 @@ std::shared_ptr<const ClusteringRange> SSTableReader::find_clustering_bounds(Fil
                          : std::shared_ptr<const ClusteringRange>(*root, &(*root)->get_clustering_bounds());
 }
 
+Semaphore& SSTableReader::get_large_merge_slots() { return cache_->get_large_merge_slots(); }
+
 PartitionReadStatistics SSTableReader::get_statistics() const { return cache_->get_statistics(); }
 
 std::size_t SSTableReader::get_cached_bytes() const { return cache_->get_size_bytes(); }

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "runtime/semaphore.h"
 #include "storage/files/file_info.h"
 #include "storage/read/partition_stream.h"
 
@@ -48,6 +49,9 @@ class SSTableReader {
 
   // The file does not affect a read of clustering keys outside the result. Null unless the root is cached.
   [[nodiscard]] std::shared_ptr<const ClusteringRange> find_clustering_bounds(FileId file);
+
+  // Held by a read whose merge has large rows of many files in memory.
+  [[nodiscard]] Semaphore& get_large_merge_slots();
 
   [[nodiscard]] PartitionReadStatistics get_statistics() const;
   // The entries of a deleted file need no removal: they age out.

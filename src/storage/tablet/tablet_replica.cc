@@ -154,7 +154,7 @@ Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command
       }
     }
   }
-  const auto stream = merge_files(shard_.reader, std::move(files), command, std::move(sources));
+  const auto stream = merge_files(shard_.reader, std::move(files), command, std::move(sources), deadline);
   std::function<void(Partition&)> filter;
   if (!dropped_column_ids.empty()) {
     filter = [&](Partition& partition) {
