@@ -1,0 +1,191 @@
+"""Open bugs of statements, values and batches."""
+
+import contextlib
+import os
+import shutil
+import signal
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cassandra import ConsistencyLevel, DriverException
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, ExecutionProfile, NoHostAvailable
+from cassandra.policies import RoundRobinPolicy
+from cassandra.query import SimpleStatement
+
+from tests.integration.cql_frames import connect_raw_client, encode_bytes, encode_query
+from tests.integration.test_cql_schema_changes import create_keyspace, execute_all
+from tests.known_bugs.promise import check_promise
+from tools.local_cluster import kill_processes, open_driver_session, pause_processes, wait_until
+
+ONE_TABLET = "tablets = {'initial_count': 1}"
+
+
+@pytest.fixture
+def start_keyspace(start_cluster, connect):
+    def start(node_count=1, replication_factor=1):
+        cluster = start_cluster(node_count=node_count, shard_count=1)
+        session = connect(cluster)
+        create_keyspace(session, replication_factor)
+        return cluster, session
+
+    return start
+
+
+def get_tablet(cluster, table):
+    (tablet,) = cluster.run("tablet", "list", f"fleet.{table}")["tablets"]
+    return tablet
+
+
+def split_nodes(cluster, table):
+    """Returns the nodes that have a replica of the table's one tablet, and the others."""
+    names = {replica["node"] for replica in get_tablet(cluster, table)["replicas"]}
+    return [[node for node in cluster.get_nodes() if (node.name in names) == has] for has in (True, False)]
+
+
+@pytest.mark.known_bug("K35", is_race=True)
+def test_an_unlogged_batch_on_one_partition_survives_whole_or_not_at_all(start_keyspace, connect):
+    cluster, session = start_keyspace(3, 3)
+    first, *others = cluster.get_nodes()
+    session.execute("CREATE TABLE t (p int, c int, PRIMARY KEY (p, c)) WITH tablets = {'initial_count': 64}")
+    batch = session.prepare(
+        "BEGIN UNLOGGED BATCH INSERT INTO t (p, c) VALUES (:p, 0) USING TIMEOUT 1s;"
+        " INSERT INTO t (p, c) VALUES (:p, 1) APPLY BATCH"
+    )
+    read = session.prepare("SELECT * FROM t WHERE p = :p AND c = 0")
+    host = session.cluster.metadata.get_host(first.host)
+
+    def count_successes(statement):
+        success_count = 0
+        for future in [session.execute_async(statement, {"p": key}, host=host) for key in range(64)]:
+            with contextlib.suppress(DriverException, NoHostAvailable):
+                future.result()
+                success_count += 1
+        return success_count
+
+    for node in others:
+        os.kill(node.pid, signal.SIGSTOP)
+    assert count_successes(batch) == 0
+    cluster.kill_nodes(*(node.name for node in others))
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.restart_nodes, others[0].name)
+        wait_until(lambda: count_successes(read), "a quorum answers")
+        kill_processes([first.pid])  # Before the catch-up has copied the second rows.
+    shutil.rmtree(first.data_directory)
+    cluster.restart_nodes()
+    rows = connect(cluster).execute("SELECT p, count(*) FROM fleet.t GROUP BY p")
+    keys = [key for key, row_count in rows if row_count == 1]
+    check_promise(not keys, f"only one of two rows is left of the batches for the keys {keys}")
+
+
+class PreferredHostPolicy(RoundRobinPolicy):
+    def __init__(self, address):
+        super().__init__()
+        self.address = address
+
+    def make_query_plan(self, *arguments):
+        return sorted(super().make_query_plan(*arguments), key=lambda host: host.address != self.address)
+
+
+@pytest.mark.known_bug("K36", is_race=True)
+def test_an_append_is_applied_once_if_its_connection_is_lost(start_keyspace):
+    cluster, session = start_keyspace(4, 3)
+    session.execute(f"CREATE TABLE t (p int PRIMARY KEY, l list<int>) WITH {ONE_TABLET}")
+    replicas, (coordinator,) = split_nodes(cluster, "t")
+
+    def read_lists():
+        return [
+            row.l
+            for row in session.execute(
+                "SELECT l FROM t", host=session.cluster.metadata.get_host(replicas[1].host)
+            )
+        ]
+
+    profile = ExecutionProfile(load_balancing_policy=PreferredHostPolicy(coordinator.host))
+    with open_driver_session(replicas[1:], execution_profiles={EXEC_PROFILE_DEFAULT: profile}) as writer:
+        wait_until(lambda: len(writer.get_pool_state()) == 4, "the driver is connected to every node")
+        append = SimpleStatement(
+            "UPDATE fleet.t SET l = l + [1] WHERE p = 1", consistency_level=ConsistencyLevel.ALL
+        )
+        outcomes = []
+        with pause_processes([replicas[0].pid]):
+            writer.execute_async(append).add_callbacks(outcomes.append, outcomes.append)
+            wait_until(lambda: outcomes or read_lists(), "the first attempt is applied")
+            cluster.kill_nodes(coordinator.name)
+        wait_until(lambda: outcomes, "the append ends")
+    check_promise(read_lists() != [[1, 1]], "one append has added two elements")
+
+
+@pytest.mark.known_bug("K38")
+def test_a_prepared_value_keeps_the_type_of_an_added_field(start_keyspace):
+    _, session = start_keyspace()
+    schema = ["CREATE TYPE cargo (a int)", "CREATE TABLE t (p int PRIMARY KEY, v frozen<cargo>)"]
+    execute_all(session, *schema, "ALTER TYPE cargo ADD b int")
+    insert = session.prepare("INSERT INTO t (p, v) VALUES (1, ?)")
+    execute_all(session, "DROP TABLE t", "DROP TYPE cargo", *schema, "ALTER TYPE cargo ADD b float")
+    try:
+        session.execute(insert, [(1, 42)])
+    except DriverException:
+        return
+    value = session.execute("SELECT v.b FROM t").one()[0]
+    check_promise(value == 42, f"42 was stored as {value}")
+
+
+@pytest.mark.known_bug("K46")
+def test_a_varint_key_keeps_its_bytes(start_keyspace):
+    cluster, session = start_keyspace()
+    session.execute("CREATE TABLE t (p int, c varint, PRIMARY KEY (p, c))")
+    with connect_raw_client(cluster.get_nodes()[0]) as client:
+        parameters = struct.pack(">HBH", 1, 1, 1) + encode_bytes(b"\xff\x80")
+        client.exchange_frame(encode_query("INSERT INTO fleet.t (p, c) VALUES (1, ?)", parameters))
+    key = session.execute("SELECT varint_as_blob(c) FROM t").one()[0]
+    check_promise(key == b"\xff\x80", f"the key ff80 is read as {key.hex()}")
+
+
+@pytest.mark.known_bug("K47")
+def test_a_short_bound_tuple_gains_no_null_fields(start_keyspace):
+    cluster, session = start_keyspace()
+    session.execute("CREATE TABLE t (p int PRIMARY KEY, v tuple<set<int>, int>)")
+    value = encode_bytes(encode_bytes(struct.pack(">i", 0)))
+    with connect_raw_client(cluster.get_nodes()[0]) as client:
+        parameters = struct.pack(">HBH", 1, 1, 1) + value
+        client.exchange_frame(encode_query("INSERT INTO fleet.t (p, v) VALUES (1, ?)", parameters))
+        result = client.exchange_frame(encode_query("SELECT v FROM fleet.t"))
+    check_promise(result.endswith(value), f"the value {value.hex()} is read as {result[-16:].hex()}")
+
+
+@pytest.mark.known_bug("N33", is_race=True)
+def test_one_row_with_many_slow_selectors_delays_no_other_request(start_keyspace):
+    cluster, session = start_keyspace()
+    execute_all(session, "CREATE TABLE t (p int PRIMARY KEY)", "INSERT INTO t (p) VALUES (1)")
+    selectors = ", ".join(["count(p + (decimal) 1e19990)"] * 1000)
+    with connect_raw_client(cluster.get_nodes()[0]) as client:
+        client.connection.settimeout(150)
+        client.connection.sendall(encode_query(f"SELECT {selectors} FROM fleet.t WHERE p = 1", stream=1))
+        time.sleep(0.5)
+        client.connection.sendall(encode_query("SELECT p FROM fleet.t WHERE p = 1", stream=2))
+        streams = [client.receive_frame()[0] for _ in range(2)]
+    check_promise(streams == [2, 1], "a read of one row waited for seconds of decimal arithmetic")
+
+
+@pytest.mark.known_bug("K67")
+def test_a_table_without_batches_is_purged_while_the_batch_log_has_no_quorum(start_keyspace):
+    cluster, session = start_keyspace(3)
+    execute_all(
+        session,
+        "CREATE TABLE batched (p int PRIMARY KEY)",
+        "BEGIN BATCH DELETE FROM batched WHERE p IN (1, 2) APPLY BATCH",
+        f"CREATE TABLE t (p int PRIMARY KEY) WITH gc_grace_seconds = 0 AND {ONE_TABLET}",
+    )
+    (replica,), others = split_nodes(cluster, "t")
+    cluster.kill_nodes(*(node.name for node in others))
+    session.execute(
+        f"DELETE FROM t WHERE p IN {tuple(range(10_000))}",
+        host=session.cluster.metadata.get_host(replica.host),
+    )
+    time.sleep(3)  # Deletion times have a resolution of one second.
+    for command in ("flush", "repair", "compact"):
+        cluster.run(command, "fleet.t")
+    file_bytes = sum(path.stat().st_size for path in replica.data_directory.rglob("*.sst"))
+    check_promise(file_bytes < 20_000, f"the tombstones still take {file_bytes} bytes")
