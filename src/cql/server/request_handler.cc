@@ -243,8 +243,9 @@ CqlResult<> RequestHandler::authorize_and_bind(const Statement& statement, State
 
 Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& request,
                                                             ValueGenerator& generator) {
-  CO_ASSIGN_OR_RETURN(const ResolvedStatement resolved,
-                      shard_.statements.resolve_statement(request.call, keyspace_));
+  CO_ASSIGN_OR_RETURN(
+      const ResolvedStatement resolved,
+      shard_.statements.resolve_statement(request.call, keyspace_, can_rebind_values(driver_kind_)));
   const StatementPointer& statement = resolved.statement;
   CO_RETURN_IF_ERROR(authorize_and_bind(*statement, request));
   const EvaluationContext evaluation{
@@ -296,7 +297,8 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, V
   statements.reserve(request.calls.size());
   // As in Cassandra, an error in the text of any statement precedes an error in the values of another.
   for (const StatementCall& call : request.calls) {
-    CO_ASSIGN_OR_RETURN(ResolvedStatement resolved, shard_.statements.resolve_statement(call, keyspace_));
+    CO_ASSIGN_OR_RETURN(ResolvedStatement resolved, shard_.statements.resolve_statement(
+                                                        call, keyspace_, can_rebind_values(driver_kind_)));
     statements.push_back(std::move(resolved.statement));
     co_await maybe_yield();
   }
