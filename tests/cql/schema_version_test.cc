@@ -74,6 +74,25 @@ TEST_F(Server, ListRemovalFindsAnElementFromBeforeAlterType) {
                                  encode_long_string(R"([[{"number": 3, "dock": null}]])")));
 }
 
+TEST_F(Server, UseDoesNotRedirectARunningBatch) {
+  run_statement(
+      "CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
+  run_statement("CREATE TABLE other.t (p int PRIMARY KEY)");
+  run_statement("USE k");
+  constexpr std::uint16_t statement_count = 1000;
+  Bytes body = "\x01"s + serialize_integer(statement_count);
+  for (int key = 0; key < statement_count; ++key) {
+    body += "\0"s + encode_long_string(fmt::format("INSERT INTO t (p) VALUES ({})", key)) + "\0\0"s;
+  }
+  client.send_bytes(
+      encode_request_frame(0, Opcode::batch, body + "\0\x01\0"s) +
+      encode_request_frame(1, Opcode::query, encode_long_string("USE other") + encode_parameters()));
+  EXPECT_THAT(client.receive_response(), SucceedsWithSuffix("other"));
+  EXPECT_THAT(client.receive_response(), SucceedsWithSuffix(""));
+  EXPECT_THAT(client.run_query("SELECT count(*) FROM k.t"),
+              SucceedsWithSuffix(serialize_integer<std::int64_t>(statement_count)));
+}
+
 TEST_F(Server, PreparedIdSurvivesAlterTypeButNotAnotherTypeOfThatName) {
   const auto prepare_id = [&] {
     client.send_frames(Opcode::prepare, encode_long_string("UPDATE k.u SET v = ? WHERE p = 1"));

@@ -7,6 +7,7 @@ import pytest
 
 from tests.integration import test_memory_bounds
 from tests.integration.cql_frames import (
+    BATCH,
     INVALID,
     PREPARE,
     connect_raw_client,
@@ -39,6 +40,11 @@ def prepare_many_json_inserts(_session, client, _node):
         client.exchange_frame(encode_frame(PREPARE, encode_bytes(text.encode())))
 
 
+def batch_many_json_inserts(_session, client, _node):
+    statement = b"\0" + encode_bytes(b"""INSERT INTO k.wide JSON '{"p": 1}' DEFAULT UNSET""") + b"\0\0"
+    client.exchange_frame(encode_frame(BATCH, struct.pack(">BH", 1, 1000) + statement * 1000 + b"\0\1\0"))
+
+
 def bind_short_values_of_a_wide_type(session, client, _node):
     session.execute(f"CREATE TYPE k.readings (tags frozen<set<int>>, {WIDE_COLUMNS})")
     session.execute("ALTER TABLE k.t ADD readings frozen<list<readings>>")
@@ -55,6 +61,7 @@ def bind_short_values_of_a_wide_type(session, client, _node):
         select_many_maxima,
         describe_many_times,
         prepare_many_json_inserts,
+        batch_many_json_inserts,
         bind_short_values_of_a_wide_type,
     ],
 )

@@ -61,6 +61,8 @@ class ModificationPlan {
   ModificationPlan(Analyzer& analyzer, const ast::Modification& statement);
 
   [[nodiscard]] const TableSchema& get_table() const { return table_->schema; }
+  // Owns the schema to which the mutations point.
+  [[nodiscard]] const topology::TablePointer& get_table_record() const { return table_; }
   // For StatementMetadata::partition_key_indexes.
   [[nodiscard]] std::vector<std::uint16_t> get_routing_indexes() const;
 

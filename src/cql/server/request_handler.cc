@@ -57,6 +57,7 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore:
   ++total_request_count_;
   ++recent_request_count_.get_current(start_time);
   ValueGenerator generator = assign_time(*request);
+  const std::string keyspace = keyspace_;  // A later USE can run before this request ends.
   CqlResult<Response> response;
   // Such a write waits in this frame, because each further one would cost several cache misses.
   if (std::optional<PreparedWrite> prepared = try_start_write(*request, generator)) {
@@ -71,20 +72,20 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore:
       report_routing(prepared->resolved, std::get<StatementRequest>(*request).call.bound.values, *response);
     }
   } else {
-    response = co_await dispatch_request(*request, generator);
+    response = co_await dispatch_request(*request, keyspace, generator);
   }
   const Runtime& runtime = shard_.services.runtime;
   if (!response && generator.is_time_refused()) {
     std::ignore = co_await wait_for_synchronization(runtime);
     generator = assign_time(*request, generator.get_default_timestamp());
-    response = co_await dispatch_request(*request, generator);
+    response = co_await dispatch_request(*request, keyspace, generator);
   }
   // A failed attempt that is repeated has written nothing to a table that still exists.
   for (SchemaRetry retry(shard_.services); !response;) {
     if (!co_await retry.prepare_retry(response.error())) {
       break;
     }
-    response = co_await dispatch_request(*request, generator);
+    response = co_await dispatch_request(*request, keyspace, generator);
   }
   // The commit wait: afterwards every coordinator's time is later. Replication has usually taken longer.
   if (const WallTime commit_time = generator.get_commit_time();
@@ -142,18 +143,20 @@ std::optional<RequestHandler::PreparedWrite> RequestHandler::try_start_write(Req
   return PreparedWrite{*std::move(resolved), *std::move(write), is_owned};
 }
 
-Task<CqlResult<Response>> RequestHandler::dispatch_request(Request& request, ValueGenerator& generator) {
+Task<CqlResult<Response>> RequestHandler::dispatch_request(Request& request, std::string_view keyspace,
+                                                           ValueGenerator& generator) {
   if (auto* statement = std::get_if<StatementRequest>(&request);
       statement != nullptr && state_ == State::ready) {
-    return execute_statement(*statement, generator);
+    return execute_statement(*statement, keyspace, generator);
   }
   if (auto* batch = std::get_if<BatchRequest>(&request); batch != nullptr && state_ == State::ready) {
-    return execute_batch(*batch, generator);
+    return execute_batch(*batch, keyspace, generator);
   }
-  return answer_immediately(request);
+  return answer_immediately(request, keyspace);
 }
 
-Task<CqlResult<Response>> RequestHandler::answer_immediately(const Request& request) {
+Task<CqlResult<Response>> RequestHandler::answer_immediately(const Request& request,
+                                                             std::string_view keyspace) {
   if (std::holds_alternative<OptionsRequest>(request)) {
     co_return shard_.supported;
   }
@@ -177,7 +180,7 @@ Task<CqlResult<Response>> RequestHandler::answer_immediately(const Request& requ
     event_types_ |= registration->event_types;
     co_return Response{Opcode::ready};
   }
-  co_return shard_.statements.prepare_statement(std::get<PrepareRequest>(request).text, keyspace_);
+  co_return shard_.statements.prepare_statement(std::get<PrepareRequest>(request).text, keyspace);
 }
 
 CqlResult<Response> RequestHandler::start_session(const StartupRequest& request) {
@@ -242,10 +245,11 @@ CqlResult<> RequestHandler::authorize_and_bind(const Statement& statement, State
 }
 
 Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& request,
+                                                            std::string_view keyspace,
                                                             ValueGenerator& generator) {
   CO_ASSIGN_OR_RETURN(
       const ResolvedStatement resolved,
-      shard_.statements.resolve_statement(request.call, keyspace_, can_rebind_values(driver_kind_)));
+      shard_.statements.resolve_statement(request.call, keyspace, can_rebind_values(driver_kind_)));
   const StatementPointer& statement = resolved.statement;
   CO_RETURN_IF_ERROR(authorize_and_bind(*statement, request));
   const EvaluationContext evaluation{
@@ -288,41 +292,52 @@ void RequestHandler::report_routing(const ResolvedStatement& resolved, std::span
   }
 }
 
-Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, ValueGenerator& generator) {
+Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, std::string_view keyspace,
+                                                        ValueGenerator& generator) {
   CO_RETURN_IF_ERROR(catch_cql_error([&] { check_batch_size(request.calls.size()); }));
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
   CO_ASSIGN_OR_RETURN(auto slot, co_await acquire_evaluation_slot(shard_.services));
-  const WallSeconds now = generator.get_seconds();
-  std::vector<StatementPointer> statements;  // They own the schemas to which `writes` points.
-  statements.reserve(request.calls.size());
-  // As in Cassandra, an error in the text of any statement precedes an error in the values of another.
-  for (const StatementCall& call : request.calls) {
-    CO_ASSIGN_OR_RETURN(ResolvedStatement resolved, shard_.statements.resolve_statement(
-                                                        call, keyspace_, can_rebind_values(driver_kind_)));
-    statements.push_back(std::move(resolved.statement));
-    co_await maybe_yield();
-  }
+  // By keyspace and name. The statements are not kept, because each can be as large as its table's schema.
+  std::map<std::pair<std::string_view, std::string_view>, topology::TablePointer> tables;
   WriteSet writes;
-  for (std::size_t index = 0; index < statements.size(); ++index) {
-    StatementCall& call = request.calls[index];
-    const StatementPointer& statement = statements[index];
-    const ModificationPlan* plan = statement->find_modification();
-    if (plan == nullptr) {
-      co_return make_cql_error(CqlErrorCode::invalid, "A batch can hold only INSERT, UPDATE and DELETE");
+  // As in Cassandra, an error in the text of any statement precedes an error in the values of another.
+  CqlResult<> evaluated;
+  for (StatementCall& call : request.calls) {
+    CO_ASSIGN_OR_RETURN(const ResolvedStatement resolved,
+                        shard_.statements.resolve_statement(call, keyspace, can_rebind_values(driver_kind_)));
+    if (const ModificationPlan* plan = resolved.statement->find_modification()) {
+      const topology::TablePointer& table = plan->get_table_record();
+      if (tables.try_emplace({table->schema.keyspace, table->schema.name}, table).first->second != table) {
+        co_return std::unexpected(CqlError{.has_newer_schema = true});
+      }
     }
-    CO_RETURN_IF_ERROR(authorize_statement(*statement));
-    CO_RETURN_IF_ERROR(bind_values(statement->metadata, call.bound));
-    CO_RETURN_IF_ERROR(catch_cql_error([&] {
-      plan->add_mutations({.variables = call.bound.values, .now = now, .generator = &generator},
-                          *request.options.default_timestamp, writes);
-    }));
+    if (evaluated) {
+      evaluated = evaluate_batch_member(*resolved.statement, call.bound, *request.options.default_timestamp,
+                                        generator, writes);
+    }
     co_await maybe_yield();
   }
+  CO_RETURN_IF_ERROR(evaluated);
   CqlResult<Response> response =
       co_await execute_writes(shard_.services, std::move(slot), writes, request.options.consistency,
                               request.is_logged ? WriteType::batch : WriteType::unlogged_batch);
   record_request(shard_, shard_.requests.writes, start_time, response);
   co_return response;
+}
+
+CqlResult<> RequestHandler::evaluate_batch_member(const Statement& statement, BoundValues& bound,
+                                                  Timestamp timestamp, ValueGenerator& generator,
+                                                  WriteSet& writes) const {
+  const ModificationPlan* plan = statement.find_modification();
+  if (plan == nullptr) {
+    return make_cql_error(CqlErrorCode::invalid, "A batch can hold only INSERT, UPDATE and DELETE");
+  }
+  RETURN_IF_ERROR(authorize_statement(statement));
+  RETURN_IF_ERROR(bind_values(statement.metadata, bound));
+  return catch_cql_error([&] {
+    plan->add_mutations({.variables = bound.values, .now = generator.get_seconds(), .generator = &generator},
+                        timestamp, writes);
+  });
 }
 
 std::pair<ClientIdentity, ClientLoad> RequestHandler::describe_client() {

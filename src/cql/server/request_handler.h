@@ -17,6 +17,8 @@
 
 namespace tabletdb::cql {
 
+class WriteSet;
+
 // What the connections of a shard share.
 struct ShardContext {
   ShardServices services;
@@ -65,13 +67,19 @@ class RequestHandler {
   CqlResult<> authorize_and_bind(const Statement& statement, StatementRequest& request);
   // The fast path of dispatch_request(), for a prepared write of one partition.
   std::optional<PreparedWrite> try_start_write(Request& request, ValueGenerator& generator);
-  Task<CqlResult<Response>> dispatch_request(Request& request, ValueGenerator& generator);
-  Task<CqlResult<Response>> answer_immediately(const Request& request);
+  // `keyspace` is that of the connection when the request arrived.
+  Task<CqlResult<Response>> dispatch_request(Request& request, std::string_view keyspace,
+                                             ValueGenerator& generator);
+  Task<CqlResult<Response>> answer_immediately(const Request& request, std::string_view keyspace);
   CqlResult<Response> start_session(const StartupRequest& request);
   Task<CqlResult<Response>> log_in(const LoginRequest& request);
   [[nodiscard]] CqlResult<> authorize_statement(const Statement& statement) const;
-  Task<CqlResult<Response>> execute_statement(StatementRequest& request, ValueGenerator& generator);
-  Task<CqlResult<Response>> execute_batch(BatchRequest& request, ValueGenerator& generator);
+  Task<CqlResult<Response>> execute_statement(StatementRequest& request, std::string_view keyspace,
+                                              ValueGenerator& generator);
+  Task<CqlResult<Response>> execute_batch(BatchRequest& request, std::string_view keyspace,
+                                          ValueGenerator& generator);
+  CqlResult<> evaluate_batch_member(const Statement& statement, BoundValues& bound, Timestamp timestamp,
+                                    ValueGenerator& generator, WriteSet& writes) const;
   void report_routing(const ResolvedStatement& resolved, std::span<const ValueView> values,
                       Response& response);
   void record_slow_request(const Request& request, Duration duration, const CqlResult<Response>& response);
