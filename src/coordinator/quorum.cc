@@ -159,7 +159,7 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
 
 bool is_rejection(ErrorCode code) {
   return code == ErrorCode::unavailable || code == ErrorCode::overloaded || code == ErrorCode::disk_full ||
-         code == ErrorCode::conflict;
+         code == ErrorCode::conflict || code == ErrorCode::invalid_argument;
 }
 
 bool is_transient(ErrorCode code) {
