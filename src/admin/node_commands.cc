@@ -174,7 +174,12 @@ CommandResult get_removal_progress(const Command& command) {
 
 CommandResult accept_data_loss(const Command& command) {
   CO_RETURN_IF_ERROR(co_await command.context.catalog.refresh(command.stop));
-  CO_ASSIGN_OR_RETURN(const auto tables, co_await command.get_target_tables());
+  CO_ASSIGN_OR_RETURN(auto tables, co_await command.get_target_tables());
+  CO_ASSIGN_OR_RETURN(const std::string target, command.get_string("target"));
+  if (topology::TablePointer batch_log = command.get_topology()->find_batch_log();
+      batch_log && target.empty()) {
+    tables.push_back(std::move(batch_log));
+  }
   const balancer::ClusterLoads loads = co_await collect_loads(command);
   const auto topology = command.get_topology();
   std::vector<topology::TabletChange> changes;

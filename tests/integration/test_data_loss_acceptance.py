@@ -62,3 +62,21 @@ def test_only_replica_is_replaced_although_no_node_can_leave(start_cluster, conn
     session = connect(cluster)
     assert list(session.execute("SELECT * FROM scratch.rows")) == []
     assert_rows(session)
+
+
+def test_acceptance_without_a_target_covers_the_batch_log(start_cluster, connect):
+    cluster = start_cluster(node_count=1)
+    session = connect(cluster)
+    create_rows(session, replication_factor=1)
+    inserts = " ".join(f"INSERT INTO fleet.trucks (id) VALUES ({key});" for key in range(20))
+    session.execute(f"BEGIN BATCH {inserts} APPLY BATCH")
+    cluster.run("compaction", "pause")
+    cluster.run("flush", "system_batches")
+    cluster.kill_nodes()
+    paths = list(cluster.get_nodes()[0].data_directory.rglob("*.sst"))
+    assert paths
+    for path in paths:
+        path.unlink()
+    cluster.restart_nodes()
+    assert cluster.run("tablet", "accept-data-loss")["tablet_count"] > 0
+    cluster.run("wait", "--timeout", 60)
