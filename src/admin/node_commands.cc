@@ -78,11 +78,11 @@ bool is_rebuild_blocked(const topology::Topology& topology, const balancer::Clus
             !balancer::is_replica_lost(shards->second[replica.shard].report->load, tablet, replica));
   };
   // With consistency_floor ONE, any voter can have the only copy of a write.
-  const std::size_t required_count = std::max<std::size_t>(
-      tablet.get_required_source_count(),
-      topology.find_table(tablet.table)->schema.options.consistency_floor == Consistency::one
-          ? std::ranges::count_if(tablet.replicas, &topology::ReplicaLocation::is_voter)
-          : 0);
+  const std::size_t required_count =
+      std::max<std::size_t>(tablet.get_required_source_count(),
+                            topology.find_table(tablet.table)->get_stored_floor() == Consistency::one
+                                ? std::ranges::count_if(tablet.replicas, &topology::ReplicaLocation::is_voter)
+                                : 0);
   return !tablet.is_data_loss_accepted &&
          std::cmp_less(std::ranges::count_if(tablet.replicas, is_intact), required_count);
 }

@@ -56,7 +56,7 @@ Result<> check_data_loss(const ClusterModel& model, NodeId node) {
     if (tablet.count_intact_voters() < required_count) {
       example = fmt::format("{} would have {} intact replicas, but needs {}", model.describe_tablet(tablet),
                             tablet.count_intact_voters(), required_count);
-    } else if (model.tables[tablet.table].record->schema.options.consistency_floor == Consistency::one) {
+    } else if (model.tables[tablet.table].record->get_stored_floor() == Consistency::one) {
       example = fmt::format("{} has consistency_floor ONE", model.describe_tablet(tablet));
     } else {
       continue;

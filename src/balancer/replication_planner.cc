@@ -88,7 +88,7 @@ class ReplicationPlanner {
   }
 
   [[nodiscard]] bool needs_loss_acceptance(const TabletModel& tablet) const {
-    return model_.tables[tablet.table].record->schema.options.consistency_floor == Consistency::one &&
+    return model_.tables[tablet.table].record->get_stored_floor() == Consistency::one &&
            !tablet.record->is_data_loss_accepted &&
            std::ranges::any_of(tablet.get_replicas(), [this](const ReplicaModel& replica) {
              return replica.is_voter && replica.is_failed && !get_node(replica).record->is_data_loss_accepted;

@@ -206,6 +206,15 @@ TEST_P(ReplicationPlannerTest, RebuildsAReplicaWithConsistencyFloorOneOnlyAfterA
   expect_settled(3, 1);
 }
 
+TEST_P(ReplicationPlannerTest, ARaisedConsistencyFloorCountsOnlyAfterItsRepair) {
+  create_cluster(6, 1, 3);
+  cluster.update_table(table, [](auto& record) { record.is_floor_repair_due = true; });
+  EXPECT_THAT(cluster.check_decommission(nodes[0], removed),
+              FailsWith(ErrorCode::invalid_argument, "consistency_floor ONE"));
+  cluster.lost_replicas = {get_first_tablet().replicas[0].incarnation};
+  EXPECT_THAT(poll_and_plan().waiting_for, HasSubstr("accept-data-loss"));
+}
+
 TEST_P(ReplicationPlannerTest, TheAcceptanceOfANodeReachesOnlyTheTabletsThatNeedIt) {
   create_cluster(6, 1, 3);
   cluster.set_node_state(nodes[0], removed);
