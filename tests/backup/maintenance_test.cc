@@ -1,6 +1,6 @@
 // List, verify, cancel, delete and the schedule.
 #include "backup/objects/deletion_marker.h"
-#include "tests/backup/backup_cluster.h"
+#include "tests/backup/backup_fixture.h"
 
 namespace tabletdb::backup {
 namespace {
@@ -10,12 +10,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-class BackupMaintenance : public testing::Test {
+class BackupMaintenance : public BackupFixture {
  protected:
-  BackupMaintenance() { cluster.write_rows(schema, rows); }
-
-  BackupId take_backup() { return cluster.expect_complete(cluster.start_backup()).id; }
-
   // Afterwards no earlier file is live.
   void replace_all_files() {
     const RowMap new_rows = generate_rows(0, 200, 100, ++write_count);
@@ -56,14 +52,6 @@ class BackupMaintenance : public testing::Test {
     EXPECT_LT(cluster.get_time() - start_time, 2s);
   }
 
-  void set_schedule(std::uint64_t retained_count) {
-    require(cluster.call_operator(SetScheduleRequest{test_location, "", 20s, retained_count}));
-  }
-  Schedule get_schedule() { return require(cluster.call_operator(GetScheduleRequest{})).schedule.value(); }
-
-  BackupCluster cluster;
-  TableSchema schema = cluster.create_table("events", 3, 4, make_unsplit_options());
-  RowMap rows = generate_rows(0, 200, 1000);
   std::int64_t write_count = 0;
 };
 

@@ -114,7 +114,13 @@ Task<Result<>> BackupDriver::write_backup() {
   }
   co_return co_await job_.retry([&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(files_directory)));
-    co_return co_await write_manifest(*store_, get_manifest_key(id_, complete.start_time), complete, stop_);
+    // A complete backup never changes, whatever the job's record says.
+    const std::string key = get_manifest_key(id_, complete.start_time);
+    if (const auto size_bytes = co_await store_->get_object_size(key, stop_);
+        size_bytes || size_bytes.error().code != ErrorCode::not_found) {
+      co_return size_bytes.transform([](std::uint64_t) {});
+    }
+    co_return co_await write_manifest(*store_, key, complete, stop_);
   });
 }
 

@@ -29,6 +29,22 @@ Task<> create_driver_task(BackupContext& context, RunningJob& job) {
   }
 }
 
+// Fails if the job needs no driver.
+Task<Result<>> check_resumable(BackupContext& context, RunningJob& job) {
+  // The watch can report an old version of a job that has finished; then this fails.
+  CO_RETURN_IF_ERROR(co_await job.update_record([](JobRecord&) {}));
+  CO_ASSIGN_OR_RETURN(const RebuildId rebuild_id,
+                      co_await context.jobs.read_rebuild_id(job.get_driver_stop_token()));
+  if (job.get_record().rebuild_id == rebuild_id) {
+    co_return {};
+  }
+  job.set_note(NoteKind::failure,
+               "etcd was restored to a time at which this job was unfinished; it may have ended since, so it "
+               "is not resumed");
+  CO_RETURN_IF_ERROR(co_await job.finish());
+  co_return make_error(ErrorCode::closed, "job {} has finished", job.get_record().status.id);
+}
+
 }  // namespace
 
 // A driver can have thousands of runnable tasks, behind which no client request may wait.
@@ -70,8 +86,7 @@ Task<> JobScheduler::watch_jobs(TaskGroup& term) {
 Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {
   const BackupId id = record.status.id;
   RunningJob job(context_, std::move(record), stop);
-  // The watch can report an old version of a job that has finished; then this fails.
-  if (const Result<> result = co_await job.update_record([](JobRecord&) {}); result) {
+  if (const Result<> result = co_await check_resumable(context_, job); result) {
     TaskGroup publisher(context_.runtime.executor);
     publisher.spawn(job.publish_progress(publisher.get_stop_token()));
     co_await drive_job(context_, job);

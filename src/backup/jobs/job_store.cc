@@ -49,6 +49,17 @@ Result<> check_admission(const JobRecord& job, const std::vector<JobRecord>& job
   return {};
 }
 
+// The nodes keep no job records, but they detect a restored etcd that lacks a version of the cluster record.
+Task<Result<>> raise_cluster_version(topology::TransactionBuilder& transaction) {
+  const std::string key(topology::cluster_key);
+  CO_ASSIGN_OR_RETURN(auto cluster, co_await transaction.read<topology::ClusterRecord>(key));
+  if (cluster) {
+    ++cluster->version;
+    transaction.write(topology::encode_entry(key, *cluster));
+  }
+  co_return {};
+}
+
 }  // namespace
 
 std::string_view format_as(JobKind kind) {
@@ -76,6 +87,7 @@ Task<Result<>> JobStore::create_job(JobRecord job, std::stop_token stop) {
     CO_RETURN_IF_ERROR(co_await transaction.read<BackupId>(std::string(newest_job_key)));
     CO_ASSIGN_OR_RETURN(auto jobs, co_await list_jobs(stop));
     CO_RETURN_IF_ERROR(check_admission(job, jobs));
+    CO_ASSIGN_OR_RETURN(job.rebuild_id, co_await read_rebuild_id(stop));
     job.sequence = jobs.empty() ? 1 : jobs.back().sequence + 1;
     transaction.write(topology::encode_entry(std::string(newest_job_key), job.status.id));
     transaction.write(topology::encode_entry(get_job_key(job.status.id), job));
@@ -97,13 +109,23 @@ Task<Result<JobRecord>> JobStore::update_job(BackupId id, std::function<void(Job
     if (!job || job->is_finished()) {
       co_return make_error(ErrorCode::closed, "job {} has finished", id);
     }
+    const JobOutcome previous_outcome = job->outcome;
     update(*job);
+    if (job->is_finished() || job->outcome != previous_outcome) {
+      CO_RETURN_IF_ERROR(co_await raise_cluster_version(transaction));
+    }
     ++job->version;
     transaction.write(topology::encode_entry(get_job_key(id), *job));
     co_return {};
   };
   CO_RETURN_IF_ERROR(co_await client_.run_transaction(write_update, stop));
   co_return *std::move(job);
+}
+
+Task<Result<RebuildId>> JobStore::read_rebuild_id(std::stop_token stop) {
+  topology::TransactionBuilder reader(client_, std::move(stop));
+  CO_ASSIGN_OR_RETURN(const auto id, co_await reader.read<RebuildId>(std::string(topology::rebuild_key)));
+  co_return id.value_or(RebuildId());
 }
 
 Task<Result<>> JobStore::watch_jobs(std::function<void(const JobRecord&)> on_job, std::stop_token stop) {

@@ -31,6 +31,8 @@ enum class NoteKind : std::uint8_t {
 // backup gets no manifest.
 enum class JobOutcome : std::uint8_t { undecided, commit, abort, cancel };
 
+using RebuildId = Id<struct MetadataRebuildTag>;
+
 struct JobRecord {
   std::uint64_t version = 0;
   std::uint64_t sequence = 0;  // The order of creation.
@@ -57,7 +59,8 @@ struct JobRecord {
   std::optional<WallTime> snapshot_time;
   Selection selection;
   std::set<BackupId>
-      expired_backups;  // Of a deletion that applies retention: those that it has begun to delete.
+      expired_backups;   // Of a deletion that applies retention: those that it has begun to delete.
+  RebuildId rebuild_id;  // Of the last rebuild of the metadata before the job's creation, or the default.
 
   static constexpr std::array earlier_field_counts{13};
 
@@ -82,6 +85,8 @@ class JobStore {
   // finished.
   Task<Result<JobRecord>> update_job(BackupId id, std::function<void(JobRecord&)> update,
                                      std::stop_token stop);
+  // Changes with each `metadata rebuild`.
+  Task<Result<RebuildId>> read_rebuild_id(std::stop_token stop);
   // Reports every record, and then every change, until it fails.
   Task<Result<>> watch_jobs(std::function<void(const JobRecord&)> on_job, std::stop_token stop);
 

@@ -1,0 +1,64 @@
+// etcd is restored from a snapshot in which a job is unfinished.
+#include "tests/backup/backup_fixture.h"
+
+namespace tabletdb::backup {
+namespace {
+
+class RestoredEtcd : public BackupFixture {
+ protected:
+  void restore_etcd(const auto& snapshot) {
+    cluster.get_simulation().run_for(1s);
+    cluster.get_metadata_server().restore_snapshot(snapshot);
+    cluster.get_simulation().run_for(30s);
+    require(cluster.call_operator(topology::RebuildMetadataRequest{}));
+    cluster.get_simulation().run_for(30s);
+  }
+};
+
+TEST_F(RestoredEtcd, DoesNotReplaceACompleteBackup) {
+  const BackupId backup = cluster.start_backup();
+  const auto snapshot = cluster.get_metadata_server().create_snapshot();
+  cluster.expect_complete(backup);
+  cluster.write_rows(schema, generate_rows(0, 200, 8));
+  restore_etcd(snapshot);
+  cluster.run_until_finished(backup);
+  EXPECT_TRUE(cluster.restore_rows("events") == rows);
+}
+
+TEST_F(RestoredEtcd, DoesNotRunACancelledDeletion) {
+  const BackupId backup = take_backup();
+  const BackupId deletion = cluster.start_deletion(backup);
+  cluster.set_store_down(true);
+  const auto snapshot = cluster.get_metadata_server().create_snapshot();
+  require(cluster.call_operator(CancelJobRequest{deletion}));
+  cluster.run_until_finished(deletion);
+  cluster.set_store_down(false);
+  restore_etcd(snapshot);
+  EXPECT_THAT(cluster.run_until_finished(deletion).message, testing::HasSubstr("etcd was restored"));
+  EXPECT_THAT(cluster.list_backups(), testing::ElementsAre(backup));
+}
+
+TEST_F(RestoredEtcd, DoesNotRepeatADeletedBackup) {
+  const BackupId backup = start_stalled_backup();
+  const auto snapshot = cluster.get_metadata_server().create_snapshot();
+  cluster.set_upload_rate(0);
+  cluster.expect_complete(backup);
+  cluster.expect_complete(cluster.start_deletion(backup));
+  restore_etcd(snapshot);
+  cluster.run_until_finished(backup);
+  EXPECT_THAT(cluster.list_backups(), testing::IsEmpty());
+}
+
+TEST_F(RestoredEtcd, DoesNotRestoreADroppedKeyspaceAgain) {
+  take_backup();
+  const BackupId restore = cluster.start_restore();
+  const auto snapshot = cluster.get_metadata_server().create_snapshot();
+  cluster.expect_complete(restore);
+  require(cluster.run([](server::Shard& shard) { return shard.catalog->drop_keyspace("restored", {}); }));
+  restore_etcd(snapshot);
+  cluster.run_until_finished(restore);
+  EXPECT_EQ(cluster.get_shard(0).view.get_snapshot()->find_keyspace("restored"), nullptr);
+}
+
+}  // namespace
+}  // namespace tabletdb::backup
