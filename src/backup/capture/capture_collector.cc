@@ -14,6 +14,7 @@
 #include "runtime/semaphore.h"
 #include "runtime/task_group.h"
 #include "topology/tablet_listing.h"
+#include "topology/user_types.h"
 
 namespace tabletdb::backup {
 
@@ -40,6 +41,19 @@ bool is_dropped(const topology::Topology& topology, TableId id) {
   const topology::TablePointer table = topology.find_table(id);
   return !table || table->state == topology::TableState::dropped ||
          topology.find_keyspace(table->schema.keyspace) == nullptr;
+}
+
+// The current type of a column can read all its earlier values. Dropped columns keep their types.
+void refresh_column_types(const topology::Topology& topology, TableSchema& schema) {
+  if (is_dropped(topology, schema.id)) {
+    return;
+  }
+  for (const Column& current : topology.find_table(schema.id)->schema.columns) {
+    if (const auto column = std::ranges::find(schema.columns, current.id, &Column::id);
+        column != schema.columns.end()) {
+      column->type = current.type;
+    }
+  }
 }
 
 }  // namespace
@@ -147,7 +161,7 @@ Task<Result<>> CaptureCollector::add_batch_mutations(std::vector<coordinator::Lo
   for (std::size_t index = 0; index < table_ids_.size(); ++index) {
     tables[table_ids_[index]] = &manifest_.tables[index];
     if (check_table(*context_.get_topology(), index)) {
-      copy_schema(*context_.get_topology(), index);
+      CO_RETURN_IF_ERROR(copy_schema(*context_.get_topology(), index));
     } else {
       manifest_.tables[index].lifetime_bound = unbounded_lifetime;  // A batch can have raised it.
     }
@@ -505,7 +519,7 @@ Task<Result<>> CaptureCollector::complete_manifest(const topology::Topology& top
     if (!table.ranges.empty()) {
       continue;
     }
-    copy_schema(topology, index);
+    CO_RETURN_IF_ERROR(copy_schema(topology, index));
     table.replica_shards.clear();
     std::vector<topology::TabletPointer> tablets =
         co_await list_tablets_in_steps(topology, table_ids_[index]);
@@ -524,11 +538,28 @@ Task<Result<>> CaptureCollector::complete_manifest(const topology::Topology& top
   co_return {};
 }
 
-void CaptureCollector::copy_schema(const topology::Topology& topology, std::size_t table_index) {
+Result<> CaptureCollector::copy_schema(const topology::Topology& topology, std::size_t table_index) {
   const TableSchema& schema = topology.find_table(table_ids_[table_index])->schema;
   manifest_.tables[table_index].schema = schema;
   manifest_.tables[table_index].lifetime_bound = topology.find_table(table_ids_[table_index])->lifetime_bound;
-  manifest_.keyspaces[schema.keyspace] = *topology.find_keyspace(schema.keyspace);
+  topology::KeyspaceRecord& keyspace = manifest_.keyspaces[schema.keyspace];
+  const topology::UserTypes earlier_types =
+      std::exchange(keyspace, *topology.find_keyspace(schema.keyspace)).user_types;
+  if (earlier_types == keyspace.user_types) {
+    return {};
+  }
+  for (TableBackup& table : manifest_.tables) {
+    if (table.schema.keyspace != schema.keyspace) {
+      continue;
+    }
+    refresh_column_types(topology, table.schema);
+    if (!topology::import_user_types(table.schema, earlier_types, keyspace.user_types)) {
+      return make_changed_data_error(
+          get_qualified_name(schema),
+          fmt::format("a type of the table {} was replaced", get_qualified_name(table.schema)));
+    }
+  }
+  return {};
 }
 
 }  // namespace tabletdb::backup

@@ -76,7 +76,8 @@ class CaptureCollector {
   Task<Result<>> add_capture(std::size_t table_index, Capture capture);
   [[nodiscard]] bool try_replace_by_spare(std::size_t table_index, const Capture& lost);
   Task<Result<>> complete_manifest(const topology::Topology& topology);
-  void copy_schema(const topology::Topology& topology, std::size_t table_index);
+  // Fails if an earlier copy of another table does not fit the current types of the keyspace.
+  [[nodiscard]] Result<> copy_schema(const topology::Topology& topology, std::size_t table_index);
 
   BackupContext& context_;
   RunningJob& job_;
