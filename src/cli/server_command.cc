@@ -18,6 +18,7 @@
 #include "cli/server_security.h"
 #include "cli/text_output.h"
 #include "runtime/real/host_resolver.h"
+#include "runtime/real/remote_file_system.h"
 #include "runtime/real/scrypt_hasher.h"
 #include "runtime/real/socket_address.h"
 #include "runtime/real_machine.h"
@@ -158,8 +159,10 @@ server::NodeEnvironment create_environment(RealMachine& machine, const ServerArg
           },
       .get_store_access =
           [s3_client = create_s3_client(*http_client),
-           credentials = AwsCredentials{read_aws_region()}](Runtime& runtime) {
-            return backup::StoreAccess{s3_client.get(), credentials, &runtime.file_system};
+           credentials = AwsCredentials{read_aws_region()}](Runtime& /*runtime*/) {
+            return backup::StoreAccess{s3_client.get(), credentials,
+                                       std::bind_front(&real::RemoteFileSystems::open_file_system,
+                                                       std::make_shared<real::RemoteFileSystems>())};
           },
       .password_hasher = arguments.machine.tls ? std::make_shared<real::ScryptHasher>() : nullptr,
       .read_process_statistics = [&machine] { return machine.read_statistics(); },

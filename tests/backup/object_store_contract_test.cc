@@ -4,6 +4,7 @@
 #include "backup/maintenance/abandoned_uploads.h"
 #include "backup/objects/backup_manifest.h"
 #include "backup/store/s3_store.h"
+#include "runtime/real/remote_file_system.h"
 #include "runtime/real_machine.h"
 #include "tests/backup/backup_cluster.h"
 #include "tests/backup/minio_process.h"
@@ -24,8 +25,9 @@ class ObjectStoreContract : public testing::TestWithParam<StoreKind> {
   void SetUp() override {
     ASSERT_NE(mkdtemp(directory.data()), nullptr);
     if (GetParam() == StoreKind::directory) {
-      store = std::make_unique<DirectoryStore>(machine->get_runtimes()[0]->file_system, directory + "/a b",
-                                               writer);
+      store = std::make_unique<DirectoryStore>(
+          std::bind_front(&real::RemoteFileSystems::open_file_system, &file_systems), directory + "/a b",
+          writer);
       return;
     }
     minio.emplace(directory);
@@ -63,6 +65,7 @@ class ObjectStoreContract : public testing::TestWithParam<StoreKind> {
   std::unique_ptr<RealMachine> machine =
       require(RealMachine::create({}, Logger::create_synchronous(LogLevel::warning)));
   std::optional<MinioProcess> minio;
+  real::RemoteFileSystems file_systems;
   WriterIdentity writer{.name = "writer"};
   std::unique_ptr<ObjectStore> store;
 };
@@ -97,7 +100,7 @@ TEST_P(ObjectStoreContract, ListsOneDirectoryAcrossPagesAndDeletes) {
   }
   require(run(store->delete_object("files/3.sst", {})));
   require(run(store->delete_object("files/3.sst", {})));
-  require(run(store->sync_objects("files")));
+  require(run(store->sync_objects("files", {})));
   expected_listing.erase("files/3.sst");
   EXPECT_EQ(require(run(store->list_objects("files", {}))), expected_listing);
 }

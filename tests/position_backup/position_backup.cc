@@ -126,9 +126,9 @@ class BackupGenerator {
 
   Result<> run_on_shard(std::size_t shard_index, Step step) {
     Runtime& runtime = *machine_.get_runtimes()[shard_index];
-    backup::StoreFactory stores(
-        {s3_client_.get(), AwsCredentials{cli::read_aws_region()}, &runtime.file_system},
-        {fmt::format("generator-{}", shard_index), runtime.random()});
+    backup::StoreFactory stores({s3_client_.get(), AwsCredentials{cli::read_aws_region()},
+                                 backup::create_fixed_opener(runtime.file_system)},
+                                {fmt::format("generator-{}", shard_index), runtime.random()});
     ASSIGN_OR_RETURN(const auto store, stores.open_store(options_.location));
     Result<> result;
     machine_.run_blocking(shard_index, [&]() -> Task<> {

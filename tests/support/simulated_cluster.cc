@@ -183,7 +183,9 @@ void SimulatedCluster::start_process(Machine& machine, const std::string& host, 
                                                 : std::move(store);
           },
       .get_store_access =
-          [backup_store](Runtime&) { return backup::StoreAccess{.file_system = backup_store}; },
+          [backup_store](Runtime&) {
+            return backup::StoreAccess{.open_file_system = backup::create_fixed_opener(*backup_store)};
+          },
   };
   server::NodeOptions node_options{.name = fmt::format("node{}", node_index),
                                    .rack = fmt::format("rack{}", node_index % options_.rack_count),

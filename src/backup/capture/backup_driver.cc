@@ -113,7 +113,7 @@ Task<Result<>> BackupDriver::write_backup() {
     co_return {};
   }
   co_return co_await job_.retry([&]() -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(files_directory)));
+    CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(files_directory), stop_));
     // A complete backup never changes, whatever the job's record says.
     const std::string key = get_manifest_key(id_, complete.start_time);
     if (const auto size_bytes = co_await store_->get_object_size(key, stop_);

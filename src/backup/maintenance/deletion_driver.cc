@@ -109,8 +109,8 @@ Task<Result<>> DeletionDriver::delete_manifests() {
     context_.runtime.logger.info("deleted {}", store_->describe_object(key));
   }
   // A manifest must not come back after a power loss once its files are gone.
-  CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(pending_directory)));
-  co_return co_await store_->sync_objects(std::string(manifests_directory));
+  CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(pending_directory), stop_));
+  co_return co_await store_->sync_objects(std::string(manifests_directory), stop_);
 }
 
 Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(std::vector<JobRecord> jobs) {

@@ -14,10 +14,19 @@ struct WriterIdentity {
   std::uint64_t next_sequence = 0;
 };
 
+// Returns the file system for one operation on the directory `root`. `stop` ends its wait for a hung mount.
+using FileSystemOpener =
+    std::function<std::shared_ptr<FileSystem>(const std::string& root, std::stop_token stop)>;
+
+// For a file system whose calls always return. REQUIRES: it outlives the result.
+[[nodiscard]] FileSystemOpener create_fixed_opener(FileSystem& file_system);
+
 class DirectoryStore final : public ObjectStore {
  public:
   DirectoryStore(FileSystem& file_system, std::string root, WriterIdentity& writer)
-      : file_system_(file_system), root_(std::move(root)), writer_(writer) {}
+      : DirectoryStore(create_fixed_opener(file_system), std::move(root), writer) {}
+  DirectoryStore(FileSystemOpener open_file_system, std::string root, WriterIdentity& writer)
+      : open_file_system_(std::move(open_file_system)), root_(std::move(root)), writer_(writer) {}
 
   Task<Result<>> put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
                             std::stop_token stop) override;
@@ -26,17 +35,17 @@ class DirectoryStore final : public ObjectStore {
   Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) override;
   Task<Result<>> visit_listing(std::string directory, ListingPageVisitor visit,
                                std::stop_token stop) override;
-  Task<Result<>> sync_objects(std::string directory) override;
+  Task<Result<>> sync_objects(std::string directory, std::stop_token stop) override;
   Task<Result<>> delete_object(std::string key, std::stop_token stop) override;
   [[nodiscard]] std::string describe_object(std::string_view key) const override { return get_path(key); }
 
  private:
   [[nodiscard]] std::string get_path(std::string_view key) const { return fmt::format("{}/{}", root_, key); }
-  Task<Result<std::unique_ptr<File>>> create_temporary_file(std::string path);
-  Task<> remove_files_of_earlier_runs();
-  Task<Result<>> publish_file(std::string temporary_path, std::string key);
+  Task<Result<std::unique_ptr<File>>> create_temporary_file(FileSystem& file_system, std::string path);
+  Task<> remove_files_of_earlier_runs(FileSystem& file_system);
+  Task<Result<>> publish_file(FileSystem& file_system, std::string temporary_path, std::string key);
 
-  FileSystem& file_system_;
+  FileSystemOpener open_file_system_;
   std::string root_;
   WriterIdentity& writer_;
   bool has_removed_earlier_files_ = false;

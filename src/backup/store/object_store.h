@@ -59,7 +59,7 @@ class ObjectStore {
     return visit_objects(std::move(directory), std::move(visit), std::move(stop));
   }
   // Makes the visible objects of `directory` durable, also one whose writer crashed before it returned.
-  virtual Task<Result<>> sync_objects(std::string directory) = 0;
+  virtual Task<Result<>> sync_objects(std::string directory, std::stop_token stop) = 0;
   // Succeeds if the object is missing.
   virtual Task<Result<>> delete_object(std::string key, std::stop_token stop) = 0;
   // Discards the parts of the unfinished uploads whose key `is_selected`; one that still runs fails. A

@@ -33,7 +33,7 @@ class S3Store final : public ObjectStore {
                                                        std::stop_token stop) override;
   Task<Result<>> visit_reusable_objects(std::string directory, WallTime start_time, ObjectVisitor visit,
                                         std::stop_token stop) override;
-  Task<Result<>> sync_objects(std::string /*directory*/) override { co_return {}; }
+  Task<Result<>> sync_objects(std::string /*directory*/, std::stop_token /*stop*/) override { co_return {}; }
   Task<Result<>> delete_object(std::string key, std::stop_token stop) override;
   Task<Result<>> abort_uploads(KeyPredicate is_selected, std::stop_token stop) override;
   Task<Result<>> check_credentials(std::stop_token stop) override {

@@ -82,7 +82,8 @@ Result<std::unique_ptr<ObjectStore>> StoreFactory::open_store(std::string_view l
     if (location.contains('\0') || trim_trailing_slashes(location).empty()) {
       return make_error(ErrorCode::invalid_argument, "the location {:?} is not a usable directory", location);
     }
-    return std::make_unique<DirectoryStore>(*access_.file_system, trim_trailing_slashes(location), writer_);
+    return std::make_unique<DirectoryStore>(access_.open_file_system, trim_trailing_slashes(location),
+                                            writer_);
   }
   if (!location.starts_with("s3://")) {
     const std::size_t scheme_size = location.find("://");

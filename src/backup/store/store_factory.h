@@ -12,8 +12,8 @@ namespace tabletdb::backup {
 struct StoreAccess {
   HttpClient* http_client = nullptr;             // Null in the simulator.
   std::optional<AwsCredentials> s3_credentials;  // The client may supply the keys.
-  // Holds directory locations. The simulator passes one that all machines share.
-  FileSystem* file_system = nullptr;
+  // For directory locations. The simulator passes one that all machines share.
+  FileSystemOpener open_file_system;
 };
 
 class StoreFactory {

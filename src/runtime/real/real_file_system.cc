@@ -5,21 +5,17 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include "runtime/path.h"
 #include "runtime/real/direct_appender.h"
 #include "runtime/real/file_descriptor.h"
+#include "runtime/real/posix_files.h"
 #include "runtime/system_error.h"
 
 namespace tabletdb::real {
 
 namespace {
-
-// Data directories and backups hold user data, so other users get no access, whatever the umask is.
-constexpr mode_t new_file_mode = 0660;
-constexpr mode_t new_directory_mode = 0770;
 
 // The kernel copies cached pages during submission, which would stall the event loop for a larger request.
 constexpr std::size_t max_transfer_bytes = mebibyte;
@@ -28,14 +24,6 @@ constexpr std::size_t max_direct_transfer_bytes = 2 * mebibyte;  // It is copied
 // A read allocates at most this much before the file has proven to be longer.
 constexpr std::size_t max_speculative_read_bytes = 16 * mebibyte;
 constexpr off_t truncation_step_bytes = mebibyte;
-
-// `status` is the result of an IoOperation.
-Result<> check_status(int status, std::string_view action, std::string_view path) {
-  if (status < 0) {
-    return make_file_error(-status, action, path);
-  }
-  return {};
-}
 
 class RealFile final : public File {
  public:
@@ -164,29 +152,6 @@ class RealFile final : public File {
   DirectAppender appender_{ring_, blocking_thread_, descriptor_.get_number()};
 };
 
-int get_open_flags(OpenMode mode) {
-  return O_CLOEXEC | (mode == OpenMode::read ? O_RDONLY : O_RDWR) |
-         (mode == OpenMode::create_new ? O_CREAT | O_EXCL : 0);
-}
-
-// Continues at `entry`, or opens the directory if that is absent.
-Result<std::vector<std::string>> read_directory(const std::string& path,
-                                                std::optional<std::filesystem::directory_iterator>& entry,
-                                                std::size_t max_name_count) {
-  std::vector<std::string> names;
-  std::error_code error;
-  if (!entry) {
-    entry.emplace(path, error);
-  }
-  for (; !error && *entry != std::default_sentinel && names.size() < max_name_count;
-       entry->increment(error)) {
-    names.push_back((*entry)->path().filename());
-  }
-  RETURN_IF_ERROR(check_status(-error.value(), "list directory", path));
-  std::ranges::sort(names);
-  return names;
-}
-
 std::uint64_t get_metadata_bytes(const struct statx& status) {
   constexpr std::uint64_t block_bytes = 4096;
   const std::uint64_t block_count = status.stx_blocks * 512 / block_bytes;
@@ -310,13 +275,7 @@ Task<Result<>> RealFileSystem::sync_directory(std::string path) {
 }
 
 Task<Result<FileSystemSpace>> RealFileSystem::get_space(std::string path) {
-  return blocking_thread_.run([path = std::move(path)]() -> Result<FileSystemSpace> {
-    struct statvfs space{};
-    if (statvfs(path.c_str(), &space) != 0) {
-      return make_file_error(errno, "get the free space of", path);
-    }
-    return FileSystemSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
-  });
+  return blocking_thread_.run([path = std::move(path)] { return read_file_system_space(path); });
 }
 
 }  // namespace tabletdb::real
