@@ -129,7 +129,8 @@ class BackupGenerator {
     backup::StoreFactory stores({s3_client_.get(), AwsCredentials{cli::read_aws_region()},
                                  backup::create_fixed_opener(runtime.file_system)},
                                 {fmt::format("generator-{}", shard_index), runtime.random()});
-    ASSIGN_OR_RETURN(const auto store, stores.open_store(options_.location));
+    ASSIGN_OR_RETURN(const auto store,
+                     stores.open_store(options_.location, backup::LocationPresence::optional));
     Result<> result;
     machine_.run_blocking(shard_index, [&]() -> Task<> {
       Task<Result<>> task = (this->*step)(runtime, *store);

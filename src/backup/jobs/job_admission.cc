@@ -35,6 +35,11 @@ Result<T> describe_location_error(Result<T> result) {
                                                                 : result.error().message);
 }
 
+// The operator can name a location that does not exist yet.
+Result<std::unique_ptr<ObjectStore>> open_location(BackupContext& context, std::string_view location) {
+  return describe_location_error(context.stores.open_store(location, LocationPresence::optional));
+}
+
 // A node that does not answer is not checked; the job waits for it or goes on without it.
 Task<Result<>> check_location_on_all_nodes(BackupContext& context, CheckLocationRequest request,
                                            std::stop_token stop) {
@@ -171,8 +176,7 @@ Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest 
 
 Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, StartBackupRequest request,
                                      rpc::CallContext call) {
-  CO_ASSIGN_OR_RETURN(const auto store,
-                      describe_location_error(context.stores.open_store(job.status.location)));
+  CO_ASSIGN_OR_RETURN(const auto store, open_location(context, job.status.location));
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
   CO_RETURN_IF_ERROR(select_tables(*context.get_topology(), request, job));
 
@@ -190,6 +194,9 @@ Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, Star
     result = co_await check_location_on_all_nodes(context, probe, stop);
   }
   if (result) {
+    result = describe_location_error(co_await store->create_location(stop));
+  }
+  if (result) {
     result = co_await context.jobs.create_job(job, call.stop);
   }
   if (!result) {
@@ -200,7 +207,7 @@ Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, Star
 
 Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request,
                                       rpc::CallContext call) {
-  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  CO_ASSIGN_OR_RETURN(const auto store, open_location(context, request.location));
   JobRecord job = make_job(context, JobKind::restore, request.location);
   job.target_keyspace = request.target_keyspace;
   const StopScope check_scope(context.runtime.executor, call.stop, get_check_deadline(call));
@@ -226,7 +233,7 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
 
 Task<Result<JobStatus>> start_verification(BackupContext& context, StartVerificationRequest request,
                                            rpc::CallContext call) {
-  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  CO_ASSIGN_OR_RETURN(const auto store, open_location(context, request.location));
   JobRecord job = make_job(context, JobKind::verification, request.location);
   const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
   CO_ASSIGN_OR_RETURN(BackupManifest manifest,
@@ -239,7 +246,7 @@ Task<Result<JobStatus>> start_verification(BackupContext& context, StartVerifica
 
 Task<Result<JobStatus>> start_deletion(BackupContext& context, StartDeletionRequest request,
                                        rpc::CallContext call) {
-  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  CO_ASSIGN_OR_RETURN(const auto store, open_location(context, request.location));
   const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
   CO_ASSIGN_OR_RETURN(const auto keys,
                       describe_location_error(co_await list_all_manifest_keys(*store, scope.get_token())));
@@ -285,7 +292,7 @@ Task<Result<JobStatus>> cancel_job(BackupContext& context, CancelJobRequest requ
 
 Task<Result<StoredBackupList>> list_backups(BackupContext& context, ListBackupsRequest request,
                                             rpc::CallContext call) {
-  CO_ASSIGN_OR_RETURN(const auto store, describe_location_error(context.stores.open_store(request.location)));
+  CO_ASSIGN_OR_RETURN(const auto store, open_location(context, request.location));
   const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
   co_return describe_location_error(co_await list_stored_backups(*store, scope.get_token()));
 }
@@ -305,7 +312,7 @@ Task<Result<JobList>> list_jobs(BackupContext& context, ListJobsRequest /*reques
 
 Task<Result<LocationCheck>> check_location(BackupContext& context, CheckLocationRequest request,
                                            rpc::CallContext call) {
-  const auto store = context.stores.open_store(request.location);
+  const auto store = context.stores.open_store(request.location, LocationPresence::optional);
   if (!store) {
     co_return LocationCheck{store.error()};
   }

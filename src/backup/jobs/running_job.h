@@ -54,7 +54,8 @@ class RunningJob {
         set_wait_cause("");
         co_return result;
       }
-      set_wait_cause(result.error().message);
+      set_wait_cause(fmt::format("{} (the leader is {})", result.error().message,
+                                 context_.get_node_name(context_.rpc.get_local_address().node)));
       co_await sleep_for(retry_delay, stop);
       CO_RETURN_IF_ERROR(check_stop(stop));
     }

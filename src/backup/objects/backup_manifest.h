@@ -94,10 +94,6 @@ Task<Result<>> visit_captures(const BackupManifest& manifest, CaptureVisitor vis
 // "keyspace.table"
 [[nodiscard]] std::string get_qualified_name(const TableSchema& schema);
 
-inline constexpr std::string_view files_directory = "files";
-inline constexpr std::string_view manifests_directory = "manifests";
-inline constexpr std::string_view pending_directory = "pending";
-
 [[nodiscard]] std::string get_file_key(FileId file);
 [[nodiscard]] std::string get_manifest_key(BackupId backup, WallTime start_time);
 [[nodiscard]] std::string get_pending_manifest_key(BackupId backup);

@@ -41,6 +41,40 @@ FileSystemOpener create_fixed_opener(FileSystem& file_system) {
   };
 }
 
+Task<Result<>> DirectoryStore::create_location(std::stop_token stop) {
+  const auto file_system = open_file_system_(root_, stop);
+  co_return co_await file_system->create_directories(get_path(files_directory));
+}
+
+Task<Result<>> DirectoryStore::check_presence(FileSystem& file_system) {
+  if (presence_ == LocationPresence::optional) {
+    co_return {};
+  }
+  const auto names = co_await file_system.list_directory(root_);
+  if (!names && names.error().code != ErrorCode::not_found) {
+    co_return std::unexpected(names.error());
+  }
+  // A refused backup leaves the other subdirectories in an empty mount point.
+  if (names && (std::ranges::contains(*names, files_directory) ||
+                std::ranges::contains(*names, manifests_directory))) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::unavailable, "{} has no directory '{}', so it may not be mounted", root_,
+                       files_directory);
+}
+
+template <typename Operation>
+std::invoke_result_t<Operation&> DirectoryStore::confirm_absence(FileSystem& file_system,
+                                                                 Operation operation) {
+  auto result = co_await operation();
+  if (result || result.error().code != ErrorCode::not_found || presence_ == LocationPresence::optional) {
+    co_return result;
+  }
+  CO_RETURN_IF_ERROR(co_await check_presence(file_system));
+  // The mount can have returned just before the check.
+  co_return co_await operation();
+}
+
 Task<Result<>> DirectoryStore::put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
                                           std::stop_token stop) {
   const auto file_system = open_file_system_(root_, stop);
@@ -68,6 +102,7 @@ Task<Result<std::unique_ptr<File>>> DirectoryStore::create_temporary_file(FileSy
   if (file || file.error().code != ErrorCode::not_found) {
     co_return file;
   }
+  CO_RETURN_IF_ERROR(co_await check_presence(file_system));
   CO_RETURN_IF_ERROR(co_await file_system.create_directories(get_path(temporary_directory)));
   co_return co_await file_system.open_file(path, OpenMode::create_new);
 }
@@ -92,6 +127,7 @@ Task<Result<>> DirectoryStore::publish_file(FileSystem& file_system, std::string
   const std::string directory = get_path(key.substr(0, key.rfind('/')));
   Result<> result = co_await file_system.rename_file(temporary_path, get_path(key));
   if (!result && result.error().code == ErrorCode::not_found) {
+    CO_RETURN_IF_ERROR(co_await check_presence(file_system));
     CO_RETURN_IF_ERROR(co_await file_system.create_directories(directory));
     result = co_await file_system.rename_file(temporary_path, get_path(key));
   }
@@ -103,14 +139,18 @@ Task<Result<Bytes>> DirectoryStore::read_object(std::string key, std::uint64_t o
                                                 std::stop_token stop) {
   CO_RETURN_IF_ERROR(check_stop(stop));
   const auto file_system = open_file_system_(root_, stop);
-  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system->open_file(get_path(key), OpenMode::read));
+  CO_ASSIGN_OR_RETURN(const auto file, co_await confirm_absence(*file_system, [&] {
+                        return file_system->open_file(get_path(key), OpenMode::read);
+                      }));
   co_return co_await file->read(offset, size);
 }
 
 Task<Result<std::uint64_t>> DirectoryStore::get_object_size(std::string key, std::stop_token stop) {
   CO_RETURN_IF_ERROR(check_stop(stop));
   const auto file_system = open_file_system_(root_, stop);
-  CO_ASSIGN_OR_RETURN(const FileStatus status, co_await file_system->get_file_status(get_path(key)));
+  CO_ASSIGN_OR_RETURN(const FileStatus status, co_await confirm_absence(*file_system, [&] {
+                        return file_system->get_file_status(get_path(key));
+                      }));
   co_return status.size_bytes;
 }
 
@@ -129,20 +169,29 @@ Task<Result<>> DirectoryStore::visit_listing(std::string directory, ListingPageV
     CO_RETURN_IF_ERROR(co_await for_each_concurrently(names, listing_concurrency, add_object));
     co_return co_await visit(std::move(page));
   };
-  const Result<> result = co_await file_system->visit_directory(get_path(directory), visit_names);
+  Result<> outcome;
+  const auto visit_once = [&]() -> Task<Result<>> {
+    if (!has_directory) {
+      outcome = co_await file_system->visit_directory(get_path(directory), visit_names);
+    }
+    co_return outcome;
+  };
+  const Result<> result = co_await confirm_absence(*file_system, visit_once);
   co_return has_directory ? result : ignore_not_found(result);
 }
 
 Task<Result<>> DirectoryStore::sync_objects(std::string directory, std::stop_token stop) {
   const auto file_system = open_file_system_(root_, stop);
-  CO_RETURN_IF_ERROR(ignore_not_found(co_await file_system->sync_directory(get_path(directory))));
+  CO_RETURN_IF_ERROR(ignore_not_found(co_await confirm_absence(
+      *file_system, [&] { return file_system->sync_directory(get_path(directory)); })));
   co_return ignore_not_found(co_await file_system->sync_directory(root_));
 }
 
 Task<Result<>> DirectoryStore::delete_object(std::string key, std::stop_token stop) {
   CO_RETURN_IF_ERROR(check_stop(stop));
   const auto file_system = open_file_system_(root_, stop);
-  co_return ignore_not_found(co_await file_system->remove_file(get_path(key)));
+  co_return ignore_not_found(
+      co_await confirm_absence(*file_system, [&] { return file_system->remove_file(get_path(key)); }));
 }
 
 }  // namespace tabletdb::backup

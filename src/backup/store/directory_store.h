@@ -25,9 +25,14 @@ class DirectoryStore final : public ObjectStore {
  public:
   DirectoryStore(FileSystem& file_system, std::string root, WriterIdentity& writer)
       : DirectoryStore(create_fixed_opener(file_system), std::move(root), writer) {}
-  DirectoryStore(FileSystemOpener open_file_system, std::string root, WriterIdentity& writer)
-      : open_file_system_(std::move(open_file_system)), root_(std::move(root)), writer_(writer) {}
+  DirectoryStore(FileSystemOpener open_file_system, std::string root, WriterIdentity& writer,
+                 LocationPresence presence = LocationPresence::optional)
+      : open_file_system_(std::move(open_file_system)),
+        root_(std::move(root)),
+        writer_(writer),
+        presence_(presence) {}
 
+  Task<Result<>> create_location(std::stop_token stop) override;
   Task<Result<>> put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
                             std::stop_token stop) override;
   Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
@@ -41,6 +46,10 @@ class DirectoryStore final : public ObjectStore {
 
  private:
   [[nodiscard]] std::string get_path(std::string_view key) const { return fmt::format("{}/{}", root_, key); }
+  Task<Result<>> check_presence(FileSystem& file_system);
+  // Returns `operation()`, but `not_found` only if the location is present.
+  template <typename Operation>
+  std::invoke_result_t<Operation&> confirm_absence(FileSystem& file_system, Operation operation);
   Task<Result<std::unique_ptr<File>>> create_temporary_file(FileSystem& file_system, std::string path);
   Task<> remove_files_of_earlier_runs(FileSystem& file_system);
   Task<Result<>> publish_file(FileSystem& file_system, std::string temporary_path, std::string key);
@@ -48,6 +57,7 @@ class DirectoryStore final : public ObjectStore {
   FileSystemOpener open_file_system_;
   std::string root_;
   WriterIdentity& writer_;
+  LocationPresence presence_;
   bool has_removed_earlier_files_ = false;
 };
 

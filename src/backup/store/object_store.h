@@ -24,13 +24,22 @@ using ObjectVisitor = std::function<void(std::string_view key, std::uint64_t siz
 using ObjectListing = std::map<std::string, std::uint64_t>;
 using ListingPageVisitor = std::function<Task<Result<>>(ObjectListing page)>;
 
+inline constexpr std::string_view files_directory = "files";
+inline constexpr std::string_view manifests_directory = "manifests";
+inline constexpr std::string_view pending_directory = "pending";
 // Holds the unfinished objects of a store that is a directory. Their names start with the id of a node.
 inline constexpr std::string_view temporary_directory = "temporary";
+
+// A directory that is not mounted looks like a location without objects. If the location is `required`, and
+// has neither files_directory nor manifests_directory, every operation fails with a transient error.
+enum class LocationPresence : std::uint8_t { optional, required };
 
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
+  // Makes the location exist for LocationPresence::required.
+  virtual Task<Result<>> create_location(std::stop_token /*stop*/) { co_return {}; }
   // Creates or replaces the object durably. Calls `read_chunk` until it has returned `size_bytes` in total;
   // its error is returned unchanged, and leaves the key as it was.
   virtual Task<Result<>> put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,

@@ -73,7 +73,8 @@ Result<S3Options> parse_s3_location(std::string_view location) {
 
 }  // namespace
 
-Result<std::unique_ptr<ObjectStore>> StoreFactory::open_store(std::string_view location) {
+Result<std::unique_ptr<ObjectStore>> StoreFactory::open_store(std::string_view location,
+                                                              LocationPresence presence) {
   if (location.size() > max_location_bytes) {
     return make_error(ErrorCode::invalid_argument, "the location has {} bytes, but the limit is {}",
                       location.size(), max_location_bytes);
@@ -83,7 +84,7 @@ Result<std::unique_ptr<ObjectStore>> StoreFactory::open_store(std::string_view l
       return make_error(ErrorCode::invalid_argument, "the location {:?} is not a usable directory", location);
     }
     return std::make_unique<DirectoryStore>(access_.open_file_system, trim_trailing_slashes(location),
-                                            writer_);
+                                            writer_, presence);
   }
   if (!location.starts_with("s3://")) {
     const std::size_t scheme_size = location.find("://");

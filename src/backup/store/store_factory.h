@@ -24,7 +24,8 @@ class StoreFactory {
   // Performs no I/O. Fails with `invalid_argument` for a malformed location, or one that could hold a
   // secret, and with `unavailable` if this node has no credentials. No message repeats an S3 location.
   // REQUIRES: the factory outlives the store.
-  [[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_store(std::string_view location);
+  [[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_store(
+      std::string_view location, LocationPresence presence = LocationPresence::required);
 
  private:
   StoreAccess access_;

@@ -50,7 +50,8 @@ Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc:
 // The node may have joined after the backup checked the location, and may lack credentials or the mount of a
 // directory. A store that fails or does not answer does so for the sender too.
 Task<Result<>> PinReceiver::check_store_access(const AdoptPinsRequest& request, std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
+  CO_ASSIGN_OR_RETURN(const auto store,
+                      context_.stores.open_store(request.location, LocationPresence::optional));
   if (checked_backup_ == request.backup) {
     co_return {};
   }
