@@ -143,7 +143,7 @@ TEST(Backup, DoesNotMergeCapturesFromBeforeAndAfterAPurge) {
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
 
-TEST(Backup, CapturesEveryReachableReplicaOfATableWithFloorOne) {
+TEST(Backup, CapturesEveryReplicaOfATableWithFloorOne) {
   BackupCluster cluster;
   const TableSchema schema = cluster.create_table("events", 3, 4, {.consistency_floor = Consistency::one});
   const RowMap rows = generate_rows(0, 30, 100);
@@ -155,7 +155,13 @@ TEST(Backup, CapturesEveryReachableReplicaOfATableWithFloorOne) {
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 
   cluster.crash_node(2);
-  EXPECT_THAT(cluster.expect_complete(cluster.start_backup()).message, HasSubstr("8 unreachable replicas"));
+  const BackupId backup = require(cluster.call_operator(StartBackupRequest{test_location, "test_rf3"})).id;
+  cluster.get_simulation().run_for(2min);
+  EXPECT_THAT(cluster.get_job(backup).message, HasSubstr("waiting: a capture on node"));
+  cluster.restart_node(2);
+  EXPECT_EQ(cluster.expect_complete(backup).message, "");
+  cluster.expect_complete(cluster.start_restore("second"));
+  EXPECT_EQ(cluster.read_table("second", "events"), rows);
 }
 
 TEST(Backup, FailsAndEndsItsPinsIfEveryTableIsDroppedBeforeItsCapture) {

@@ -34,8 +34,6 @@ constexpr Duration max_round_delay = 500ms;
 // The first captures are not simultaneous, so they can include deletions and overwrites from after the start.
 // This bounds how much later, also if the backup has to wait for a quorum or a leader.
 constexpr std::chrono::seconds max_snapshot_delay(60);
-// For a table whose floor is ONE: how long a shard may fail before the backup goes on without it.
-constexpr Duration optional_replica_timeout = 15s;
 
 bool is_dropped(const topology::Topology& topology, TableId id) {
   const topology::TablePointer table = topology.find_table(id);
@@ -198,9 +196,10 @@ Task<Result<>> CaptureCollector::run_rounds() {
         if (round.skipped_replica_count > 0) {
           job_.set_note(
               NoteKind::unreachable_replicas,
-              fmt::format("{} unreachable replicas of tables with consistency_floor ONE are left out, "
-                          "with the writes that only they have",
-                          round.skipped_replica_count));
+              fmt::format(
+                  "{} removed or non-voting replicas of tables with consistency_floor ONE are left out, "
+                  "with the writes that only they have",
+                  round.skipped_replica_count));
         }
         failures_.clear();
         job_.set_wait_cause("");
@@ -334,23 +333,19 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
   const std::size_t slot_count = tablet->get_counted_slot_count();
   std::vector<std::uint8_t> open_slots;
   std::size_t covered_count = 0;
-  std::size_t unreachable_count = 0;
   for (std::uint8_t slot = 0; slot < static_cast<std::uint8_t>(tablet->replicas.size()); ++slot) {
     const topology::ReplicaLocation& replica = tablet->replicas[slot];
     if (capture_sets_[table_index].is_covered(tablet->range, slot, get_capture_basis(*tablet).slot_version)) {
       ++covered_count;
     } else if (replica.is_voter() && !context_.is_removed(replica.node)) {
       open_slots.push_back(slot);
-      const ShardFailures failures = get_failures(replica);
-      unreachable_count +=
-          failures.count > 1 && context_.get_time() > failures.first_time + optional_replica_timeout ? 1 : 0;
     }
   }
   // A majority also meets the writes that were acknowledged before the last change of the slot count.
   std::size_t required_count = (slot_count / 2) + 1;
   if (consistency_floor == Consistency::one) {
-    const bool is_exhausted = covered_count > 0 && unreachable_count == open_slots.size();
-    required_count = is_exhausted ? covered_count : std::max(1UZ, covered_count + open_slots.size());
+    // Any voter can have the only copy of an acknowledged write.
+    required_count = std::max(1UZ, covered_count + open_slots.size());
     round.skipped_replica_count += slot_count - std::min(slot_count, required_count);
   }
   if (covered_count + open_slots.size() < required_count) {
@@ -363,7 +358,7 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
   };
   std::ranges::stable_sort(open_slots, {}, [&](std::uint8_t slot) {
     const topology::ReplicaLocation& replica = tablet->replicas[slot];
-    return std::tuple(is_history_missing(replica), get_failures(replica).count,
+    return std::tuple(is_history_missing(replica), get_failure_count(replica),
                       !context_.rpc.is_responsive(replica.node), round.capture_counts[replica.node]);
   });
   for (const std::uint8_t slot : open_slots) {
@@ -377,7 +372,7 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
       }
       round.captures[{replica.node, replica.shard}].push_back({table_index, tablet, slot});
       ++round.capture_counts[replica.node];
-    } else if (remaining_spare_round_count_ > 0 && get_failures(replica).count == 0 &&
+    } else if (remaining_spare_round_count_ > 0 && get_failure_count(replica) == 0 &&
                context_.rpc.is_responsive(replica.node) &&
                !spare_captures_[table_index].is_covered(tablet->range, slot)) {
       round.captures[{replica.node, replica.shard}].push_back({table_index, tablet, slot, true});
@@ -385,15 +380,12 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
   }
 }
 
-CaptureCollector::ShardFailures CaptureCollector::get_failures(
-    const topology::ReplicaLocation& replica) const {
+std::size_t CaptureCollector::get_failure_count(const topology::ReplicaLocation& replica) const {
   const auto failures = failures_.find({replica.node, replica.shard});
-  return failures == failures_.end() ? ShardFailures{} : failures->second;
+  return failures == failures_.end() ? 0 : failures->second;
 }
 
-void CaptureCollector::add_failure(ShardKey shard) {
-  ++failures_.try_emplace(shard, ShardFailures{.first_time = context_.get_time()}).first->second.count;
-}
+void CaptureCollector::add_failure(ShardKey shard) { ++failures_[shard]; }
 
 Task<Result<>> CaptureCollector::run_round(const Round& round) {
   Result<> outcome;

@@ -52,10 +52,6 @@ class CaptureCollector {
     std::string voter_shortage;  // Describes a tablet that must wait for a rebuild.
     Result<> outcome;  // An error if a tablet has too few replicas with the history since the snapshot time.
   };
-  struct ShardFailures {
-    std::size_t count = 0;
-    TimePoint first_time;
-  };
 
   Task<Result<>> take_first_captures();
   // Returns false if the captures may hold a part of a batch that `batches` has missed.
@@ -66,7 +62,7 @@ class CaptureCollector {
   Task<Result<Round>> plan_round(const topology::Topology& topology) const;
   void plan_tablet(std::size_t table_index, const topology::TabletPointer& tablet,
                    Consistency consistency_floor, Round& round) const;
-  [[nodiscard]] ShardFailures get_failures(const topology::ReplicaLocation& replica) const;
+  [[nodiscard]] std::size_t get_failure_count(const topology::ReplicaLocation& replica) const;
   void add_failure(ShardKey shard);
   Task<Result<>> run_round(const Round& round);
   Task<Result<>> request_capture(ShardKey shard, const PlannedCapture& planned);
@@ -91,7 +87,7 @@ class CaptureCollector {
   std::set<storage::RangeKey> replicas_without_history_;  // See CaptureResponse::is_history_missing.
   const std::vector<TableId> table_ids_;
   WallTime snapshot_time_;  // Until the first captures are complete, the latest that it may be.
-  std::map<ShardKey, ShardFailures> failures_;  // Since the shard's last round without one.
+  std::map<ShardKey, std::size_t> failures_;  // Since the shard's last round without one.
 };
 
 }  // namespace tabletdb::backup
