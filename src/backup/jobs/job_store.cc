@@ -31,6 +31,19 @@ Result<> check_deletion(const JobRecord& job, const JobRecord& other) {
   return {};
 }
 
+// A deletion that has ended since the start of `job` may have done so after the job read the manifest.
+Result<> check_source_backup(const JobRecord& job, const JobRecord& deletion) {
+  const bool has_just_completed =
+      deletion.status.state == JobState::complete && deletion.status.end_time >= job.status.start_time;
+  if (deletion.expired_backups.contains(*job.source_backup)
+          ? has_just_completed || !deletion.is_finished()
+          : has_just_completed && deletion.source_backup == job.source_backup) {
+    return make_error(ErrorCode::not_found, "backup {} is removed by deletion {}", *job.source_backup,
+                      deletion.status.id);
+  }
+  return {};
+}
+
 Result<> check_admission(const JobRecord& job, const std::vector<JobRecord>& jobs) {
   const std::set<std::string> tables(job.status.tables.begin(), job.status.tables.end());
   std::size_t running_count = 0;
@@ -87,11 +100,25 @@ Task<Result<>> JobStore::create_job(JobRecord job, std::stop_token stop) {
     CO_RETURN_IF_ERROR(co_await transaction.read<BackupId>(std::string(newest_job_key)));
     CO_ASSIGN_OR_RETURN(auto jobs, co_await list_jobs(stop));
     CO_RETURN_IF_ERROR(check_admission(job, jobs));
+    for (JobRecord& other : jobs) {
+      if (job.manifest_key.empty() || other.kind != JobKind::deletion) {
+        continue;
+      }
+      if (!other.is_finished()) {
+        // Retention announces its backups in its record, and then lists the jobs. This read orders the two.
+        CO_ASSIGN_OR_RETURN(const auto current,
+                            co_await transaction.read<JobRecord>(get_job_key(other.status.id)));
+        other = current.value_or(other);
+      }
+      CO_RETURN_IF_ERROR(check_source_backup(job, other));
+    }
     CO_ASSIGN_OR_RETURN(job.rebuild_id, co_await read_rebuild_id(stop));
     job.sequence = jobs.empty() ? 1 : jobs.back().sequence + 1;
     transaction.write(topology::encode_entry(std::string(newest_job_key), job.status.id));
     transaction.write(topology::encode_entry(get_job_key(job.status.id), job));
     std::erase_if(jobs, std::not_fn(&JobRecord::is_finished));
+    // Retention needs the record of a long restore that has just ended.
+    std::ranges::stable_sort(jobs, {}, [](const JobRecord& other) { return other.status.end_time; });
     for (const JobRecord& old_job : jobs | std::views::reverse | std::views::drop(max_finished_job_count)) {
       transaction.erase(get_job_key(old_job.status.id));
     }

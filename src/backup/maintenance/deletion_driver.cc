@@ -36,7 +36,10 @@ class DeletionDriver {
 
  private:
   Task<Result<>> delete_manifests();
-  Task<Result<std::vector<std::string>>> select_expired_manifests(std::vector<JobRecord> jobs);
+  Task<Result<std::vector<std::string>>> select_expired_manifests();
+  // Removes the manifests of backups in use from `keys`. The others go to the job's record, after which no
+  // job that reads them is admitted.
+  Task<Result<>> announce_unused_backups(std::vector<std::string>& keys, WallTime newest_start_time);
   Task<Result<>> index_listed_files();
   Task<Result<>> delete_unlisted_files();
   Task<Result<>> delete_garbage();
@@ -96,12 +99,7 @@ Task<Result<>> DeletionDriver::delete_manifests() {
            !(key.starts_with(pending_directory) && finished_jobs.contains(backup));
   });
   if (record.series) {
-    CO_ASSIGN_OR_RETURN(const auto expired_keys, co_await select_expired_manifests(jobs));
-    CO_RETURN_IF_ERROR(co_await job_.update_record([&](JobRecord& stored) {
-      for (const std::string& key : expired_keys) {
-        stored.expired_backups.insert(*parse_manifest_key(key));
-      }
-    }));
+    CO_ASSIGN_OR_RETURN(const auto expired_keys, co_await select_expired_manifests());
     keys.append_range(expired_keys);
   }
   for (const std::string& key : keys) {
@@ -113,24 +111,51 @@ Task<Result<>> DeletionDriver::delete_manifests() {
   co_return co_await store_->sync_objects(std::string(manifests_directory), stop_);
 }
 
-Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(std::vector<JobRecord> jobs) {
+Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests() {
   const JobRecord record = job_.get_record();
   CO_ASSIGN_OR_RETURN(const auto keys, co_await list_manifest_keys(*store_, manifests_directory, stop_));
   std::vector<std::string> expired_keys;
   std::uint64_t newer_count = 0;
+  WallTime newest_start_time;
   for (const std::string& key : keys | std::views::reverse) {
     CO_ASSIGN_OR_RETURN(BackupManifest manifest, co_await scan_manifest(*store_, key, nullptr, stop_));
     co_await clear_captures(manifest);
-    const auto is_user = [&](const JobRecord& job) {
-      return !job.is_finished() && job.source_backup.value_or(job.status.id) == manifest.id;
-    };
-    if (manifest.series == record.series &&
-        newer_count++ >= std::max<std::uint64_t>(record.retained_count, 1) &&
-        std::ranges::none_of(jobs, is_user)) {
+    if (manifest.series != record.series) {
+      continue;
+    }
+    newest_start_time = std::max(newest_start_time, manifest.start_time);
+    if (newer_count++ >= std::max<std::uint64_t>(record.retained_count, 1)) {
       expired_keys.push_back(key);
     }
   }
+  // The second call finds the jobs that were admitted before the first had changed the record.
+  CO_RETURN_IF_ERROR(co_await announce_unused_backups(expired_keys, newest_start_time));
+  CO_RETURN_IF_ERROR(co_await announce_unused_backups(expired_keys, newest_start_time));
   co_return expired_keys;
+}
+
+Task<Result<>> DeletionDriver::announce_unused_backups(std::vector<std::string>& keys,
+                                                       WallTime newest_start_time) {
+  CO_ASSIGN_OR_RETURN(const auto jobs, co_await context_.jobs.list_jobs(stop_));
+  std::set<BackupId> used_backups;
+  for (const JobRecord& job : jobs) {
+    // A backup lacks the tables that were still restoring at its start.
+    if (!job.is_finished() || (job.kind == JobKind::restore && job.status.end_time >= newest_start_time)) {
+      used_backups.insert(job.source_backup.value_or(job.status.id));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await job_.update_record([&](JobRecord& stored) {
+    for (const std::string& key : keys) {
+      if (const BackupId backup = *parse_manifest_key(key); used_backups.contains(backup)) {
+        stored.expired_backups.erase(backup);
+      } else {
+        stored.expired_backups.insert(backup);
+      }
+    }
+  }));
+  std::erase_if(keys,
+                [&](const std::string& key) { return used_backups.contains(*parse_manifest_key(key)); });
+  co_return {};
 }
 
 // Narrows `range_` until its index is small enough.

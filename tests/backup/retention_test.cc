@@ -1,0 +1,43 @@
+// Retention of a backup that a restore uses.
+#include "tests/backup/backup_fixture.h"
+
+namespace tabletdb::backup {
+namespace {
+
+class Retention : public BackupFixture {
+ protected:
+  Retention() {
+    set_schedule(1);
+    cluster.get_simulation().run_for(10s);
+    request.backup = get_schedule().last_complete_backup;
+  }
+
+  StartRestoreRequest request{.location = test_location, .target_keyspace = "restored"};
+};
+
+TEST_F(Retention, RefusesARestoreOfTheBackupThatItIsDeleting) {
+  cluster.get_store_disk().set_fault_hook([](std::string_view operation, const std::string& path) {
+    return operation == "remove" && path.contains("/manifests/") ? make_error(ErrorCode::io, "injected")
+                                                                 : Result<>();
+  });
+  cluster.get_simulation().run_for(20s);
+  EXPECT_THAT(get_error_message(cluster.call_operator(request)),
+              testing::HasSubstr("is removed by deletion"));
+}
+
+TEST_F(Retention, KeepsARestoredBackupUntilALaterOneHasTheRestoredTables) {
+  cluster.hold_everywhere("backup.import_started");
+  cluster.hold_everywhere("backup.files_verified");
+  const BackupId restore = require(cluster.call_operator(request)).id;
+  cluster.run_until_held("backup.files_verified");
+  cluster.release_everywhere("backup.import_started");
+  cluster.run_until_finished(restore);
+  cluster.release_everywhere("backup.files_verified");
+  cluster.get_simulation().run_for(10s);
+  EXPECT_THAT(cluster.list_backups(), testing::ElementsAre(*request.backup, testing::_));
+  cluster.get_simulation().run_for(20s);
+  EXPECT_THAT(cluster.list_backups(), testing::ElementsAre(get_schedule().last_complete_backup.value()));
+}
+
+}  // namespace
+}  // namespace tabletdb::backup
