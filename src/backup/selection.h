@@ -36,6 +36,11 @@ struct Selection {
   RowSelection rows;
   bool includes_roles = false;  // Without `keyspace` and `tables`, no table is then selected.
 
+  // True if the keyspace is selected as a whole, and not only some of its tables.
+  [[nodiscard]] bool includes_keyspace(const std::string& name) const {
+    return tables.empty() && target_table.empty() && rows.partitions.empty() &&
+           (keyspace.empty() ? !includes_roles : name == keyspace);
+  }
   [[nodiscard]] bool includes_table(const std::string& qualified_name) const {
     if (!tables.empty()) {
       return std::ranges::contains(tables, qualified_name);

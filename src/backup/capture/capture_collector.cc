@@ -129,6 +129,11 @@ Task<Result<bool>> CaptureCollector::try_capture_with_batches(BatchRecorder& bat
   remaining_spare_round_count_ = max_spare_round_count;
   CO_RETURN_IF_ERROR(co_await run_rounds());
   remaining_spare_round_count_ = 0;
+  for (const topology::KeyspaceRecord* keyspace : context_.get_topology()->list_keyspaces()) {
+    if (job_.get_record().selection.includes_keyspace(keyspace->name)) {
+      manifest_.keyspaces.try_emplace(keyspace->name, *keyspace);
+    }
+  }
   manifest_.roles = context_.get_topology()->get_cluster().roles;
   manifest_.has_role_definitions = true;
   if (const Selection& selection = job_.get_record().selection;

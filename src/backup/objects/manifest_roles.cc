@@ -24,8 +24,10 @@ void keep_only_grants(BackupManifest& manifest, bool includes_keyspaces) {
   std::set<topology::DataResource> resources;
   for (const TableBackup& table : manifest.tables) {
     resources.emplace(table.schema.keyspace, table.schema.name);
-    if (includes_keyspaces) {
-      resources.emplace(table.schema.keyspace, "");
+  }
+  if (includes_keyspaces) {
+    for (const std::string& keyspace : manifest.keyspaces | std::views::keys) {
+      resources.emplace(keyspace, "");
     }
   }
   for (topology::RoleRecord& role : manifest.roles | std::views::values) {

@@ -62,6 +62,10 @@ class RestoreDriver {
   Task<Result<BackupManifest>> load_manifest(Spool* spool);
   Task<Result<RestorePlacement>> place_tablets(const BackupManifest& manifest);
   Task<Result<>> create_tables(const BackupManifest& manifest);
+  // Succeeds if the keyspace exists.
+  Task<Result<>> create_keyspace(const topology::KeyspaceRecord& keyspace);
+  // Creates the keyspace and those of its types that no restored table has needed.
+  Task<Result<>> complete_keyspace(const topology::KeyspaceRecord& keyspace);
   Task<Result<TableId>> create_table(const BackupManifest& manifest, const TableBackup& table,
                                      const RestorePlacement::value_type& placement);
   Task<Result<>> set_lifetime_bound(TableId table, Lifetime bound);
@@ -150,6 +154,12 @@ Task<Result<>> RestoreDriver::restore_roles() {
 Task<Result<>> RestoreDriver::fill_tables() {
   CO_ASSIGN_OR_RETURN(manifest_, co_await job_.retry([this] { return load_manifest(&spool_); }));
   CO_RETURN_IF_ERROR(co_await create_tables(manifest_));
+  if (const Selection selection = job_.get_record().selection;
+      selection.includes_keyspace(selection.keyspace)) {
+    for (const topology::KeyspaceRecord& keyspace : manifest_.keyspaces | std::views::values) {
+      CO_RETURN_IF_ERROR(co_await job_.retry([&] { return complete_keyspace(keyspace); }));
+    }
+  }
   table_ids_ = job_.get_record().tables;
   for (TableBackup& table : manifest_.tables) {
     const std::vector<Capture> captures = std::exchange(table.captures, {});
@@ -234,16 +244,34 @@ Task<Result<>> RestoreDriver::create_tables(const BackupManifest& manifest) {
   co_return {};
 }
 
-// No other running job restores this name, so a restoring table that has it is empty and was created for us.
-Task<Result<TableId>> RestoreDriver::create_table(const BackupManifest& manifest, const TableBackup& table,
-                                                  const RestorePlacement::value_type& placement) {
-  if (context_.get_topology()->find_keyspace(table.schema.keyspace) == nullptr) {
-    const Result<> result =
-        co_await context_.catalog.create_keyspace(manifest.keyspaces.at(table.schema.keyspace), stop_);
+Task<Result<>> RestoreDriver::create_keyspace(const topology::KeyspaceRecord& keyspace) {
+  if (context_.get_topology()->find_keyspace(keyspace.name) == nullptr) {
+    const Result<> result = co_await context_.catalog.create_keyspace(keyspace, stop_);
     if (!result && result.error().code != ErrorCode::already_exists) {
       co_return std::unexpected(result.error());
     }
   }
+  co_return {};
+}
+
+Task<Result<>> RestoreDriver::complete_keyspace(const topology::KeyspaceRecord& keyspace) {
+  CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_schema(stop_));
+  CO_RETURN_IF_ERROR(co_await create_keyspace(keyspace));
+  const auto import_types = [&](topology::KeyspaceSchema& target) -> Result<> {
+    for (const DataType& type : keyspace.user_types | std::views::values) {
+      TableSchema user{.columns = {{.type = type}}};
+      // No restored data has the type, so an existing definition may differ.
+      std::ignore = topology::import_user_types(user, keyspace.user_types, target.keyspace.user_types);
+    }
+    return {};
+  };
+  co_return co_await context_.catalog.update_keyspace_schema(keyspace.name, import_types, stop_);
+}
+
+// No other running job restores this name, so a restoring table that has it is empty and was created for us.
+Task<Result<TableId>> RestoreDriver::create_table(const BackupManifest& manifest, const TableBackup& table,
+                                                  const RestorePlacement::value_type& placement) {
+  CO_RETURN_IF_ERROR(co_await create_keyspace(manifest.keyspaces.at(table.schema.keyspace)));
   TableSchema schema;
   const auto import_types = [&](topology::KeyspaceSchema& target) {
     schema = table.schema;

@@ -195,12 +195,16 @@ Result<> apply_selection(BackupManifest& manifest, const Selection& selection,
     return !selection.includes_table(get_qualified_name(table.schema));
   });
   std::erase_if(manifest.keyspaces, [&](const auto& entry) {
-    return std::ranges::none_of(
-        manifest.tables, [&](const TableBackup& table) { return table.schema.keyspace == entry.first; });
+    // Unless the source is named, a target keyspace stands for the one that has tables.
+    const bool is_selected =
+        selection.includes_keyspace(entry.first) && (target_keyspace.empty() || !selection.keyspace.empty());
+    return !is_selected && std::ranges::none_of(manifest.tables, [&](const TableBackup& table) {
+      return table.schema.keyspace == entry.first;
+    });
   });
   if (!selection.includes_roles) {
     manifest.roles.clear();
-  } else if (!manifest.tables.empty()) {
+  } else if (!manifest.keyspaces.empty()) {
     keep_only_grants(manifest, selection.tables.empty());
     rename_grants(manifest.roles, target_keyspace, selection.target_table);
   }
