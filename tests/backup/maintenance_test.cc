@@ -78,10 +78,16 @@ TEST_F(BackupMaintenance, AFreshClusterListsCompleteIncompleteAndUnreadableBacku
 TEST_F(BackupMaintenance, VerificationUsesEveryNodeAndNamesDamagedObjects) {
   const BackupId backup = take_backup();
   const std::vector<std::string> files = cluster.list_stored_files();
-  EXPECT_EQ(cluster.verify_backup(backup).state, JobState::complete);
-  EXPECT_EQ(cluster.count_hits("backup.file_verified"), files.size());
+  // The backup can have verified files too.
+  const std::size_t earlier_count = cluster.count_hits("backup.file_verified");
+  std::map<server::Shard*, std::size_t> earlier_counts;
   for (server::Shard* shard : cluster.list_serving_shards()) {
-    EXPECT_GT(shard->runtime.sync_points.get_hit_count("backup.file_verified"), 0);
+    earlier_counts[shard] = shard->runtime.sync_points.get_hit_count("backup.file_verified");
+  }
+  EXPECT_EQ(cluster.verify_backup(backup).state, JobState::complete);
+  EXPECT_EQ(cluster.count_hits("backup.file_verified"), earlier_count + files.size());
+  for (server::Shard* shard : cluster.list_serving_shards()) {
+    EXPECT_GT(shard->runtime.sync_points.get_hit_count("backup.file_verified"), earlier_counts[shard]);
   }
   remove_object(files.at(0));
   cluster.get_store_disk().flip_bit(files.at(1), 1000);

@@ -4,6 +4,7 @@
 #include "backup/capture/late_capture_check.h"
 #include "backup/capture/upload_monitor.h"
 #include "backup/maintenance/abandoned_uploads.h"
+#include "backup/maintenance/file_verifier.h"
 #include "backup/objects/backup_listing.h"
 #include "backup/objects/deletion_marker.h"
 #include "runtime/task_group.h"
@@ -35,6 +36,7 @@ class BackupDriver {
     co_await collector_.load_manifest({});
     co_await files_.clear();
     co_await spare_files_.clear();
+    co_await reused_files_.clear();
     co_await spool_.close();
   }
 
@@ -48,7 +50,9 @@ class BackupDriver {
   Task<> save_pending_manifest(std::stop_token stop);
   Task<> watch_stored_files(std::stop_token stop);
   Task<Result<>> review_pins();
+  Task<Result<>> list_stored_files(std::stop_token stop);
   Task<Result<bool>> check_stored_files();
+  Task<Result<>> verify_reused_files();
   Task<Result<std::uint64_t>> compute_manifest_bytes() const;
   Task<Result<std::optional<FileId>>> find_missing_file(const Capture& capture) const;
 
@@ -62,6 +66,9 @@ class BackupDriver {
   CaptureCollector collector_;
   FileIndex files_;  // Also those of lost captures, whose pins may be needed again.
   FileIndex spare_files_;
+  // Stored at the first listing after the captures, so perhaps by an earlier backup, and not verified yet.
+  FileIndex reused_files_;
+  bool has_listed_reused_files_ = false;
   UploadMonitor uploads_;
 };
 
@@ -193,6 +200,7 @@ Task<Result<BackupManifest>> BackupDriver::load_pending_manifest() {
 }
 
 Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
+  has_listed_reused_files_ = false;
   const bool has_lost_files = files_.get_file_count() > 0;
   CO_RETURN_IF_ERROR(co_await files_.add_files(collector_.get_manifest()));
   std::uint64_t total_bytes = files_.get_total_bytes();
@@ -259,7 +267,7 @@ Task<> BackupDriver::watch_stored_files(std::stop_token stop) {
   while (!stop.stop_requested()) {
     const TimePoint start_time = context_.get_time();
     Duration delay = RunningJob::retry_delay;
-    if (co_await files_.find_stored_files(*store_, collector_.get_manifest().start_time, stop)) {
+    if (co_await list_stored_files(stop)) {
       // After a failure no more pins are released early, and check_stored_files() reports it.
       std::ignore = co_await review_pins();
       delay = std::max(min_listing_interval, (context_.get_time() - start_time) * listing_pause_factor);
@@ -279,18 +287,49 @@ Task<Result<>> BackupDriver::review_pins() {
   co_return {};
 }
 
+Task<Result<>> BackupDriver::list_stored_files(std::stop_token stop) {
+  const BackupManifest& manifest = collector_.get_manifest();
+  CO_RETURN_IF_ERROR(co_await files_.find_stored_files(*store_, manifest.start_time, stop));
+  const auto add_reused_files = [this](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
+    for (const storage::FileInfo& file : files) {
+      if (files_.is_stored(file.id)) {
+        reused_files_.add_file(file);
+      }
+    }
+  };
+  if (!has_listed_reused_files_) {
+    CO_RETURN_IF_ERROR(co_await visit_captures(manifest, add_reused_files));
+    has_listed_reused_files_ = true;
+  }
+  co_return {};
+}
+
+// The next listing counts an object that is found corrupt as missing, so its capture is replaced.
+Task<Result<>> BackupDriver::verify_reused_files() {
+  FileVerifier verifier(context_, job_, get_pending_manifest_key(id_), reused_files_, nullptr);
+  Result<> result = co_await verifier.verify_files(collector_.get_manifest());
+  if (!result) {
+    has_listed_reused_files_ = false;
+    result.error().code = ErrorCode::unavailable;
+  }
+  co_return result;
+}
+
 // No deletion removes a captured file that this listing shows; see deletion_marker.h.
 Task<Result<bool>> BackupDriver::check_stored_files() {
   const BackupManifest& manifest = collector_.get_manifest();
   CO_RETURN_IF_ERROR(co_await write_manifest(*store_, get_pending_manifest_key(id_), manifest, stop_));
   CO_RETURN_IF_ERROR(co_await check_deletion_markers(context_, *store_, files_, stop_));
-  CO_RETURN_IF_ERROR(co_await files_.find_stored_files(*store_, manifest.start_time, stop_));
+  CO_RETURN_IF_ERROR(co_await list_stored_files(stop_));
   bool is_stored = true;
   const auto check_files = [&](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
     is_stored &=
         std::ranges::all_of(files, std::bind_front(&FileIndex::is_stored, &files_), &storage::FileInfo::id);
   };
   CO_RETURN_IF_ERROR(co_await visit_captures(manifest, check_files));
+  if (is_stored) {
+    CO_RETURN_IF_ERROR(co_await verify_reused_files());
+  }
   co_return is_stored;
 }
 

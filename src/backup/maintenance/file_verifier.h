@@ -1,0 +1,51 @@
+// Hands files of a backup out to all shards, which read their objects and mark the corrupt ones in the store.
+// Runs on the leader's shard 0.
+#pragma once
+
+#include "backup/jobs/running_job.h"
+#include "backup/objects/file_index.h"
+
+namespace tabletdb::backup {
+
+class FileVerifier {
+ public:
+  using ProgressCallback = std::function<void(std::uint64_t verified_bytes)>;
+
+  // Takes the files out of `files`. `report_progress` can be empty.
+  FileVerifier(BackupContext& context, RunningJob& job, std::string manifest_key, FileIndex& files,
+               ProgressCallback report_progress)
+      : context_(context),
+        job_(job),
+        stop_(job.get_stop_token()),
+        manifest_key_(std::move(manifest_key)),
+        unqueued_files_(files),
+        report_progress_(std::move(report_progress)) {}
+
+  // Skips the files that `manifest` does not list. Retries while the store or the nodes fail. Fails with
+  // `corruption`, and names the objects, if any is missing or corrupt.
+  Task<Result<>> verify_files(const BackupManifest& manifest);
+
+ private:
+  Task<Result<>> verify_remaining_files();
+  // Returns nothing if no file remains.
+  Task<Result<std::optional<storage::FileInfo>>> take_next_file();
+  void record_damage(std::string damage);
+  // Ends when no file remains, or with the first failure.
+  Task<> verify_on_shard(NodeId node, ShardIndex shard);
+
+  BackupContext& context_;
+  RunningJob& job_;
+  std::stop_token stop_;
+  std::string manifest_key_;
+  FileIndex& unqueued_files_;  // Several captures can have one file.
+  ProgressCallback report_progress_;
+  std::vector<const Capture*> unqueued_captures_;
+  std::vector<storage::FileInfo> queued_files_;
+  Semaphore queue_mutex_{1};
+  std::uint64_t damaged_file_count_ = 0;
+  std::multiset<std::string> named_damages_;
+  Error last_error_{ErrorCode::unavailable, "no node responds"};
+  std::uint64_t verified_bytes_ = 0;
+};
+
+}  // namespace tabletdb::backup
