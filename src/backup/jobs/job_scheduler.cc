@@ -4,6 +4,7 @@
 #include "backup/jobs/backup_schedule.h"
 #include "backup/maintenance/deletion_driver.h"
 #include "backup/maintenance/verification.h"
+#include "backup/objects/backup_lease.h"
 #include "backup/restore/abandoned_tables.h"
 #include "backup/restore/restore_driver.h"
 #include "runtime/run_on.h"
@@ -89,7 +90,11 @@ Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {
   if (const Result<> result = co_await check_resumable(context_, job); result) {
     TaskGroup publisher(context_.runtime.executor);
     publisher.spawn(job.publish_progress(publisher.get_stop_token()));
+    TaskGroup lease_holder(context_.runtime.executor);
+    lease_holder.spawn(hold_backup_lease(context_, job, lease_holder.get_stop_token()));
+    job.set_finish_hook([&] { return lease_holder.close(); });
     co_await drive_job(context_, job);
+    co_await lease_holder.close();
     co_await publisher.close();
   }
   running_jobs_.erase(id);

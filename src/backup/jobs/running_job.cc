@@ -91,6 +91,9 @@ Task<Result<>> RunningJob::decide_outcome(Result<> result) {
 }
 
 Task<Result<>> RunningJob::finish() {
+  if (finish_hook_) {
+    co_await finish_hook_();
+  }
   CO_RETURN_IF_ERROR(co_await update_record([this](JobRecord& record) {
     record.status.end_time = context_.runtime.cluster_clock.get_upper_bound();
     if (record.outcome == JobOutcome::cancel) {

@@ -22,6 +22,8 @@ class RunningJob {
   // Also triggered when the job is cancelled.
   [[nodiscard]] std::stop_token get_stop_token() const { return work_scope_.get_token(); }
 
+  // finish() awaits `hook` before it changes the record.
+  void set_finish_hook(std::function<Task<>()> hook) { finish_hook_ = std::move(hook); }
   void set_transferring() { progress_.is_transferring = true; }
   void set_snapshot_time(WallTime time) { progress_.snapshot_time = time; }
   void set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes);
@@ -81,6 +83,7 @@ class RunningJob {
   JobRecord record_;
   Progress progress_;
   Progress published_progress_;
+  std::function<Task<>()> finish_hook_;
   Semaphore update_mutex_{1};
   StopScope driver_scope_;
   StopScope work_scope_;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "backup/maintenance/abandoned_uploads.h"
+#include "backup/objects/backup_lease.h"
 #include "backup/objects/backup_listing.h"
 #include "backup/objects/damage_marker.h"
 #include "backup/objects/deletion_marker.h"
@@ -101,6 +102,14 @@ Task<Result<>> DeletionDriver::delete_manifests() {
   if (record.series) {
     CO_ASSIGN_OR_RETURN(const auto expired_keys, co_await select_expired_manifests());
     keys.append_range(expired_keys);
+  } else {
+    CO_ASSIGN_OR_RETURN(const auto leased_backups, co_await list_leased_backups(context_, *store_, stop_));
+    if (leased_backups.contains(*record.source_backup)) {
+      co_return make_error(ErrorCode::already_exists,
+                           "backup {} is in use by another cluster; wait for the end of that job, or for 10 "
+                           "minutes if the cluster is gone",
+                           *record.source_backup);
+    }
   }
   for (const std::string& key : keys) {
     CO_RETURN_IF_ERROR(co_await store_->delete_object(key, stop_));
@@ -128,6 +137,9 @@ Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(
       expired_keys.push_back(key);
     }
   }
+  CO_ASSIGN_OR_RETURN(const auto leased_backups, co_await list_leased_backups(context_, *store_, stop_));
+  std::erase_if(expired_keys,
+                [&](const std::string& key) { return leased_backups.contains(*parse_manifest_key(key)); });
   // The second call finds the jobs that were admitted before the first had changed the record.
   CO_RETURN_IF_ERROR(co_await announce_unused_backups(expired_keys, newest_start_time));
   CO_RETURN_IF_ERROR(co_await announce_unused_backups(expired_keys, newest_start_time));

@@ -3,6 +3,7 @@
 //   manifests/START_TIME-ID.manifest   written last; a backup exists if and only if its manifest does
 //   pending/ID.manifest                the captures of a running backup, for a new leader and for deletions
 //   deletions/TIME-ID.marker           the files that a deletion is about to remove (deletion_marker.h)
+//   leases/BACKUP-CLUSTER-JOB          a job uses the backup (backup_lease.h)
 #pragma once
 
 #include <algorithm>
