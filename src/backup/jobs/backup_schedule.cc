@@ -21,6 +21,27 @@ BackupSeries get_series(const BackupContext& context, const Schedule& schedule) 
   return {context.get_topology()->get_cluster().id, schedule.keyspace, schedule.tables};
 }
 
+bool is_running_scheduled_backup(const JobRecord& job) {
+  return job.kind == JobKind::backup && job.series && !job.is_finished();
+}
+
+// What the records of the jobs add to the schedule's own message. `jobs` has the oldest first.
+std::string describe_scheduled_jobs(const Schedule& schedule, const std::vector<JobRecord>& jobs) {
+  std::string message;
+  for (const JobRecord& job : jobs) {
+    if (is_running_scheduled_backup(job) && !schedule.running_backup &&
+        job.status.start_time < schedule.next_start_time) {
+      return fmt::format("the next backup waits for backup {} of an earlier schedule", job.status.id);
+    }
+    if (job.kind == JobKind::deletion && job.series && job.status.location == schedule.location &&
+        job.is_finished()) {
+      message =
+          job.status.state == JobState::failed ? "the last retention has failed: " + job.status.message : "";
+    }
+  }
+  return message;
+}
+
 // Calls `update` unless the operator or another leader has changed the schedule.
 Task<Result<std::optional<Schedule>>> advance_schedule(BackupContext& context, const Schedule& expected,
                                                        std::function<void(Schedule&)> update,
@@ -48,6 +69,10 @@ Task<Result<>> record_failure(BackupContext& context, const Schedule& expected, 
 }
 
 Task<Result<>> start_due_backup(BackupContext& context, const Schedule& expected, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto jobs, co_await context.jobs.list_jobs(stop));
+  if (std::ranges::any_of(jobs, is_running_scheduled_backup)) {
+    co_return {};
+  }
   JobRecord job = make_job(context, JobKind::backup, expected.location);
   job.series = get_series(context, expected);
   const auto claim = [&](Schedule& schedule) {
@@ -212,6 +237,10 @@ Task<Result<ScheduleResponse>> set_schedule(BackupContext& context, SetScheduleR
 Task<Result<ScheduleResponse>> get_schedule(BackupContext& context, GetScheduleRequest /*request*/,
                                             rpc::CallContext call) {
   CO_ASSIGN_OR_RETURN(auto schedule, co_await context.jobs.find_schedule(call.stop));
+  if (schedule && schedule->message.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto jobs, co_await context.jobs.list_jobs(call.stop));
+    schedule->message = describe_scheduled_jobs(*schedule, jobs);
+  }
   co_return ScheduleResponse{std::move(schedule)};
 }
 

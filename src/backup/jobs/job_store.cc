@@ -52,6 +52,10 @@ Result<> check_admission(const JobRecord& job, const std::vector<JobRecord>& job
       return make_error(ErrorCode::overloaded, "{} jobs are running, which is the limit", running_count);
     }
     RETURN_IF_ERROR(check_deletion(job, other));
+    if (job.kind == JobKind::backup && other.kind == JobKind::backup && job.series && other.series) {
+      return make_error(ErrorCode::already_exists, "the scheduled backup {} is still running",
+                        other.status.id);
+    }
     for (const std::string& table : other.status.tables) {
       if (job.kind == JobKind::restore && other.kind == JobKind::restore && tables.contains(table)) {
         return make_error(ErrorCode::already_exists, "restore {} is already creating the table {}",

@@ -28,6 +28,14 @@ struct FileIdRange {
   [[nodiscard]] FileIdRange get_successor() const { return {last + 1, last + 1 + (last - first)}; }
 };
 
+Result<BackupManifest> describe_unreadable_manifest(const std::string& key, Result<BackupManifest> manifest) {
+  if (!manifest && manifest.error().code != ErrorCode::not_found && is_permanent_error(manifest.error())) {
+    return make_error(manifest.error().code, "no file can be deleted until backup {} is deleted: {}",
+                      *parse_manifest_key(key), manifest.error());
+  }
+  return manifest;
+}
+
 class DeletionDriver {
  public:
   DeletionDriver(BackupContext& context, RunningJob& job)
@@ -127,7 +135,9 @@ Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(
   std::uint64_t newer_count = 0;
   WallTime newest_start_time;
   for (const std::string& key : keys | std::views::reverse) {
-    CO_ASSIGN_OR_RETURN(BackupManifest manifest, co_await scan_manifest(*store_, key, nullptr, stop_));
+    CO_ASSIGN_OR_RETURN(
+        BackupManifest manifest,
+        describe_unreadable_manifest(key, co_await scan_manifest(*store_, key, nullptr, stop_)));
     co_await clear_captures(manifest);
     if (manifest.series != record.series) {
       continue;
@@ -255,11 +265,8 @@ Task<Result<>> DeletionDriver::exclude_manifest_files(std::string key, std::uint
       garbage_.erase(get_file_key(file.id));
     }
   };
-  auto manifest = co_await scan_manifest(*store_, key, exclude_file, stop_);
-  if (!manifest && manifest.error().code != ErrorCode::not_found && is_permanent_error(manifest.error())) {
-    co_return make_error(manifest.error().code, "no file can be deleted until backup {} is deleted: {}",
-                         *parse_manifest_key(key), manifest.error());
-  }
+  auto manifest =
+      describe_unreadable_manifest(key, co_await scan_manifest(*store_, key, exclude_file, stop_));
   if (!manifest) {
     co_return std::unexpected(manifest.error());
   }
