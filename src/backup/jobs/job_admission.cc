@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/objects/backup_listing.h"
+#include "backup/objects/deletion_marker.h"
 #include "backup/restore/restore_placement.h"
 #include "backup/restore/restore_plan.h"
 #include "backup/restore/restore_selection.h"
@@ -262,6 +263,11 @@ Task<Result<JobStatus>> start_deletion(BackupContext& context, StartDeletionRequ
       std::ranges::none_of(jobs, is_about_backup)) {
     co_return make_error(ErrorCode::not_found, "there is no backup {} in {}", request.backup,
                          store->describe_object(""));
+  }
+  if (const Result<> access = co_await check_marker_access(*store, scope.get_token()); !access) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a deletion must write a small marker, which the store does not accept: {}",
+                         access.error());
   }
   JobRecord job = make_job(context, JobKind::deletion, request.location);
   job.source_backup = request.backup;

@@ -45,6 +45,12 @@ Task<Result<>> write_deletion_marker(ObjectStore& store, std::string key,
                                 std::move(stop));
 }
 
+Task<Result<>> check_marker_access(ObjectStore& store, std::stop_token stop) {
+  const std::string key = fmt::format("{}/probe", deletions_directory);
+  CO_RETURN_IF_ERROR(co_await store.put_whole_object(key, Bytes(), stop));
+  co_return co_await store.delete_object(key, stop);
+}
+
 Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store, const FileIndex& files,
                                       std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const auto markers, co_await list_markers(context, store, stop));

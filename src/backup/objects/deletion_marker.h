@@ -22,6 +22,8 @@ inline constexpr Duration deletion_marker_lifetime = 10min;
 // REQUIRES: `file_keys` is sorted.
 Task<Result<>> write_deletion_marker(ObjectStore& store, std::string key,
                                      const std::vector<std::string>& file_keys, std::stop_token stop);
+// Writes and deletes an empty object beside the markers.
+Task<Result<>> check_marker_access(ObjectStore& store, std::stop_token stop);
 // Fails with `unavailable` while a marker lists one of `files`. Deletes the expired markers.
 Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store, const FileIndex& files,
                                       std::stop_token stop);
