@@ -316,6 +316,19 @@ def test_unusable_locations_are_refused(minio, start_cluster, connect):
     assert cluster.run("backup", "status")["backups"] == []
 
 
+def test_a_backup_is_refused_if_the_store_does_not_answer_a_node(minio, proxy, start_cluster, connect):
+    class SilentReadHandler(FaultyProxyHandler):
+        def do_GET(self):
+            if "Range" not in self.headers:
+                self.handle_request()
+
+    cluster = start_cluster(node_count=1, shard_count=1, environment=minio.get_client_environment())
+    create_table(connect(cluster), replication_factor=1)
+    proxy.RequestHandlerClass = SilentReadHandler
+    with pytest.raises(CommandError, match="node1 cannot: the store did not answer in time"):
+        cluster.run("backup", "create", proxy.location, "--detach")
+
+
 def test_deleted_rows_and_a_dropped_table_are_recovered(tmp_path, start_cluster, connect):
     location = tmp_path / "backups"
     cluster = start_cluster()

@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::size_t node_concurrency = 64;
 constexpr Duration node_check_timeout = 2s;
+constexpr Duration slow_store_check_timeout = 12s;
 constexpr Duration reconnection_timeout = 1s;
 constexpr Duration reconnection_retry_delay = 50ms;
 constexpr Duration probe_timeout = 20s;
@@ -55,6 +56,12 @@ Task<Result<>> check_location_on_all_nodes(BackupContext& context, CheckLocation
     while (!check && context.get_time() < retry_deadline && !stop.stop_requested()) {
       co_await sleep_for(reconnection_retry_delay, stop);
       check = co_await context.call_shard(node.id, 0, request, options);
+    }
+    if (check && check->error && check->error->code == ErrorCode::timeout) {
+      // The node answers, and its store may only be slow.
+      const rpc::CallOptions slow_options{.timeout = slow_store_check_timeout, .stop = stop};
+      const auto second_check = co_await context.call_shard(node.id, 0, request, slow_options);
+      check = second_check.value_or(*check);
     }
     if (check && check->error) {
       co_return make_error(ErrorCode::invalid_argument,
@@ -322,9 +329,12 @@ Task<Result<LocationCheck>> check_location(BackupContext& context, CheckLocation
   if (!store) {
     co_return LocationCheck{store.error()};
   }
-  const StopScope scope(context.runtime.executor, call.stop, call.deadline);
+  const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
   const auto first_byte = co_await (*store)->read_object(request.key, 0, 1, scope.get_token());
-  CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
+  CO_RETURN_IF_ERROR(check_stop(call.stop));
+  if (!first_byte && scope.get_token().stop_requested()) {
+    co_return LocationCheck{Error{ErrorCode::timeout, "the store did not answer in time"}};
+  }
   co_return first_byte ? LocationCheck{} : LocationCheck{first_byte.error()};
 }
 
