@@ -5,6 +5,8 @@ import itertools
 import random
 import re
 import shutil
+import ssl
+import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -327,6 +329,29 @@ def test_a_backup_is_refused_if_the_store_does_not_answer_a_node(minio, proxy, s
     proxy.RequestHandlerClass = SilentReadHandler
     with pytest.raises(CommandError, match="node1 cannot: the store did not answer in time"):
         cluster.run("backup", "create", proxy.location, "--detach")
+
+
+def test_an_https_store_is_not_used_through_one_http2_connection(tmp_path, minio, start_cluster):
+    key, certificate = tmp_path / "store.key", tmp_path / "store.crt"
+    options = f"req -x509 -noenc -newkey rsa:2048 -subj /O=store -addext subjectAltName=IP:{HOST}"
+    subprocess.run(["openssl", *options.split(), "-keyout", key, "-out", certificate], check=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    context.set_alpn_protocols(["h2", "http/1.1"])
+    environment = minio.get_client_environment() | {"AWS_CA_BUNDLE": str(certificate)}
+    cluster = start_cluster(node_count=1, shard_count=1, environment=environment)
+    protocols = set()
+
+    def record_protocol(connection, *_):
+        protocols.add(connection.selected_alpn_protocol())
+
+    with ThreadingHTTPServer((HOST, 0), record_protocol) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with pytest.raises(CommandError, match="the location cannot be used"):
+            cluster.run("backup", "list", f"s3://backups?endpoint=https://{HOST}:{server.server_port}")
+        server.shutdown()
+    assert protocols == {"http/1.1"}
 
 
 def test_deleted_rows_and_a_dropped_table_are_recovered(tmp_path, start_cluster, connect):

@@ -63,6 +63,8 @@ CURL* HttpTransfer::create_handle() {
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, keepalive_seconds);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, keepalive_seconds);
+  // With HTTP/2, all requests would share one connection, and would keep using it after it has stalled.
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   // The proxy variables are meant for S3. Traffic within the cluster never takes a proxy.
   if (!request_.s3_credentials || is_loopback_url(request_.url)) {
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
@@ -77,8 +79,6 @@ CURL* HttpTransfer::create_handle() {
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
     curl_easy_setopt(handle, CURLOPT_SSLCERT, tls->certificate.c_str());
     curl_easy_setopt(handle, CURLOPT_SSLKEY, tls->private_key.c_str());
-    // With HTTP/2, all requests would share one connection, and would keep using it after it has stalled.
-    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   } else {
     // The default of libcurl is a file of the toolchain, which only the build machine has.
     const char* authorities = std::getenv("AWS_CA_BUNDLE");
