@@ -147,6 +147,19 @@ NodeCounts count_nodes(const Command& command) {
   return counts;
 }
 
+Task<> wait_for_unresponsive_nodes(const Command& command) {
+  constexpr Duration silence_timeout = 3s;
+  constexpr Duration check_interval = 20ms;
+  const Executor& executor = command.context.runtime.executor;
+  const TimePoint deadline = executor.get_time() + silence_timeout;
+  const std::vector<topology::NodeRecord> nodes = list_nodes(*command.get_topology());
+  const auto is_responsive = [&](NodeId node) { return command.context.rpc.is_responsive(node); };
+  while (!std::ranges::all_of(nodes, is_responsive, &topology::NodeRecord::id) &&
+         executor.get_time() < deadline && !command.stop.stop_requested()) {
+    co_await sleep_for(check_interval, command.stop);
+  }
+}
+
 std::string get_table_name(const topology::Topology& topology, TableId table) {
   const topology::TablePointer record = topology.find_table(table);
   return record ? record->schema.keyspace + "." + record->schema.name : table.to_string();

@@ -57,6 +57,12 @@ struct NodeResponses {
   Result<std::vector<Response>> shards;  // The error of any shard that failed.
 };
 
+// Returns once every node is responsive, or after 3 s. A command that acts on a node's silence calls this
+// first, because a node that has just started or is briefly stalled counts as unresponsive.
+Task<> wait_for_unresponsive_nodes(const Command& command);
+
+inline constexpr Duration unresponsive_node_timeout = 500ms;
+
 // Calls the first `shard_limit` shards of every node that is not removed, concurrently. Sorted by node name.
 template <typename Request>
 Task<std::vector<NodeResponses<typename Request::Response>>> call_all_nodes(
@@ -68,15 +74,16 @@ Task<std::vector<NodeResponses<typename Request::Response>>> call_all_nodes(
   }
   TaskGroup calls(co_await get_task_context());
   for (auto& entry : nodes) {
-    if (!command.context.rpc.is_responsive(entry.node.id)) {
-      entry.shards = make_error(ErrorCode::unavailable, "node {} does not respond", entry.node.name);
-      continue;
-    }
+    const bool is_responsive = command.context.rpc.is_responsive(entry.node.id);
     for (ShardIndex shard = 0; shard < std::min(entry.node.shard_count, shard_limit); ++shard) {
-      calls.spawn([&, shard]() -> Task<> {
-        const rpc::CallOptions options{.timeout = timeout, .stop = command.stop};
+      calls.spawn([&, shard, is_responsive]() -> Task<> {
+        const rpc::CallOptions options{
+            .timeout = is_responsive ? timeout : std::min(timeout, unresponsive_node_timeout),
+            .stop = command.stop};
         auto response = co_await command.context.rpc.call(entry.node.get_address(shard), request, options);
-        if (!response) {
+        if (!response && !is_responsive) {
+          entry.shards = make_error(ErrorCode::unavailable, "node {} does not respond", entry.node.name);
+        } else if (!response) {
           entry.shards = make_error(response.error().code, "node {}: {}", entry.node.name, response.error());
         } else if (entry.shards) {
           (*entry.shards)[shard] = *std::move(response);

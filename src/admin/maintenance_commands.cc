@@ -18,6 +18,7 @@ CommandResult run_maintenance(const Command& command, Maintenance operation,
   }
   std::uint64_t replica_count = 0;
   json::array skipped_nodes;
+  co_await wait_for_unresponsive_nodes(command);
   for (const auto& node : co_await call_all_nodes(command, std::move(request), maintenance_timeout)) {
     if (!node.shards && (node.shards.error().code == ErrorCode::unavailable ||
                          !command.context.rpc.is_responsive(node.node.id))) {

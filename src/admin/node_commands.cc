@@ -90,6 +90,7 @@ bool is_rebuild_blocked(const topology::Topology& topology, const balancer::Clus
 }  // namespace
 
 Task<balancer::ClusterLoads> collect_loads(const Command& command) {
+  co_await wait_for_unresponsive_nodes(command);
   balancer::ClusterLoads loads;
   for (auto& [node, shards] : co_await call_all_nodes(command, topology::LoadRequest{}, load_timeout)) {
     for (topology::ShardLoad& load : std::move(shards).value_or(std::vector<topology::ShardLoad>())) {

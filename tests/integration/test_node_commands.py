@@ -1,11 +1,13 @@
 """Taking nodes out of a cluster, merging tablets and changing the replication factor, on real processes."""
 
+import concurrent.futures
+
 import pytest
 from cassandra import InvalidRequest
 
 from tests.integration.admin_http import send_request
 from tests.integration.test_commands import ROW_COUNT, assert_rows, create_rows
-from tools.local_cluster import CommandError
+from tools.local_cluster import CommandError, pause_processes, wait_until
 
 
 def list_node_names(cluster):
@@ -63,6 +65,28 @@ def test_remove_and_replace(start_cluster, connect):
     assert list_replica_nodes(cluster) == [["node3", "node4", "node5"]] * 2
     cluster.kill_nodes("node3")
     assert_rows(connect(cluster))
+
+
+def run_during_brief_pause(cluster, *arguments):
+    """Starts the command while the last node counts as unresponsive, and resumes that node 0.3 s later."""
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with pause_processes([cluster.get_nodes()[-1].pid]):
+            wait_until(lambda: not cluster.run("status")["nodes"][-1]["is_up"], "the paused node is down")
+            command = executor.submit(cluster.run, *arguments)
+            concurrent.futures.wait([command], timeout=0.3)
+        return command.result()
+
+
+def test_commands_do_not_take_a_briefly_silent_node_for_a_dead_one(start_cluster, connect):
+    cluster = start_cluster(node_count=4, shard_count=1)
+    create_rows(connect(cluster))
+    with pytest.raises(CommandError, match="node node4 responds"):
+        run_during_brief_pause(cluster, "node", "remove", "node4")
+    assert run_during_brief_pause(cluster, "flush")["skipped_nodes"] == []
+    cluster.kill_nodes("node2")
+    cluster.add_nodes(1)
+    run_during_brief_pause(cluster, "node", "replace", "node2", "--with", "node5")
+    assert list_node_names(cluster) == ["node1", "node3", "node4", "node5"]
 
 
 def test_remove_needs_the_acceptance_of_data_loss(start_cluster, connect):
