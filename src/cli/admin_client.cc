@@ -1,5 +1,6 @@
 #include "cli/admin_client.h"
 
+#include <functional>
 #include <memory>
 
 #include <boost/json/parse.hpp>
@@ -18,11 +19,17 @@ namespace tabletdb::cli {
 namespace {
 
 constexpr std::chrono::milliseconds probe_timeout = 2s;
+constexpr std::chrono::milliseconds probe_interval = 2s;
 constexpr std::chrono::milliseconds command_timeout = 6h;
 
 std::size_t append_body(char* data, std::size_t /*element_size*/, std::size_t size, void* body) {
   static_cast<std::string*>(body)->append(data, size);
   return size;
+}
+
+int check_abort(void* should_abort, curl_off_t /*download_total*/, curl_off_t /*downloaded*/,
+                curl_off_t /*upload_total*/, curl_off_t /*uploaded*/) {
+  return (*static_cast<std::function<bool()>*>(should_abort))() ? 1 : 0;
 }
 
 void set_credentials(CURL* handle, const HttpCredentials& credentials) {
@@ -49,7 +56,7 @@ std::string_view get_hint(CURLcode code, const std::string& url) {
 }
 
 Result<std::string> post(const std::string& url, const std::string& body, const HttpCredentials& credentials,
-                         std::chrono::milliseconds timeout) {
+                         std::chrono::milliseconds timeout, std::function<bool()> is_server_lost = {}) {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(curl_easy_init(), curl_easy_cleanup);
   std::string response;
   curl_easy_setopt(handle.get(), CURLOPT_URL, url.c_str());
@@ -60,7 +67,16 @@ Result<std::string> post(const std::string& url, const std::string& body, const 
   curl_easy_setopt(handle.get(), CURLOPT_TIMEOUT_MS, static_cast<long>(timeout.count()));
   curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, append_body);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &response);
-  if (const CURLcode code = curl_easy_perform(handle.get()); code != CURLE_OK) {
+  if (is_server_lost) {
+    curl_easy_setopt(handle.get(), CURLOPT_NOPROGRESS, 0L);
+    curl_easy_setopt(handle.get(), CURLOPT_XFERINFOFUNCTION, check_abort);
+    curl_easy_setopt(handle.get(), CURLOPT_XFERINFODATA, &is_server_lost);
+  }
+  const CURLcode code = curl_easy_perform(handle.get());
+  if (code == CURLE_ABORTED_BY_CALLBACK) {
+    return make_error(ErrorCode::connection_lost, "{}: the node has stopped answering", url);
+  }
+  if (code != CURLE_OK) {
     return make_error(ErrorCode::connection_lost, "{}: {}{}", url, curl_easy_strerror(code),
                       body.empty() ? get_hint(code, url) : "");
   }
@@ -122,12 +138,26 @@ Result<> AdminClient::select_node() {
   return make_error(ErrorCode::unavailable, "no node answers at {}", fmt::join(errors, "; "));
 }
 
-Result<json::object> AdminClient::call(std::string_view command, const json::object& arguments) {
+Result<json::object> AdminClient::call(std::string_view command, const json::object& arguments,
+                                       std::chrono::milliseconds silence_timeout) {
   if (selected_url_.empty()) {
     RETURN_IF_ERROR(select_node());
   }
   const std::string url = fmt::format("{}/v1/{}", selected_url_, command);
-  const Result<std::string> body = post(url, json::serialize(arguments), credentials_, command_timeout);
+  // The kernel keeps the connection of a paused process open, so only a probe shows that the node is lost.
+  auto answer_time = std::chrono::steady_clock::now();
+  const auto is_node_lost = [&] {
+    if (std::chrono::steady_clock::now() < answer_time + probe_interval) {
+      return false;
+    }
+    if (probe_http_server(selected_url_, credentials_.tls)) {
+      answer_time = std::chrono::steady_clock::now();
+      return false;
+    }
+    return std::chrono::steady_clock::now() >= answer_time + silence_timeout;
+  };
+  const Result<std::string> body =
+      post(url, json::serialize(arguments), credentials_, command_timeout, is_node_lost);
   if (!body) {
     selected_url_.clear();
     return std::unexpected(body.error());

@@ -1,6 +1,7 @@
 // A blocking client of the admin HTTP API.
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,9 @@ class AdminClient {
   static Result<AdminClient> create(std::vector<std::string> urls, const real::SecretsDirectory& secrets);
 
   // Uses the first node that answers a probe. Fails with `unavailable` if none does, and with
-  // `connection_lost` if the outcome is unknown.
-  Result<json::object> call(std::string_view command, const json::object& arguments = {});
+  // `connection_lost` if the outcome is unknown, as when the node answers no probe for `silence_timeout`.
+  Result<json::object> call(std::string_view command, const json::object& arguments = {},
+                            std::chrono::milliseconds silence_timeout = std::chrono::minutes(1));
 
  private:
   Result<> select_node();

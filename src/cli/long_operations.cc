@@ -17,6 +17,7 @@ constexpr auto poll_interval = 50ms;
 constexpr auto min_plan_interval = 1s;
 constexpr int plan_interval_factor = 10;
 constexpr auto max_outage = 60s;
+constexpr auto poll_silence_timeout = 10s;
 constexpr std::size_t repair_concurrency = 16;
 
 // For a call that changes nothing: outlasts the restart of a node, or a leader election in etcd.
@@ -25,7 +26,7 @@ Result<json::object> poll_command(Operation& operation, std::string_view command
   const auto deadline = steady_clock::now() + timeout;
   while (true) {
     std::this_thread::sleep_for(poll_interval);
-    Result<json::object> result = operation.client.call(command, operation.arguments);
+    Result<json::object> result = operation.client.call(command, operation.arguments, poll_silence_timeout);
     if (result || steady_clock::now() > deadline) {
       return result;
     }
@@ -36,7 +37,7 @@ Result<json::object> poll_command(Operation& operation, std::string_view command
 // Names what is paused, because an operation can wait for that without an end.
 void report_progress(Operation& operation, const std::string& line) {
   if (!operation.invocation.is_json) {
-    const Result<json::object> settings = operation.client.call("throttle");
+    const Result<json::object> settings = operation.client.call("throttle", {}, poll_silence_timeout);
     operation.invocation.report_progress(line +
                                          (settings ? format_paused_work(settings->at("cluster")) : ""));
   }
@@ -63,7 +64,7 @@ class MoveProgress {
     if (operation.invocation.is_json || start_time < next_plan_time_) {
       return text_;
     }
-    const Result<json::object> plan = operation.client.call("node/plan", {{"nodes", 0U}});
+    const auto plan = operation.client.call("node/plan", {{"nodes", 0U}}, poll_silence_timeout);
     const std::uint64_t byte_count = plan ? plan->at("moved_bytes").to_number<std::uint64_t>() : 0;
     text_ = byte_count == 0 ? ""
                             : fmt::format("{} left to move{}; ", format_bytes(byte_count),
@@ -88,9 +89,10 @@ Result<json::object> wait_until_settled(Operation& operation) {
     return timeout == nullptr ? max_outage
                               : (1.0s * timeout->as_uint64()) - (steady_clock::now() - start_time);
   };
-  Result<json::object> settlement = operation.client.call("settlement", operation.arguments);
-  // The node may be starting.
-  if (timeout != nullptr && !settlement && settlement.error().code == ErrorCode::unavailable) {
+  auto settlement = operation.client.call("settlement", operation.arguments, poll_silence_timeout);
+  const auto has_error = [&](ErrorCode code) { return !settlement && settlement.error().code == code; };
+  // An unavailable node may be starting.
+  if (has_error(ErrorCode::connection_lost) || (timeout != nullptr && has_error(ErrorCode::unavailable))) {
     settlement = poll_command(operation, "settlement", get_remaining_time());
   }
   MoveProgress moves;
@@ -102,6 +104,10 @@ Result<json::object> wait_until_settled(Operation& operation) {
     }
     report_progress(operation, fmt::format("{}waiting for {}", moves.describe_progress(operation), work));
     settlement = poll_command(operation, "settlement", get_remaining_time());
+  }
+  if (timeout != nullptr && has_error(ErrorCode::connection_lost)) {
+    return make_error(ErrorCode::timeout, "timed out after {} s: {}", timeout->as_uint64(),
+                      settlement.error().message);
   }
   return settlement;
 }

@@ -125,3 +125,22 @@ def test_merge_and_replication_factor(start_cluster, connect):
         cluster.run("wait", "--timeout", 60)
         assert [len(nodes) for nodes in list_replica_nodes(cluster)] == [replication_factor]
         assert_rows(session)
+
+
+def test_commands_end_when_the_node_that_they_poll_is_paused(start_cluster, connect, tmp_path):
+    cluster = start_cluster(shard_count=1)
+    create_rows(connect(cluster))
+    cluster.run("backup", "pause")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        waiting = executor.submit(cluster.run, "wait", "--nodes", 4, "--timeout", 10, timeout_seconds=90)
+        backup = executor.submit(cluster.run, "backup", "create", tmp_path, timeout_seconds=90)
+        wait_until(
+            lambda: [job["state"] for job in cluster.run("backup", "status")["backups"]] == ["transferring"],
+            "the backup has captured its files",
+        )
+        with pause_processes([cluster.get_nodes()[0].pid]):
+            cluster.run("backup", "cancel", cluster.run("backup", "status")["backups"][0]["id"])
+            with pytest.raises(CommandError, match="exited with 4"):
+                waiting.result()
+            with pytest.raises(CommandError, match="the job was cancelled"):
+                backup.result()
