@@ -139,6 +139,7 @@ CommandResult get_status(const Command& command) {
     }
     object["id"] = to_json(node.node.id);
     object["host"] = node.node.host;
+    object["admin_port"] = node.node.admin_port;
     object["state"] = to_json(node.node.state);
     object["rack"] = node.node.rack;
     object["disk_failure"] = get_disk_failure(node);

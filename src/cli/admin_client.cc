@@ -125,6 +125,21 @@ Result<AdminClient> AdminClient::create(std::vector<std::string> urls,
   return client;
 }
 
+Result<> AdminClient::discover_nodes() {
+  ASSIGN_OR_RETURN(const json::object status, call("status"));
+  for (const json::value& node : status.at("nodes").as_array()) {
+    boost::urls::url url;
+    url.set_scheme(boost::urls::url_view(selected_url_).scheme());
+    const std::string host(node.at("host").as_string());
+    url.set_host(host.contains(':') ? "[" + host + "]" : host);
+    // A node of release 0.1.0 does not report its port.
+    if (const json::value* port = node.as_object().if_contains("admin_port")) {
+      urls_.emplace_back(url.set_port_number(port->to_number<std::uint16_t>()).buffer());
+    }
+  }
+  return {};
+}
+
 Result<> AdminClient::select_node() {
   std::vector<std::string> errors;
   for (const std::string& url : urls_) {

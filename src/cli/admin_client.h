@@ -27,6 +27,8 @@ class AdminClient {
   // `connection_lost` if the outcome is unknown, as when the node answers no probe for `silence_timeout`.
   Result<json::object> call(std::string_view command, const json::object& arguments = {},
                             std::chrono::milliseconds silence_timeout = std::chrono::minutes(1));
+  // Appends the addresses of the cluster's nodes to those that call() tries.
+  Result<> discover_nodes();
 
  private:
   Result<> select_node();

@@ -180,6 +180,10 @@ Result<json::object> run_repair(Operation& operation) {
 }
 
 Result<json::object> run_node_removal(Operation& operation, std::string_view command) {
+  // The only node that the client knows can be the one that leaves.
+  if (!operation.is_detached) {
+    RETURN_IF_ERROR(operation.client.discover_nodes());
+  }
   ASSIGN_OR_RETURN(json::object node, operation.client.call(command, operation.arguments));
   operation.arguments = {{"id", node.at("id")}};
   ProgressEstimator estimator;

@@ -6,7 +6,7 @@ import pytest
 from cassandra import InvalidRequest
 
 from tests.integration.admin_http import send_request
-from tests.integration.test_commands import ROW_COUNT, assert_rows, create_rows
+from tests.integration.test_commands import ROW_COUNT, assert_rows, create_rows, run_binary
 from tools.local_cluster import CommandError, pause_processes, wait_until
 
 
@@ -44,6 +44,14 @@ def test_decommission(start_cluster, connect):
     assert list_node_names(cluster) == ["node2", "node3", "node4"]
     assert list_replica_nodes(cluster) == [["node2", "node3", "node4"]] * 2
     assert_rows(connect(cluster))
+
+
+def test_decommission_through_the_leaving_node(start_cluster, connect):
+    cluster = start_cluster(node_count=4, shard_count=1)
+    create_rows(connect(cluster))
+    process = run_binary("node", "decommission", "node4", "--admin", cluster.get_nodes()[3].host)
+    assert process.returncode == 0, process.stderr
+    assert list_node_names(cluster) == ["node1", "node2", "node3"]
 
 
 def test_remove_and_replace(start_cluster, connect):

@@ -111,6 +111,7 @@ components:
         name: *text
         id: *id
         host: *text
+        admin_port: *count
         rack: *text
         is_up: *flag
         capacity_bytes: *count
