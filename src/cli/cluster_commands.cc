@@ -101,6 +101,7 @@ class LocalCluster {
         return make_error(ErrorCode::not_found, "{} has no node named '{}'", directory_.string(), name);
       }
     }
+    RETURN_IF_ERROR(update_data_directories());
     RETURN_IF_ERROR(start_etcd());
     auto nodes =
         file_.nodes | std::views::filter([&](const LocalNode& node) {
@@ -155,6 +156,25 @@ class LocalCluster {
     };
     return secrets_.generate_files(list_new_hosts(file_.nodes, &LocalNode::host),
                                    list_new_hosts(file_.etcd_members, get_host));
+  }
+
+  Result<> update_data_directories() {
+    if (file_.is_located_in(directory_)) {
+      return {};
+    }
+    const filesystem::path old_directory = file_.get_directory();
+    if (file_.has_running_process()) {
+      return make_error(ErrorCode::conflict, "{} was renamed while its cluster ran; run `cluster down` first",
+                        old_directory.string());
+    }
+    const auto update_directory = [&](auto& process) {
+      if (const filesystem::path path = process.data_directory; path.parent_path() == old_directory) {
+        process.data_directory = directory_ / path.filename();
+      }
+    };
+    std::ranges::for_each(file_.etcd_members, update_directory);
+    std::ranges::for_each(file_.nodes, update_directory);
+    return {};
   }
 
   Result<> start_etcd() {

@@ -1,9 +1,12 @@
 #include "cli/cluster_file.h"
 
+#include <algorithm>
 #include <fstream>
 
 #include <boost/describe/class.hpp>
 #include <boost/json.hpp>
+
+#include "cli/process.h"
 
 namespace tabletdb::cli {
 
@@ -13,6 +16,18 @@ BOOST_DESCRIBE_STRUCT(LocalNode, (),
                        disk_capacity_bytes, shard_memory_bytes))
 BOOST_DESCRIBE_STRUCT(ClusterFile, (),
                       (format_version, name, address_prefix, rack_count, etcd_members, nodes))
+
+bool ClusterFile::has_running_process() const {
+  const auto is_running = [](const auto& process) {
+    return is_daemon_running(process.pid, process.data_directory);
+  };
+  return std::ranges::any_of(etcd_members, is_running) || std::ranges::any_of(nodes, is_running);
+}
+
+bool ClusterFile::is_located_in(const std::filesystem::path& directory) const {
+  std::error_code error;
+  return std::filesystem::equivalent(get_directory(), directory, error);
+}
 
 Result<ClusterFile> load_cluster_file(const std::filesystem::path& directory) {
   const std::string path = directory / ClusterFile::file_name;
@@ -29,6 +44,12 @@ Result<ClusterFile> load_cluster_file(const std::filesystem::path& directory) {
   if (cluster->format_version != ClusterFile::current_format_version) {
     return make_error(ErrorCode::unsupported, "{} has format version {}, but this release reads version {}",
                       path, cluster->format_version, ClusterFile::current_format_version);
+  }
+  if (!cluster->is_located_in(directory) && cluster->has_running_process() &&
+      std::filesystem::exists(cluster->get_directory() / ClusterFile::file_name)) {
+    return make_error(ErrorCode::conflict,
+                      "{} is a copy of {}, whose cluster is running at the same addresses",
+                      directory.string(), cluster->get_directory().string());
   }
   return *std::move(cluster);
 }

@@ -44,6 +44,12 @@ struct ClusterFile {
   std::vector<LocalEtcd> etcd_members;  // The file repeats the first one as "etcd".
   std::vector<LocalNode> nodes;
 
+  // Where the cluster was last started. The file is elsewhere if that directory was renamed or copied.
+  [[nodiscard]] std::filesystem::path get_directory() const {
+    return std::filesystem::path(etcd_members.at(0).data_directory).parent_path();
+  }
+  [[nodiscard]] bool is_located_in(const std::filesystem::path& directory) const;
+  [[nodiscard]] bool has_running_process() const;
   [[nodiscard]] bool is_secure() const { return etcd_members.at(0).url.starts_with("https:"); }
   [[nodiscard]] std::string get_admin_url(const LocalNode& node) const {
     return fmt::format("{}://{}:{}", is_secure() ? "https" : "http", node.host, node.admin_port);

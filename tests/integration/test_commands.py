@@ -12,7 +12,14 @@ import pytest
 from cassandra import ConsistencyLevel
 
 from tests.integration.admin_http import list_samples, sum_metric
-from tools.local_cluster import BINARY, CommandError, kill_processes, pause_processes, wait_until
+from tools.local_cluster import (
+    BINARY,
+    CommandError,
+    LocalCluster,
+    kill_processes,
+    pause_processes,
+    wait_until,
+)
 
 ROW_COUNT = 200
 
@@ -260,3 +267,20 @@ def test_admin_api_refuses_web_pages_and_malformed_requests(cluster):
         connection.sendall(b"\x00\xff not HTTP\r\n\r\n")
         assert connection.recv(4096).startswith(b"HTTP/1.1 400")
     assert not cluster.run("status")["cluster"]["is_balancer_paused"]
+
+
+def test_renamed_or_copied_local_cluster_uses_its_own_directory(connect, tmp_path):
+    original, copy, renamed = (LocalCluster(tmp_path / name) for name in ("original", "copy", "renamed"))
+    with original:
+        create_rows(connect(original.start(shard_count=1)))
+        copy.directory.mkdir()
+        shutil.copy(original.directory / "cluster.json", copy.directory)
+        for command in ("cluster down", "cluster start", "flush"):
+            with pytest.raises(CommandError, match="is a copy of"):
+                copy.run(*command.split())
+        assert all(node.is_running() for node in original.get_nodes())
+    original.directory.rename(renamed.directory)
+    with renamed:
+        renamed.restart_nodes()
+        assert_rows(connect(renamed))
+    assert not original.directory.exists()
