@@ -78,6 +78,16 @@ def start_empty_etcd(start_cluster):
     return settings
 
 
+def test_drivers_connect_although_a_rack_name_is_not_utf8(start_cluster, start_server, connect):
+    cluster = start_cluster(node_count=1)
+    for number, encoding in ((2, "utf-8"), (3, "latin-1")):
+        rack = {"rack": os.fsdecode("zürich".encode(encoding)), "accept-new-rack": "true"}
+        start_server(get_new_node_settings(cluster, number) | rack)
+    cluster.run("wait", "--nodes", 3, "--timeout", 60)
+    racks = {row.rack for row in connect(cluster).execute("SELECT rack FROM system.peers")}
+    assert len(racks) == 2 and racks < {"rack1", "zürich", r'"z\xfcrich"'}
+
+
 def test_host_name_and_listen_address(start_cluster, start_server, connect):
     cluster = start_cluster(node_count=1, is_secure=True)
     settings = get_new_node_settings(cluster, 2) | find_free_ports()

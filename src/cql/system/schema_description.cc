@@ -8,6 +8,7 @@
 #include "cql/limits.h"
 #include "cql/system/schema_format.h"
 #include "cql/system/schema_listing.h"
+#include "cql/values/display_text.h"
 #include "model/identifier.h"
 
 namespace tabletdb::cql {
@@ -235,7 +236,8 @@ Page describe_schema(const ast::Describe& statement, const topology::Topology& t
                      const QueryOptions& options) {
   Page page;
   if (statement.target == Target::cluster) {
-    add_row(page, {topology.get_cluster().name, "Murmur3Partitioner", "GossipingPropertyFileSnitch"});
+    add_row(page, {make_display_text(topology.get_cluster().name, SIZE_MAX), "Murmur3Partitioner",
+                   "GossipingPropertyFileSnitch"});
     return page;
   }
   ElementSelector selector(topology, system_tables, session_keyspace);

@@ -7,6 +7,7 @@
 #include "cql/system/schema_listing.h"
 #include "cql/system/system_tables.h"
 #include "cql/system/token_ring.h"
+#include "cql/values/display_text.h"
 #include "cql/values/literal.h"
 #include "cql/values/value.h"
 
@@ -34,13 +35,13 @@ SystemRow describe_node(const RowSource& source, const topology::NodeRecord& nod
   const Bytes internode_port = serialize_integer<std::int32_t>(node.rpc_port);
   SystemRow row{{"key", "local"},
                 {"bootstrapped", "COMPLETED"},
-                {"cluster_name", source.topology.get_cluster().name},
+                {"cluster_name", make_display_text(source.topology.get_cluster().name, SIZE_MAX)},
                 {"cql_version", Bytes(cql_version)},
                 {"data_center", source.topology.get_cluster().datacenter},
                 {"host_id", serialize_id(node.id)},
                 {"native_protocol_version", std::to_string(protocol_version)},
                 {"partitioner", "org.apache.cassandra.dht.Murmur3Partitioner"},
-                {"rack", node.rack},
+                {"rack", make_display_text(node.rack, SIZE_MAX)},
                 {"release_version", Bytes(release_version)},
                 {"schema_version", source.topology.get_schema_version()},
                 {"broadcast_address", address},
