@@ -14,6 +14,7 @@ import pytest
 from tests.integration.conftest import connect, rerun_isolated, start_cluster  # noqa: F401
 from tests.known_bugs.promise import BrokenPromiseError
 from tools.faults.isolation import is_isolated
+from tools.faults.network import enable_loopback
 from tools.local_cluster import BINARY
 
 
@@ -60,6 +61,10 @@ def isolate_test(request, result_directory):
     test_function = request.node.obj
     promise_file = result_directory / "broken-promise.txt"
     violation_file = result_directory / "exceeded-limit.txt"
+    if is_isolated():
+        enable_loopback()  # The test's other fixtures can start clusters.
+        limits = request.node.get_closest_marker("known_bug").kwargs
+        threading.Thread(target=enforce_limits, args=[violation_file], kwargs=limits, daemon=True).start()
 
     def run_test(**arguments):
         try:
@@ -69,8 +74,6 @@ def isolate_test(request, result_directory):
         if has_run and promise_file.exists():
             raise BrokenPromiseError(promise_file.read_text())
         if not has_run:
-            limits = request.node.get_closest_marker("known_bug").kwargs
-            threading.Thread(target=enforce_limits, args=[violation_file], kwargs=limits, daemon=True).start()
             try:
                 test_function(**arguments)
             except BrokenPromiseError as error:
