@@ -11,7 +11,7 @@ import os
 import ssl
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -32,16 +32,14 @@ from cassandra.query import tuple_factory
 UNKNOWN_TIMESTAMP = 0
 MAX_TTL_SECONDS = 20 * 365 * 86400
 WRITE_ATTEMPT_COUNT = 8
+# The longest time between an application's write to one cluster and the same write to the other.
+WRITE_DELAY_MICROSECONDS = 20_000_000
 USING = "USING TIMESTAMP ? AND TTL ?"
 
 
 class Write(NamedTuple):
     text: str
     values: list[bytes]
-    # A write that is not idempotent is skipped if this query, with `key`, returns `timestamp`.
-    timestamp_query: str = ""
-    key: tuple[bytes, ...] = ()
-    timestamp: bytes = b""
 
 
 class Liveness(NamedTuple):
@@ -52,11 +50,25 @@ class Liveness(NamedTuple):
         return [encode_integer(self.timestamp, 8), encode_integer(self.ttl)]
 
 
+class ListElement(NamedTuple):
+    timestamp: int
+    value: bytes
+
+
 class Cell(NamedTuple):
     column: str
     assignment: str
     value: bytes
     liveness: Liveness
+    element_timestamps: bytes | None = None  # Of a list, if the source reveals them.
+
+
+class ListCopy(NamedTuple):
+    """A non-frozen list. Its elements have no keys, so the write depends on what the target has."""
+
+    cell: Cell
+    condition: str
+    key: list[bytes]
 
 
 def encode_integer(value: int, size: int = 4) -> bytes:
@@ -75,6 +87,59 @@ def split_values(serialized: bytes) -> list[Any]:
         values.append(serialized[offset + 4 : offset + 4 + size] if size >= 0 else None)
         offset += 4 + max(size, 0)
     return values
+
+
+def serialize_collection(parts: list[bytes], element_count: int) -> bytes:
+    return encode_integer(element_count) + b"".join(encode_integer(len(part)) + part for part in parts)
+
+
+def split_list(value: bytes | None, timestamps: bytes | None) -> list[ListElement]:
+    pairs = zip(split_values((timestamps or b"")[4:]), split_values((value or b"")[4:]), strict=True)
+    return [ListElement(decode_integer(timestamp), element) for timestamp, element in pairs]
+
+
+def is_recent(element: ListElement, time_seconds: float) -> bool:
+    return abs(time_seconds * 1e6 - element.timestamp) < WRITE_DELAY_MICROSECONDS
+
+
+def has_earlier_copy(elements: list[ListElement], timestamp: int) -> bool:
+    return any(0 < element.timestamp - timestamp <= WRITE_ATTEMPT_COUNT for element in elements)
+
+
+def select_timed_elements(
+    cell: Cell, target: list[ListElement], read_time: float
+) -> list[ListElement] | None:
+    """Returns the elements to copy, or None while an application may still be writing one to the target."""
+    source = split_list(cell.value, cell.element_timestamps)
+    missing = Counter(source) - Counter(target)
+    if not missing:
+        return []
+    if any(is_recent(element, time.time()) for element in missing):
+        return None
+    last_index = max(index for index, element in enumerate(source) if element in missing)
+    timestamp = max(element.timestamp for element in source[: last_index + 1])
+    surplus = list((Counter(target) - Counter(source)).elements())
+    if has_earlier_copy(surplus, timestamp):
+        return []
+    # A recent element may have reached the source after its read.
+    elements = source + [element for element in surplus if is_recent(element, read_time)]
+    return [element for element in elements if element.timestamp <= timestamp]
+
+
+def select_untimed_elements(cell: Cell, target: list[ListElement]) -> list[ListElement]:
+    """Returns the elements that precede those which applications have written to both clusters."""
+    timestamp = cell.liveness.timestamp
+    if has_earlier_copy(target, timestamp):
+        return []
+    values = split_values(cell.value[4:])
+    appended_values = [element.value for element in target if element.timestamp > timestamp]
+    copied_count = max(len(values) - len(appended_values), 0)
+    if sorted(values[copied_count:]) != sorted(appended_values):
+        raise ValueError(
+            f"a list in column {cell.column} ends differently in the two clusters; "
+            "with --whole-collections, stop the writes to lists during the copy"
+        )
+    return [ListElement(timestamp, value) for value in values[:copied_count]]
 
 
 def merge_liveness(entries: list[Liveness]) -> Liveness:
@@ -193,7 +258,8 @@ class TableCopier:
             if timestamp is not None
         }
         if column.cql_type.startswith("list<"):
-            yield create_whole_cell(column, value, merge_liveness(list(entries.values())))
+            cell = create_whole_cell(column, value, merge_liveness(list(entries.values())))
+            yield cell._replace(element_timestamps=timestamps)
         elif user_type := self.user_types.get(column.cql_type.strip('"')):
             fields = split_values(value)
             for index, liveness in entries.items():
@@ -203,10 +269,8 @@ class TableCopier:
         else:
             parts, width = split_values(value[4:]), 2 if column.cql_type.startswith("map<") else 1
             for index, liveness in entries.items():
-                element = b"".join(
-                    encode_integer(len(part)) + part for part in parts[index * width : (index + 1) * width]
-                )
-                yield Cell(name, f"{name} = {name} + ?", encode_integer(1) + element, liveness)
+                element = serialize_collection(parts[index * width : (index + 1) * width], 1)
+                yield Cell(name, f"{name} = {name} + ?", element, liveness)
 
     def list_cells(self, fields: tuple[Any, ...], is_static: bool) -> list[Cell]:
         """`fields` has the values of the columns, and then the WRITETIME and TTL of the timed ones."""
@@ -230,7 +294,7 @@ class TableCopier:
         liveness = merge_liveness([cell.liveness for cell in cells] or [self.get_assumed_liveness()])
         return cells + [create_whole_cell(column, value, liveness) for column, value in untimed_values]
 
-    def build_writes(self, row: tuple[Any, ...], is_static: bool) -> Iterator[Write]:
+    def build_writes(self, row: tuple[Any, ...], is_static: bool) -> Iterator[Write | ListCopy]:
         names = self.partition_key if is_static else self.primary_key
         key = list(row[: len(names)])
         if None in key:  # A partition with only static columns.
@@ -258,36 +322,72 @@ class TableCopier:
                 text = f"UPDATE {self.name} {USING} SET {cell.assignment} WHERE {condition}"
                 if cell.assignment != f"{cell.column} = ? + {cell.column}":
                     yield Write(text, [*liveness.serialize(), cell.value, *key])
-                    continue
-                # Two writes of a list with one timestamp would double it, so the copy is 1 microsecond newer.
-                yield Write(
-                    f"DELETE {cell.column} FROM {self.name} USING TIMESTAMP ? WHERE {condition}",
-                    [liveness.serialize()[0], *key],
-                )
-                timestamp, ttl = Liveness(liveness.timestamp + 1, liveness.ttl).serialize()
-                query = f"SELECT WRITETIME({cell.column}) FROM {self.name} WHERE {condition}"
-                yield Write(text, [timestamp, ttl, cell.value, *key], query, tuple(key), timestamp)
+                else:
+                    yield ListCopy(cell, condition, key)
 
-    def remove_applied_writes(self, writes: list[Write]) -> list[Write]:
-        guarded = [write for write in writes if write.timestamp_query]
-        queries = [(prepare_statement(self.target, write.timestamp_query), write.key) for write in guarded]
-        return [write for write in writes if not write.timestamp_query] + [
-            write
-            for write, (_, rows) in zip(guarded, execute_concurrent(self.target, queries), strict=True)
-            if not any(write.timestamp in split_values((row[0] or b"")[4:]) for row in rows)
-        ]
+    def build_list_write(self, copy: ListCopy, elements: list[ListElement], attempt_count: int) -> Write:
+        """Each attempt is 1 microsecond newer and deletes the earlier ones, which can still take effect."""
+        column, timestamp = copy.cell.column, max(elements).timestamp + attempt_count
+        text = (
+            "BEGIN UNLOGGED BATCH "
+            f"DELETE {column} FROM {self.name} USING TIMESTAMP ? WHERE {copy.condition}; "
+            f"UPDATE {self.name} {USING} SET {copy.cell.assignment} WHERE {copy.condition}; APPLY BATCH"
+        )
+        value = serialize_collection([element.value for element in elements], len(elements))
+        liveness = Liveness(timestamp, copy.cell.liveness.ttl).serialize()
+        return Write(text, [encode_integer(timestamp - 1, 8), *copy.key, *liveness, value, *copy.key])
 
-    def execute_writes(self, pending: list[Write]) -> None:
+    def execute_attempt(self, statements: list[Write], attempt_count: int) -> list[Any]:
+        """Returns the driver's result of each statement. The last attempt raises the first error."""
+        if attempt_count > 1 and statements:
+            time.sleep(0.025 * 2**attempt_count)
+        prepared = [(prepare_statement(self.target, text), values) for text, values in statements]
+        is_last = attempt_count == WRITE_ATTEMPT_COUNT
+        return list(execute_concurrent(self.target, prepared, raise_on_first_error=is_last))
+
+    def execute_idempotent(self, statements: list[Write]) -> list[Any]:
+        """Returns the rows of each statement."""
+        rows: dict[int, Any] = {}
         for attempt_count in range(1, WRITE_ATTEMPT_COUNT + 1):
-            pending = self.remove_applied_writes(pending)
-            statements = [(prepare_statement(self.target, write.text), write.values) for write in pending]
-            results = execute_concurrent(
-                self.target, statements, raise_on_first_error=attempt_count == WRITE_ATTEMPT_COUNT
-            )
-            pending = [write for write, result in zip(pending, results, strict=True) if not result.success]
-            if not pending:
-                return
-            time.sleep(0.05 * 2**attempt_count)
+            pending = [index for index in range(len(statements)) if index not in rows]
+            results = self.execute_attempt([statements[index] for index in pending], attempt_count)
+            rows |= {
+                index: result[1] for index, result in zip(pending, results, strict=True) if result.success
+            }
+        return [rows[index] for index in range(len(statements))]
+
+    def select_elements(
+        self, copies: list[ListCopy], read_time: float
+    ) -> Iterator[tuple[ListCopy, list[ListElement]]]:
+        """Leaves out the lists that need no write."""
+        while copies:
+            queries = [
+                Write(
+                    f"SELECT {cell.column}, WRITETIME({cell.column}) FROM {self.name} WHERE {condition}", key
+                )
+                for cell, condition, key in copies
+            ]
+            delayed_copies = []
+            for copy, rows in zip(copies, self.execute_idempotent(queries), strict=True):
+                target = split_list(*(rows.one() or (None, None)))
+                elements = (
+                    select_untimed_elements(copy.cell, target)
+                    if copy.cell.element_timestamps is None
+                    else select_timed_elements(copy.cell, target, read_time)
+                )
+                if elements is None:
+                    delayed_copies.append(copy)
+                elif elements:
+                    yield copy, elements
+            if copies := delayed_copies:
+                time.sleep(0.5)
+
+    def copy_lists(self, copies: list[ListCopy], read_time: float) -> None:
+        pending = list(self.select_elements(copies, read_time))
+        for attempt_count in range(1, WRITE_ATTEMPT_COUNT + 1):
+            writes = [self.build_list_write(copy, elements, attempt_count) for copy, elements in pending]
+            results = self.execute_attempt(writes, attempt_count)
+            pending = [entry for entry, result in zip(pending, results, strict=True) if not result.success]
 
     def copy_range(self, index: int) -> int:
         """Returns the number of rows."""
@@ -297,20 +397,23 @@ class TableCopier:
         token = f"token({', '.join(self.partition_key)})"
         text = f"SELECT {', '.join(selectors)} FROM {self.name} WHERE {token} >= ? AND {token} <= ?"
         start, end = (number * 2**64 // self.arguments.ranges - 2**63 for number in (index, index + 1))
+        read_time = time.time()
         result = self.source.execute(
             prepare_statement(self.source, text), [encode_integer(start, 8), encode_integer(end - 1, 8)]
         )
         row_count, partition = 0, None
         while True:
-            writes: list[Write] = []
+            writes: list[Write | ListCopy] = []
             for row in result.current_rows:
                 if partition != (partition := row[: len(self.partition_key)]):
                     writes += self.build_writes(row, is_static=True)
                 writes += self.build_writes(row, is_static=False)
-            self.execute_writes(writes)
+            self.execute_idempotent([write for write in writes if isinstance(write, Write)])
+            self.copy_lists([write for write in writes if isinstance(write, ListCopy)], read_time)
             row_count += len(result.current_rows)
             if not result.has_more_pages:
                 return row_count
+            read_time = time.time()
             result.fetch_next_page()
 
 

@@ -1,0 +1,109 @@
+"""copy_from_cassandra.py with lists that applications write to both clusters. The source is tabletdb too."""
+
+import argparse
+import time
+
+import pytest
+from cassandra.concurrent import ExecutionResult
+
+from tools import copy_from_cassandra
+
+APPEND = "UPDATE fleet.trucks USING TIMESTAMP %s SET stops = stops + [%s] WHERE id = 1"
+
+
+class Migration:
+    def __init__(self, clusters, connect):
+        self.hosts = [cluster.get_nodes()[0].host for cluster in clusters]
+        self.source, self.target = map(connect, clusters)
+        self.tool_sessions = set()
+        replication = {"class": "SimpleStrategy", "replication_factor": 1}
+        self.execute_on_both(f"CREATE KEYSPACE fleet WITH replication = {replication}")
+        self.execute_on_both("CREATE TABLE fleet.trucks (id int PRIMARY KEY, stops list<int>)")
+        self.source.execute("UPDATE fleet.trucks USING TIMESTAMP 1000 SET stops = [1, 2] WHERE id = 1")
+
+    def execute_on_both(self, *arguments):
+        self.source.execute(*arguments)
+        self.target.execute(*arguments)
+
+    def copy_table(self, whole_collections=False):
+        arguments = argparse.Namespace(
+            table="fleet.trucks",
+            source=self.hosts[0],
+            target=self.hosts[1],
+            source_authority=None,
+            target_authority=None,
+            ranges=1,
+            row_ttl=0,
+            whole_collections=whole_collections,
+        )
+        copier = copy_from_cassandra.TableCopier(arguments)
+        self.tool_sessions |= {copier.source, copier.target}
+        copier.copy_range(0)
+
+    def read_copied_list(self):
+        return self.target.execute("SELECT stops FROM fleet.trucks").one().stops
+
+
+@pytest.fixture
+def migration(start_cluster, connect):
+    migration = Migration([start_cluster(node_count=1, shard_count=1) for _ in range(2)], connect)
+    yield migration
+    for session in migration.tool_sessions:
+        session.cluster.shutdown()
+    copy_from_cassandra.open_session.cache_clear()
+
+
+def test_copy_keeps_an_append_that_has_not_reached_the_source(migration):
+    timestamp = time.time_ns() // 1000
+    migration.target.execute(APPEND, (timestamp, 3))
+    migration.execute_on_both(APPEND, (timestamp + 100, 4))
+    for _ in range(2):
+        migration.copy_table()
+        assert migration.read_copied_list() == [1, 2, 3, 4]
+
+
+def test_copy_waits_for_an_append_that_has_not_reached_the_target(migration, monkeypatch):
+    timestamp = time.time_ns() // 1000
+    migration.source.execute(APPEND, (timestamp, 3))
+    delayed_appends = [(timestamp, 3)]
+    execute_concurrent = copy_from_cassandra.execute_concurrent
+
+    def append_after_the_first_read(session, statements, **options):
+        results = execute_concurrent(session, statements, **options)
+        if delayed_appends and any(query.query_string.startswith("SELECT") for query, _ in statements):
+            migration.target.execute(APPEND, delayed_appends.pop())
+        return results
+
+    monkeypatch.setattr(copy_from_cassandra, "execute_concurrent", append_after_the_first_read)
+    migration.copy_table()
+    timestamps = migration.target.execute("SELECT WRITETIME(stops) FROM fleet.trucks").one()[0]
+    assert (migration.read_copied_list(), timestamps) == ([1, 2, 3], [1001, 1001, timestamp])
+
+
+def test_copy_of_whole_collections_does_not_repeat_an_append(migration):
+    migration.execute_on_both(APPEND, (2000, 2))
+    for _ in range(2):
+        migration.copy_table(whole_collections=True)
+        assert migration.read_copied_list() == [1, 2, 2]
+
+
+def test_copy_of_whole_collections_refuses_a_list_that_differs(migration):
+    migration.target.execute(APPEND, (2000, 3))
+    with pytest.raises(ValueError, match="stop the writes to lists"):
+        migration.copy_table(whole_collections=True)
+
+
+def test_failed_write_that_takes_effect_later_does_not_double_a_list(migration, monkeypatch):
+    delayed_calls = []
+    execute_concurrent = copy_from_cassandra.execute_concurrent
+
+    def delay_the_first_list_write(session, statements, **options):
+        if delayed_calls or not any("+ stops" in write.query_string for write, _ in statements):
+            return execute_concurrent(session, statements, **options)
+        delayed_calls.append((session, statements))
+        return [ExecutionResult(False, TimeoutError()) for _ in statements]
+
+    monkeypatch.setattr(copy_from_cassandra, "execute_concurrent", delay_the_first_list_write)
+    migration.copy_table()
+    execute_concurrent(*delayed_calls[0])
+    assert migration.read_copied_list() == [1, 2]
