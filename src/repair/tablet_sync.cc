@@ -44,8 +44,12 @@ Task<Result<>> TabletSync::run(const coordinator::RequestContext& context,
   }
   CO_RETURN_IF_ERROR(co_await run_pulls(context, tablet, stop));
   if (const std::optional<DirtyRanges> differing = std::exchange(differing_ranges_, {})) {
-    for (const auto& [slot, range] : std::views::cartesian_product(other_slots, differing->ranges)) {
-      pulls_.push_back({slot, slots.front(), range});
+    // Since an earlier comparison, the first voter may have received old data by a catch-up or read repair.
+    const std::vector whole_range{make_dirty_range(range_)};
+    for (const std::size_t slot : other_slots) {
+      for (const DirtyRange& range : slot == slots.back() ? differing->ranges : whole_range) {
+        pulls_.push_back({slot, slots.front(), range});
+      }
     }
   }
   co_return co_await run_pulls(context, tablet, stop);

@@ -1,6 +1,6 @@
 // Gives every voter of a tablet what any voter has applied since the tablet's last repair. The first voter
-// pulls from each of the others, which then pull from it the ranges in which any of them differed. Single
-// shard.
+// pulls from each of the others, which then pull from it; the last of them only the ranges that differed.
+// Single shard.
 #pragma once
 
 #include <deque>

@@ -129,6 +129,26 @@ TEST_P(SyncTest, ARepairGivesEveryReplicaTheMergeOfRandomData) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SyncTest, testing::Range(0, 9));
 
+TEST_F(SyncTest, ARepairSpreadsWhatTheFirstReplicaReceivesBetweenItsComparisons) {
+  const std::vector missed{make_row_write(schema, 0, 0, "missed", 1)};
+  write_partitions(2, missed);
+  repair::TabletSync sync;
+  const topology::TabletRecord tablet = get_tablet();
+  const auto run_sync = [&] {
+    return cluster.run_on_shard(get_shard(0), [&](server::Shard& shard) {
+      return sync.run(shard.coordinator->get_context(), tablet, {});
+    });
+  };
+  auto& last_process = cluster.get_process(cluster.get_node_index(tablet.replicas[2].node));
+  last_process.set_paused(true);
+  ASSERT_FALSE(run_sync());
+  ASSERT_EQ(sync.get_page_count(), 1);
+  last_process.set_paused(false);
+  write_partitions(0, missed);
+  require(run_sync());
+  EXPECT_EQ(read_partitions(1), missed);
+}
+
 TEST_F(SyncTest, TheBytesSentFollowTheDifferenceWithinALargePartition) {
   constexpr std::int64_t row_count = 100'000;
   constexpr std::size_t value_bytes = 100;
