@@ -281,6 +281,28 @@ TEST_P(LostTrackingTest, AReplicaCountsAsBehindUntilItHasEveryWrite) {
 
 INSTANTIATE_TEST_SUITE_P(CatchUp, LostTrackingTest, testing::Values(0, 1, 2));
 
+TEST(CatchUp, FindsWritesAtOneWhoseOnlyReplicaHasRestarted) {
+  ReplicatedTable table({.consistency_floor = Consistency::one});
+  SimulatedCluster& cluster = table.cluster;
+  table.run_for(10s);
+  for (const std::size_t peer : {1, 2}) {
+    cluster.get_simulation().set_link_blocked(SimulatedCluster::get_host(0), SimulatedCluster::get_host(peer),
+                                              true);
+  }
+  table.run_for(30s);
+  const Partition partition = make_row_write(table.schema, 0, 0, "value", 1);
+  ASSERT_TRUE(cluster.run([&](Shard& shard) {
+    return shard.coordinator->write(table.schema, partition, Consistency::one,
+                                    shard.runtime.executor.get_deadline(5s));
+  }));
+  cluster.crash_node(0);
+  cluster.get_simulation().unblock_all_links();
+  cluster.restart_node(0);
+  ASSERT_TRUE(cluster.get_simulation().run_until([&] { return list_lagging_nodes(cluster).empty(); }));
+  EXPECT_EQ(table.read_local_rows(1).size(), 1);
+  EXPECT_EQ(table.read_local_rows(2).size(), 1);
+}
+
 TEST(CatchUp, FollowsASplitAndSendsEachRowOnce) {
   ReplicatedTable table;
   table.cluster.crash_node(2);

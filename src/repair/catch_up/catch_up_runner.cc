@@ -146,16 +146,22 @@ Task<Result<CatchUpRunner::Plan>> CatchUpRunner::claim_backlogs(LocalTablet& tab
                                                                         : Result<>();
       });
   const std::size_t required_count = get_required_peer_count(*record);
+  const topology::TablePointer table = context_.view.get_snapshot()->find_table(record->table);
+  // With consistency_floor ONE, any voter can have the only copy of a write, and the only backlog.
+  const std::size_t required_holder_count = table && table->get_stored_floor() == Consistency::one
+                                                ? record->get_counted_slot_count() - 1
+                                                : required_count;
   // A new replica so becomes a complete holder before the next move of its tablet can replace another one.
   for (const auto& [replica, peer] : std::views::zip(record->replicas, tablet.peers)) {
     peer.unclaimed.is_incomplete &=
-        !tablet.has_arrived || std::cmp_less(std::ranges::count(current_nodes, replica.node), required_count);
+        !tablet.has_arrived ||
+        std::cmp_less(std::ranges::count(current_nodes, replica.node), required_holder_count);
   }
   if (plan.source_slots.size() < required_count) {
     co_return make_error(ErrorCode::unavailable, "{} other voters respond, but {} are required",
                          plan.source_slots.size(), required_count);
   }
-  if (complete_count < required_count) {
+  if (complete_count < required_holder_count) {
     CO_RETURN_IF_ERROR(claimed);
     context_.runtime.sync_points.mark("repair.backlog_lost");
     plan.writes.ranges.add(make_dirty_range(record->range));
