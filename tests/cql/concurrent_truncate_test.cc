@@ -74,5 +74,16 @@ TEST_F(ConcurrentTruncate, KeepsAnAlterationThatOvertakesIt) {
   EXPECT_THAT(client.run_query("SELECT sum(p) FROM k.t"), SucceedsWithSuffix(serialize_integer(0)));
 }
 
+TEST_F(ConcurrentTruncate, SurvivesAWriteThatRaisesTheLifetimeBound) {
+  run_statement("ALTER TABLE k.t WITH default_time_to_live = 3600");
+  run_statement("TRUNCATE k.t");
+  hold_truncate();
+  const Lifetime bound = find_table()->lifetime_bound;
+  ASSERT_THAT(other.run_query("INSERT INTO k.t (p) VALUES (1) USING TTL 0"), SucceedsWithSuffix(""));
+  ASSERT_TRUE(simulation.run_until([&] { return find_table()->lifetime_bound > bound; }));
+  points.release("topology.tablets_written");
+  EXPECT_THAT(client.receive_response(), SucceedsWithSuffix(""));
+}
+
 }  // namespace
 }  // namespace tabletdb::cql
