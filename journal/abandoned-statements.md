@@ -22,7 +22,9 @@ for an hour, and is conditional on the records that it read. So a transaction th
 **Cost.** One to three more etcd reads for a usual statement. The first request of an idle connection whose client is behind by more than the
 time since another client's change is refused once; its repetition there succeeds.
 
-**Not covered.** A client that sends no timestamps and keeps its connection to a paused node open. Two alterations that are
-reordered within 1 s.
+**Without client timestamps,** a statement that is read in the second after a pause of its shard counts as sent when the pause began.
+
+**Not covered.** A statement without a timestamp that the network delays on a connection that stays open: the node cannot tell it from a new
+one. Two alterations that are reordered within 1 s.
 
 **Test.** `cql_test AbandonedStatement.*`, and `test_delayed_grant_does_not_undo_a_later_revocation`.

@@ -170,6 +170,7 @@ Task<> CqlServer::serve_connection(std::unique_ptr<Connection> socket) {
     socket->shut_down();
     co_return;
   }
+  state_->schema_synchronizer->get_pause_detector().start_once(state_->tasks);
   const auto connection = connections.emplace(connections.end(), state_->shard, std::move(socket));
   ++state_->shard.statistics.connection_count;
   co_await connection->run(state_->drain.get_stop_token());

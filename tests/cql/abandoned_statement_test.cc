@@ -55,6 +55,20 @@ TEST_F(AbandonedStatement, DoesNotTruncateAgainWhateverTheClientClock) {
   }
 }
 
+TEST_F(AbandonedStatement, WithoutATimestampDoesNotTruncateAgainAfterAPause) {
+  SimulatedClient delayed_client(cluster, 2);
+  cluster.get_process(2).set_paused(true);
+  delayed_client.send_query("TRUNCATE k.t");
+  simulation.run_for(2s);
+  run_statement("TRUNCATE k.t");
+  run_statement(insert);
+  cluster.get_process(2).set_paused(false);
+  EXPECT_THAT(delayed_client.receive_response(), FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+  expect_row();
+  simulation.run_for(2s);
+  EXPECT_THAT(delayed_client.run_query("TRUNCATE k.t"), SucceedsWithSuffix(""));
+}
+
 TEST_F(AbandonedStatement, DoesNotDropASuccessor) {
   expect_refusal_after("DROP TABLE k.t", {"DROP TABLE k.t", creation});
   expect_refusal_after("ALTER TABLE k.t DROP v", {"ALTER TABLE k.t DROP v", "ALTER TABLE k.t ADD v blob"});

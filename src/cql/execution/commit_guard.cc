@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cql/execution/schema_synchronizer.h"
 #include "cql/functions/value_generator.h"
 
 namespace tabletdb::cql {
@@ -41,7 +42,14 @@ CommitGuard::CommitGuard(const ExecutionContext& context, CommitScope scope,
       record_{*context.options.default_timestamp, services_.runtime.cluster_clock.get_lower_bound()},
       send_time_(context.client_clock.estimate_send_time(
           record_.client_timestamp, context.evaluation.generator->get_default_timestamp())),
-      deadline_(services_.runtime.executor.get_deadline(commit_timeout)) {}
+      deadline_(services_.runtime.executor.get_deadline(commit_timeout)) {
+  // Without a client timestamp, the statement can be from any time during a pause that has just ended.
+  const Duration delay = services_.schema_synchronizer.get_pause_detector().get_max_input_delay();
+  if (record_.client_timestamp == context.evaluation.generator->get_default_timestamp()) {
+    record_.client_timestamp -= delay / 1us;
+    send_time_ = context.client_clock.estimate_send_time(record_.client_timestamp, record_.client_timestamp);
+  }
+}
 
 Task<Result<std::optional<Bytes>>> CommitGuard::get_value(std::string key, std::stop_token stop) {
   return store_.get_value(std::move(key), std::move(stop));

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "cql/execution/pause_detector.h"
 #include "rpc/rpc_service.h"
 #include "runtime/task_group.h"
 #include "topology/catalog.h"
@@ -42,6 +43,8 @@ class SchemaSynchronizer {
     return is_superuser ? superuser_role_lock_ : role_lock_;
   }
 
+  [[nodiscard]] PauseDetector& get_pause_detector() { return pause_detector_; }
+
   // For work that ends with close().
   [[nodiscard]] TaskGroup& get_tasks() { return tasks_; }
 
@@ -54,6 +57,7 @@ class SchemaSynchronizer {
   Runtime& runtime_;
   topology::Catalog& catalog_;
   rpc::RpcService& rpc_;
+  PauseDetector pause_detector_{runtime_.executor};
   Semaphore role_lock_{1};
   Semaphore superuser_role_lock_{1};
   Gate handler_gate_;
