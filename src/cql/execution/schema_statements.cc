@@ -10,6 +10,7 @@
 #include "cql/analysis/table_options.h"
 #include "cql/execution/commit_guard.h"
 #include "cql/execution/error_mapping.h"
+#include "cql/execution/replication_space.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "cql/execution/statement.h"
 #include "topology/fence_tolerance.h"
@@ -386,8 +387,10 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Alter
   };
   return std::make_unique<SchemaStatement>(
       SchemaChange{SchemaChangeKind::updated, syntax.name}, syntax.is_conditional,
-      [name = syntax.name, update](const ShardServices& services) {
-        return services.catalog.update_keyspace(name, update, {});
+      [name = syntax.name, update,
+       factor = validated_keyspace.replication_factor](const ShardServices& services) -> Task<Result<>> {
+        CO_RETURN_IF_ERROR(co_await check_replication_space(services, name, factor));
+        co_return co_await services.catalog.update_keyspace(name, update, {});
       },
       list_keyspace_options_without_effect(validated_keyspace), list_altered_properties(syntax.properties));
 }
