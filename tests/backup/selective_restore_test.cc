@@ -117,6 +117,11 @@ TEST_F(SelectiveRestore, ABackupOfOneTableHasOnlyItsRowsAndGrants) {
   EXPECT_EQ(cluster.read_table("restored", "events"), rows);
 }
 
+TEST_F(SelectiveRestore, RefusesAllRolesFromABackupThatHasOnlyGrants) {
+  cluster.expect_complete(require(cluster.call_operator(StartBackupRequest{test_location, "test_rf3"})).id);
+  EXPECT_THAT(get_refusal({.includes_roles = true}), HasSubstr("has only grants"));
+}
+
 TEST_F(SelectiveRestore, NamesTheCauseOfARefusal) {
   const std::vector<std::string> table{"test_rf3.events"};
   EXPECT_THAT(get_refusal({.keyspace = "absent"}),

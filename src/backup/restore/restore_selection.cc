@@ -43,6 +43,13 @@ Result<> check_names_exist(const Selection& selection, const BackupManifest& man
   if (selection.includes_roles && manifest.roles.empty()) {
     return make_error(ErrorCode::not_found, "backup {} has no roles or grants", manifest.id);
   }
+  if (selection.includes_roles && selection.keyspace.empty() && selection.tables.empty() &&
+      !manifest.has_role_definitions) {
+    return make_error(ErrorCode::not_found,
+                      "backup {} has only grants, and no roles; name a backup of the whole cluster, or "
+                      "select a keyspace or tables",
+                      manifest.id);
+  }
   return {};
 }
 
