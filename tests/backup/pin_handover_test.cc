@@ -150,5 +150,30 @@ INSTANTIATE_TEST_SUITE_P(Steps, PinHandoverCrash,
                                                           "confirmed", "released"),
                                           testing::Values(0, 1), testing::Bool()));
 
+TEST(PinHandoverWithRacks, GivesNoPinToAnotherRackThatHasTheSameFile) {
+  BackupCluster cluster({.shard_count = 1, .rack_count = 3});
+  const TableSchema schema = cluster.create_table("events", 3, 8, make_unsplit_options());
+  cluster.write_rows(schema, generate_rows(0, 200, 1000));
+  cluster.flush_all_replicas();
+  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_compaction_paused = true; });
+  // The rebuilt replicas share their files with the other nodes.
+  cluster.replace_disk(0);
+  cluster.restart_node(0);
+  cluster.get_simulation().run_for(30s);
+  const std::size_t destination = cluster.add_node();
+  cluster.set_upload_rate(stalled_rate);
+  cluster.run_until_transferring(cluster.start_backup());
+  const std::size_t expected_pin_count = cluster.list_pins().size();
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(schema.id)) {
+    const auto replica =
+        std::ranges::find(tablet.replicas, cluster.get_node_id(0), &topology::ReplicaLocation::node);
+    cluster.begin_move(schema.id, tablet.range, replica - tablet.replicas.begin(), destination);
+  }
+  ASSERT_TRUE(cluster.run_until_settled());
+  cluster.get_simulation().run_for(1s);
+  EXPECT_THAT(cluster.get_shard(0).storage->get_file_registry().list_backup_pins(), testing::IsEmpty());
+  EXPECT_EQ(cluster.list_pins().size(), expected_pin_count);
+}
+
 }  // namespace
 }  // namespace tabletdb::backup

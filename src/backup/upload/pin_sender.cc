@@ -18,6 +18,26 @@ constexpr std::size_t copy_candidate_count = 8;
 // On an emptier disk, held space is not worth any traffic.
 constexpr double min_copy_used_fraction = 0.5;
 
+// After a rebuild, the replicas of other racks can have the same files, and their own captures of them. So if
+// each replica has its own rack, only the successor in the rack of `sender` takes the pins.
+std::vector<ShardKey> select_replica_receivers(const topology::Topology& topology,
+                                               const topology::TabletRecord& tablet, NodeId sender) {
+  const auto get_rack = [&](NodeId node) {
+    const topology::NodeRecord* record = topology.find_node(node);
+    return record != nullptr ? record->rack : std::string();
+  };
+  std::vector<ShardKey> receivers;
+  std::map<std::string, ShardKey> receivers_by_rack;
+  for (const topology::ReplicaLocation& replica : tablet.replicas) {
+    receivers_by_rack[get_rack(replica.node)] = receivers.emplace_back(replica.node, replica.shard);
+  }
+  if (const auto successor = receivers_by_rack.find(get_rack(sender));
+      successor != receivers_by_rack.end() && receivers_by_rack.size() == receivers.size()) {
+    return {successor->second};
+  }
+  return receivers;
+}
+
 }  // namespace
 
 void PinSender::offer_pins(const std::vector<HeldPin>& pins) {
@@ -49,12 +69,10 @@ void PinSender::offer_to_replicas(const std::vector<HeldPin>& pins) {
     }
   }
   for (AdoptPinsRequest& request : requests | std::views::values) {
-    std::vector<ShardKey> receivers;
     const topology::TabletPointer tablet =
         topology->find_tablet(request.table, request.files.front().first_token);
-    for (const topology::ReplicaLocation& replica : tablet->replicas) {
-      receivers.emplace_back(replica.node, replica.shard);
-    }
+    const std::vector<ShardKey> receivers =
+        select_replica_receivers(*topology, *tablet, context_.rpc.get_local_address().node);
     tasks_.spawn(
         [this, offer = std::move(request), receivers]() -> Task<> { co_await run_offer(offer, receivers); });
   }
