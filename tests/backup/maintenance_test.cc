@@ -245,6 +245,20 @@ TEST_F(BackupMaintenance, ABackupWaitsForADeletionOfTheFilesThatItFoundInTheStor
   expect_only_newest_backup(backup);
 }
 
+TEST_F(BackupMaintenance, ABackupKeepsThePinsOfFilesThatAreBeingDeleted) {
+  const BackupId old_backup = take_backup();
+  cluster.hold_everywhere("backup.garbage_confirmed");
+  cluster.start_deletion(old_backup);
+  cluster.run_until_held("backup.garbage_confirmed");
+  const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
+  // After these overwrites, the loss of any capture fails the backup.
+  cluster.write_rows(schema, generate_rows(0, 200, 8));
+  cluster.get_simulation().run_for(10s);
+  cluster.release_everywhere("backup.garbage_confirmed");
+  ASSERT_EQ(cluster.expect_complete(backup).message, "");
+  expect_only_newest_backup(backup);
+}
+
 TEST_F(BackupMaintenance, AClockThatIsAheadDoesNotExpireTheMarkerOfARunningDeletion) {
   const BackupId old_backup = take_backup();
   cluster.hold_everywhere("backup.garbage_confirmed");

@@ -16,6 +16,9 @@ class SlowBucket final : public HttpClient {
     if (is_put) {
       stored_urls.push_back(request.url);
     }
+    if (request.url.contains("list-type=")) {
+      co_return HttpResponse{.status = 200, .body = "<ListBucketResult/>"};
+    }
     co_return HttpResponse{.status = is_put ? 200 : 404};
   }
 

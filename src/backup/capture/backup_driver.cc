@@ -289,6 +289,8 @@ Task<Result<>> BackupDriver::review_pins() {
 
 Task<Result<>> BackupDriver::list_stored_files(std::stop_token stop) {
   const BackupManifest& manifest = collector_.get_manifest();
+  CO_RETURN_IF_ERROR(co_await check_deletion_markers(
+      context_, *store_, std::bind_front(&FileIndex::contains, &files_), MarkerExpiry::apply, stop));
   CO_RETURN_IF_ERROR(co_await files_.find_stored_files(*store_, manifest.start_time, stop));
   const auto add_reused_files = [this](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
     for (const storage::FileInfo& file : files) {
@@ -319,7 +321,6 @@ Task<Result<>> BackupDriver::verify_reused_files() {
 Task<Result<bool>> BackupDriver::check_stored_files() {
   const BackupManifest& manifest = collector_.get_manifest();
   CO_RETURN_IF_ERROR(co_await write_manifest(*store_, get_pending_manifest_key(id_), manifest, stop_));
-  CO_RETURN_IF_ERROR(co_await check_deletion_markers(context_, *store_, files_, stop_));
   CO_RETURN_IF_ERROR(co_await list_stored_files(stop_));
   bool is_stored = true;
   const auto check_files = [&](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {

@@ -7,6 +7,7 @@
 #include "backup/objects/backup_listing.h"
 #include "backup/objects/damage_marker.h"
 #include "backup/objects/deletion_marker.h"
+#include "backup/objects/file_index.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::backup {
@@ -182,8 +183,7 @@ Task<Result<>> DeletionDriver::announce_unused_backups(std::vector<std::string>&
 
 // Narrows `range_` until its index is small enough.
 Task<Result<>> DeletionDriver::index_listed_files() {
-  const FileIndex no_files;
-  CO_RETURN_IF_ERROR(co_await check_deletion_markers(context_, *store_, no_files, stop_));
+  CO_RETURN_IF_ERROR(co_await check_deletion_markers(context_, *store_, nullptr, MarkerExpiry::apply, stop_));
   const std::uint64_t max_file_count =
       context_.storage.get_memory_limit_bytes() / shard_memory_bytes_for_each_indexed_file;
   for (;; range_ = range_.get_lower_half()) {

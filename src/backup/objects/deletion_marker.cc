@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::string_view deletions_directory = "deletions";
 constexpr std::uint32_t marker_format_version = 1;
-constexpr Duration max_expiry_wait = 1s;
+// The leader and the waiting shards poll, and all must see the expiry within the lifetime.
+constexpr Duration marker_expiry_margin = 1s;
 
 // Returns the time at which this shard first saw each marker, by key.
 Task<Result<std::map<std::string, TimePoint>>> list_markers(BackupContext& context, ObjectStore& store,
@@ -51,15 +52,13 @@ Task<Result<>> check_marker_access(ObjectStore& store, std::stop_token stop) {
   co_return co_await store.delete_object(key, stop);
 }
 
-Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store, const FileIndex& files,
+Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store,
+                                      std::function<bool(FileId)> is_needed, MarkerExpiry expiry,
                                       std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const auto markers, co_await list_markers(context, store, stop));
   for (const auto& [key, discovery_time] : markers) {
-    // The caller's next attempt would come after the expiry.
-    if (const TimePoint expiry_time = discovery_time + deletion_marker_lifetime;
-        context.get_time() + max_expiry_wait > expiry_time) {
-      co_await sleep_until(expiry_time, stop);
-      CO_RETURN_IF_ERROR(check_stop(stop));
+    if (expiry == MarkerExpiry::apply &&
+        context.get_time() + marker_expiry_margin > discovery_time + deletion_marker_lifetime) {
       CO_RETURN_IF_ERROR(co_await store.delete_object(key, stop));
       continue;
     }
@@ -69,11 +68,11 @@ Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store
     }
     CO_RETURN_IF_ERROR(contents);
     const auto file_keys = decode_versioned<std::vector<std::string>>(marker_format_version, *contents);
-    const auto is_needed = [&](const std::string& file_key) {
+    const auto is_needed_key = [&](const std::string& file_key) {
       const std::optional<FileId> file = parse_file_key(file_key);
-      return file && files.contains(*file);
+      return file && is_needed(*file);
     };
-    if (file_keys ? std::ranges::any_of(*file_keys, is_needed) : files.get_file_count() > 0) {
+    if (is_needed && (!file_keys || std::ranges::any_of(*file_keys, is_needed_key))) {
       co_return make_error(ErrorCode::unavailable, "a deletion may be removing files of this backup, see {}",
                            store.describe_object(key));
     }

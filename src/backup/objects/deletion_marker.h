@@ -8,7 +8,6 @@
 
 #include "backup/backup_context.h"
 #include "backup/objects/backup_manifest.h"
-#include "backup/objects/file_index.h"
 
 namespace tabletdb::backup {
 
@@ -17,6 +16,9 @@ inline constexpr Duration deletion_window = 1min;
 // The difference to the window allows for requests in flight.
 inline constexpr Duration deletion_marker_lifetime = 10min;
 
+// Only the leader, which calls all nodes, deletes expired markers.
+enum class MarkerExpiry : std::uint8_t { apply, ignore };
+
 // `id` is unique.
 [[nodiscard]] std::string get_deletion_marker_key(WallTime time, BackupId id);
 // REQUIRES: `file_keys` is sorted.
@@ -24,8 +26,9 @@ Task<Result<>> write_deletion_marker(ObjectStore& store, std::string key,
                                      const std::vector<std::string>& file_keys, std::stop_token stop);
 // Writes and deletes an empty object beside the markers.
 Task<Result<>> check_marker_access(ObjectStore& store, std::stop_token stop);
-// Fails with `unavailable` while a marker lists one of `files`. Deletes the expired markers.
-Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store, const FileIndex& files,
+// Fails with `unavailable` while a marker lists a file that `is_needed`, unless that is empty.
+Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store,
+                                      std::function<bool(FileId)> is_needed, MarkerExpiry expiry,
                                       std::stop_token stop);
 
 }  // namespace tabletdb::backup

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "backup/objects/damage_marker.h"
+#include "backup/objects/deletion_marker.h"
 #include "storage/files/file_checksum.h"
 
 namespace tabletdb::backup {
@@ -22,6 +22,7 @@ constexpr std::uint64_t throttled_windows_per_second = 10;
 constexpr std::uint64_t send_rate_factor = 2;
 constexpr Duration min_retry_delay = 100ms;
 constexpr Duration max_retry_delay = 3s;
+constexpr Duration marker_poll_interval = 250ms;
 constexpr Duration read_retry_timeout = 20s;
 constexpr std::size_t max_read_error_count = 4096;
 // Unless a capture is slow, the backup's driver has released the stored files by then.
@@ -72,6 +73,39 @@ void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
   }
 }
 
+// A deletion that writes its marker after the start of a backup waits for that backup's list of files.
+Task<Result<StoredFileState>> UploadQueue::read_file_state(PendingFile file, std::stop_token stop) {
+  const auto is_checked = [this](BackupId backup) { return backups_without_markers_.contains(backup); };
+  Semaphore::Permit polling_lock;
+  while (!std::ranges::all_of(file.backups, is_checked)) {
+    bool has_marker = false;
+    bool is_marked = false;
+    const auto is_needed = [&](FileId marked_file) {
+      has_marker = true;
+      is_marked = marked_file == file.info.id;
+      return is_marked;
+    };
+    const Result<> result =
+        co_await check_deletion_markers(context_, **store_, is_needed, MarkerExpiry::ignore, stop);
+    if (!is_marked) {
+      CO_RETURN_IF_ERROR(result);
+      if (!has_marker) {
+        backups_without_markers_.insert_range(file.backups);
+      }
+      break;
+    }
+    store_error_ = result.error().message;
+    if (polling_lock) {
+      co_await sleep_for(marker_poll_interval, stop);
+    } else {
+      CO_ASSIGN_OR_RETURN(polling_lock, co_await marker_polling_mutex_.acquire(1, stop));
+    }
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
+  polling_lock.reset();
+  co_return co_await get_stored_file_state(**store_, file.info, file.start_time, stop);
+}
+
 Task<> UploadQueue::release_stored_files() {
   const std::stop_token stop = tasks_.get_stop_token();
   for (bool has_checked = true; has_checked;) {
@@ -84,8 +118,7 @@ Task<> UploadQueue::release_stored_files() {
     // After an error, the remaining files are checked at their turn.
     std::ignore = co_await for_each_concurrently(
         files, stored_file_check_concurrency, [&](const PendingFile& file) -> Task<Result<>> {
-          CO_ASSIGN_OR_RETURN(const auto state,
-                              co_await get_stored_file_state(**store_, file.info, file.start_time, stop));
+          CO_ASSIGN_OR_RETURN(const auto state, co_await read_file_state(file, stop));
           if (state == StoredFileState::intact) {
             context_.runtime.sync_points.mark("backup.waiting_file_was_stored");
             co_return co_await release_file(file);
@@ -213,8 +246,7 @@ Task<Result<bool>> UploadQueue::store_file(Upload& upload) {
   }
   const std::stop_token stop = upload.stop_source.get_token();
   const storage::FileInfo info = upload.file.info;
-  CO_ASSIGN_OR_RETURN(const auto state,
-                      co_await get_stored_file_state(**store_, info, upload.file.start_time, stop));
+  CO_ASSIGN_OR_RETURN(const auto state, co_await read_file_state(upload.file, stop));
   if (state == StoredFileState::intact) {
     co_return false;
   }

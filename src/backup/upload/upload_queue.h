@@ -12,6 +12,7 @@
 
 #include "backup/backup_context.h"
 #include "backup/backup_service.h"
+#include "backup/objects/damage_marker.h"
 #include "base/backoff.h"
 #include "runtime/rate_limiter.h"
 #include "runtime/task_group.h"
@@ -69,6 +70,8 @@ class UploadQueue {
   void start_uploads();
   [[nodiscard]] bool can_start(UploadRank rank) const;
   [[nodiscard]] bool is_preempted(const Upload& upload) const;
+  // Waits while a deletion may remove the object.
+  Task<Result<StoredFileState>> read_file_state(PendingFile file, std::stop_token stop);
   // Releases the waiting files that an earlier backup has stored, without waiting for their turn.
   Task<> release_stored_files();
   // REQUIRES: upload.read_error is set.
@@ -96,6 +99,8 @@ class UploadQueue {
   Condition uploads_changed_;
   std::uint64_t credit_bytes_ = 0;  // Acquired from the limiter and not used yet.
   bool is_accumulating_credit_ = false;
+  std::set<BackupId> backups_without_markers_;  // The location had no deletion marker after their start.
+  Semaphore marker_polling_mutex_{1};
   std::string store_error_;
   Backoff retry_backoff_;
   TaskGroup tasks_;
