@@ -134,23 +134,21 @@ TEST_F(LargeBackup, ManifestThatIsReplacedDuringItsDownloadIsReadAgain) {
   const std::string key = store_manifest(generate_manifest(2000, 1));
   const BackupManifest replacement = generate_manifest(2000, 2);
   const std::string replacement_key = store_manifest(replacement);
-  FileSystem& file_system = cluster.get_process(0).mount_disk(cluster.get_store_disk());
-  cluster.run([&](server::Shard& shard) -> Task<> {
-    TaskGroup tasks(shard.runtime.executor);
-    std::size_t file_count = 0;
-    const auto replace_manifest = [&]() -> Task<> {
-      require(
-          co_await file_system.rename_file(test_location + "/" + replacement_key, test_location + "/" + key));
-    };
-    const auto count_file = [&](const storage::FileInfo&, bool) {
-      if (file_count++ == 0) {
-        tasks.spawn(replace_manifest());
-      }
-    };
-    const BackupManifest manifest = require(co_await scan_manifest(store, key, count_file, {}));
-    EXPECT_EQ(manifest.id, replacement.id);
-    co_await tasks.join();
+  simulation::SimulatedDisk& disk = cluster.get_store_disk();
+  auto image = disk.create_image();
+  std::swap(image.inode_numbers.at(store.describe_object(key)),
+            image.inode_numbers.at(store.describe_object(replacement_key)));
+  int open_count = 0;
+  disk.set_fault_hook([&](std::string_view operation, const std::string& /*path*/) {
+    if (operation == "open" && ++open_count == 2) {
+      disk.restore_image(image);
+    }
+    return Result<>();
   });
+  const BackupManifest manifest =
+      require(cluster.run([&](server::Shard&) { return scan_manifest(store, key, nullptr, {}); }));
+  cluster.set_store_down(false);
+  EXPECT_EQ(manifest.id, replacement.id);
 }
 
 // The lists are in memory, so nearly every step of a pass ends with a yield.
