@@ -288,6 +288,23 @@ TEST_F(BackupMaintenance, AnotherLeaderFinishesADeletionAndTheOldMarkerExpires) 
   expect_only_newest_backup(backup);
 }
 
+TEST_F(BackupMaintenance, TheMarkerOfAPausedLeaderDoesNotExpire) {
+  cluster.hold_everywhere("backup.garbage_confirmed");
+  const BackupId deletion = cluster.start_deletion(take_backup());
+  const std::size_t leader = cluster.run_until_held("backup.garbage_confirmed");
+  // The other nodes cannot tell this from a pause just before a request to delete a file.
+  cluster.kill_node(leader);
+  cluster.release_everywhere("backup.garbage_confirmed");
+  cluster.run_until_finished(deletion);
+  const BackupId backup = cluster.start_backup();
+  cluster.get_simulation().run_for(deletion_marker_lifetime + 1min);
+  EXPECT_EQ(cluster.get_job(backup).state, JobState::transferring);
+  EXPECT_EQ(cluster.get_store_disk().list_files(test_location + "/deletions").size(), 1);
+  cluster.restart_node(leader);
+  cluster.expect_complete(backup);
+  expect_only_newest_backup(backup);
+}
+
 TEST_F(BackupMaintenance, ARebuildOfTheMetadataRestoresTheNewestSchedule) {
   topology::SimulatedMetadataServer& etcd = cluster.get_metadata_server();
   const auto restore_and_rebuild = [&](const auto& snapshot) {

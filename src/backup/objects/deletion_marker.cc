@@ -13,7 +13,7 @@ constexpr std::uint32_t marker_format_version = 1;
 // The leader and the waiting shards poll, and all must see the expiry within the lifetime.
 constexpr Duration marker_expiry_margin = 1s;
 
-// Returns the time at which this shard first saw each marker, by key.
+// Returns the time from which this shard counts the lifetime of each marker, by key.
 Task<Result<std::map<std::string, TimePoint>>> list_markers(BackupContext& context, ObjectStore& store,
                                                             std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const auto listing,
@@ -24,6 +24,15 @@ Task<Result<std::map<std::string, TimePoint>>> list_markers(BackupContext& conte
   for (const std::string& key : listing | std::views::keys) {
     if (key.ends_with(".marker")) {
       markers.try_emplace(key, context.get_time());
+    }
+  }
+  // A paused node can be about to delete a file. A minute after it answers again, it has done so.
+  const auto is_responsive = [&](const topology::NodeRecord& node) {
+    return context.rpc.is_responsive(node.id);
+  };
+  if (!markers.empty() && !std::ranges::all_of(context.list_nodes(), is_responsive)) {
+    for (TimePoint& time : markers | std::views::values) {
+      time = std::max(time, context.get_time() + deletion_window - deletion_marker_lifetime);
     }
   }
   if (markers.empty()) {
