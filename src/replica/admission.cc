@@ -110,6 +110,10 @@ Admission::Decision Admission::evaluate(const ReplicaQuery& query, ServingReplic
   if (query.needs_vote && !query.range && std::ranges::contains(suspended_replicas_, serving.replica.get())) {
     return Decision::reads_suspended;
   }
+  if (!query.needs_vote &&
+      std::ranges::contains(unwritable_incarnations_, serving.replica->get_descriptor().incarnation)) {
+    return Decision::not_ready;
+  }
   const auto found = forward_queues_.find(serving.replica.get());
   serving.forwards = found == forward_queues_.end() ? nullptr : found->second;
   const bool is_held = serving.forwards != nullptr &&
@@ -197,6 +201,11 @@ std::uint64_t Admission::get_request_count(const storage::TabletReplica& replica
 std::shared_ptr<void> Admission::suspend_reads(const storage::TabletReplica& replica) {
   suspended_replicas_.push_back(&replica);
   return {this, [&replica](Admission* admission) { std::erase(admission->suspended_replicas_, &replica); }};
+}
+
+void Admission::resume_writes(IncarnationId incarnation) {
+  std::erase(unwritable_incarnations_, incarnation);
+  changed_.notify_all();
 }
 
 Admission::Forwarding Admission::start_forwarding(const storage::TabletReplica& replica,

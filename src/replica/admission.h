@@ -57,6 +57,9 @@ class Admission {
   [[nodiscard]] Forwarding start_forwarding(const storage::TabletReplica& replica, ForwardQueue& queue);
   // Until the result is destroyed, `replica` admits only writes and fences.
   [[nodiscard]] std::shared_ptr<void> suspend_reads(const storage::TabletReplica& replica);
+  // Between these calls, the replica admits no write.
+  void suspend_writes(IncarnationId incarnation) { unwritable_incarnations_.push_back(incarnation); }
+  void resume_writes(IncarnationId incarnation);
   void count_request(const storage::TabletReplica& replica) { ++request_counts_[&replica]; }
   [[nodiscard]] std::uint64_t get_request_count(const storage::TabletReplica& replica) const;
   // Call once `replica` has been removed or replaced.
@@ -100,6 +103,7 @@ class Admission {
   boost::unordered_flat_map<const storage::TabletReplica*, ForwardQueue*> forward_queues_;
   boost::unordered_flat_map<const storage::TabletReplica*, std::uint64_t> request_counts_;
   std::vector<const storage::TabletReplica*> suspended_replicas_;
+  std::vector<IncarnationId> unwritable_incarnations_;
   ActivityRecorder activity_;
   std::size_t waiter_count_ = 0;
   Condition changed_;

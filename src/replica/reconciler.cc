@@ -72,6 +72,11 @@ void Reconciler::add_replica(const ReplicaPointer& replica) {
   Entry& entry = entries_[key];
   entry.replica = replica;
   entry.is_missing = false;
+  const TabletPointer tablet = shard_.get_topology().find_tablet(key.table, key.range.get_first_token());
+  if (tablet && tablet->move && tablet->move->destination.incarnation == key.incarnation) {
+    entry.incoming_move = get_move_key(*tablet);
+    admission_.suspend_writes(key.incarnation);
+  }
   mark_dirty(key, entry);
 }
 
@@ -234,6 +239,12 @@ Task<> Reconciler::run_entry(Key key, Entry& entry) {
 Task<Result<>> Reconciler::reconcile(const Key& key, Entry& entry) {
   if (!entry.replica) {
     co_return co_await create_replica(key, entry);
+  }
+  if (entry.incoming_move && !is_move_pending(shard_.get_topology(), *entry.incoming_move)) {
+    // If etcd lost a commit that no node has saved, the source would serve again, without the later writes.
+    CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token()));
+    entry.incoming_move.reset();
+    admission_.resume_writes(key.incarnation);
   }
   const storage::ReplicaDescriptor& descriptor = entry.replica->get_descriptor();
   if (is_obsolete(shard_.get_topology(), descriptor)) {

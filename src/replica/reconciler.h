@@ -13,6 +13,7 @@
 #include "replica/move_report.h"
 #include "replica/rebuild/rebuild.h"
 #include "replica/replica_service.h"
+#include "replica/tablet_records.h"
 #include "replica/transfer/stream_limiter.h"
 #include "runtime/task_group.h"
 
@@ -57,8 +58,9 @@ class Reconciler {
   };
 
   struct Entry {
-    ReplicaPointer replica;            // Null before creation, and after cleanup, a split or a merge.
-    std::unique_ptr<Rebuild> rebuild;  // Set while the replica has no vote.
+    ReplicaPointer replica;                // Null before creation, and after cleanup, a split or a merge.
+    std::unique_ptr<Rebuild> rebuild;      // Set while the replica has no vote.
+    std::optional<MoveKey> incoming_move;  // Set until the record with its outcome is saved.
     std::shared_ptr<MoveReport> last_move;
     IncarnationId last_destination;  // Of `last_move`.
     bool is_missing = false;         // The record has a voter for which there is no data.

@@ -1,9 +1,6 @@
 """Open bugs of the recovery of disks and of etcd."""
 
-import contextlib
-import fcntl
 import shutil
-import signal
 import subprocess
 from pathlib import Path
 
@@ -21,7 +18,6 @@ from tools.local_cluster import (
     build_server_command,
     kill_processes,
     pause_processes,
-    wait_until,
 )
 
 
@@ -110,29 +106,6 @@ def test_rollback_to_before_the_creation_of_a_table(start_cluster, connect, tmp_
     replace_directory(node.data_directory, image)
     if "was rolled back" not in get_start_error(cluster):
         check_row_count(connect(cluster), ROW_COUNT)
-
-
-@pytest.mark.known_bug("K20")
-def test_move_that_only_a_lost_etcd_had_saved(start_cluster, connect, tmp_path):
-    cluster = start_cluster(node_count=2, shard_count=1)
-    cluster.run("balancer", "pause")
-    session = connect(cluster)
-    create_rows(session, replication_factor=1)
-    etcd_image = create_etcd_image(cluster, tmp_path)
-    (source,) = list_replica_nodes(cluster)[0]
-    (destination,) = {"node1", "node2"} - {source}
-    signal.signal(signal.SIGIO, signal.SIG_IGN)
-    with contextlib.ExitStack() as leases:
-        # A lease delays every open for writing.
-        for path in cluster.directory.rglob("records-*"):
-            fcntl.fcntl(leases.enter_context(path.open()), fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        cluster.run("tablet", "move", "fleet.trucks", "1-0", "--from", source, "--to", destination)
-        wait_until(lambda: list_replica_nodes(cluster)[0] == [destination], "the move has committed")
-        append_rows(session)
-        restore_etcd(cluster, etcd_image)
-    cluster.restart_nodes()
-    cluster.run("metadata", "rebuild")
-    check_row_count(connect(cluster))
 
 
 @pytest.mark.known_bug("K21")

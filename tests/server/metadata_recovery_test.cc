@@ -402,6 +402,29 @@ TEST_P(MetadataRecoveryTest, NodeThatIsPausedDuringARestoreGetsTheLaterChanges) 
   EXPECT_TRUE(known->get_cluster().roles.contains("reader"));
 }
 
+TEST_P(MetadataRecoveryTest, DestinationSavesAMoveBeforeItTakesAWrite) {
+  create_cluster(2, 1);
+  const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
+  SyncPoints& sync_points = cluster_->get_shard(tablet.replicas.front()).runtime.sync_points;
+  sync_points.hold("replica.move.before_commit");
+  sync_points.hold("replica.cleanup.before_remove");
+  begin_move(tablet);
+  run_for(1s);
+  ASSERT_EQ(sync_points.get_held_count("replica.move.before_commit"), 1);
+  // The nodes save this change at once, and the next one only after a delay.
+  set_node_state(cluster_->get_node_id(0), topology::NodeState::active);
+  run_for(15ms);
+  const Snapshot snapshot = create_snapshot();
+  sync_points.release("replica.move.before_commit");
+  write_new_rows();
+  crash_all_nodes();
+  restore_snapshot(snapshot);
+  restart_all_nodes();
+  require(call_node(0, topology::RebuildMetadataRequest{}));
+  run_for(5s);
+  expect_rows_on_every_node();
+}
+
 }  // namespace
 
 }  // namespace tabletdb::test
