@@ -8,8 +8,9 @@
 repaired too.
 
 **Fix.** Before it serves, the node sets `repaired_version` of its tablets to 0 and makes a repair due. The file `rolled-back` makes a restart repeat that.
+A repair that began earlier does not raise `repaired_version` again.
 
-**Test.** `AcceptedRollbackTest.RepairReturnsDataThatWasAlreadyRepaired`.
+**Test.** `AcceptedRollbackTest.RepairReturnsDataThatWasAlreadyRepaired` and `ARepairFromBeforeTheRollbackDoesNotCount`.
 
 **Rejected.** Raising the local fences covers only the new files.
 

@@ -50,7 +50,10 @@ class RangeRepair {
     CO_RETURN_IF_ERROR(co_await update_tablets([](TabletRecord& /*tablet*/) {}));
     CO_RETURN_IF_ERROR(co_await raise_fences());
     CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
-      tablet.repaired_version = std::max(tablet.repaired_version, fence);
+      // A replica can have been rolled back since its comparison.
+      if (fence >= tablet.required_repair_version) {
+        tablet.repaired_version = std::max(tablet.repaired_version, fence);
+      }
       // A replica that joined after the first fence can lack tombstones that this repair wrote to the voters.
       if (batches && !tablet.is_repair_required()) {
         tablet.purge_horizon = std::max(tablet.purge_horizon, horizon);

@@ -14,6 +14,21 @@ class AcceptedRollbackTest : public RecoveryFixture {
     return cluster_->get_disk(node_index).create_image();
   }
 
+  DiskImage create_image_before_flushed_rows() {
+    create_cluster(3, 3);
+    const auto flush_nodes = [&] {
+      run_for(1s);
+      for (std::size_t index = 0; index < 6; ++index) {
+        flush_shard(index / 2, index % 2);
+      }
+    };
+    flush_nodes();
+    DiskImage image = create_image(2);
+    write_new_rows();
+    flush_nodes();
+    return image;
+  }
+
   void accept_rollback(std::size_t node_index, const DiskImage& image) {
     cluster_->replace_disk(node_index, image);
     cluster_->configure_node(node_index, [](auto& options) { options.accept_rollback = true; });
@@ -99,17 +114,7 @@ TEST_P(AcceptedRollbackTest, TheNextRollbackIsDetected) {
 }
 
 TEST_P(AcceptedRollbackTest, RepairReturnsDataThatWasAlreadyRepaired) {
-  create_cluster(3, 3);
-  const auto flush_nodes = [&] {
-    run_for(1s);
-    for (std::size_t index = 0; index < 6; ++index) {
-      flush_shard(index / 2, index % 2);
-    }
-  };
-  flush_nodes();
-  const DiskImage image = create_image(2);
-  write_new_rows();
-  flush_nodes();
+  const DiskImage image = create_image_before_flushed_rows();
   require(cluster_->run([&](server::Shard& shard) { return repair_table(shard); }));
   accept_rollback(2, image);
   run_for(1s);
@@ -140,6 +145,25 @@ TEST_P(AcceptedRollbackTest, RowsOfTabletsThatHaveMergedSinceAreKept) {
         halves[0], {topology::merge_tablets(halves[0], halves[1]).value()}, halves[1]};
     require(cluster_->run([&](server::Shard& shard) { return shard.catalog->change_tablets({merge}, {}); }));
   });
+}
+
+TEST_P(AcceptedRollbackTest, ARepairFromBeforeTheRollbackDoesNotCount) {
+  const DiskImage image = create_image_before_flushed_rows();
+  server::Shard& first = cluster_->get_shard(0);
+  first.runtime.sync_points.hold("repair.after_sync");
+  TaskGroup repairs(first.runtime.executor);
+  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+    repairs.spawn([&, range = tablet.range]() -> Task<> {
+      std::ignore = co_await repair::repair_range(*first.coordinator, *first.catalog, table_.id, range, {});
+    });
+  }
+  run_for(1s);
+  accept_rollback(2, image);
+  first.runtime.sync_points.release_all();
+  cluster_->run([&](server::Shard&) { return repairs.join(); });
+  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+    EXPECT_TRUE(tablet.repaired_version == 0 || !tablet.is_repair_required());
+  }
 }
 
 }  // namespace
