@@ -27,7 +27,7 @@ StorageSizes derive_storage_sizes(std::uint64_t disk_share_bytes, std::uint64_t 
       .manifest_slot_bytes = round_down_to_blocks(slot_bytes),
       .fragment_bytes = std::clamp(disk_share_bytes / 512, min_fragment_bytes, 256 * mebibyte),
       .max_working_bytes = disk_share_bytes / 70,
-      .memtable_limit_bytes = memory_bytes / 3,
+      .memtable_limit_bytes = memory_bytes / 4,
       .cache_bytes = memory_bytes / 4,
   };
 }
