@@ -226,6 +226,23 @@ TEST_F(PartialRebuild, ARowWhosePurgedTombstoneWasInTheFileStaysDeleted) {
   expect_rebuilt(0);
 }
 
+TEST_F(PartialRebuild, ARowWhosePurgedTombstoneWasInTheLostBlockStaysDeleted) {
+  const RowMap rows = write_rows({0, 1, 2}, 100);
+  flush_slot(0);
+  write_rows({0, 1, 2}, 50, kibibyte);
+  corrupt_file(0, delete_and_purge(rows));
+  get_shard(0).runtime.sync_points.hold(publish_point);
+  cluster.crash_node(get_node(2));
+  detect_damage(0);
+  cluster.get_simulation().run_for(10s);
+  accept_data_loss();
+  cluster.restart_node(get_node(2));
+  ASSERT_TRUE(run_until_held(cluster, get_shard(0), publish_point));
+  EXPECT_TRUE(read_tablet().is_data_loss_accepted);
+  get_shard(0).runtime.sync_points.release(publish_point);
+  expect_rebuilt(0);
+}
+
 TEST_F(PartialRebuild, ACorruptSourceSendsNoRowWhoseTombstoneMayBePurged) {
   const RowMap rows = write_rows({0, 1, 2}, 20);
   flush_slot(0);

@@ -91,7 +91,8 @@ class PartialRebuild {
     // manifest edit of the fence follows that of any cancelled compaction.
     CO_RETURN_IF_ERROR(co_await replica_->flush(stop));
     CO_RETURN_IF_ERROR(co_await replica_->raise_fence(tablet->version));
-    CO_ASSIGN_OR_RETURN(const FileReplacement plan, plan_replacement(*tablet));
+    CO_ASSIGN_OR_RETURN(FileReplacement plan, plan_replacement(*tablet));
+    plan.keeps_intact_blocks = tablet->is_data_loss_accepted;
     const auto suspension = admission_.suspend_reads(*replica_);
     CO_RETURN_IF_ERROR(co_await try_replace_tablet(shard_.catalog, tablet, *tablet, stop));
     OpenSnapshotRequest request{*tablet, {}, get_incarnation(), plan.tokens};

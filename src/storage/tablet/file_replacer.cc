@@ -2,6 +2,7 @@
 
 #include "storage/files/fragment_writer.h"
 #include "storage/shard_engine.h"
+#include "storage/table/block_salvage.h"
 
 namespace tabletdb::storage {
 
@@ -26,6 +27,25 @@ std::uint64_t sum_overlapping_bytes(const std::vector<FileInfo>& files, TabletRa
     }
   }
   return byte_count;
+}
+
+// Narrows `damage` to the parts of its files that the added streams lack.
+Task<Result<>> add_salvaged_streams(TabletReplica& replica, Damage& damage,
+                                    std::vector<std::unique_ptr<PartitionStream>>& streams,
+                                    std::stop_token stop) {
+  std::vector<FilePin> files;
+  for (const GroupHolder& group : replica.list_groups()) {
+    std::ranges::move(group->pin_files(damage.files, FileHolder::stream), std::back_inserter(files));
+  }
+  for (FilePin& file : files) {
+    const FileInfo info = file.get_info();
+    CO_ASSIGN_OR_RETURN(SalvagedFile salvaged,
+                        co_await salvage_blocks(create_byte_source(std::move(file)), info, stop));
+    std::erase(damage.files, info);
+    damage.files.append_range(salvaged.lost_parts);
+    streams.push_back(std::move(salvaged.intact_data));
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -78,10 +98,15 @@ Task<Result<>> FileReplacer::replace_files(FileReplacement plan, std::vector<Sou
     add_file_streams(shard_.reader, group->pin_files(plan.intact_files, FileHolder::stream), command,
                      {CachePolicy::bypass}, local_streams);
   }
+  Damage damage = plan.damage;
+  if (plan.keeps_intact_blocks) {
+    CO_RETURN_IF_ERROR(co_await add_salvaged_streams(*replica_, damage, local_streams, stop));
+  }
   if (inputs.streams.empty()) {
     inputs.files.append_range(plan.intact_files);
+    inputs.files.append_range(plan.damage.files);
   }
-  inputs.streams.push_back(merge_intact_streams(std::move(local_streams), plan.damage));
+  inputs.streams.push_back(merge_intact_streams(std::move(local_streams), std::move(damage)));
   std::vector<FileInfo> source_files = inputs.files;
   source_files.append_range(plan.intact_files);
   source_files.append_range(plan.damage.files);

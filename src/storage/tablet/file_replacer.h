@@ -11,6 +11,7 @@ struct FileReplacement {
   Damage damage;
   std::vector<FileInfo> intact_files;  // All that are within `tokens`.
   std::uint64_t peak_bytes = 0;        // The extra disk space, if the other replicas have the same data.
+  bool keeps_intact_blocks = false;    // Of damage.files, because the other replicas may lack their data.
 };
 
 // REQUIRES: outlives the tasks that it returns.

@@ -1,0 +1,128 @@
+#include "storage/table/block_salvage.h"
+
+#include "runtime/task_group.h"
+#include "storage/table/section_loader.h"
+
+namespace tabletdb::storage {
+namespace {
+
+// Returns null for a damaged section.
+template <typename T>
+Result<std::shared_ptr<const T>> ignore_damage(Result<std::shared_ptr<const T>> section) {
+  if (!section && (section.error().code == ErrorCode::corruption || section.error().code == ErrorCode::io)) {
+    return nullptr;
+  }
+  return section;
+}
+
+class SalvageStream final : public PartitionStream {
+ public:
+  SalvageStream(std::shared_ptr<ByteSource> source, const FileInfo& file)
+      : source_(std::move(source)), file_(file) {}
+
+  // Returns the lost parts. Call it once, before read_chunk().
+  Task<Result<std::vector<FileInfo>>> find_intact_blocks(std::stop_token stop) {
+    SectionLoader loader = create_loader();
+    CO_ASSIGN_OR_RETURN(const auto root, ignore_damage(co_await loader.load_root()));
+    if (!root || !file_.summary) {
+      co_return std::vector(1, file_);
+    }
+    for (std::size_t index = 0; index < (root->is_leaf() ? 1 : root->get_entry_count()); ++index) {
+      std::shared_ptr<const IndexNode> leaf = root;
+      if (!root->is_leaf()) {
+        CO_ASSIGN_OR_RETURN(leaf, ignore_damage(co_await loader.load_leaf(root->get_child(index))));
+      }
+      if (leaf) {
+        CO_RETURN_IF_ERROR(co_await check_blocks(*leaf, stop));
+      } else {
+        begin_lost_part();
+      }
+    }
+    co_return lost_parts_;
+  }
+
+  Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
+    if (block_index_ == blocks_.size()) {
+      co_return std::nullopt;
+    }
+    const auto [location, is_continued] = blocks_[block_index_];
+    SectionLoader loader = create_loader();
+    if (piece_index_ == 0) {
+      CO_ASSIGN_OR_RETURN(block_, co_await loader.load_block(location));
+    }
+    ClusteringRange range = block_->get_piece_range(piece_index_);
+    std::optional<Partition> piece = block_->read_piece(piece_index_, range, SIZE_MAX, false);
+    if (!piece) {
+      co_return loader.make_corruption_error("malformed partition in the block", location.offset);
+    }
+    PartitionChunk chunk{*std::move(piece)};
+    if (++piece_index_ == block_->get_piece_count()) {
+      chunk.bound = is_continued ? std::optional(range.end) : std::nullopt;
+      piece_index_ = 0;
+      ++block_index_;
+    }
+    co_return chunk;
+  }
+
+ private:
+  struct IntactBlock {
+    SectionLocation location;
+    bool is_continued = false;  // The next intact block has more of the last partition.
+  };
+
+  // A new loader with a cache does not read ahead, so a bad sector fails only its own section.
+  [[nodiscard]] SectionLoader create_loader() const { return {source_, file_, cache_}; }
+
+  // The part reaches to the end of the file until an intact block follows.
+  void begin_lost_part() {
+    if (!std::exchange(is_in_lost_part_, true)) {
+      lost_parts_.emplace_back(file_).first_token = std::max(file_.first_token, last_key_.token);
+    }
+  }
+
+  Task<Result<>> check_blocks(const IndexNode& leaf, std::stop_token stop) {
+    for (std::size_t index = 0; index < leaf.get_entry_count(); ++index) {
+      CO_RETURN_IF_ERROR(check_stop(stop));
+      SectionLoader loader = create_loader();
+      CO_ASSIGN_OR_RETURN(const auto block, ignore_damage(co_await loader.load_block(leaf.get_child(index))));
+      if (!block) {
+        begin_lost_part();
+        continue;
+      }
+      if (std::exchange(is_in_lost_part_, false)) {
+        lost_parts_.back().last_token = block->get_token(0);
+      }
+      if (!blocks_.empty()) {
+        blocks_.back().is_continued =
+            block->get_token(0) == last_key_.token && block->get_partition_key(0) == last_key_.bytes;
+      }
+      blocks_.push_back({leaf.get_child(index)});
+      const std::size_t last_piece = block->get_piece_count() - 1;
+      last_key_ = {block->get_token(last_piece), Bytes(block->get_partition_key(last_piece))};
+    }
+    co_return {};
+  }
+
+  std::shared_ptr<ByteSource> source_;
+  FileInfo file_;
+  std::shared_ptr<SectionCache> cache_ = std::make_shared<SectionCache>(64 * kibibyte);
+  std::vector<IntactBlock> blocks_;
+  std::vector<FileInfo> lost_parts_;
+  bool is_in_lost_part_ = false;
+  PartitionKey last_key_;  // Of blocks_.
+
+  std::size_t block_index_ = 0;
+  std::size_t piece_index_ = 0;
+  std::shared_ptr<const DataBlock> block_;
+};
+
+}  // namespace
+
+Task<Result<SalvagedFile>> salvage_blocks(std::shared_ptr<ByteSource> source, FileInfo file,
+                                          std::stop_token stop) {
+  auto stream = std::make_unique<SalvageStream>(std::move(source), file);
+  CO_ASSIGN_OR_RETURN(std::vector<FileInfo> lost_parts, co_await stream->find_intact_blocks(std::move(stop)));
+  co_return SalvagedFile{std::move(stream), std::move(lost_parts)};
+}
+
+}  // namespace tabletdb::storage
