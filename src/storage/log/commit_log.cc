@@ -225,13 +225,25 @@ std::uint64_t CommitLog::get_max_payload_bytes() const {
   return segment_count * 3 / 4 * get_segment_payload_bytes();
 }
 
+std::uint64_t CommitLog::get_next_frame_capacity() const {
+  if (remaining_bytes_ == 0) {
+    return 0;
+  }
+  const RecordFile& file = segments_[*current_segment_].file;
+  return segment_bytes_ - std::min(segment_bytes_, file.get_padded_offset(segment_bytes_ - remaining_bytes_));
+}
+
 bool CommitLog::has_capacity(std::uint64_t payload_bytes) const {
-  const std::uint64_t current_bytes = remaining_bytes_ - std::min(remaining_bytes_, max_overhead_bytes);
+  const std::uint64_t current_bytes =
+      std::max(get_next_frame_capacity(), max_overhead_bytes) - max_overhead_bytes;
   return payload_bytes < current_bytes + (free_segment_count_ * get_segment_payload_bytes());
 }
 
 CommitLog::Frame& CommitLog::prepare_frame() {
   std::vector<Frame>& frames = committer_.get_open_batch();
+  if (frames.empty()) {
+    remaining_bytes_ = get_next_frame_capacity();
+  }
   const bool needs_segment = remaining_bytes_ <= max_overhead_bytes;
   if (needs_segment) {
     const std::size_t index = std::ranges::find(segments_, 0U, &Segment::hold_count) - segments_.begin();

@@ -80,6 +80,8 @@ class CommitLog {
   };
   struct PartialRecord;
 
+  // Of the current segment, after the padding of its last frame.
+  [[nodiscard]] std::uint64_t get_next_frame_capacity() const;
   [[nodiscard]] std::uint64_t get_segment_payload_bytes() const;
   [[nodiscard]] Bytes encode_inventory(const RecordFile& file) const;
   [[nodiscard]] Result<> check_inventory() const;

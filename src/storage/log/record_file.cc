@@ -13,9 +13,15 @@ constexpr std::uint32_t plain_version = 1;
 constexpr std::uint32_t annotated_version = 2;
 constexpr std::uint64_t unused_check_bytes = 64 * kibibyte;
 constexpr std::uint64_t prewrite_bytes = 256 * kibibyte;
+// Padding would fill a smaller file in under 1,000 syncs.
+constexpr std::uint64_t min_padded_file_bytes = 4 * mebibyte;
 
 std::uint64_t compute_checksum(BytesView bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+std::uint64_t compute_frame_checksum(BytesView payload, std::uint64_t seed, bool is_padding) {
+  return compute_checksum(payload, is_padding ? ~seed : seed);
 }
 
 Bytes encode_header_prefix(std::uint32_t version, std::uint64_t sequence, std::uint64_t salt) {
@@ -158,12 +164,14 @@ Task<Result<>> RecordFile::load_header() {
   co_return {};
 }
 
-std::optional<BytesView> RecordFile::parse_frame(BytesView contents, std::size_t offset) const {
+std::optional<BytesView> RecordFile::parse_frame(BytesView contents, std::size_t offset,
+                                                 bool is_padding) const {
   ByteReader reader(contents.substr(offset));
   const auto salt = reader.read_little_endian<std::uint64_t>();
   const auto checksum = reader.read_little_endian<std::uint64_t>();
   const BytesView payload = reader.read_raw(reader.read_little_endian<std::uint32_t>());
-  if (reader.has_failed() || salt != salt_ || checksum != compute_checksum(payload, salt_ + offset)) {
+  if (reader.has_failed() || salt != salt_ ||
+      checksum != compute_frame_checksum(payload, salt_ + offset, is_padding)) {
     return std::nullopt;
   }
   return payload;
@@ -181,6 +189,9 @@ Task<Result<std::vector<Bytes>>> RecordFile::load_frames() {
     last_frame_offset = end_offset;
     payloads.emplace_back(*payload);
     end_offset += frame_header_bytes + payload->size();
+    if (const auto padding = parse_frame(contents, end_offset, true)) {
+      end_offset += frame_header_bytes + padding->size();
+    }
   }
   Bytes salt;
   ByteWriter(salt).write_little_endian(salt_);
@@ -212,6 +223,22 @@ bool RecordFile::can_append(std::uint64_t payload_bytes) const {
   return append_offset_ && *append_offset_ + frame_header_bytes + payload_bytes <= size_bytes_;
 }
 
+std::uint64_t RecordFile::get_padded_offset(std::uint64_t end_offset) const {
+  const bool needs_padding = size_bytes_ >= min_padded_file_bytes && end_offset % block_bytes != 0 &&
+                             end_offset + frame_header_bytes <= size_bytes_;
+  return needs_padding ? std::min(round_up_to_blocks(end_offset + frame_header_bytes), size_bytes_)
+                       : end_offset;
+}
+
+Bytes RecordFile::encode_frame_header(BytesView payload, std::uint64_t offset, bool is_padding) const {
+  Bytes header;
+  ByteWriter writer(header);
+  writer.write_little_endian(salt_);
+  writer.write_little_endian(compute_frame_checksum(payload, salt_ + offset, is_padding));
+  writer.write_little_endian(static_cast<std::uint32_t>(payload.size()));
+  return header;
+}
+
 Task<Result<>> RecordFile::reset(std::uint64_t sequence, Bytes annotation) {
   annotation_ = std::move(annotation);
   sequence_ = sequence;
@@ -231,12 +258,12 @@ Task<Result<>> RecordFile::append_in_place(Bytes& frame) {
                          "cannot append {} bytes to {}: it is full, or an earlier write failed",
                          payload.size(), path_);
   }
-  Bytes header;
-  ByteWriter writer(header);
-  writer.write_little_endian(salt_);
-  writer.write_little_endian(compute_checksum(payload, salt_ + *append_offset_));
-  writer.write_little_endian(static_cast<std::uint32_t>(payload.size()));
-  std::ranges::copy(header, frame.begin());
+  std::ranges::copy(encode_frame_header(payload, *append_offset_, false), frame.begin());
+  const std::uint64_t end_offset = *append_offset_ + frame.size();
+  if (const std::uint64_t padding_bytes = get_padded_offset(end_offset) - end_offset; padding_bytes > 0) {
+    const Bytes zeros(padding_bytes - frame_header_bytes, '\0');
+    frame.append(encode_frame_header(zeros, end_offset, true)).append(zeros);
+  }
   co_return co_await write_durably(*append_offset_, frame);
 }
 

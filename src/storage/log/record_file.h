@@ -51,6 +51,10 @@ class RecordFile {
   // False from open(), and from any failure, until a reset() succeeds.
   [[nodiscard]] bool can_append(std::uint64_t payload_bytes) const;
 
+  // Where the next frame starts, after one that ends at `end_offset`. A large file has a padding frame up to
+  // a block boundary there, so a power loss that destroys the blocks of a write spares all earlier frames.
+  [[nodiscard]] std::uint64_t get_padded_offset(std::uint64_t end_offset) const;
+
   Task<Result<>> extend(std::uint64_t min_size_bytes, Prewrite prewrite = Prewrite::immediate);
   // Does nothing to a smaller file. Frames beyond the new size are lost.
   Task<Result<>> shrink(std::uint64_t max_size_bytes);
@@ -71,7 +75,9 @@ class RecordFile {
   void update_charge(std::uint64_t size_bytes);
   Task<Result<>> write_zeros(std::uint64_t offset, std::uint64_t end_offset);
   Task<Result<>> write_durably(std::uint64_t offset, BytesView bytes);
-  [[nodiscard]] std::optional<BytesView> parse_frame(BytesView contents, std::size_t offset) const;
+  [[nodiscard]] std::optional<BytesView> parse_frame(BytesView contents, std::size_t offset,
+                                                     bool is_padding = false) const;
+  [[nodiscard]] Bytes encode_frame_header(BytesView payload, std::uint64_t offset, bool is_padding) const;
 
   Runtime* runtime_;
   DiskBudget* budget_;
