@@ -6,6 +6,7 @@
 
 #include "coordinator/reconcile_responses.h"
 #include "coordinator/replica_writes.h"
+#include "model/dropped_columns.h"
 #include "model/partition_split.h"
 
 namespace tabletdb::coordinator {
@@ -349,8 +350,11 @@ Task<Result<>> ReadCoordinator::write_differences(Round& round, std::size_t slot
         list_differences(round.merged, held, context_.runtime.cluster_clock.get_lower_bound_seconds());
   }
   std::vector<Bytes> mutations;
-  for (const Partition& difference : *differences) {
-    mutations.push_back(encode(difference));
+  for (Partition& difference : *differences) {
+    remove_dropped_cells(difference, round.request.command.omitted_column_ids);
+    if (!difference.is_empty()) {
+      mutations.push_back(encode(difference));
+    }
   }
   differences.reset();
   const Result<> written = co_await write_to_replica(

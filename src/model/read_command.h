@@ -50,6 +50,8 @@ struct ReadCommand {
   Timestamp min_timestamp = no_timestamp;
   // One large row can exceed byte_limit. A replica does not send a result above this size, but refuses it.
   std::uint64_t max_result_bytes = std::numeric_limits<std::uint64_t>::max();
+  // Sorted. The cells of these columns only show which rows are live; see model/omitted_values.h.
+  std::vector<ColumnId> omitted_column_ids;
 
   // The token at which the read starts or resumes. REQUIRES: resume_after is not past last_token.
   [[nodiscard]] Token get_start_token() const;

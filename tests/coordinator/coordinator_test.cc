@@ -122,6 +122,22 @@ TEST_F(CoordinatorTest, LimitedReadDoesNotRepairADeletionWithoutTheRowsOfItsBatc
   }
 }
 
+TEST_F(CoordinatorTest, ReadRepairStoresNoCellWhoseValueWasOmitted) {
+  const Partition partition = make_row_write(schema, 1, 0, "value", 1);
+  write_to_replica(0, partition);
+  const ReadCommand command{.table = schema.id, .omitted_column_ids = {partition.rows[0].cells[0].column}};
+  const coordinator::ReconciledRead read = require(cluster.run([&](Shard& shard) {
+    return shard.coordinator->read_packed(schema, command, Consistency::all, get_deadline(shard));
+  }));
+  EXPECT_EQ(require(unpack_result(read.result)).partitions.at(0).rows.at(0).cells.at(0).value, "");
+  std::size_t cell_count = 0;
+  const ReadResult repaired = read_from_replica(1);
+  for (const Partition& stored : repaired.partitions) {
+    cell_count += stored.rows.at(0).cells.size();
+  }
+  EXPECT_EQ(cell_count, 0);
+}
+
 struct TimedWrite {
   bool is_acknowledged = false;
   Duration latency{};

@@ -15,6 +15,8 @@ constexpr std::uint64_t read_row_count_limit = 5000;
 constexpr std::uint64_t read_row_count_growth = 8;
 // More rows than fit target_page_bytes.
 constexpr std::uint64_t max_reread_row_count = target_page_bytes / 8;
+// Read repair cannot copy omitted values, so only a result far above every byte limit goes without them.
+constexpr std::size_t min_omitting_result_bytes = 32 * mebibyte;
 constexpr std::size_t max_read_concurrency = 16;
 constexpr std::uint64_t no_row_limit = std::numeric_limits<std::uint64_t>::max();
 
@@ -41,6 +43,17 @@ std::uint64_t count_read_rows(const PackedResult& result) {
     count += std::max<std::uint64_t>(partition.row_count, 1);
   }
   return count;
+}
+
+std::vector<ColumnId> list_unused_columns(const SelectPlan& plan) {
+  std::vector<ColumnId> column_ids;
+  for (const Column& column : plan.table->schema.columns) {
+    if (!may_select_column(plan, column.id)) {
+      column_ids.push_back(column.id);
+    }
+  }
+  std::ranges::sort(column_ids);
+  return column_ids;
 }
 
 }  // namespace
@@ -134,6 +147,9 @@ KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
     command.row_limit = static_cast<std::uint32_t>(row_limit);
     command.byte_limit = static_cast<std::uint32_t>(read_bytes / command_count);
     command.max_result_bytes = 2 * std::uint64_t{command.byte_limit};
+    if (omits_unused_values_) {
+      command.omitted_column_ids = list_unused_columns(plan_);
+    }
     read_limits_ = {command.row_limit, command.byte_limit};
   }
   read_concurrency_ = std::min(read_concurrency_ * 2, max_read_concurrency);
@@ -142,6 +158,9 @@ KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
 }
 
 bool PageBuilder::add_result(const PackedResult& result, WallSeconds now) {
+  if (result.refused_bytes >= min_omitting_result_bytes && !std::exchange(omits_unused_values_, true)) {
+    return false;
+  }
   if (result.refused_bytes > 0) {
     min_read_bytes_ = std::max<std::size_t>(min_read_bytes_, result.refused_bytes);
     return false;
@@ -159,6 +178,7 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now) {
     return false;
   }
   has_progress_ = true;
+  omits_unused_values_ = false;
   is_within_partition_ = position && position->clustering_bound;
   // Reads grow while they stop at their limit, as on dead or filtered rows. They shrink to twice their useful
   // part when they end in rows that a limit on the partition discards.

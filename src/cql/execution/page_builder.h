@@ -89,6 +89,7 @@ class PageBuilder {
   std::uint64_t skipped_row_count_ = 0;  // At the end of the last partition of the current result.
   std::size_t min_read_bytes_ = initial_min_read_bytes;
   std::size_t read_concurrency_ = 1;
+  bool omits_unused_values_ = false;
   std::size_t pause_bytes_ = 0;
 };
 

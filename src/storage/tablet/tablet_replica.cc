@@ -2,6 +2,7 @@
 #include "storage/tablet/tablet_replica.h"
 
 #include "model/dropped_columns.h"
+#include "model/omitted_values.h"
 #include "model/timestamp_range.h"
 #include "storage/compaction/purge_rules.h"
 #include "storage/read/file_merge.h"
@@ -156,10 +157,11 @@ Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command
   }
   const auto stream = merge_files(shard_.reader, std::move(files), command, std::move(sources), deadline);
   std::function<void(Partition&)> filter;
-  if (!dropped_column_ids.empty()) {
+  if (!dropped_column_ids.empty() || !command.omitted_column_ids.empty()) {
     filter = [&](Partition& partition) {
       // Otherwise read repair would copy these cells back to the replicas that have compacted them.
       remove_dropped_cells(partition, dropped_column_ids);
+      omit_column_values(partition, command.omitted_column_ids);
     };
   }
   const auto check_deadline = [&clock = shard_.runtime.executor, deadline]() -> Result<> {
