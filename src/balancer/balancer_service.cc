@@ -124,6 +124,8 @@ class BalancerService::Term {
     if (!update.nodes.empty()) {
       observe_node_set();
     }
+    has_new_acceptance_ |=
+        std::ranges::any_of(update.tablets, &topology::TabletRecord::is_data_loss_accepted);
     const auto may_free_slot = [](const topology::TabletPointer& tablet) { return !tablet->move; };
     if (update.cluster || !update.nodes.empty() || !update.keyspaces.empty() || !update.tables.empty() ||
         std::ranges::any_of(update.tablets, may_free_slot)) {
@@ -132,6 +134,10 @@ class BalancerService::Term {
   }
 
   Task<> plan_and_commit(std::stop_token stop) {
+    // A report from before the damage shows the tablet as intact, and the plan would clear the acceptance.
+    while (std::exchange(has_new_acceptance_, false)) {
+      co_await poller_.poll_now(stop, no_deadline);
+    }
     is_plan_requested_ = false;
     ++started_plan_count_;
     const TimePoint start_time = runtime_.executor.get_time();
@@ -255,6 +261,7 @@ class BalancerService::Term {
   std::size_t node_count_ = 0;
   TimePoint registration_time_;
   bool is_plan_requested_ = false;
+  bool has_new_acceptance_ = false;  // Of data loss, since the last plan.
   std::uint64_t started_plan_count_ = 0;
   std::uint64_t completed_plan_count_ = 0;
   Condition plan_requested_;

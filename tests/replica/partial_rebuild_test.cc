@@ -217,6 +217,17 @@ TEST_F(PartialRebuild, TwoReplicasWithOverlappingDamageExchangeTheirIntactFilesA
   expect_rebuilt(1);
 }
 
+TEST_F(PartialRebuild, AnAcceptanceHoldsIfTheBalancerDoesNotYetKnowOfTheDamage) {
+  write_rows({0, 1, 2}, 20);
+  corrupt_file(0, flush_slot(0));
+  corrupt_file(1, flush_slot(1));
+  detect_damage(0);
+  detect_damage(1);
+  accept_data_loss();
+  expect_rebuilt(0);
+  expect_rebuilt(1);
+}
+
 TEST_F(PartialRebuild, ARowWhosePurgedTombstoneWasInTheFileStaysDeleted) {
   const RowMap rows = write_rows({0, 1, 2}, 20);
   flush_slot(0);
