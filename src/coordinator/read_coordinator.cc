@@ -16,6 +16,9 @@ namespace {
 constexpr Duration min_hedge_delay = 2ms;
 constexpr Duration max_hedge_delay = 50ms;
 constexpr Duration latency_probe_timeout = 1s;
+// Expiry or a compaction may be about to free the space for a read repair. Drivers wait at least 2 s.
+constexpr Duration full_disk_retry_timeout = 1500ms;
+constexpr Duration full_disk_retry_delay = 250ms;
 constexpr std::uint32_t max_repair_row_limit = std::numeric_limits<std::uint32_t>::max();
 constexpr std::uint64_t max_repair_byte_limit = mebibyte;
 constexpr std::uint64_t repair_byte_limit_growth = 8;
@@ -91,6 +94,8 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
   const Token token = command.get_start_token();
   bool asks_all_replicas = false;
   std::uint32_t row_limit = command.row_limit;
+  const Clock& clock = context_.runtime.executor;
+  const TimePoint start_time = clock.get_time();
   while (true) {
     const auto round = std::make_shared<Round>();
     CO_ASSIGN_OR_RETURN(round->quorum, co_await plan_quorum(context_, schema, token, consistency, deadline));
@@ -115,6 +120,13 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
       co_return *std::move(read);
     }
     Error error = std::move(read).error();
+    if (error.code == ErrorCode::disk_full &&
+        clock.get_time() + full_disk_retry_delay - start_time <=
+            std::min(full_disk_retry_timeout, (deadline - start_time) / 2)) {
+      if (co_await sleep_for(full_disk_retry_delay, senders_.get_stop_token())) {
+        continue;
+      }
+    }
     if (is_transient(error.code)) {
       if (co_await wait_for_retry(context_, tablet, token, deadline, senders_.get_stop_token())) {
         context_.runtime.sync_points.mark("coordinator.read.retried");

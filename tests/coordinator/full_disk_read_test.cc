@@ -135,6 +135,29 @@ TEST_F(FullDiskReadTest, FailsOnlyUntilAQuorumCanHoldTheResult) {
   EXPECT_THAT(require(read_at_replica(0)), testing::IsEmpty());
 }
 
+TEST_F(FullDiskReadTest, WaitsBrieflyForSpaceThatIsBeingFreed) {
+  write_to_replicas({0}, make_row(1));
+  crash_replica(2);
+  cluster.get_simulation().run_for(3s);
+  write_to_replicas({0}, make_deletion(1));
+  fill_disks({1}, SpacePriority::reclaim);
+  ASSERT_FALSE(read_at_replica(0));
+  const auto free_space = [&]() -> Task<> {
+    co_await sleep_for(500ms);
+    fillers.clear();
+  };
+  const auto rows =
+      cluster.run_on_shard(get_shard(0), [&](Shard& shard) -> Task<coordinator::RequestResult<RowMap>> {
+        TaskGroup tasks(shard.runtime.executor);
+        tasks.spawn(free_space());
+        auto result = co_await read_rows(shard, schema);
+        co_await tasks.close();
+        co_return result;
+      });
+  ASSERT_TRUE(rows);
+  EXPECT_THAT(*rows, testing::IsEmpty());
+}
+
 TEST_F(FullDiskReadTest, APausedReplicaDelaysTheReadOnlyUntilItIsUnresponsive) {
   write_to_replicas({0}, make_row(1));
   fill_disks({1}, SpacePriority::reclaim);
