@@ -9,10 +9,14 @@
 **Fix.** After an accepted rollback, the rows and tombstones of such a replica are written to its table at QUORUM, with their timestamps, before it is
 deleted. That waits until the tablet serves again, and the file `rolled-back` carries it over restarts.
 
-**Test.** `AcceptedRollbackTest.RowsOfTabletsThatHaveMergedSinceAreKept` and `RowsOfReplicasThatHaveMovedSinceAreKept`.
+The first version always copied, and a review showed that it revived rows that intact replicas had deleted and purged. Each accepted loss and each
+accepted rollback now leaves a key in etcd. Without such a key for the tablet or its other nodes, the orphan is only kept until all replicas are intact.
+
+**Test.** `AcceptedRollbackTest.RowsOfTabletsThatHaveMergedSinceAreKept` and `RowsOfReplicasThatHaveMovedSinceAreKept`;
+`RowsThatIntactReplicasHaveDeletedDoNotReturn`.
 
 **Rejected.** Pointing the records back at the old replicas cannot undo a merge that another node has kept. Skipping the copy if the tablet has
 intact voters loses the rows of a node that starts after the tablet was rebuilt empty.
 
 **Cost.** The copy can undo deletions whose tombstones were purged, as the node's other replicas can. Reads miss the rows until it has ended,
-which `tabletdb wait` waits for. It ends at the first damaged block.
+which `tabletdb wait` waits for. It ends at the first damaged block. The keys are never deleted, and a rebuild of etcd does not restore them.

@@ -3,6 +3,7 @@
 #include "replica/sync/hashed_page.h"
 #include "replica/tablet_records.h"
 #include "runtime/task_group.h"
+#include "topology/loss_markers.h"
 #include "topology/metadata_recovery.h"
 
 namespace tabletdb::server {
@@ -21,6 +22,60 @@ bool is_orphan(const topology::Topology& topology, const storage::ReplicaDescrip
       });
 }
 
+Task<Result<>> check_replicas_intact(Shard& shard, const topology::TabletRecord& tablet,
+                                     std::stop_token stop) {
+  for (const topology::ReplicaLocation& location : tablet.replicas) {
+    CO_ASSIGN_OR_RETURN(const ShardAddress address, shard.coordinator->get_context().find_address(location));
+    CO_ASSIGN_OR_RETURN(const topology::ShardLoad load,
+                        co_await shard.rpc->call(address, topology::LoadRequest{}, {.stop = stop}));
+    const auto is_replica = [&](const topology::ReplicaLoad& replica) {
+      return replica.incarnation == location.incarnation && replica.range == tablet.range;
+    };
+    if (!location.is_voter() || std::ranges::none_of(load.replicas, is_replica) ||
+        std::ranges::any_of(load.lost_replicas, is_replica)) {
+      co_return make_error(ErrorCode::unavailable,
+                           "the rows from before the rollback are kept until tablet {} has all its replicas",
+                           tablet.range);
+    }
+  }
+  co_return {};
+}
+
+// False if the listed replicas have lost nothing, so that the rows of `orphan` could only undo deletions.
+// Fails until that is known.
+Task<Result<bool>> is_orphan_needed(Shard& shard, const storage::ReplicaDescriptor& orphan,
+                                    std::stop_token stop) {
+  const auto tablets = shard.view.get_snapshot()->list_tablets(orphan.table, orphan.range);
+  // A marker is written before its replica counts as intact, so the markers are read last.
+  const Result<> intact = co_await for_each_concurrently(
+      tablets, 1,
+      [&](const topology::TabletPointer& tablet) { return check_replicas_intact(shard, *tablet, stop); });
+  topology::MetadataStore& store = *shard.metadata_store;
+  CO_ASSIGN_OR_RETURN(
+      const topology::Listing losses,
+      co_await store.list_prefix(topology::format_key(topology::accepted_loss_prefix, orphan.table), stop));
+  for (const topology::KeyValue& entry : losses.entries) {
+    CO_ASSIGN_OR_RETURN(const auto tablet, topology::decode_entry<topology::TabletRecord>(entry));
+    if (tablet.range.overlaps(orphan.range) && tablet.version > orphan.record_version) {
+      co_return true;
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const topology::Listing nodes,
+                      co_await store.list_prefix(std::string(topology::rolled_back_node_prefix), stop));
+  const auto is_rolled_back = [&](const topology::ReplicaLocation& location) {
+    return location.node != shard.rpc->get_local_address().node &&
+           find_entry(nodes.entries, topology::format_key(topology::rolled_back_node_prefix, location.node))
+               .value.has_value();
+  };
+  for (const topology::TabletPointer& tablet : tablets) {
+    if (std::ranges::any_of(tablet->replicas, is_rolled_back)) {
+      co_return true;
+    }
+  }
+  CO_RETURN_IF_ERROR(intact);
+  co_return false;
+}
+
 // Cuts `result` into mutations that are small enough for one write each.
 Task<Result<replica::FetchedItems>> encode_mutations(PackedResult result) {
   const replica::SummarizePageRequest unfiltered;
@@ -37,6 +92,10 @@ Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan,
   const storage::ReplicaDescriptor& descriptor = orphan.get_descriptor();
   const topology::TablePointer table = shard.view.get_snapshot()->find_table(descriptor.table);
   if (!table || table->state != topology::TableState::serving) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_needed, co_await is_orphan_needed(shard, descriptor, stop));
+  if (!is_needed) {
     co_return {};
   }
   const auto write_mutation = [&](const Bytes& mutation) -> Task<Result<>> {
@@ -75,6 +134,12 @@ Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan,
 }  // namespace
 
 Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token stop) {
+  const topology::Transaction marker{
+      .changes = {{topology::format_key(topology::rolled_back_node_prefix, node), Bytes()}}};
+  while (!co_await shard.metadata_store->commit(marker, stop)) {
+    co_await sleep_for(recovery_retry_delay, stop);
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
   std::vector<topology::TabletPointer> tablets = topology::list_records(*shard.view.get_snapshot()).tablets;
   std::erase_if(tablets, [node](const topology::TabletPointer& tablet) {
     return !std::ranges::contains(tablet->replicas, node, &topology::ReplicaLocation::node);

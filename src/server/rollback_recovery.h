@@ -12,8 +12,8 @@ inline constexpr std::string_view rollback_marker_name = "rolled-back";
 Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token stop);
 
 // A rolled-back disk has replicas that moves and merges have replaced since, and their successors can be
-// lost. From this call on, the rows of such an orphan are written to its table before it is deleted.
-// REQUIRES: on that shard, before its ReplicaService starts.
+// lost. From this call on, the rows of such an orphan are written to its table before it is deleted, unless
+// the listed replicas have lost nothing. REQUIRES: on that shard, before its ReplicaService starts.
 void begin_orphan_recovery(Shard& shard);
 // Returns when the shard has no orphan left. REQUIRES: on that shard, whose view is current.
 Task<Result<>> end_orphan_recovery(Shard& shard, std::stop_token stop);

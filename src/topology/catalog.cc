@@ -6,6 +6,8 @@
 #include <ranges>
 #include <set>
 
+#include "topology/loss_markers.h"
+
 namespace tabletdb::topology {
 
 namespace {
@@ -423,6 +425,9 @@ Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::s
       replacement.merge_version =
           change.expected_sibling ? replacement.version : change.expected.merge_version;
       transaction.changes.push_back(encode_tablet(replacement));
+      if (!is_resize && replacement.is_data_loss_accepted && !change.expected.is_data_loss_accepted) {
+        transaction.changes.push_back(encode_accepted_loss(replacement));
+      }
       update.tablets.push_back(std::make_shared<TabletRecord>(std::move(replacement)));
     }
   }

@@ -166,5 +166,34 @@ TEST_P(AcceptedRollbackTest, ARepairFromBeforeTheRollbackDoesNotCount) {
   }
 }
 
+TEST_P(AcceptedRollbackTest, RowsThatIntactReplicasHaveDeletedDoNotReturn) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2, .shard_count = 1});
+  table_ = cluster_->create_table("rows", 1, 1, {.gc_grace = 1s});
+  write_new_rows();
+  const std::size_t source = cluster_->get_node_index(cluster_->list_tablets(table_.id)[0].replicas[0].node);
+  const DiskImage image = create_image(source);
+  cluster_->begin_move(table_.id, {}, 0, 1 - source);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  for (const auto& [key, position] : rows_ | std::views::keys) {
+    require(cluster_->run([&](server::Shard& shard) {
+      const Tombstone deletion{shard.coordinator->generate_timestamp(),
+                               shard.runtime.cluster_clock.get_lower_bound_seconds()};
+      return write_partition(shard, table_, make_row_deletion(table_, key, position, deletion));
+    }));
+  }
+  flush_shard(1 - source, 0);
+  run_for(5s);
+  require(cluster_->run([&](server::Shard& shard) { return repair_table(shard); }));
+  run_for(1s);
+  const auto replica = cluster_->get_shard(1 - source).storage->list_replicas().at(0);
+  replica->request_major_compaction();
+  ASSERT_TRUE(cluster_->get_simulation().run_until([&] { return replica->get_file_count() == 0; }));
+
+  accept_rollback(source, image);
+  run_for(5s);
+  EXPECT_TRUE(cluster_->get_shard(source).storage->list_replicas().empty());
+  EXPECT_EQ(cluster_->read_all_rows(table_).size(), 0);
+}
+
 }  // namespace
 }  // namespace tabletdb::test
