@@ -37,6 +37,8 @@ struct ModelQuery {
 
 class Paging : public SchemaFixture {
  protected:
+  Random yield_random{2};
+
   int draw_number(int bound) { return static_cast<int>(random() % bound); }
   bool draw_one_in(int bound) { return draw_number(bound) == 0; }
 
@@ -257,7 +259,15 @@ class Paging : public SchemaFixture {
     while (!builder.is_complete()) {
       for (const ReadCommand& command :
            builder.plan_reads(std::max(mebibyte, builder.get_min_read_bytes()))) {
-        if (!builder.add_result(pack_result(read_stored(command), command.is_reversed), now)) {
+        const PackedResult result = pack_result(read_stored(command), command.is_reversed);
+        bool needs_next = false;
+        do {
+          needs_next = builder.add_result(result, now, [&] { return yield_random() % 3 == 0; });
+          if (builder.is_suspended() && yield_random() % 16 == 0) {
+            builder.request_pause();
+          }
+        } while (builder.is_suspended());
+        if (!needs_next) {
           break;
         }
       }

@@ -157,7 +157,8 @@ KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
   return commands;
 }
 
-bool PageBuilder::add_result(const PackedResult& result, WallSeconds now) {
+bool PageBuilder::add_result(const PackedResult& result, WallSeconds now,
+                             std::function<bool()> should_yield) {
   if (result.refused_bytes >= min_omitting_result_bytes && !std::exchange(omits_unused_values_, true)) {
     return false;
   }
@@ -167,7 +168,11 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now) {
   }
   context_.now = now;
   skipped_row_count_ = 0;
+  should_yield_ = std::move(should_yield);
   std::optional<ReadPosition> position = add_partitions(result);
+  if (is_suspended()) {
+    return false;
+  }
   if (std::exchange(must_reread_, false)) {
     const ReadLimits limits = grow_read_limits(result);
     min_read_row_count_ = limits.row_count;
@@ -212,7 +217,7 @@ PageBuilder::ReadLimits PageBuilder::grow_read_limits(const PackedResult& result
 // `result` has, that partition is discarded and read again, until it fills the largest read alone.
 std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& result) {
   std::optional<ReadPosition> position = result.stopped_at;
-  std::optional<ReadPosition> previous_end;
+  std::optional<ReadPosition> previous_end = std::exchange(suspended_previous_end_, std::nullopt);
   const auto can_reread = [&] {
     return previous_end || (!is_within_partition_ && grow_read_limits(result) != read_limits_);
   };
@@ -220,7 +225,9 @@ std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& resu
     must_reread_ = !previous_end;
     return previous_end;
   };
-  for (const PackedPartition& partition : result.partitions) {
+  for (std::size_t index = is_suspended() ? partition_start_.index : 0; index < result.partitions.size();
+       ++index) {
+    const PackedPartition& partition = result.partitions[index];
     // The rest of the previous partition had no live data.
     if (partition_key_ && *partition_key_ != partition.header.key) {
       previous_end = finish_partition();
@@ -233,14 +240,18 @@ std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& resu
     if (is_tentative && plan_.is_single_group() && !plan_.reads_first_rows_only) {
       return plan_reread();
     }
-    const ResultRows::Checkpoint checkpoint = rows_.get_checkpoint();
-    const PartitionProgress initial_progress = partition_;
-    const bool is_resumed = partition_key_.has_value();
+    if (!is_suspended()) {
+      partition_start_ = {index, rows_.get_checkpoint(), partition_, partition_key_.has_value()};
+    }
     std::optional<ReadPosition> stop_position = add_partition(partition, is_continued);
+    if (is_suspended()) {
+      suspended_previous_end_ = previous_end;
+      return std::nullopt;
+    }
     if (is_tentative && !stop_position && !is_full()) {
-      rows_.restore_checkpoint(checkpoint);
-      partition_ = initial_progress;
-      if (!is_resumed) {
+      rows_.restore_checkpoint(partition_start_.checkpoint);
+      partition_ = partition_start_.progress;
+      if (!partition_start_.is_resumed) {
         partition_key_.reset();
       }
       if (plan_.grouping) {
@@ -281,7 +292,7 @@ std::optional<ReadPosition> PageBuilder::add_partition(const PackedPartition& pa
     skipped_row_count_ = partition.row_count;
     return ReadPosition{key.token, key.bytes};
   }
-  if (std::optional<ReadPosition> position = add_rows(partition, static_row)) {
+  if (std::optional<ReadPosition> position = add_rows(partition, static_row); position || is_suspended()) {
     return position;
   }
   // DISTINCT needs no row if there is a static cell, since both give the same result.
@@ -296,14 +307,25 @@ std::optional<ReadPosition> PageBuilder::add_partition(const PackedPartition& pa
 std::optional<ReadPosition> PageBuilder::add_rows(const PackedPartition& packed, const RowView& static_row) {
   const Partition& partition = static_row.partition;
   const std::span<const Bytes> partition_values = static_row.partition_values;
-  PackedRowReader reader(packed, plan_.is_reversed);
+  bool is_resumed = is_suspended();
+  PackedRowReader reader =
+      std::exchange(suspended_reader_, std::nullopt).value_or(PackedRowReader(packed, plan_.is_reversed));
+  const auto try_suspend = [&] {
+    if (!std::exchange(is_resumed, false) && should_yield_ && should_yield_()) {
+      suspended_reader_ = reader;
+    }
+    return is_suspended();
+  };
+  if (packed.row_count == 0 && try_suspend()) {
+    return std::nullopt;
+  }
   const auto skip_rest = [&] {
     skipped_row_count_ = reader.get_remaining_count();
     return ReadPosition{partition.key.token, partition.key.bytes};
   };
   EvaluationContext context = context_;
   Row row;
-  while (reader.get_remaining_count() > 0) {
+  while (reader.get_remaining_count() > 0 && !try_suspend()) {
     get_value_or_throw(reader.read_row(row), CqlErrorCode::server);
     remove_dropped_cells(row.cells, plan_.table->schema.dropped_column_ids);
     remove_dead_data(row, packed.header, context.now);

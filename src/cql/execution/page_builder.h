@@ -33,7 +33,12 @@ class PageBuilder {
   [[nodiscard]] KeyList<ReadCommand> plan_reads(std::size_t read_bytes);
   // Takes the results of plan_reads() in order, and skips their dead data. Returns false if the later ones
   // must be discarded.
-  bool add_result(const PackedResult& result, WallSeconds now);
+  // Before a row for which `should_yield` returns true, the builder becomes suspended. The caller then
+  // repeats the call with the same `result`, and only the last return value counts.
+  bool add_result(const PackedResult& result, WallSeconds now, std::function<bool()> should_yield = {});
+  [[nodiscard]] bool is_suspended() const { return suspended_reader_.has_value(); }
+  // Makes a suspended builder leave the rest of its result to a later read, as soon as it can.
+  void request_pause() { pause_bytes_ = 0; }
   [[nodiscard]] Page finish_page();
 
  private:
@@ -42,6 +47,14 @@ class PageBuilder {
     std::size_t byte_count = 0;
 
     friend bool operator==(const ReadLimits&, const ReadLimits&) = default;
+  };
+
+  // The state before a partition of the current result.
+  struct PartitionStart {
+    std::size_t index = 0;
+    ResultRows::Checkpoint checkpoint;
+    PartitionProgress progress;
+    bool is_resumed = false;  // From an earlier result.
   };
 
   // Raises the one of read_limits_ at which `result` stopped, unless it has its maximum.
@@ -82,6 +95,11 @@ class PageBuilder {
   bool is_within_partition_ = false;  // This page has taken a result that ended within a partition.
   bool must_reread_ = false;          // add_partitions() has taken nothing of the current result.
   ReadLimits read_limits_;            // Of the current result.
+
+  PartitionStart partition_start_;
+  std::function<bool()> should_yield_;  // Of the running add_result().
+  std::optional<PackedRowReader> suspended_reader_;
+  std::optional<ReadPosition> suspended_previous_end_;
 
   // The size of the next reads.
   std::uint64_t min_read_row_count_ = 1;

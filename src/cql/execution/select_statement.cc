@@ -15,6 +15,9 @@ namespace {
 constexpr Duration page_time_limit = 1s;
 constexpr Duration empty_page_time_limit = 5s;
 
+// Longer than the executor's time slice, because the builder copies the static cells whenever it resumes.
+constexpr Duration evaluation_slice = 10ms;
+
 // A round of reads reserves this multiple of its byte limits: for the answers of the replicas, and the page.
 constexpr std::size_t reservation_factor = 4;
 
@@ -29,6 +32,25 @@ Task<CqlResult<>> wait_for_memory(const ExecutionContext& context, ResultBudget:
                                   std::size_t read_bytes, Duration timeout) {
   context.services.runtime.sync_points.mark("cql.select_waited_for_memory");
   return reserve_result_memory(context, memory, read_bytes * reservation_factor, timeout);
+}
+
+// PageBuilder::add_result(), for rows whose selectors can take any time.
+Task<CqlResult<bool>> evaluate_result(Executor& executor, PageBuilder& builder, const PackedResult& result,
+                                      WallSeconds now) {
+  for (int slice_count = 1;; ++slice_count) {
+    const TimePoint yield_time = executor.get_deadline(evaluation_slice);
+    const auto should_yield = [&] { return executor.should_yield() && executor.get_time() >= yield_time; };
+    CO_ASSIGN_OR_RETURN(const bool needs_next,
+                        catch_cql_error([&] { return builder.add_result(result, now, should_yield); }));
+    if (!builder.is_suspended()) {
+      co_return needs_next;
+    }
+    co_await yield();
+    // Not the elapsed time, because a pause of the process must not split the read of a partition.
+    if (slice_count * evaluation_slice >= page_time_limit) {
+      builder.request_pause();
+    }
+  }
 }
 
 class SelectStatement final : public Statement {
@@ -140,8 +162,8 @@ class SelectStatement final : public Statement {
       if (!is_system_table_ && is_plan_outdated(services, is_first_round)) {
         co_return std::unexpected(CqlError{.has_newer_schema = true});
       }
-      CO_ASSIGN_OR_RETURN(const bool needs_next,
-                          catch_cql_error([&] { return builder.add_result(outcome->result, *now); }));
+      CO_ASSIGN_OR_RETURN(const bool needs_next, co_await evaluate_result(services.runtime.executor, builder,
+                                                                          outcome->result, *now));
       if (!needs_next) {
         break;
       }

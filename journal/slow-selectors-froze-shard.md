@@ -1,0 +1,16 @@
+# N33: decimal arithmetic froze a shard
+
+**Found by** an independent test of the documented limits.
+
+**How it showed.** `log10` of 5,000 decimals held a shard for 10 s, and 6 of 7 writes through another node failed.
+
+**Cause.** All rows of one read were evaluated without a yield.
+
+**Fix.** The page builder suspends between rows after 10 ms, and resumes in the same result, so that a yield does not split the
+read of a partition. After 100 such slices it leaves the rest to a later read, so the page can end, or the statement notices a
+closed connection.
+
+**Test.** `test_other_requests_are_answered_during_decimal_arithmetic`; the model test of paging suspends at random rows.
+
+**Still open.** One row or one write is still evaluated in one step, so a statement with a thousand operations on numbers of
+20,000 digits holds its shard for seconds (`tests/known_bugs/test_requests.py`). That needs a bound on the work of a statement.
