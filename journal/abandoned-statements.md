@@ -25,6 +25,6 @@ time since another client's change is refused once; its repetition there succeed
 **Without client timestamps,** a statement that is read in the second after a pause of its shard counts as sent when the pause began.
 
 **Not covered.** A statement without a timestamp that the network delays on a connection that stays open: the node cannot tell it from a new
-one. Two alterations that are reordered within 1 s.
+one. Statements that count as [concurrent](concurrent-conditional-statements.md).
 
 **Test.** `cql_test AbandonedStatement.*`, and `test_delayed_grant_does_not_undo_a_later_revocation`.

@@ -8,9 +8,13 @@ class AbandonedStatement : public Server {
  protected:
   WallTime get_time() { return cluster.get_shard(0).runtime.cluster_clock.get_upper_bound(); }
 
-  static CqlResult<Bytes> run_with_timestamp(SimulatedClient& sender, std::string_view text, WallTime time) {
+  static void send_with_timestamp(SimulatedClient& sender, std::string_view text, WallTime time) {
     sender.send_frames(Opcode::query, encode_long_string(text) + Bytes("\x00\x01\x20", 3) +
                                           serialize_integer<std::int64_t>(time.time_since_epoch().count()));
+  }
+
+  static CqlResult<Bytes> run_with_timestamp(SimulatedClient& sender, std::string_view text, WallTime time) {
+    send_with_timestamp(sender, text, time);
     return sender.receive_response();
   }
 
@@ -99,6 +103,42 @@ TEST_F(AbandonedStatement, DoesNotCommitAfterItsDeadline) {
   simulation.run_for(46s);
   points.release("topology.tablets_written");
   EXPECT_THAT(client.receive_response(), FailsWithCql(CqlErrorCode::unavailable, "within 45 s"));
+  expect_row();
+}
+
+TEST_F(AbandonedStatement, IsNotAssumedOfConcurrentClients) {
+  SimulatedClient other(cluster, 1);
+  const char* keyspace_creation =
+      "CREATE KEYSPACE IF NOT EXISTS c WITH replication = {'class': 'SimpleStrategy', 'replication_factor': "
+      "3}";
+  for (int round = 0; round < 20; ++round) {
+    for (const char* statement :
+         {keyspace_creation, "CREATE TYPE IF NOT EXISTS c.u (a int)",
+          "ALTER TYPE c.u ADD IF NOT EXISTS b int",
+          "CREATE TABLE IF NOT EXISTS c.t (p int PRIMARY KEY) WITH tablets = {'initial_count': 1}",
+          "TRUNCATE c.t", "DROP TABLE IF EXISTS c.t", "DROP KEYSPACE IF EXISTS c"}) {
+      const WallTime send_time = get_time();
+      simulation.run_for(round % 2 == 0 ? 50ms : 2s);
+      send_with_timestamp(client, statement, send_time + 1ms);
+      simulation.run_for(round * 50us);
+      ASSERT_THAT(run_with_timestamp(other, statement, send_time), SucceedsWithSuffix("")) << statement;
+      ASSERT_THAT(client.receive_response(), SucceedsWithSuffix("")) << statement;
+    }
+  }
+  const WallTime send_time = get_time();
+  simulation.run_for(200ms);
+  EXPECT_THAT(run_with_timestamp(client, "TRUNCATE k.t", send_time + 1ms), SucceedsWithSuffix(""));
+  EXPECT_THAT(run_with_timestamp(other, "TRUNCATE k.t", send_time), SucceedsWithSuffix(""));
+}
+
+TEST_F(AbandonedStatement, SpeculativeCopyDoesNotTruncateAgain) {
+  SimulatedClient delayed_client(cluster, 2);
+  ASSERT_TRUE(run_with_timestamp(delayed_client, "SELECT v FROM k.t", get_time()));
+  const WallTime send_time = get_time();
+  ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", send_time));
+  run_statement(insert);
+  EXPECT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
+              FailsWithCql(CqlErrorCode::unavailable, "a copy of it"));
   expect_row();
 }
 

@@ -11,8 +11,10 @@ namespace {
 
 // Covers the tablet records of the largest table.
 constexpr Duration commit_timeout = 45s;
-// Alterations that are sent at once can commit in any order. No driver's default timeout is this short.
-constexpr Duration concurrent_alteration_age = 1s;
+// Statements that are sent at once can commit in any order. No driver's default timeout is this short.
+constexpr Duration max_concurrent_age = 1s;
+// Statements that create, truncate or drop an object must also be sent this close to each other.
+constexpr Duration max_concurrent_object_gap = 100ms;
 // Each takes a condition and a change of the transaction.
 constexpr std::size_t max_property_count = 32;
 
@@ -94,11 +96,11 @@ Task<Result<topology::Revision>> CommitGuard::commit(topology::Transaction trans
 Task<Result<>> CommitGuard::add_operations(topology::TransactionBuilder& transaction) {
   for (const std::string& object : scope_.objects) {
     const bool is_changed = scope_.properties.empty() && object == scope_.objects.back();
-    CO_RETURN_IF_ERROR(co_await check_order(transaction, object, is_changed, Duration::zero()));
+    CO_RETURN_IF_ERROR(co_await check_order(transaction, object, is_changed, max_concurrent_object_gap));
   }
   for (const std::string& property : scope_.properties | std::views::take(max_property_count)) {
     const std::string name = fmt::format("{} of {}", property, scope_.objects.back());
-    CO_RETURN_IF_ERROR(co_await check_order(transaction, name, true, concurrent_alteration_age));
+    CO_RETURN_IF_ERROR(co_await check_order(transaction, name, true, max_concurrent_age));
   }
   co_return co_await extension_(transaction);
 }
@@ -106,18 +108,31 @@ Task<Result<>> CommitGuard::add_operations(topology::TransactionBuilder& transac
 // The client timestamps and the cluster times must agree on the order, so that one wrong clock refuses
 // nothing.
 Task<Result<>> CommitGuard::check_order(topology::TransactionBuilder& transaction, std::string name,
-                                        bool is_changed, Duration tolerated_age) {
+                                        bool is_changed, Duration tolerated_gap) {
   const std::string key = topology::format_key(topology::statement_prefix, name);
   CO_ASSIGN_OR_RETURN(const auto last, co_await transaction.read<topology::StatementRecord>(key));
   const WallTime now = services_.runtime.cluster_clock.get_upper_bound();
   const bool is_overtaken = last && record_.client_timestamp < last->client_timestamp &&
                             send_time_ < last->start_time && last->start_time <= now;
-  if (is_overtaken && now - send_time_ >= tolerated_age) {
-    context_.client_clock.discard_samples();
-    co_return make_error(ErrorCode::closed,
-                         "The statement was not run, because one that was sent later has changed {}. Its "
-                         "client timestamp is {} and that of the other is {}. It is safe to repeat",
-                         name, record_.client_timestamp, last->client_timestamp);
+  const bool is_concurrent =
+      is_overtaken && now - send_time_ < max_concurrent_age &&
+      std::cmp_less(static_cast<std::uint64_t>(last->client_timestamp) - record_.client_timestamp,
+                    tolerated_gap / 1us);
+  // The speculative executions of a request have one timestamp, whichever is sent first.
+  const bool is_copy =
+      last && is_changed && scope_.properties.empty() && record_.client_timestamp == last->client_timestamp &&
+      record_.start_time != last->start_time && send_time_ < last->start_time + tolerated_gap;
+  if ((is_overtaken && !is_concurrent) || is_copy) {
+    // After a conflict the transaction reads the other statement's change, and can find nothing left to do.
+    const bool is_final = std::exchange(conflicting_start_time_, last->start_time) == last->start_time;
+    if (is_final) {
+      context_.client_clock.discard_samples();
+    }
+    co_return make_error(
+        is_final ? ErrorCode::closed : ErrorCode::conflict,
+        "The statement was not run, because a copy of it or one that was sent later has changed {}. Its "
+        "client timestamp is {} and that of the other is {}",
+        name, record_.client_timestamp, last->client_timestamp);
   }
   if (is_changed && !is_overtaken) {
     transaction.write(topology::encode_entry(key, record_));

@@ -38,9 +38,10 @@ class CommitGuard final : private topology::MetadataStore {
   Task<Result<>> compact_history(topology::Revision revision, std::stop_token stop) override;
 
   Task<Result<>> add_operations(topology::TransactionBuilder& transaction);
-  // Fails if a later statement has changed `name`, unless this one is younger than `tolerated_age`.
+  // Fails if a later statement has changed `name`, unless this one is recent and was sent less than
+  // `tolerated_gap` before it.
   Task<Result<>> check_order(topology::TransactionBuilder& transaction, std::string name, bool is_changed,
-                             Duration tolerated_age);
+                             Duration tolerated_gap);
   [[nodiscard]] Result<> check_client_waits() const;
 
   const ExecutionContext& context_;
@@ -52,6 +53,7 @@ class CommitGuard final : private topology::MetadataStore {
   topology::StatementRecord record_;
   WallTime send_time_;
   TimePoint deadline_;
+  std::optional<WallTime> conflicting_start_time_;  // Of the statement that made the last attempt fail.
 };
 
 }  // namespace tabletdb::cql

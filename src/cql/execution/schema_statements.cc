@@ -103,6 +103,9 @@ class SchemaStatement final : public Statement {
                       altered_properties_};
     if (change_.user_type) {
       scope.objects.push_back(fmt::format("<type {}.{}>", change_.keyspace, *change_.user_type));
+      if (change_.kind == SchemaChangeKind::updated) {
+        scope.properties = {"the fields"};
+      }
     } else if (!change_.table) {
       scope.commit_prefix = topology::keyspace_prefix;
     }
