@@ -1,5 +1,6 @@
 """This build opens the data directories, etcd records and backups of every format version."""
 
+import hashlib
 import json
 import tarfile
 
@@ -54,6 +55,20 @@ def test_stored_cluster_has_every_row_also_after_moves_and_compaction(directory)
         assert "replacing node" not in logs
         assert "is damaged" not in logs
     assert cluster.find_crash_reports() == []
+
+
+def test_stored_table_keeps_its_prepared_ids_until_it_is_created_again(directory):
+    text = f"SELECT * FROM {KEYSPACE}.cargo WHERE k = ?"
+    released_id = hashlib.sha256(b"\0" + text.encode()).digest()[:16]
+    with LocalCluster(directory / "cluster") as cluster:
+        cluster.restart_nodes()
+        with open_session(cluster) as session:
+            assert session.prepare(text).query_id == released_id
+            session.execute(f"TRUNCATE {KEYSPACE}.cargo")
+            assert session.prepare(text).query_id == released_id
+            session.execute(f"DROP TABLE {KEYSPACE}.cargo")
+            session.execute(f"CREATE TABLE {KEYSPACE}.cargo (k float PRIMARY KEY)")
+            assert session.prepare(text).query_id != released_id
 
 
 def test_stored_backup_restores_every_row(directory, start_cluster, connect):

@@ -194,6 +194,7 @@ TableSchema build_table_schema(std::string keyspace, const ast::CreateTable& sta
     column.id = ColumnId{schema.next_column_id++};
   }
   apply_table_options(schema.options, statement.properties);
+  schema.options.cql_options.try_emplace(typed_ids_option);
   return schema;
 }
 

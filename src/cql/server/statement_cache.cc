@@ -5,6 +5,7 @@
 #include <openssl/sha.h>
 
 #include "base/codec.h"
+#include "cql/analysis/schema_definition.h"
 
 namespace tabletdb::cql {
 
@@ -51,12 +52,20 @@ void write_type_signature(ByteWriter& writer, const DataType& type, const topolo
 
 Bytes compute_id_bytes(const PreparedSource& source, const StatementMetadata& metadata,
                        const topology::Topology& topology) {
+  const auto has_typed_id = [&](const ColumnSpecification& variable) {
+    const topology::TablePointer table = topology.find_table(variable.keyspace, variable.table);
+    return table && table->schema.options.cql_options.contains(typed_ids_option);
+  };
+  const std::string input = source.keyspace + '\0' + source.text;
+  if (std::ranges::none_of(metadata.variables, has_typed_id)) {
+    return compute_digest(input, sizeof(PreparedId));
+  }
   Bytes signature;
   ByteWriter writer(signature);
   for (const ColumnSpecification& variable : metadata.variables) {
     write_type_signature(writer, variable.type, topology);
   }
-  return compute_digest(source.keyspace + '\0' + source.text, sizeof(PreparedId) - type_digest_bytes) +
+  return compute_digest(input, sizeof(PreparedId) - type_digest_bytes) +
          compute_digest(signature, type_digest_bytes);
 }
 
