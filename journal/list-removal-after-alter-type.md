@@ -6,7 +6,8 @@
 
 **Cause.** It compared bytes, and the new value has a trailing null field.
 
-**Fix.** Elements that contain a tuple or a user-defined type compare by their sort keys. Others keep the comparison of bytes, as
-in Cassandra.
+**Fix.** Elements compare by their bytes, as in Cassandra, but without trailing null fields at any depth. A first fix compared
+sort keys; an independent check found that it also removed `1.00` for `1.0`
+(`Server.ListRemovalKeepsADecimalFieldWithAnotherScale`).
 
 **Test.** `Server.ListRemovalFindsAnElementFromBeforeAlterType`.

@@ -74,6 +74,13 @@ TEST_F(Server, ListRemovalFindsAnElementFromBeforeAlterType) {
                                  encode_long_string(R"([[{"number": 3, "dock": null}]])")));
 }
 
+TEST_F(Server, ListRemovalKeepsADecimalFieldWithAnotherScale) {
+  run_statement("CREATE TABLE k.prices (p int PRIMARY KEY, l list<frozen<tuple<int, decimal>>>)");
+  run_statement("UPDATE k.prices SET l = [(1, 1.0), (1, 1.00)] WHERE p = 1");
+  run_statement("UPDATE k.prices SET l = l - [(1, 1.0)] WHERE p = 1");
+  EXPECT_THAT(client.run_query("SELECT to_json(l) FROM k.prices"), SucceedsWithSuffix("[[1, 1.00]]"));
+}
+
 TEST_F(Server, UseDoesNotRedirectARunningBatch) {
   run_statement(
       "CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");

@@ -30,7 +30,27 @@ bool contains_fields(const DataType& type) {
 // As in Cassandra, list elements are equal if their bytes are. But trailing null fields can be omitted, as in
 // a value from before ALTER TYPE ADD.
 Bytes get_equality_key(const DataType& type, BytesView value) {
-  return contains_fields(type) ? get_sort_key(type, value) : Bytes(value);
+  if (value.empty() || !contains_fields(type)) {
+    return Bytes(value);
+  }
+  Bytes key;
+  ByteWriter writer(key);
+  std::size_t key_bytes = 0;  // Without the trailing nulls.
+  ByteReader reader(value.substr(type.is_collection() ? sizeof(std::int32_t) : 0));
+  for (std::size_t index = 0; !reader.get_remaining().empty() && !reader.has_failed(); ++index) {
+    const auto size = reader.read_big_endian<std::int32_t>();
+    if (size < 0) {
+      write_value(writer, {});
+      continue;
+    }
+    const BytesView element = reader.read_raw(size);
+    const bool is_unknown_field = type.has_fields() && index >= type.parameters.size();
+    const Bytes element_key =
+        is_unknown_field ? Bytes(element) : get_equality_key(get_element_type(type, index), element);
+    write_value(writer, ValueView(element_key));
+    key_bytes = key.size();
+  }
+  return '\1' + key.substr(0, key_bytes);  // Differs from an empty value.
 }
 
 void check_operation(const Column& column, const ast::Assignment& syntax) {
