@@ -81,6 +81,20 @@ TEST_F(Server, ListRemovalKeepsADecimalFieldWithAnotherScale) {
   EXPECT_THAT(client.run_query("SELECT to_json(l) FROM k.prices"), SucceedsWithSuffix("[[1, 1.00]]"));
 }
 
+TEST_F(Server, NodeThatMissedAnAdditionDoesNotCallItsValuesInvalid) {
+  run_statement("CREATE TYPE k.load (a int)");
+  run_statement("ALTER TABLE k.t ADD load frozen<load>");
+  run_without_node(1, {"ALTER TYPE k.load ADD b int", "ALTER TABLE k.t ADD w int"});
+  SimulatedClient stale_client(cluster, 1);
+  const Bytes field = encode_long_string(serialize_integer(42));
+  EXPECT_THAT(stale_client.run_query("INSERT INTO k.t (p, load) VALUES (1, ?)", {field + field}),
+              FailsWithCql(CqlErrorCode::unavailable, "could not refresh"));
+  for (const char* json : {R"({"p": 1, "load": {"b": 1}})", R"({"p": 1, "w": 1})"}) {
+    EXPECT_THAT(stale_client.run_query("INSERT INTO k.t JSON ?", {json}),
+                FailsWithCql(CqlErrorCode::unavailable, "could not refresh"));
+  }
+}
+
 TEST_F(Server, UseDoesNotRedirectARunningBatch) {
   run_statement(
       "CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");

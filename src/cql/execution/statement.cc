@@ -11,6 +11,10 @@ namespace tabletdb::cql {
 
 namespace {
 
+bool can_gain_fields(const DataType& type) {
+  return type.kind == TypeKind::user_defined || std::ranges::any_of(type.parameters, can_gain_fields);
+}
+
 CqlResult<> order_named_values(const StatementMetadata& metadata, BoundValues& bound) {
   std::map<std::string_view, ValueView> named_values;
   for (const auto& [name, value] : std::views::zip(bound.names, bound.values)) {
@@ -61,7 +65,10 @@ CqlResult<> bind_values(const StatementMetadata& metadata, BoundValues& bound) {
     }
     if (value.is_present()) {
       if (const Result<> validity = validate_value(variable.type, value.bytes); !validity) {
-        return make_cql_error(CqlErrorCode::invalid, "Bind variable {}: {}", variable.name, validity.error());
+        auto error =
+            make_cql_error(CqlErrorCode::invalid, "Bind variable {}: {}", variable.name, validity.error());
+        error.error().may_be_stale_schema = can_gain_fields(variable.type);
+        return error;
       }
     }
   }

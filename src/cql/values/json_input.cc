@@ -24,6 +24,13 @@ using Kind = JsonNode::Kind;
                 kind_names[std::to_underlying(node.kind)], node.text, type);
 }
 
+[[noreturn]] void throw_unknown_key(std::string_view key, std::string_view expected) {
+  throw CqlException(
+      {.code = CqlErrorCode::invalid,
+       .message = fmt::format("The JSON object has the key '{:.64}', which is not a {}", key, expected),
+       .may_be_stale_schema = true});
+}
+
 // A key is case-insensitive unless it includes CQL's quotes. The last of equal keys wins.
 std::map<std::string, const JsonNode*> index_members(const JsonNode& object) {
   std::map<std::string, const JsonNode*> members;
@@ -60,8 +67,7 @@ std::vector<const JsonNode*> order_fields(const DataType& type, const JsonNode& 
     fields.push_back(member ? member.mapped() : nullptr);
   }
   if (!members.empty()) {
-    throw_invalid("The JSON object has the key '{:.64}', which is not a field of type {}",
-                  members.begin()->first, type);
+    throw_unknown_key(members.begin()->first, fmt::format("field of type {}", type));
   }
   return fields;
 }
@@ -138,14 +144,16 @@ std::vector<JsonColumnValue> parse_json_row(const TableSchema& table, std::strin
     if (const auto member = members.extract(column.name)) {
       auto value = catch_cql_error([&] { return convert_column(column.type, *member.mapped()); });
       if (!value) {
-        throw_invalid("Cannot decode the JSON value of column {}: {}", column.name, value.error().message);
+        value.error().message.insert(0,
+                                     fmt::format("Cannot decode the JSON value of column {}: ", column.name));
+        throw CqlException(std::move(value).error());
       }
       values.push_back({&column, *std::move(value)});
     }
   }
   if (!members.empty()) {
-    throw_invalid("The JSON object has the key '{:.64}', which is not a column of table {}.{}",
-                  members.begin()->first, table.keyspace, table.name);
+    throw_unknown_key(members.begin()->first,
+                      fmt::format("column of table {}.{}", table.keyspace, table.name));
   }
   return values;
 }
