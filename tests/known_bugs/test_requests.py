@@ -132,6 +132,18 @@ def test_a_prepared_value_keeps_the_type_of_an_added_field(start_keyspace):
     check_promise(value == 42, f"42 was stored as {value}")
 
 
+@pytest.mark.known_bug("K38")
+def test_a_prepared_statement_survives_an_identical_copy_of_an_altered_type(start_keyspace):
+    _, session = start_keyspace()
+    table = "CREATE TABLE t (p int PRIMARY KEY, v frozen<cargo>)"
+    execute_all(session, "CREATE TYPE cargo (a int)", "ALTER TYPE cargo ADD b int", table)
+    insert = session.prepare("INSERT INTO t (p, v) VALUES (1, ?)")
+    execute_all(session, "DROP TABLE t", "DROP TYPE cargo", "CREATE TYPE cargo (a int, b int)", table)
+    check_promise(
+        session.prepare(insert.query_string).query_id == insert.query_id, "the statement has another id"
+    )
+
+
 @pytest.mark.known_bug("K46")
 def test_a_varint_key_keeps_its_bytes(start_keyspace):
     cluster, session = start_keyspace()
