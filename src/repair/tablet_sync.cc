@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "topology/batch_log_table.h"
+
 namespace tabletdb::repair {
 
 std::vector<std::size_t> list_repaired_slots(const topology::Topology& topology,
@@ -11,7 +13,9 @@ std::vector<std::size_t> list_repaired_slots(const topology::Topology& topology,
   const topology::TablePointer table =
       tablet.is_repair_required() ? topology.find_table(tablet.table) : nullptr;
   const topology::KeyspaceRecord* keyspace = table ? topology.find_keyspace(table->schema.keyspace) : nullptr;
-  if (keyspace == nullptr || slots.size() <= keyspace->replication_factor) {
+  if (keyspace == nullptr || slots.size() <= (topology::is_batch_log(table->schema)
+                                                  ? topology::compute_batch_log_replication_factor(topology)
+                                                  : keyspace->replication_factor)) {
     return slots;
   }
   std::vector<std::size_t> remaining_slots;

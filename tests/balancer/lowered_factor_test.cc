@@ -151,5 +151,28 @@ TEST(LoweredFactor, SpreadsTheOnlyRemainingCopyBeforeTwoDeadNodesLeave) {
   EXPECT_EQ(cluster.read_all_rows(cluster.schema), cluster.acknowledged_rows);
 }
 
+TEST(LoweredFactor, BatchLogFollowsWithTwoDeadNodes) {
+  ShrinkingCluster cluster(5, 4, Consistency::quorum);
+  std::vector<coordinator::Mutation> batch;
+  for (const std::int64_t key : {1, 2}) {
+    batch.push_back({&cluster.schema, test::make_row_write(cluster.schema, key, 0, "value", 1)});
+    cluster.acknowledged_rows[{key, 0}] = "value";
+  }
+  ASSERT_TRUE(cluster.run([&](server::Shard& shard) {
+    return shard.coordinator->get_batch_coordinator().write_logged(*shard.catalog, batch, Consistency::quorum,
+                                                                   shard.runtime.executor.get_deadline(5s));
+  }));
+  cluster.get_simulation().run_for(5s);
+  cluster.crash_node(3);
+  cluster.crash_node(4);
+  cluster.lower_factor(3);
+  cluster.remove_node(3, false);
+  cluster.remove_node(4, false);
+  cluster.expect_all_rows(3);
+  const TableId log = cluster.get_shard(0).view.get_snapshot()->find_batch_log()->schema.id;
+  EXPECT_THAT(cluster.list_tablets(log),
+              testing::Each(testing::Field(&topology::TabletRecord::replicas, testing::SizeIs(3))));
+}
+
 }  // namespace
 }  // namespace tabletdb::balancer
