@@ -151,7 +151,11 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
                shard.view.get_snapshot()->find_tablet(listed->table, token)) {
       topology::TabletRecord replacement = *tablet;
       replacement.repaired_version = 0;
-      replacement.required_repair_version = tablet->version + 1;
+      replacement.repair_time = WallSeconds(1s);  // Overdue; 0 would mean a new tablet.
+      // With an even count, a required repair would keep a damaged replica from being rebuilt.
+      if (tablet->get_counted_slot_count() % 2 == 1) {
+        replacement.required_repair_version = tablet->version + 1;
+      }
       if (!co_await replica::try_replace_tablet(*shard.catalog, tablet, std::move(replacement), stop)) {
         co_await sleep_for(recovery_retry_delay, stop);
         CO_RETURN_IF_ERROR(check_stop(stop));

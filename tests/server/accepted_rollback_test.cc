@@ -195,5 +195,22 @@ TEST_P(AcceptedRollbackTest, RowsThatIntactReplicasHaveDeletedDoNotReturn) {
   EXPECT_EQ(cluster_->read_all_rows(table_).size(), 0);
 }
 
+TEST_P(AcceptedRollbackTest, TheOnlyOtherReplicaReplacesItsDamagedFile) {
+  create_cluster(2, 2);
+  flush_shard(0, 0);
+  const DiskImage image = create_image(1);
+  cluster_->crash_node(1);
+  const auto paths = cluster_->get_disk(0).list_files("/data");
+  const auto path =
+      std::ranges::find_if(paths, [](const std::string& name) { return name.ends_with(".sst"); });
+  ASSERT_NE(path, paths.end());
+  cluster_->get_disk(0).flip_bit(*path, 0);
+  accept_rollback(1, image);
+  ASSERT_TRUE(
+      cluster_->get_simulation().run_until([&] { return !cluster_->get_disk(0).has_file(*path); }, 60s));
+  run_for(1s);
+  expect_rows_on_every_node();
+}
+
 }  // namespace
 }  // namespace tabletdb::test
