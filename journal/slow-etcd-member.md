@@ -10,4 +10,7 @@
 
 **Test.** `ScriptedEtcdTest.RequestsLeaveASlowMember`.
 
+**A regression** was found by an independent test of this fix. With one silent member and slow commits, every second request went back to the silent
+one. The node now remembers a slow member for 10 s and a silent one for 5 minutes (`RequestsDoNotReturnFromASlowMemberToOneThatHasFailed`).
+
 **Limit.** The term still lapses if every member is that slow.

@@ -113,5 +113,13 @@ TEST_F(ScriptedEtcdTest, RequestsLeaveASlowMember) {
   EXPECT_EQ(gateway.request_urls[1], gateway.request_urls[2]);
 }
 
+TEST_F(ScriptedEtcdTest, RequestsDoNotReturnFromASlowMemberToOneThatHasFailed) {
+  gateway.responses = {{{1ms, "not a response"}}, {{450ms, "{" + format_header(10) + "}"}}};
+  for (int request_count = 0; request_count < 100; ++request_count) {
+    ASSERT_TRUE(run(store->get_value("key", {})));
+  }
+  EXPECT_EQ(std::ranges::count(gateway.request_urls, gateway.request_urls[0]), 1);
+}
+
 }  // namespace
 }  // namespace tabletdb::topology

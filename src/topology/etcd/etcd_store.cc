@@ -14,9 +14,11 @@ namespace tabletdb::topology {
 namespace {
 
 constexpr Duration request_timeout = 2s;
-// After a slower response the next member is preferred. With three in a row, the cluster leader's term
-// lapses.
+// After a slower response another member is tried, because the cluster leader's term could lapse.
 constexpr Duration slow_response_duration = 400ms;
+// How long a member is not tried for that reason after a slow response, and after a failure.
+constexpr Duration slow_member_retention = 10s;
+constexpr Duration failed_member_retention = 5min;
 // The JSON gateway parses and re-encodes a request before etcd sees it.
 constexpr Duration request_timeout_per_kibibyte = 4ms;
 // Several heartbeats of the cluster leader, which every node's watch includes.
@@ -180,6 +182,12 @@ class EtcdStore final : public MetadataStore {
  private:
   enum class Repetition : std::uint8_t { safe, forbidden };
 
+  // Of a member's last slow or failed request.
+  struct Latency {
+    Duration duration{};
+    TimePoint expiry_time = TimePoint::min();
+  };
+
   [[nodiscard]] HttpRequest make_request(std::size_t index, std::string_view method, Bytes body,
                                          Duration timeout = request_timeout) const {
     timeout += request_timeout_per_kibibyte * std::ssize(body) / 1024;
@@ -206,24 +214,42 @@ class EtcdStore final : public MetadataStore {
     const std::size_t first_index = preferred_index_;
     for (std::size_t attempt = 0;; ++attempt) {
       const std::size_t index = (first_index + attempt) % endpoint_urls_.size();
-      const TimePoint slow_time = runtime_.executor.get_deadline(slow_response_duration);
+      const TimePoint start_time = runtime_.executor.get_time();
       const Result<HttpResponse> reply =
           co_await http_client_.send(make_request(index, method, body, timeout), stop);
       Result<etcd::Response> response = reply.and_then(
           [](const HttpResponse& http_response) { return etcd::parse_response(http_response.body); });
-      const bool is_degraded =
-          response ? runtime_.executor.get_time() > slow_time : is_transient(response.error().code);
-      if (is_degraded && preferred_index_ == index) {
-        preferred_index_ = (index + 1) % endpoint_urls_.size();
-      }
       if (response) {
+        record_response(index, runtime_.executor.get_time() - start_time);
         co_return response;
       }
       const ErrorCode code = response.error().code;
+      if (is_transient(code) && preferred_index_ == index) {
+        // A refusal is immediate, so that member can be tried again soon.
+        const Duration retention =
+            code == ErrorCode::unavailable ? slow_member_retention : failed_member_retention;
+        latencies_[index] = {request_timeout, runtime_.executor.get_deadline(retention)};
+        preferred_index_ = (index + 1) % endpoint_urls_.size();
+      }
       const bool can_repeat =
           repetition == Repetition::safe ? is_transient(code) : code == ErrorCode::unavailable;
       if (!can_repeat || attempt + 1 == endpoint_urls_.size()) {
         co_return std::unexpected(add_endpoint(index, response.error()));
+      }
+    }
+  }
+
+  void record_response(std::size_t index, Duration duration) {
+    if (duration <= slow_response_duration) {
+      return;
+    }
+    const TimePoint now = runtime_.executor.get_time();
+    latencies_[index] = {duration, now + slow_member_retention};
+    for (std::size_t offset = 1; offset < latencies_.size() && preferred_index_ == index; ++offset) {
+      const std::size_t other = (index + offset) % latencies_.size();
+      if (latencies_[other].expiry_time <= now ||
+          latencies_[other].duration < std::min(duration, request_timeout) / 2) {
+        preferred_index_ = other;
       }
     }
   }
@@ -289,6 +315,7 @@ class EtcdStore final : public MetadataStore {
   std::vector<std::string> endpoint_urls_;
   std::string source_host_;
   std::size_t preferred_index_;
+  std::vector<Latency> latencies_ = std::vector<Latency>(endpoint_urls_.size());
 };
 
 }  // namespace
