@@ -11,4 +11,8 @@
 
 **Test.** `MetadataRecoveryTest.NodeThatKnowsOfItsRemovalDoesNotStartAfterAWipe`.
 
+**A gap** was found by an independent test of this fix. In an etcd that was restored to before the removal, the node registered, and its active record
+got the version of the removed one. It served even after the rebuild. A removed record now wins whatever the versions, and a node also asks its peers
+when it freezes later (`RemovedNodeThatRegistersInARestoredEtcdStops`). Until a peer starts, nothing tells that node of its removal, and it serves.
+
 **Cost.** None.

@@ -108,7 +108,9 @@ Task<> MetadataMonitor::start_exchanges() {
   }
   guard_.set_in_minority(get_consulted_margin() < 0);
   tasks_.spawn([this]() -> Task<> {
-    for (Backoff backoff(50ms, poll_interval); is_frozen() || guard_.is_in_minority();) {
+    const auto is_exchange_due = [this] { return is_frozen() || guard_.is_in_minority(); };
+    for (Backoff backoff(50ms, poll_interval);;) {
+      co_await changed_.wait_until(is_exchange_due, tasks_.get_stop_token());
       if (!co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token())) {
         break;
       }

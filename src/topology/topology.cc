@@ -57,6 +57,10 @@ RecordVersion get_version(const Record& record) {
   return record.version;
 }
 RecordVersion get_version(const TablePointer& table) { return table->version; }
+// A removal is final, also if the node has registered since in a restored etcd.
+std::pair<bool, RecordVersion> get_version(const NodeRecord& node) {
+  return {node.is_removed(), node.version};
+}
 
 NodeId get_identity(const NodeRecord& node) { return node.id; }
 std::string get_identity(const KeyspaceRecord& keyspace) { return keyspace.name; }

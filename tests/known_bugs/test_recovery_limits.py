@@ -126,6 +126,19 @@ def test_records_that_diverge_after_a_restore_of_etcd(start_cluster, tmp_path):
     check_promise(all("2000" in body for _, body in responses), f"the last change is lost: {responses}")
 
 
+@pytest.mark.known_bug("N7")
+def test_removed_node_starts_alone_after_a_restore_of_etcd(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, shard_count=1)
+    cluster.stop()
+    etcd_image = shutil.copytree(cluster.get_etcd_members()[0]["data_directory"], tmp_path / "etcd-image")
+    cluster.restart_nodes("node1")
+    cluster.run("node", "remove", "node2")
+    restore_etcd(cluster, etcd_image)
+    error = get_start_error(cluster, "node2")
+    check_promise(error, "the removed node serves")
+    assert "was removed" in error
+
+
 @pytest.mark.known_bug("K83")
 def test_node_starts_while_etcd_is_down(start_cluster):
     cluster = start_cluster(node_count=1, shard_count=1)

@@ -425,6 +425,23 @@ TEST_P(MetadataRecoveryTest, DestinationSavesAMoveBeforeItTakesAWrite) {
   expect_rows_on_every_node();
 }
 
+TEST_P(MetadataRecoveryTest, RemovedNodeThatRegistersInARestoredEtcdStops) {
+  create_cluster(2, 1);
+  const Snapshot snapshot = create_snapshot();
+  cluster_->crash_node(1);
+  set_node_state(cluster_->get_node_id(1), topology::NodeState::removed);
+  run_for(1s);
+  crash_all_nodes();
+  restore_snapshot(snapshot);
+  for (const std::size_t index : {1, 1, 0}) {
+    cluster_->restart_node(index);
+  }
+  run_for(3s);
+  EXPECT_FALSE(cluster_->is_serving(1));
+  EXPECT_TRUE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+  expect_frozen(false);
+}
+
 }  // namespace
 
 }  // namespace tabletdb::test
