@@ -169,7 +169,7 @@ def check_start(command, expected_cause="waiting for etcd"):
     check_promise("serves CQL" in line, line)
 
 
-@pytest.mark.known_bug("K84")
+@pytest.mark.known_bug("K84", is_race=True)
 def test_source_of_a_move_serves_while_frozen(start_cluster, connect):
     cluster = start_cluster(node_count=2, shard_count=1)
     cluster.run("balancer", "pause")
