@@ -1,0 +1,24 @@
+"""Open bugs of schema statements that arrive late."""
+
+import pytest
+
+from tests.integration.cql_frames import connect_raw_client, encode_query
+from tests.integration.test_commands import create_rows
+from tests.known_bugs.promise import check_promise
+
+
+@pytest.mark.known_bug("N59")
+def test_delayed_truncate_without_a_timestamp_keeps_newer_rows(start_cluster, connect):
+    cluster = start_cluster(node_count=1, shard_count=1)
+    session = connect(cluster)
+    create_rows(session, replication_factor=1)
+    session.execute("CREATE TABLE fleet.reloaded (k int PRIMARY KEY)")
+    frame = encode_query("TRUNCATE fleet.reloaded")
+    with connect_raw_client(cluster.get_nodes()[0]) as client:
+        client.connection.sendall(frame[:-1])  # The network delays the last byte.
+        session.execute("TRUNCATE fleet.reloaded")
+        session.execute("INSERT INTO fleet.reloaded (k) VALUES (1)")
+        client.connection.sendall(frame[-1:])
+        client.receive_frame()
+    row = session.execute("SELECT k FROM fleet.reloaded").one()
+    check_promise(row, "the delayed TRUNCATE deleted a row that was written after its repetition")
