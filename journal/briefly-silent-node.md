@@ -14,5 +14,8 @@ channel fails calls at once for up to 1.5 s after a partition has ended.
 
 **Test.** `test_commands_do_not_take_a_briefly_silent_node_for_a_dead_one` fails without the fix.
 
+**Gap.** An independent check of this fix found that `repair` still failed in 11 of 12 runs just after a restarted node was ready. It now repeats a tablet's repair
+for 3 s after `unavailable`, which also covers a stall in its middle. The same test has that case.
+
 **Cost.** While a node is down, `node remove`, `replace`, `decommission`, `plan`, `tablet accept-data-loss`, `flush` and each poll of `compact` take 3 s longer.
 With a paused or cut-off node, each report of `status`, `wait` and the dashboard waits up to 500 ms for it.

@@ -11,6 +11,8 @@ namespace tabletdb::admin {
 namespace {
 
 constexpr Duration move_report_timeout = 2s;
+constexpr Duration repair_retry_timeout = 3s;
+constexpr Duration repair_retry_delay = 50ms;
 
 struct ReplicaDescription {
   std::string node;
@@ -242,6 +244,7 @@ CommandResult merge_tablet(const Command& command) {
 
 CommandResult repair_tablet(const Command& command) {
   CO_ASSIGN_OR_RETURN(TabletKey key, co_await parse_tablet_key(command));
+  TimePoint retry_deadline = no_deadline;
   while (true) {
     const Result<std::uint64_t> partition_count = co_await repair::repair_range(
         command.context.coordinator, command.context.catalog, key.table, key.range, command.stop);
@@ -249,6 +252,14 @@ CommandResult repair_tablet(const Command& command) {
       json::object result;
       result["repaired_partition_count"] = *partition_count;
       co_return result;
+    }
+    // A node that has just started or is briefly stalled counts as down.
+    if (const TimePoint now = command.context.runtime.executor.get_time();
+        partition_count.error().code == ErrorCode::unavailable && now < retry_deadline) {
+      retry_deadline = std::min(retry_deadline, now + repair_retry_timeout);
+      co_await sleep_for(repair_retry_delay, command.stop);
+      CO_RETURN_IF_ERROR(check_stop(command.stop));
+      continue;
     }
     // After a merge, the tablet that contains the range is repaired.
     const auto tablet = command.get_topology()->find_tablet(key.table, key.range.get_first_token());

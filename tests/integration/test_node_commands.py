@@ -91,6 +91,7 @@ def test_commands_do_not_take_a_briefly_silent_node_for_a_dead_one(start_cluster
     with pytest.raises(CommandError, match="node node4 responds"):
         run_during_brief_pause(cluster, "node", "remove", "node4")
     assert run_during_brief_pause(cluster, "flush")["skipped_nodes"] == []
+    assert run_during_brief_pause(cluster, "repair")["tablet_count"] == 2
     cluster.kill_nodes("node2")
     cluster.add_nodes(1)
     run_during_brief_pause(cluster, "node", "replace", "node2", "--with", "node5")
