@@ -11,4 +11,7 @@ the same addresses. Relative paths would have changed the documented `data_direc
 
 **Test.** `test_renamed_or_copied_local_cluster_uses_its_own_directory` fails without the fix. The original script reads 1,000 of 1,000 rows.
 
-**Cost.** None. Starting the original while its copy runs is not detected in advance.
+**Gap.** An independent check of this fix copied a *stopped* cluster, whose recorded process ids say nothing. Its start took the original's answers for its own, and succeeded.
+A start is now refused if an etcd that it has not started answers at its address (`test_copy_of_a_stopped_cluster_does_not_start_beside_the_original`).
+
+**Cost.** None. Other commands with `--directory` on such a copy still reach whichever cluster has the addresses.

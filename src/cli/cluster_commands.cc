@@ -177,8 +177,19 @@ class LocalCluster {
     return {};
   }
 
+  [[nodiscard]] bool is_answering(const std::string& url) const {
+    const TlsFiles tls = file_.is_secure()
+                             ? secrets_.get_etcd(get_host(file_.etcd_members.front())).get_server_files()
+                             : TlsFiles();
+    return probe_http_server(url, tls).has_value();
+  }
+
   Result<> start_etcd() {
     for (LocalEtcd& etcd : file_.etcd_members) {
+      if (!is_daemon_running(etcd.pid, etcd.data_directory) && is_answering(etcd.url)) {
+        return make_error(ErrorCode::conflict, "another etcd, such as that of a copy of {}, is running at {}",
+                          directory_.string(), etcd.url);
+      }
       RETURN_IF_ERROR(start_process(etcd.name, etcd.pid, etcd.data_directory, get_etcd_arguments(etcd)));
     }
     for (const LocalEtcd& etcd : file_.etcd_members) {
@@ -255,10 +266,7 @@ class LocalCluster {
   [[nodiscard]] Result<> wait_until_serving(const std::string& name, int pid,
                                             const std::string& data_directory, const std::string& url) const {
     const auto deadline = std::chrono::steady_clock::now() + start_timeout;
-    const TlsFiles tls = file_.is_secure()
-                             ? secrets_.get_etcd(get_host(file_.etcd_members.front())).get_server_files()
-                             : TlsFiles();
-    while (!probe_http_server(url, tls)) {
+    while (!is_answering(url)) {
       std::this_thread::sleep_for(20ms);
       const bool is_running = is_daemon_running(pid, data_directory);
       if (!is_running || std::chrono::steady_clock::now() > deadline) {

@@ -284,3 +284,14 @@ def test_renamed_or_copied_local_cluster_uses_its_own_directory(connect, tmp_pat
         renamed.restart_nodes()
         assert_rows(connect(renamed))
     assert not original.directory.exists()
+
+
+def test_copy_of_a_stopped_cluster_does_not_start_beside_the_original(start_cluster, tmp_path):
+    original = start_cluster(node_count=1, shard_count=1, disk_capacity="64MiB")
+    original.stop()
+    copy = LocalCluster(shutil.copytree(original.directory, tmp_path / "copy"))
+    for running, refused in ((original, copy), (copy, original)):
+        with running:
+            running.restart_nodes()
+            with pytest.raises(CommandError, match="another etcd"):
+                refused.restart_nodes()
