@@ -22,6 +22,8 @@ constexpr Duration full_disk_retry_delay = 250ms;
 constexpr std::uint32_t max_repair_row_limit = std::numeric_limits<std::uint32_t>::max();
 constexpr std::uint64_t max_repair_byte_limit = mebibyte;
 constexpr std::uint64_t repair_byte_limit_growth = 8;
+// Each time, a further batch can arrive before the slice is read again.
+constexpr int max_partition_repair_count = 3;
 
 using Slots = std::bitset<topology::max_replication_factor>;
 
@@ -57,6 +59,17 @@ bool has_partial_deletion(const ReadResult& merged, const std::vector<std::vecto
          });
 }
 
+bool is_partition_slice(const ReadCommand& command) {
+  return command.partition_key &&
+         (command.resume_after || !std::ranges::contains(command.clustering_ranges, ClusteringRange{}));
+}
+
+void select_whole_partition(ReadCommand& command) {
+  command.resume_after.reset();
+  command.clustering_ranges = {ClusteringRange{}};
+  command.row_limit = max_repair_row_limit;
+}
+
 }  // namespace
 
 struct ReadCoordinator::Round {
@@ -79,6 +92,8 @@ struct ReadCoordinator::Round {
   std::optional<Error> storage_error;  // Of one of unrepaired_slots.
   bool asks_all_replicas = false;      // Because a replica could not store the repair of an earlier round.
   bool needs_more_rows = false;        // The round has no result; see has_partial_deletion().
+  bool can_repair_whole_partition = false;
+  bool needs_whole_partition = false;  // The round has no result, because its repair would delete rows.
   Condition changed;
 
   [[nodiscard]] bool has_quorum() const { return responding_slots.size() >= quorum.required_count; }
@@ -94,6 +109,8 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
   const Token token = command.get_start_token();
   bool asks_all_replicas = false;
   std::uint32_t row_limit = command.row_limit;
+  int partition_repair_count = 0;
+  bool repairs_whole_partition = false;
   const Clock& clock = context_.runtime.executor;
   const TimePoint start_time = clock.get_time();
   while (true) {
@@ -106,7 +123,23 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
     round->request.table_version = round->quorum.table_version;
     round->deadline = deadline;
     round->asks_all_replicas = asks_all_replicas;
+    round->can_repair_whole_partition = partition_repair_count < max_partition_repair_count;
+    if (repairs_whole_partition) {
+      select_whole_partition(round->request.command);
+    }
     Result<ReconciledRead> read = co_await run_round(round);
+    if (std::exchange(repairs_whole_partition, round->needs_whole_partition)) {
+      const std::uint64_t refused_bytes = read ? read->result.refused_bytes : 0;
+      if (refused_bytes > 0 && refused_bytes <= max_repair_byte_limit) {
+        co_return *std::move(read);
+      }
+      const bool is_complete = read && refused_bytes == 0 && !read->result.stopped_at;
+      partition_repair_count += is_complete ? 1 : max_partition_repair_count;
+      continue;
+    }
+    if (repairs_whole_partition) {
+      continue;
+    }
     if (round->needs_more_rows) {
       row_limit = max_repair_row_limit;
       continue;
@@ -166,6 +199,12 @@ Task<Result<ReconciledRead>> ReadCoordinator::reconcile_round(std::shared_ptr<Ro
   auto [merged, differences] =
       reconcile_responses(round->asks_all_replicas ? responses : std::exchange(responses, {}), is_reversed,
                           context_.runtime.cluster_clock.get_lower_bound_seconds());
+  round->needs_whole_partition = round->can_repair_whole_partition &&
+                                 is_partition_slice(round->request.command) &&
+                                 std::ranges::any_of(std::views::join(differences), deletes_rows);
+  if (round->needs_whole_partition) {
+    co_return ReconciledRead{};
+  }
   if (has_partial_deletion(merged, differences)) {
     const ReadCommand& command = round->request.command;
     round->needs_more_rows = command.row_limit < max_repair_row_limit;

@@ -122,6 +122,24 @@ TEST_F(CoordinatorTest, LimitedReadDoesNotRepairADeletionWithoutTheRowsOfItsBatc
   }
 }
 
+TEST_F(CoordinatorTest, SliceReadDoesNotRepairADeletionWithoutTheRowsOfItsBatch) {
+  Partition batch = make_row_write(schema, 1, 0, "selected", 3);
+  batch.deletion = {2, get_wall_seconds()};
+  const Partition selected = batch;
+  merge_partition(batch, make_row_write(schema, 1, 1, "other", 3));
+  write_to_replica(0, batch);
+  const ReadCommand command{.table = schema.id,
+                            .first_token = batch.key.token,
+                            .last_token = batch.key.token,
+                            .partition_key = batch.key.bytes,
+                            .clustering_ranges = {{.end = batch.rows[1].clustering_key}}};
+  const coordinator::ReconciledRead read = require(cluster.run([&](Shard& shard) {
+    return shard.coordinator->read_packed(schema, command, Consistency::all, get_deadline(shard));
+  }));
+  EXPECT_TRUE(require(unpack_result(read.result)).partitions == std::vector{selected});
+  EXPECT_TRUE(read_from_replica(1).partitions == std::vector{batch});
+}
+
 TEST_F(CoordinatorTest, ReadRepairStoresNoCellWhoseValueWasOmitted) {
   const Partition partition = make_row_write(schema, 1, 0, "value", 1);
   write_to_replica(0, partition);

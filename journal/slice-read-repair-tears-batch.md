@@ -1,0 +1,15 @@
+# A one-row read made later reads see half of a batch
+
+**Found by** an independent test of the fix in [limit-read-misses-row.md](limit-read-misses-row.md). A batch that replaced a partition's 10 rows had reached one replica of three. After a read of one
+row, QUORUM reads of the partition returned one row until the batch arrived.
+
+**Cause.** The read repair copied the partition tombstone with only the selected row. The earlier fix covered reads that stop at a limit, but not clustering restrictions.
+
+**Fix.** If the repair of a slice of one partition would delete rows, the coordinator first reads and repairs the whole partition, and then reads the slice again.
+
+**Cost.** A slice read that meets a deletion which a replica lacks reads up to 1 MiB more, at most three times.
+
+**Still open.** Partitions above 1 MiB, scans with clustering restrictions, and batches that delete no selected row are still repaired only in the selected part. Widening the last kind would make every
+`LIMIT 1` that meets an insertion read its whole partition.
+
+**Test.** `CoordinatorTest.SliceReadDoesNotRepairADeletionWithoutTheRowsOfItsBatch`.
