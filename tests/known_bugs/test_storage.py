@@ -2,6 +2,7 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cassandra import ReadFailure
@@ -31,6 +32,30 @@ def test_row_that_moves_across_2_mebibytes_of_tombstones_is_found(start_cluster,
             keys.reverse()
             session.execute(batch, keys)
         check_promise(all(list(read.result()) for read in reads), "a read found the partition empty")
+
+
+@pytest.mark.known_bug("N18", is_race=True)
+def test_count_of_a_partition_of_2_mebibytes_sees_whole_batches(start_cluster, connect):
+    session = connect(start_cluster(node_count=1, shard_count=1))
+    create_table(session, 1, "v blob")
+    batch = session.prepare(
+        "BEGIN UNLOGGED BATCH DELETE FROM k.t USING TIMESTAMP ? WHERE p = 0;"
+        " UPDATE k.t USING TIMESTAMP ? SET v = ? WHERE p = 0 AND c IN ?; APPLY BATCH"
+    )
+
+    def write_version(version):
+        keys = range(version % 2 * 2000, version % 2 * 2000 + 2000)
+        session.execute(batch, [2 * version, 2 * version + 1, bytes(1000), keys])
+
+    write_version(0)
+    counts = set()
+    with ThreadPoolExecutor(1) as executor:
+        for version in range(1, 100):
+            write = executor.submit(write_version, version)
+            while not write.done():
+                counts.add(session.execute("SELECT count(*) FROM k.t WHERE p = 0 USING TIMEOUT 2m").one()[0])
+            write.result()
+            check_promise(counts <= {2000}, f"the counts were {counts}")
 
 
 @pytest.mark.known_bug("N38")
