@@ -139,6 +139,26 @@ def test_removed_node_starts_alone_after_a_restore_of_etcd(start_cluster, tmp_pa
     assert "was removed" in error
 
 
+@pytest.mark.known_bug("N62")
+def test_node_is_rolled_back_by_one_boot_together_with_etcd(start_cluster, connect, tmp_path):
+    cluster = start_cluster(shard_count=1)
+    create_rows(connect(cluster))
+    cluster.kill_nodes("node1")
+    directory = cluster.get_nodes()[0].data_directory
+    image = shutil.copytree(directory, tmp_path / "image")
+    etcd_image = create_etcd_image(cluster, tmp_path)
+    cluster.restart_nodes()
+    cluster.kill_nodes("node3")
+    cluster.restart_nodes()  # Saves the records.
+    cluster.kill_nodes("node3")
+    append_rows(connect(cluster))
+    restore_etcd(cluster, etcd_image)
+    replace_directory(directory, image)
+    cluster.restart_nodes("node1")
+    cluster.restart_nodes("node3")
+    check_row_count(connect(cluster))
+
+
 @pytest.mark.known_bug("K83")
 def test_node_starts_while_etcd_is_down(start_cluster):
     cluster = start_cluster(node_count=1, shard_count=1)
