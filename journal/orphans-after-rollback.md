@@ -12,6 +12,9 @@ deleted. That waits until the tablet serves again, and the file `rolled-back` ca
 The first version always copied, and a review showed that it revived rows that intact replicas had deleted and purged. Each accepted loss and each
 accepted rollback now leaves a key in etcd. Without such a key for the tablet or its other nodes, the orphan is only kept until all replicas are intact.
 
+An independent test then found that concurrent copies filled a disk that was 66% full, and none of them ended. A shard now copies one orphan at a
+time (`OrphansThatExceedTheFreeSpaceAreCopied`).
+
 **Test.** `AcceptedRollbackTest.RowsOfTabletsThatHaveMergedSinceAreKept` and `RowsOfReplicasThatHaveMovedSinceAreKept`;
 `RowsThatIntactReplicasHaveDeletedDoNotReturn`.
 

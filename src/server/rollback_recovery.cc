@@ -177,12 +177,16 @@ void begin_orphan_recovery(Shard& shard) {
   for (const auto& replica : shard.storage->list_replicas()) {
     positions->try_emplace(replica->get_descriptor().incarnation);
   }
+  // An orphan frees its space only when its copy is complete.
+  const auto copy_lock = std::make_shared<Semaphore>(1);
   shard.replicas->set_cleanup_hook(
-      [&shard, positions](storage::TabletReplica& orphan, std::stop_token stop) -> Task<Result<>> {
+      [&shard, positions, copy_lock](storage::TabletReplica& orphan, std::stop_token stop) -> Task<Result<>> {
         const auto entry = positions->find(orphan.get_descriptor().incarnation);
         if (entry == positions->end()) {
           co_return {};
         }
+        co_await shard.runtime.sync_points.reach("server.orphan.before_copy", stop);
+        CO_ASSIGN_OR_RETURN(const auto permit, co_await copy_lock->acquire(1, stop));
         co_return co_await copy_orphan(shard, orphan, entry->second[orphan.get_descriptor().range], stop);
       });
 }

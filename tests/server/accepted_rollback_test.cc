@@ -40,6 +40,11 @@ class AcceptedRollbackTest : public RecoveryFixture {
     return repair::repair_range(*shard.coordinator, *shard.catalog, table_.id, {}, {});
   }
 
+  void merge_halves(const topology::TabletRecord& lower, const topology::TabletRecord& upper) {
+    const topology::TabletChange merge{lower, {topology::merge_tablets(lower, upper).value()}, upper};
+    require(cluster_->run([&](server::Shard& shard) { return shard.catalog->change_tablets({merge}, {}); }));
+  }
+
   void accept_data_loss() {
     std::vector<topology::TabletChange> changes;
     for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
@@ -141,9 +146,7 @@ TEST_P(AcceptedRollbackTest, RowsOfTabletsThatHaveMergedSinceAreKept) {
   write_new_rows();
   expect_rows_after_rollback_of([&] {
     const auto halves = cluster_->list_tablets(table_.id);
-    const topology::TabletChange merge{
-        halves[0], {topology::merge_tablets(halves[0], halves[1]).value()}, halves[1]};
-    require(cluster_->run([&](server::Shard& shard) { return shard.catalog->change_tablets({merge}, {}); }));
+    merge_halves(halves[0], halves[1]);
   });
 }
 
@@ -210,6 +213,34 @@ TEST_P(AcceptedRollbackTest, TheOnlyOtherReplicaReplacesItsDamagedFile) {
       cluster_->get_simulation().run_until([&] { return !cluster_->get_disk(0).has_file(*path); }, 60s));
   run_for(1s);
   expect_rows_on_every_node();
+}
+
+TEST_P(AcceptedRollbackTest, OrphansThatExceedTheFreeSpaceAreCopied) {
+  cluster_.emplace(ClusterOptions{
+      .seed = GetParam(), .node_count = 1, .shard_count = 1, .disk_capacity_bytes = 32 * mebibyte});
+  table_ = cluster_->create_table("rows", 1, 32, {.target_tablet_bytes = 4 * mebibyte});
+  for (std::int64_t key = 0; key < 1000; ++key) {
+    Bytes& value = rows_[{key, 0}] = Bytes(21 * kibibyte, '\0');
+    std::ranges::generate(value,
+                          [&] { return static_cast<char>(cluster_->get_simulation().get_random()()); });
+    cluster_->write_rows(table_, {{{key, 0}, value}});
+  }
+  flush_shard(0, 0);
+  const DiskImage image = create_image(0);
+  const auto halves = cluster_->list_tablets(table_.id);
+  for (std::size_t index = 0; index < halves.size(); index += 2) {
+    merge_halves(halves[index], halves[index + 1]);
+  }
+  run_for(5s);
+  accept_rollback(0, image);
+  run_for(5s);
+  SyncPoints& sync_points = cluster_->get_shard(0).runtime.sync_points;
+  sync_points.hold("server.orphan.before_copy");
+  accept_data_loss();
+  run_for(30s);
+  sync_points.release_all();
+  ASSERT_TRUE(cluster_->run_until_settled());
+  EXPECT_TRUE(cluster_->read_all_rows(table_) == rows_);
 }
 
 }  // namespace
