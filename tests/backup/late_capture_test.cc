@@ -15,6 +15,7 @@ class LateCapture : public testing::Test {
     // An overwrite from before the backup is harmless.
     cluster.write_rows(schema, {{{0, 0}, "first version"}});
     cluster.write_rows(schema, rows);
+    cluster.get_simulation().run_for(1s);  // The writes reach the third replica.
     cluster.flush_all_replicas();
     cluster.set_upload_rate(stalled_rate);
     backup = cluster.run_until_transferring(cluster.start_backup()).id;
@@ -76,6 +77,7 @@ TEST_F(LateCapture, IsAcceptedAfterAMergeOfEarlierOverwrites) {
   cluster.expect_complete(backup);
   const RowMap overwrites{{{7, 0}, "before the second backup"}};
   cluster.write_rows(schema, overwrites);
+  cluster.get_simulation().run_for(1s);  // The write reaches the third replica.
   cluster.flush_all_replicas();
   ASSERT_GT(cluster.list_replicas(schema.id).at(0)->get_file_count(), 1);
   cluster.set_upload_rate(stalled_rate);
