@@ -13,6 +13,20 @@ class RestoredEtcd : public BackupFixture {
     require(cluster.call_operator(topology::RebuildMetadataRequest{}));
     cluster.get_simulation().run_for(30s);
   }
+
+  void expect_cancelled_deletion_to_stay_cancelled(topology::Revision revision_increment) {
+    const BackupId backup = take_backup();
+    const BackupId deletion = cluster.start_deletion(backup);
+    cluster.set_store_down(true);
+    auto snapshot = cluster.get_metadata_server().create_snapshot();
+    snapshot.revision += revision_increment;
+    require(cluster.call_operator(CancelJobRequest{deletion}));
+    cluster.run_until_finished(deletion);
+    cluster.set_store_down(false);
+    restore_etcd(snapshot);
+    EXPECT_THAT(cluster.run_until_finished(deletion).message, testing::HasSubstr("etcd was restored"));
+    EXPECT_THAT(cluster.list_backups(), testing::Contains(backup));
+  }
 };
 
 TEST_F(RestoredEtcd, DoesNotReplaceACompleteBackup) {
@@ -25,17 +39,14 @@ TEST_F(RestoredEtcd, DoesNotReplaceACompleteBackup) {
   EXPECT_TRUE(cluster.restore_rows("events") == rows);
 }
 
-TEST_F(RestoredEtcd, DoesNotRunACancelledDeletion) {
-  const BackupId backup = take_backup();
-  const BackupId deletion = cluster.start_deletion(backup);
-  cluster.set_store_down(true);
-  const auto snapshot = cluster.get_metadata_server().create_snapshot();
-  require(cluster.call_operator(CancelJobRequest{deletion}));
-  cluster.run_until_finished(deletion);
-  cluster.set_store_down(false);
-  restore_etcd(snapshot);
-  EXPECT_THAT(cluster.run_until_finished(deletion).message, testing::HasSubstr("etcd was restored"));
-  EXPECT_THAT(cluster.list_backups(), testing::ElementsAre(backup));
+TEST_F(RestoredEtcd, DoesNotRunACancelledDeletion) { expect_cancelled_deletion_to_stay_cancelled(0); }
+
+// Each round restores etcd at another point of the nodes' polling interval.
+TEST_F(RestoredEtcd, WithARaisedRevisionDoesNotRunACancelledDeletion) {
+  for (int round = 0; round < 5 && !HasFailure(); ++round) {
+    expect_cancelled_deletion_to_stay_cancelled(1'000'000);
+    cluster.get_simulation().run_for(100ms);
+  }
 }
 
 TEST_F(RestoredEtcd, DoesNotRepeatADeletedBackup) {

@@ -30,8 +30,23 @@ Task<> create_driver_task(BackupContext& context, RunningJob& job) {
   }
 }
 
-// Fails if the job needs no driver.
+// If a restored etcd has a raised revision, the metadata is frozen only after the next comparison.
+Task<Result<>> check_cluster_version(BackupContext& context, std::stop_token stop) {
+  const topology::RecordVersion known_version = context.get_topology()->get_cluster().version;
+  topology::MetadataClient client(context.runtime, context.catalog.get_store());
+  topology::TransactionBuilder reader(client, std::move(stop));
+  CO_ASSIGN_OR_RETURN(const auto cluster,
+                      co_await reader.read<topology::ClusterRecord>(std::string(topology::cluster_key)));
+  if (!cluster || cluster->version < known_version) {
+    co_return make_error(ErrorCode::unavailable, "etcd lacks version {} of the cluster record",
+                         known_version);
+  }
+  co_return {};
+}
+
+// Fails if the job may not be driven now.
 Task<Result<>> check_resumable(BackupContext& context, RunningJob& job) {
+  CO_RETURN_IF_ERROR(co_await check_cluster_version(context, job.get_driver_stop_token()));
   // The watch can report an old version of a job that has finished; then this fails.
   CO_RETURN_IF_ERROR(co_await job.update_record([](JobRecord&) {}));
   CO_ASSIGN_OR_RETURN(const RebuildId rebuild_id,
