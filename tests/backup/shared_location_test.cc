@@ -33,5 +33,19 @@ TEST_F(SharedLocation, KeepsABackupThatAnotherClusterWrites) {
   expect_protection_until_expiry(cluster.start_backup());
 }
 
+TEST_F(SharedLocation, KeepsTheUploadsOfABackupThatAnotherClusterPrepares) {
+  const BackupId old_backup = take_backup();
+  cluster.write_rows(schema, generate_rows(200, 200, 100));
+  cluster.get_shard(0).runtime.sync_points.hold("backup.capture_flushed");
+  cluster.start_backup();
+  cluster.get_simulation().run_for(1s);
+  BackupCluster other({.seed = 2, .node_count = 1});
+  other.copy_store_from(cluster);
+  const BackupId deletion = other.start_deletion(old_backup);
+  other.get_simulation().run_for(5s);
+  EXPECT_THAT(other.get_job(deletion).message, testing::HasSubstr("has not listed its files yet"));
+  EXPECT_EQ(other.list_stored_files(), cluster.list_stored_files());
+}
+
 }  // namespace
 }  // namespace tabletdb::backup

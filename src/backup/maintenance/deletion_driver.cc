@@ -273,7 +273,8 @@ Task<Result<>> DeletionDriver::exclude_manifest_files(std::string key, std::uint
   if (manifest->tables.empty()) {
     // Its shards may already upload files, or count on stored ones, that it has not listed yet.
     CO_ASSIGN_OR_RETURN(const auto job, co_await context_.jobs.find_job(manifest->id, stop_));
-    if (job && !job->is_finished()) {
+    CO_ASSIGN_OR_RETURN(const auto leased_backups, co_await list_leased_backups(context_, *store_, stop_));
+    if ((job && !job->is_finished()) || leased_backups.contains(manifest->id)) {
       co_return make_error(ErrorCode::unavailable, "backup {} has not listed its files yet", manifest->id);
     }
   }
