@@ -81,6 +81,10 @@ Task<> FileVerifier::verify_on_shard(NodeId node, ShardIndex shard) {
       last_error_ = file.error_or(last_error_);
       co_return;
     }
+    while (job_.get_record().kind == JobKind::backup &&
+           context_.get_topology()->get_cluster().is_upload_paused && !stop_.stop_requested()) {
+      co_await sleep_for(RunningJob::retry_delay, stop_);
+    }
     const VerifyFileRequest request{job_.get_record().status.location, manifest_key_, **file};
     const rpc::CallOptions options{.timeout = compute_download_timeout(request.file.size_bytes),
                                    .stop = stop_};

@@ -40,6 +40,25 @@ Task<Result<>> check_file_object(ObjectStore& store, storage::FileInfo file, std
       [&]() -> Task<Result<>> { co_return checksum.verify(file); }, stop);
 }
 
+// A store with checksums of its own lists a corrupt object, but fails every read of it.
+Task<Result<>> check_reused_object(ObjectStore& store, const VerifyFileRequest& request,
+                                   std::stop_token stop) {
+  constexpr int max_read_attempt_count = 3;
+  constexpr Duration read_retry_delay = 1s;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<> result = co_await check_file_object(store, request.file, stop);
+    if (result || is_permanent_error(result.error())) {
+      co_return result;
+    }
+    // An outage of the store marks no object.
+    CO_RETURN_IF_ERROR(co_await read_manifest_header(store, request.manifest_key, stop));
+    if (attempt_count == max_read_attempt_count) {
+      co_return std::unexpected(co_await mark_object_corrupt(store, request.file.id, result.error(), stop));
+    }
+    co_await sleep_for(read_retry_delay, stop);
+  }
+}
+
 }  // namespace
 
 Task<> drive_verification(BackupContext& context, RunningJob& job) {
@@ -59,8 +78,11 @@ Task<Result<FileVerification>> verify_file(BackupContext& context, VerifyFileReq
   const StopScope scope(context.runtime.executor, call.stop, call.deadline);
   // A node that lacks the mount of a directory must not report the files as missing.
   CO_RETURN_IF_ERROR(co_await store->get_object_size(request.manifest_key, scope.get_token()));
-  const Result<> result = co_await run_in_class(
-      SchedulingClass::backup, [&] { return check_file_object(*store, request.file, scope.get_token()); });
+  const Result<> result = co_await run_in_class(SchedulingClass::backup, [&] {
+    return request.manifest_key.starts_with(pending_directory)
+               ? check_reused_object(*store, request, scope.get_token())
+               : check_file_object(*store, request.file, scope.get_token());
+  });
   context.runtime.sync_points.mark("backup.file_verified");
   if (!result && !is_permanent_error(result.error())) {
     co_return std::unexpected(result.error());
