@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import subprocess
 
 import pytest
 
 from tests.integration.conftest import run_checked_cluster
 from tests.integration.test_backup import list_backups, wait_until_state
+from tests.integration.test_backup_hung_mount import hang_mount_during_backup
 from tests.integration.test_commands import create_rows
 from tests.integration.test_full_disks import fill_file_system
 from tests.integration.test_recovery import replace_directory
@@ -85,3 +87,31 @@ def test_a_backup_is_kept_for_a_cluster_that_cannot_write_a_lease(tmp_path, star
     with contextlib.suppress(CommandError):
         source.run("backup", "delete", location, backup["id"])
     check_promise(list_backups(source, location), "a backup was deleted during its restore")
+
+
+@pytest.mark.known_bug("backup-reads-ignore-throttle")
+def test_the_throttle_limits_the_reads_of_reused_objects(tmp_path, start_cluster, connect):
+    cluster = start_cluster(node_count=1, shard_count=1)
+    create_rows(connect(cluster), replication_factor=1)
+    total_bytes = cluster.run("backup", "create", tmp_path / "backups")["total_bytes"]
+    assert total_bytes > 100
+    cluster.run("throttle", "--upload", 1)
+    job = None
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        job = cluster.run("backup", "create", tmp_path / "backups", timeout_seconds=60)
+    check_promise(job is None, f"a backup read {total_bytes} bytes within 60 s at a limit of 1 byte/s")
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+@pytest.mark.known_bug("backup-hung-mount-has-no-message")
+def test_a_job_names_its_hung_mount(tmp_path, start_cluster, connect):
+    cluster = start_cluster(node_count=1, shard_count=1)
+    create_rows(connect(cluster), replication_factor=1)
+    with hang_mount_during_backup(cluster, tmp_path / "backups") as job:
+
+        def get_message():
+            return cluster.run("backup", "status", job["id"])["message"]
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(get_message, "the job has a message", 20)
+        check_promise(get_message(), "the job names no cause after 20 s")
