@@ -13,7 +13,10 @@ Ids: import-deletes-list-appends, import-doubles-list-appends, import-retry-doub
 Rejected: deriving list positions from `USING TIMESTAMP` in the server, which would merge two equal prepends that Cassandra keeps apart. Also rejected: leaving out all elements
 newer than the tool's start, which loses those of a client whose clock is ahead.
 
-**Tests.** The five tests of `tests/integration/test_copy_tool.py` fail without the change.
+An independent check of this change found two regressions. The wait lasted the whole 20 s for elements that an application had just replaced, so 40 rows took 86 s instead of 8;
+the tool now reads such a list from the source again. And with `--whole-collections`, an append that only Cassandra got stopped every run; that list is now copied whole.
+
+**Tests.** Each test of `tests/integration/test_copy_tool.py` fails without its part of the change.
 
 **Cost.** A copy that starts within 20 s of the last write to only Cassandra waits for the rest of that time. The tool now reads each target list's values, and not only its timestamps.
 

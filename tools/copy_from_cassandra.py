@@ -126,19 +126,21 @@ def select_timed_elements(
     return [element for element in elements if element.timestamp <= timestamp]
 
 
-def select_untimed_elements(cell: Cell, target: list[ListElement]) -> list[ListElement]:
-    """Returns the elements that precede those which applications have written to both clusters."""
-    timestamp = cell.liveness.timestamp
+def select_untimed_elements(copy: ListCopy, target: list[ListElement]) -> list[ListElement]:
+    """Leaves out the last elements if applications have written them to both clusters."""
+    timestamp = copy.cell.liveness.timestamp
     if has_earlier_copy(target, timestamp):
         return []
-    values = split_values(cell.value[4:])
-    appended_values = [element.value for element in target if element.timestamp > timestamp]
-    copied_count = max(len(values) - len(appended_values), 0)
-    if sorted(values[copied_count:]) != sorted(appended_values):
+    values = split_values(copy.cell.value[4:])
+    appended_values = Counter(element.value for element in target if element.timestamp > timestamp)
+    if appended_values - Counter(values):
         raise ValueError(
-            f"a list in column {cell.column} ends differently in the two clusters; "
-            "with --whole-collections, stop the writes to lists during the copy"
+            f"column {copy.cell.column} of the row with the key {[part.hex() for part in copy.key]} has "
+            "elements that the source lacks; write that list to both clusters, and stop the writes to lists"
         )
+    copied_count = len(values) - appended_values.total()
+    if Counter(values[copied_count:]) != appended_values:
+        copied_count, timestamp = len(values), max(target).timestamp
     return [ListElement(timestamp, value) for value in values[:copied_count]]
 
 
@@ -356,31 +358,43 @@ class TableCopier:
             }
         return [rows[index] for index in range(len(statements))]
 
+    def build_list_query(self, copy: ListCopy) -> Write:
+        column = copy.cell.column
+        return Write(
+            f"SELECT {column}, WRITETIME({column}) FROM {self.name} WHERE {copy.condition}", copy.key
+        )
+
+    def remove_replaced_elements(self, copy: ListCopy) -> ListCopy:
+        """Keeps the elements that the source still has."""
+        query = prepare_statement(self.source, self.build_list_query(copy).text)
+        current = set(split_list(*(self.source.execute(query, copy.key).one() or (None, None))))
+        kept = [
+            entry for entry in split_list(copy.cell.value, copy.cell.element_timestamps) if entry in current
+        ]
+        value = serialize_collection([entry.value for entry in kept], len(kept))
+        timestamps = serialize_collection([encode_integer(entry.timestamp, 8) for entry in kept], len(kept))
+        return copy._replace(cell=copy.cell._replace(value=value, element_timestamps=timestamps))
+
     def select_elements(
         self, copies: list[ListCopy], read_time: float
     ) -> Iterator[tuple[ListCopy, list[ListElement]]]:
         """Leaves out the lists that need no write."""
         while copies:
-            queries = [
-                Write(
-                    f"SELECT {cell.column}, WRITETIME({cell.column}) FROM {self.name} WHERE {condition}", key
-                )
-                for cell, condition, key in copies
-            ]
+            queries = list(map(self.build_list_query, copies))
             delayed_copies = []
             for copy, rows in zip(copies, self.execute_idempotent(queries), strict=True):
                 target = split_list(*(rows.one() or (None, None)))
                 elements = (
-                    select_untimed_elements(copy.cell, target)
+                    select_untimed_elements(copy, target)
                     if copy.cell.element_timestamps is None
                     else select_timed_elements(copy.cell, target, read_time)
                 )
                 if elements is None:
-                    delayed_copies.append(copy)
+                    delayed_copies.append(self.remove_replaced_elements(copy))
                 elif elements:
                     yield copy, elements
             if copies := delayed_copies:
-                time.sleep(0.5)
+                time.sleep(0.1)
 
     def copy_lists(self, copies: list[ListCopy], read_time: float) -> None:
         pending = list(self.select_elements(copies, read_time))

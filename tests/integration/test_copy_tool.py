@@ -87,6 +87,35 @@ def test_copy_of_whole_collections_does_not_repeat_an_append(migration):
         assert migration.read_copied_list() == [1, 2, 2]
 
 
+def test_copy_does_not_wait_for_elements_that_were_replaced(migration, monkeypatch):
+    replacement = "UPDATE fleet.trucks USING TIMESTAMP %s SET stops = [4] WHERE id = 1"
+    timestamp = time.time_ns() // 1000
+    migration.execute_on_both(APPEND, (timestamp, 3))
+    migration.target.execute(replacement, [timestamp + 100])
+    read_count = 0
+    execute_concurrent = copy_from_cassandra.execute_concurrent
+
+    def replace_after_the_first_read(session, statements, **options):
+        nonlocal read_count
+        if any(query.query_string.startswith("SELECT") for query, _ in statements):
+            if read_count == 0:
+                migration.source.execute(replacement, [timestamp + 100])
+            read_count += 1
+        return execute_concurrent(session, statements, **options)
+
+    monkeypatch.setattr(copy_from_cassandra, "execute_concurrent", replace_after_the_first_read)
+    migration.copy_table()
+    assert (migration.read_copied_list(), read_count) == ([4], 2)
+
+
+def test_copy_of_whole_collections_has_an_append_that_the_target_missed(migration):
+    migration.execute_on_both(APPEND, (2000, 3))
+    migration.source.execute(APPEND, (3000, 4))
+    for _ in range(2):
+        migration.copy_table(whole_collections=True)
+        assert migration.read_copied_list() == [1, 2, 3, 4]
+
+
 def test_copy_of_whole_collections_refuses_a_list_that_differs(migration):
     migration.target.execute(APPEND, (2000, 3))
     with pytest.raises(ValueError, match="stop the writes to lists"):
