@@ -1,17 +1,19 @@
 """Open bugs of storage and of the read path."""
 
+import contextlib
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cassandra import ReadFailure
+from cassandra import ReadFailure, Unavailable, WriteTimeout
 
 from tests.integration.test_block_salvage import count_lost_rows
 from tests.integration.test_huge_row import write_huge_row
 from tests.integration.test_memory_bounds import create_table, write_rows
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import CommandError
+from tools.faults.network import drop_packets
+from tools.local_cluster import CommandError, wait_until
 
 
 @pytest.mark.known_bug("N19", is_race=True)
@@ -56,6 +58,31 @@ def test_count_of_a_partition_of_2_mebibytes_sees_whole_batches(start_cluster, c
                 counts.add(session.execute("SELECT count(*) FROM k.t WHERE p = 0 USING TIMEOUT 2m").one()[0])
             write.result()
             check_promise(counts <= {2000}, f"the counts were {counts}")
+
+
+@pytest.mark.known_bug("slice-read-repair-tears-batch", is_race=True)
+def test_read_of_one_row_does_not_spread_half_of_an_update(start_cluster, connect):
+    cluster = start_cluster(shard_count=1)
+    create_table(connect(cluster), 3, "v int")
+    cluster.run("balancer", "pause")  # The fourth node only coordinates.
+    cluster.add_nodes(1)
+    session = connect(cluster)
+    wait_until(lambda: len(session.get_pool_state()) == 4, "the driver has connected to every node")
+    addresses = [node.host for node in cluster.get_nodes()]
+    hosts = [session.cluster.metadata.get_host(address) for address in addresses]
+    update = "UPDATE k.t SET v = %s WHERE p = 0 AND c IN (0, 1)"
+    session.execute(update, [0], host=hosts[3])
+    for version in range(1, 9):
+        with drop_packets(addresses[3:], addresses[1:3], is_one_way=False):
+            write = session.execute_async(update, [version], host=hosts[3])
+            for _ in range(20):
+                session.execute("SELECT v FROM k.t WHERE p = 0 AND c = 0", host=hosts[0])
+            results = [
+                set(session.execute("SELECT v FROM k.t WHERE p = 0", host=host)) for host in hosts[1:3]
+            ]
+        check_promise(all(len(values) == 1 for values in results), f"the reads returned {results}")
+        with contextlib.suppress(Unavailable, WriteTimeout):
+            write.result()
 
 
 @pytest.mark.known_bug("N38")
