@@ -7,6 +7,7 @@ replays it.
 import argparse
 import os
 import re
+import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +23,8 @@ def run_fuzzer(target: str, duration_seconds: int, seed: int) -> bool:
     directory = BUILD_DIRECTORY / "runs" / target
     corpus = directory / "corpus"
     corpus.mkdir(parents=True, exist_ok=True)
+    for regression in (REPOSITORY / "tests/fuzz/regressions").glob(f"{target}/*"):
+        shutil.copy(regression, corpus)
     flags = [f"-max_total_time={duration_seconds}", f"-seed={seed}", f"-timeout={INPUT_TIMEOUT_SECONDS}"]
     with (directory / "log").open("w") as log_file:
         process = subprocess.run(

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include "base/codec.h"
 #include "storage/backoff.h"
@@ -18,6 +19,7 @@ struct ManifestFrame {
 };
 
 constexpr std::uint64_t max_checkpoint_bytes = 4 * gibibyte;
+constexpr std::uint64_t checkpoint_buffer_growth = 2;
 
 Result<Bytes> compress_checkpoint(BytesView bytes) {
   Bytes output(ZSTD_compressBound(bytes.size()), '\0');
@@ -29,11 +31,17 @@ Result<Bytes> compress_checkpoint(BytesView bytes) {
   return output;
 }
 
+// The buffer grows with the decoded data, because the size in the frame's header can be damaged.
 Result<Bytes> decompress_checkpoint(BytesView bytes) {
-  if (const std::uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
-      size <= max_checkpoint_bytes) {
-    if (Bytes output(size, '\0'); ZSTD_decompress(output.data(), size, bytes.data(), bytes.size()) == size) {
+  const std::uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  for (Bytes output; size <= max_checkpoint_bytes && output.size() < size;) {
+    output.resize(std::min(size, checkpoint_buffer_growth * std::max(output.size(), bytes.size())));
+    const std::size_t status = ZSTD_decompress(output.data(), output.size(), bytes.data(), bytes.size());
+    if (status == size) {
       return output;
+    }
+    if (ZSTD_getErrorCode(status) != ZSTD_error_dstSize_tooSmall) {
+      break;
     }
   }
   return make_error(ErrorCode::corruption, "the manifest checkpoint of {} bytes is malformed", bytes.size());
