@@ -2,9 +2,76 @@
 
 What is known to be missing, slow or left alone. The figures are in the entries named.
 
-## Safety
+## State of every bug
 
-No wrong answer is known under the conditions in the README, which exclude very late writes. These are the limits of those conditions:
+Each fix since `ad0f51c` has its own entry; search this directory for its id. `tests/known_bugs` has an expected failure for each open bug, unless its row says "no test".
+
+| State | Ids |
+|---|---|
+| Fixed | N2-N6, N8-N15, N20-N23, N25-N32, N34-N36, N39, N40, N43-N46, N48-N50, N52-N55, N57, N58, N60, N61, N63, N64; K13, K14, K20, K37, K44, K112; L2-L7, L9, L11, L12, L15, L17, L20; U1, U3 |
+| Fixed by `ad0f51c`: its script or test passes | N1, N16, N24, N37, N41, N42, N47, N56; K1-K12, K15, K26-K29, K31-K34, K39-K42, K52, K53, K65, K66, K68-K72, K74, K79, K88, K90, K99, K106, K118; U2 |
+| Fixed by `ad0f51c` according to its entries or its code, and not run again | K30, K48, K49, K64, K94, K95, K98, K102-K105, K108, K109 |
+| Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
+| Limits, not bugs | K45, K55-K58, K86, K91 |
+
+Later finds that are fixed: repair-skips-replica, wait-misses-backlog, truncate-during-factor-increase, write-fails-truncate, removal-during-floor-raise,
+deletion-fails-backup, moved-pins-share-one-node, roles-restore-does-nothing, three of the [import of lists](import-of-lists.md), speculative-truncate-runs-late,
+added-field-invalid-at-stale-node, removed-node-starts-first, batch-log-blocks-removal, repair-refuses-ready-node, copy-starts-as-original,
+bumped-etcd-resumes-jobs, other-cluster-deletes-uploads and manifest-declared-size.
+
+Regressions of these fixes, found by independent checks and fixed: upgrade-invalidates-prepared, concurrent-conditional-ddl-fails, list-removal-removes-other-scale,
+etcd-rotates-to-dead-member, orphan-revives-deleted-rows, orphans-fill-disk, accepted-rollback-blocks-file-replacement, unreadable-object-stops-backups,
+import-stalls-on-replaced-lists and import-never-ends-after-rollout.
+
+### Open losses and wrong answers
+
+| Id | What remains | Next step |
+|---|---|---|
+| N18, N19 | A request that reads over 1 MiB of a partition takes several rounds, and can see half of a batch. Read repair of a slice can spread half of an update | Snapshots that replicas keep between rounds |
+| N59 | A statement without a client timestamp that the network delays on an open connection | None known: it equals a new one. Statements within 100 ms, and alterations within 1 s, may also commit in either order |
+| K38 | An altered type that is created again. Also the regression recreated-type-invalidates-prepared, which is an error and was kept because K38 stored wrong values | [prepared-value-changed-type](prepared-value-changed-type.md) |
+| K18, K22 | A rollback without a witness. Not tried | Peers store the positions that they saw; clear `is_initial` before the first write |
+| N62 | A node that is rolled back by one boot together with etcd (rollback-with-etcd-votes). Not tried | A random id for each boot |
+| N7 | A removed node starts alone after a restore of etcd | No node serves after its start until a majority answers |
+| K21 | A minority no longer forks a tablet, but diverged records are not detected | A history hash in each record |
+| K19 | etcd and all disks are rolled back together | Needs an outside witness |
+| K35, K36, K46, K47, K67 | See [open-request-bugs](open-request-bugs.md); only K47's `bigint` is fixed | There |
+| K25, expiry-drops-deletion | A write later than the grace period, now 10 days, or than the default TTL | A cell would have to remember that it replaced a tombstone |
+| N17 | Files of format 1 above 1 MiB. No test: the fixtures cannot write one | Rewrite them in the background |
+| K23 | Shards under 4 GiB, and the rewrites at boot | [log-write-shares-sector](log-write-shares-sector.md) |
+| K24 | A damaged footer or root, and files of format 1 | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
+| K16 | A pause of another cluster, a removed node or a mount. No test: it needs a pause of 10 minutes between two instructions | [paused-deletion](paused-deletion.md) |
+| K17 | A reader that may not write a lease | [backup-leases](backup-leases.md) |
+| import-races-whole-lists, import-keeps-emptied-rows | See [import-of-lists](import-of-lists.md). No test: a late write of an earlier run, and version numbers as timestamps | There |
+| K43, K51, K100 | `allow_auto_snapshot` only warns; `compact --detach` is forgotten; a restore omits grants silently | Show the real value; a flag in `ReplicaDescriptor`; a note in the job |
+
+### Open outages
+
+| Id | What remains |
+|---|---|
+| K54 | The revocation now fails and names the cut-off node, which still honours the old right. Its regression test shows that |
+| N33, N38, N51 | The work of one row is unbounded; statements that use a huge column; a capture needs a flush |
+| K83, K84, K85, L19, K101, K107, K134, L18 | Not tried |
+| backup-reads-ignore-throttle | A regression of K13, kept because a `complete` backup that cannot be restored is worse |
+| backup-hung-mount-has-no-message, restart-fails-node-requests | Not tried. The Node.js driver repeats a request only after `Unavailable` |
+| spark-fails-on-empty-page, restart-aborts-spark-sql | No test: each needs Spark for a minute or more. A page without a row also outlasts the Java driver's 2 s |
+| K73, K75-K78, K89, K92, K97 | Partly fixed by `ad0f51c`, or not reproduced. No test. K89 needs etcd 3.4.31; K92 keeps the documented limit but not the brief's; K97 only warns |
+| U4-U8, K50, K59-K63, K80-K82, K87, K93, K96, K110, L10, L13, L14, L16, L21 | Not examined again, and no test. Most need load on idle cores. The sections below have their last state |
+| K111, K113-K117, K119-K133, K135 | Loosened or missing checks that are unchanged. The 60-minute fault run and the run under ThreadSanitizer are still due |
+
+### Leads
+
+None of these was run, or it was seen only once or twice.
+
+- A rebuilding replica may flush files at epoch 0, which then count as repaired. At RF 2 or 4, a repair that outlasts a node's rollback still counts.
+- A suspension that stops the monotonic clock may give stale timestamps, and hide a restore of etcd.
+- A node that missed a raise of the lifetime bound may purge early after a restore of etcd. Without etcd, writes that raise it may starve others.
+- An abandoned `DROP IF EXISTS` whose repetition did nothing leaves no record, so it may drop a table that is restored later.
+- `restore --partition` restores nothing for a short tuple key or an IPv4-mapped `inet`. A `--table` schedule stops once one table is dropped.
+- `wait` returns before a raised floor is repaired. `replaces` skips the capacity check. A node with wrong S3 keys adopts pins that it cannot upload.
+- Importing rows without values raises the lifetime bound to 57 years. `sstable_fuzzer` no longer covers the checksums of format 1.
+
+## Safety
 
 - Cluster time is not stored, so a restart of all nodes adopts the majority's clocks. With a node absent, one slow clock can then put it up to
   0.9 s behind the true time, but never behind its own earlier value, because the nodes first wait out that difference
