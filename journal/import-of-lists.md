@@ -14,7 +14,8 @@ Rejected: deriving list positions from `USING TIMESTAMP` in the server, which wo
 newer than the tool's start, which loses those of a client whose clock is ahead.
 
 An independent check of this change found two regressions. The wait lasted the whole 20 s for elements that an application had just replaced, so 40 rows took 86 s instead of 8;
-the tool now reads such a list from the source again. And with `--whole-collections`, an append that only Cassandra got stopped every run; that list is now copied whole.
+the tool now reads such a list from the source again. And with `--whole-collections`, an append that only Cassandra got stopped every run.
+Copying that list whole undid a concurrent replacement, as a second check showed. So the tool still stops, but now names the row, which the user can write to both clusters.
 
 **Tests.** Each test of `tests/integration/test_copy_tool.py` fails without its part of the change.
 

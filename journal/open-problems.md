@@ -21,7 +21,7 @@ bumped-etcd-resumes-jobs, other-cluster-deletes-uploads and manifest-declared-si
 
 Regressions of these fixes, found by independent checks and fixed: upgrade-invalidates-prepared, concurrent-conditional-ddl-fails, list-removal-removes-other-scale,
 etcd-rotates-to-dead-member, orphan-revives-deleted-rows, orphans-fill-disk, accepted-rollback-blocks-file-replacement, unreadable-object-stops-backups,
-import-stalls-on-replaced-lists and import-never-ends-after-rollout.
+import-stalls-on-replaced-lists, import-undoes-list-replacement and import-never-ends-after-rollout (by an error that names the row and the remedy).
 
 ### Open losses and wrong answers
 

@@ -133,14 +133,12 @@ def select_untimed_elements(copy: ListCopy, target: list[ListElement]) -> list[L
         return []
     values = split_values(copy.cell.value[4:])
     appended_values = Counter(element.value for element in target if element.timestamp > timestamp)
-    if appended_values - Counter(values):
-        raise ValueError(
-            f"column {copy.cell.column} of the row with the key {[part.hex() for part in copy.key]} has "
-            "elements that the source lacks; write that list to both clusters, and stop the writes to lists"
-        )
-    copied_count = len(values) - appended_values.total()
+    copied_count = max(len(values) - appended_values.total(), 0)
     if Counter(values[copied_count:]) != appended_values:
-        copied_count, timestamp = len(values), max(target).timestamp
+        raise ValueError(
+            f"column {copy.cell.column} of the row with the key {[part.hex() for part in copy.key]} ends "
+            "differently in the two clusters; stop the writes to lists, and write that list to both clusters"
+        )
     return [ListElement(timestamp, value) for value in values[:copied_count]]
 
 

@@ -108,12 +108,14 @@ def test_copy_does_not_wait_for_elements_that_were_replaced(migration, monkeypat
     assert (migration.read_copied_list(), read_count) == ([4], 2)
 
 
-def test_copy_of_whole_collections_has_an_append_that_the_target_missed(migration):
-    migration.execute_on_both(APPEND, (2000, 3))
-    migration.source.execute(APPEND, (3000, 4))
-    for _ in range(2):
+def test_copy_of_whole_collections_does_not_undo_a_replacement(migration):
+    replacement = "UPDATE fleet.trucks USING TIMESTAMP 2000 SET stops = [1] WHERE id = 1"
+    migration.target.execute(replacement)
+    with pytest.raises(ValueError, match="00000001"):
         migration.copy_table(whole_collections=True)
-        assert migration.read_copied_list() == [1, 2, 3, 4]
+    migration.source.execute(replacement)
+    migration.copy_table(whole_collections=True)
+    assert migration.read_copied_list() == [1]
 
 
 def test_copy_of_whole_collections_refuses_a_list_that_differs(migration):
