@@ -7,8 +7,9 @@
 **Cause.** All rows of one read were evaluated without a yield.
 
 **Fix.** The page builder suspends between rows after 10 ms, and resumes in the same result, so that a yield does not split the
-read of a partition. After 100 such slices it leaves the rest to a later read, so the page can end, or the statement notices a
-closed connection.
+read of a partition.
+After 1 s it ends if its connection has closed. A first version left the rest of the result to a later read after 1 s, so that the
+page could end. An independent check showed that a slow aggregate then saw half of a batch. A page can therefore exceed 1 s.
 
 **Test.** `test_other_requests_are_answered_during_decimal_arithmetic`; the model test of paging suspends at random rows.
 

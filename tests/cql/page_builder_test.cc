@@ -263,9 +263,6 @@ class Paging : public SchemaFixture {
         bool needs_next = false;
         do {
           needs_next = builder.add_result(result, now, [&] { return yield_random() % 3 == 0; });
-          if (builder.is_suspended() && yield_random() % 16 == 0) {
-            builder.request_pause();
-          }
         } while (builder.is_suspended());
         if (!needs_next) {
           break;

@@ -37,8 +37,6 @@ class PageBuilder {
   // repeats the call with the same `result`, and only the last return value counts.
   bool add_result(const PackedResult& result, WallSeconds now, std::function<bool()> should_yield = {});
   [[nodiscard]] bool is_suspended() const { return suspended_reader_.has_value(); }
-  // Makes a suspended builder leave the rest of its result to a later read, as soon as it can.
-  void request_pause() { pause_bytes_ = 0; }
   [[nodiscard]] Page finish_page();
 
  private:

@@ -34,10 +34,19 @@ Task<CqlResult<>> wait_for_memory(const ExecutionContext& context, ResultBudget:
   return reserve_result_memory(context, memory, read_bytes * reservation_factor, timeout);
 }
 
+CqlResult<> check_scan_stop(const ExecutionContext& context, Duration elapsed) {
+  if (elapsed >= page_time_limit && context.stop.stop_requested()) {
+    return make_cql_error(CqlErrorCode::overloaded, "The scan ended because the connection is closing");
+  }
+  return {};
+}
+
 // PageBuilder::add_result(), for rows whose selectors can take any time.
-Task<CqlResult<bool>> evaluate_result(Executor& executor, PageBuilder& builder, const PackedResult& result,
-                                      WallSeconds now) {
-  for (int slice_count = 1;; ++slice_count) {
+Task<CqlResult<bool>> evaluate_result(const ExecutionContext& context, PageBuilder& builder,
+                                      const PackedResult& result, WallSeconds now) {
+  Executor& executor = context.services.runtime.executor;
+  const TimePoint start_time = executor.get_time();
+  while (true) {
     const TimePoint yield_time = executor.get_deadline(evaluation_slice);
     const auto should_yield = [&] { return executor.should_yield() && executor.get_time() >= yield_time; };
     CO_ASSIGN_OR_RETURN(const bool needs_next,
@@ -46,10 +55,7 @@ Task<CqlResult<bool>> evaluate_result(Executor& executor, PageBuilder& builder, 
       co_return needs_next;
     }
     co_await yield();
-    // Not the elapsed time, because a pause of the process must not split the read of a partition.
-    if (slice_count * evaluation_slice >= page_time_limit) {
-      builder.request_pause();
-    }
+    CO_RETURN_IF_ERROR(check_scan_stop(context, executor.get_time() - start_time));
   }
 }
 
@@ -88,10 +94,7 @@ class SelectStatement final : public Statement {
            elapsed >= (builder->has_rows() ? page_time_limit : empty_page_time_limit))) {
         break;
       }
-      if (elapsed >= page_time_limit && context.stop.stop_requested()) {
-        co_return make_cql_error(CqlErrorCode::overloaded,
-                                 "The scan ended because the connection is closing");
-      }
+      CO_RETURN_IF_ERROR(check_scan_stop(context, elapsed));
       memory.set_bytes(builder->get_memory_bytes());
       read_bytes = choose_read_bytes(context, builder->get_min_read_bytes());
       if (!memory.try_grow(read_bytes * reservation_factor)) {
@@ -162,8 +165,8 @@ class SelectStatement final : public Statement {
       if (!is_system_table_ && is_plan_outdated(services, is_first_round)) {
         co_return std::unexpected(CqlError{.has_newer_schema = true});
       }
-      CO_ASSIGN_OR_RETURN(const bool needs_next, co_await evaluate_result(services.runtime.executor, builder,
-                                                                          outcome->result, *now));
+      CO_ASSIGN_OR_RETURN(const bool needs_next,
+                          co_await evaluate_result(context, builder, outcome->result, *now));
       if (!needs_next) {
         break;
       }
