@@ -16,8 +16,10 @@ from cassandra.query import SimpleStatement
 
 from tests.integration.cql_frames import connect_raw_client, encode_bytes, encode_query
 from tests.integration.test_cql_schema_changes import create_keyspace, execute_all
+from tests.integration.test_stored_formats import directory  # noqa: F401
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import kill_processes, open_driver_session, pause_processes, wait_until
+from tools.format_fixture.rows import KEYSPACE
+from tools.local_cluster import LocalCluster, kill_processes, open_driver_session, pause_processes, wait_until
 
 ONE_TABLET = "tablets = {'initial_count': 1}"
 
@@ -142,6 +144,18 @@ def test_a_prepared_statement_survives_an_identical_copy_of_an_altered_type(star
     check_promise(
         session.prepare(insert.query_string).query_id == insert.query_id, "the statement has another id"
     )
+
+
+@pytest.mark.known_bug("K38")
+def test_a_prepared_statement_survives_a_copy_of_a_table_from_format_version_1(directory):  # noqa: F811
+    text = f"SELECT k FROM {KEYSPACE}.positions LIMIT ?"
+    with LocalCluster(directory / "cluster") as cluster:
+        cluster.restart_nodes()
+        with open_driver_session(cluster.get_nodes()) as session:
+            first_id = session.prepare(text).query_id
+            definition = session.execute(f"DESCRIBE TABLE {KEYSPACE}.positions").one().create_statement
+            execute_all(session, f"DROP TABLE {KEYSPACE}.positions", definition)
+            check_promise(session.prepare(text).query_id == first_id, "the statement has another id")
 
 
 @pytest.mark.known_bug("K46")
