@@ -134,6 +134,7 @@ struct VerifyFileRequest {
   std::string location;
   std::string manifest_key;
   storage::FileInfo file;
+  bool marks_unreadable_object = false;  // As damaged, if the manifest is readable.
 };
 
 struct ImportProgress {

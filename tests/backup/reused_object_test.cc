@@ -40,5 +40,20 @@ TEST_F(ReusedObject, IsNotReadWhileBackupsArePaused) {
   cluster.expect_complete(backup);
 }
 
+TEST_F(ReusedObject, IsKeptThroughTransientReadErrors) {
+  take_backup();
+  const std::map<std::string, Duration> faults{{"injected", 20s}, {"GET failed: HTTP 503", 5min}};
+  for (const auto& [message, duration] : faults) {
+    cluster.get_store_disk().set_fault_hook([&](std::string_view operation, const std::string& path) {
+      return operation == "read" && path.ends_with(".sst") ? make_error(ErrorCode::io, "{}", message)
+                                                           : Result<>();
+    });
+    const BackupId backup = cluster.start_backup();
+    cluster.get_simulation().run_for(duration);
+    cluster.set_store_down(false);
+    EXPECT_EQ(cluster.expect_complete(backup).message, "") << message;
+  }
+}
+
 }  // namespace
 }  // namespace tabletdb::backup

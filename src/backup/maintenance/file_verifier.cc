@@ -13,6 +13,10 @@ namespace {
 constexpr std::size_t files_in_flight_for_each_shard = 2;
 // The job's record names this many objects, and the leader's log all of them.
 constexpr std::size_t max_named_object_count = 50;
+// A backup replaces an object whose reads fail for this long, which can fail the backup. An HTTP error status
+// nearly always means throttling or an outage.
+constexpr Duration unreadable_object_timeout = 30s;
+constexpr Duration refused_object_timeout = 1h;
 
 }  // namespace
 
@@ -65,6 +69,15 @@ Task<Result<std::optional<storage::FileInfo>>> FileVerifier::take_next_file() {
   co_return file;
 }
 
+void FileVerifier::record_read_failure(FileId file, const Error& error) {
+  if (job_.get_record().kind == JobKind::backup) {
+    ReadFailures& failures = read_failures_.try_emplace(file, context_.get_time()).first->second;
+    const Duration timeout =
+        error.message.contains("failed: HTTP ") ? refused_object_timeout : unreadable_object_timeout;
+    failures.is_persistent = context_.get_time() > failures.first_time + timeout;
+  }
+}
+
 void FileVerifier::record_damage(std::string damage) {
   context_.runtime.logger.error("{} {}: {}", job_.get_record().kind, job_.get_record().status.id, damage);
   ++damaged_file_count_;
@@ -85,16 +98,20 @@ Task<> FileVerifier::verify_on_shard(NodeId node, ShardIndex shard) {
            context_.get_topology()->get_cluster().is_upload_paused && !stop_.stop_requested()) {
       co_await sleep_for(RunningJob::retry_delay, stop_);
     }
-    const VerifyFileRequest request{job_.get_record().status.location, manifest_key_, **file};
+    const FileId id = (*file)->id;
+    const VerifyFileRequest request{job_.get_record().status.location, manifest_key_, **file,
+                                    read_failures_.contains(id) && read_failures_.at(id).is_persistent};
     const rpc::CallOptions options{.timeout = compute_download_timeout(request.file.size_bytes),
                                    .stop = stop_};
     const auto verification = co_await context_.call_shard(node, shard, request, options);
     if (!verification) {
+      record_read_failure(id, verification.error());
       queued_files_.push_back(request.file);
       last_error_.message =
           fmt::format("node {} cannot read a file: {}", context_.get_node_name(node), verification.error());
       co_return;
     }
+    read_failures_.erase(id);
     if (!verification->damage.empty()) {
       record_damage(verification->damage);
     }

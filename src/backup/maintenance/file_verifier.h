@@ -26,6 +26,12 @@ class FileVerifier {
   Task<Result<>> verify_files(const BackupManifest& manifest);
 
  private:
+  struct ReadFailures {
+    TimePoint first_time;
+    bool is_persistent = false;
+  };
+
+  void record_read_failure(FileId file, const Error& error);
   Task<Result<>> verify_remaining_files();
   // Returns nothing if no file remains.
   Task<Result<std::optional<storage::FileInfo>>> take_next_file();
@@ -41,6 +47,7 @@ class FileVerifier {
   ProgressCallback report_progress_;
   std::vector<const Capture*> unqueued_captures_;
   std::vector<storage::FileInfo> queued_files_;
+  std::map<FileId, ReadFailures> read_failures_;  // Of a backup: the files whose last read has failed.
   Semaphore queue_mutex_{1};
   std::uint64_t damaged_file_count_ = 0;
   std::multiset<std::string> named_damages_;

@@ -79,9 +79,8 @@ Task<Result<FileVerification>> verify_file(BackupContext& context, VerifyFileReq
   // A node that lacks the mount of a directory must not report the files as missing.
   CO_RETURN_IF_ERROR(co_await store->get_object_size(request.manifest_key, scope.get_token()));
   const Result<> result = co_await run_in_class(SchedulingClass::backup, [&] {
-    return request.manifest_key.starts_with(pending_directory)
-               ? check_reused_object(*store, request, scope.get_token())
-               : check_file_object(*store, request.file, scope.get_token());
+    return request.marks_unreadable_object ? check_reused_object(*store, request, scope.get_token())
+                                           : check_file_object(*store, request.file, scope.get_token());
   });
   context.runtime.sync_points.mark("backup.file_verified");
   if (!result && !is_permanent_error(result.error())) {
