@@ -22,7 +22,7 @@ for an hour, and is conditional on the records that it read. So a transaction th
 **Cost.** One to three more etcd reads for a usual statement. The first request of an idle connection whose client is behind by more than the
 time since another client's change is refused once; its repetition there succeeds.
 
-**Without client timestamps,** a statement that is read in the second after a pause of its shard counts as sent when the pause began.
+**Without client timestamps,** a statement that is read in the second after a pause of its shard is refused if its object was changed during that pause.
 
 **Not covered.** A statement without a timestamp that the network delays on a connection that stays open: the node cannot tell it from a new
 one. Statements that count as [concurrent](concurrent-conditional-statements.md).

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 
@@ -17,6 +18,8 @@ inline constexpr Duration statement_record_lifetime = 1h;
 struct StatementRecord {
   std::int64_t client_timestamp = 0;
   WallTime start_time;  // A lower bound of the cluster time when its coordinator began it.
+  std::vector<std::int64_t>
+      committed_timestamps;  // Of the last few statements, in the order of their commits.
 };
 
 }  // namespace tabletdb::topology

@@ -142,6 +142,37 @@ TEST_F(AbandonedStatement, SpeculativeCopyDoesNotTruncateAgain) {
   expect_row();
 }
 
+TEST_F(AbandonedStatement, SpeculativeCopyDoesNotUndoTheNextStatement) {
+  SimulatedClient delayed_client(cluster, 2);
+  const auto expect_refused_copy = [&](std::string_view first, std::string_view second) {
+    SCOPED_TRACE(first);
+    simulation.run_for(1s);
+    ASSERT_TRUE(run_with_timestamp(delayed_client, "SELECT key FROM system.local", get_time()));
+    const WallTime send_time = get_time();
+    ASSERT_TRUE(run_with_timestamp(client, first, send_time));
+    ASSERT_TRUE(run_with_timestamp(client, second, send_time + 1ms));
+    run_statement(insert);
+    EXPECT_THAT(run_with_timestamp(delayed_client, first, send_time),
+                FailsWithCql(CqlErrorCode::unavailable, "a copy of it"));
+    expect_row();
+  };
+  expect_refused_copy("TRUNCATE k.t", "TRUNCATE k.t");
+  expect_refused_copy("DROP TABLE IF EXISTS k.t", creation);
+  run_statement("DROP TABLE IF EXISTS k.t");  // The next drop changes nothing, so it leaves no record.
+  expect_refused_copy("DROP TABLE IF EXISTS k.t", creation);
+}
+
+TEST_F(AbandonedStatement, IsNotAssumedOfStatementsThatFollowAPause) {
+  SimulatedClient resumed_client(cluster, 2);
+  cluster.get_process(2).set_paused(true);
+  simulation.run_for(2s);
+  cluster.get_process(2).set_paused(false);
+  simulation.run_for(100ms);
+  for (SimulatedClient* sender : {&client, &resumed_client, &resumed_client, &resumed_client}) {
+    EXPECT_THAT(sender->run_query("TRUNCATE k.t"), SucceedsWithSuffix(""));
+  }
+}
+
 TEST_F(AbandonedStatement, IsNotAssumedOfAClientWithASlowClock) {
   SimulatedClient used(cluster, 1);
   SimulatedClient unused(cluster, 1);

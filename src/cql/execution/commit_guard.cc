@@ -13,8 +13,10 @@ namespace {
 constexpr Duration commit_timeout = 45s;
 // Statements that are sent at once can commit in any order. No driver's default timeout is this short.
 constexpr Duration max_concurrent_age = 1s;
-// Statements that create, truncate or drop an object must also be sent this close to each other.
+// Statements that create or truncate an object must also be sent this close to each other.
 constexpr Duration max_concurrent_object_gap = 100ms;
+// More than one object gets within max_concurrent_age.
+constexpr std::size_t max_committed_timestamp_count = 256;
 // Each takes a condition and a change of the transaction.
 constexpr std::size_t max_property_count = 32;
 
@@ -45,11 +47,13 @@ CommitGuard::CommitGuard(const ExecutionContext& context, CommitScope scope,
       send_time_(context.client_clock.estimate_send_time(
           record_.client_timestamp, context.evaluation.generator->get_default_timestamp())),
       deadline_(services_.runtime.executor.get_deadline(commit_timeout)) {
-  // Without a client timestamp, the statement can be from any time during a pause that has just ended.
-  const Duration delay = services_.schema_synchronizer.get_pause_detector().get_max_input_delay();
-  if (record_.client_timestamp == context.evaluation.generator->get_default_timestamp()) {
-    record_.client_timestamp -= delay / 1us;
-    send_time_ = context.client_clock.estimate_send_time(record_.client_timestamp, record_.client_timestamp);
+  const PauseDetector& pauses = services_.schema_synchronizer.get_pause_detector();
+  if (const Duration delay = pauses.get_max_input_delay();
+      delay > Duration::zero() &&
+      record_.client_timestamp == context.evaluation.generator->get_default_timestamp()) {
+    const Timestamp earliest_timestamp = record_.client_timestamp - (delay / 1us);
+    pause_start_time_ = context.client_clock.estimate_send_time(earliest_timestamp, earliest_timestamp);
+    pause_end_time_ = send_time_ - std::chrono::floor<WallTime::duration>(pauses.get_time_since_pause());
   }
 }
 
@@ -115,14 +119,17 @@ Task<Result<>> CommitGuard::check_order(topology::TransactionBuilder& transactio
   const bool is_overtaken = last && record_.client_timestamp < last->client_timestamp &&
                             send_time_ < last->start_time && last->start_time <= now;
   const bool is_concurrent =
-      is_overtaken && now - send_time_ < max_concurrent_age &&
+      is_overtaken && !scope_.is_drop && now - send_time_ < max_concurrent_age &&
       std::cmp_less(static_cast<std::uint64_t>(last->client_timestamp) - record_.client_timestamp,
                     tolerated_gap / 1us);
   // The speculative executions of a request have one timestamp, whichever is sent first.
-  const bool is_copy =
-      last && is_changed && scope_.properties.empty() && record_.client_timestamp == last->client_timestamp &&
-      record_.start_time != last->start_time && send_time_ < last->start_time + tolerated_gap;
-  if ((is_overtaken && !is_concurrent) || is_copy) {
+  const bool is_copy = last && is_changed && scope_.properties.empty() &&
+                       std::ranges::contains(last->committed_timestamps, record_.client_timestamp) &&
+                       record_.start_time != last->start_time &&
+                       send_time_ < last->start_time + tolerated_gap;
+  const bool is_overtaken_in_pause =
+      last && pause_start_time_ < last->start_time && last->start_time <= pause_end_time_;
+  if ((is_overtaken && !is_concurrent) || is_copy || is_overtaken_in_pause) {
     // After a conflict the transaction reads the other statement's change, and can find nothing left to do.
     const bool is_final = std::exchange(conflicting_start_time_, last->start_time) == last->start_time;
     if (is_final) {
@@ -134,8 +141,15 @@ Task<Result<>> CommitGuard::check_order(topology::TransactionBuilder& transactio
         "client timestamp is {} and that of the other is {}",
         name, record_.client_timestamp, last->client_timestamp);
   }
-  if (is_changed && !is_overtaken) {
-    transaction.write(topology::encode_entry(key, record_));
+  if (is_changed) {
+    topology::StatementRecord record = is_overtaken ? *last : record_;
+    std::vector<Timestamp>& timestamps = record.committed_timestamps;
+    timestamps = last.value_or(record_).committed_timestamps;
+    if (timestamps.size() >= max_committed_timestamp_count) {
+      timestamps.erase(timestamps.begin());
+    }
+    timestamps.push_back(record_.client_timestamp);
+    transaction.write(topology::encode_entry(key, record));
   }
   co_return {};
 }

@@ -15,6 +15,7 @@ struct CommitScope {
   std::vector<std::string> properties;
   // The transaction that changes such a key is the commit point.
   std::string_view commit_prefix = topology::schema_prefix;
+  bool is_drop = false;
 };
 
 // Returns the keyspace and the table of `resource`, if it has them, for CommitScope::objects.
@@ -52,6 +53,9 @@ class CommitGuard final : private topology::MetadataStore {
   ShardServices services_;
   topology::StatementRecord record_;
   WallTime send_time_;
+  // The pause of this shard during which a statement without a client timestamp can have been sent, if any.
+  WallTime pause_start_time_;
+  WallTime pause_end_time_;
   TimePoint deadline_;
   std::optional<WallTime> conflicting_start_time_;  // Of the statement that made the last attempt fail.
 };

@@ -27,6 +27,12 @@ class PauseDetector {
     return now - min_pause >= tick_time_ ? now - tick_time_ : Duration::zero();
   }
 
+  // REQUIRES: get_max_input_delay() is positive.
+  [[nodiscard]] Duration get_time_since_pause() const {
+    const TimePoint now = clock_.get_time();
+    return now - min_pause >= tick_time_ ? Duration::zero() : now - (backlog_end_time_ - backlog_duration);
+  }
+
  private:
   static constexpr Duration tick_interval = 500ms;
   static constexpr Duration min_pause = 1500ms;

@@ -112,6 +112,7 @@ class SchemaStatement final : public Statement {
     if (change_.kind == SchemaChangeKind::created) {
       scope.objects = {scope.objects.back()};  // It undoes nothing in a newer keyspace.
     }
+    scope.is_drop = change_.kind == SchemaChangeKind::dropped;
     return scope;
   }
 
