@@ -56,19 +56,9 @@ Task<Result<bool>> is_orphan_needed(Shard& shard, const storage::ReplicaDescript
       co_await store.list_prefix(topology::format_key(topology::accepted_loss_prefix, orphan.table), stop));
   for (const topology::KeyValue& entry : losses.entries) {
     CO_ASSIGN_OR_RETURN(const auto tablet, topology::decode_entry<topology::TabletRecord>(entry));
-    if (tablet.range.overlaps(orphan.range) && tablet.version > orphan.record_version) {
-      co_return true;
-    }
-  }
-  CO_ASSIGN_OR_RETURN(const topology::Listing nodes,
-                      co_await store.list_prefix(std::string(topology::rolled_back_node_prefix), stop));
-  const auto is_rolled_back = [&](const topology::ReplicaLocation& location) {
-    return location.node != shard.rpc->get_local_address().node &&
-           find_entry(nodes.entries, topology::format_key(topology::rolled_back_node_prefix, location.node))
-               .value.has_value();
-  };
-  for (const topology::TabletPointer& tablet : tablets) {
-    if (std::ranges::any_of(tablet->replicas, is_rolled_back)) {
+    if (tablet.range.overlaps(orphan.range) &&
+        tablet.version >= std::max(orphan.record_version, orphan.fence) &&
+        !entry.key.ends_with(shard.rpc->get_local_address().node.to_string())) {
       co_return true;
     }
   }
@@ -134,18 +124,18 @@ Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan,
 }  // namespace
 
 Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token stop) {
-  const topology::Transaction marker{
-      .changes = {{topology::format_key(topology::rolled_back_node_prefix, node), Bytes()}}};
-  while (!co_await shard.metadata_store->commit(marker, stop)) {
-    co_await sleep_for(recovery_retry_delay, stop);
-    CO_RETURN_IF_ERROR(check_stop(stop));
-  }
   std::vector<topology::TabletPointer> tablets = topology::list_records(*shard.view.get_snapshot()).tablets;
   std::erase_if(tablets, [node](const topology::TabletPointer& tablet) {
     return !std::ranges::contains(tablet->replicas, node, &topology::ReplicaLocation::node);
   });
   // The tablet can split or merge meanwhile.
   const auto update_range = [&](const topology::TabletPointer& listed) -> Task<Result<>> {
+    topology::Transaction marker{.changes = {topology::encode_accepted_loss(*listed)}};
+    marker.changes.front().key += "/" + node.to_string();
+    while (!co_await shard.metadata_store->commit(marker, stop)) {
+      co_await sleep_for(recovery_retry_delay, stop);
+      CO_RETURN_IF_ERROR(check_stop(stop));
+    }
     Token token = listed->range.get_first_token();
     while (const topology::TabletPointer tablet =
                shard.view.get_snapshot()->find_tablet(listed->table, token)) {

@@ -5,9 +5,8 @@
 
 namespace tabletdb::topology {
 
-// An empty value for each node that has accepted a rollback.
-inline constexpr std::string_view rolled_back_node_prefix = "tabletdb/losses/nodes/";
 // By table and range, the last TabletRecord with which a loss of data was accepted.
+// For an accepted rollback, the key ends in the node's id.
 inline constexpr std::string_view accepted_loss_prefix = "tabletdb/losses/tablets/";
 
 [[nodiscard]] inline KeyValue encode_accepted_loss(const TabletRecord& tablet) {

@@ -171,6 +171,11 @@ TEST_P(AcceptedRollbackTest, ARepairFromBeforeTheRollbackDoesNotCount) {
 
 TEST_P(AcceptedRollbackTest, RowsThatIntactReplicasHaveDeletedDoNotReturn) {
   cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2, .shard_count = 1});
+  // These rollbacks precede the table, so it loses nothing by them.
+  for (const std::size_t index : {0, 1}) {
+    accept_rollback(index, create_image(index));
+  }
+  run_for(5s);
   table_ = cluster_->create_table("rows", 1, 1, {.gc_grace = 1s});
   write_new_rows();
   const std::size_t source = cluster_->get_node_index(cluster_->list_tablets(table_.id)[0].replicas[0].node);
