@@ -141,7 +141,7 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
                shard.view.get_snapshot()->find_tablet(listed->table, token)) {
       topology::TabletRecord replacement = *tablet;
       replacement.repaired_version = 0;
-      replacement.repair_time = WallSeconds(1s);  // Overdue; 0 would mean a new tablet.
+      replacement.repair_time = topology::rolled_back_repair_time;
       // With an even count, a required repair would keep a damaged replica from being rebuilt.
       if (tablet->get_counted_slot_count() % 2 == 1) {
         replacement.required_repair_version = tablet->version + 1;

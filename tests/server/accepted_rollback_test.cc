@@ -248,5 +248,34 @@ TEST_P(AcceptedRollbackTest, OrphansThatExceedTheFreeSpaceAreCopied) {
   EXPECT_TRUE(cluster_->read_all_rows(table_) == rows_);
 }
 
+TEST_P(AcceptedRollbackTest, TheIntactBlocksOfTheOnlyCopyAreKept) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2, .shard_count = 1});
+  table_ = cluster_->create_table("rows", 2, 1, {.target_tablet_bytes = 8 * mebibyte});
+  const DiskImage image = create_image(1);
+  for (std::int64_t key = 0; key < 1000; ++key) {
+    Bytes& value = rows_[{key, 0}] = Bytes(kibibyte, '\0');
+    std::ranges::generate(value,
+                          [&] { return static_cast<char>(cluster_->get_simulation().get_random()()); });
+  }
+  cluster_->write_rows(table_, rows_);
+  flush_shard(0, 0);
+  run_for(5s);
+  cluster_->crash_node(1);
+  std::vector<std::string> damaged_paths;
+  for (const std::string& path : cluster_->get_disk(0).list_files("/data")) {
+    if (path.ends_with(".sst")) {
+      cluster_->get_disk(0).flip_bit(path, 0);
+      damaged_paths.push_back(path);
+    }
+  }
+  accept_rollback(1, image);
+  for (const std::string& path : damaged_paths) {
+    ASSERT_TRUE(
+        cluster_->get_simulation().run_until([&] { return !cluster_->get_disk(0).has_file(path); }, 600s));
+  }
+  run_for(1s);
+  EXPECT_GT(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
+}
+
 }  // namespace
 }  // namespace tabletdb::test

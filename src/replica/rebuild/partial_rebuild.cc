@@ -3,6 +3,7 @@
 #include "replica/tablet_records.h"
 #include "replica/transfer/snapshot_io.h"
 #include "storage/tablet/file_replacer.h"
+#include "topology/loss_markers.h"
 
 namespace tabletdb::replica {
 
@@ -92,7 +93,8 @@ class PartialRebuild {
     CO_RETURN_IF_ERROR(co_await replica_->flush(stop));
     CO_RETURN_IF_ERROR(co_await replica_->raise_fence(tablet->version));
     CO_ASSIGN_OR_RETURN(FileReplacement plan, plan_replacement(*tablet));
-    plan.keeps_intact_blocks = tablet->is_data_loss_accepted;
+    plan.keeps_intact_blocks =
+        tablet->is_data_loss_accepted || tablet->repair_time == topology::rolled_back_repair_time;
     const auto suspension = admission_.suspend_reads(*replica_);
     CO_RETURN_IF_ERROR(co_await try_replace_tablet(shard_.catalog, tablet, *tablet, stop));
     OpenSnapshotRequest request{*tablet, {}, get_incarnation(), plan.tokens};
