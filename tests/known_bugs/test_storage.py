@@ -95,6 +95,19 @@ def test_one_element_of_a_huge_collection_is_readable(start_cluster, connect):
         check_promise(False, str(error))
 
 
+@pytest.mark.known_bug("N38")
+def test_keys_of_a_table_with_a_huge_set_are_readable(start_cluster, connect):
+    session = connect(start_cluster(node_count=1, shard_count=1, disk_capacity="32GiB"))
+    create_table(session, 1, "s set<blob>")
+    update = session.prepare("UPDATE k.t USING TIMEOUT 2m SET s = s + ? WHERE p = 0 AND c = 0")
+    for index in range(1, 131):
+        session.execute(update, [{bytes([index]) * 2**20}])
+    try:
+        session.execute("SELECT p FROM k.t USING TIMEOUT 2m")
+    except ReadFailure as error:
+        check_promise(False, str(error))
+
+
 @pytest.mark.known_bug("K24")
 def test_accepted_loss_of_a_footer_keeps_the_blocks(start_cluster, connect):
     cluster = start_cluster(node_count=1, shard_count=1)
