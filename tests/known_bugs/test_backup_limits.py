@@ -115,3 +115,21 @@ def test_a_job_names_its_hung_mount(tmp_path, start_cluster, connect):
         with contextlib.suppress(TimeoutError):
             wait_until(get_message, "the job has a message", 20)
         check_promise(get_message(), "the job names no cause after 20 s")
+
+
+@pytest.mark.known_bug("unreadable-object-stalls-jobs")
+def test_a_verification_fails_on_an_object_that_stays_unreadable(tmp_path, start_cluster, connect):
+    cluster = start_cluster(node_count=1, shard_count=1)
+    create_rows(connect(cluster), replication_factor=1)
+    cluster.run("backup", "create", tmp_path / "backups")
+    stored_file = next(tmp_path.glob("backups/files/*"))
+    stored_file.unlink()
+    stored_file.mkdir()  # It is still listed, but every read fails.
+    job = cluster.run("backup", "verify", tmp_path / "backups", "--detach")
+
+    def has_failed():
+        return cluster.run("backup", "status", job["id"])["state"] == "failed"
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(has_failed, "the verification fails", 45)
+    check_promise(has_failed(), "the verification has not failed after 45 s")
