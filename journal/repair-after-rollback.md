@@ -14,7 +14,7 @@ A repair that began earlier does not raise `repaired_version` again.
 
 **A regression** was found by an independent test of this fix. A required repair raises the number of sources at an even RF, so at RF 2 the other node
 could not replace a damaged file, on which the repair failed. There the repair is now only made overdue (`TheOnlyOtherReplicaReplacesItsDamagedFile`).
-So at an even RF, a repair that outlasts both the stop and the rollback of a node still counts.
+That let an overlapping repair count again, as a further test showed. A repair now publishes nothing if the overdue mark appeared after its start.
 
 **Rejected.** Raising the local fences covers only the new files.
 

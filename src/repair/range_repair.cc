@@ -4,6 +4,7 @@
 
 #include "repair/batch_log_barrier.h"
 #include "repair/tablet_sync.h"
+#include "topology/loss_markers.h"
 
 namespace tabletdb::repair {
 
@@ -31,9 +32,13 @@ class RangeRepair {
     }
     const WallSeconds start_time = context_.runtime.cluster_clock.get_lower_bound_seconds();
     const WallSeconds horizon = start_time - table_->schema.options.gc_grace;
+    std::vector<TabletRange> rolled_back_ranges;
     // After this fence, no tombstone from before the horizon can reach a replica except by repair.
     CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
       tablet.next_purge_horizon = std::max(tablet.next_purge_horizon, horizon);
+      if (tablet.repair_time == topology::rolled_back_repair_time) {
+        rolled_back_ranges.push_back(tablet.range);
+      }
     }));
     CO_ASSIGN_OR_RETURN(const topology::RecordVersion fence, co_await raise_fences());
     CO_RETURN_IF_ERROR(co_await for_each_tablet(std::bind_front(&RangeRepair::sync_tablet, this), true));
@@ -51,6 +56,11 @@ class RangeRepair {
     CO_RETURN_IF_ERROR(co_await raise_fences());
     CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
       // A replica can have been rolled back since its comparison.
+      if (tablet.repair_time == topology::rolled_back_repair_time &&
+          std::ranges::none_of(rolled_back_ranges,
+                               [&](TabletRange range) { return range.contains(tablet.range); })) {
+        return;
+      }
       if (fence >= tablet.required_repair_version) {
         tablet.repaired_version = std::max(tablet.repaired_version, fence);
       }

@@ -151,21 +151,26 @@ TEST_P(AcceptedRollbackTest, RowsOfTabletsThatHaveMergedSinceAreKept) {
 }
 
 TEST_P(AcceptedRollbackTest, ARepairFromBeforeTheRollbackDoesNotCount) {
-  const DiskImage image = create_image_before_flushed_rows();
-  server::Shard& first = cluster_->get_shard(0);
-  first.runtime.sync_points.hold("repair.after_sync");
-  TaskGroup repairs(first.runtime.executor);
-  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
-    repairs.spawn([&, range = tablet.range]() -> Task<> {
-      std::ignore = co_await repair::repair_range(*first.coordinator, *first.catalog, table_.id, range, {});
-    });
-  }
-  run_for(1s);
-  accept_rollback(2, image);
-  first.runtime.sync_points.release_all();
-  cluster_->run([&](server::Shard&) { return repairs.join(); });
-  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
-    EXPECT_TRUE(tablet.repaired_version == 0 || !tablet.is_repair_required());
+  for (const std::uint32_t replication_factor : {2, 3}) {
+    create_cluster(replication_factor, replication_factor);
+    const DiskImage image = create_image(1);
+    server::Shard& first = cluster_->get_shard(0);
+    first.runtime.sync_points.hold("repair.after_sync");
+    TaskGroup repairs(first.runtime.executor);
+    for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+      repairs.spawn([&, range = tablet.range]() -> Task<> {
+        std::ignore = co_await repair::repair_range(*first.coordinator, *first.catalog, table_.id, range, {});
+      });
+    }
+    run_for(1s);
+    const auto fenced_tablets = cluster_->list_tablets(table_.id);
+    accept_rollback(1, image);
+    first.runtime.sync_points.release_all();
+    cluster_->run([&](server::Shard&) { return repairs.join(); });
+    for (const auto& [tablet, fenced] : std::views::zip(cluster_->list_tablets(table_.id), fenced_tablets)) {
+      EXPECT_TRUE(tablet.repaired_version == 0 || tablet.repaired_version > fenced.version)
+          << replication_factor;
+    }
   }
 }
 
