@@ -10,7 +10,8 @@
 deleted. That waits until the tablet serves again, and the file `rolled-back` carries it over restarts.
 
 The first version always copied, and a review showed that it revived rows that intact replicas had deleted and purged. Each accepted loss and each
-accepted rollback now leaves a key in etcd. Without such a key for the tablet, the orphan is only kept until all replicas are intact.
+accepted rollback now leaves a key in etcd. Without such a key for the tablet, the orphan is only kept until enough replicas for a rebuild are intact.
+Waiting for all of them kept the space while one node was down (`AnOrphanIsDeletedWhileOneOfThreeReplicasIsDown`).
 One key for each rolled-back node also counted for later tables, as an independent test showed, so a rollback leaves one for each tablet, with its version.
 
 An independent test then found that concurrent copies filled a disk that was 66% full, and none of them ended. A shard now copies one orphan at a

@@ -24,21 +24,28 @@ bool is_orphan(const topology::Topology& topology, const storage::ReplicaDescrip
 
 Task<Result<>> check_replicas_intact(Shard& shard, const topology::TabletRecord& tablet,
                                      std::stop_token stop) {
+  const topology::TablePointer table = shard.view.get_snapshot()->find_table(tablet.table);
+  std::size_t missing_count = table && table->get_stored_floor() == Consistency::one
+                                  ? tablet.replicas.size()
+                                  : tablet.get_required_source_count();
   for (const topology::ReplicaLocation& location : tablet.replicas) {
     CO_ASSIGN_OR_RETURN(const ShardAddress address, shard.coordinator->get_context().find_address(location));
-    CO_ASSIGN_OR_RETURN(const topology::ShardLoad load,
-                        co_await shard.rpc->call(address, topology::LoadRequest{}, {.stop = stop}));
+    const auto load = co_await shard.rpc->call(address, topology::LoadRequest{}, {.stop = stop});
     const auto is_replica = [&](const topology::ReplicaLoad& replica) {
       return replica.incarnation == location.incarnation && replica.range == tablet.range;
     };
-    if (!location.is_voter() || std::ranges::none_of(load.replicas, is_replica) ||
-        std::ranges::any_of(load.lost_replicas, is_replica)) {
-      co_return make_error(ErrorCode::unavailable,
-                           "the rows from before the rollback are kept until tablet {} has all its replicas",
-                           tablet.range);
+    if (load && location.is_voter() && std::ranges::any_of(load->replicas, is_replica) &&
+        std::ranges::none_of(load->lost_replicas, is_replica)) {
+      --missing_count;
+    }
+    if (missing_count == 0) {
+      co_return {};
     }
   }
-  co_return {};
+  co_return make_error(
+      ErrorCode::unavailable,
+      "the rows from before the rollback are kept until tablet {} has {} more intact replicas", tablet.range,
+      missing_count);
 }
 
 // False if the listed replicas have lost nothing, so that the rows of `orphan` could only undo deletions.

@@ -282,5 +282,19 @@ TEST_P(AcceptedRollbackTest, TheIntactBlocksOfTheOnlyCopyAreKept) {
   EXPECT_GT(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
 }
 
+TEST_P(AcceptedRollbackTest, AnOrphanIsDeletedWhileOneOfThreeReplicasIsDown) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .shard_count = 1});
+  table_ = cluster_->create_table("rows", 3, 1);
+  const auto replicas = cluster_->list_tablets(table_.id)[0].replicas;
+  const std::size_t source = cluster_->get_node_index(replicas[0].node);
+  const DiskImage image = create_image(source);
+  cluster_->begin_move(table_.id, {}, 0, cluster_->add_node());
+  ASSERT_TRUE(cluster_->run_until_settled());
+  cluster_->crash_node(cluster_->get_node_index(replicas[1].node));
+  accept_rollback(source, image);
+  EXPECT_TRUE(cluster_->get_simulation().run_until(
+      [&] { return cluster_->get_shard(source).storage->list_replicas().empty(); }, 30s));
+}
+
 }  // namespace
 }  // namespace tabletdb::test
