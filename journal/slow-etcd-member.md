@@ -13,4 +13,6 @@
 **A regression** was found by an independent test of this fix. With one silent member and slow commits, every second request went back to the silent
 one. The node now remembers a slow member for 10 s and a silent one for 5 minutes (`RequestsDoNotReturnFromASlowMemberToOneThatHasFailed`).
 
+After an outage every member counted as silent, so the first response now clears that (`RequestsLeaveASlowMemberAfterAnOutageOfAll`).
+
 **Limit.** The term still lapses if every member is that slow.

@@ -121,5 +121,14 @@ TEST_F(ScriptedEtcdTest, RequestsDoNotReturnFromASlowMemberToOneThatHasFailed) {
   EXPECT_EQ(std::ranges::count(gateway.request_urls, gateway.request_urls[0]), 1);
 }
 
+TEST_F(ScriptedEtcdTest, RequestsLeaveASlowMemberAfterAnOutageOfAll) {
+  gateway.responses = {
+      {{1ms, "no response"}}, {{1ms, "no response"}}, {{650ms, "{" + format_header(10) + "}"}}};
+  ASSERT_FALSE(run(store->get_value("key", {})));
+  ASSERT_TRUE(run(store->get_value("key", {})));
+  ASSERT_TRUE(run(store->get_value("key", {})));
+  EXPECT_NE(gateway.request_urls[2], gateway.request_urls[3]);
+}
+
 }  // namespace
 }  // namespace tabletdb::topology

@@ -240,6 +240,11 @@ class EtcdStore final : public MetadataStore {
   }
 
   void record_response(std::size_t index, Duration duration) {
+    // An outage of all members says nothing about any one of them.
+    if (std::ranges::all_of(latencies_,
+                            [](const Latency& latency) { return latency.duration >= request_timeout; })) {
+      std::ranges::fill(latencies_, Latency());
+    }
     if (duration <= slow_response_duration) {
       return;
     }
