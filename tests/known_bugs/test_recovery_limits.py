@@ -18,6 +18,7 @@ from tools.local_cluster import (
     build_server_command,
     kill_processes,
     pause_processes,
+    wait_until,
 )
 
 
@@ -157,6 +158,41 @@ def test_node_is_rolled_back_by_one_boot_together_with_etcd(start_cluster, conne
     cluster.restart_nodes("node1")
     cluster.restart_nodes("node3")
     check_row_count(connect(cluster))
+
+
+@pytest.mark.known_bug("N9")
+def test_rollback_after_an_accepted_loss_and_a_wipe_of_etcd(start_cluster, connect, tmp_path):
+    cluster = start_cluster(node_count=2, shard_count=1)
+    cluster.run("balancer", "pause")
+    create_rows(connect(cluster), replication_factor=1)
+
+    def move_tablets(source, destination):
+        for index, nodes in enumerate(list_replica_nodes(cluster)):
+            if nodes == [source]:
+                cluster.run(
+                    "tablet", "move", "fleet.trucks", f"1-{index}", "--from", source, "--to", destination
+                )
+        wait_until(lambda: list_replica_nodes(cluster) == [[destination]] * 2, "the moves have committed")
+
+    move_tablets("node2", "node1")
+    node = cluster.get_nodes()[0]
+    command = [*build_server_command(node.read_settings()), "--accept-rollback"]
+    image = create_image(node.pid, node.data_directory, tmp_path / "image")
+    move_tablets("node1", "node2")
+    cluster.kill_nodes("node2")
+    cluster.add_nodes(1)
+    cluster.run("node", "replace", "node2", "--with", "node3", "--accept-data-loss")
+    cluster.kill_nodes()
+    cluster.restart_nodes("node1", "node3")  # Saves the records.
+    restore_etcd(cluster, None)
+    cluster.restart_nodes("node1", "node3")
+    cluster.run("metadata", "rebuild")
+    cluster.kill_nodes()
+    replace_directory(node.data_directory, image)
+    check_start(command, "serves CQL")
+    cluster.restart_nodes("node1", "node3")
+    wait_until(lambda: not (node.data_directory / "rolled-back").exists(), "the recovery has ended")
+    check_row_count(connect(cluster), ROW_COUNT)
 
 
 @pytest.mark.known_bug("K83")
