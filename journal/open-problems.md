@@ -8,7 +8,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 
 | State | Ids |
 |---|---|
-| Fixed | N2-N6, N8-N15, N20-N23, N25-N32, N34-N36, N39, N40, N43-N46, N48-N50, N52-N55, N57, N58, N60, N61, N63, N64; K13, K14, K20, K37, K44, K112; L2-L7, L9, L11, L12, L15, L17, L20; U1, U3 |
+| Fixed | N2-N6, N8, N10-N15, N20-N23, N25-N32, N34-N36, N39, N40, N43-N46, N48-N50, N52-N55, N57, N58, N60, N61, N63, N64; K13, K14, K20, K37, K44, K112; L2-L7, L9, L11, L12, L15, L17, L20; U1, U3 |
 | Fixed by `ad0f51c`: its script or test passes | N1, N16, N24, N37, N41, N42, N47, N56; K1-K12, K15, K26-K29, K31-K34, K39-K42, K52, K53, K65, K66, K68-K72, K74, K79, K88, K90, K99, K106, K118; U2 |
 | Fixed by `ad0f51c` according to its entries or its code, and not run again | K30, K48, K49, K64, K94, K95, K98, K102-K105, K108, K109 |
 | Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
@@ -21,7 +21,11 @@ bumped-etcd-resumes-jobs, other-cluster-deletes-uploads and manifest-declared-si
 
 Regressions of these fixes, found by independent checks and fixed: upgrade-invalidates-prepared, concurrent-conditional-ddl-fails, list-removal-removes-other-scale,
 etcd-rotates-to-dead-member, orphan-revives-deleted-rows, orphans-fill-disk, accepted-rollback-blocks-file-replacement, unreadable-object-stops-backups,
-import-stalls-on-replaced-lists, import-undoes-list-replacement and import-never-ends-after-rollout (by an error that names the row and the remedy).
+slow-select-tears-batch, speculative-drop-deletes-new-table, ddl-refused-after-pause, store-errors-fail-backup, old-rollback-marker-revives-rows,
+orphan-waits-for-dead-node, stale-repair-at-even-factor, rollback-discards-intact-blocks, etcd-stays-on-slow-member, import-stalls-on-replaced-lists, import-undoes-list-replacement and import-never-ends-after-rollout (by an error that names the row and the remedy).
+
+**No independent check yet:** the fixes from slow-select-tears-batch to etcd-stays-on-slow-member in that list, import-undoes-list-replacement, manifest-declared-size, K134,
+and the undoing of `accept-data-loss` by a stale report. K25, L3, L7 and L12 were only read. Each earlier round of checks found regressions, so these come first.
 
 ### Open losses and wrong answers
 
@@ -29,9 +33,10 @@ import-stalls-on-replaced-lists, import-undoes-list-replacement and import-never
 |---|---|---|
 | N18, N19 | A request that reads over 1 MiB of a partition takes several rounds, and can see half of a batch. Read repair of a slice can spread half of an update | Snapshots that replicas keep between rounds |
 | N59 | A statement without a client timestamp that the network delays on an open connection | None known: it equals a new one. Statements within 100 ms, and alterations within 1 s, may also commit in either order |
-| K38 | An altered type that is created again. Also the regression recreated-type-invalidates-prepared, which is an error and was kept because K38 stored wrong values | [prepared-value-changed-type](prepared-value-changed-type.md) |
+| K38 | An altered type that is created again. Also the regressions recreated-type-invalidates-prepared and recreated-table-invalidates-prepared, which are errors and were kept because K38 stored wrong values | [prepared-value-changed-type](prepared-value-changed-type.md) |
 | K18, K22 | A rollback without a witness. Not tried | Peers store the positions that they saw; clear `is_initial` before the first write |
 | N62 | A node that is rolled back by one boot together with etcd (rollback-with-etcd-votes). Not tried | A random id for each boot |
+| N9 | A wiped etcd forgets an accepted loss (metadata-rebuild-drops-loss-markers). Not tried | Keep the loss in the tablet record |
 | N7 | A removed node starts alone after a restore of etcd | No node serves after its start until a majority answers |
 | K21 | A minority no longer forks a tablet, but diverged records are not detected | A history hash in each record |
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
@@ -50,10 +55,12 @@ import-stalls-on-replaced-lists, import-undoes-list-replacement and import-never
 | Id | What remains |
 |---|---|
 | K54 | The revocation now fails and names the cut-off node, which still honours the old right. Its regression test shows that |
-| N33, N38, N51 | The work of one row is unbounded; statements that use a huge column; a capture needs a flush |
+| N33, N38, N51 | The work of one row is unbounded; statements that use a huge column, and all scans past a huge set; a capture needs a flush |
 | K83, K84, K85, L19, K101, K107, K134, L18 | Not tried |
 | backup-reads-ignore-throttle | A regression of K13, kept because a `complete` backup that cannot be restored is worse |
-| backup-hung-mount-has-no-message, restart-fails-node-requests | Not tried. The Node.js driver repeats a request only after `Unavailable` |
+| slice-reads-slow-beside-deletes | A cost of [slice-read-repair-tears-batch](slice-read-repair-tears-batch.md), kept because that was a wrong answer. No test |
+| overload-memory-still-exceeds | [On two cores](overload-memory-margin.md) `test_write_overload.py` can fail. The cause is unknown |
+| unreadable-object-stalls-jobs, backup-hung-mount-has-no-message, restart-fails-node-requests | Not tried. The Node.js driver repeats a request only after `Unavailable` |
 | spark-fails-on-empty-page, restart-aborts-spark-sql | No test: each needs Spark for a minute or more. A page without a row also outlasts the Java driver's 2 s |
 | K73, K75-K78, K89, K92, K97 | Partly fixed by `ad0f51c`, or not reproduced. No test. K89 needs etcd 3.4.31; K92 keeps the documented limit but not the brief's; K97 only warns |
 | U4-U8, K50, K59-K63, K80-K82, K87, K93, K96, K110, L10, L13, L14, L16, L21 | Not examined again, and no test. Most need load on idle cores. The sections below have their last state |
@@ -63,7 +70,9 @@ import-stalls-on-replaced-lists, import-undoes-list-replacement and import-never
 
 None of these was run, or it was seen only once or twice.
 
-- A rebuilding replica may flush files at epoch 0, which then count as repaired. At RF 2 or 4, a repair that outlasts a node's rollback still counts.
+- A rebuilding replica may flush files at epoch 0, which then count as repaired. At RF 2 or 4, an unrepaired rolled-back replica may count as enough for a removal.
+- `save_view` takes a full disk for success, which may reopen K20. A second freeze may exchange no node records. Orphans are deleted without verifying their successors' checksums.
+- Another cluster's backup that is stuck in `preparing` stalls retention. A backup does not wait for its lease.
 - A suspension that stops the monotonic clock may give stale timestamps, and hide a restore of etcd.
 - A node that missed a raise of the lifetime bound may purge early after a restore of etcd. Without etcd, writes that raise it may starve others.
 - An abandoned `DROP IF EXISTS` whose repetition did nothing leaves no record, so it may drop a table that is restored later.

@@ -1,6 +1,6 @@
 # A TRUNCATE during a rise of the replication factor left the old quorum serving (L2)
 
-**Found by** a tester's reading of the code; reproduced in the simulator.
+**Found by** an independent reading of the code; reproduced in the simulator.
 
 **Symptom.** From factor 1 to 2, the first replica was cut off just before the second became a voter. `TRUNCATE` succeeded without it, and
 it then acknowledged a write to the old table, which was lost.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a write raises the lifetime bound in the table's record, and the resulting conflict was not retried.
 
-**Fix.** The retry of [concurrent-truncate.md](concurrent-truncate.md). The tester's script now has 0 of 40 failures.
+**Fix.** The retry of [concurrent-truncate.md](concurrent-truncate.md). The original script now has 0 of 40 failures.
 
 **Test.** `cql_test ConcurrentTruncate.SurvivesAWriteThatRaisesTheLifetimeBound`, added after the fix.
 `KeepsAnAlterationThatOvertakesIt` showed the same conflict before it.
