@@ -8,7 +8,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 
 | State | Ids |
 |---|---|
-| Fixed | N2-N6, N8, N10-N15, N20-N23, N25-N32, N34-N36, N39, N40, N43-N46, N48-N50, N52-N55, N57, N58, N60, N61, N63, N64; K13, K14, K20, K37, K44, K112; L2-L7, L9, L11, L12, L15, L17, L20; U1, U3 |
+| Fixed | N2-N6, N8, N10-N15, N20-N23, N25-N32, N34-N36, N39, N40, N43-N46, N48-N50, N52-N55, N57, N58, N60, N61, N63, N64; K13, K14, K20, K37, K44, K112; L2-L7, L9, L11, L12, L15, L20; U1, U3 |
 | Fixed by `ad0f51c`: its script or test passes | N1, N16, N24, N37, N41, N42, N47, N56; K1-K12, K15, K26-K29, K31-K34, K39-K42, K52, K53, K65, K66, K68-K72, K74, K79, K88, K90, K99, K106, K118; U2 |
 | Fixed by `ad0f51c` according to its entries or its code, and not run again | K30, K48, K49, K64, K94, K95, K98, K102-K105, K108, K109 |
 | Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
@@ -32,7 +32,7 @@ and the undoing of `accept-data-loss` by a stale report. K25, L3, L7 and L12 wer
 | Id | What remains | Next step |
 |---|---|---|
 | N18, N19 | A request that reads over 1 MiB of a partition takes several rounds, and can see half of a batch. Read repair of a slice can spread half of an update | Snapshots that replicas keep between rounds |
-| N59 | A statement without a client timestamp that the network delays on an open connection | None known: it equals a new one. Statements within 100 ms, and alterations within 1 s, may also commit in either order |
+| N59 | A statement without a client timestamp that the network delays on an open connection, and a connection's first statement from a fast clock | For the clock: apply the pause rule, or the lag of the overtaking statement. Creations and truncations within 100 ms, and alterations within 1 s, may also commit in either order |
 | K38 | An altered type that is created again. Also the regressions recreated-type-invalidates-prepared and recreated-table-invalidates-prepared, which are errors and were kept because K38 stored wrong values | [prepared-value-changed-type](prepared-value-changed-type.md) |
 | K18, K22 | A rollback without a witness. Not tried | Peers store the positions that they saw; clear `is_initial` before the first write |
 | N62 | A node that is rolled back by one boot together with etcd (rollback-with-etcd-votes). Not tried | A random id for each boot |
@@ -57,9 +57,10 @@ and the undoing of `accept-data-loss` by a stale report. K25, L3, L7 and L12 wer
 | K54 | The revocation now fails and names the cut-off node, which still honours the old right. Its regression test shows that |
 | N33, N38, N51 | The work of one row is unbounded; statements that use a huge column, and all scans past a huge set; a capture needs a flush |
 | K83, K84, K85, L19, K101, K107, K134, L18 | Not tried |
+| L17 | The check sums all nodes, so one rack can still fill (factor-increase-ignores-racks). No test: it takes 101 s |
 | backup-reads-ignore-throttle | A regression of K13, kept because a `complete` backup that cannot be restored is worse |
 | slice-reads-slow-beside-deletes | A cost of [slice-read-repair-tears-batch](slice-read-repair-tears-batch.md), kept because that was a wrong answer. No test |
-| overload-memory-still-exceeds | [On two cores](overload-memory-margin.md) `test_write_overload.py` can fail. The cause is unknown |
+| overload-memory-still-exceeds | [On two cores](overload-memory-margin.md) `test_write_overload.py` passed only 2 of 6 runs: one exceeded the memory, and three failed after the last phase, one of them with `ENOTCONN`. The causes are unknown |
 | unreadable-object-stalls-jobs, backup-hung-mount-has-no-message, restart-fails-node-requests | Not tried. The Node.js driver repeats a request only after `Unavailable` |
 | spark-fails-on-empty-page, restart-aborts-spark-sql | No test: each needs Spark for a minute or more. A page without a row also outlasts the Java driver's 2 s |
 | K73, K75-K78, K89, K92, K97 | Partly fixed by `ad0f51c`, or not reproduced. No test. K89 needs etcd 3.4.31; K92 keeps the documented limit but not the brief's; K97 only warns |
@@ -78,6 +79,8 @@ None of these was run, or it was seen only once or twice.
 - An abandoned `DROP IF EXISTS` whose repetition did nothing leaves no record, so it may drop a table that is restored later.
 - `restore --partition` restores nothing for a short tuple key or an IPv4-mapped `inet`. A `--table` schedule stops once one table is dropped.
 - `wait` returns before a raised floor is repaired. `replaces` skips the capacity check. A node with wrong S3 keys adopts pins that it cannot upload.
+- A read that omits a huge value repairs none of the omitted cells.
+- Checks that became narrower: `LateCapture` no longer meets a lagging third replica, and K20 has only a simulated test.
 - Importing rows without values raises the lifetime bound to 57 years. `sstable_fuzzer` no longer covers the checksums of format 1.
 
 ## Safety

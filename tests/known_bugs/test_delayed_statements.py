@@ -1,5 +1,8 @@
 """Open bugs of schema statements that arrive late."""
 
+import struct
+import time
+
 import pytest
 
 from tests.integration.cql_frames import connect_raw_client, encode_query
@@ -8,12 +11,19 @@ from tests.known_bugs.promise import check_promise
 
 
 @pytest.mark.known_bug("N59")
-def test_delayed_truncate_without_a_timestamp_keeps_newer_rows(start_cluster, connect):
+@pytest.mark.parametrize("has_fast_clock", [False, True], ids=["without_a_timestamp", "with_a_fast_clock"])
+def test_delayed_truncate_keeps_newer_rows(start_cluster, connect, has_fast_clock):
     cluster = start_cluster(node_count=1, shard_count=1)
     session = connect(cluster)
     create_rows(session, replication_factor=1)
     session.execute("CREATE TABLE fleet.reloaded (k int PRIMARY KEY)")
     frame = encode_query("TRUNCATE fleet.reloaded")
+    if has_fast_clock:
+        session.cluster.timestamp_generator = lambda: time.time_ns() // 1000 + 600_000_000
+        options = struct.pack(
+            ">HBq", 1, 0x20, session.cluster.timestamp_generator()
+        )  # ONE, with a timestamp.
+        frame = encode_query("TRUNCATE fleet.reloaded", options)
     with connect_raw_client(cluster.get_nodes()[0]) as client:
         client.connection.sendall(frame[:-1])  # The network delays the last byte.
         session.execute("TRUNCATE fleet.reloaded")
