@@ -51,7 +51,9 @@ fuzz: toolchain
 	python -m tools.run_fuzzers $(ARGUMENTS)
 
 # PRESET=asan and PRESET=tsan run the same tests under the sanitizers.
+# Without the sync, the writeback of a fresh build would delay the fsync calls of the tests' etcd servers.
 test: build
+	sync --file-system build
 	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --progress --no-tests=error
 	pytest --quiet --numprocesses $(CLUSTER_JOBS)
 

@@ -54,7 +54,7 @@ ignores them.
 
 The first version of the ten-minute test overwrote 32 KB/s on three 16 MiB disks at 90%, and a write was refused after
 about 25 s. The same happened, at the same time, with no backup: size-tiered compaction does not merge a small overwrite
-into a large file, so overwrites fill the disk like new rows. The test now uses a rate that passes without a backup.
+into a large file, so overwrites fill the disk like new rows. The test then used 4 KB/s. Since overwritten space is reclaimed, it passes at 32 KB/s again (K132).
 
 ## Spare files during their first offer
 

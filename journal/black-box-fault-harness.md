@@ -130,3 +130,8 @@ also insert 20 rows a second with a TTL of 5 s. In both, pins were dropped, no w
 | Rewrites of the same values | 48,040 | 97.8% | 131 | 20 s |
 
 If clients change more values than the disks can hold twice, no write fails either, but the backup does.
+
+## An hour with seed 12
+
+`f53864a` passed in its only run, on six cores of its own: 2,387,637 writes, 1,589,142 reads, 77 scale-outs, 76 scale-ins, 590 truncations and 67 restores.
+Seven of 74 attempts to create a backup failed, all in ways that the check allows.

@@ -29,3 +29,5 @@ with gocql clients stops no sooner than 13 s after another has returned.
 | cb33e49 | 51, 71,364 | 685,676, 97,128 |
 | `REMOVED_NODE` for Java, own responses held, `UP` after every restart | 0, 289,024 | 302,933, 153,795 |
 | Others' responses held, and the 13 s | 0, 230,331 | 0, 779,911 |
+
+The Node.js driver needs [another error](restart-fails-node-requests.md).

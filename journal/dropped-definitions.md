@@ -12,3 +12,6 @@
 so deleting markers needs proof that every node, and every image of one, has removed the table. Markers of earlier drops keep their size.
 
 **Test.** `cql_test Server.DroppedTableKeepsNoDefinition`.
+
+That test later found that the record's history made a marker 161 bytes. A marker now keeps 16 versions of it, as a tablet does, so its fork from a record
+that is 16 or more versions older is not detected.

@@ -16,7 +16,6 @@ both directions, and stops if its own is newer. Its replicas serve only after mo
 **Rejected.** A check at the delayed registration comes after the wrong answers. Waiting in the boot would deadlock, since a booting node answers
 no call. Waiting for all peers would let one dead node stop the cluster.
 
-**Still open.** A node that is rolled back by one boot together with etcd is not frozen, and reaches the boot count that its peers have saved. The
-next step is a random id for each boot, which the exchange compares.
+A node that is rolled back by one boot together with etcd is covered by [rollback-without-witness](rollback-without-witness.md).
 
 **Cost.** While the metadata is frozen, a minority of the nodes that restarts alone serves no replica.

@@ -12,7 +12,6 @@ If a read repair would delete rows of a partition that was read in part, the coo
 
 **Cost.** A partition's discarded reads add about a third to its first MiB, and at worst double it. Such a statement reserves up to 4 MiB also when memory is short.
 
-**Still open.** A page that has to pass more than 1 MiB of one partition takes several reads, which can see different states. That needs snapshots
-that replicas keep between reads. For the repair of slices, see [slice-read-repair-tears-batch.md](slice-read-repair-tears-batch.md).
+**Later.** A page that passes more than 1 MiB of one partition now uses a [snapshot](read-snapshots.md). For the repair of slices, see [slice-read-repair-tears-batch.md](slice-read-repair-tears-batch.md).
 
 **Tests.** `PageIsolation.PartitionThatAlwaysHasOneRowReturnsOneRow` and `CoordinatorTest.LimitedReadDoesNotRepairADeletionWithoutTheRowsOfItsBatch`.

@@ -8,7 +8,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 
 | State | Ids |
 |---|---|
-| Fixed | N2-N6, N8, N10-N15, N20-N23, N25-N32, N34-N36, N39, N40, N43-N46, N48-N50, N52-N55, N57, N58, N60, N61, N63, N64; K13, K14, K20, K37, K44, K112; L2-L7, L9, L11, L12, L15, L20; U1, U3 |
+| Fixed | N2-N6, N8-N15, N18-N23, N25-N32, N34-N36, N39, N40, N43-N46, N48-N50, N52-N55, N57, N58, N60-N64; K13, K14, K20, K22, K37, K38, K43, K44, K46, K47, K89, K100, K107, K111, K112, K132; L2-L7, L9, L11, L12, L14-L18, L20, L21; U1, U3 |
 | Fixed by `ad0f51c`: its script or test passes | N1, N16, N24, N37, N41, N42, N47, N56; K1-K12, K15, K26-K29, K31-K34, K39-K42, K52, K53, K65, K66, K68-K72, K74, K79, K88, K90, K99, K106, K118; U2 |
 | Fixed by `ad0f51c` according to its entries or its code, and not run again | K30, K48, K49, K64, K94, K95, K98, K102-K105, K108, K109 |
 | Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
@@ -17,70 +17,113 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 Later finds that are fixed: repair-skips-replica, wait-misses-backlog, truncate-during-factor-increase, write-fails-truncate, removal-during-floor-raise,
 deletion-fails-backup, moved-pins-share-one-node, roles-restore-does-nothing, three of the [import of lists](import-of-lists.md), speculative-truncate-runs-late,
 added-field-invalid-at-stale-node, removed-node-starts-first, batch-log-blocks-removal, repair-refuses-ready-node, copy-starts-as-original,
-bumped-etcd-resumes-jobs, other-cluster-deletes-uploads and manifest-declared-size.
+bumped-etcd-resumes-jobs, other-cluster-deletes-uploads, manifest-declared-size, late-statement-passes-guard, rolled-back-peer-permits-deletion, rollback-damaged-orphan-deleted,
+rollback-split-orphan-deleted, wait-ignores-rollback-repair, rollback-double-merge-stuck, rebuilding-flush-counts-as-repaired, slow-selector-page-exceeds-limit, backup-hung-mount-has-no-message,
+import-skips-list, gateway-503-delete-damages-backup, retried-manifest-revives-backup, unknown-admission-hangs-backup, cancelled-s3-deletion-keeps-marker, snapshot-read-mixes-states,
+spark-fails-on-empty-page (Spark itself was not run), second-retransmitted-truncate-commits, stalled-truncate-commits-after-no-op, etcd-pause-truncates-twice, copy-of-shared-truncate-commits, late-drop-deletes-restored-table,
+mixed-versions-freeze-metadata, moved-rollback-counts-as-intact, orphan-bad-sector-stuck, node-iterator-ends-at-empty-page, confirmed-add-reuses-column-id, moved-compaction-request-lost, rebuild-keeps-duplicate-table,
+slow-etcd-link-voids-drop, static-value-splits-catch-up, replacement-skips-space-check, missing-spare-capture, spare-capture-of-other-basis, spare-capture-across-split, backup-omits-truncated-table,
+truncate-in-log-read-tears-batches, new-table-tears-batches, space-wait-starves-writes, full-restore-lacks-margin, start-accepts-restore-without-records, restore-accepted-despite-diverged-peers and restore-accepted-without-comparison.
 
 Regressions of these fixes, found by independent checks and fixed: upgrade-invalidates-prepared, concurrent-conditional-ddl-fails, list-removal-removes-other-scale,
 etcd-rotates-to-dead-member, orphan-revives-deleted-rows, orphans-fill-disk, accepted-rollback-blocks-file-replacement, unreadable-object-stops-backups,
 slow-select-tears-batch, speculative-drop-deletes-new-table, ddl-refused-after-pause, store-errors-fail-backup, old-rollback-marker-revives-rows,
-orphan-waits-for-dead-node, stale-repair-at-even-factor, rollback-discards-intact-blocks, etcd-stays-on-slow-member, import-stalls-on-replaced-lists, import-undoes-list-replacement and import-never-ends-after-rollout (by an error that names the row and the remedy).
+orphan-waits-for-dead-node, stale-repair-at-even-factor, rollback-discards-intact-blocks, etcd-stays-on-slow-member, backup-outage-marks-intact-objects, backup-reads-ignore-throttle,
+slice-reads-slow-beside-deletes (not measured again), status-json-invalid-utf8, retransmitted-truncate-runs-late, import-doubles-inserted-list (by a revert),
+null-value-needs-etcd, null-value-keeps-expired-rows, new-table-unwritable-without-etcd, splits-fail-large-read, backup-delete-hangs-on-full-volume, one-faulty-link-marks-intact-object, import-rerun-doubles-list,
+old-restore-freezes-later-start, damaged-parent-drops-intact-rows (by a revert), import-stalls-on-replaced-lists, import-undoes-list-replacement, import-never-ends-after-rollout (by an error that names the row and the remedy),
+stale-connections-refuse-backup, verify-waits-for-third-node, unsaved-destination-fails-reads, pause-in-restore-check-skips-changes, restore-accepted-despite-newer-peers, spare-wait-collects-batches,
+spare-wait-truncate-fails-backup, earlier-truncate-fails-backup, batch-backup-cannot-be-restored, fallback-manifest-tears-batches, fallback-manifest-lacks-column and fallback-manifest-lacks-grants.
 
-**No independent check yet:** the fixes from slow-select-tears-batch to etcd-stays-on-slow-member in that list, import-undoes-list-replacement, manifest-declared-size, K134,
-and the undoing of `accept-data-loss` by a stale report. K25, L3, L7 and L12 were only read. Each earlier round of checks found regressions, so these come first.
+Every round of independent checks has found new bugs, the last one too. The check of `3e00b19` probably never reached its changed branch, and `12c0c1d` was only read.
 
 ### Open losses and wrong answers
 
 | Id | What remains | Next step |
 |---|---|---|
-| N18, N19 | A request that reads over 1 MiB of a partition takes several rounds, and can see half of a batch. Read repair of a slice can spread half of an update | Snapshots that replicas keep between rounds |
-| N59 | A statement without a client timestamp that the network delays on an open connection, and a connection's first statement from a fast clock | For the clock: apply the pause rule, or the lag of the overtaking statement. Creations and truncations within 100 ms, and alterations within 1 s, may also commit in either order |
-| K38 | An altered type that is created again. Also the regressions recreated-type-invalidates-prepared and recreated-table-invalidates-prepared, which are errors and were kept because K38 stored wrong values | [prepared-value-changed-type](prepared-value-changed-type.md) |
-| K18, K22 | A rollback without a witness. Not tried | Peers store the positions that they saw; clear `is_initial` before the first write |
-| N62 | A node that is rolled back by one boot together with etcd (rollback-with-etcd-votes). Not tried | A random id for each boot |
-| N9 | A wiped etcd forgets an accepted loss (metadata-rebuild-drops-loss-markers). Not tried | Keep the loss in the tablet record |
-| N7 | A removed node starts alone after a restore of etcd | No node serves after its start until a majority answers |
-| K21 | A minority no longer forks a tablet, but diverged records are not detected | A history hash in each record |
+| N59, speculative-truncate-runs-twice | A delayed statement without a client timestamp, or one that is repeated within 100 ms. A speculative copy with a new timestamp committed in 1 of 40 rounds | [delayed-statement-from-fast-clock](delayed-statement-from-fast-clock.md) argues that the first has no fix |
+| K18 | A rollback while every witness is down, which has no fix, and the writes of the last half second | [rollback-without-witness](rollback-without-witness.md) |
+| N7, running-removed-node-misses-restore | etcd is restored from an image of its directory, or while the removed node runs; or a majority missed the removal (no test) | A check after each outage of etcd [was tried and failed](snapshot-restore-detection.md); see also [recovery-without-any-witness](recovery-without-any-witness.md) |
+| Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. A running node commits changes while its fetches of the peers' records time out. No test | Hold changes during the comparison |
+| node-execute-returns-partial-rows | A result above 1 MiB, or slower than 8 s | [node-execute-returns-partial-rows](node-execute-returns-partial-rows.md) |
+| delayed-read-expires-refreshed-row | Two delays in a row, one under a second, or one in a snapshot | [delayed-read-expires-refreshed-row](delayed-read-expires-refreshed-row.md) |
+| removed-coordinator-tears-batches | A node that joins and leaves during one backup | [removed-coordinator-tears-batches](removed-coordinator-tears-batches.md) |
+| restart-forgets-raised-bound, new-node-permits-purge | After a restore of etcd, most nodes purge by a lifetime bound that had been raised | Store the greatest lifetime with the files |
+| restart-deletes-unsaved-source, unsaved-merge-loses-rows | A restore of etcd after a move or merge that no node could save, in a cluster of several nodes. No test: a move between nodes | [unsaved-commit-deletes-source](unsaved-commit-deletes-source.md), [unsaved-merge](unsaved-merge.md) |
+| paused-node-sends-empty-first-page | `one()` without `LIMIT 1`, on a scan that finds no row for 5 s | [paused-node-sends-empty-first-page](paused-node-sends-empty-first-page.md) |
+| truncate-hides-table | Schema listings omit a table whose drop has arrived before its successor | Send the successor with the drop |
+| K21 | A rebuild keeps one of two conflicting changes. A table that one branch dropped stays dropped. No test: two batch logs are not merged | Merge the batch logs |
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
-| K35, K36, K46, K47, K67 | See [open-request-bugs](open-request-bugs.md); only K47's `bigint` is fixed | There |
-| K25, expiry-drops-deletion | A write later than the grace period, now 10 days, or than the default TTL | A cell would have to remember that it replaced a tombstone |
-| N17 | Files of format 1 above 1 MiB. No test: the fixtures cannot write one | Rewrite them in the background |
+| K35, catch-up-splits-batch | Batches above 4 MiB, or with distant timestamps; a batch that arrives between two pages of a catch-up; copied files of several time windows. Only the size and distant timestamps have a test | [partial-read-repair](partial-read-repair.md) |
+| K36, K67 | Nothing was built | [open-request-bugs](open-request-bugs.md) has the arguments |
+| K25 | A write later than the grace period, or later than the default TTL after an overwrite | [expiry-drops-deletion](expiry-drops-deletion.md) |
+| N17 | Reads of a file of format 1 above 1 MiB before its rewrite. No test: the fixtures cannot write one | Verify such a file before its first read |
 | K23 | Shards under 4 GiB, and the rewrites at boot | [log-write-shares-sector](log-write-shares-sector.md) |
-| K24 | A damaged footer or root, and files of format 1 | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
-| K16 | A pause of another cluster, a removed node or a mount. No test: it needs a pause of 10 minutes between two instructions | [paused-deletion](paused-deletion.md) |
+| K24 | A damaged root, and files of format 1 | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
+| K16 | Another cluster deletes a backup with an expired lease, and its leader crashes between writing the manifest and checking. A store reports a DELETE as failed in an S3 error document, and applies it later | [paused-deletion](paused-deletion.md) |
 | K17 | A reader that may not write a lease | [backup-leases](backup-leases.md) |
 | import-races-whole-lists, import-keeps-emptied-rows | See [import-of-lists](import-of-lists.md). No test: a late write of an earlier run, and version numbers as timestamps | There |
-| K43, K51, K100 | `allow_auto_snapshot` only warns; `compact --detach` is forgotten; a restore omits grants silently | Show the real value; a flag in `ReplicaDescriptor`; a note in the job |
+| K51 | A node with a full disk keeps the request only in memory. No test | [detached-compaction-forgotten](detached-compaction-forgotten.md) |
+| restore-misses-padded-varint | `restore --partition` finds no `varint` key with redundant bytes, and no `boolean` key stored as `0x02` | Scan the table, and compare keys as values |
 
 ### Open outages
 
 | Id | What remains |
 |---|---|
-| K54 | The revocation now fails and names the cut-off node, which still honours the old right. Its regression test shows that |
-| N33, N38, N51 | The work of one row is unbounded; statements that use a huge column, and all scans past a huge set; a capture needs a flush |
-| K83, K84, K85, L19, K101, K107, K134, L18 | Not tried |
-| L17 | The check sums all nodes, so one rack can still fill (factor-increase-ignores-racks). No test: it takes 101 s |
-| backup-reads-ignore-throttle | A regression of K13, kept because a `complete` backup that cannot be restored is worse |
-| slice-reads-slow-beside-deletes | A cost of [slice-read-repair-tears-batch](slice-read-repair-tears-batch.md), kept because that was a wrong answer. No test |
-| overload-memory-still-exceeds | [On two cores](overload-memory-margin.md) `test_write_overload.py` passed only 2 of 6 runs: one exceeded the memory, and three failed after the last phase, one of them with `ENOTCONN`. The causes are unknown |
-| unreadable-object-stalls-jobs, backup-hung-mount-has-no-message, restart-fails-node-requests | Not tried. The Node.js driver repeats a request only after `Unavailable` |
-| spark-fails-on-empty-page, restart-aborts-spark-sql | No test: each needs Spark for a minute or more. A page without a row also outlasts the Java driver's 2 s |
-| K73, K75-K78, K89, K92, K97 | Partly fixed by `ad0f51c`, or not reproduced. No test. K89 needs etcd 3.4.31; K92 keeps the documented limit but not the brief's; K97 only warns |
-| U4-U8, K50, K59-K63, K80-K82, K87, K93, K96, K110, L10, L13, L14, L16, L21 | Not examined again, and no test. Most need load on idle cores. The sections below have their last state |
-| K111, K113-K117, K119-K133, K135 | Loosened or missing checks that are unchanged. The 60-minute fault run and the run under ThreadSanitizer are still due |
+| K54 | A node that reaches neither etcd nor an informed peer honours the old right; the revocation fails and names it |
+| N33, N38, N51 | The work limit omits literals and decimals in composite keys (no test); statements that use a huge column, and all scans past a huge set; a capture needs a flush |
+| K83, K84, K85, L19, K101 | [Not tried](open-start-and-space-bugs.md), except that K84 now holds only the moving replica |
+| K134 | A crashed deletion delays backups until its marker expires |
+| ttl-table-write-needs-etcd, paused-survivor-loses-cluster-time, alter-type-add-breaks-prepared | Costs of fixes for losses and wrong values. The last now needs a restart too |
+| K75, K76, K96, K131's first write, deletion-waits-for-foreign-backup | Reproduced; no fix was built |
+| U5, U7, K87 | Partly fixed. The tail of a long stall is shed; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
+| rollback-damaged-parent-stuck | [One attempt failed](damaged-parent-after-rollback.md). No test: damage that is found while RF 2 is being lowered also stalls |
+| same-name-replacement-skips-space-check, large-static-row-blocks-repair, pause-in-comparison-skips-changes, cancelled-backup-blocks-full-volume, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
+| unsaved-merge-keeps-expired-files, unsaved-merge-blocks-backup | Regressions on a single node without a free block, kept because the old bugs lost rows |
+| refused-backup-stays-incomplete, verify-stalls-on-silent-link | The first now needs a restart or an outage of the store too. In the second, a node without a response from the store makes a verification wait over 300 s for an unreadable object. No test |
+| space-wait-starves-writes, the rest | On a node that is very short of CPU, a write can still wait for space until its timeout. No test |
+| kept-source-doubles-live-bytes | `space` counts the kept source of an unsaved move twice. No test |
+| stalled-disk-collects-batches | The leader holds [all batches of the first captures](batch-backup-cannot-be-restored.md) in memory. No test |
+| node-long-pages-fail-reads | A [cost of a fix](node-execute-returns-partial-rows.md) for wrong answers. No test |
+| old-full-location-refuses-deletion, limit-one-scan-times-out, new-table-fails-backup, new-table-discards-spares, spare-wait-outage-fails-backup, rack-stop-fails-idempotent-node-requests, slow-client-refused-repeatedly, wide-alter-refuses-other-drops | Refusals or waits that fixes have caused. They are kept because the old bugs were worse. A fix of the first [was undone](old-full-location-refuses-deletion.md) |
+| overload-memory-still-exceeds | [Four causes are fixed](overload-memory-margin.md), but the shares are no hard limit. With a reserve of 64 MiB, five runs peaked at 425 to 455 of 512 MiB |
+| unreadable-object-stalls-jobs, restart-fails-node-requests | A restore still waits for an unreadable object. A Node.js client that sends without waiting can still lose a request (no test) |
+| restart-aborts-spark-sql | No test: it needs Spark for a minute or more |
+| K73, K77, K78, K92, K97 | Partly fixed by `ad0f51c`, or not reproduced. No test. In K92, up to three uploads that were already sent can end first; K97 only warns |
+| U4, U6, U8, K50, K59-K63, K80-K82, K93, K110, L10, L13 | Not examined again, and no test. Most need load on idle cores. The sections below have their last state |
+| K113-K117, K119-K131, K133, K135 | Loosened or missing checks. [loosened-tests](loosened-tests.md) lists those that have a strict companion; K127 was not examined. `tools.faults.changes` covers part of K121. The run under ThreadSanitizer is still due |
 
 ### Leads
 
 None of these was run, or it was seen only once or twice.
 
-- A rebuilding replica may flush files at epoch 0, which then count as repaired. At RF 2 or 4, an unrepaired rolled-back replica may count as enough for a removal.
-- `save_view` takes a full disk for success, which may reopen K20. A second freeze may exchange no node records. Orphans are deleted without verifying their successors' checksums.
-- Another cluster's backup that is stuck in `preparing` stalls retention. A backup does not wait for its lease.
+- Another cluster's backup that is stuck in `preparing` stalls retention.
 - A suspension that stops the monotonic clock may give stale timestamps, and hide a restore of etcd.
-- A node that missed a raise of the lifetime bound may purge early after a restore of etcd. Without etcd, writes that raise it may starve others.
-- An abandoned `DROP IF EXISTS` whose repetition did nothing leaves no record, so it may drop a table that is restored later.
-- `restore --partition` restores nothing for a short tuple key or an IPv4-mapped `inet`. A `--table` schedule stops once one table is dropped.
-- `wait` returns before a raised floor is repaired. `replaces` skips the capacity check. A node with wrong S3 keys adopts pins that it cannot upload.
-- A read that omits a huge value repairs none of the omitted cells.
-- Checks that became narrower: `LateCapture` no longer meets a lagging third replica, and K20 has only a simulated test.
+- After a restore of etcd, a node may purge early if it missed a raise of the lifetime bound and got those rows only by a move or repair. Without etcd, writes that raise it may starve others.
+- K20, K21, K22, N9 and N62 have only simulated tests.
+- Scans that a Java client has abandoned may pile up. `from_json` opens a fresh work budget. `ALTER TYPE RENAME` once broke former prepared ids.
+- Under ASan on overloaded cores, the unthrottled fills of two tests timed out while they waited for flushes; see K125.
+- A catch-up joins pages of several states, and its joined deletions lose their space priority. A move during `require_full_repairs` may leave the rollback marker behind.
+- The check of a higher factor skips racks while the factor is below the rack count.
+- A count of a 3.2 MB partition once returned 3 of 100 rows during replacing batches and alterations, before the fix of catch-up-splits-batch.
+- A full node of 16 MiB with one peer down had not stopped 30 s after SIGTERM; see K81. `tablet split` once failed with a concurrent change on overloaded cores.
+- `lower_future_horizons`, or a merge at an even factor, may erase a rollback marker. With `--accept-rollback` during a freeze, a node may serve before the rollback is recorded.
+- A restored table of 0.1.0 may bring K38 back for a column that is added again. Concurrent equal GRANTs once got `Unavailable`.
+- Each change of leader restarts a backup's verification. A late PUT of a pending manifest beside a deletion may remove files.
+- While a view has a drop without its successor, `ALTER TYPE` and `repair` may skip that table, and drivers may get a false `DROPPED` event.
+- A table that is dropped in the milliseconds after a backup's last capture may lack its grants, or a column that batches have just written.
+- `system.peers` lists a joining node before it listens. On shared cores, gocql once logged a refused connection, which fails `test_fleet_application`; no request failed.
+- The smallest accepted replacement once ended 96.7% full. A replica that cannot save the commit of its move also refuses deletions.
+- In two recorded runs with random changes of the replication factor, 87 requests failed at healthy nodes. They were not traced.
+- `tablet merge` may report success for a merge that is then withdrawn. An empty new node counts towards the majority that accepts a restore of etcd.
+- With the disk saturated by other tests and almost half of the CPU time stolen, writes timed out in `test_package_scales_out_a_full_cluster` and `test_a_full_cluster_accepts_deletions_and_then_writes`.
+- Overwrites by logged batches filled disks of 98 MiB from 49% to 97%.
+- `metadata rebuild` once succeeded without a node that no peer had saved, and the metadata froze again.
+- gocql got one `EOF` in a decommission and one in a graceful restart. After a restart of all nodes it used only some of them for at least 17 s, as did scylla-driver and Rust after an address was reused.
+- An import can keep deleted rows after a gradual rollout of dual writes, and miss writes at `ONE` if Cassandra was not repaired. Its state file does not name the target, so a reused one copies nothing.
+- A backup may hold a part of a batch that only a minority of the log's replicas had, or a later overwrite if RF is lowered to 1 before a second capture.
+- The wait after a crashed deletion may also block a decommission. `repair` of all tables failed with "has no tablet" during schema changes. `restore --partition` refuses the JSON form of NaN, infinity and very late timestamps.
+- Node records have no history, so a check of a restored etcd may miss two changes with one version. After `--skip-unreachable`, a node that never read the freeze marker may freeze once more.
 - Importing rows without values raises the lifetime bound to 57 years. `sstable_fuzzer` no longer covers the checksums of format 1.
 
 ## Safety
@@ -132,8 +175,7 @@ None of these was run, or it was seen only once or twice.
 
 ## Space
 
-- One of about 12,000 simulator seeds still fails: a backup ends, instead of waiting, if its file lists outgrow the leader's memory while its disk is full.
-  Four others failed, from three causes that are fixed, so further causes at that rate are likely ([cluster-simulator](cluster-simulator.md)).
+- Five of about 12,000 simulator seeds failed across builds. Their four causes are fixed, but further ones at that rate are likely ([cluster-simulator](cluster-simulator.md)).
 - The TTL steady state passes narrowly, with 3.9 and 3.6 points against 4, in one run each. A returning node is exempt for 5 s, and on a busy machine it needs longer
   to delete its expired files. A table that was still splitting had 5.3 points ([lifetime-purge](lifetime-purge.md)).
 - A catch-up copies no files if the other replicas have lost their count of its missed rows, for example by restarting. Single rows then give files that mix
@@ -179,7 +221,6 @@ None of these was run, or it was seen only once or twice.
 - Three tests of the transfer rate bound the median of five seeds, because 1 to 3 of 30 seeds miss their limits.
 - No review has read all of `admin`, `cli`, `cql`, `storage` or `balancer`. The comparison with Cassandra is still that of 0.1.0.
 - In the independent check, a last `repair` after `wait` reported up to 1,063 repaired partitions, although no replica lacked a write. That was not examined.
-- There is no fixture of format version 2; add it with the next release.
-- The 60-minute fault run has not passed on this code ([black-box-fault-harness](black-box-fault-harness.md)). The records of dropped tables and removed
-  nodes are never deleted, so after an hour of it a node's saved records and directories take 1.1 MiB, against that run's limit of 1 MiB.
-  In the last run, one backup also failed after a single disk was rolled back, which a spare capture should cover. The cause is unknown.
+- There is no fixture of format version 3; add it with the next release.
+- The 60-minute fault run passed on `f53864a` ([black-box-fault-harness](black-box-fault-harness.md)). The records of dropped tables and removed nodes are never deleted.
+  In an earlier run, one backup failed after a single disk was rolled back, which a spare capture should cover. The cause is unknown.

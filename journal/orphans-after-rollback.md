@@ -24,4 +24,4 @@ time (`OrphansThatExceedTheFreeSpaceAreCopied`).
 intact voters loses the rows of a node that starts after the tablet was rebuilt empty.
 
 **Cost.** The copy can undo deletions whose tombstones were purged, as the node's other replicas can. Reads miss the rows until it has ended,
-which `tabletdb wait` waits for. It ends at the first damaged block. The keys are never deleted, and a rebuild of etcd does not restore them.
+which `tabletdb wait` waits for. The keys have since [moved into the tablet record](accepted-loss-after-etcd-wipe.md).

@@ -12,4 +12,16 @@
 
 **Cost.** If a node dies during a deletion, a backup that needs a marked file waits until the node returns or is removed.
 
-**Still open.** A paused process of another cluster or of a removed node; a call that a hung mount delays that long; and a paused former leader that writes the manifest of a deleted backup. Only the store can fence these. A directory could, if a deletion renamed files into a directory that the expiry removes; S3 could reject a request whose signature dates from the deadline check. Neither was built. `backup verify` finds the damage.
+## Fencing in the store
+
+That fix left out a paused process of another cluster or of a removed node, and a call that a hung mount delays.
+
+**Fix.** Each marker has a fence. In a directory, a deletion renames each file into a directory of its marker before it unlinks it, and the expiry removes that directory first. On S3, each `DELETE` is signed with a time from before the marker. S3 refuses it 15 minutes later, and the marker lasts 20.
+
+**Test.** `backup_test BackupMaintenance.ADeletionThatOutlastsItsMarkerRemovesNoFile`, and `ObjectStoreContract.DeletesOnlyWhileTheFenceIsOpen` on a real directory and MinIO.
+
+**Rejected.** A new object name for each file that an expired marker lists: the markers would stay for ever, and every reader would need a map of names. Backdating the signature to keep 10 minutes: a store with a shorter limit would refuse every deletion.
+
+**Cost.** One rename for each deleted file. On S3, a backup waits 20 minutes instead of 10 for the marker of a crashed deletion.
+
+**Not covered.** A cluster time over 5 minutes ahead of S3, a store that ignores the time of a signature, and a deletion by an older version.

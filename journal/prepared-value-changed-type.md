@@ -16,9 +16,4 @@ valid: most drivers refuse a changed id. So the keyspace record keeps the first 
 **Test.** `Analysis.PreparedStatementFollowsItsTableOnEveryShard`,
 `Server.PreparedIdSurvivesAlterTypeButNotAnotherTypeOfThatName`.
 
-**Cost.** An altered type that is created again with its last definition has a new id, so its statements must be prepared again.
-An id without history cannot avoid that: it would have to be the same before and after any `ADD`, and so ignore all fields but the
-first.
-
-**Still open.** A type that is created again with the same first definition, and then gains a field of another type than before,
-has the old id.
+That left two gaps for altered types, which [recreated-type-kept-prepared-id](recreated-type-kept-prepared-id.md) closes.

@@ -10,7 +10,6 @@ row, QUORUM reads of the partition returned one row until the batch arrived.
 **Cost.** A slice read that meets a deletion which a replica lacks reads up to 1 MiB more, at most three times. An independent test of a queue of 50,000 rows, with three
 slice reads beside each row deletion, measured 5 to 6 times the CPU time, and a median of 9.5 ms instead of 2.2 ms. Reading the slice again before widening it should avoid most of that, and was not tried.
 
-**Still open.** Partitions above 1 MiB, scans with clustering restrictions, and batches that delete no selected row are still repaired only in the selected part. Widening the last kind would make every
-`LIMIT 1` that meets an insertion read its whole partition.
+**Later.** [partial-read-repair.md](partial-read-repair.md) replaces this fix.
 
 **Test.** `CoordinatorTest.SliceReadDoesNotRepairADeletionWithoutTheRowsOfItsBatch`.

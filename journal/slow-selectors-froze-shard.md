@@ -13,5 +13,4 @@ page could end. An independent check showed that a slow aggregate then saw half 
 
 **Test.** `test_other_requests_are_answered_during_decimal_arithmetic`; the model test of paging suspends at random rows.
 
-**Still open.** One row or one write is still evaluated in one step, so a statement with a thousand operations on numbers of
-20,000 digits holds its shard for seconds (`tests/known_bugs/test_requests.py`). That needs a bound on the work of a statement.
+**Later.** The work of [one row or write](unbounded-row-evaluation.md) got a limit.

@@ -12,4 +12,5 @@
 
 **Cost.** The replica's writes wait for one more sync in each move. A destination that reaches neither etcd nor the source takes no writes.
 
-**Limit.** A full disk whose records have outgrown their files saves nothing, and does not wait.
+**A gap** was found by a review: a full disk whose records had outgrown their files saved nothing, and did not wait. The replica now takes no write until the save succeeds, but can
+still move away (`DestinationThatCannotSaveAMoveTakesNoWrite`).

@@ -11,5 +11,4 @@ safe, because the variables of such a table get incompatible types when it is cr
 
 **Test.** `test_stored_table_keeps_its_prepared_ids_until_it_is_created_again`.
 
-**Cost.** The first time that a table of 0.1.0 is created again, its statements must be prepared again even if the types are the
-same.
+**Cost.** See [recreated-table-changed-prepared-ids](recreated-table-changed-prepared-ids.md).

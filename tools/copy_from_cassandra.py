@@ -103,6 +103,7 @@ def is_recent(element: ListElement, time_seconds: float) -> bool:
 
 
 def has_earlier_copy(elements: list[ListElement], timestamp: int) -> bool:
+    """An application's append can have the same timestamp as a copy, so callers also compare the values."""
     return any(0 < element.timestamp - timestamp <= WRITE_ATTEMPT_COUNT for element in elements)
 
 
@@ -119,7 +120,8 @@ def select_timed_elements(
     last_index = max(index for index, element in enumerate(source) if element in missing)
     timestamp = max(element.timestamp for element in source[: last_index + 1])
     surplus = list((Counter(target) - Counter(source)).elements())
-    if has_earlier_copy(surplus, timestamp):
+    missing_values = {element.value for element in missing}
+    if has_earlier_copy([element for element in surplus if element.value in missing_values], timestamp):
         return []
     # A recent element may have reached the source after its read.
     elements = source + [element for element in surplus if is_recent(element, read_time)]
@@ -129,12 +131,17 @@ def select_timed_elements(
 def select_untimed_elements(copy: ListCopy, target: list[ListElement]) -> list[ListElement]:
     """Leaves out the last elements if applications have written them to both clusters."""
     timestamp = copy.cell.liveness.timestamp
-    if has_earlier_copy(target, timestamp):
-        return []
     values = split_values(copy.cell.value[4:])
     appended_values = Counter(element.value for element in target if element.timestamp > timestamp)
     copied_count = max(len(values) - appended_values.total(), 0)
-    if Counter(values[copied_count:]) != appended_values:
+    is_suffix = Counter(values[copied_count:]) == appended_values
+    if has_earlier_copy(target, timestamp) and Counter(values[: len(target)]) <= appended_values:
+        # Two appends can arrive in either order, but the elements of one write keep theirs.
+        first_write = [element.value for element in target if element.timestamp == target[0].timestamp]
+        slices = (values[index : index + len(first_write)] for index in range(copied_count, len(values)))
+        if not is_suffix or first_write not in slices:
+            return []
+    if not is_suffix:
         raise ValueError(
             f"column {copy.cell.column} of the row with the key {[part.hex() for part in copy.key]} ends "
             "differently in the two clusters; stop the writes to lists, and write that list to both clusters"
@@ -325,9 +332,13 @@ class TableCopier:
                 else:
                     yield ListCopy(cell, condition, key)
 
-    def build_list_write(self, copy: ListCopy, elements: list[ListElement], attempt_count: int) -> Write:
+    def build_list_write(
+        self, copy: ListCopy, elements: list[ListElement], target: list[ListElement], attempt_count: int
+    ) -> Write:
         """Each attempt is 1 microsecond newer and deletes the earlier ones, which can still take effect."""
         column, timestamp = copy.cell.column, max(elements).timestamp + attempt_count
+        # The deletion also covers the appends in `target` that have the timestamp of an earlier attempt.
+        elements = elements + [entry for entry in target if 0 < timestamp - entry.timestamp < attempt_count]
         text = (
             "BEGIN UNLOGGED BATCH "
             f"DELETE {column} FROM {self.name} USING TIMESTAMP ? WHERE {copy.condition}; "
@@ -375,8 +386,8 @@ class TableCopier:
 
     def select_elements(
         self, copies: list[ListCopy], read_time: float
-    ) -> Iterator[tuple[ListCopy, list[ListElement]]]:
-        """Leaves out the lists that need no write."""
+    ) -> Iterator[tuple[ListCopy, list[ListElement], list[ListElement]]]:
+        """Yields each list that needs a write, the elements to copy, and the target's elements."""
         while copies:
             queries = list(map(self.build_list_query, copies))
             delayed_copies = []
@@ -390,14 +401,14 @@ class TableCopier:
                 if elements is None:
                     delayed_copies.append(self.remove_replaced_elements(copy))
                 elif elements:
-                    yield copy, elements
+                    yield copy, elements, target
             if copies := delayed_copies:
                 time.sleep(0.1)
 
     def copy_lists(self, copies: list[ListCopy], read_time: float) -> None:
         pending = list(self.select_elements(copies, read_time))
         for attempt_count in range(1, WRITE_ATTEMPT_COUNT + 1):
-            writes = [self.build_list_write(copy, elements, attempt_count) for copy, elements in pending]
+            writes = [self.build_list_write(*entry, attempt_count) for entry in pending]
             results = self.execute_attempt(writes, attempt_count)
             pending = [entry for entry, result in zip(pending, results, strict=True) if not result.success]
 

@@ -5,6 +5,7 @@ import secrets
 import socket
 import subprocess
 import time
+import weakref
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 
@@ -39,8 +40,12 @@ class MinioServer(ServerProcess):
         self.log_path = directory / "minio.log"
         self.access_key_id = secrets.token_hex(10)
         self.secret_access_key = secrets.token_hex(20)
-        with socket.create_server((host, 0)) as listener:
-            self.port: int = listener.getsockname()[1]
+        # The kernel assigns the port to no other socket while this one is open, but MinIO can listen on it.
+        port_reservation = socket.socket()
+        weakref.finalize(self, port_reservation.close)
+        port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        port_reservation.bind((host, 0))
+        self.port: int = port_reservation.getsockname()[1]
         self._process: subprocess.Popen[bytes] | None = None
 
     def get_client_environment(self) -> dict[str, str]:

@@ -85,16 +85,24 @@ Task<> AdminServer::close() {
 
 Task<> AdminServer::accept_connections() {
   while (auto connection = co_await listener_->accept()) {
-    if (tasks_.get_task_count() <= max_connection_count) {
-      tasks_.spawn(serve_connection(*std::move(connection)));
+    if (tasks_.get_task_count() > max_connection_count) {
+      if (reading_connections_.empty()) {
+        continue;
+      }
+      Connection* oldest = reading_connections_.front();
+      reading_connections_.pop_front();
+      oldest->shut_down();
     }
+    tasks_.spawn(serve_connection(*std::move(connection)));
   }
 }
 
 Task<> AdminServer::serve_connection(std::unique_ptr<Connection> connection) {
   Executor& executor = context_.runtime.executor;
   const std::stop_token stop = tasks_.get_stop_token();
+  reading_connections_.push_back(connection.get());
   const Result<HttpRequest> request = co_await read_request(executor, *connection, stop);
+  reading_connections_.remove(connection.get());
   HttpResponse response;
   if (request) {
     response = co_await route_request(context_, *request, stop);

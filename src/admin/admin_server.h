@@ -1,6 +1,8 @@
 // The HTTP server of the admin port, with one request for each connection. Runs on shard 0 of every node.
 #pragma once
 
+#include <list>
+
 #include "admin/node_monitor.h"
 #include "runtime/task_group.h"
 
@@ -20,6 +22,7 @@ class AdminServer {
   AdminContext context_;
   NodeMonitor monitor_;
   std::unique_ptr<Listener> listener_;
+  std::list<Connection*> reading_connections_;  // Those without a complete request, oldest first.
   TaskGroup tasks_;
 };
 

@@ -74,10 +74,11 @@ json::value to_json(const T& value) {
   }
 }
 
-// Omits the backup schedule, which is binary.
+// Omits the backup schedule and the history, which are binary.
 inline json::object to_public_json(const topology::ClusterRecord& cluster) {
   json::object object = to_json_object(cluster);
   object.stable_erase("backup_schedule");
+  object.stable_erase("history");
   return object;
 }
 

@@ -169,18 +169,29 @@ Task<Result<std::uint64_t>> ShardService::run_maintenance(MaintenanceRequest req
   std::erase_if(selected, [&](const auto& replica) {
     return !std::ranges::contains(request.tables, replica->get_descriptor().table);
   });
+  const auto run_on_selected = [&](auto operation) {
+    return for_each_concurrently(
+        selected, flush_concurrency, [operation](const auto& replica) -> Task<Result<>> {
+          Result<> result = co_await operation(*replica);
+          // The replica has left or split since it was listed.
+          co_return !result && result.error().code == ErrorCode::closed ? Result<>() : result;
+        });
+  };
+  const auto flush_replica = [&](storage::TabletReplica& replica) { return replica.flush(stop); };
   switch (request.operation) {
     case Maintenance::flush:
-      CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-          selected, flush_concurrency, [&](const auto& replica) -> Task<Result<>> {
-            Result<> result = co_await replica->flush(stop);
-            // The replica has left or split since it was listed.
-            co_return !result && result.error().code == ErrorCode::closed ? Result<>() : result;
-          }));
+      CO_RETURN_IF_ERROR(co_await run_on_selected(flush_replica));
       break;
-    case Maintenance::request_major_compaction:
+    case Maintenance::request_major_compaction: {
       start_major_compaction(request.compaction_id, selected);
+      const Result<> stored =
+          co_await run_on_selected(std::mem_fn(&storage::TabletReplica::store_compaction_request));
+      // The compaction may be what frees the space.
+      if (!stored && stored.error().code != ErrorCode::disk_full) {
+        co_return std::unexpected(stored.error());
+      }
       break;
+    }
     case Maintenance::count_pending_major_compactions:
       if (request.compaction_id != 0 && !std::ranges::contains(compaction_ids_, request.compaction_id)) {
         start_major_compaction(request.compaction_id, selected);

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration move_report_timeout = 2s;
 constexpr Duration repair_retry_timeout = 3s;
 constexpr Duration repair_retry_delay = 50ms;
+constexpr int max_update_attempt_count = 16;
 
 struct ReplicaDescription {
   std::string node;
@@ -137,11 +138,16 @@ Task<std::string> describe_move_wait(const Command& command, topology::TabletPoi
 Task<Result<topology::TabletRecord>> update_tablet(
     const Command& command, TabletKey key,
     std::function<Result<topology::TabletRecord>(topology::TabletRecord)> update) {
-  CO_ASSIGN_OR_RETURN(const topology::TabletPointer tablet, co_await read_tablet(command, key));
-  CO_ASSIGN_OR_RETURN(topology::TabletRecord replacement, update(*tablet));
-  std::vector<topology::TabletChange> changes{{*tablet, {replacement}}};
-  CO_RETURN_IF_ERROR(co_await command.context.catalog.change_tablets(std::move(changes), command.stop));
-  co_return replacement;
+  for (int attempt_count = 1;; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(const topology::TabletPointer tablet, co_await read_tablet(command, key));
+    CO_ASSIGN_OR_RETURN(topology::TabletRecord replacement, update(*tablet));
+    std::vector<topology::TabletChange> changes{{*tablet, {replacement}}};
+    const auto result = co_await command.context.catalog.change_tablets(std::move(changes), command.stop);
+    if (result || result.error().code != ErrorCode::conflict || attempt_count == max_update_attempt_count) {
+      CO_RETURN_IF_ERROR(result);
+      co_return replacement;
+    }
+  }
 }
 
 }  // namespace

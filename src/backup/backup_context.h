@@ -27,8 +27,11 @@ struct BackupContext {
   JobStore jobs;
   // By directory and key; see deletion_marker.h.
   std::map<std::string, std::map<std::string, TimePoint>> marker_discovery_times;
+  std::set<std::string> denied_locations;  // This shard's last upload to them was refused access.
   // The pinned files of spare captures. The driver sends them again after a restart or an adoption.
   std::map<BackupId, std::set<FileId>> spare_files;
+  // Called if the admission of a backup has failed, although its record may exist. Can be empty.
+  std::function<void(const JobRecord&)> on_unconfirmed_backup;
 
   [[nodiscard]] bool is_spare(const storage::BackupPin& pin) const {
     const auto files = spare_files.find(pin.backup);

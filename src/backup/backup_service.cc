@@ -17,6 +17,7 @@ struct BackupService::Parts {
   BackupContext context;
   PinReceiver pin_receiver{context};
   Uploader uploader{context, pin_receiver};
+  ObjectVerifier object_verifier{context, uploader};
   Importer importer{context};
   std::optional<JobScheduler> scheduler;
 };
@@ -40,7 +41,8 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
   rpc.register_handler<AdoptPinsRequest>(std::bind_front(&PinReceiver::adopt_pins, &parts_->pin_receiver));
   rpc.register_handler<ImportRequest>(std::bind_front(&Importer::start_import, &parts_->importer));
   rpc.register_handler<ImportProgressRequest>(std::bind_front(&Importer::get_progress, &parts_->importer));
-  rpc.register_handler<VerifyFileRequest>(std::bind_front(verify_file, context));
+  rpc.register_handler<VerifyFileRequest>(
+      std::bind_front(&ObjectVerifier::verify_file, &parts_->object_verifier));
   if (election != nullptr) {
     parts_->scheduler.emplace(parts_->context, *election);
     rpc.register_handler<StartBackupRequest>(std::bind_front(start_backup, context));

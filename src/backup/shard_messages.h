@@ -43,6 +43,7 @@ struct CaptureRequest {
 
 struct BatchActivity {
   Duration idle_duration{};  // Since the shard started, or could last write a logged batch.
+  std::uint64_t retained_bytes = 0;
 };
 
 // Delays the shard's deletions from the batch log for `duration`. Zero ends the delay.
@@ -120,13 +121,16 @@ struct AdoptPinsRequest {
   double sender_used_fraction = 0;  // Without the files.
   std::vector<FileId> spare_files;
   std::map<FileId, std::vector<NodeId>> earlier_holders;  // Including the sender.
+  bool is_sender_denied = false;                          // The store refuses it access.
 };
 
 struct FileVerification {
-  std::string damage;  // Empty: the object is intact.
+  std::string damage;               // Empty: the object is intact.
+  std::optional<Error> read_error;  // The object could not be read, although the manifest then could.
+  bool is_unfinished = false;       // The same request to the same shard continues it.
 };
 
-// Reads the whole object of a file. A failure of the store is the error of the call.
+// Reads the object of a file for a few seconds. A failure of the store is the error of the call.
 struct VerifyFileRequest {
   static constexpr std::string_view verb = "backup.verify_file";
   using Response = FileVerification;
@@ -134,7 +138,7 @@ struct VerifyFileRequest {
   std::string location;
   std::string manifest_key;
   storage::FileInfo file;
-  bool marks_unreadable_object = false;  // As damaged, if the manifest is readable.
+  bool is_throttled = false;  // The reads get only what uploads leave of their limit.
 };
 
 struct ImportProgress {

@@ -44,10 +44,11 @@ class BalancerService::Term {
             view_.subscribe([this](const topology::TopologyUpdate& update) { observe_update(update); })) {}
 
   Task<> run_term(topology::LeaderElection& election, std::stop_token stop) {
+    const TimePoint election_time = runtime_.executor.get_time();
     observe_node_set();
-    co_await poller_.poll_now(stop, runtime_.executor.get_time() + first_poll_timeout);
+    co_await poller_.poll_now(stop, election_time + first_poll_timeout);
     while (election.is_leader() && !stop.stop_requested()) {
-      if (should_resign()) {
+      if (should_resign(election_time)) {
         runtime_.logger.warn("resigning the leadership: this node cannot reach most other nodes");
         runtime_.sync_points.mark("balancer.resigned");
         co_await election.resign();
@@ -89,7 +90,7 @@ class BalancerService::Term {
     plan_requested_.notify_all();
   }
 
-  bool should_resign() {
+  bool should_resign(TimePoint election_time) {
     const TimePoint now = runtime_.executor.get_time();
     std::size_t node_count = 0;
     std::size_t reachable_count = 0;
@@ -105,7 +106,9 @@ class BalancerService::Term {
     if (2 * reachable_count > node_count) {
       service_.next_resignation_time_ = TimePoint::min();
     }
-    if (2 * failed_count <= node_count || now < service_.next_resignation_time_) {
+    // A failure time can precede the election, and nodes that are starting are unresponsive too.
+    if (2 * failed_count <= node_count || now < service_.next_resignation_time_ ||
+        now - election_time < isolation_timeout) {
       return false;
     }
     service_.next_resignation_time_ = now + resignation_interval;

@@ -4,6 +4,7 @@
 
 #include "balancer/model_builder.h"
 #include "balancer/placement_planner.h"
+#include "topology/loss_markers.h"
 
 namespace tabletdb::balancer {
 
@@ -53,9 +54,13 @@ Result<> check_data_loss(const ClusterModel& model, NodeId node) {
       continue;
     }
     const std::size_t required_count = tablet.record->get_required_source_count();
-    if (tablet.count_intact_voters() < required_count) {
+    std::size_t intact_count = 0;
+    for (const auto& [replica, location] : std::views::zip(tablet.get_replicas(), tablet.record->replicas)) {
+      intact_count += replica.is_intact() && !topology::is_rolled_back(*tablet.record, location.node) ? 1 : 0;
+    }
+    if (intact_count < required_count) {
       example = fmt::format("{} would have {} intact replicas, but needs {}", model.describe_tablet(tablet),
-                            tablet.count_intact_voters(), required_count);
+                            intact_count, required_count);
     } else if (model.tables[tablet.table].record->get_stored_floor() == Consistency::one) {
       example = fmt::format("{} has consistency_floor ONE", model.describe_tablet(tablet));
     } else {

@@ -17,6 +17,8 @@ constexpr Duration max_interval_for_shards = 2s;
 constexpr Duration poll_timeout = 2s;
 // A new node registers shortly before it listens, and its first moves wait for its first report.
 constexpr Backoff failed_poll_backoff(5ms, min_interval);
+// A node that a new leader already knows as unresponsive has failed before the election.
+constexpr Duration assumed_election_duration = 2s;
 constexpr Duration completion_check_interval = 5ms;
 
 }  // namespace
@@ -76,6 +78,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
   while (!stop.stop_requested() && shard < loads_[node].size()) {
     const TimePoint request_time = runtime_.executor.get_time();
     const ShardAddress address = view_.get_snapshot()->find_node(node)->get_address(shard);
+    const bool was_responsive = rpc_.is_responsive(node);
     auto load = co_await rpc_.call(address, topology::LoadRequest{}, {.timeout = poll_timeout, .stop = stop});
     if (shard >= loads_[node].size()) {
       break;
@@ -88,7 +91,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
     } else if (!status.failure_time) {
       runtime_.logger.debug("cannot poll the load of shard {} at {}: {}", shard, address.endpoint,
                             load.error());
-      status.failure_time = now;
+      status.failure_time = status.report || was_responsive ? now : now - assumed_election_duration;
     }
     if (demand_time_ <= request_time) {
       co_await poll_demanded_.wait(stop, now + (status.failure_time ? backoff.take_delay() : get_interval()));

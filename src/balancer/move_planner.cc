@@ -374,9 +374,11 @@ class MovePlanner {
     if (allowance.maximum <= 0 || draft_.is_route_backed_off(source, destination)) {
       return std::nullopt;
     }
+    // A node that sends while it receives has overshot its target, and completes that correction.
+    const double source_tolerance_factor = source.is_sending && source.is_receiving ? 1 : 2;
     const bool may_move_again =
-        metric_ == &Load::bytes &&
-        (!is_within_tolerance(source, 2) || (allows_overshoot_ && !is_within_tolerance(destination, 4)));
+        metric_ == &Load::bytes && (!is_within_tolerance(source, source_tolerance_factor) ||
+                                    (allows_overshoot_ && !is_within_tolerance(destination, 4)));
     return Route{source, destination, metric_, allowance, may_move_again, receiving_racks_};
   }
 

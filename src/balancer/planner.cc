@@ -10,6 +10,7 @@
 #include "balancer/resize_planner.h"
 #include "balancer/schedule_planner.h"
 #include "balancer/space_planner.h"
+#include "topology/loss_markers.h"
 
 namespace tabletdb::balancer {
 
@@ -127,7 +128,9 @@ std::string describe_wait(const PlanDraft& draft, bool has_withheld_moves) {
     }
   }
   for (const TabletModel& tablet : draft.model.tablets) {
-    if (tablet.record->is_repair_required()) {
+    if (tablet.record->is_repair_required() ||
+        tablet.record->repair_time == topology::rolled_back_repair_time ||
+        draft.model.tables[tablet.table].record->is_floor_repair_due) {
       return fmt::format("the repair of {}", draft.model.describe_tablet(tablet));
     }
   }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "balancer/destination_selector.h"
+#include "topology/loss_markers.h"
 
 namespace tabletdb::balancer {
 
@@ -116,6 +117,10 @@ class ReplicationPlanner {
     const bool lacks_sources = intact_count < record.get_required_source_count();
     if (record.is_repair_required() || dropped == replicas.end() ||
         (lacks_sources && !is_data_loss_accepted(tablet))) {
+      return false;
+    }
+    // Its intact blocks can have the only copy of what a rolled-back replica has lost.
+    if (dropped->is_corrupt && record.repair_time == topology::rolled_back_repair_time) {
       return false;
     }
     drop_slot(tablet, dropped - replicas.begin()).is_data_loss_accepted |= lacks_sources;

@@ -21,7 +21,7 @@ inline constexpr std::uint64_t gibibyte = 1024 * mebibyte;
 static_assert(std::endian::native == std::endian::little);
 
 // The newest layout of encoded structs; see base/codec.h.
-inline constexpr std::uint32_t newest_format_version = 2;
+inline constexpr std::uint32_t newest_format_version = 3;
 
 class ByteWriter {
  public:

@@ -3,8 +3,11 @@
 #include <fstream>
 #include <random>
 #include <ranges>
+#include <set>
+#include <sstream>
 #include <thread>
 
+#include <arpa/inet.h>
 #include <boost/scope/defer.hpp>
 #include <boost/url/url_view.hpp>
 #include <fmt/ranges.h>
@@ -283,9 +286,39 @@ class LocalCluster {
   ClusterSecrets secrets_{directory_ / ClusterFile::secrets_directory_name};
 };
 
+// Returns the first three bytes of the local address of each IPv4 TCP socket. A closed connection is listed
+// for a minute, so this includes clusters that are restarting.
+std::set<std::uint32_t> list_used_address_prefixes() {
+  std::set<std::uint32_t> prefixes;
+  std::ifstream sockets("/proc/net/tcp");
+  for (std::string line; std::getline(sockets, line);) {
+    std::string slot;
+    std::uint32_t address = 0;
+    if (std::istringstream(line) >> slot >> std::hex >> address) {
+      prefixes.insert(ntohl(address) >> 8U);
+    }
+  }
+  return prefixes;
+}
+
+// Returns a random "127.x.y." that no socket uses, if there is one.
+std::string choose_address_prefix(std::random_device& random) {
+  constexpr std::uint32_t first_prefix = 0x7f0100;  // 127.1.0
+  constexpr std::uint32_t prefix_count = 254 * 256;
+  const std::set<std::uint32_t> used_prefixes = list_used_address_prefixes();
+  std::uint32_t prefix = 0;
+  for (std::uint32_t attempt = 0; attempt < prefix_count; ++attempt) {
+    prefix = first_prefix + (random() % prefix_count);
+    if (!used_prefixes.contains(prefix)) {
+      break;
+    }
+  }
+  return fmt::format("127.{}.{}.", prefix / 256 % 256, prefix % 256);
+}
+
 ClusterFile create_cluster_file(const filesystem::path& directory, const ClusterArguments& arguments) {
   std::random_device random;
-  const std::string prefix = fmt::format("127.{}.{}.", 1 + (random() % 254), random() % 256);
+  const std::string prefix = choose_address_prefix(random);
   // If another cluster has drawn the same prefix, the unique name makes the nodes refuse its etcd. The ports
   // are not etcd's default ones, which another etcd may have bound on all addresses.
   ClusterFile file{.name = fmt::format("local-{:08x}", random()),

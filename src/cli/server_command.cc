@@ -148,8 +148,8 @@ sigset_t prepare_process() {
 }
 
 server::NodeEnvironment create_environment(RealMachine& machine, const ServerArguments& arguments) {
-  HttpClient* http_client = &machine.get_http_client();
-  const auto etcd_client = std::make_shared<ClusterHttpClient>(*http_client, arguments.machine.tls);
+  const auto etcd_client =
+      std::make_shared<ClusterHttpClient>(machine.get_http_client(), arguments.machine.tls);
   return {
       .runtimes = machine.get_runtimes(),
       .connect_metadata_store =
@@ -158,7 +158,7 @@ server::NodeEnvironment create_environment(RealMachine& machine, const ServerArg
                                                arguments.machine.source_host);
           },
       .get_store_access =
-          [s3_client = create_s3_client(*http_client),
+          [s3_client = create_s3_client(machine.get_bulk_http_client()),
            credentials = AwsCredentials{read_aws_region()}](Runtime& /*runtime*/) {
             return backup::StoreAccess{s3_client.get(), credentials,
                                        std::bind_front(&real::RemoteFileSystems::open_file_system,

@@ -241,6 +241,7 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
     if (auto checked = check_entry_size(*context_.view.get_snapshot(), entry.mutations); !checked) {
       co_return report(std::move(checked).error());
     }
+    log_retention_.count_logged_bytes(entry.mutations.size());
     partition.rows.push_back(create_entry_row(std::move(entry)));
     auto result = co_await writes_.write_once(tablet, std::move(partition), origin, deadline);
     if (result) {

@@ -32,6 +32,10 @@ class BatchLogRetention {
                                [this](const auto& entry) { return clock_.get_time() < entry.second; });
   }
 
+  void count_logged_bytes(std::uint64_t byte_count) { retained_bytes_ += byte_count; }
+  // Logged since the retention began.
+  [[nodiscard]] std::uint64_t get_retained_bytes() const { return retained_bytes_; }
+
   // Waits until the retention has ended or `stop` is triggered.
   Task<DeletionPermit> begin_deletion(std::stop_token stop) {
     while (!stop.stop_requested() && !end_times_.empty()) {
@@ -47,6 +51,9 @@ class BatchLogRetention {
 
   // Replaces the earlier request of `backup`. Returns when no deletion is running, or at `deadline`.
   Task<> retain_entries(BackupId backup, Duration duration, std::stop_token stop, TimePoint deadline) {
+    if (!is_active()) {
+      retained_bytes_ = 0;
+    }
     const TimePoint end_time = clock_.get_time() + duration;
     end_times_[backup] = end_time;
     std::erase_if(end_times_, [this](const auto& entry) { return entry.second <= clock_.get_time(); });
@@ -59,6 +66,7 @@ class BatchLogRetention {
   const Clock& clock_;
   std::map<BackupId, TimePoint> end_times_;
   std::size_t deletion_count_ = 0;
+  std::uint64_t retained_bytes_ = 0;
   Condition end_times_changed_;
   Condition deletions_ended_;
 };

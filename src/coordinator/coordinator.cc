@@ -23,18 +23,25 @@ Task<> Coordinator::close() {
 
 Task<RequestResult<ReconciledRead>> Coordinator::read_packed(const TableSchema& schema,
                                                              const ReadCommand& command,
-                                                             Consistency consistency, TimePoint deadline) {
+                                                             Consistency consistency, TimePoint deadline,
+                                                             QuorumSnapshot* snapshot) {
   if (const auto record = context_.view.get_snapshot()->get_tables().find(schema.id);
       record != context_.view.get_snapshot()->get_tables().end() && record->second->is_floor_repair_due) {
     consistency = Consistency::all;  // An acknowledged write can still be on one replica only.
   }
-  return reads_.read(schema, command, consistency, deadline);
+  return reads_.read(schema, command, consistency, deadline, snapshot);
 }
 
 Task<RequestResult<ReadResult>> Coordinator::read(const TableSchema& schema, const ReadCommand& command,
                                                   Consistency consistency, TimePoint deadline) {
+  const Clock& clock = context_.runtime.executor;
+  const TimePoint start_time = clock.get_time();
   CO_ASSIGN_OR_RETURN(ReconciledRead read, co_await read_packed(schema, command, consistency, deadline));
-  const Result<WallSeconds> now = co_await wait_for_read_time(context_.runtime, read.result);
+  Result<WallSeconds> now = co_await wait_for_read_time(context_.runtime, read.result);
+  if (now && has_expired_during_read(read.result, *now, clock.get_time() - start_time)) {
+    CO_ASSIGN_OR_RETURN(read, co_await read_packed(schema, command, consistency, deadline));
+    now = co_await wait_for_read_time(context_.runtime, read.result);
+  }
   if (!now) {
     co_return std::unexpected(RequestError{now.error(), consistency});
   }

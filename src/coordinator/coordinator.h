@@ -31,9 +31,10 @@ class Coordinator {
   // absent.
   Task<RequestResult<ReadResult>> read(const TableSchema& schema, const ReadCommand& command,
                                        Consistency consistency, TimePoint deadline);
-  // The same, but undecoded and with dead data.
+  // The same, but undecoded and with dead data. For `snapshot`, see ReadCoordinator::read().
   Task<RequestResult<ReconciledRead>> read_packed(const TableSchema& schema, const ReadCommand& command,
-                                                  Consistency consistency, TimePoint deadline);
+                                                  Consistency consistency, TimePoint deadline,
+                                                  QuorumSnapshot* snapshot = nullptr);
 
   // A write timestamp for a client that sent none: the upper bound of the cluster time, but strictly
   // increasing on this shard. It must not be stored unless the cluster clock is synchronized.

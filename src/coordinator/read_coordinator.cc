@@ -16,14 +16,11 @@ namespace {
 constexpr Duration min_hedge_delay = 2ms;
 constexpr Duration max_hedge_delay = 50ms;
 constexpr Duration latency_probe_timeout = 1s;
+// A round of a snapshot cannot be hedged. After this delay, the partition is read again from any quorum.
+constexpr Duration snapshot_hedge_delay = 500ms;
 // Expiry or a compaction may be about to free the space for a read repair. Drivers wait at least 2 s.
 constexpr Duration full_disk_retry_timeout = 1500ms;
 constexpr Duration full_disk_retry_delay = 250ms;
-constexpr std::uint32_t max_repair_row_limit = std::numeric_limits<std::uint32_t>::max();
-constexpr std::uint64_t max_repair_byte_limit = mebibyte;
-constexpr std::uint64_t repair_byte_limit_growth = 8;
-// Each time, a further batch can arrive before the slice is read again.
-constexpr int max_partition_repair_count = 3;
 
 using Slots = std::bitset<topology::max_replication_factor>;
 
@@ -39,35 +36,16 @@ void set_continuation(PackedResult& result, Token last_read_token, Token last_to
   }
 }
 
-// True if `difference` can make a row disappear.
-bool deletes_rows(const Partition& difference) {
-  return difference.deletion.is_present() || !difference.range_tombstones.empty() ||
-         std::ranges::any_of(difference.rows, [](const Row& row) {
-           return !row.marker.is_present() && std::ranges::all_of(row.cells, [](const Cell& cell) {
-             return cell.is_tombstone() || cell.column == original_key_column;
-           });
-         });
-}
-
-// True if a repair would delete rows of a partition that was read only in part. The rows that replace them
-// can be in the rest, and the repaired replica would then hold half of a batch.
-bool has_partial_deletion(const ReadResult& merged, const std::vector<std::vector<Partition>>& differences) {
-  const std::optional<ReadPosition>& end = merged.stopped_at;
-  return end && end->clustering_bound && std::ranges::any_of(differences, [&](const auto& partitions) {
-           return !partitions.empty() && partitions.back().key.bytes == end->partition_key &&
-                  deletes_rows(partitions.back());
-         });
-}
-
-bool is_partition_slice(const ReadCommand& command) {
-  return command.partition_key &&
-         (command.resume_after || !std::ranges::contains(command.clustering_ranges, ClusteringRange{}));
-}
-
-void select_whole_partition(ReadCommand& command) {
-  command.resume_after.reset();
-  command.clustering_ranges = {ClusteringRange{}};
-  command.row_limit = max_repair_row_limit;
+// True if a result of `request` that ends at `end` has all of the current data of the partition.
+bool covers_partition(const topology::PackedReadRequest& request, const std::optional<ReadPosition>& end,
+                      const PartitionKey& key) {
+  const auto is_within = [&](const std::optional<ReadPosition>& position) {
+    return position && position->clustering_bound && position->partition_key == key.bytes;
+  };
+  const ReadCommand& command = request.command;
+  return !request.snapshot && !is_within(command.resume_after) && !is_within(end) &&
+         command.omitted_column_ids.empty() &&
+         std::ranges::contains(command.clustering_ranges, ClusteringRange{});
 }
 
 }  // namespace
@@ -76,6 +54,9 @@ struct ReadCoordinator::Round {
   Quorum quorum;
   topology::PackedReadRequest request;
   TimePoint deadline;
+  QuorumSnapshot* snapshot = nullptr;  // Valid only until run_round() returns.
+  bool has_lost_snapshot = false;
+  bool is_snapshot_stale = false;  // Its data must not be written.
   Slots pending_slots;
   // Cancels the reads that lost, which would otherwise keep the round in memory while a replica is paused.
   std::stop_source collection_stop;
@@ -84,6 +65,7 @@ struct ReadCoordinator::Round {
   bool is_redirected = false;
   std::optional<Error> read_error;
   Slots repairing_slots;
+  Slots comparing_slots;  // Their repairs are reading from the replicas of responding_slots.
   std::optional<Error> repair_error;
   std::stop_source repair_stop;
   ReadResult merged;
@@ -91,9 +73,6 @@ struct ReadCoordinator::Round {
   Slots unrepaired_slots;
   std::optional<Error> storage_error;  // Of one of unrepaired_slots.
   bool asks_all_replicas = false;      // Because a replica could not store the repair of an earlier round.
-  bool needs_more_rows = false;        // The round has no result; see has_partial_deletion().
-  bool can_repair_whole_partition = false;
-  bool needs_whole_partition = false;  // The round has no result, because its repair would delete rows.
   Condition changed;
 
   [[nodiscard]] bool has_quorum() const { return responding_slots.size() >= quorum.required_count; }
@@ -105,12 +84,9 @@ ReadCoordinator::ReadCoordinator(const RequestContext& context)
 
 Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& schema,
                                                           const ReadCommand& command, Consistency consistency,
-                                                          TimePoint deadline) {
+                                                          TimePoint deadline, QuorumSnapshot* snapshot) {
   const Token token = command.get_start_token();
-  bool asks_all_replicas = false;
-  std::uint32_t row_limit = command.row_limit;
-  int partition_repair_count = 0;
-  bool repairs_whole_partition = false;
+  bool asks_all_replicas = snapshot != nullptr && snapshot->needs_all_replicas();
   const Clock& clock = context_.runtime.executor;
   const TimePoint start_time = clock.get_time();
   while (true) {
@@ -118,37 +94,35 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
     CO_ASSIGN_OR_RETURN(round->quorum, co_await plan_quorum(context_, schema, token, consistency, deadline));
     const topology::TabletRecord& tablet = *round->quorum.tablet;
     round->request.command = command;
-    round->request.command.row_limit = row_limit;
     round->request.command.last_token = std::min(command.last_token, tablet.range.get_last_token());
     round->request.table_version = round->quorum.table_version;
     round->deadline = deadline;
     round->asks_all_replicas = asks_all_replicas;
-    round->can_repair_whole_partition = partition_repair_count < max_partition_repair_count;
-    if (repairs_whole_partition) {
-      select_whole_partition(round->request.command);
+    if (snapshot != nullptr) {
+      round->snapshot = snapshot;
+      round->is_snapshot_stale = snapshot->is_older_than(tablet);
+      round->request.snapshot = snapshot->begin_round(round->quorum.tablet);
     }
     Result<ReconciledRead> read = co_await run_round(round);
-    if (std::exchange(repairs_whole_partition, round->needs_whole_partition)) {
-      const std::uint64_t refused_bytes = read ? read->result.refused_bytes : 0;
-      if (refused_bytes > 0 && refused_bytes <= max_repair_byte_limit) {
-        co_return *std::move(read);
-      }
-      const bool is_complete = read && refused_bytes == 0 && !read->result.stopped_at;
-      partition_repair_count += is_complete ? 1 : max_partition_repair_count;
-      continue;
-    }
-    if (repairs_whole_partition) {
-      continue;
-    }
-    if (round->needs_more_rows) {
-      row_limit = max_repair_row_limit;
-      continue;
+    if (!read && round->has_lost_snapshot) {
+      round->snapshot->record_loss();
+      co_return round->quorum.make_failure(std::move(read).error(), 0);
     }
     if (read && !read->is_repair_complete && !std::exchange(asks_all_replicas, true)) {
       context_.runtime.sync_points.mark("coordinator.read.asked_all_replicas");
+      if (snapshot != nullptr) {
+        snapshot->require_all_replicas();
+        if (snapshot->is_open()) {
+          snapshot->record_loss();
+          co_return round->quorum.make_failure(*round->storage_error, 0);
+        }
+      }
       continue;
     }
     if (read) {
+      if (round->snapshot != nullptr) {
+        round->snapshot->complete_round(round->responding_slots);
+      }
       set_continuation(read->result, round->request.command.last_token, command.last_token);
       co_return *std::move(read);
     }
@@ -173,8 +147,10 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
 }
 
 Task<Result<ReconciledRead>> ReadCoordinator::run_round(std::shared_ptr<Round> round) {
-  Task<Result<>> collection =
-      round->asks_all_replicas ? collect_all_responses(round) : collect_responses(round);
+  const bool has_open_snapshot = round->snapshot != nullptr && round->snapshot->is_open();
+  Task<Result<>> collection = has_open_snapshot          ? collect_snapshot_responses(round)
+                              : round->asks_all_replicas ? collect_all_responses(round)
+                                                         : collect_responses(round);
   const Result<> collected = co_await collection;
   round->collection_stop.request_stop();
   CO_RETURN_IF_ERROR(collected);
@@ -199,26 +175,6 @@ Task<Result<ReconciledRead>> ReadCoordinator::reconcile_round(std::shared_ptr<Ro
   auto [merged, differences] =
       reconcile_responses(round->asks_all_replicas ? responses : std::exchange(responses, {}), is_reversed,
                           context_.runtime.cluster_clock.get_lower_bound_seconds());
-  round->needs_whole_partition = round->can_repair_whole_partition &&
-                                 is_partition_slice(round->request.command) &&
-                                 std::ranges::any_of(std::views::join(differences), deletes_rows);
-  if (round->needs_whole_partition) {
-    co_return ReconciledRead{};
-  }
-  if (has_partial_deletion(merged, differences)) {
-    const ReadCommand& command = round->request.command;
-    round->needs_more_rows = command.row_limit < max_repair_row_limit;
-    if (round->needs_more_rows) {
-      co_return ReconciledRead{};
-    }
-    // A caller that accepts refusals reserves the memory, and reads again.
-    if (command.byte_limit < max_repair_byte_limit &&
-        command.max_result_bytes != std::numeric_limits<std::uint64_t>::max()) {
-      const std::uint64_t byte_limit =
-          std::min(command.byte_limit * repair_byte_limit_growth, max_repair_byte_limit);
-      co_return ReconciledRead{.result = {.refused_bytes = byte_limit}};
-    }
-  }
   round->merged = std::move(merged);
   for (std::size_t index = 0; index < differences.size(); ++index) {
     const std::size_t slot = round->responding_slots[index];
@@ -311,6 +267,30 @@ Task<Result<>> ReadCoordinator::collect_responses(const std::shared_ptr<Round>& 
   co_return {};
 }
 
+// Asks the replicas that hold the snapshot. It is lost if one of them cannot answer a later attempt either.
+Task<Result<>> ReadCoordinator::collect_snapshot_responses(const std::shared_ptr<Round>& round) {
+  const Clock& clock = context_.runtime.executor;
+  const bool can_hedge = round->snapshot->get_loss_count() == 0 &&
+                         round->quorum.required_count < round->quorum.tablet->get_counted_slot_count();
+  const TimePoint hedge_time = can_hedge ? clock.get_deadline(snapshot_hedge_delay) : no_deadline;
+  Result<ReplicaRanking::SlotList> slots = round->snapshot->find_slots(round->quorum);
+  for (const std::size_t slot : slots.value_or(ReplicaRanking::SlotList())) {
+    round->pending_slots[slot] = senders_.spawn(read_from_replica(round, slot));
+  }
+  while (slots && round->pending_slots.any() && clock.get_time() < hedge_time) {
+    if (co_await round->changed.wait({}, clock.get_deadline(responsiveness_poll_interval)) ==
+        WaitStatus::timed_out) {
+      slots = round->snapshot->find_slots(round->quorum);
+    }
+  }
+  if (slots && round->responding_slots.size() == slots->size()) {
+    co_return {};
+  }
+  const Error error = slots ? round->read_error.value_or(make_redirect_error()) : slots.error();
+  round->has_lost_snapshot = !slots || round->pending_slots.any() || !is_transient(error.code);
+  co_return std::unexpected(error);
+}
+
 // Asks every voter, and waits for a quorum and for the others that are responsive.
 Task<Result<>> ReadCoordinator::collect_all_responses(const std::shared_ptr<Round>& round) {
   const ReplicaRanking::SlotList slots = ranking_.rank_slots(*round->quorum.tablet);
@@ -362,6 +342,7 @@ Task<> ReadCoordinator::probe_replica(topology::TabletPointer tablet, std::size_
                                       topology::PackedReadRequest request) {
   context_.runtime.sync_points.mark("coordinator.read.probed");
   request.command.row_limit = 1;
+  request.snapshot.reset();
   const TimePoint deadline = context_.runtime.executor.get_deadline(latency_probe_timeout);
   std::ignore = co_await send_read(*tablet, slot, request, deadline, senders_.get_stop_token());
 }
@@ -391,7 +372,9 @@ Task<Result<>> ReadCoordinator::write_differences(Round& round, std::size_t slot
   const topology::TabletRecord& tablet = *round.quorum.tablet;
   const std::stop_token stop = round.repair_stop.get_token();
   if (!differences) {
-    CO_ASSIGN_OR_RETURN(auto response, co_await send_read(tablet, slot, round.request, round.deadline, stop));
+    topology::PackedReadRequest request = round.request;
+    request.snapshot.reset();  // A spare replica does not hold it.
+    CO_ASSIGN_OR_RETURN(auto response, co_await send_read(tablet, slot, request, round.deadline, stop));
     CO_RETURN_IF_ERROR(check_stop(stop));
     if (response.redirect) {
       co_return std::unexpected(make_redirect_error());
@@ -401,8 +384,27 @@ Task<Result<>> ReadCoordinator::write_differences(Round& round, std::size_t slot
         list_differences(round.merged, held, context_.runtime.cluster_clock.get_lower_bound_seconds());
   }
   std::vector<Bytes> mutations;
+  PartitionRepair repair{context_,       senders_, comparison_permits_,
+                         round.quorum,   {slot},   round.request.command.omitted_column_ids,
+                         round.deadline, stop};
+  std::ranges::remove_copy(round.responding_slots, std::back_inserter(repair.slots), slot);
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  const std::optional<ReadPosition> end = round.merged.stopped_at;
   for (Partition& difference : *differences) {
-    remove_dropped_cells(difference, round.request.command.omitted_column_ids);
+    if (!covers_partition(round.request, end, difference.key)) {
+      round.comparing_slots.set(slot);
+      CO_ASSIGN_OR_RETURN(std::optional<Partition> whole, co_await repair.complete_difference(difference));
+      round.comparing_slots.reset(slot);
+      if (whole) {
+        difference = *std::move(whole);
+      } else if (round.is_snapshot_stale) {
+        round.has_lost_snapshot = true;
+        co_return make_error(ErrorCode::closed,
+                             "tablet {} changed during the read repair of a large partition", tablet.range);
+      } else {
+        remove_dropped_cells(difference, round.request.command.omitted_column_ids);
+      }
+    }
     if (!difference.is_empty()) {
       mutations.push_back(encode(difference));
     }
@@ -459,8 +461,12 @@ Task<Result<>> ReadCoordinator::wait_for_repairs(const std::shared_ptr<Round>& r
       context_.runtime.sync_points.mark("coordinator.read.repair_hedged");
       round->repairing_slots[*spare] = senders_.spawn(repair_replica(round, *spare, std::nullopt));
     }
+    const auto is_responsive = [&](std::size_t slot) {
+      return context_.is_responsive(tablet.replicas[slot]);
+    };
     const auto is_awaited = [&](std::size_t slot) {
-      return round->repairing_slots[slot] && context_.is_responsive(tablet.replicas[slot]);
+      return round->repairing_slots[slot] && is_responsive(slot) &&
+             (!round->comparing_slots[slot] || std::ranges::all_of(round->responding_slots, is_responsive));
     };
     const bool is_redirected = round->repair_error && round->repair_error->code == ErrorCode::closed;
     if (is_redirected || std::ranges::none_of(std::views::iota(0UZ, tablet.replicas.size()), is_awaited)) {

@@ -2,6 +2,7 @@
 // A client's read returns only what a quorum holds, so no later read contradicts it. Single shard.
 #pragma once
 
+#include "coordinator/partition_repair.h"
 #include "coordinator/replica_ranking.h"
 #include "runtime/task_group.h"
 
@@ -19,8 +20,14 @@ class ReadCoordinator {
   Task<> close() { return senders_.close(); }
 
   // Fails with `disk_full` if no quorum holds a result or can store one.
+  // Reads of one partition with the same `snapshot` see the same state of it, until one fails and raises the
+  // snapshot's loss count.
   Task<RequestResult<ReconciledRead>> read(const TableSchema& schema, const ReadCommand& command,
-                                           Consistency consistency, TimePoint deadline);
+                                           Consistency consistency, TimePoint deadline,
+                                           QuorumSnapshot* snapshot = nullptr);
+  [[nodiscard]] std::unique_ptr<QuorumSnapshot> create_snapshot() {
+    return std::make_unique<QuorumSnapshot>(context_, senders_);
+  }
 
   [[nodiscard]] ReplicaRanking& get_ranking() { return ranking_; }
 
@@ -30,6 +37,7 @@ class ReadCoordinator {
   Task<Result<ReconciledRead>> run_round(std::shared_ptr<Round> round);
   Task<Result<ReconciledRead>> reconcile_round(std::shared_ptr<Round> round);
   Task<Result<>> collect_responses(const std::shared_ptr<Round>& round);
+  Task<Result<>> collect_snapshot_responses(const std::shared_ptr<Round>& round);
   Task<Result<>> collect_all_responses(const std::shared_ptr<Round>& round);
   [[nodiscard]] Result<ReadResult> select_result(const Round& round, std::vector<ReadResult> all_responses,
                                                  const ReadResult& merged);
@@ -50,6 +58,7 @@ class ReadCoordinator {
   const RequestContext& context_;
   ReplicaRanking ranking_{context_};
   TaskGroup senders_;
+  Semaphore comparison_permits_{PartitionRepair::max_concurrency};
   Duration average_latency_ = 1ms;  // Exponentially weighted; sets the delay before a hedged request.
 };
 

@@ -15,6 +15,10 @@ constexpr Duration remaining_refusal_timeout = 100ms;
 // A write that has no quorum after this long is also sent to the replicas that it skipped.
 constexpr Duration skipped_replica_timeout = 250ms;
 constexpr Backoff write_backoff(10ms, 100ms);
+// Freed space goes to the next write that arrives, so the write that has waited longest retries most often.
+constexpr Duration oldest_space_retry_delay = 5ms;
+constexpr std::size_t min_space_waiter_failure_count = 8;
+constexpr std::ptrdiff_t max_favored_space_waiter_count = 4;
 constexpr std::size_t typical_mutation_bytes = 127;
 
 template <typename PartitionType, typename Function>
@@ -227,15 +231,40 @@ Task<RequestResult<>> WriteCoordinator::finish_write(const TableSchema& schema, 
 Task<RequestResult<>> WriteCoordinator::run_attempts(const TableSchema& schema, Consistency consistency,
                                                      WriteRoundPointer& round) {
   ReplacedRounds replaced_rounds;
+  std::shared_ptr<void> space_wait;
+  std::multiset<TimePoint>::iterator space_waiter;
+  bool was_disk_full = false;  // In the last failed attempt.
+  const auto take_retry_delay = [&](Backoff& backoff) {
+    const Duration delay = backoff.take_delay();
+    was_disk_full = round->error && round->error->code == ErrorCode::disk_full;
+    if (backoff.get_failure_count() < min_space_waiter_failure_count || !was_disk_full) {
+      return delay;
+    }
+    if (!space_wait) {
+      space_waiter = space_waiter_deadlines_.insert(round->deadline);
+      space_wait = {this, [this, space_waiter](void*) { space_waiter_deadlines_.erase(space_waiter); }};
+    }
+    auto waiter = space_waiter_deadlines_.begin();
+    const std::ptrdiff_t rank = max_favored_space_waiter_count -
+                                std::ranges::advance(waiter, max_favored_space_waiter_count, space_waiter);
+    return rank < max_favored_space_waiter_count ? oldest_space_retry_delay * (rank + 1) : delay;
+  };
   for (Backoff backoff = write_backoff;;) {
     if (round->quorum.tablet) {
       co_await wait_for_attempt(round);
       bool can_retry = !round->has_quorum() && is_retryable(*round);
       if (can_retry) {
-        can_retry = co_await wait_for_retry(context_, *round->quorum.tablet, round->request.token,
-                                            round->deadline, sender_.get_stop_token(), backoff.take_delay());
+        can_retry =
+            co_await wait_for_retry(context_, *round->quorum.tablet, round->request.token, round->deadline,
+                                    sender_.get_stop_token(), take_retry_delay(backoff));
       }
       if (round->has_quorum()) {
+        space_wait.reset();
+        if (was_disk_full && !space_waiter_deadlines_.empty()) {
+          // Otherwise this client's next writes would take the rest of the freed space.
+          co_await sleep_for(oldest_space_retry_delay * max_favored_space_waiter_count,
+                             sender_.get_stop_token());
+        }
         co_return {};
       }
       if (!can_retry) {

@@ -1,6 +1,8 @@
 // Sends a write to the replicas of its tablet, and retries until a quorum has it. Single shard.
 #pragma once
 
+#include <set>
+
 #include "coordinator/write_sender.h"
 
 namespace tabletdb::coordinator {
@@ -74,6 +76,7 @@ class WriteCoordinator {
   [[nodiscard]] bool is_retryable(const WriteRound& round) const;
 
   const RequestContext& context_;
+  std::multiset<TimePoint> space_waiter_deadlines_;  // Of the writes that full disks keep refusing.
   MissedWrites missed_writes_;
   WriteSender sender_{context_, missed_writes_};
 };

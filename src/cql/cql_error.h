@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "cql/work_budget.h"
 
 namespace tabletdb::cql {
 
@@ -86,6 +87,7 @@ template <typename T>
 
 template <typename Function>
 [[nodiscard]] auto catch_cql_error(Function function) -> CqlResult<std::invoke_result_t<Function&>> {
+  const WorkBudget budget;
   try {
     if constexpr (std::is_void_v<std::invoke_result_t<Function&>>) {
       function();

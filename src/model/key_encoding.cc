@@ -1,6 +1,7 @@
 #include "model/key_encoding.h"
 
 #include "base/codec.h"
+#include "model/big_integer.h"
 
 namespace tabletdb {
 namespace {
@@ -19,6 +20,20 @@ Result<std::vector<Bytes>> finish_decoding(const ByteReader& reader, std::vector
 
 bool contains_decimal(const DataType& type) {
   return type.kind == TypeKind::decimal || std::ranges::any_of(type.parameters, contains_decimal);
+}
+
+bool has_redundant_varint_bytes(const DataType& type, BytesView value) {
+  if (value.empty() || !(type.is_collection() || type.has_fields())) {
+    return type.kind == TypeKind::varint && !value.empty() && minimize_varint(value).size() < value.size();
+  }
+  ByteReader reader(value.substr(type.is_collection() ? sizeof(std::int32_t) : 0));
+  for (std::size_t index = 0; !reader.get_remaining().empty() && !reader.has_failed(); ++index) {
+    const BytesView element = reader.read_raw(std::max(reader.read_big_endian<std::int32_t>(), 0));
+    if (has_redundant_varint_bytes(type.parameters[index % type.parameters.size()], element)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -44,9 +59,12 @@ Result<std::vector<Bytes>> decode_clustering_key(const TableSchema& schema, Byte
 }
 
 Bytes encode_original_key(const TableSchema& schema, std::span<const Bytes> values) {
-  return std::ranges::any_of(schema.get_columns(ColumnKind::clustering), contains_decimal, &Column::type)
-             ? encode(std::vector<Bytes>(values.begin(), values.end()))
-             : Bytes();
+  for (const auto& [column, value] : std::views::zip(schema.get_columns(ColumnKind::clustering), values)) {
+    if (contains_decimal(column.type) || has_redundant_varint_bytes(column.type, value)) {
+      return encode(std::vector<Bytes>(values.begin(), values.end()));
+    }
+  }
+  return {};
 }
 
 Result<std::vector<Bytes>> decode_clustering_values(const TableSchema& schema, const Row& row) {

@@ -22,7 +22,8 @@ void append_comparable(Bytes& output, const DataType& type, BytesView value, boo
 [[nodiscard]] Bytes encode_clustering_key(const TableSchema& schema, std::span<const Bytes> values);
 // The key of a prefix gives the values of that prefix.
 [[nodiscard]] Result<std::vector<Bytes>> decode_clustering_key(const TableSchema& schema, BytesView key);
-// The value of the cell of original_key_column. Empty if the clustering columns contain no decimal.
+// The value of the cell of original_key_column. Empty unless the clustering columns contain a decimal, or
+// `values` a varint with redundant bytes.
 [[nodiscard]] Bytes encode_original_key(const TableSchema& schema, std::span<const Bytes> values);
 // The clustering values as the newest write to `row` gave them.
 [[nodiscard]] Result<std::vector<Bytes>> decode_clustering_values(const TableSchema& schema, const Row& row);

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "model/range_tombstones.h"
+#include "model/retained_deletions.h"
 
 namespace tabletdb {
 namespace {
@@ -91,8 +92,12 @@ void merge_sorted(std::vector<Element>& target, std::vector<Element> source) {
   target.insert(target.end(), std::make_move_iterator(next), std::make_move_iterator(suffix.end()));
 }
 
-// Drops the cells with a timestamp of at most `deleted_through`, and those that a collection tombstone hides.
+// Drops the cells with a timestamp of at most `deleted_through`, and those that a collection tombstone or a
+// retained deletion hides.
 void remove_hidden_cells(std::vector<Cell>& cells, Timestamp deleted_through) {
+  if (!cells.empty() && cells.back().column >= retained_deletion_column) {
+    apply_retained_deletions(cells);
+  }
   ColumnId collection{};
   Timestamp collection_deleted_through = no_timestamp;
   std::erase_if(cells, [&](const Cell& cell) {

@@ -1,6 +1,7 @@
 #include "repair/batch_log_pass.h"
 
 #include "coordinator/reconcile_responses.h"
+#include "topology/record_history.h"
 
 namespace tabletdb::repair {
 
@@ -53,9 +54,7 @@ Task<Result<>> BatchLogPass::raise_fence() {
     }
     co_return changed;
   }
-  auto committed = std::make_shared<topology::TabletRecord>(*tablet_);
-  ++committed->version;
-  tablet_ = std::move(committed);
+  tablet_ = std::make_shared<topology::TabletRecord>(topology::create_next_version(*tablet_));
   has_own_version_ = true;
   co_await context_.runtime.sync_points.reach("batch.pass.version_committed", stop_);
   const std::vector<std::size_t> slots = list_responsive_voters(context_, *tablet_);

@@ -69,6 +69,7 @@ class RangeRepair {
         tablet.purge_horizon = std::max(tablet.purge_horizon, horizon);
       }
       tablet.repair_time = start_time;
+      topology::clear_rollback_markers(tablet);
     }));
     co_return sync_.get_partition_count();
   }

@@ -31,7 +31,8 @@ RepairService::RepairService(coordinator::Coordinator& coordinator, topology::Ca
         const SchedulingClass scheduling_class =
             std::min(request.scheduling_class, SchedulingClass::catch_up);
         return run_in_class(scheduling_class,
-                            pull_replica_page(context_, replicas, std::move(request), std::move(call)));
+                            pull_replica_page(context_, replicas, storage_.get_max_write_bytes(),
+                                              std::move(request), std::move(call)));
       },
       SchedulingClass::streaming);
 }

@@ -23,10 +23,12 @@ struct PullPageRequest {
   std::vector<FileId> copied_files;  // See replica::PullOptions.
 };
 
-// Runs on the shard of the destination.
+// Runs on the shard of the destination, whose largest write is `max_write_bytes`. Goes on to the end of a
+// partition that differs, and applies each partition as one write, within a size and a time limit.
 Task<Result<replica::PullProgress>> pull_replica_page(const coordinator::RequestContext& context,
                                                       replica::ReplicaService& replicas,
-                                                      PullPageRequest request, rpc::CallContext call);
+                                                      std::uint64_t max_write_bytes, PullPageRequest request,
+                                                      rpc::CallContext call);
 
 // Sends `request` to the shard of its destination.
 Task<Result<replica::PullProgress>> request_page_pull(const coordinator::RequestContext& context,

@@ -22,7 +22,8 @@ Admission::Admission(ReplicaContext shard)
         changed_.notify_all();
       })) {}
 
-void Admission::open() {
+void Admission::open(std::vector<MoveKey> unsettled_moves) {
+  unsettled_moves_ = std::move(unsettled_moves);
   is_open_ = true;
   update_node_state();
   changed_.notify_all();
@@ -101,18 +102,26 @@ Admission::Decision Admission::evaluate(const ReplicaQuery& query, ServingReplic
     if (has_older_table(query, *found->second)) {
       return Decision::redirected;
     }
+    if (query.table_version > found->second->version) {
+      topology::RecordVersion& version = requested_table_versions_[query.table];
+      version = std::max(version, query.table_version);
+    }
   }
   serving.replica = find_confirmed_replica(query);
   if (const Decision decision = serving.replica ? Decision::serving : evaluate_record(query, serving);
       decision != Decision::serving) {
     return decision;
   }
+  for (const MoveKey& move : unsettled_moves_) {
+    if (move.table == query.table && move.range.overlaps(serving.replica->get_descriptor().range)) {
+      return Decision::not_ready;
+    }
+  }
   if (query.needs_vote && !query.range && std::ranges::contains(suspended_replicas_, serving.replica.get())) {
     return Decision::reads_suspended;
   }
-  if (!query.needs_vote &&
-      std::ranges::contains(unwritable_incarnations_, serving.replica->get_descriptor().incarnation)) {
-    return Decision::not_ready;
+  if (!query.needs_vote && unwritable_incarnations_.contains(serving.replica->get_descriptor().incarnation)) {
+    return unwritable_incarnations_.at(serving.replica->get_descriptor().incarnation);
   }
   const auto found = forward_queues_.find(serving.replica.get());
   serving.forwards = found == forward_queues_.end() ? nullptr : found->second;
@@ -148,6 +157,10 @@ Task<Result<ServingReplica>> Admission::admit(ReplicaQuery query, rpc::CallConte
     }
     if (decision == Decision::reads_suspended) {
       co_return make_error(ErrorCode::unavailable, "replica {} is replacing a damaged file", incarnation);
+    }
+    if (decision == Decision::disk_full) {
+      co_return make_error(ErrorCode::disk_full,
+                           "the disk is full: replica {} cannot save the commit of its move", incarnation);
     }
     if (waiter_count_ >= max_waiter_count) {
       co_return make_error(ErrorCode::overloaded, "{} requests are waiting for replicas of this shard",
@@ -193,6 +206,11 @@ topology::Redirect Admission::make_redirect(const ReplicaQuery& query) const {
   return redirect;
 }
 
+bool Admission::has_seen_newer_version(const topology::TableRecord& table) const {
+  const auto found = requested_table_versions_.find(table.schema.id);
+  return found != requested_table_versions_.end() && found->second > table.version;
+}
+
 std::uint64_t Admission::get_request_count(const storage::TabletReplica& replica) const {
   const auto found = request_counts_.find(&replica);
   return found == request_counts_.end() ? 0 : found->second;
@@ -203,8 +221,16 @@ std::shared_ptr<void> Admission::suspend_reads(const storage::TabletReplica& rep
   return {this, [&replica](Admission* admission) { std::erase(admission->suspended_replicas_, &replica); }};
 }
 
+void Admission::suspend_writes(IncarnationId incarnation, bool is_disk_full) {
+  const Decision decision = is_disk_full ? Decision::disk_full : Decision::not_ready;
+  Decision& current = unwritable_incarnations_.try_emplace(incarnation, decision).first->second;
+  if (std::exchange(current, decision) != decision) {
+    changed_.notify_all();
+  }
+}
+
 void Admission::resume_writes(IncarnationId incarnation) {
-  std::erase(unwritable_incarnations_, incarnation);
+  unwritable_incarnations_.erase(incarnation);
   changed_.notify_all();
 }
 

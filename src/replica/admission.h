@@ -13,6 +13,7 @@
 #include "replica/activity_recorder.h"
 #include "replica/move/forward_queue.h"
 #include "replica/replica_context.h"
+#include "replica/tablet_records.h"
 #include "topology/replica_messages.h"
 
 namespace tabletdb::replica {
@@ -39,15 +40,16 @@ class Admission {
 
   explicit Admission(ReplicaContext shard);
 
-  // Nothing is admitted before open() or after close().
-  void open();
+  // Nothing is admitted before open() or after close(). Nor is a replica of `unsettled_moves`, until the next
+  // open().
+  void open(std::vector<MoveKey> unsettled_moves = {});
   void close();
 
   // The fast path. After nothing is returned, admit() waits or gives the reason.
   [[nodiscard]] std::optional<ServingReplica> try_admit(const ReplicaQuery& query) const;
   // Waits for the end of a handoff, and briefly for a replica that the sender knows of before this shard
   // does. Fails with `closed` if the sender must be redirected, `not_found` if the table is dropped, and
-  // otherwise with `unavailable` or `overloaded`.
+  // otherwise with `unavailable`, `overloaded` or `disk_full`.
   Task<Result<ServingReplica>> admit(ReplicaQuery query, rpc::CallContext context);
   // Admits the replica with exactly `range`, and raises its fence to target.version.
   Task<Result<ReplicaPointer>> raise_fence(topology::FenceRequest request, rpc::CallContext context);
@@ -57,13 +59,16 @@ class Admission {
   [[nodiscard]] Forwarding start_forwarding(const storage::TabletReplica& replica, ForwardQueue& queue);
   // Until the result is destroyed, `replica` admits only writes and fences.
   [[nodiscard]] std::shared_ptr<void> suspend_reads(const storage::TabletReplica& replica);
-  // Between these calls, the replica admits no write.
-  void suspend_writes(IncarnationId incarnation) { unwritable_incarnations_.push_back(incarnation); }
+  // Between these calls, the replica admits no write. Writes wait, or fail at once if `is_disk_full`.
+  void suspend_writes(IncarnationId incarnation, bool is_disk_full = false);
   void resume_writes(IncarnationId incarnation);
   void count_request(const storage::TabletReplica& replica) { ++request_counts_[&replica]; }
   [[nodiscard]] std::uint64_t get_request_count(const storage::TabletReplica& replica) const;
   // Call once `replica` has been removed or replaced.
   void erase_request_count(const storage::TabletReplica& replica) { request_counts_.erase(&replica); }
+
+  // True if the sender of a request had a newer record than `table`.
+  [[nodiscard]] bool has_seen_newer_version(const topology::TableRecord& table) const;
 
   [[nodiscard]] ActivityRecorder& get_activity() { return activity_; }
 
@@ -78,7 +83,8 @@ class Admission {
     redirected,
     dropped,
     node_removed,
-    reads_suspended
+    reads_suspended,
+    disk_full
   };
 
   // Sets `serving` if the decision is Decision::serving.
@@ -94,6 +100,7 @@ class Admission {
   ReplicaContext shard_;
   bool is_open_ = false;
   bool is_node_removed_ = false;
+  std::vector<MoveKey> unsettled_moves_;
   // A cache: the incarnation, depth and index of replicas whose whole range has one record in the snapshot,
   // which lists them as voters. Never iterated.
   mutable boost::unordered_flat_set<std::tuple<IncarnationId, std::uint8_t, std::uint64_t>>
@@ -103,7 +110,9 @@ class Admission {
   boost::unordered_flat_map<const storage::TabletReplica*, ForwardQueue*> forward_queues_;
   boost::unordered_flat_map<const storage::TabletReplica*, std::uint64_t> request_counts_;
   std::vector<const storage::TabletReplica*> suspended_replicas_;
-  std::vector<IncarnationId> unwritable_incarnations_;
+  boost::unordered_flat_map<IncarnationId, Decision> unwritable_incarnations_;  // Never iterated.
+  mutable std::map<TableId, topology::RecordVersion>
+      requested_table_versions_;  // Only those that were ahead of the view.
   ActivityRecorder activity_;
   std::size_t waiter_count_ = 0;
   Condition changed_;

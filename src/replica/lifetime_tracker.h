@@ -2,11 +2,11 @@
 // Single shard.
 #pragma once
 
-#include "replica/replica_context.h"
+#include "replica/admission.h"
 
 namespace tabletdb::replica {
 
 // Runs until `stop` is requested.
-Task<> track_lifetime_horizons(ReplicaContext shard, std::stop_token stop);
+Task<> track_lifetime_horizons(ReplicaContext shard, const Admission& admission, std::stop_token stop);
 
 }  // namespace tabletdb::replica

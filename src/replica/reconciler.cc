@@ -26,13 +26,25 @@ double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
-// False if the shard has no data for a part of the slot's range. Halves are the most that it can be cut into.
+// True if no other node can save the records.
+bool has_single_member(const topology::Topology& topology) {
+  return std::ranges::count_if(topology.get_nodes(),
+                               [](const auto& entry) { return !entry.second.is_removed(); }) == 1;
+}
+
+// False if the shard has no data for a part of the slot's range. Only halves can be merged, so the smaller
+// parts on a rolled-back disk do not count.
 bool has_data(const ReplicaContext& shard, const TabletRecord& tablet, const ReplicaLocation& location) {
-  return std::ranges::all_of(std::array{tablet.range.get_first_token(), tablet.range.get_last_token()},
-                             [&](Token token) {
-                               const ReplicaPointer replica = shard.find_replica(tablet, location, token);
-                               return replica && !is_dropped_by(tablet, replica->get_descriptor());
-                             });
+  return std::ranges::all_of(
+      std::array{tablet.range.get_first_token(), tablet.range.get_last_token()}, [&](Token token) {
+        const ReplicaPointer replica = shard.find_replica(tablet, location, token);
+        if (!replica) {
+          return false;
+        }
+        const storage::ReplicaDescriptor& descriptor = replica->get_descriptor();
+        return !is_dropped_by(tablet, descriptor) && (descriptor.range.depth <= tablet.range.depth + 1 ||
+                                                      tablet.merge_version <= descriptor.record_version);
+      });
 }
 
 }  // namespace
@@ -242,11 +254,28 @@ Task<Result<>> Reconciler::reconcile(const Key& key, Entry& entry) {
   }
   if (entry.incoming_move && !is_move_pending(shard_.get_topology(), *entry.incoming_move)) {
     // If etcd lost a commit that no node has saved, the source would serve again, without the later writes.
-    CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token()));
-    entry.incoming_move.reset();
-    admission_.resume_writes(key.incarnation);
+    const bool is_required = !is_obsolete(shard_.get_topology(), entry.replica->get_descriptor());
+    Result<> saved =
+        co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token(), is_required);
+    const TabletPointer newest = shard_.get_topology().find_tablet(key.table, key.range.get_first_token());
+    if (saved) {
+      entry.incoming_move.reset();
+      admission_.resume_writes(key.incarnation);
+    } else {
+      admission_.suspend_writes(key.incarnation, saved.error().code == ErrorCode::disk_full);
+      if (!newest || !newest->move || newest->range != key.range) {
+        co_return saved;  // Only a move goes on, since it can relieve a full disk.
+      }
+    }
   }
   const storage::ReplicaDescriptor& descriptor = entry.replica->get_descriptor();
+  if (entry.is_creation_hook_due) {
+    if (!is_obsolete(shard_.get_topology(), descriptor)) {
+      CO_RETURN_IF_ERROR(co_await creation_hook_());
+    }
+    entry.is_creation_hook_due = false;
+    admission_.resume_writes(key.incarnation);
+  }
   if (is_obsolete(shard_.get_topology(), descriptor)) {
     co_return co_await clean_up(key, entry);
   }
@@ -302,10 +331,16 @@ Task<Result<>> Reconciler::create_replica(const Key& key, Entry& entry) {
     co_return {};
   }
   co_await shard_.runtime.sync_points.reach("replica.create.before_create", tasks_.get_stop_token());
+  // Without a fence, the files that a replica flushes before its rebuild would count as repaired.
   const storage::ReplicaDescriptor descriptor{.table = key.table,
                                               .incarnation = key.incarnation,
                                               .range = key.range,
-                                              .record_version = tablet->version};
+                                              .record_version = tablet->version,
+                                              .fence = location->is_voter() ? 0 : tablet->version};
+  if (location->is_voter() && creation_hook_) {
+    entry.is_creation_hook_due = true;
+    admission_.suspend_writes(key.incarnation);
+  }
   CO_ASSIGN_OR_RETURN(entry.replica, co_await shard_.storage.create_replica(descriptor));
   if (!location->is_voter()) {
     entry.rebuild = std::make_unique<Rebuild>(shard_, receiver_, entry.replica, true);
@@ -397,7 +432,10 @@ Task<Result<>> Reconciler::finish_split(Entry& entry) {
 Task<Result<>> Reconciler::merge_halves(Entry& lower, TabletPointer tablet) {
   const std::stop_token stop = tasks_.get_stop_token();
   co_await shard_.runtime.sync_points.reach("replica.merge.before_merge", stop);
-  CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(tablet->table, tablet->range, stop));
+  // Without a saved merge, a restored etcd names the upper half, which would be created again, empty. In a
+  // larger cluster, a wait would block the move that relieves the full disk.
+  const bool is_required = has_single_member(shard_.get_topology());
+  CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(tablet->table, tablet->range, stop, is_required));
   const ReplicaLocation& location = *find_location(*tablet, lower.replica->get_descriptor());
   const IncarnationId upper_incarnation = location.merged_incarnation.value_or(location.incarnation);
   const Key upper_key{tablet->table, tablet->range.get_child(1), upper_incarnation};
@@ -476,7 +514,17 @@ Task<Result<>> Reconciler::clean_up(const Key& key, Entry& entry) {
     CO_RETURN_IF_ERROR(co_await hook(*entry.replica, tasks_.get_stop_token()));
   }
   co_await shard_.runtime.sync_points.reach("replica.cleanup.before_remove", tasks_.get_stop_token());
-  CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token()));
+  // Without a saved commit, a restored etcd names only the source. After a move between shards, its removal
+  // frees no space for as long as this node has the tablet. A restart forgets `last_move`, so a node
+  // without peers waits in any case.
+  const NodeId local_node = shard_.rpc.get_local_address().node;
+  const TabletPointer newest = shard_.get_topology().find_tablet(key.table, key.range.get_first_token());
+  const bool is_local_move = entry.last_move && entry.last_move->stage == MoveStage::cleanup &&
+                             entry.last_move->destination_node == local_node;
+  const bool is_required = (is_local_move || has_single_member(shard_.get_topology())) && newest &&
+                           std::ranges::contains(newest->replicas, local_node, &ReplicaLocation::node);
+  CO_RETURN_IF_ERROR(
+      co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token(), is_required));
   CO_ASSIGN_OR_RETURN(const auto removal, co_await shard_.storage.remove_replica(entry.replica));
   release_replica(entry);
   if (!entry.last_move || entry.last_move->stage != MoveStage::cleanup) {

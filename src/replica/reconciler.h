@@ -30,6 +30,7 @@ class Reconciler {
   Task<> close();
 
   void set_cleanup_hook(CleanupHook hook) { cleanup_hook_ = std::move(hook); }
+  void set_creation_hook(CreationHook hook) { creation_hook_ = std::move(hook); }
   // Starts to reconcile a replica that exists in storage. Idempotent.
   void add_replica(const ReplicaPointer& replica);
 
@@ -61,6 +62,7 @@ class Reconciler {
     ReplicaPointer replica;                // Null before creation, and after cleanup, a split or a merge.
     std::unique_ptr<Rebuild> rebuild;      // Set while the replica has no vote.
     std::optional<MoveKey> incoming_move;  // Set until the record with its outcome is saved.
+    bool is_creation_hook_due = false;
     std::shared_ptr<MoveReport> last_move;
     IncarnationId last_destination;  // Of `last_move`.
     bool is_missing = false;         // The record has a voter for which there is no data.
@@ -96,6 +98,7 @@ class Reconciler {
   MoveServer& move_server_;
   Receiver& receiver_;
   CleanupHook cleanup_hook_;
+  CreationHook creation_hook_;
   std::map<Key, Entry> entries_;
   Condition entry_erased_;
   bool has_started_ = false;

@@ -8,6 +8,7 @@
 #include "replica/sync/file_sync.h"
 #include "replica/tablet_records.h"
 #include "replica/transfer/bandwidth_probe.h"
+#include "topology/creation_messages.h"
 
 namespace tabletdb::replica {
 
@@ -15,12 +16,13 @@ namespace {
 
 constexpr std::size_t abort_concurrency = 16;
 
-std::vector<MoveKey> list_outgoing_moves(const ReplicaContext& shard) {
+std::vector<MoveKey> list_local_moves(const ReplicaContext& shard, bool includes_incoming) {
   std::vector<MoveKey> moves;
   for (const auto& [id, table] : shard.get_topology().get_tables()) {
     for (const topology::TabletPointer& tablet : shard.get_topology().list_tablets(id)) {
       const topology::ReplicaLocation* source = find_move_source(*tablet);
-      if (source != nullptr && shard.is_local(*source)) {
+      if (source != nullptr &&
+          (shard.is_local(*source) || (includes_incoming && shard.is_local(tablet->move->destination)))) {
         moves.push_back(get_move_key(*tablet));
       }
     }
@@ -44,6 +46,24 @@ Task<Result<>> restart_move(const ReplicaContext& shard, const MoveKey& move, st
   co_return {};
 }
 
+Task<Result<Acknowledgement>> await_writable(const ReplicaContext& shard, Admission& admission,
+                                             topology::AwaitWritableRequest request,
+                                             rpc::CallContext context) {
+  const std::vector<topology::TabletPointer> tablets = shard.get_topology().list_tablets(request.table);
+  for (const topology::TabletPointer& tablet : tablets) {
+    for (const topology::ReplicaLocation& location : tablet->replicas) {
+      if (location.is_initial && shard.is_local(location)) {
+        const ReplicaQuery query{.table = request.table,
+                                 .target = {location.incarnation, tablet->version},
+                                 .token = tablet->range.get_first_token(),
+                                 .needs_vote = false};
+        CO_RETURN_IF_ERROR(co_await admission.admit(query, context));
+      }
+    }
+  }
+  co_return Acknowledgement{};
+}
+
 }  // namespace
 
 struct ReplicaService::Components {
@@ -65,24 +85,38 @@ struct ReplicaService::Components {
 ReplicaService::ReplicaService(Runtime& runtime, storage::ShardStorage& storage, topology::Catalog& catalog,
                                rpc::RpcService& rpc, InboundLink& inbound_link)
     : components_(
-          std::make_unique<Components>(ReplicaContext{runtime, storage, catalog, rpc}, inbound_link)) {}
+          std::make_unique<Components>(ReplicaContext{runtime, storage, catalog, rpc}, inbound_link)) {
+  rpc.register_handler<topology::AwaitWritableRequest>(
+      std::bind_front(await_writable, std::cref(components_->shard), std::ref(components_->admission)));
+}
 
 ReplicaService::~ReplicaService() = default;
 
 Task<Result<>> ReplicaService::start(std::stop_token stop) {
   const ReplicaContext& shard = components_->shard;
-  const std::vector<MoveKey> moves = list_outgoing_moves(shard);
+  // The restarts need etcd. A destination waits too, because only the reconciler saves a commit before its
+  // writes.
+  components_->admission.open(list_local_moves(shard, /*includes_incoming=*/true));
+  const std::vector<MoveKey> moves = list_local_moves(shard, /*includes_incoming=*/false);
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       moves, abort_concurrency, [&](const MoveKey& move) { return restart_move(shard, move, stop); }));
   components_->reconciler.start();
   components_->incoming_moves.start();
   components_->admission.open();
-  components_->tasks.spawn(track_lifetime_horizons(shard, components_->tasks.get_stop_token()));
   co_return {};
+}
+
+void ReplicaService::start_lifetime_tracking() {
+  components_->tasks.spawn(track_lifetime_horizons(components_->shard, components_->admission,
+                                                   components_->tasks.get_stop_token()));
 }
 
 void ReplicaService::set_cleanup_hook(CleanupHook hook) {
   components_->reconciler.set_cleanup_hook(std::move(hook));
+}
+
+void ReplicaService::set_creation_hook(CreationHook hook) {
+  components_->reconciler.set_creation_hook(std::move(hook));
 }
 
 void ReplicaService::stop_serving() { components_->admission.close(); }

@@ -26,6 +26,8 @@ struct ReplicaStatus {
 
 // Runs before a replica that the records no longer list is deleted, and again after each failure.
 using CleanupHook = std::function<Task<Result<>>(storage::TabletReplica&, std::stop_token)>;
+// Runs before a replica of a new table takes its first write, and again after each failure.
+using CreationHook = std::function<Task<Result<>>()>;
 
 class ReplicaService {
  public:
@@ -37,7 +39,11 @@ class ReplicaService {
   // Restarts the outgoing moves of the previous run in etcd, then serves.
   // REQUIRES: the view was refreshed from etcd after this process started, and has this node's record.
   Task<Result<>> start(std::stop_token stop);
+  // Lets the replicas purge by the lifetime bounds that etcd holds.
+  void start_lifetime_tracking();
   void set_cleanup_hook(CleanupHook hook);
+  // REQUIRES: before start().
+  void set_creation_hook(CreationHook hook);
   // Admits no further request.
   void stop_serving();
   // REQUIRES: RpcNode::close() has completed.

@@ -45,7 +45,11 @@ Task<Result<PackedReadResponse>> RequestHandler::handle_read(topology::PackedRea
     co_return make_refusal<PackedReadResponse>(query, std::move(serving).error());
   }
   admission_.count_request(*serving->replica);
-  auto result = co_await serving->replica->read_packed(request.command, {}, deadline);
+  const auto snapshot = read_snapshots_.find_or_open(request, serving->replica);
+  if (!snapshot) {
+    co_return make_refusal<PackedReadResponse>(query, snapshot.error());
+  }
+  auto result = co_await serving->replica->read_packed(request.command, {}, deadline, snapshot->get());
   if (!result) {
     co_return make_refusal<PackedReadResponse>(query, std::move(result).error());
   }

@@ -3,6 +3,7 @@
 
 #include "base/request_memory_limits.h"
 #include "replica/read_limiter.h"
+#include "replica/read_snapshots.h"
 #include "replica/reconciler.h"
 #include "replica/sync/recent_writes.h"
 #include "replica/write_handler.h"
@@ -34,6 +35,7 @@ class RequestHandler {
   Reconciler& reconciler_;
   RequestMemoryLimits memory_limits_;
   ReadLimiter read_limiter_;
+  ReadSnapshots read_snapshots_{shard_};
   RecentWrites recent_writes_;
   WriteHandler writes_{shard_, admission_, recent_writes_, memory_limits_};
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "topology/loss_markers.h"
+
 namespace tabletdb::replica {
 
 namespace {
@@ -105,7 +107,8 @@ std::optional<topology::RecordVersion> find_child_version(const Topology& topolo
   auto version = std::numeric_limits<topology::RecordVersion>::max();
   const bool has_split =
       is_true_for_range(topology, parent.table, parent.range, [&](const TabletRecord& tablet) {
-        version = std::min(version, tablet.version - (is_dropped_by(tablet, parent) ? 1 : 0));
+        // A higher version would hide from an orphan the losses that were accepted since its last write.
+        version = std::min(version, is_dropped_by(tablet, parent) ? parent.record_version : tablet.version);
         return tablet.range.depth > parent.range.depth;
       });
   return has_split ? std::optional(version) : std::nullopt;
@@ -130,6 +133,8 @@ Task<Result<>> try_end_move(ReplicaContext shard, MoveKey move, MoveOutcome outc
   }
   TabletRecord replacement = *tablet;
   if (outcome == MoveOutcome::committed) {
+    topology::move_rollback_marker(replacement, tablet->replicas[tablet->move->slot].node,
+                                   tablet->move->destination.node);
     replacement.replicas[tablet->move->slot] = tablet->move->destination;
   }
   if (outcome == MoveOutcome::restarted) {

@@ -12,7 +12,7 @@
 
 namespace tabletdb::rpc {
 
-inline constexpr std::uint32_t protocol_version = 2;
+inline constexpr std::uint32_t protocol_version = 3;
 inline constexpr std::size_t frame_header_bytes = 40;
 inline constexpr std::size_t max_handshake_bytes = 4 * kibibyte;
 inline constexpr Duration handshake_timeout = 10s;

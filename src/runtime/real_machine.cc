@@ -59,7 +59,7 @@ class Shard {
         real::BlockingThread& truncation_thread, const RealMachineOptions& options,
         const std::optional<real::TlsContext>& tls, Logger logger)
       : file_system_(loop_.get_ring(), truncation_thread),
-        transport_(loop_, endpoint_locks, resolver, options.source_host),
+        transport_(loop_, endpoint_locks, resolver, options.source_host, logger),
         tls_transport_(
             tls ? std::make_unique<real::TlsTransport>(transport_, *tls, options.tls_client_ports, logger)
                 : nullptr),
@@ -113,6 +113,7 @@ struct RealMachine::State {
   std::vector<std::unique_ptr<Shard>> shards;
   // These are destroyed first, because they post to the shards.
   real::CurlHttpClient http_client;
+  real::CurlHttpClient bulk_http_client;
   real::BlockingThread truncation_thread;
 };
 
@@ -161,6 +162,8 @@ std::vector<Runtime*> RealMachine::get_runtimes() {
 }
 
 HttpClient& RealMachine::get_http_client() { return state_->http_client; }
+
+HttpClient& RealMachine::get_bulk_http_client() { return state_->bulk_http_client; }
 
 ProcessStatistics RealMachine::read_statistics() const {
   ProcessStatistics statistics{real::read_process_cpu_time(), real::read_resident_bytes(),

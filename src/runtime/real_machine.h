@@ -36,6 +36,8 @@ class RealMachine {
 
   [[nodiscard]] std::vector<Runtime*> get_runtimes();
   [[nodiscard]] HttpClient& get_http_client();
+  // Has its own thread, so that signing and encrypting large bodies delays no request of the other client.
+  [[nodiscard]] HttpClient& get_bulk_http_client();
   // Thread-safe.
   [[nodiscard]] ProcessStatistics read_statistics() const;
   // Runs the task on a shard and blocks until it ends. REQUIRES: not called from a shard's thread.

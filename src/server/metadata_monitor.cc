@@ -7,6 +7,7 @@
 #include "base/backoff.h"
 #include "runtime/run_on.h"
 #include "server/peer_calls.h"
+#include "server/restore_detection.h"
 
 namespace tabletdb::server {
 
@@ -19,11 +20,49 @@ using topology::TopologyUpdate;
 using topology::VersionBound;
 
 constexpr Duration poll_interval = 500ms;
+constexpr Duration restore_check_interval_per_node = 2s;
 constexpr Duration fetch_timeout = 5s;
 // A longer time between two polls counts as an outage, because etcd can have been restored during it.
 constexpr Duration max_poll_gap = 3s;
+
+// A refused handshake has the code `unavailable`. Every release uses this text for another protocol version.
+bool is_version_mismatch(const Error& error) {
+  return error.message.contains("but this release reads version");
+}
 // A response holds all records, several megabytes in a large cluster.
 constexpr std::size_t fetch_concurrency = 16;
+// With poll_interval, this is well below the time for which a role statement waits for a silent node.
+constexpr Duration role_fetch_delay = 1500ms;
+constexpr std::size_t role_fetch_peer_count = 3;
+
+struct NewerClusterRecordRequest {
+  static constexpr std::string_view verb = "server.get_newer_cluster_record";
+  using Response = std::optional<topology::ClusterRecord>;
+
+  topology::RecordVersion known_version = 0;
+};
+
+// Also counts the caller.
+bool is_majority(std::size_t response_count, std::size_t peer_count) {
+  return 2 * response_count >= peer_count;
+}
+
+bool has_majority_responded(const Topology& topology, NodeId local_node, std::size_t unresponsive_count) {
+  const std::size_t peer_count = list_peers(topology, local_node).size();
+  return is_majority(peer_count - std::min(peer_count, unresponsive_count), peer_count);
+}
+
+// Returns a freeze reason, or an empty string if none of `peer_records` has diverged from `stored`.
+std::string find_diverged_peer_record(const std::map<NodeId, TopologyUpdate>& peer_records,
+                                      const Topology& stored) {
+  for (const TopologyUpdate& records : peer_records | std::views::values) {
+    const auto names = topology::list_record_names(topology::list_diverged_records(stored, records));
+    if (!names.empty()) {
+      return fmt::format("the record of {} in etcd has diverged from that of a peer", *names.begin());
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -45,7 +84,8 @@ void MetadataMonitor::set_watcher(topology::TopologyWatcher& watcher) {
   });
 }
 
-Task<Result<>> MetadataMonitor::load_stored_records(std::optional<ClusterId> cluster, std::stop_token stop) {
+Task<Result<TopologyUpdate>> MetadataMonitor::load_stored_records(std::optional<ClusterId> cluster,
+                                                                  std::stop_token stop) {
   std::optional<Listing> listing = verified_listing_;
   if (!listing) {
     CO_ASSIGN_OR_RETURN(
@@ -63,25 +103,66 @@ Task<Result<>> MetadataMonitor::load_stored_records(std::optional<ClusterId> clu
   view_.apply(update);
   co_await broadcast_view();
   co_await runtime_.sync_points.reach("server.records_loaded", stop);
-  co_return {};
+  co_return update;
 }
 
 Task<Result<>> MetadataMonitor::consult_peers(rpc::RpcService& rpc, NodeId local_node, std::stop_token stop) {
   const rpc::CallOptions options{.timeout = boot_call_timeout, .stop = stop};
+  std::vector<Error> errors;
   const auto statuses = co_await call_peers(rpc, list_peers(*view_.get_snapshot(), local_node),
-                                            topology::MetadataStatusRequest{}, options);
+                                            topology::MetadataStatusRequest{}, options, &errors);
+  if (const auto mismatch = std::ranges::find_if(errors, is_version_mismatch); mismatch != errors.end()) {
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "a running node has a release with another protocol; stop all nodes before starting this release. {}",
+        *mismatch);
+  }
   CO_ASSIGN_OR_RETURN(const Listing listing,
                       co_await store_.list_prefix(std::string(topology::recovery_prefix), stop));
   consulted_peers_.insert_range(statuses | std::views::transform(&topology::MetadataStatus::node));
   const auto is_ahead = [&](const topology::MetadataStatus& status) {
     return !status.freeze_reason.empty() || status.revision > listing.revision;
   };
-  if (is_frozen() || std::ranges::any_of(statuses, is_ahead)) {
+  // Returns true if it has compared the records of more than half of the nodes.
+  const auto verify_peer_records = [&](Duration timeout) -> Task<Result<bool>> {
+    const rpc::CallOptions fetch_options{.timeout = timeout, .stop = stop};
     std::vector<VersionBound> bounds;
-    CO_RETURN_IF_ERROR(co_await fetch_records(rpc, local_node, options, bounds));
-    co_return co_await verify_records(stop);
+    CO_ASSIGN_OR_RETURN(const auto unresponsive_peers,
+                        co_await fetch_records(rpc, local_node, fetch_options, bounds));
+    const bool has_majority =
+        has_majority_responded(*view_.get_snapshot(), local_node, unresponsive_peers.size());
+    CO_RETURN_IF_ERROR(co_await verify_records(stop));
+    co_return has_majority;
+  };
+  if (is_frozen() || std::ranges::any_of(statuses, is_ahead)) {
+    CO_RETURN_IF_ERROR(co_await verify_peer_records(boot_call_timeout));
   }
-  co_return {};
+  if (is_frozen()) {
+    co_return {};
+  }
+  const Result<bool> is_restored = co_await detect_restore(store_, listing, stop);
+  if (is_majority(statuses.size(), list_peers(*view_.get_snapshot(), local_node).size())) {
+    if (!is_restored.value_or(false)) {
+      co_return {};
+    }
+    // etcd's revision can have passed that of a peer that knows a lost change.
+    CO_ASSIGN_OR_RETURN(const bool has_majority, co_await verify_peer_records(fetch_timeout));
+    if (is_frozen()) {
+      co_return {};
+    }
+    if (has_majority) {
+      std::ignore = co_await store_raft_offset(store_, stop);
+      co_return {};
+    }
+  }
+  CO_RETURN_IF_ERROR(is_restored);
+  if (!*is_restored) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await store_freeze_marker(
+      "etcd was restored from a snapshot, and nodes that did not answer may know newer records",
+      listing.entries, stop));
+  co_return co_await verify_records(stop);
 }
 
 int MetadataMonitor::get_consulted_margin() const {
@@ -95,7 +176,10 @@ int MetadataMonitor::get_consulted_margin() const {
 }
 
 Task<> MetadataMonitor::apply_node_record(topology::NodeRecord record) {
-  const TopologyUpdate update{.nodes = {std::move(record)}};
+  return apply_to_views({.nodes = {std::move(record)}});
+}
+
+Task<> MetadataMonitor::apply_to_views(TopologyUpdate update) {
   std::ignore = co_await run_on_shards(shards_, [&](Shard& shard) -> Task<Result<>> {
     shard.view.apply(update);
     co_return {};
@@ -107,17 +191,26 @@ Task<> MetadataMonitor::start_exchanges() {
     co_await exchange_node_records();
   }
   guard_.set_in_minority(get_consulted_margin() < 0);
+  update_majority_state();
+  tasks_.spawn(run_role_fetches());
   tasks_.spawn([this]() -> Task<> {
-    const auto is_exchange_due = [this] { return is_frozen() || guard_.is_in_minority(); };
+    const auto is_exchange_due = [this] { return is_frozen() || !has_consulted_majority_; };
     for (Backoff backoff(50ms, poll_interval);;) {
       co_await changed_.wait_until(is_exchange_due, tasks_.get_stop_token());
       if (!co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token())) {
         break;
       }
       co_await exchange_node_records();
-      guard_.set_in_minority(guard_.is_in_minority() && get_consulted_margin() < 0);
+      update_majority_state();
     }
   });
+}
+
+void MetadataMonitor::update_majority_state() {
+  const int margin = get_consulted_margin();
+  guard_.set_in_minority(guard_.is_in_minority() && margin < 0);
+  has_consulted_majority_ |= margin > 0;
+  changed_.notify_all();
 }
 
 Task<> MetadataMonitor::exchange_node_records() {
@@ -169,6 +262,12 @@ void MetadataMonitor::register_handlers(rpc::RpcService& rpc) {
         const topology::NodeRecord* caller = view_.get_snapshot()->find_node(call.caller);
         co_return caller != nullptr ? std::optional(*caller) : std::nullopt;
       });
+  rpc.register_handler<NewerClusterRecordRequest>(
+      [this](NewerClusterRecordRequest request,
+             rpc::CallContext) -> Task<Result<NewerClusterRecordRequest::Response>> {
+        const topology::ClusterRecord& cluster = view_.get_snapshot()->get_cluster();
+        co_return cluster.version > request.known_version ? std::optional(cluster) : std::nullopt;
+      });
   rpc.register_handler<topology::KnownRecordsRequest>(
       [this](auto /*request*/, rpc::CallContext) -> Task<Result<topology::KnownRecords>> {
         topology::KnownRecords known;
@@ -211,7 +310,32 @@ Task<> MetadataMonitor::run_polls() {
     if (const Result<> result = co_await poll(tasks_.get_stop_token()); !result) {
       runtime_.logger.debug("cannot poll etcd: {}", result.error());
     }
-    poll_deadline_ = runtime_.executor.get_deadline(max_poll_gap);
+    poll_deadline_ = std::min(poll_deadline_, runtime_.executor.get_deadline(max_poll_gap));
+  }
+}
+
+// Otherwise a node without etcd would honour revoked rights for as long as it reaches a quorum.
+Task<> MetadataMonitor::run_role_fetches() {
+  rpc::RpcService& rpc = *shards_.front()->rpc;
+  const rpc::CallOptions options{.timeout = boot_call_timeout, .stop = tasks_.get_stop_token()};
+  while (co_await sleep_for(poll_interval, options.stop)) {
+    const std::shared_ptr<const Topology> known = view_.get_snapshot();
+    if (known->get_cluster().roles.empty() || runtime_.executor.get_time() < role_fetch_time_) {
+      continue;
+    }
+    auto peers = list_peers(*known, rpc.get_local_address().node);
+    std::ranges::shuffle(peers, runtime_.random);
+    std::ranges::partition(peers,
+                           [&](const topology::NodeRecord& peer) { return rpc.is_responsive(peer.id); });
+    peers.resize(std::min(peers.size(), role_fetch_peer_count));
+    const NewerClusterRecordRequest request{known->get_cluster().version};
+    const auto records = co_await call_peers(rpc, std::move(peers), request, options);
+    for (const auto& record : records) {
+      if (record) {
+        const TopologyUpdate update{.cluster = record};
+        co_await apply_to_views(update);
+      }
+    }
   }
 }
 
@@ -220,6 +344,9 @@ Task<Result<Listing>> MetadataMonitor::list_recovery_keys(std::stop_token stop) 
   Result<Listing> listing = co_await store_.list_prefix(std::string(topology::recovery_prefix), stop);
   if (listing) {
     guard_.observe_revision(listing->revision, minimum);
+    role_fetch_time_ = runtime_.executor.get_deadline(role_fetch_delay);
+  } else {
+    restore_check_time_ = {};
   }
   if (runtime_.executor.get_time() > std::exchange(poll_deadline_, no_deadline) || !listing) {
     is_comparison_due_ = true;  // A restore may also set a higher revision.
@@ -234,14 +361,22 @@ Task<Result<>> MetadataMonitor::poll(std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(Listing listing, co_await list_recovery_keys(stop));
   if (const KeyValue marker = find_entry(listing.entries, topology::freeze_key); marker.value) {
     set_freeze_reason(topology::decode_entry<std::string>(marker).value_or("the freeze marker is malformed"));
+    diverged_peer_records_.clear();  // The rebuild fetches them again, unless it skips their node.
     co_return {};
   }
   const std::optional<Bytes> rebuild_id = find_entry(listing.entries, topology::rebuild_key).value;
+  // Another node can accept a restore before this one has detected it.
+  const std::optional<Bytes> old_offset =
+      std::exchange(raft_offset_, find_entry(listing.entries, format_raft_offset_key()).value);
   if (std::exchange(rebuild_id_, rebuild_id) != rebuild_id || is_frozen() ||
-      guard_.has_revision_decreased()) {
+      (old_offset && old_offset != raft_offset_) || guard_.has_revision_decreased()) {
     is_comparison_due_ = true;
   } else if (!is_comparison_due_) {
     checkpoint_ = std::move(checkpoint);
+    if (runtime_.executor.get_time() >= restore_check_time_ && watcher_ != nullptr) {
+      poll_deadline_ = runtime_.executor.get_deadline(max_poll_gap);  // The check is part of the gap.
+      co_return co_await accept_verified_restore(listing, stop);
+    }
     co_return {};
   } else if (checkpoint_) {
     CO_ASSIGN_OR_RETURN(const bool is_sufficient, co_await compare_mirror(stop));
@@ -250,6 +385,50 @@ Task<Result<>> MetadataMonitor::poll(std::stop_token stop) {
     }
   }
   co_return co_await compare_records(std::move(listing.entries), ListingSource::etcd_or_peer, stop);
+}
+
+// Otherwise the next start of the whole cluster would freeze the metadata for a restore that lost nothing.
+Task<Result<>> MetadataMonitor::accept_verified_restore(const Listing& recovery_keys, std::stop_token stop) {
+  const Result<bool> is_restored = co_await detect_restore(store_, recovery_keys, stop);
+  const auto node_count = std::max<std::ptrdiff_t>(std::ssize(view_.get_snapshot()->get_nodes()), 1);
+  // A restore between two polls need not cause a comparison, so the check repeats.
+  restore_check_time_ = runtime_.executor.get_deadline(restore_check_interval_per_node * node_count);
+  CO_RETURN_IF_ERROR(is_restored);
+  // The first check compares this node's records, and a later one also those of its peers.
+  const bool is_later_check = std::exchange(is_restore_detected_, *is_restored);
+  if (!*is_restored) {
+    co_return {};
+  }
+  bool has_majority = false;
+  if (is_later_check) {
+    rpc::RpcService& rpc = *shards_.front()->rpc;
+    const NodeId local_node = rpc.get_local_address().node;
+    const auto peers = list_peers(*view_.get_snapshot(), local_node);
+    const rpc::CallOptions options{.timeout = boot_call_timeout, .stop = stop};
+    const auto statuses = co_await call_peers(rpc, peers, topology::MetadataStatusRequest{}, options);
+    const auto is_peer_frozen = [](const topology::MetadataStatus& status) {
+      return !status.freeze_reason.empty();
+    };
+    if (!is_majority(statuses.size(), peers.size()) || std::ranges::any_of(statuses, is_peer_frozen)) {
+      co_return {};
+    }
+    std::vector<VersionBound> bounds;
+    const auto unresponsive_peers = co_await fetch_records(rpc, local_node, options, bounds);
+    has_majority = unresponsive_peers &&
+                   has_majority_responded(*view_.get_snapshot(), local_node, unresponsive_peers->size());
+  }
+  is_comparison_due_ = true;
+  const ListingSource source = is_later_check ? ListingSource::etcd : ListingSource::etcd_or_peer;
+  CO_RETURN_IF_ERROR(co_await compare_records(recovery_keys.entries, source, stop));
+  // The delay is random so that few nodes fetch the records of all others.
+  const Duration max_delay = poll_interval * node_count;
+  restore_check_time_ =
+      runtime_.executor.get_deadline(is_later_check ? restore_check_interval_per_node * node_count
+                                                    : Duration(runtime_.random() % max_delay.count()));
+  if (has_majority && !is_frozen()) {
+    co_return co_await store_raft_offset(store_, stop);  // After a failure, the next check tries again.
+  }
+  co_return {};
 }
 
 Task<Result<bool>> MetadataMonitor::compare_mirror(std::stop_token stop) {
@@ -279,6 +458,7 @@ Task<Result<bool>> MetadataMonitor::compare_mirror(std::stop_token stop) {
 Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_entries, ListingSource source,
                                                 std::stop_token stop) {
   runtime_.sync_points.mark("server.records_compared");
+  restore_check_time_ = {};
   verified_listing_.reset();
   checkpoint_.reset();
   uncompared_state_.reset();
@@ -297,7 +477,11 @@ Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_e
   }
   Topology stored;
   stored.apply(update);
-  std::string lost_change = topology::find_lost_change(*known, bounds, std::move(stored));
+  std::string lost_change = find_diverged_peer_record(diverged_peer_records_, stored);
+  if (lost_change.empty()) {
+    diverged_peer_records_.clear();
+    lost_change = topology::find_lost_change(*known, bounds, std::move(stored));
+  }
   if (!lost_change.empty() && fetched.is_from_peer) {
     // A freeze needs an operator to end it, so only etcd's own listing may cause one.
     co_return co_await compare_records(std::move(recovery_entries), ListingSource::etcd, stop);
@@ -312,11 +496,16 @@ Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_e
     }
     co_return {};
   }
-  // Loses against another node's marker, and against a rebuild that has made the result obsolete.
-  topology::Transaction transaction{
-      {find_entry(recovery_entries, topology::freeze_key),
-       find_entry(recovery_entries, topology::rebuild_key)},
-      {topology::encode_entry(std::string(topology::freeze_key), freeze_reason_)}};
+  co_return co_await store_freeze_marker(freeze_reason_, std::move(recovery_entries), stop);
+}
+
+// Loses against another node's marker, and against a rebuild that has made the result obsolete.
+Task<Result<>> MetadataMonitor::store_freeze_marker(std::string reason,
+                                                    std::vector<KeyValue> recovery_entries,
+                                                    std::stop_token stop) {
+  topology::Transaction transaction{{find_entry(recovery_entries, topology::freeze_key),
+                                     find_entry(recovery_entries, topology::rebuild_key)},
+                                    {topology::encode_entry(std::string(topology::freeze_key), reason)}};
   const auto revision = co_await store_.commit(std::move(transaction), stop);
   if (!revision && revision.error().code != ErrorCode::conflict) {
     co_return std::unexpected(revision.error());
@@ -327,6 +516,7 @@ Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_e
 void MetadataMonitor::set_freeze_reason(std::string reason) {
   if (!reason.empty() && !is_frozen()) {
     guard_.set_frozen();
+    informed_peers_.clear();
     verified_listing_.reset();
     runtime_.sync_points.mark("server.metadata_frozen");
     runtime_.logger.error("the metadata is frozen until `tabletdb metadata rebuild`: {}", reason);
@@ -381,7 +571,8 @@ Task<> MetadataMonitor::broadcast_view() {
 
 Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcService& rpc, NodeId local_node,
                                                                       rpc::CallOptions options,
-                                                                      std::vector<VersionBound>& bounds) {
+                                                                      std::vector<VersionBound>& bounds,
+                                                                      topology::BranchMerger* merger) {
   std::set<NodeId> responding_peers;
   const auto fetch_from_peer = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
     auto known = co_await rpc.call(peer.get_address(0), topology::KnownRecordsRequest{}, options);
@@ -389,6 +580,13 @@ Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcSe
       TopologyUpdate update;
       CO_RETURN_IF_ERROR(co_await topology::append_records({.entries = std::move(known->entries)}, update));
       view_.apply(update);
+      if (merger != nullptr) {
+        merger->add_records(*view_.get_snapshot(), update, peer.id);
+      }
+      TopologyUpdate diverged = topology::list_diverged_records(*view_.get_snapshot(), std::move(update));
+      if (!topology::list_record_names(diverged).empty()) {
+        diverged_peer_records_[peer.id] = std::move(diverged);
+      }
       std::ranges::move(known->bounds, std::back_inserter(bounds));
       responding_peers.insert(peer.id);
     }
@@ -415,13 +613,18 @@ Task<Result<topology::RebuildReport>> MetadataMonitor::rebuild(topology::Rebuild
                                                                rpc::CallContext context) {
   const std::stop_token stop = context.stop;
   verified_listing_.reset();
-  CO_RETURN_IF_ERROR(co_await load_stored_records(view_.get_snapshot()->get_cluster().id, stop));
+  CO_ASSIGN_OR_RETURN(const TopologyUpdate stored,
+                      co_await load_stored_records(view_.get_snapshot()->get_cluster().id, stop));
   rpc::RpcService& rpc = *shards_.front()->rpc;
   std::vector<VersionBound> bounds = co_await merge_shard_views();
+  topology::BranchMerger merger;
+  merger.add_records(*view_.get_snapshot(), stored, std::nullopt);
+  merger.add_records(*view_.get_snapshot(), topology::list_records(*view_.get_snapshot()),
+                     rpc.get_local_address().node);
   topology::RebuildReport report;
   CO_ASSIGN_OR_RETURN(report.skipped_nodes,
                       co_await fetch_records(rpc, rpc.get_local_address().node,
-                                             {.timeout = fetch_timeout, .stop = stop}, bounds));
+                                             {.timeout = fetch_timeout, .stop = stop}, bounds, &merger));
   if (!report.skipped_nodes.empty() && !request.skip_unreachable) {
     co_return make_error(ErrorCode::unavailable,
                          "{} did not answer and may have the newest records; start every node, or pass "
@@ -429,12 +632,18 @@ Task<Result<topology::RebuildReport>> MetadataMonitor::rebuild(topology::Rebuild
                          fmt::join(report.skipped_nodes, ", "));
   }
   CO_RETURN_IF_ERROR(co_await verify_records(stop));
+  std::ignore = co_await store_raft_offset(store_, stop);  // After a failure, a later start can freeze again.
   report.was_frozen = is_frozen();
   if (!report.was_frozen) {
     co_return report;
   }
-  CO_ASSIGN_OR_RETURN(report.record_count, co_await topology::rebuild_metadata(
-                                               runtime_, store_, *view_.get_snapshot(), bounds, stop));
+  Topology merged = *view_.get_snapshot();
+  report.diverged_records.assign_range(merger.merge_branches(merged));
+  for (const std::string& name : report.diverged_records) {
+    runtime_.logger.warn("merging the diverged records of {}", name);
+  }
+  CO_ASSIGN_OR_RETURN(report.record_count,
+                      co_await topology::rebuild_metadata(runtime_, store_, std::move(merged), bounds, stop));
   runtime_.logger.info("rebuilt {} records in etcd", report.record_count);
   co_await changed_.wait_until([this] { return !is_frozen(); }, stop,
                                runtime_.executor.get_deadline(fetch_timeout));

@@ -5,11 +5,13 @@
 // rewinding the watch. Runs on shard 0.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "server/listing_fetcher.h"
 #include "server/listing_server.h"
 #include "server/shard.h"
+#include "topology/diverged_records.h"
 #include "topology/metadata_guard.h"
 #include "topology/recovery_messages.h"
 #include "topology/topology_watcher.h"
@@ -24,8 +26,10 @@ class MetadataMonitor {
   void set_watcher(topology::TopologyWatcher& watcher);
 
   // Applies etcd's records to all views, also while frozen. Fails if it holds a cluster other than `cluster`.
-  Task<Result<>> load_stored_records(std::optional<ClusterId> cluster, std::stop_token stop);
+  Task<Result<topology::TopologyUpdate>> load_stored_records(std::optional<ClusterId> cluster,
+                                                             std::stop_token stop);
   // Learns the records of the peers that can be reached, if there is a sign that etcd has lost changes.
+  // Freezes the metadata if etcd was restored from a snapshot and at most half of the nodes run.
   Task<Result<>> consult_peers(rpc::RpcService& rpc, NodeId local_node, std::stop_token stop);
   // Compares now, and freezes or unfreezes. Fails if etcd cannot be reached.
   Task<Result<>> verify_records(std::stop_token stop);
@@ -47,7 +51,9 @@ class MetadataMonitor {
   // The number of members that have answered since this node's start, itself included, minus that of the
   // others.
   [[nodiscard]] int get_consulted_margin() const;
-  // Notified when is_frozen() changes, or a further peer has answered.
+  // True once that margin has been positive.
+  [[nodiscard]] bool has_consulted_majority() const { return has_consulted_majority_; }
+  // Notified when that or is_frozen() changes, or a further peer has answered.
   [[nodiscard]] Condition& get_change_condition() { return changed_; }
 
  private:
@@ -60,14 +66,20 @@ class MetadataMonitor {
 
   Task<> apply_node_record(topology::NodeRecord record);
   Task<> exchange_node_records();
+  void update_majority_state();
+  Task<> apply_to_views(topology::TopologyUpdate update);
   Task<> run_polls();
+  Task<> run_role_fetches();
   Task<Result<>> poll(std::stop_token stop);
   Task<Result<topology::Listing>> list_recovery_keys(std::stop_token stop);
+  Task<Result<>> accept_verified_restore(const topology::Listing& recovery_keys, std::stop_token stop);
   // Returns false if only a listing can decide. Leaves is_comparison_due_ set while the watch catches up.
   Task<Result<bool>> compare_mirror(std::stop_token stop);
   Task<Result<>> compare_records(std::vector<topology::KeyValue> recovery_entries, ListingSource source,
                                  std::stop_token stop);
   Task<Result<ListingPage>> read_listing_page(ListingPageRequest request, rpc::CallContext call);
+  Task<Result<>> store_freeze_marker(std::string reason, std::vector<topology::KeyValue> recovery_entries,
+                                     std::stop_token stop);
   void set_freeze_reason(std::string reason);
   Task<std::vector<topology::VersionBound>> list_bounds();
   // Applies the views of all shards to that of shard 0, and returns the bounds of their manifests.
@@ -77,7 +89,8 @@ class MetadataMonitor {
   // Also asks the nodes that the responses name. Returns the names of those that did not answer.
   Task<Result<std::vector<std::string>>> fetch_records(rpc::RpcService& rpc, NodeId local_node,
                                                        rpc::CallOptions options,
-                                                       std::vector<topology::VersionBound>& bounds);
+                                                       std::vector<topology::VersionBound>& bounds,
+                                                       topology::BranchMerger* merger = nullptr);
   Task<Result<topology::RebuildReport>> rebuild(topology::RebuildMetadataRequest request,
                                                 rpc::CallContext context);
 
@@ -91,13 +104,21 @@ class MetadataMonitor {
   std::optional<topology::TopologyWatcher::Checkpoint> checkpoint_;
   ListingServer listing_server_{runtime_.executor};
   std::optional<KnownState> uncompared_state_;
+  // The records of each peer that the view has refused as diverged, until they are compared with etcd or it
+  // has a freeze marker.
+  std::map<NodeId, topology::TopologyUpdate> diverged_peer_records_;
   std::string freeze_reason_;
   std::optional<Bytes> rebuild_id_;
+  std::optional<Bytes> raft_offset_;  // As stored in etcd at the last poll.
   std::optional<topology::Listing> verified_listing_;
   bool is_comparison_due_ = true;
+  bool is_restore_detected_ = false;
+  TimePoint restore_check_time_;  // A failed poll and compare_records() reset it.
+  bool has_consulted_majority_ = false;
   std::set<NodeId> consulted_peers_;
-  std::set<NodeId> informed_peers_;  // Have answered an ExchangeNodeRecordsRequest.
+  std::set<NodeId> informed_peers_;  // Have exchanged node records since the last freeze began.
   TimePoint poll_deadline_ = no_deadline;
+  TimePoint role_fetch_time_;  // Each answer of etcd postpones it.
   Semaphore poll_lock_{1};
   Condition changed_;
   TaskGroup tasks_;

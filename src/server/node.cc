@@ -77,10 +77,7 @@ Task<Result<>> Node::wait_until_removed(std::stop_token stop) {
     co_return co_await report_removal();
   }
   // The replicas must not vote while close() drains the clients.
-  std::ignore = co_await run_on_all_shards([](Shard& shard) -> Task<Result<>> {
-    shard.replicas->stop_serving();
-    co_return {};
-  });
+  co_await stop_replicas();
   CO_RETURN_IF_ERROR(check_own_record());
   co_return make_error(delayed_start_error_->code, "cannot complete the start: {}", *delayed_start_error_);
 }
@@ -175,6 +172,7 @@ Task<Result<>> Node::connect_metadata() {
   }));
   record_files_ = std::make_unique<RecordFiles>(runtime_, shards_.front()->view, options_.data_directory);
   monitor_ = std::make_unique<MetadataMonitor>(shards_, guard_);
+  witness_ = std::make_unique<BootWitness>(*shards_.front());
   co_return {};
 }
 
@@ -186,7 +184,7 @@ Task<Result<>> Node::save_records(std::shared_ptr<const topology::Topology> topo
     update.tables = {record};
   }
   shards_.front()->view.apply(get_topology().find_table(table) ? update : topology::list_records(*topology));
-  return record_files_->save_view();
+  return record_files_->save_view(/*is_required=*/true);
 }
 
 Task<Result<>> Node::load_storage(std::size_t existing_shard_count) {
@@ -232,6 +230,12 @@ Task<Result<>> Node::create_services() {
     shard.rpc->set_position_source([&shard] { return shard.get_reported_position(); });
     shard.replicas = std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog,
                                                                *shard.rpc, inbound_link_);
+    // Otherwise a disk that is rolled back to before the table would create the replica again, empty.
+    shard.replicas->set_creation_hook([this, &shard] {
+      return run_on(runtime_.executor, [this, &shard, position = shard.get_reported_position()] {
+        return position_tracker_->wait_until_published(shard.index, position.manifest);
+      });
+    });
     shard.coordinator =
         std::make_unique<coordinator::Coordinator>(runtime, shard.view, *shard.rpc, memory_limits);
     shard.repair = std::make_unique<repair::RepairService>(*shard.coordinator, *shard.catalog,
@@ -248,16 +252,15 @@ Task<Result<>> Node::create_services() {
         shard.cql->get_request_statistics(), runtime.cluster_clock, *shard.rpc);
     shard.diagnostics = std::make_unique<admin::DiagnosticsService>(
         shard.coordinator->get_context(), *shard.storage, shard.replicas->get_activity(), *shard.cql);
-    if (is_rolled_back_) {
-      begin_orphan_recovery(shard);
-    }
+    begin_orphan_recovery(shard, is_rolled_back_);
     co_return {};
   }));
   register_probe_handler(*first.rpc);
   monitor_->register_handlers(*first.rpc);
+  witness_->register_handler(*first.rpc);
   time_service_.register_handlers(*first.rpc, first.view);
   watch_relay_ = std::make_unique<WatchRelay>(runtime_, *first.metadata_store, first.view, *first.rpc);
-  position_tracker_ = std::make_unique<PositionTracker>(shards_);
+  position_tracker_ = std::make_unique<PositionTracker>(shards_, *witness_, boot_id_);
   verifier_ = std::make_unique<ReplicaVerifier>(shards_);
   balancer_ = std::make_unique<balancer::BalancerService>(runtime_, *first.catalog, *first.rpc, *election_);
   admin_server_ = std::make_unique<admin::AdminServer>(admin::AdminContext{
@@ -331,8 +334,30 @@ Task<Result<>> Node::start_replicas(std::stop_token stop) {
   co_await monitor_->get_change_condition().wait_until(is_record_current, stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
   CO_RETURN_IF_ERROR(check_own_record());
-  co_return co_await run_on_all_shards(stop, [](Shard& shard, std::stop_token shard_stop) {
+  const auto start_shard = [](Shard& shard, std::stop_token shard_stop) {
     return shard.replicas->start(std::move(shard_stop));
+  };
+  CO_RETURN_IF_ERROR(co_await run_on_all_shards(stop, start_shard));
+  background_tasks_.spawn(start_lifetime_tracking(stop));
+  co_return {};
+}
+
+// The nodes that have not answered may know of a raised bound that a restore of etcd has lost.
+Task<> Node::start_lifetime_tracking(std::stop_token stop) {
+  const auto has_majority = [this] { return monitor_->has_consulted_majority(); };
+  if (co_await monitor_->get_change_condition().wait_until(has_majority, stop) != WaitStatus::ready) {
+    co_return;
+  }
+  std::ignore = co_await run_on_all_shards([](Shard& shard) -> Task<Result<>> {
+    shard.replicas->start_lifetime_tracking();
+    co_return {};
+  });
+}
+
+Task<> Node::stop_replicas() {
+  std::ignore = co_await run_on_all_shards([](Shard& shard) -> Task<Result<>> {
+    shard.replicas->stop_serving();
+    co_return {};
   });
 }
 
@@ -340,8 +365,14 @@ Task<Result<>> Node::start_services(std::stop_token stop) {
   // A shard that needs etcd to settle its moves must not keep the node from taking part in a rebuild of etcd.
   CO_RETURN_IF_ERROR(co_await run_until_frozen(start_replicas(background_tasks_.get_stop_token()), stop));
   CO_RETURN_IF_ERROR(co_await rpc_->start());
+  background_tasks_.spawn(monitor_boot_reports(background_tasks_.get_stop_token()));
+  // Nodes that boot at the same time have not answered each other.
+  background_tasks_.spawn(
+      witness_->finish_exchanges(*shards_.front()->rpc, background_tasks_.get_stop_token()));
+  position_tracker_->start();
   co_await monitor_->start_exchanges();
   co_await time_service_.start();
+  co_await witness_->wait_for_first_round(stop);
   background_tasks_.spawn(repair::lower_future_horizons(runtime_, *shards_.front()->catalog, identity_.node,
                                                         background_tasks_.get_stop_token()));
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
@@ -355,7 +386,6 @@ Task<Result<>> Node::start_services(std::stop_token stop) {
     co_return {};
   }));
   CO_RETURN_IF_ERROR(shards_.front()->cql->listen());
-  position_tracker_->start();
   election_->start();
   shards_.front()->cql->start_schema_completion(*election_);
   balancer_->start();

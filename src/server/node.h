@@ -79,6 +79,8 @@ class Node {
   Task<> finish_rollback_recovery(std::stop_token stop);
   Task<Result<>> create_superuser();
   Task<Result<>> start_replicas(std::stop_token stop);
+  Task<> start_lifetime_tracking(std::stop_token stop);
+  Task<> stop_replicas();
   Task<Result<>> start_services(std::stop_token stop);
 
   // In node_boot.cc.
@@ -98,6 +100,9 @@ class Node {
   Task<Result<>> replace_node(rpc::RpcService& rpc, topology::NodeRecord node, NodeId successor,
                               std::string reason, std::stop_token stop);
   Task<Result<>> adopt_successor();
+  Task<Result<>> store_boot();
+  // Ends the service once a peer that missed this node's start proves a rollback.
+  Task<> monitor_boot_reports(std::stop_token stop);
   [[nodiscard]] topology::NodeRecord create_record(NodeId id, std::uint64_t boot_count) const;
   // Fails if the view shows that this process may not serve under its id.
   [[nodiscard]] Result<> check_own_record() const;
@@ -113,6 +118,7 @@ class Node {
   StoredIdentity stored_;
   std::optional<topology::NodeRecord> checked_record_;  // This node's record when the boot began.
   std::uint64_t boot_count_ = 0;
+  std::optional<topology::BootId> boot_id_;  // Set once it is durable.
   bool is_boot_counted_ = false;
   bool is_rolled_back_ = false;               // The data directory had rollback_marker_name at the start.
   std::optional<Error> delayed_start_error_;  // Of a step that run_until_frozen() did not wait for.
@@ -126,6 +132,7 @@ class Node {
   ShardList shards_;
   std::unique_ptr<RecordFiles> record_files_;
   std::unique_ptr<MetadataMonitor> monitor_;
+  std::unique_ptr<BootWitness> witness_;
   std::unique_ptr<PositionFile> position_file_;
   std::unique_ptr<PositionTracker> position_tracker_;
   std::unique_ptr<ReplicaVerifier> verifier_;

@@ -37,18 +37,6 @@ auto retry_transient_errors(Runtime& runtime, std::stop_token stop, Attempt atte
   }
 }
 
-// Returns an empty string if `positions` include what is `expected`.
-std::string describe_position_gap(const PositionList& positions, const PositionList& expected) {
-  for (std::size_t index = 0; index < std::min(positions.size(), expected.size()); ++index) {
-    if (!positions[index].includes(expected[index])) {
-      return fmt::format("shard {} is at log position {} and manifest position {}, but has synced {} and {}",
-                         index, positions[index].log, positions[index].manifest, expected[index].log,
-                         expected[index].manifest);
-    }
-  }
-  return "";
-}
-
 }  // namespace
 
 Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop_token stop) {
@@ -65,10 +53,7 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
   CO_RETURN_IF_ERROR(result);
   CO_ASSIGN_OR_RETURN(is_rolled_back_, co_await has_marker(runtime_.file_system, options_.data_directory,
                                                            rollback_marker_name));
-  // After the new shards have found space for their logs, and before a replica can be placed on them.
-  if (std::exchange(stored_.shard_count, shards_.size()) != shards_.size()) {
-    CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
-  }
+  CO_RETURN_IF_ERROR(co_await store_boot());
   identity_ = {stored_.cluster, stored_.node, options_.get_listen_endpoint(options_.rpc_port)};
   CO_RETURN_IF_ERROR(
       co_await retry_transient_errors(runtime_, stop, [&] { return monitor_->verify_manifests(stop); }));
@@ -77,9 +62,38 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
   boot_count_ += is_boot_counted_ ? 1 : 0;
   CO_RETURN_IF_ERROR(co_await record_files_->save_boot_count(boot_count_));
   position_file_ =
-      std::make_unique<PositionFile>(shards_, options_.data_directory, stored_.node, boot_count_);
+      std::make_unique<PositionFile>(shards_, options_.data_directory, stored_.node, boot_count_, *witness_);
   co_await position_file_->start();
   co_return {};
+}
+
+// After the new shards have found space for their logs, and before a replica can be placed on them.
+Task<Result<>> Node::store_boot() {
+  const bool has_new_shards = std::exchange(stored_.shard_count, shards_.size()) != shards_.size();
+  PositionList positions = co_await get_local_positions(shards_);
+  stored_.boots = append_boot(std::move(stored_.boots), std::move(positions), runtime_.random);
+  const Result<> result = co_await store_identity(runtime_.file_system, options_.data_directory, stored_);
+  if (result) {
+    boot_id_ = stored_.boots.back().id;
+  } else if (has_new_shards || result.error().code != ErrorCode::disk_full) {
+    co_return result;
+  }
+  co_return {};
+}
+
+Task<> Node::monitor_boot_reports(std::stop_token stop) {
+  const auto has_evidence = [this] {
+    stored_.rollback_evidence = witness_->describe_rollback(stored_.boots);
+    return !stored_.rollback_evidence.empty();
+  };
+  if (co_await witness_->get_change_condition().wait_until(has_evidence, stop) != WaitStatus::ready) {
+    co_return;
+  }
+  position_tracker_->clear_boot_id();
+  co_await stop_replicas();
+  // After a failure, the peer repeats its report at the next start.
+  std::ignore = co_await store_identity(runtime_.file_system, options_.data_directory, stored_);
+  shards_.front()->view.get_change_condition().notify_all();
 }
 
 // A node that cannot listen must not enter the records, where tablets would be placed on it. Success also
@@ -95,6 +109,9 @@ Result<> Node::check_ports() {
 Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, std::stop_token stop) {
   if (stored) {
     CO_RETURN_IF_ERROR(co_await record_files_->load());
+    CO_ASSIGN_OR_RETURN(SavedPositions saved,
+                        co_await load_positions(runtime_.file_system, options_.data_directory, stored->node));
+    witness_->load_reports(std::move(saved.peer_reports));
   }
   const auto load_records = [&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await monitor_->verify_records(stop));
@@ -252,9 +269,12 @@ Task<Result<>> Node::open_new_storage(rpc::RpcService& rpc, std::stop_token stop
 
 Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_token stop) {
   const NodeRecord& record = *checked_record_;
-  CO_ASSIGN_OR_RETURN(const PositionList seen, co_await retry_transient_errors(runtime_, stop, [&] {
-                        return fetch_seen_positions(*shards_.front(), rpc, stored_.node, stop);
-                      }));
+  TaskGroup exchanges(runtime_.executor);
+  exchanges.spawn(witness_->begin_exchanges(rpc, stored_.node, stop));
+  Result<PositionList> fetched = co_await retry_transient_errors(
+      runtime_, stop, [&] { return fetch_seen_positions(*shards_.front(), rpc, stored_.node, stop); });
+  co_await exchanges.join();
+  CO_ASSIGN_OR_RETURN(const PositionList seen, std::move(fetched));
   CO_ASSIGN_OR_RETURN(const SavedPositions saved,
                       co_await load_positions(runtime_.file_system, options_.data_directory, stored_.node));
   const std::uint64_t saved_boot_count = std::max(record_files_->get_boot_count(), saved.boot_count);
@@ -267,6 +287,7 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
     CO_RETURN_IF_ERROR(
         co_await write_file_atomically(runtime_.file_system, get_marker_path(rollback_marker_name), {}));
     stored_.rollback_evidence.clear();
+    stored_.boots.clear();
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
     co_return "";
   }
@@ -285,6 +306,9 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
       const PositionList positions = co_await get_local_positions(shards_);
       damage = describe_position_gap(positions, saved.positions);
       evidence = describe_position_gap(positions, seen);
+      if (evidence.empty()) {
+        evidence = witness_->describe_rollback(append_boot(stored_.boots, positions, runtime_.random));
+      }
     } else {
       damage = loaded.error().message;
     }
@@ -315,8 +339,11 @@ Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId 
                                   std::stop_token stop) {
   Shard& shard = *shards_.front();
   const bool has_stale_data = node.id == stored_.node;
+  const bool is_predecessor = has_stale_data || (node.name == options_.name && has_address_of(node));
+  Result<> space;  // The result of the last attempt's space check.
   // Returns the number of tablets whose verification has not finished; 0 if the node was replaced.
   const auto check_and_replace = [&]() -> Task<Result<std::size_t>> {
+    space = {};
     CO_ASSIGN_OR_RETURN(const topology::Revision revision,
                         co_await shard.catalog->refresh_for_departure(stop));
     if (get_topology().find_node(successor) != nullptr) {
@@ -337,6 +364,13 @@ Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId 
       if (unverified_count > 0) {
         co_return unverified_count;
       }
+    }
+    // Follows check_replaceable(), because only the voters that answer report the sizes of their tablets.
+    if (!is_predecessor && budget_->get_capacity_bytes() < node.capacity_bytes) {
+      space = co_await check_replacement_space(
+          get_topology(), rpc, current, create_record(successor, 0), *budget_,
+          options_.shard_memory_bytes * environment_.runtimes.size(), stop);
+      CO_RETURN_IF_ERROR(Result<>(space));
     }
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
     CO_RETURN_IF_ERROR(check_ports());
@@ -366,6 +400,10 @@ Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId 
     runtime_.logger.warn("replaced node {} by {}; its replicas will be rebuilt", node.id, successor);
     co_return {};
   }
+  if (!space) {
+    co_return make_error(result.error().code, "{}, but has a disk capacity of {} bytes instead of {}, and {}",
+                         reason, budget_->get_capacity_bytes(), node.capacity_bytes, space.error());
+  }
   co_return make_error(
       result.error().code,
       "{}, and its replicas cannot be rebuilt safely: {}. Nothing was deleted. Provide the current data "
@@ -393,7 +431,8 @@ NodeRecord Node::create_record(NodeId id, std::uint64_t boot_count) const {
           .shard_count = static_cast<ShardIndex>(shards_.size()),
           .capacity_bytes = budget_->get_capacity_bytes(),
           .boot_count = boot_count,
-          .resolved_address = options_.resolved_address};
+          .resolved_address = options_.resolved_address,
+          .boot_id = boot_id_};
 }
 
 Result<> Node::check_own_record() const {
@@ -405,6 +444,11 @@ Result<> Node::check_own_record() const {
     return make_error(ErrorCode::invalid_argument,
                       "another process has started as node {} at {}, or {} was rolled back", record->name,
                       record->get_address(0).endpoint, options_.data_directory);
+  }
+  if (!stored_.rollback_evidence.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} was rolled back: {}. Start this node again to rebuild it", options_.data_directory,
+                      stored_.rollback_evidence);
   }
   return {};
 }

@@ -10,7 +10,6 @@ namespace tabletdb::server {
 
 namespace {
 
-constexpr std::uint32_t identity_format_version = 1;
 constexpr std::string_view file_name = "identity";
 constexpr std::string_view shard_prefix = "shard-";
 
@@ -20,7 +19,7 @@ struct IdentityFile {
 };
 
 std::uint64_t compute_checksum(const StoredIdentity& identity) {
-  const Bytes encoded = encode(identity);
+  const Bytes encoded = encode_stored(identity).substr(1);  // Without the format version.
   return XXH3_64bits(encoded.data(), encoded.size());
 }
 
@@ -48,7 +47,7 @@ Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_syste
     co_return std::nullopt;
   }
   CO_ASSIGN_OR_RETURN(const Bytes contents, co_await read_whole_file(file_system, path));
-  const auto file = decode_versioned<IdentityFile>(identity_format_version, contents);
+  const auto file = decode_stored<IdentityFile>(contents);
   if (!file) {
     co_return make_error(file.error().code, "{}: {}", path, file.error());
   }
@@ -61,9 +60,8 @@ Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_syste
 }
 
 Task<Result<>> store_identity(FileSystem& file_system, std::string data_directory, StoredIdentity identity) {
-  return write_file_atomically(
-      file_system, fmt::format("{}/{}", data_directory, file_name),
-      encode_versioned(identity_format_version, IdentityFile{identity, compute_checksum(identity)}));
+  return write_file_atomically(file_system, fmt::format("{}/{}", data_directory, file_name),
+                               encode_stored(IdentityFile{identity, compute_checksum(identity)}));
 }
 
 Task<Result<>> delete_shard_files(FileSystem& file_system, std::string data_directory) {

@@ -6,10 +6,18 @@
 #include "model/durable_position.h"
 #include "model/ids.h"
 #include "runtime/file_system.h"
+#include "topology/records.h"
 
 namespace tabletdb::server {
 
+struct StoredBoot {
+  topology::BootId id;
+  PositionList start_positions;
+};
+
 struct StoredIdentity {
+  static constexpr std::array earlier_field_counts{6, 6};
+
   ClusterId cluster;
   NodeId node;
   ShardIndex shard_count = 0;
@@ -17,6 +25,7 @@ struct StoredIdentity {
   PositionList accepted_positions;  // Reported before an accepted rollback, and added to all later ones.
   // The id that is to replace `node`. The data is deleted once etcd has a record of it.
   std::optional<NodeId> successor;
+  std::vector<StoredBoot> boots;  // The newest of one epoch, with consecutive sequences.
 };
 
 // An empty file in the data directory of a node that has learned of its removal.

@@ -20,16 +20,19 @@ inline constexpr std::size_t peer_call_concurrency = 256;
   return peers;
 }
 
-// Returns the responses of the peers that answered.
+// Returns the responses of the peers that answered. Appends the others' errors to `errors` unless it is null.
 template <typename Request>
 Task<std::vector<typename Request::Response>> call_peers(rpc::RpcService& rpc,
                                                          std::vector<topology::NodeRecord> peers,
-                                                         Request request, rpc::CallOptions options) {
+                                                         Request request, rpc::CallOptions options,
+                                                         std::vector<Error>* errors = nullptr) {
   std::vector<typename Request::Response> responses;
   std::ignore = co_await for_each_concurrently(
       peers, peer_call_concurrency, [&](const topology::NodeRecord& peer) -> Task<Result<>> {
         if (auto response = co_await rpc.call(peer.get_address(0), request, options)) {
           responses.push_back(*std::move(response));
+        } else if (errors != nullptr) {
+          errors->push_back({response.error().code, fmt::format("{}: {}", peer.name, response.error())});
         }
         co_return {};
       });

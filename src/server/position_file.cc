@@ -21,14 +21,23 @@ struct PositionEntry {
   bool is_stopped = false;
 };
 
+// These follow the entries of the node's own shards.
+struct PeerEntry {
+  NodeId node;
+  topology::BootId boot_id;
+  ShardIndex shard_index = 0;
+  DurablePosition position;
+};
+constexpr std::size_t peer_entry_seed = std::numeric_limits<std::size_t>::max();
+
 std::string get_position_path(const std::string& data_directory) { return data_directory + "/positions"; }
 
-Bytes encode_position_entry(BytesView payload, NodeId node, std::size_t shard_index) {
+Bytes encode_position_entry(BytesView payload, NodeId node, std::size_t seed) {
   const Bytes input = encode(node).append(payload);
   Bytes entry;
   ByteWriter writer(entry);
   writer.write_length_prefixed(payload);
-  writer.write_little_endian(XXH3_64bits_withSeed(input.data(), input.size(), shard_index));
+  writer.write_little_endian(XXH3_64bits_withSeed(input.data(), input.size(), seed));
   entry.resize(position_entry_bytes);
   return entry;
 }
@@ -46,6 +55,14 @@ Task<Result<SavedPositions>> load_positions(FileSystem& file_system, std::string
   for (std::size_t index = 0; index < contents.size() / position_entry_bytes; ++index) {
     const BytesView bytes = BytesView(contents).substr(index * position_entry_bytes, position_entry_bytes);
     const BytesView payload = ByteReader(bytes).read_length_prefixed();
+    if (const auto peer = decode_stored<PeerEntry>(payload);
+        peer && bytes == encode_position_entry(payload, node, peer_entry_seed)) {
+      topology::BootReport& report = saved.peer_reports.try_emplace(peer->node, peer->boot_id).first->second;
+      // A torn write can leave entries of two processes.
+      if (report.boot_id == peer->boot_id) {
+        advance_position(report.positions, peer->shard_index, peer->position);
+      }
+    }
     const auto entry = decode_stored<PositionEntry>(payload);
     if (entry && bytes == encode_position_entry(payload, node, index)) {
       advance_position(saved.positions, index, entry->position);
@@ -59,18 +76,25 @@ Task<Result<SavedPositions>> load_positions(FileSystem& file_system, std::string
 }
 
 PositionFile::PositionFile(const ShardList& shards, std::string data_directory, NodeId node,
-                           std::uint64_t boot_count)
+                           std::uint64_t boot_count, const BootWitness& witness)
     : shards_(shards),
       runtime_(shards.front()->runtime),
       data_directory_(std::move(data_directory)),
       node_(node),
+      witness_(witness),
       state_{.boot_count = boot_count},
       tasks_(runtime_.executor) {}
 
+void PositionFile::raise_charge(std::uint64_t file_bytes) {
+  if (file_bytes > charged_bytes_) {
+    charged_bytes_ = storage::round_up_to_blocks(file_bytes);
+    charge_ = shards_.front()->storage->get_budget().add_charge(
+        {.file = FileId::generate(runtime_.random), .allocated_bytes = charged_bytes_});
+  }
+}
+
 Task<> PositionFile::start() {
-  charge_ = shards_.front()->storage->get_budget().add_charge(
-      {.file = FileId::generate(runtime_.random),
-       .allocated_bytes = storage::round_up_to_blocks(shards_.size() * position_entry_bytes)});
+  raise_charge(shards_.size() * position_entry_bytes);
   co_await save_positions();
   tasks_.spawn(save_periodically());
 }
@@ -85,7 +109,8 @@ Task<> PositionFile::save_periodically() {
   TimePoint probe_time = runtime_.executor.get_deadline(idle_probe_interval);
   while (co_await sleep_for(position_save_interval, tasks_.get_stop_token())) {
     const PositionList positions = co_await get_local_positions(shards_);
-    if (positions != state_.positions || runtime_.executor.get_time() >= probe_time) {
+    if (positions != state_.positions || witness_.get_reports() != state_.peer_reports ||
+        runtime_.executor.get_time() >= probe_time) {
       co_await save_positions();
       probe_time = runtime_.executor.get_deadline(idle_probe_interval);
     }
@@ -94,6 +119,7 @@ Task<> PositionFile::save_periodically() {
 
 Task<> PositionFile::save_positions() {
   state_.positions = co_await get_local_positions(shards_);
+  state_.peer_reports = witness_.get_reports();
   storage::DiskHealth& health = shards_.front()->storage->get_disk_health();
   TaskGroup watchdog(runtime_.executor);
   watchdog.spawn([&]() -> Task<> {
@@ -118,6 +144,13 @@ Task<Result<>> PositionFile::write_entries() {
     contents += encode_position_entry(
         encode_stored(PositionEntry{position, state_.boot_count, state_.is_stopped}), node_, index);
   }
+  for (const auto& [peer, report] : state_.peer_reports) {
+    for (const auto& [index, position] : std::views::enumerate(report.positions)) {
+      const PeerEntry entry{peer, report.boot_id, static_cast<ShardIndex>(index), position};
+      contents += encode_position_entry(encode_stored(entry), node_, peer_entry_seed);
+    }
+  }
+  raise_charge(contents.size());
   CO_ASSIGN_OR_RETURN(const auto file,
                       co_await open_or_create_file(runtime_.file_system, get_position_path(data_directory_)));
   CO_RETURN_IF_ERROR(co_await file->write_durably(0, contents));

@@ -1,9 +1,10 @@
 // A second copy of how much each shard has made durable. The end of a log looks the same after a torn write
 // and after damage; a position in this file that the log does not reach proves damage. It is written in the
-// background, so no client write waits for it, and these writes also probe the disk. Runs on shard 0.
+// background, so no client write waits for it, and these writes also probe the disk. It also holds the
+// reports of BootWitness. Runs on shard 0.
 #pragma once
 
-#include "server/shard.h"
+#include "server/boot_witness.h"
 
 namespace tabletdb::server {
 
@@ -11,6 +12,7 @@ struct SavedPositions {
   PositionList positions;
   std::uint64_t boot_count = 0;
   bool is_stopped = false;  // The process of that boot has closed its storage.
+  BootReports peer_reports;
 };
 
 // A missing or damaged entry counts as zero, since it is only evidence about other files.
@@ -19,7 +21,8 @@ Task<Result<SavedPositions>> load_positions(FileSystem& file_system, std::string
 class PositionFile {
  public:
   // REQUIRES: the storage of every shard is writable.
-  PositionFile(const ShardList& shards, std::string data_directory, NodeId node, std::uint64_t boot_count);
+  PositionFile(const ShardList& shards, std::string data_directory, NodeId node, std::uint64_t boot_count,
+               const BootWitness& witness);
 
   // Saves once, and then in the background.
   Task<> start();
@@ -31,13 +34,16 @@ class PositionFile {
   Task<> save_periodically();
   Task<> save_positions();
   Task<Result<>> write_entries();
+  void raise_charge(std::uint64_t file_bytes);
 
   const ShardList& shards_;
   Runtime& runtime_;
   std::string data_directory_;
   NodeId node_;
+  const BootWitness& witness_;
   SavedPositions state_;
   bool is_name_durable_ = false;
+  std::uint64_t charged_bytes_ = 0;
   storage::DiskBudget::Charge charge_;
   TaskGroup tasks_;
 };

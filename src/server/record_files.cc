@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "server/node_identity.h"
+#include "topology/metadata_keys.h"
 #include "topology/metadata_recovery.h"
 
 namespace tabletdb::server {
@@ -31,12 +32,26 @@ struct SavedState {
   std::vector<topology::KeyValue> entries;
 };
 
+// load() needs a key only for the type of its record, which has the id too.
+void remove_record_id(std::string& key) {
+  for (const std::string_view prefix :
+       {topology::tablet_prefix, topology::table_prefix, topology::node_prefix}) {
+    if (key.starts_with(prefix)) {
+      key.resize(prefix.size());
+    }
+  }
+}
+
 Task<> append_entries(Executor& executor, std::vector<topology::KeyValue>& entries,
                       std::vector<topology::TopologyUpdate> updates) {
   TaskGroup encoder(executor, SchedulingClass::flush);
   encoder.spawn([&]() -> Task<> {
     for (topology::TopologyUpdate& update : updates) {
-      std::ranges::move(co_await topology::encode_records(std::move(update)), std::back_inserter(entries));
+      std::vector<topology::KeyValue> encoded = co_await topology::encode_records(std::move(update));
+      for (topology::KeyValue& entry : encoded) {
+        remove_record_id(entry.key);
+        entries.push_back(std::move(entry));
+      }
     }
   });
   co_await encoder.join();
@@ -146,9 +161,9 @@ Task<Result<>> RecordFiles::save_boot_count(std::uint64_t boot_count) {
   return save_view();
 }
 
-Task<Result<>> RecordFiles::save_view() {
+Task<Result<>> RecordFiles::save_view(bool is_required) {
   const Result<> result = co_await committer_.commit();
-  co_return !result && result.error().code == ErrorCode::disk_full ? Result<>() : result;
+  co_return !result && result.error().code == ErrorCode::disk_full && !is_required ? Result<>() : result;
 }
 
 Task<> RecordFiles::save_changes() {

@@ -26,10 +26,10 @@ class RecordFiles {
   Task<> close();
 
   [[nodiscard]] std::uint64_t get_boot_count() const { return saved_boot_count_; }
-  // These return when the view is durable. They also succeed, and save nothing, if the records have outgrown
-  // the files on a full disk: the work that waits for them is what frees space.
+  // These return when the view is durable. Unless `is_required`, they also succeed, and save nothing, if the
+  // records have outgrown the files on a full disk: the work that waits for them is what frees space.
   Task<Result<>> save_boot_count(std::uint64_t boot_count);
-  Task<Result<>> save_view();
+  Task<Result<>> save_view(bool is_required = false);
 
  private:
   // Encoding all records of a large cluster takes seconds on a busy shard, for which no cleanup should wait.

@@ -2,8 +2,12 @@
 
 #include <set>
 
+#include "balancer/decommission_check.h"
 #include "server/peer_calls.h"
 #include "server/replica_verifier.h"
+#include "storage/log/commit_log.h"
+#include "storage/space/storage_sizes.h"
+#include "topology/loss_markers.h"
 #include "topology/metadata_recovery.h"
 #include "topology/replica_messages.h"
 
@@ -150,6 +154,11 @@ Task<Result<std::size_t>> check_replaceable(std::shared_ptr<const topology::Topo
   for (auto& [tablet, voters] : affected) {
     std::string causes;
     std::erase_if(voters, [&](const ReplicaLocation& voter) {
+      if (topology::is_rolled_back(*tablet, voter.node)) {
+        causes += fmt::format("; node {} was rolled back and is not repaired yet",
+                              topology->find_node(voter.node)->name);
+        return true;
+      }
       const auto& incarnations = lost.at({voter.node, voter.shard});
       if (incarnations && !incarnations->contains(voter.incarnation)) {
         return false;
@@ -170,6 +179,53 @@ Task<Result<std::size_t>> check_replaceable(std::shared_ptr<const topology::Topo
   const Verifications verifications =
       co_await poll_verifications(list_peers(*topology, node), rpc, affected, stop);
   co_return count_unverified_tablets(*topology, affected, verifications);
+}
+
+Task<Result<>> check_replacement_space(topology::Topology topology, rpc::RpcService& rpc,
+                                       topology::NodeRecord node, topology::NodeRecord successor,
+                                       const storage::DiskBudget& budget, std::uint64_t memory_bytes,
+                                       std::stop_token stop) {
+  balancer::ClusterLoads loads;
+  const auto add_load = [&](NodeId id, topology::ShardLoad load) {
+    loads[id].emplace_back().add_report(
+        std::make_shared<balancer::ShardReport>(TimePoint(), std::move(load)));
+  };
+  const auto fetch_loads = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
+    for (ShardIndex shard = 0; shard < peer.shard_count; ++shard) {
+      auto load = co_await rpc.call(peer.get_address(shard), topology::LoadRequest{},
+                                    {.timeout = boot_call_timeout, .stop = stop});
+      if (!load) {
+        loads.erase(peer.id);
+        break;
+      }
+      add_load(peer.id, *std::move(load));
+    }
+    co_return check_stop(stop);
+  };
+  const std::vector<topology::NodeRecord> peers = list_peers(topology, node.id);
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(peers, peer_call_concurrency, fetch_loads));
+  const storage::StorageSizes sizes = storage::derive_storage_sizes(
+      budget.get_capacity_bytes() / successor.shard_count, memory_bytes / successor.shard_count);
+  const std::uint64_t empty_shard_bytes =
+      (storage::CommitLog::segment_count * sizes.log_segment_bytes) + (2 * sizes.manifest_slot_bytes);
+  for (ShardIndex shard = 0; shard < successor.shard_count; ++shard) {
+    add_load(successor.id,
+             {.node_used_bytes = successor.shard_count * empty_shard_bytes,
+              .node_stream_limit_bytes = budget.get_limit_bytes(storage::SpacePriority::background),
+              .node_rebuild_limit_bytes = budget.get_limit_bytes(storage::SpacePriority::recovery)});
+  }
+  topology.apply({.nodes = {successor}});
+  node.state = topology::NodeState::removed;
+  node.is_data_loss_accepted = true;  // check_replaceable() decides that.
+  const auto silent_peer =
+      std::ranges::find_if(peers, [&](const topology::NodeRecord& peer) { return !loads.contains(peer.id); });
+  const Result<> result =
+      co_await balancer::check_decommission(std::move(topology), std::move(loads), std::move(node));
+  if (!result && silent_peer != peers.end()) {
+    co_return make_error(ErrorCode::unavailable, "{}; node {} does not answer", result.error().message,
+                         silent_peer->name);
+  }
+  co_return result;
 }
 
 }  // namespace tabletdb::server

@@ -15,4 +15,11 @@ Task<Result<std::size_t>> check_replaceable(std::shared_ptr<const topology::Topo
                                             rpc::RpcService& rpc, NodeId node, bool has_stale_data,
                                             std::stop_token stop);
 
+// Fails unless the replicas of `node` fit on `successor`, an empty node with `budget` and `memory_bytes`, and
+// on the running nodes. The error is transient if a node, which may have space, does not answer.
+Task<Result<>> check_replacement_space(topology::Topology topology, rpc::RpcService& rpc,
+                                       topology::NodeRecord node, topology::NodeRecord successor,
+                                       const storage::DiskBudget& budget, std::uint64_t memory_bytes,
+                                       std::stop_token stop);
+
 }  // namespace tabletdb::server

@@ -23,14 +23,14 @@ ReplicaVerifier::ReplicaVerifier(const ShardList& shards)
 
 Task<Result<VerifyReplicasRequest::Response>> ReplicaVerifier::handle_poll(VerifyReplicasRequest request,
                                                                            rpc::CallContext context) {
-  const auto [entry, is_new] = jobs_.try_emplace(context.caller);
+  const auto [entry, is_new] = jobs_.try_emplace({context.caller, request.job_id});
   Job& job = entry->second;
   job.expiry_time = executor_.get_deadline(verification_poll_timeout);
   if (is_new) {
     for (UnverifiedTablet& tablet : request.tablets) {
       job.tablets.push_back({.tablet = std::move(tablet)});
     }
-    tasks_.spawn(run_job(context.caller));
+    tasks_.spawn(run_job(entry->first));
   }
   VerifyReplicasRequest::Response response;
   for (const auto& [tablet, files] : job.tablets) {
@@ -42,8 +42,8 @@ Task<Result<VerifyReplicasRequest::Response>> ReplicaVerifier::handle_poll(Verif
 }
 
 // Repeats failed attempts, because a damaged file can be replaced and a read error can end.
-Task<> ReplicaVerifier::run_job(NodeId caller) {
-  Job& job = jobs_.at(caller);
+Task<> ReplicaVerifier::run_job(JobKey key) {
+  Job& job = jobs_.at(key);
   for (int round = 0; round < shard_round_count; ++round) {
     co_await list_files(job);
   }
@@ -55,7 +55,7 @@ Task<> ReplicaVerifier::run_job(NodeId caller) {
         job.tablets, shards_.size(), [&](TabletFiles& entry) { return verify_tablet(job, entry); });
     co_await sleep_for(verification_pass_interval, tasks_.get_stop_token());
   } while (is_active(job));
-  jobs_.erase(caller);
+  jobs_.erase(key);
 }
 
 bool ReplicaVerifier::is_active(const Job& job) const {

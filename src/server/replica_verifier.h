@@ -24,6 +24,7 @@ struct VerifyReplicasRequest {
   using Response = std::vector<UnverifiedTablet>;  // The remaining tablets of the job.
 
   std::vector<UnverifiedTablet> tablets;  // Ignored unless this request starts the job.
+  std::uint64_t job_id = 0;               // Tells apart the jobs of one caller.
 };
 
 class ReplicaVerifier {
@@ -34,6 +35,7 @@ class ReplicaVerifier {
   Task<> close() { return tasks_.close(); }
 
  private:
+  using JobKey = std::pair<NodeId, std::uint64_t>;
   struct TabletFiles {
     UnverifiedTablet tablet;
     std::set<FileId> files;
@@ -46,7 +48,7 @@ class ReplicaVerifier {
 
   Task<Result<VerifyReplicasRequest::Response>> handle_poll(VerifyReplicasRequest request,
                                                             rpc::CallContext context);
-  Task<> run_job(NodeId caller);
+  Task<> run_job(JobKey key);
   [[nodiscard]] bool is_active(const Job& job) const;
   Task<> list_files(Job& job);
   Task<Result<>> verify_tablet(const Job& job, TabletFiles& entry);
@@ -54,7 +56,7 @@ class ReplicaVerifier {
 
   const ShardList& shards_;
   Executor& executor_;
-  std::map<NodeId, Job> jobs_;  // By caller. A booting node calls under a new id at each start.
+  std::map<JobKey, Job> jobs_;  // A booting node calls under a new id at each start.
   TaskGroup tasks_;
 };
 

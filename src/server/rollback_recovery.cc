@@ -2,7 +2,10 @@
 
 #include "replica/sync/hashed_page.h"
 #include "replica/tablet_records.h"
+#include "replica/transfer/transfer_messages.h"
 #include "runtime/task_group.h"
+#include "server/replica_verifier.h"
+#include "storage/tablet/file_replacer.h"
 #include "topology/loss_markers.h"
 #include "topology/metadata_recovery.h"
 
@@ -22,8 +25,28 @@ bool is_orphan(const topology::Topology& topology, const storage::ReplicaDescrip
       });
 }
 
+bool is_on_discarded_branch(const topology::Topology& topology,
+                            const storage::ReplicaDescriptor& descriptor) {
+  return std::ranges::any_of(
+      topology.list_tablets(descriptor.table, descriptor.range), [&](const auto& tablet) {
+        return std::ranges::contains(tablet->diverged_incarnations, descriptor.incarnation);
+      });
+}
+
+// Starts or polls the verification of the checksums on the node of `address`.
+Task<bool> are_files_verified(Shard& shard, ShardAddress address, const topology::TabletRecord& tablet,
+                              std::uint64_t recovery_id, std::stop_token stop) {
+  address.shard = 0;
+  const VerifyReplicasRequest request{
+      .tablets = {{.table = tablet.table, .range = tablet.range}},
+      .job_id =
+          (recovery_id ^ hash_value(tablet.table) ^ tablet.range.get_first_token()) + tablet.range.depth};
+  const auto unverified = co_await shard.rpc->call(address, request, {.stop = stop});
+  co_return unverified.has_value() && unverified->empty();
+}
+
 Task<Result<>> check_replicas_intact(Shard& shard, const topology::TabletRecord& tablet,
-                                     std::stop_token stop) {
+                                     std::uint64_t recovery_id, std::stop_token stop) {
   const topology::TablePointer table = shard.view.get_snapshot()->find_table(tablet.table);
   std::size_t missing_count = table && table->get_stored_floor() == Consistency::one
                                   ? tablet.replicas.size()
@@ -36,7 +59,8 @@ Task<Result<>> check_replicas_intact(Shard& shard, const topology::TabletRecord&
     };
     if (load && location.is_voter() && std::ranges::any_of(load->replicas, is_replica) &&
         std::ranges::none_of(load->lost_replicas, is_replica)) {
-      --missing_count;
+      const bool is_verified = co_await are_files_verified(shard, address, tablet, recovery_id, stop);
+      missing_count -= is_verified ? 1 : 0;
     }
     if (missing_count == 0) {
       co_return {};
@@ -44,28 +68,44 @@ Task<Result<>> check_replicas_intact(Shard& shard, const topology::TabletRecord&
   }
   co_return make_error(
       ErrorCode::unavailable,
-      "the rows from before the rollback are kept until tablet {} has {} more intact replicas", tablet.range,
-      missing_count);
+      "the rows from before the rollback are kept until tablet {} has {} more verified replicas",
+      tablet.range, missing_count);
+}
+
+Task<Result<std::vector<topology::AcceptedLoss>>> read_accepted_losses(
+    Shard& shard, const storage::ReplicaDescriptor& orphan, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(co_await shard.catalog->refresh_tablets(orphan.table, orphan.range, stop));
+  std::vector<topology::AcceptedLoss> losses;
+  for (const auto& tablet : shard.view.get_snapshot()->list_tablets(orphan.table, orphan.range)) {
+    losses.append_range(tablet->accepted_losses);
+  }
+  const std::string prefix = topology::format_key(topology::accepted_loss_prefix, orphan.table);
+  CO_ASSIGN_OR_RETURN(const auto markers, co_await shard.metadata_store->list_prefix(prefix, stop));
+  for (const topology::KeyValue& entry : markers.entries) {
+    CO_ASSIGN_OR_RETURN(const auto tablet, topology::decode_entry<topology::TabletRecord>(entry));
+    losses.push_back(
+        {tablet.range, tablet.version, NodeId::parse(entry.key.substr(entry.key.rfind('/') + 1))});
+  }
+  co_return losses;
 }
 
 // False if the listed replicas have lost nothing, so that the rows of `orphan` could only undo deletions.
 // Fails until that is known.
 Task<Result<bool>> is_orphan_needed(Shard& shard, const storage::ReplicaDescriptor& orphan,
-                                    std::stop_token stop) {
+                                    std::uint64_t recovery_id, std::stop_token stop) {
+  if (is_on_discarded_branch(*shard.view.get_snapshot(), orphan)) {
+    co_return true;
+  }
   const auto tablets = shard.view.get_snapshot()->list_tablets(orphan.table, orphan.range);
-  // A marker is written before its replica counts as intact, so the markers are read last.
-  const Result<> intact = co_await for_each_concurrently(
-      tablets, 1,
-      [&](const topology::TabletPointer& tablet) { return check_replicas_intact(shard, *tablet, stop); });
-  topology::MetadataStore& store = *shard.metadata_store;
-  CO_ASSIGN_OR_RETURN(
-      const topology::Listing losses,
-      co_await store.list_prefix(topology::format_key(topology::accepted_loss_prefix, orphan.table), stop));
-  for (const topology::KeyValue& entry : losses.entries) {
-    CO_ASSIGN_OR_RETURN(const auto tablet, topology::decode_entry<topology::TabletRecord>(entry));
-    if (tablet.range.overlaps(orphan.range) &&
-        tablet.version >= std::max(orphan.record_version, orphan.fence) &&
-        !entry.key.ends_with(shard.rpc->get_local_address().node.to_string())) {
+  // A loss is recorded before its replica counts as intact, so the losses are read last.
+  const Result<> intact =
+      co_await for_each_concurrently(tablets, 1, [&](const topology::TabletPointer& tablet) {
+        return check_replicas_intact(shard, *tablet, recovery_id, stop);
+      });
+  CO_ASSIGN_OR_RETURN(const auto losses, co_await read_accepted_losses(shard, orphan, stop));
+  for (const topology::AcceptedLoss& loss : losses) {
+    if (loss.range.overlaps(orphan.range) && loss.version >= std::max(orphan.record_version, orphan.fence) &&
+        loss.rolled_back_node != shard.rpc->get_local_address().node) {
       co_return true;
     }
   }
@@ -83,15 +123,36 @@ Task<Result<replica::FetchedItems>> encode_mutations(PackedResult result) {
   co_return co_await page->encode_items(request);
 }
 
+// Replaces one damaged file, and those that overlap it, by their intact blocks.
+Task<Result<>> salvage_orphan(Shard& shard, storage::TabletReplica& orphan, std::stop_token stop) {
+  const storage::ReplicaDescriptor& descriptor = orphan.get_descriptor();
+  WallSeconds purge_horizon;
+  for (const auto& tablet : shard.view.get_snapshot()->list_tablets(descriptor.table, descriptor.range)) {
+    purge_horizon = std::max(purge_horizon, replica::get_max_purge_horizon(*tablet));
+  }
+  orphan.set_compaction_paused(true);
+  CO_RETURN_IF_ERROR(co_await orphan.flush(stop));
+  storage::FileReplacer replacer(orphan);
+  std::optional<storage::FileReplacement> plan = replacer.plan_file_replacement(purge_horizon);
+  if (!plan) {
+    co_return make_error(ErrorCode::corruption, "replica {} is unreadable, but has no damaged file",
+                         descriptor.incarnation);
+  }
+  plan->keeps_intact_blocks = true;
+  storage::SpaceReservation space(shard.storage->get_budget(), storage::SpacePriority::recovery);
+  CO_RETURN_IF_ERROR(space.grow(plan->peak_bytes));
+  co_return co_await replacer.replace_files(*std::move(plan), {}, std::move(space), stop);
+}
+
 // Continues after `position`, and advances it.
-Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan,
+Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan, std::uint64_t recovery_id,
                            std::optional<ReadPosition>& position, std::stop_token stop) {
   const storage::ReplicaDescriptor& descriptor = orphan.get_descriptor();
   const topology::TablePointer table = shard.view.get_snapshot()->find_table(descriptor.table);
   if (!table || table->state != topology::TableState::serving) {
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(const bool is_needed, co_await is_orphan_needed(shard, descriptor, stop));
+  CO_ASSIGN_OR_RETURN(const bool is_needed, co_await is_orphan_needed(shard, descriptor, recovery_id, stop));
   if (!is_needed) {
     co_return {};
   }
@@ -108,24 +169,29 @@ Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan,
     }
     co_return {};
   };
-  do {
+  while (true) {
     const ReadCommand command{.table = descriptor.table,
                               .first_token = descriptor.range.get_first_token(),
                               .last_token = descriptor.range.get_last_token(),
                               .resume_after = position};
     Result<PackedResult> page = co_await orphan.read_packed(command);
-    if (!page && page.error().code == ErrorCode::corruption) {
-      shard.runtime.logger.error("the rest of replica {} from before the rollback is lost: {}",
+    // An I/O error makes the replica corrupt only once it has persisted.
+    if (!page && (page.error().code == ErrorCode::corruption ||
+                  (page.error().code == ErrorCode::io && orphan.is_corrupt()))) {
+      shard.runtime.logger.error("discarding the damaged blocks of replica {} from before the rollback: {}",
                                  descriptor.incarnation, page.error());
-      break;
+      CO_RETURN_IF_ERROR(co_await salvage_orphan(shard, orphan, stop));
+      continue;
     }
     CO_RETURN_IF_ERROR(page);
     std::optional<ReadPosition> page_end = page->stopped_at;
     CO_ASSIGN_OR_RETURN(const auto items, co_await encode_mutations(*std::move(page)));
     CO_RETURN_IF_ERROR(co_await for_each_concurrently(items.mutations, recovery_concurrency, write_mutation));
     position = std::move(page_end);
-  } while (position);
-  co_return {};
+    if (!position) {
+      co_return {};
+    }
+  }
 }
 
 }  // namespace
@@ -137,22 +203,13 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
   });
   // The tablet can split or merge meanwhile.
   const auto update_range = [&](const topology::TabletPointer& listed) -> Task<Result<>> {
-    topology::Transaction marker{.changes = {topology::encode_accepted_loss(*listed)}};
-    marker.changes.front().key += "/" + node.to_string();
-    while (!co_await shard.metadata_store->commit(marker, stop)) {
-      co_await sleep_for(recovery_retry_delay, stop);
-      CO_RETURN_IF_ERROR(check_stop(stop));
-    }
     Token token = listed->range.get_first_token();
     while (const topology::TabletPointer tablet =
                shard.view.get_snapshot()->find_tablet(listed->table, token)) {
       topology::TabletRecord replacement = *tablet;
-      replacement.repaired_version = 0;
-      replacement.repair_time = topology::rolled_back_repair_time;
-      // With an even count, a required repair would keep a damaged replica from being rebuilt.
-      if (tablet->get_counted_slot_count() % 2 == 1) {
-        replacement.required_repair_version = tablet->version + 1;
-      }
+      topology::add_accepted_loss(replacement, {listed->range, listed->version, node});
+      topology::add_rollback_marker(replacement, node);
+      topology::require_full_repair(replacement);
       if (!co_await replica::try_replace_tablet(*shard.catalog, tablet, std::move(replacement), stop)) {
         co_await sleep_for(recovery_retry_delay, stop);
         CO_RETURN_IF_ERROR(check_stop(stop));
@@ -167,24 +224,32 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
   co_return co_await for_each_concurrently(tablets, recovery_concurrency, update_range);
 }
 
-void begin_orphan_recovery(Shard& shard) {
-  // Has the incarnations that the disk had at the start. A split gives one several ranges.
+void begin_orphan_recovery(Shard& shard, bool is_rolled_back) {
+  // Has the incarnations that a rolled-back disk had at the start. A split gives one several ranges.
   using Positions = std::map<IncarnationId, std::map<TabletRange, std::optional<ReadPosition>>>;
   const auto positions = std::make_shared<Positions>();
   for (const auto& replica : shard.storage->list_replicas()) {
-    positions->try_emplace(replica->get_descriptor().incarnation);
+    if (is_rolled_back) {
+      positions->try_emplace(replica->get_descriptor().incarnation);
+    }
   }
   // An orphan frees its space only when its copy is complete.
   const auto copy_lock = std::make_shared<Semaphore>(1);
+  const std::uint64_t recovery_id = is_rolled_back ? shard.runtime.random() : 0;
   shard.replicas->set_cleanup_hook(
-      [&shard, positions, copy_lock](storage::TabletReplica& orphan, std::stop_token stop) -> Task<Result<>> {
+      [&shard, positions, copy_lock, recovery_id](storage::TabletReplica& orphan,
+                                                  std::stop_token stop) -> Task<Result<>> {
+        if (is_on_discarded_branch(*shard.view.get_snapshot(), orphan.get_descriptor())) {
+          positions->try_emplace(orphan.get_descriptor().incarnation);
+        }
         const auto entry = positions->find(orphan.get_descriptor().incarnation);
         if (entry == positions->end()) {
           co_return {};
         }
         co_await shard.runtime.sync_points.reach("server.orphan.before_copy", stop);
         CO_ASSIGN_OR_RETURN(const auto permit, co_await copy_lock->acquire(1, stop));
-        co_return co_await copy_orphan(shard, orphan, entry->second[orphan.get_descriptor().range], stop);
+        co_return co_await copy_orphan(shard, orphan, recovery_id,
+                                       entry->second[orphan.get_descriptor().range], stop);
       });
 }
 
@@ -196,7 +261,7 @@ Task<Result<>> end_orphan_recovery(Shard& shard, std::stop_token stop) {
     co_await sleep_for(recovery_retry_delay, stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
   }
-  shard.replicas->set_cleanup_hook({});
+  begin_orphan_recovery(shard, false);
   co_return {};
 }
 

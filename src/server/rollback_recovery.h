@@ -13,8 +13,10 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
 
 // A rolled-back disk has replicas that moves and merges have replaced since, and their successors can be
 // lost. From this call on, the rows of such an orphan are written to its table before it is deleted, unless
-// the listed replicas have lost nothing. REQUIRES: on that shard, before its ReplicaService starts.
-void begin_orphan_recovery(Shard& shard);
+// the listed replicas have lost nothing. Without `is_rolled_back`, only a replica in
+// TabletRecord::diverged_incarnations is an orphan. REQUIRES: on that shard, before its ReplicaService
+// starts.
+void begin_orphan_recovery(Shard& shard, bool is_rolled_back);
 // Returns when the shard has no orphan left. REQUIRES: on that shard, whose view is current.
 Task<Result<>> end_orphan_recovery(Shard& shard, std::stop_token stop);
 

@@ -174,6 +174,16 @@ void SimulatedDisk::truncate_inode(Inode& inode, std::uint64_t size) {
 }
 
 Result<> SimulatedDisk::remove_file(const std::string& path) {
+  if (path.ends_with('/')) {
+    ASSIGN_OR_RETURN(const auto names, list_directory(path));
+    if (!names.empty()) {
+      return make_file_error(ENOTEMPTY, "remove", path);
+    }
+    ASSIGN_OR_RETURN(const Location location, find_location(normalize_path(path)));
+    location.directory->subdirectory_names.erase(location.name);
+    directories_.erase(normalize_path(path));
+    return {};
+  }
   RETURN_IF_ERROR(find_inode(path));
   ASSIGN_OR_RETURN(const Location location, find_location(path));
   change_directory(*location.directory, {.removed_name = location.name});

@@ -39,6 +39,9 @@ std::vector<std::shared_ptr<CompactionGroup>> list_open_groups(const ShardEngine
 Task<> check_groups_periodically(ShardEngine& shard) {
   while (co_await sleep_for(group_check_interval, shard.tasks.get_stop_token())) {
     shard.compactions.check_groups(list_open_groups(shard));
+    for (const auto& replica : shard.replicas.list_open()) {
+      replica->clear_finished_compaction_request();
+    }
   }
 }
 
@@ -233,6 +236,8 @@ ReclaimableSpace ShardStorage::get_reclaimable_space() const {
   }
   return space;
 }
+
+TaskGroup& ShardStorage::get_tasks() { return shard_->tasks; }
 
 void ShardStorage::set_compaction_rate(std::uint64_t bytes_per_second) {
   shard_->compactions.set_rate(bytes_per_second);

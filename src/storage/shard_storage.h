@@ -122,6 +122,9 @@ class ShardStorage {
   void set_compaction_rate(std::uint64_t bytes_per_second);
   void set_compaction_paused(bool is_paused);
 
+  // For a task that holds pins. close() stops it and waits for it before it closes the files.
+  [[nodiscard]] TaskGroup& get_tasks();
+
  private:
   explicit ShardStorage(std::unique_ptr<ShardEngine> shard);
 

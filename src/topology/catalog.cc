@@ -7,6 +7,7 @@
 #include <set>
 
 #include "topology/loss_markers.h"
+#include "topology/record_history.h"
 
 namespace tabletdb::topology {
 
@@ -267,6 +268,7 @@ Task<Result<ClusterRecord>> Catalog::initialize_cluster(std::string name, std::s
     if (!stored) {
       cluster.datacenter = datacenter.empty() ? cluster.datacenter : datacenter;
       transaction.write(encode_entry(std::string(cluster_key), cluster));
+      set_history(cluster, {});  // As the transaction does.
     }
     co_return {};
   };
@@ -350,12 +352,14 @@ Task<Result<>> Catalog::update_node(NodeId node, std::function<Result<>(NodeReco
   co_return co_await run_transaction(write_update, stop);
 }
 
-Task<Result<>> Catalog::save_records(TableId table, TabletRange range, std::stop_token stop) {
+Task<Result<>> Catalog::save_records(TableId table, TabletRange range, std::stop_token stop,
+                                     bool is_required) {
   CO_RETURN_IF_ERROR(check_stop(stop));
   if (!record_saver_) {
     co_return {};
   }
-  co_return co_await record_saver_(view_.get_snapshot(), table, range);
+  const Result<> result = co_await record_saver_(view_.get_snapshot(), table, range);
+  co_return !result && result.error().code == ErrorCode::disk_full && !is_required ? Result<>() : result;
 }
 
 // The remaining voters of one batch can be on more nodes than a transaction has conditions.
@@ -424,10 +428,15 @@ Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::s
       replacement.version = version + 1;
       replacement.merge_version =
           change.expected_sibling ? replacement.version : change.expected.merge_version;
-      transaction.changes.push_back(encode_tablet(replacement));
-      if (!is_resize && replacement.is_data_loss_accepted && !change.expected.is_data_loss_accepted) {
-        transaction.changes.push_back(encode_accepted_loss(replacement));
+      if (change.expected_sibling) {
+        inherit_losses(replacement, change.expected);
+        inherit_losses(replacement, *change.expected_sibling);
       }
+      if (!is_resize && replacement.is_data_loss_accepted && !change.expected.is_data_loss_accepted) {
+        add_accepted_loss(replacement, {.range = replacement.range, .version = replacement.version});
+      }
+      set_history(replacement, change.expected_sibling ? RecordHistory() : change.expected.history);
+      transaction.changes.push_back(encode_tablet(replacement));
       update.tablets.push_back(std::make_shared<TabletRecord>(std::move(replacement)));
     }
   }

@@ -101,8 +101,10 @@ class Catalog {
   Task<Result<>> change_tablets(std::vector<TabletChange> changes, std::stop_token stop);
 
   // Makes the view's records of `range` durable on this node's disk, so that a restored etcd cannot take the
-  // node back behind them. Call it before an action that an older record could not undo.
-  Task<Result<>> save_records(TableId table, TabletRange range, std::stop_token stop);
+  // node back behind them. Call it before an action that an older record could not undo. A full disk is an
+  // error only if `is_required`.
+  Task<Result<>> save_records(TableId table, TabletRange range, std::stop_token stop,
+                              bool is_required = false);
   using RecordSaver = std::function<Task<Result<>>(std::shared_ptr<const Topology>, TableId, TabletRange)>;
   // Without a saver, save_records() does nothing.
   void set_record_saver(RecordSaver saver) { record_saver_ = std::move(saver); }

@@ -7,7 +7,9 @@
 #include "topology/catalog.h"
 #include "topology/garbage_collector.h"
 #include "topology/placement.h"
+#include "topology/statement_record.h"
 #include "topology/user_types.h"
+#include "topology/value_signatures.h"
 
 namespace tabletdb::topology {
 
@@ -118,6 +120,15 @@ Result<std::size_t> write_changed_tables(TransactionBuilder& transaction, const 
   return count;
 }
 
+// A DROP or TRUNCATE that was sent before `now` then fails.
+void write_restore_records(TransactionBuilder& transaction, const TableSchema& table, WallTime now) {
+  const StatementRecord record{std::numeric_limits<std::int64_t>::max(), now};
+  for (const std::string& name : {table.name, std::string()}) {
+    transaction.write(
+        encode_entry(format_key(statement_prefix, format_restore_name(table.keyspace, name)), record));
+  }
+}
+
 }  // namespace
 
 Task<Result<>> Catalog::create_keyspace(KeyspaceRecord keyspace, std::stop_token stop) {
@@ -139,6 +150,7 @@ Task<Result<>> Catalog::create_keyspace(KeyspaceRecord keyspace, std::stop_token
       // The tables of an interrupted drop must not reappear, in etcd or in the view.
       CO_RETURN_IF_ERROR(co_await drop_keyspace_tables(client_, *view_.get_snapshot(), *stored, stop));
       CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
+      inherit_type_lineages(*stored, keyspace);
     }
     keyspace.version = stored ? stored->version + 1 : 1;
     keyspace.is_dropped = false;
@@ -194,6 +206,7 @@ Task<Result<>> Catalog::update_keyspace_schema(std::string name,
     co_await runtime_.sync_points.reach("topology.keyspace_schema_read", stop);
     KeyspaceSchema schema = stored;
     CO_RETURN_IF_ERROR(update(schema));
+    update_type_lineages(stored.keyspace, schema.keyspace);
     CO_ASSIGN_OR_RETURN(const std::size_t table_count, write_changed_tables(transaction, stored, schema));
     if (table_count > 0) {
       transaction.write(encode_entry(marker_key, TableId::generate(runtime_.random)));
@@ -386,6 +399,9 @@ Task<Result<>> Catalog::update_table(TableId table, std::function<Result<>(Table
     record.version = stored.version + 1;
     if (stored.schema.options.consistency_floor != record.schema.options.consistency_floor) {
       record.is_floor_repair_due = stored.schema.options.consistency_floor == Consistency::one;
+    }
+    if (record.state != stored.state) {
+      write_restore_records(transaction, record.schema, runtime_.cluster_clock.get_lower_bound());
     }
     transaction.write(encode_entry(format_key(table_prefix, table), record));
     co_return {};

@@ -5,6 +5,7 @@
 
 #include "topology/fence_tolerance.h"
 #include "topology/statement_record.h"
+#include "topology/value_signatures.h"
 
 namespace tabletdb::topology {
 
@@ -15,10 +16,10 @@ void write_table_drop(TransactionBuilder& transaction, const Topology& topology,
   ++table.version;
   table.state = TableState::dropped;
   // The marker is never deleted, so it omits the parts of the definition that can be large.
+  table.schema.options.cql_options = build_marker_options(table.schema);
   table.schema.columns.clear();
   table.schema.dropped_columns.clear();
   table.schema.options.comment.clear();
-  table.schema.options.cql_options.clear();
   transaction.write(encode_entry(format_key(table_prefix, table.schema.id), table));
   transaction.erase(format_table_name_key(table.schema.keyspace, table.schema.name));
   transaction.write(encode_tablet_set(table.schema.id, {.state = TabletSet::State::garbage}));

@@ -1,6 +1,7 @@
 #include "topology/metadata_client.h"
 
 #include "base/backoff.h"
+#include "topology/record_history.h"
 
 namespace tabletdb::topology {
 
@@ -80,6 +81,7 @@ Task<Result<Transaction>> MetadataClient::run_transaction(Body body, std::stop_t
     if (transaction.changes.empty()) {
       co_return transaction;
     }
+    CO_RETURN_IF_ERROR(set_schema_histories(transaction));
     Result<> result = co_await commit(transaction, stop);
     if (result) {
       co_return transaction;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "topology/diverged_records.h"
+
 namespace tabletdb::topology {
 
 namespace {
@@ -162,7 +164,11 @@ Task<std::vector<KeyValue>> encode_records(TopologyUpdate records) {
 
 std::string find_lost_change(const Topology& known, const std::vector<VersionBound>& bounds,
                              Topology stored) {
-  const TopologyUpdate lost = stored.apply(list_records(known));
+  const TopologyUpdate records = list_records(known);
+  if (const auto names = list_record_names(list_diverged_records(stored, records)); !names.empty()) {
+    return fmt::format("the record of {} in etcd has diverged from that of a node", *names.begin());
+  }
+  const TopologyUpdate lost = stored.apply(records);
   const auto describe = [](std::string_view record, RecordVersion version) {
     return fmt::format("etcd lacks version {} of the record of {}", version, record);
   };

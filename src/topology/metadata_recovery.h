@@ -22,7 +22,7 @@ struct VersionBound {
 std::generator<KeyValue> generate_entries(TopologyUpdate records);
 Task<std::vector<KeyValue>> encode_records(TopologyUpdate records);
 
-// Describes a record of `known` or a bound that is newer than `stored`; empty if there is none.
+// Describes a record of `known` or a bound that `stored` lacks or has diverged from; empty if there is none.
 [[nodiscard]] std::string find_lost_change(const Topology& known, const std::vector<VersionBound>& bounds,
                                            Topology stored);
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,9 +21,17 @@ namespace tabletdb::topology {
 
 using RecordVersion = std::uint64_t;
 
+// Tells apart the branches into which a restore of etcd can fork a record; see record_history.h.
+struct RecordHistory {
+  RecordVersion version = 0;  // The history is void unless this is the record's version.
+  Bytes change_ids;           // A hash of this version and of each earlier one, newest first.
+
+  friend bool operator==(const RecordHistory&, const RecordHistory&) = default;
+};
+
 // Throughput limits are for each node, and 0 means unlimited.
 struct ClusterRecord {
-  static constexpr std::array earlier_field_counts{11};
+  static constexpr std::array earlier_field_counts{11, 12};
 
   RecordVersion version = 0;
   ClusterId id;
@@ -36,6 +45,7 @@ struct ClusterRecord {
   RoleMap roles;          // Empty unless a node with authentication has started.
   Bytes backup_schedule;  // An encoded backup::SetScheduleRequest, or empty.
   std::string datacenter = "datacenter1";
+  RecordHistory history;
 
   friend bool operator==(const ClusterRecord&, const ClusterRecord&) = default;
 };
@@ -46,8 +56,17 @@ enum class NodeState : std::uint8_t {
   removed,          // Gone for good. Its replicas are rebuilt elsewhere, and its id never serves again.
 };
 
+// Names one process of a node. After a rollback of the disk, a sequence recurs with another nonce.
+struct BootId {
+  std::uint32_t epoch = 0;  // Random, and new after each accepted rollback.
+  std::uint32_t sequence = 0;
+  std::uint32_t nonce = 0;
+
+  friend bool operator==(const BootId&, const BootId&) = default;
+};
+
 struct NodeRecord {
-  static constexpr std::array earlier_field_counts{14};
+  static constexpr std::array earlier_field_counts{14, 16};
 
   RecordVersion version = 0;
   NodeId id;
@@ -68,6 +87,7 @@ struct NodeRecord {
   std::uint64_t boot_count = 0;
   std::string resolved_address;       // If `host` is a name: its IP address when the node started.
   std::uint64_t max_write_bytes = 0;  // The largest mutation that its commit logs take. 0: unknown.
+  std::optional<BootId> boot_id;      // Absent if the disk was too full to store it.
 
   [[nodiscard]] const std::string& get_ip_address() const {
     return resolved_address.empty() ? host : resolved_address;
@@ -82,8 +102,27 @@ inline constexpr std::uint32_t max_replication_factor = 5;
 
 using UserTypes = std::map<std::string, DataType>;  // By name; not frozen.
 
+// The definitions of a user-defined type that share a signature; see value_signatures.h.
+struct TypeLineage {
+  std::string name;
+  Bytes signature;
+  bool is_current = false;
+  // Has every field of those definitions. Absent if it equals the current definition.
+  std::optional<DataType> merged_definition;
+  std::set<std::string> former_field_names;  // Each follows the indexes that lead to its field.
+
+  friend bool operator==(const TypeLineage&, const TypeLineage&) = default;
+};
+
+struct TypeLineages {
+  std::vector<TypeLineage> entries;  // The most recently changed last.
+  std::uint64_t eviction_count = 0;
+
+  friend bool operator==(const TypeLineages&, const TypeLineages&) = default;
+};
+
 struct KeyspaceRecord {
-  static constexpr std::array earlier_field_counts{7};
+  static constexpr std::array earlier_field_counts{7, 8};
 
   RecordVersion version = 0;
   std::string name;
@@ -92,7 +131,9 @@ struct KeyspaceRecord {
   UserTypes user_types;
   bool is_dropped = false;
   bool durable_writes = true;    // The CQL option, which is only shown: every write is durable.
-  UserTypes initial_user_types;  // Of each altered type, its definition before the first ALTER TYPE.
+  UserTypes initial_user_types;  // The first definition of each type that was altered in format version 2.
+  RecordHistory history;
+  TypeLineages type_lineages;
 
   friend bool operator==(const KeyspaceRecord&, const KeyspaceRecord&) = default;
 };
@@ -105,7 +146,7 @@ enum class TableState : std::uint8_t {
 
 // The commit point of a table: tablet records without it are ignored.
 struct TableRecord {
-  static constexpr std::array earlier_field_counts{3};
+  static constexpr std::array earlier_field_counts{3, 6};
 
   RecordVersion version = 0;
   TableState state = TableState::serving;
@@ -117,6 +158,7 @@ struct TableRecord {
   bool is_floor_repair_due = false;
   // No value that was ever written to the table has a longer lifetime. It only rises.
   Lifetime lifetime_bound = unbounded_lifetime;
+  RecordHistory history;
 
   // The level at which every acknowledged write is stored. With `one`, any voter can have the only copy.
   [[nodiscard]] Consistency get_stored_floor() const {
@@ -167,7 +209,18 @@ struct Move {
   friend bool operator==(const Move&, const Move&) = default;
 };
 
+// Lasting evidence that the replicas of `range` may lack writes from before `version` of its record.
+struct AcceptedLoss {
+  TabletRange range;
+  RecordVersion version = 0;
+  std::optional<NodeId> rolled_back_node;
+
+  friend bool operator==(const AcceptedLoss&, const AcceptedLoss&) = default;
+};
+
 struct TabletRecord {
+  static constexpr std::array earlier_field_counts{15, 15};
+
   // Grows along the history of every token: the children of a split have a greater version than the parent.
   RecordVersion version = 0;
   TableId table;
@@ -194,6 +247,11 @@ struct TabletRecord {
   bool is_shrinking = false;
   // A rebuild may use fewer voters than get_required_source_count(): all that are intact, even none.
   bool is_data_loss_accepted = false;
+  std::vector<AcceptedLoss> accepted_losses;  // See loss_markers.h.
+  // The voters of a discarded branch of this record. Their rows are written to the table before their
+  // deletion.
+  std::vector<IncarnationId> diverged_incarnations;
+  RecordHistory history;
 
   [[nodiscard]] bool is_repair_required() const { return repaired_version < required_repair_version; }
   // The number of slots of which a quorum is the majority.

@@ -40,6 +40,7 @@ struct RebuildReport {
   bool was_frozen = false;  // Otherwise nothing was changed.
   std::uint64_t record_count = 0;
   std::vector<std::string> skipped_nodes;
+  std::vector<std::string> diverged_records;
 };
 
 struct RebuildMetadataRequest {
@@ -56,6 +57,24 @@ struct ExchangePositionsRequest {
 
   NodeId node;
   std::vector<DurablePosition> positions;
+  std::optional<BootId> boot_id;  // If set, the receiver replaces its saved BootReport of `node`.
+};
+
+// Proves that a process has existed, and has made `positions` durable.
+struct BootReport {
+  BootId boot_id;
+  PositionList positions;
+
+  friend bool operator==(const BootReport&, const BootReport&) = default;
+};
+
+// Each side learns the other's reports of its own processes, which can prove that it was rolled back.
+struct ExchangeBootReportsRequest {
+  static constexpr std::string_view verb = "server.exchange_boot_reports";
+  using Response = std::vector<BootReport>;
+
+  NodeId sender;  // A booting node calls under a temporary id.
+  std::vector<BootReport> receiver_reports;
 };
 
 }  // namespace tabletdb::topology

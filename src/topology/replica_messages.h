@@ -119,6 +119,19 @@ struct BasicReadResponse {
   Rows result;  // With tombstones. A replica that ends before last_token stops at its own last token.
 };
 
+// Names a state of one partition that a replica keeps between reads.
+struct ReadSnapshotReference {
+  std::uint64_t id = 0;
+  bool is_new = false;  // Otherwise the read fails with `not_found` if the replica has dropped the snapshot.
+};
+
+struct ReleaseReadSnapshotRequest {
+  static constexpr std::string_view verb = "replica.release_read_snapshot";
+  using Response = Acknowledgement;
+
+  std::uint64_t id = 0;
+};
+
 // Served by the replica that covers command.get_start_token(). `Rows` is the form in which the caller
 // decodes the result.
 template <typename Rows>
@@ -128,7 +141,8 @@ struct BasicReadRequest {
 
   ReplicaTarget target;
   ReadCommand command;
-  RecordVersion table_version = 0;  // As in WriteRequest.
+  RecordVersion table_version = 0;                // As in WriteRequest.
+  std::optional<ReadSnapshotReference> snapshot;  // Needs command.partition_key.
 };
 
 using ReadRequest = BasicReadRequest<ReadResult>;

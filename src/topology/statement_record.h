@@ -3,8 +3,11 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <vector>
+
+#include <fmt/format.h>
 
 #include "base/time.h"
 
@@ -21,5 +24,11 @@ struct StatementRecord {
   std::vector<std::int64_t>
       committed_timestamps;  // Of the last few statements, in the order of their commits.
 };
+
+// The record of the last restore that made `table` serve or, if `table` is empty, any table of `keyspace`.
+// A restore has no client, so the record has the highest client timestamp.
+[[nodiscard]] inline std::string format_restore_name(std::string_view keyspace, std::string_view table) {
+  return fmt::format("the restored data of {}{}{}", keyspace, table.empty() ? "" : ".", table);
+}
 
 }  // namespace tabletdb::topology

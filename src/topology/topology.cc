@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "topology/batch_log_table.h"
+#include "topology/record_history.h"
 
 namespace tabletdb::topology {
 
@@ -53,13 +54,13 @@ struct Topology::Schema {
 namespace {
 
 template <typename Record>
-RecordVersion get_version(const Record& record) {
-  return record.version;
+bool supersedes(const Record& record, const Record& known) {
+  return record.version > known.version && !have_diverged(record, known);
 }
-RecordVersion get_version(const TablePointer& table) { return table->version; }
+bool supersedes(const TablePointer& table, const TablePointer& known) { return supersedes(*table, *known); }
 // A removal is final, also if the node has registered since in a restored etcd.
-std::pair<bool, RecordVersion> get_version(const NodeRecord& node) {
-  return {node.is_removed(), node.version};
+bool supersedes(const NodeRecord& node, const NodeRecord& known) {
+  return std::pair(node.is_removed(), node.version) > std::pair(known.is_removed(), known.version);
 }
 
 NodeId get_identity(const NodeRecord& node) { return node.id; }
@@ -71,7 +72,7 @@ template <typename Map, typename Record>
 std::vector<Record> select_newer(const Map& known, const std::vector<Record>& records) {
   const auto is_newer = [](const Map& map, const Record& record) {
     const auto entry = map.find(get_identity(record));
-    return entry == map.end() || get_version(entry->second) < get_version(record);
+    return entry == map.end() || supersedes(record, entry->second);
   };
   Map newer;
   for (const Record& record : records) {
@@ -100,7 +101,7 @@ Topology::Topology()
 
 TopologyUpdate Topology::apply(const TopologyUpdate& update, const Topology* model) {
   TopologyUpdate applied;
-  if (update.cluster && update.cluster->version > cluster_->version) {
+  if (update.cluster && supersedes(*update.cluster, *cluster_)) {
     cluster_ = std::make_shared<ClusterRecord>(*update.cluster);
     applied.cluster = update.cluster;
   }
@@ -141,7 +142,7 @@ void Topology::apply_tablets(const TopologyUpdate& update, const Topology* model
   const auto is_acceptable = [this](const TabletPointer& tablet) {
     const auto table = schema_->tables.find(tablet->table);
     return table != schema_->tables.end() && table->second->state != TableState::dropped &&
-           tablet->is_well_formed();
+           tablet->is_well_formed() && !has_diverged(*tablet, *this);
   };
   applied.tablets = tablets_.insert_tablets(
       update.tablets | std::views::filter(is_acceptable) | std::ranges::to<std::vector>(),

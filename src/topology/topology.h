@@ -13,8 +13,8 @@ namespace tabletdb::topology {
 
 using TablePointer = std::shared_ptr<const TableRecord>;
 
-// A batch of records. One that is not newer than the known record is ignored, and so is a tablet record
-// whose table is dropped, or neither known nor in the batch.
+// A batch of records. One that is not newer than the known record, or has diverged from it, is ignored. So is
+// a tablet record whose table is dropped, or neither known nor in the batch.
 struct TopologyUpdate {
   std::optional<ClusterRecord> cluster;
   std::vector<NodeRecord> nodes;

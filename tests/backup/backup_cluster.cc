@@ -259,16 +259,18 @@ void BackupCluster::release_all_pins() {
   }
 }
 
-void BackupCluster::write_logged_batch(const TableSchema& schema, const RowMap& rows) {
+void BackupCluster::write_logged_batch(const TableSchema& schema, const RowMap& rows,
+                                       std::optional<std::size_t> node_index) {
   std::vector<coordinator::Mutation> mutations;
   for (const auto& [key, value] : rows) {
     mutations.push_back({&schema, test::make_row_write(schema, key.first, key.second, value,
                                                        get_wall_time().time_since_epoch().count())});
   }
-  const auto result = run([&](server::Shard& shard) {
+  const auto write_batch = [&](server::Shard& shard) {
     return shard.coordinator->get_batch_coordinator().write_logged(*shard.catalog, mutations,
                                                                    Consistency::quorum, get_time() + 5s);
-  });
+  };
+  const auto result = node_index ? run_on_shard(get_shard(*node_index), write_batch) : run(write_batch);
   EXPECT_TRUE(result.has_value()) << result.error().error.message;
 }
 

@@ -85,7 +85,8 @@ class BackupCluster : public test::SimulatedCluster {
   void release_pins(server::Shard& shard);
   void release_all_pins();
 
-  void write_logged_batch(const TableSchema& schema, const RowMap& rows);
+  void write_logged_batch(const TableSchema& schema, const RowMap& rows,
+                          std::optional<std::size_t> node_index = {});
   void flush_all_replicas();
   // Returns when the compaction has finished.
   void compact_replica(const topology::TabletRecord& tablet, std::size_t slot);

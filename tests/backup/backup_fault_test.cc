@@ -403,5 +403,69 @@ TEST_P(BackupRandomized, EveryListedBackupIsIntactAfterConcurrentBackupsDeletion
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupRandomized, testing::Range<std::uint64_t>(1, 21));
 
+TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeKeepsThePendingManifestAndTheLease) {
+  cluster.set_upload_rate(stalled_rate);
+  topology::SimulatedMetadataServer& metadata = cluster.get_metadata_server();
+  const auto has_job = [&] {
+    return std::ranges::any_of(metadata.create_snapshot().values,
+                               [](const auto& entry) { return entry.first.ends_with("newest_job"); });
+  };
+  metadata.set_commit_timeout_probability(1);
+  const auto status =
+      cluster.run_on_shard(cluster.get_shard(2), [&](server::Shard& shard) -> Task<Result<JobStatus>> {
+        TaskGroup faults(shard.runtime.executor);
+        faults.spawn([&]() -> Task<> {
+          while (!has_job() && !faults.get_stop_token().stop_requested()) {
+            co_await sleep_for(1ms, faults.get_stop_token());
+          }
+          cluster.set_metadata_reachable(2, false);
+          metadata.set_commit_timeout_probability(0);
+        });
+        const StartBackupRequest request{test_location};
+        const rpc::CallOptions options{.timeout = 30s};
+        auto result = co_await shard.rpc->call(shard.rpc->get_local_address(), request, options);
+        co_await faults.close();
+        co_return result;
+      });
+  ASSERT_THAT(get_error_message(status), testing::HasSubstr("is unknown"));
+  ASSERT_TRUE(has_job());
+  cluster.set_metadata_reachable(2, true);
+  EXPECT_EQ(cluster.get_store_disk().list_files(test_location + "/leases").size(), 1);
+  const std::vector<BackupId> backups = cluster.list_backups(StoredBackupState::incomplete);
+  ASSERT_EQ(backups.size(), 1);
+  expect_restorable(backups[0]);
+}
+
+TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeAndNoRecordLeavesNoObject) {
+  cluster.get_store_disk().set_fault_hook([&](std::string_view operation, const std::string& path) {
+    if (operation == "rename" && path.contains("/leases/")) {
+      cluster.set_metadata_reachable(2, false);
+    }
+    return Result<>();
+  });
+  // An unreachable etcd refuses a request or lets it time out, at random. Only a timeout has an unknown
+  // outcome.
+  const TimePoint deadline = cluster.get_time() + 10min;
+  for (bool is_outcome_unknown = false; !is_outcome_unknown;) {
+    ASSERT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
+    cluster.set_metadata_reachable(2, true);
+    const auto status =
+        cluster.run_on_shard(cluster.get_shard(2), [](server::Shard& shard) -> Task<Result<JobStatus>> {
+          const StartBackupRequest request{test_location};
+          const rpc::CallOptions options{.timeout = 30s};
+          co_return co_await shard.rpc->call(shard.rpc->get_local_address(), request, options);
+        });
+    ASSERT_FALSE(status);
+    ASSERT_LT(cluster.get_time(), deadline);
+    is_outcome_unknown = status.error().code == ErrorCode::timeout;
+  }
+  cluster.set_store_down(false);
+  cluster.get_simulation().run_for(20s);
+  ASSERT_EQ(cluster.list_backups(StoredBackupState::incomplete).size(), 1);
+  cluster.set_metadata_reachable(2, true);
+  cluster.get_simulation().run_for(10s);
+  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tabletdb::backup

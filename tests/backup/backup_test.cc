@@ -1,3 +1,4 @@
+#include "runtime/task_group.h"
 #include "tests/backup/backup_cluster.h"
 
 namespace tabletdb::backup {
@@ -50,11 +51,15 @@ TEST(Backup, UploadsNoFileTwice) {
   cluster.expect_complete(first_backup);
   const std::uint64_t first_bytes = cluster.expect_complete(concurrent_backup).total_bytes;
 
-  // Under this limit the backup can only finish if it uploads nothing.
+  // Under this limit the backup reaches its verification only if it uploads nothing.
   cluster.set_upload_rate(stalled_rate);
-  EXPECT_EQ(cluster.expect_complete(cluster.start_backup()).total_bytes, first_bytes);
-
+  const BackupId reusing_backup = cluster.start_backup();
+  cluster.run_until_job(reusing_backup,
+                        [](const JobStatus& job) { return job.message.contains("remain to be verified"); });
+  cluster.run_until([&] { return cluster.list_pins().empty(); }, "every pin has ended", 10s);
   cluster.set_upload_rate(0);
+  EXPECT_EQ(cluster.expect_complete(reusing_backup).total_bytes, first_bytes);
+
   cluster.write_rows(schema, generate_rows(200, 20, 1000));
   rows.merge(generate_rows(200, 20, 1000));
   cluster.expect_complete(cluster.start_backup());
@@ -182,6 +187,35 @@ TEST(Backup, FailsAndEndsItsPinsIfEveryTableIsDroppedBeforeItsCapture) {
   cluster.get_simulation().run_for(1s);
   EXPECT_EQ(cluster.list_pins().size(), 0);
   EXPECT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
+}
+
+// The fence of a TRUNCATE sends only the dropped record, which can overtake the responses of etcd.
+TEST(Backup, IncludesATableThatIsTruncatedDuringItsAdmission) {
+  BackupCluster cluster({.shard_count = 1});
+  const TableId id = cluster.create_table("events", 3, 1).id;
+  cluster.create_table("other", 3, 1);
+  cluster.get_metadata_server().set_max_watch_delay(1h);
+  server::Shard& shard = cluster.get_shard(1);
+  const std::string point = "backup.tables_refreshed";
+  shard.runtime.sync_points.hold(point);
+  const auto truncate_table = [&](server::Shard& first) -> Task<> {
+    co_await sleep_for(1s, {});
+    EXPECT_EQ(shard.runtime.sync_points.get_held_count(point), 1);
+    require(co_await first.catalog->truncate_table(id, {}));
+    shard.view.apply({.tables = {first.view.get_snapshot()->find_table(id)}});
+    shard.runtime.sync_points.release(point);
+  };
+  const auto start_backup = [&](server::Shard& first) -> Task<Result<JobStatus>> {
+    TaskGroup tasks(first.runtime.executor);
+    tasks.spawn(truncate_table(first));
+    const StartBackupRequest request{test_location};
+    const rpc::CallOptions options{.timeout = 30s};
+    const Result<JobStatus> job = co_await first.rpc->call(shard.rpc->get_local_address(), request, options);
+    co_await tasks.close();
+    co_return job;
+  };
+  EXPECT_THAT(require(cluster.run_on_shard(cluster.get_shard(0), start_backup)).tables,
+              testing::ElementsAre("test_rf3.events", "test_rf3.other"));
 }
 
 TEST(Backup, RefusesBadRequests) {

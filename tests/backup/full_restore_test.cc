@@ -11,12 +11,13 @@ struct FullSource {
   // With more than one, every flush mixes that many time windows.
   std::int64_t window_count = 1;
   bool has_tombstones = false;  // They hide nothing, and fill the space that is kept for deletions.
+  std::uint64_t seed_offset = 0;
 };
 
 class FullRestore : public testing::TestWithParam<FullSource> {
  protected:
   static test::ClusterOptions make_options(std::uint64_t seed) {
-    return {.seed = seed,
+    return {.seed = seed + GetParam().seed_offset,
             .node_count = GetParam().node_count,
             .shard_count = 1,
             .disk_capacity_bytes = 16 * mebibyte};
@@ -72,13 +73,15 @@ TEST_P(FullRestore, FitsOnTheHardwareOfASourceThatRefusesWrites) {
   EXPECT_GE(rows.size(), acknowledged_row_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Sources, FullRestore,
-                         testing::Values(FullSource{.name = "SmallPartitions", .node_count = 4},
-                                         FullSource{
-                                             .name = "LargePartitions", .node_count = 4, .key_count = 5},
-                                         FullSource{.name = "MixedWindows", .window_count = 89},
-                                         FullSource{.name = "Tombstones", .has_tombstones = true}),
-                         [](const auto& info) { return info.param.name; });
+INSTANTIATE_TEST_SUITE_P(
+    Sources, FullRestore,
+    testing::Values(FullSource{.name = "SmallPartitions", .node_count = 4},
+                    FullSource{.name = "LargePartitions", .node_count = 4, .key_count = 5},
+                    FullSource{.name = "MixedWindows", .window_count = 89},
+                    FullSource{.name = "Tombstones", .has_tombstones = true},
+                    FullSource{
+                        .name = "TombstonesAndUnequalMetadata", .has_tombstones = true, .seed_offset = 22}),
+    [](const auto& info) { return info.param.name; });
 
 }  // namespace
 }  // namespace tabletdb::backup

@@ -108,6 +108,25 @@ TEST_F(LargeBackup, BackupVerificationAndRestoreUseTheDisk) {
   expect_spool_use();
 }
 
+TEST_F(LargeBackup, BackupWaitsWhileTheDiskHasNoSpaceForItsFileLists) {
+  const TableSchema schema = cluster.create_table("events", 1, 4096, make_unsplit_options());
+  const RowMap rows = generate_rows(0, 12'000, 10);
+  for (int round = 0; round < 2; ++round) {
+    cluster.write_rows(schema, rows);
+    cluster.flush_all_replicas();
+  }
+  storage::DiskBudget& budget = cluster.get_shard(0).storage->get_budget();
+  storage::SpaceReservation space(budget, storage::SpacePriority::recovery);
+  while (space.grow(64 * kibibyte)) {
+  }
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_job(backup,
+                        [](const JobStatus& job) { return job.message.contains("the file lists take"); });
+  space.release();
+  cluster.expect_complete(backup);
+  EXPECT_TRUE(cluster.restore_rows("events") == rows);
+}
+
 TEST_F(LargeBackup, DeletionInSeveralPassesKeepsExactlyTheListedFiles) {
   const BackupManifest retained = generate_manifest(1000, 1);
   const BackupManifest deleted = generate_manifest(10, 2);

@@ -91,6 +91,46 @@ TEST_F(LateCapture, IsAcceptedAfterAMergeOfEarlierOverwrites) {
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
 
+// The third replica applies an earlier overwrite after the captures, and cannot tell it from a later one.
+TEST_F(LateCapture, OfALaggingReplicaIsRefusedOrRestoresTheAcknowledgedValue) {
+  cluster.set_upload_rate(0);
+  cluster.expect_complete(backup);
+  rows[{7, 0}] = generate_rows(0, 1, 50'000).begin()->second;
+  const Partition overwrite =
+      test::make_row_write(schema, 7, 0, rows.at({7, 0}), cluster.get_wall_time().time_since_epoch().count());
+  cluster.write_to_slots(schema.id, overwrite, {0, 1});
+  cluster.set_upload_rate(stalled_rate);
+  backup = cluster.run_until_transferring(cluster.start_backup()).id;
+  cluster.get_simulation().run_for(1s);
+  cluster.write_to_slots(schema.id, overwrite, {2});
+  compact_all_replicas();
+  cluster.release_all_pins();
+  cluster.set_upload_rate(0);
+  if (const JobStatus job = cluster.run_until_finished(backup); job.state != JobState::complete) {
+    EXPECT_THAT(job.message, HasSubstr("were overwritten or deleted"));
+    EXPECT_THAT(cluster.list_backups(), testing::Not(testing::Contains(backup)));
+    cluster.expect_complete(cluster.start_backup());
+  }
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST_F(LateCapture, IsAcceptedFromAReplicaThatLacksEarlierRows) {
+  cluster.set_upload_rate(0);
+  cluster.expect_complete(backup);
+  rows[{70, 0}] = generate_rows(0, 1, 50'000).begin()->second;
+  cluster.write_to_slots(schema.id,
+                         test::make_row_write(schema, 70, 0, rows.at({70, 0}),
+                                              cluster.get_wall_time().time_since_epoch().count()),
+                         {0, 1});
+  cluster.set_upload_rate(stalled_rate);
+  backup = cluster.run_until_transferring(cluster.start_backup()).id;
+  cluster.get_simulation().run_for(1s);
+  cluster.release_all_pins();
+  cluster.set_upload_rate(0);
+  EXPECT_THAT(cluster.expect_complete(backup).message, HasSubstr("captured again"));
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
 TEST_F(LateCapture, AvoidsAReplicaWhoseDamagedFileWasReplaced) {
   replace_damaged_file(replicas[2]);
   cluster.release_all_pins();
@@ -253,6 +293,108 @@ TEST_P(BatchDuringCaptures, IsRestoredWhole) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, BatchDuringCaptures,
                          testing::Combine(testing::Bool(), testing::Values(100ms, 8s, 45s)));
+
+TEST(FirstCapture, FailsIfARestoreCouldNotSendItsBatches) {
+  BackupCluster cluster({.node_count = 1, .shard_count = 1, .disk_capacity_bytes = 8 * gibibyte});
+  const TableSchema schema = cluster.create_table("events", 1, 1, make_unsplit_options());
+  cluster.write_logged_batch(schema, generate_rows(0, 2, 10));
+  cluster.hold_everywhere("backup.capture_flushed");
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_held("backup.capture_flushed");
+  for (std::int64_t first_key = 0; first_key < 260; first_key += 2) {
+    cluster.write_logged_batch(schema, generate_rows(first_key, 2, 512 * kibibyte));
+  }
+  cluster.release_everywhere("backup.capture_flushed");
+  EXPECT_THAT(cluster.run_until_finished(backup).message, HasSubstr("logged batches wrote over"));
+  EXPECT_THAT(cluster.list_backups(), testing::IsEmpty());
+}
+
+// The parameter is true if the new table is the successor of a truncated one.
+class BatchToANewTable : public testing::TestWithParam<bool> {};
+
+TEST_P(BatchToANewTable, FailsTheBackup) {
+  BackupCluster cluster({.shard_count = 1});
+  const TableSchema schema = cluster.create_table("events", 3, 1, make_unsplit_options());
+  cluster.write_logged_batch(schema, generate_rows(0, 2, 10));
+  cluster.hold_everywhere("backup.tables_captured");
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_held("backup.tables_captured");
+  if (GetParam()) {
+    require(cluster.run([&](server::Shard& shard) { return shard.catalog->truncate_table(schema.id, {}); }));
+  } else {
+    cluster.create_table("other", 3, 1);
+  }
+  cluster.get_simulation().run_for(10s);
+  const auto new_table =
+      cluster.get_shard(0).view.get_snapshot()->find_table(schema.keyspace, GetParam() ? "events" : "other");
+  const std::vector<coordinator::Mutation> mutations{
+      {&schema, test::make_row_write(schema, 5, 0, "value", 1)},
+      {&new_table->schema, test::make_row_write(new_table->schema, 5, 0, "value", 1)}};
+  if (GetParam()) {
+    cluster.write_logged_batch(new_table->schema, generate_rows(0, 2, 10));
+  } else {
+    ASSERT_TRUE(cluster.run([&](server::Shard& shard) {
+      return shard.coordinator->get_batch_coordinator().write_logged(
+          *shard.catalog, mutations, Consistency::quorum, cluster.get_time() + 5s);
+    }));
+  }
+  cluster.release_everywhere("backup.tables_captured");
+  EXPECT_THAT(cluster.run_until_finished(backup).message, HasSubstr("it was dropped or truncated"));
+  EXPECT_THAT(cluster.list_backups(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Tables, BatchToANewTable, testing::Bool());
+
+TEST(FirstCapture, DISABLED_IgnoresABatchThatWritesOnlyToANewTable) {
+  BackupCluster cluster({.shard_count = 1});
+  cluster.write_logged_batch(cluster.create_table("events", 3, 1), generate_rows(0, 2, 10));
+  cluster.hold_everywhere("backup.tables_captured");
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_held("backup.tables_captured");
+  cluster.write_logged_batch(cluster.create_table("other", 3, 1), generate_rows(0, 2, 10));
+  cluster.release_everywhere("backup.tables_captured");
+  const JobStatus job = cluster.run_until_finished(backup);
+  EXPECT_EQ(job.state, JobState::complete) << job.message;
+}
+
+TEST(FirstCapture, DISABLED_NeedsNoLinkFromTheLeaderToACoordinatorOfBatches) {
+  BackupCluster cluster({.shard_count = 1});
+  const TableSchema schema = cluster.create_table("events", 3, 1, make_unsplit_options());
+  cluster.write_logged_batch(schema, generate_rows(0, 2, 10));
+  cluster.hold_everywhere("backup.files_verified");
+  const BackupId first_backup = cluster.start_backup();
+  const std::size_t leader_index = cluster.run_until_held("backup.files_verified");
+  cluster.release_everywhere("backup.files_verified");
+  cluster.expect_complete(first_backup);
+  const std::size_t coordinator_index = (leader_index + 1) % 3;
+  simulation::Simulation& simulation = cluster.get_simulation();
+  simulation.set_link_blocked(cluster.get_host(leader_index), cluster.get_host(coordinator_index), true);
+  simulation.set_link_blocked(cluster.get_host(coordinator_index), cluster.get_host(leader_index), true);
+  simulation.run_for(5s);
+  cluster.start_backup();
+  const TimePoint end_time = cluster.get_time() + 50s;
+  for (std::int64_t key = 2; cluster.get_time() < end_time; key += 2) {
+    cluster.write_logged_batch(schema, generate_rows(key, 2, 10), coordinator_index);
+    simulation.run_for(5ms);
+  }
+  EXPECT_THAT(cluster.list_backups(), testing::SizeIs(2)) << "the backup is not complete after 50 s";
+}
+
+TEST(FirstCapture, IgnoresALoggedBatchOfATableThatWasTruncatedEarlier) {
+  BackupCluster cluster({.shard_count = 1});
+  const TableSchema schema = cluster.create_table("events", 3, 1, make_unsplit_options());
+  for (server::Shard* shard : cluster.list_serving_shards()) {
+    require(cluster.run_on_shard(*shard, [](server::Shard& local) -> Task<Result<>> {
+      co_await local.coordinator->get_batch_coordinator().get_log_retention().retain_entries(BackupId(), 1min,
+                                                                                             {}, no_deadline);
+      co_return {};
+    }));
+  }
+  cluster.write_logged_batch(schema, generate_rows(0, 2, 10));
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->truncate_table(schema.id, {}); }));
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(cluster.expect_complete(cluster.start_backup()).message, "");
+}
 
 TEST(Overwrites, AreOnlyWritesThatHideOrShortenAValue) {
   const auto make_write = [](Timestamp timestamp, Bytes value, std::uint32_t ttl_seconds = 0,

@@ -288,6 +288,21 @@ TEST_F(BackupMaintenance, AnotherLeaderFinishesADeletionAndTheOldMarkerExpires) 
   expect_only_newest_backup(backup);
 }
 
+// An open bug; see tests/known_bugs.
+TEST_F(BackupMaintenance, DISABLED_ACrashedDeletionDoesNotDelayABackup) {
+  cluster.hold_everywhere("backup.garbage_confirmed");
+  const BackupId deletion = cluster.start_deletion(take_backup());
+  const std::size_t leader = cluster.run_until_held("backup.garbage_confirmed");
+  cluster.crash_node(leader);
+  cluster.restart_node(leader);
+  cluster.release_everywhere("backup.garbage_confirmed");
+  cluster.expect_complete(deletion);
+  const BackupId backup = cluster.start_backup();
+  cluster.get_simulation().run_for(2min);
+  const JobStatus job = cluster.get_job(backup);
+  EXPECT_EQ(job.state, JobState::complete) << job.message;
+}
+
 TEST_F(BackupMaintenance, TheMarkerOfAPausedLeaderDoesNotExpire) {
   cluster.hold_everywhere("backup.garbage_confirmed");
   const BackupId deletion = cluster.start_deletion(take_backup());
@@ -379,6 +394,62 @@ TEST_F(BackupMaintenance, RetentionKeepsTheLastCompleteBackupWhileLaterOnesFail)
   EXPECT_EQ(schedule.message, "");
   EXPECT_NE(schedule.last_complete_backup, first_backup);
   expect_only_newest_backup(schedule.last_complete_backup.value());
+}
+
+TEST_F(BackupMaintenance, ADeletionThatOutlastsItsMarkerRemovesNoFile) {
+  cluster.hold_everywhere("backup.deletion_deadline_checked");
+  const BackupId deletion = cluster.start_deletion(take_backup());
+  cluster.run_until_held("backup.deletion_deadline_checked");
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_job(backup, &JobStatus::is_finished, deletion_marker_lifetime + 1min);
+  cluster.release_everywhere("backup.deletion_deadline_checked");
+  cluster.expect_complete(deletion);
+  expect_only_newest_backup(backup);
+}
+
+TEST_F(BackupMaintenance, ALateWriteOfTheManifestDoesNotReviveADeletedBackup) {
+  cluster.get_store_disk().set_fault_hook([](std::string_view operation, const std::string& path) {
+    return operation == "rename" && path.contains("/manifests/") ? make_error(ErrorCode::io, "injected")
+                                                                 : Result<>();
+  });
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_job(backup, [](const JobStatus& job) { return job.message.contains("injected"); });
+  for (std::size_t node_index = 0; node_index < 3; ++node_index) {
+    cluster.restart_node(node_index);
+  }
+  cluster.set_store_down(false);
+  const std::string path =
+      test_location + "/" + get_manifest_key(backup, cluster.expect_complete(backup).start_time);
+  const Bytes manifest = require(cluster.get_store_disk().get_file_contents(path));
+  cluster.expect_complete(cluster.start_deletion(backup));
+  FileSystem& file_system = cluster.get_process(0).mount_disk(cluster.get_store_disk());
+  require(cluster.run([&](server::Shard&) { return write_file_atomically(file_system, path, manifest); }));
+  EXPECT_THAT(cluster.list_backups(), IsEmpty());
+}
+
+TEST_F(BackupMaintenance, ABackupFailsIfAnotherClusterDeletesItAfterItsLastCheck) {
+  cluster.hold_everywhere("backup.files_verified");
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_held("backup.files_verified");
+  remove_object(test_location + "/" + get_pending_manifest_key(backup));
+  remove_object(cluster.list_stored_files().at(0));
+  cluster.release_everywhere("backup.files_verified");
+  EXPECT_EQ(cluster.run_until_finished(backup).state, JobState::failed);
+  EXPECT_THAT(cluster.list_backups(), IsEmpty());
+}
+
+TEST_F(BackupMaintenance, ADeletionThatFailsAndIsCancelledLeavesNoMarker) {
+  const BackupId old_backup = take_backup();
+  cluster.get_store_disk().set_fault_hook([](std::string_view, const std::string& path) {
+    return path.contains("/fences/") && path.ends_with(".sst") ? make_error(ErrorCode::io, "injected")
+                                                               : Result<>();
+  });
+  const BackupId deletion = cluster.start_deletion(old_backup);
+  cluster.run_until_job(deletion, [](const JobStatus& job) { return job.message.contains("injected"); });
+  expect_cancelled(deletion);
+  cluster.set_store_down(false);
+  ASSERT_THAT(cluster.get_store_disk().list_files(test_location + "/deletions"), IsEmpty());
+  expect_only_newest_backup(take_backup());
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include <random>
 
 #include <arpa/inet.h>
-#include <boost/scope/unique_fd.hpp>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -18,13 +17,14 @@ namespace tabletdb::backup {
 
 namespace {
 
-std::uint16_t find_free_port() {
-  const boost::scope::unique_fd listener(socket(AF_INET, SOCK_STREAM, 0));
+// The kernel assigns the port to no other socket while `descriptor` is open, but MinIO can listen on it.
+std::uint16_t reserve_port(int descriptor) {
+  const int is_enabled = 1;
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
-  if (bind(listener.get(), generic_address, size) != 0 ||
-      getsockname(listener.get(), generic_address, &size) != 0) {
+  if (setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) != 0 ||
+      bind(descriptor, generic_address, size) != 0 || getsockname(descriptor, generic_address, &size) != 0) {
     test::abort_test(Error{ErrorCode::io, "cannot bind a loopback port"});
   }
   return ntohs(address.sin_port);
@@ -32,10 +32,11 @@ std::uint16_t find_free_port() {
 
 }  // namespace
 
-MinioProcess::MinioProcess(const std::filesystem::path& directory) {
+MinioProcess::MinioProcess(const std::filesystem::path& directory)
+    : port_reservation_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   std::random_device random;
   credentials_ = {"us-east-1", "tabletdb-test", fmt::format("{:08x}{:08x}", random(), random())};
-  const std::string address = fmt::format("127.0.0.1:{}", find_free_port());
+  const std::string address = fmt::format("127.0.0.1:{}", reserve_port(port_reservation_.get()));
   endpoint_ = "http://" + address;
   const std::string data_directory = directory / "data";
   const std::string log_path = directory / "minio.log";

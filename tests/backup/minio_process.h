@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include <boost/scope/unique_fd.hpp>
 #include <sys/types.h>
 
 #include "runtime/http_client.h"
@@ -25,6 +26,7 @@ class MinioProcess {
   [[nodiscard]] const AwsCredentials& get_credentials() const { return credentials_; }
 
  private:
+  boost::scope::unique_fd port_reservation_;
   std::string endpoint_;
   AwsCredentials credentials_;
   pid_t pid_ = -1;

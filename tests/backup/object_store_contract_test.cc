@@ -80,6 +80,22 @@ TEST_P(ObjectStoreContract, ReturnsWhatWasPutLast) {
   }
 }
 
+using SlowUpload = ObjectStoreContract;
+
+INSTANTIATE_TEST_SUITE_P(Stores, SlowUpload, testing::Values(StoreKind::s3));
+
+TEST_P(SlowUpload, OutlastsItsTimeoutWhileItMakesProgress) {
+  HttpRequest request{.method = "PUT",
+                      .url = fmt::format("{}/{}/slow", minio->get_endpoint(), MinioProcess::bucket),
+                      .body = Bytes(12 * mebibyte, 'x'),
+                      .timeout = 4s,
+                      .s3_credentials = minio->get_credentials(),
+                      .bulk_bytes_per_second = 2 * mebibyte};
+  const auto response = run(machine->get_http_client().send(std::move(request), {}));
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_EQ(response->status, 200);
+}
+
 TEST_P(ObjectStoreContract, ReadsRanges) {
   require(run(store->put_whole_object("files/a", "0123456789", {})));
   EXPECT_EQ(read_range(0, 1), "0");
@@ -103,6 +119,21 @@ TEST_P(ObjectStoreContract, ListsOneDirectoryAcrossPagesAndDeletes) {
   require(run(store->sync_objects("files", {})));
   expected_listing.erase("files/3.sst");
   EXPECT_EQ(require(run(store->list_objects("files", {}))), expected_listing);
+}
+
+TEST_P(ObjectStoreContract, DeletesOnlyWhileTheFenceIsOpen) {
+  DeletionFence fence{"fence",
+                      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) - 2min};
+  require(run(store->put_whole_object("files/a", "x", {})));
+  require(run(store->put_whole_object("files/b", "x", {})));
+  require(run(store->open_fence(fence.name, {})));
+  require(run(store->delete_fenced_object("files/a", fence, {})));
+  require(run(store->delete_fenced_object("files/a", fence, {})));
+  require(run(store->close_fence(fence.name, {})));
+  require(run(store->close_fence(fence.name, {})));
+  fence.time -= std::chrono::floor<std::chrono::seconds>(store->get_fence_duration());
+  std::ignore = run(store->delete_fenced_object("files/b", fence, {}));
+  EXPECT_EQ(require(run(store->list_objects("files", {}))), ObjectListing({{"files/b", 1}}));
 }
 
 TEST_P(ObjectStoreContract, AMissingObjectIsNotFound) {

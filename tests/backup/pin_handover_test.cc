@@ -57,6 +57,22 @@ TEST_F(PinHandover, FreesTheSourceOfAMoveWhileTheStoreIsDown) {
   expect_complete_without_a_second_capture();
 }
 
+TEST_F(PinHandover, ANodeThatIsDeniedAccessAdoptsPinsOnlyIfTheSenderIsDeniedToo) {
+  // Of the two uploaders, only the receiver asks for the pending manifest.
+  std::string denied_path = "/pending/";
+  cluster.get_store_disk().set_fault_hook([&](std::string_view, const std::string& path) -> Result<> {
+    return make_error(ErrorCode::io, "HEAD failed: HTTP {}", path.contains(denied_path) ? 403 : 503);
+  });
+  cluster.begin_move(schema.id, tablets[0].range, 0, 1);
+  ASSERT_TRUE(cluster.run_until_settled());
+  cluster.get_simulation().run_for(10s);
+  EXPECT_GT(get_held_bytes(0), 0);
+  denied_path = "/";
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(get_held_bytes(0), 0);
+  expect_complete_without_a_second_capture();
+}
+
 TEST_F(PinHandover, ADestinationDoesNotRewriteFilesBeforeTheirOffer) {
   cluster.hold_everywhere("replica.move.before_handoff");
   cluster.hold_everywhere("backup.handover.before_offer");

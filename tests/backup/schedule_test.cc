@@ -33,5 +33,22 @@ TEST_F(BackupSchedule, ShowsWhyRetentionFails) {
   EXPECT_EQ(cluster.list_backups().size(), 1);
 }
 
+TEST_F(BackupSchedule, ContinuesWithoutADroppedTable) {
+  const TableId table = cluster.create_table("accounts", 3, 1).id;
+  require(
+      cluster.call_operator(SetScheduleRequest{test_location, "test_rf3", 20s, 1, {"events", "accounts"}}));
+  cluster.get_simulation().run_for(10s);
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(table, {}); }));
+  cluster.get_simulation().run_for(20s);
+  const JobStatus job = cluster.get_job(get_schedule().last_complete_backup.value());
+  EXPECT_THAT(job.tables, testing::ElementsAre("test_rf3.events"));
+  EXPECT_THAT(job.message, testing::HasSubstr("do not exist: test_rf3.accounts"));
+  EXPECT_EQ(get_schedule().message, job.message);
+  cluster.get_simulation().run_for(20s);
+  const std::vector<BackupId> backups = cluster.list_backups();
+  ASSERT_EQ(backups.size(), 2);
+  EXPECT_THAT(cluster.get_job(backups[0]).tables, testing::Contains("test_rf3.accounts"));
+}
+
 }  // namespace
 }  // namespace tabletdb::backup

@@ -101,6 +101,21 @@ TEST_F(SelectiveRestore, AddsRolesAndGrantsButKeepsPasswordsAndFormsNoCycle) {
   EXPECT_EQ(read_roles(), roles);
 }
 
+TEST_F(SelectiveRestore, ReportsTheGrantsThatItOmits) {
+  const auto get_message = [&](StartRestoreRequest request) {
+    request.location = test_location;
+    return cluster.expect_complete(require(cluster.call_operator(request)).id).message;
+  };
+  EXPECT_THAT(get_message({.tables = {"test_rf3.events"}, .target_table = "first"}),
+              HasSubstr("the grants of 1 roles"));
+  EXPECT_THAT(get_message({.target_keyspace = "other", .keyspace = "test_rf2"}),
+              HasSubstr("the grants of 1 roles"));
+  EXPECT_EQ(get_message({.tables = {"test_rf3.accounts"}, .target_table = "second"}), "");
+  EXPECT_EQ(read_roles(), roles);
+  EXPECT_EQ(get_message({.tables = {"test_rf3.events"}, .target_table = "third", .includes_roles = true}),
+            "");
+}
+
 TEST_F(SelectiveRestore, ABackupOfOneTableHasOnlyItsRowsAndGrants) {
   EXPECT_THAT(
       get_error_message(cluster.call_operator(StartBackupRequest{test_location, "test_rf3", {"absent"}})),

@@ -47,5 +47,15 @@ TEST_F(SharedLocation, KeepsTheUploadsOfABackupThatAnotherClusterPrepares) {
   EXPECT_EQ(other.list_stored_files(), cluster.list_stored_files());
 }
 
+TEST_F(SharedLocation, ABackupDoesNotStartWithoutItsLease) {
+  cluster.get_store_disk().set_fault_hook([](std::string_view operation, const std::string& path) {
+    return operation == "rename" && path.contains("/leases/") ? make_error(ErrorCode::io, "injected")
+                                                              : Result<>();
+  });
+  EXPECT_THAT(get_error_message(cluster.call_operator(StartBackupRequest{test_location})),
+              testing::HasSubstr("does not accept the lease"));
+  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tabletdb::backup

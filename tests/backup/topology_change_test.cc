@@ -29,6 +29,17 @@ class BackupTopology : public testing::Test {
     return cluster.run_until_transferring(cluster.start_backup()).id;
   }
 
+  // The node coordinates a logged batch and is removed, and then `backup` loses all its captures.
+  void expect_failure_after_batch_of_removed_node(BackupId backup, std::size_t node_index) {
+    cluster.write_logged_batch(schema, generate_rows(10'000, 4, 10), node_index);
+    remove_node(node_index);
+    cluster.release_all_pins();
+    cluster.set_upload_rate(0);
+    const JobStatus job = cluster.run_until_finished(backup);
+    ASSERT_NE(job.state, JobState::complete) << "the backup has ignored a logged batch";
+    EXPECT_THAT(job.message, HasSubstr("a part of a later logged batch"));
+  }
+
   std::map<std::string, Bytes> read_job_keys() {
     auto values = cluster.get_metadata_server().create_snapshot().values;
     std::erase_if(values, [](const auto& entry) { return !entry.first.starts_with("tabletdb/backup/"); });
@@ -95,6 +106,15 @@ TEST_F(BackupTopology, KeepsTheRowsOfATableThatIsDroppedAfterItsCapture) {
   cluster.set_upload_rate(0);
   cluster.expect_complete(backup);
   EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST_F(BackupTopology, DoesNotCaptureAgainAfterALoggedBatchOfARemovedNode) {
+  expect_failure_after_batch_of_removed_node(start_stalled_backup(), 3);
+}
+
+TEST_F(BackupTopology, DISABLED_DoesNotCaptureAgainAfterALoggedBatchOfAnAddedAndRemovedNode) {
+  const BackupId backup = start_stalled_backup();
+  expect_failure_after_batch_of_removed_node(backup, cluster.add_node());
 }
 
 TEST_F(BackupTopology, ReplacesTheCapturesOfARemovedNodeAtOnce) {
@@ -290,30 +310,71 @@ TEST_F(BackupTopology, RestoredFilesDoNotKeepTheEpochsOfTheirSource) {
   }
 }
 
-TEST(BackupStall, TenMinutesAtNinetyPercentRefuseNoWrite) {
-  constexpr std::uint64_t capacity_bytes = 16 * mebibyte;
-  BackupCluster cluster(
-      {.shard_count = 1, .disk_capacity_bytes = capacity_bytes, .is_balancer_paused = false});
-  const TableSchema schema = cluster.create_table("events", 3, 128, make_unsplit_options());
+RowMap fill_first_disk(BackupCluster& cluster, const TableSchema& schema, std::uint64_t used_bytes) {
   RowMap rows;
   std::int64_t key_count = 0;
-  for (; cluster.get_shard(0).storage->get_budget().get_used_bytes() < capacity_bytes / 10 * 9;
-       key_count += 20) {
+  for (; cluster.get_shard(0).storage->get_budget().get_used_bytes() < used_bytes; key_count += 20) {
     const RowMap batch = generate_rows(key_count, 20, 4096);
     cluster.write_rows(schema, batch);
     rows.insert_range(batch);
     cluster.get_simulation().run_for(20ms);
   }
+  return rows;
+}
+
+// Compactions rewrite the pinned files faster than they upload, so the disks fill again after the scale-out.
+TEST(BackupAfterScaleOut, DropsNoPinAndRefusesNoWriteWhenBothThrottlesEnd) {
+  constexpr std::uint64_t capacity_bytes = 16 * mebibyte;
+  BackupCluster cluster(
+      {.shard_count = 1, .disk_capacity_bytes = capacity_bytes, .is_balancer_paused = false});
+  const TableSchema schema = cluster.create_table("events", 3, 128, make_unsplit_options());
+  const RowMap rows = fill_first_disk(cluster, schema, capacity_bytes / 10 * 9);
+  const auto set_rates = [&](std::uint64_t rate) {
+    cluster.update_cluster([=](topology::ClusterRecord& record) {
+      record.compaction_bytes_per_second = record.upload_bytes_per_second = rate;
+    });
+  };
+  set_rates(stalled_rate);
+  const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
+  for (const auto& replica : cluster.list_replicas(schema.id)) {
+    replica->request_major_compaction();
+  }
+  cluster.add_node();
+  ASSERT_TRUE(cluster.run_until_settled());
+  const std::uint64_t relieved_bytes = cluster.get_disk(0).get_used_bytes();
+
+  cluster.get_store_disk().set_bandwidth(2 * mebibyte);
+  set_rates(0);
+  std::uint64_t peak_bytes = 0;
+  for (std::int64_t key = 0; key < 1000 && !cluster.get_job(backup).is_finished(); ++key) {
+    cluster.write_rows(schema, {{{key, 0}, "changed"}});  // Aborts if a write is refused.
+    cluster.get_simulation().run_for(100ms);
+    peak_bytes = std::max(peak_bytes, cluster.get_disk(0).get_used_bytes());
+  }
+  EXPECT_GT(peak_bytes, relieved_bytes + (capacity_bytes / 20));
+  EXPECT_LT(peak_bytes, capacity_bytes / 100 * 95);
+  cluster.expect_complete(backup);
+  EXPECT_EQ(cluster.count_hits("backup.pins_dropped"), 0);
+  BackupCluster target({.seed = 2, .shard_count = 1});
+  target.copy_store_from(cluster);
+  EXPECT_TRUE(target.restore_rows("events") == rows);
+}
+
+TEST(BackupStall, TenMinutesAtNinetyPercentRefuseNoWrite) {
+  constexpr std::uint64_t capacity_bytes = 16 * mebibyte;
+  BackupCluster cluster(
+      {.shard_count = 1, .disk_capacity_bytes = capacity_bytes, .is_balancer_paused = false});
+  const TableSchema schema = cluster.create_table("events", 3, 128, make_unsplit_options());
+  RowMap rows = fill_first_disk(cluster, schema, capacity_bytes / 10 * 9);
   const BackupId backup = cluster.start_backup();
   cluster.set_store_down(true);
   cluster.run_until_transferring(backup);
 
-  // Writes the same values again, so any later capture has the same rows. The rate before the scale-out is
-  // one that the three nodes also sustain without a backup.
+  // Writes the same values again, so any later capture has the same rows.
   auto next_row = rows.begin();
   for (int second = 0; second < 600; ++second) {
     RowMap batch;
-    for (; batch.size() < (second < 300 ? 1U : 4U); ++next_row) {
+    for (; batch.size() < 8U; ++next_row) {
       next_row = next_row == rows.end() ? rows.begin() : next_row;
       batch.insert(*next_row);
     }

@@ -135,11 +135,64 @@ TEST_F(UploadOrder, CleanupPreemptsAnUploadInProgress) {
   EXPECT_GT(cluster.count_hits("backup.upload_preempted"), 0);
 }
 
+TEST_F(UploadOrder, HeldFilesUploadBeforeTheLiveFilesOfAnotherLocation) {
+  migrate_tablet(tablets[3]);
+  const BackupId other_backup = cluster.run_until_transferring(cluster.start_backup("/other")).id;
+  cluster.set_upload_rate(slow_rate);
+  expect_next_uploads(tablets[3]);
+  for (const storage::BackupPin& pin : pins) {
+    EXPECT_TRUE(tablets[3].range.contains(pin.file.first_token) ||
+                !cluster.get_store_disk().has_file("/other/" + get_file_key(pin.file.id)));
+  }
+  cluster.set_upload_rate(0);
+  cluster.expect_complete(other_backup);
+}
+
 TEST_F(UploadOrder, SurvivesARestart) {
   migrate_tablet(tablets[3]);
   cluster.restart_node(0);
   cluster.set_upload_rate(slow_rate);
   expect_next_uploads(tablets[3]);
+}
+
+// P6, with a log so small that the writes cause flushes.
+TEST(UploadOrderUnderWrites, HeldFilesUploadFirst) {
+  BackupCluster cluster({.node_count = 1, .shard_count = 1});
+  const TableSchema schema = cluster.create_table("events", 1, 8, make_unsplit_options());
+  cluster.write_rows(schema, generate_rows(0, 3000, 1000));
+  cluster.add_node();
+  cluster.hold_everywhere("backup.handover.files_present");
+  cluster.set_upload_rate(stalled_rate);
+  const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
+  const std::vector<storage::BackupPin> pins = cluster.list_pins();
+  const TabletRange range = cluster.list_tablets(schema.id).at(5).range;
+  cluster.begin_move(schema.id, range, 0, 1);
+  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_THAT(cluster.list_stored_files(), testing::IsEmpty());
+
+  const auto count_flushes = [&] { return cluster.get_shard(0).storage->get_statistics().flush_count; };
+  const std::uint64_t initial_flush_count = count_flushes();
+  std::vector<bool> is_held_by_upload;
+  cluster.get_store_disk().set_fault_hook([&](std::string_view operation, const std::string& path) {
+    for (const storage::BackupPin& pin : pins) {
+      if (operation == "rename" && path == BackupCluster::get_object_path(pin.file.id)) {
+        is_held_by_upload.push_back(range.contains(pin.file.first_token));
+      }
+    }
+    return Result<>();
+  });
+  cluster.set_upload_rate(40 * kibibyte);
+  for (int second = 1; second <= 20; ++second) {
+    cluster.write_rows(schema, generate_rows(0, 200, 1000, second));
+    cluster.get_simulation().run_for(1s);
+  }
+  cluster.set_upload_rate(0);
+  EXPECT_GT(count_flushes(), initial_flush_count);
+  cluster.expect_complete(backup);
+  cluster.set_store_down(false);  // Removes the hook.
+  ASSERT_EQ(is_held_by_upload.size(), pins.size());
+  EXPECT_TRUE(is_held_by_upload.front());
+  EXPECT_TRUE(std::ranges::is_sorted(is_held_by_upload, std::greater()));
 }
 
 TEST(UploadLimit, IsForEachNodeAndShowsLiveProgress) {

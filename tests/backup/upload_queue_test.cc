@@ -10,6 +10,9 @@ class SlowBucket final : public HttpClient {
  public:
   Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) override {
     const bool is_put = request.method == "PUT";
+    if (is_put) {
+      sent_urls.push_back(request.url);
+    }
     const Duration latency = is_put ? 1s : 10ms;
     co_await sleep_for(latency, stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
@@ -22,6 +25,7 @@ class SlowBucket final : public HttpClient {
     co_return HttpResponse{.status = is_put ? 200 : 404};
   }
 
+  std::vector<std::string> sent_urls;
   std::vector<std::string> stored_urls;
 };
 
@@ -120,6 +124,25 @@ TEST_P(SlowStoreUploadQueue, AtMostThreeUploadsEndAheadOfACleanedUpFile) {
   run_queue(GetParam(), 1200ms);
   ASSERT_EQ(bucket.stored_urls.size(), 4);
   EXPECT_THAT(bucket.stored_urls.back(), testing::EndsWith(get_file_key(file->first)));
+}
+
+// P6.
+TEST_P(SlowStoreUploadQueue, NoOtherUploadIsSentWhileACleanedUpFileWaits) {
+  run_queue(GetParam(), 500ms);
+  const std::size_t sent_count = std::exchange(bucket.sent_urls, {}).size();
+  ASSERT_GT(sent_count, 0);
+  std::vector<testing::Matcher<std::string>> expected_urls;
+  for (auto& [id, file] : files) {
+    if (queue.get_sent_bytes(id) == 0 && expected_urls.size() < 6U) {
+      file.rank = UploadRank::cleaned_up;
+      expected_urls.push_back(testing::EndsWith(get_file_key(id)));
+    }
+  }
+  queue.set_files(files);
+  // The cleaned-up files need two rounds of 1 s, and the second leaves slots free.
+  cluster.get_simulation().run_for(2s);
+  ASSERT_LT(bucket.stored_urls.size(), sent_count + expected_urls.size());
+  EXPECT_THAT(bucket.sent_urls, testing::UnorderedElementsAreArray(expected_urls));
 }
 
 }  // namespace

@@ -235,6 +235,15 @@ TEST_P(BalancerServiceTest, TheLastRunningNodeResignsOnceAndThenLeads) {
   EXPECT_EQ(get_leader_sync_points().get_hit_count("balancer.resigned"), 1);
 }
 
+TEST_P(BalancerServiceTest, ANewLeaderDoesNotResignForFailuresBeforeItsElection) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster.crash_node(index);
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return get_status(3).is_leader; }));
+  simulation.run_for(500ms);
+  EXPECT_EQ(cluster.get_shard(3).runtime.sync_points.get_hit_count("balancer.resigned"), 0);
+}
+
 TEST(SplitByLoad, SplitsOnlyTheTabletThatTakesTheRequestsAndMergesItAfterwards) {
   test::SimulatedCluster cluster({.shard_count = 1, .is_balancer_paused = false});
   const TableSchema schema = cluster.create_table("trips", 3, 8, {.target_tablet_bytes = gibibyte});

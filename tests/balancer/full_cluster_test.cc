@@ -1,6 +1,7 @@
-// Scale-out of whole simulated nodes whose disks are nearly or completely full.
+// Scale-out and scale-in of whole simulated nodes whose disks are nearly or completely full.
 #include <gmock/gmock.h>
 
+#include "tests/support/node_commands.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::balancer {
@@ -10,6 +11,12 @@ constexpr std::uint64_t node_capacity_bytes = 32 * mebibyte;
 
 class FullClusterTest : public testing::Test {
  protected:
+  explicit FullClusterTest(std::size_t node_count = 3, std::uint32_t tablet_count = 128)
+      : cluster({.node_count = node_count,
+                 .disk_capacity_bytes = node_capacity_bytes,
+                 .is_balancer_paused = false}),
+        schema(cluster.create_table("trips", 3, tablet_count)) {}
+
   // Returns false if any of the writes was refused; `rows` gets the acknowledged ones.
   bool write_batch() {
     test::RowMap batch;
@@ -60,9 +67,9 @@ class FullClusterTest : public testing::Test {
     EXPECT_TRUE(std::ranges::includes(stored_rows, rows));
   }
 
-  test::SimulatedCluster cluster{{.disk_capacity_bytes = node_capacity_bytes, .is_balancer_paused = false}};
+  test::SimulatedCluster cluster;
   simulation::Simulation& simulation = cluster.get_simulation();
-  TableSchema schema = cluster.create_table("trips", 3, 128);
+  TableSchema schema;
   test::RowMap rows;
   std::int64_t next_key = 0;
 };
@@ -78,6 +85,42 @@ TEST_F(FullClusterTest, ScalesOutWhileWritesAreRefused) {
   ASSERT_GE(get_disk_level(0), 0.95);
   ASSERT_FALSE(write_batch());
   expect_relief();
+}
+
+class FullScaleInTest : public FullClusterTest {
+ protected:
+  static constexpr std::size_t node_count = 6;
+
+  FullScaleInTest() : FullClusterTest(node_count, 256) {}
+
+  double compute_mean_level(std::size_t first_node_index) {
+    double total = 0;
+    for (std::size_t offset = 0; offset < node_count; ++offset) {
+      total += get_disk_level(first_node_index + offset);
+    }
+    return total / node_count;
+  }
+};
+
+TEST_F(FullScaleInTest, FillsInOneStepAndReturnsToNinetyPercentOnEqualNodes) {
+  while (compute_mean_level(0) < 0.9) {
+    ASSERT_TRUE(write_batch()) << "at a mean level of " << compute_mean_level(0);
+  }
+  cluster.add_node();
+  cluster.add_node();
+  ASSERT_TRUE(cluster.run_until_settled());
+  for (const std::size_t node_index : {0, 1}) {
+    test::require(cluster.run_on_shard(cluster.get_shard(2), [&](server::Shard& shard) {
+      return test::run_decommission_command(shard, cluster.get_node_id(node_index));
+    }));
+  }
+  ASSERT_TRUE(cluster.run_until_settled());
+  for (const std::size_t node_index : {0, 1}) {
+    EXPECT_TRUE(
+        cluster.get_shard(2).view.get_snapshot()->find_node(cluster.get_node_id(node_index))->is_removed());
+  }
+  EXPECT_GE(compute_mean_level(2), 0.89);
+  EXPECT_TRUE(cluster.read_all_rows(schema) == rows);
 }
 
 }  // namespace

@@ -75,6 +75,11 @@ TEST(LoweredFactor, DropsNoReplicaWithTheOnlyCopyOfAWrite) {
   ShrinkingCluster cluster(2, 1, Consistency::one);
   ASSERT_TRUE(cluster.try_write_row(0, 0));
   cluster.lower_factor(1);
+  // The leader must not drop the slot before both nodes have seen the repair.
+  cluster.wait_for_shrinking_tablet(false);
+  for (const std::size_t node : {0, 1}) {
+    cluster.get_shard(node).runtime.sync_points.hold("balancer.before_commit");
+  }
   const topology::TabletRecord repaired = cluster.wait_for_shrinking_tablet(true);
   const auto set_partitioned = [&](bool is_partitioned) {
     cluster.get_metadata_server().set_available(!is_partitioned);
@@ -92,6 +97,9 @@ TEST(LoweredFactor, DropsNoReplicaWithTheOnlyCopyOfAWrite) {
   shrunk.is_shrinking = false;
   test::require(cluster.run(
       [&](server::Shard& shard) { return shard.catalog->change_tablets({{repaired, {shrunk}}}, {}); }));
+  for (const std::size_t node : {0, 1}) {
+    cluster.get_shard(node).runtime.sync_points.release_all();
+  }
   cluster.get_simulation().run_for(30s);
   cluster.crash_node(0);  // Discards the writes in flight.
   cluster.crash_node(1);

@@ -77,6 +77,9 @@ class UnevenScaleOutTest : public testing::TestWithParam<std::uint64_t> {
   std::vector<std::vector<NodeId>> racks = std::vector<std::vector<NodeId>>(1 + (GetParam() % 6));
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, UnevenScaleOutTest, testing::Range<std::uint64_t>(40, 46));
+INSTANTIATE_TEST_SUITE_P(RackChoices, UnevenScaleOutTest, testing::Values(157, 189, 243));
+// Moves some replicas twice. tests/known_bugs runs it as an expected failure.
+INSTANTIATE_TEST_SUITE_P(DISABLED_OpenBug, UnevenScaleOutTest, testing::Values(101));
 
 TEST_P(UnevenScaleOutTest, CopiesEachReplicaOnceAndNearlyTheMinimumBytes) {
   cluster.should_check_load_order = false;

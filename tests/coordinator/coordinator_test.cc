@@ -140,7 +140,7 @@ TEST_F(CoordinatorTest, SliceReadDoesNotRepairADeletionWithoutTheRowsOfItsBatch)
   EXPECT_TRUE(read_from_replica(1).partitions == std::vector{batch});
 }
 
-TEST_F(CoordinatorTest, ReadRepairStoresNoCellWhoseValueWasOmitted) {
+TEST_F(CoordinatorTest, ReadRepairStoresTheValuesThatTheReadOmitted) {
   const Partition partition = make_row_write(schema, 1, 0, "value", 1);
   write_to_replica(0, partition);
   const ReadCommand command{.table = schema.id, .omitted_column_ids = {partition.rows[0].cells[0].column}};
@@ -148,12 +148,96 @@ TEST_F(CoordinatorTest, ReadRepairStoresNoCellWhoseValueWasOmitted) {
     return shard.coordinator->read_packed(schema, command, Consistency::all, get_deadline(shard));
   }));
   EXPECT_EQ(require(unpack_result(read.result)).partitions.at(0).rows.at(0).cells.at(0).value, "");
-  std::size_t cell_count = 0;
-  const ReadResult repaired = read_from_replica(1);
-  for (const Partition& stored : repaired.partitions) {
-    cell_count += stored.rows.at(0).cells.size();
+  EXPECT_TRUE(read_from_replica(1).partitions == std::vector{partition});
+}
+
+TEST_F(CoordinatorTest, ReadOfOneRowRepairsItsWholeBatch) {
+  Timestamp timestamp = 0;
+  for (const int row_count : {2, 200}) {
+    ++timestamp;
+    Partition batch = make_row_write(schema, 1, 0, "selected", timestamp);
+    for (int index = 1; index < row_count; ++index) {
+      merge_partition(batch, make_row_write(schema, 1, index, Bytes(1000, 'v'), timestamp));
+    }
+    write_to_replica(0, batch);
+    const ReadCommand command{.table = schema.id,
+                              .clustering_ranges = {{.end = batch.rows[1].clustering_key}}};
+    require(cluster.run([&](Shard& shard) {
+      return shard.coordinator->read_packed(schema, command, Consistency::all, get_deadline(shard));
+    }));
+    EXPECT_TRUE(read_from_replica(1).partitions == std::vector{batch}) << row_count;
   }
-  EXPECT_EQ(cell_count, 0);
+}
+
+class ReadSnapshotTest : public CoordinatorTest {
+ protected:
+  ReadSnapshotTest() { write_batch(1); }
+
+  void write_batch(Timestamp timestamp) {
+    Partition batch = make_row_write(schema, 1, 0, "value", timestamp);
+    merge_partition(batch, make_row_write(schema, 1, timestamp, "value", timestamp));
+    for (const std::size_t slot : {0, 1, 2}) {
+      write_to_replica(slot, batch);
+    }
+  }
+
+  RequestResult<std::uint64_t> count_rows() {
+    const PartitionKey key = make_row_write(schema, 1, 0, "value", 1).key;
+    const ReadCommand command{schema.id, key.token, key.token, key.bytes};
+    return cluster
+        .run([&](Shard& shard) {
+          return shard.coordinator->read_packed(schema, command, Consistency::quorum, get_deadline(shard),
+                                                snapshot.get());
+        })
+        .transform([](const auto& read) { return read.result.partitions.at(0).row_count; });
+  }
+
+  std::unique_ptr<coordinator::QuorumSnapshot> snapshot =
+      cluster.get_shard(0).coordinator->get_read_coordinator().create_snapshot();
+};
+
+TEST_F(ReadSnapshotTest, OutlastsWritesFlushesAndCompactions) {
+  for (const Timestamp timestamp : {2, 3, 4}) {
+    EXPECT_EQ(require(count_rows()), 2);
+    write_batch(timestamp);
+    compact_all_replicas();
+  }
+}
+
+TEST_F(ReadSnapshotTest, OutlastsSplits) {
+  const Token token = make_row_write(schema, 1, 0, "value", 1).key.token;
+  const auto get_range = [&] {
+    return cluster.get_shard(0).view.get_snapshot()->find_tablet(schema.id, token)->range;
+  };
+  EXPECT_EQ(require(count_rows()), 2);
+  write_batch(2);
+  for (int depth = 1; depth <= 3; ++depth) {
+    cluster.begin_split(schema.id, get_range());
+    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_EQ(get_range().depth, depth);
+    ASSERT_EQ(count_rows().value_or(0), 2);
+  }
+}
+
+TEST_F(ReadSnapshotTest, ExpiresWhenIdle) {
+  EXPECT_EQ(require(count_rows()), 2);
+  write_batch(2);
+  cluster.get_simulation().run_for(61s);
+  EXPECT_FALSE(count_rows());
+  EXPECT_EQ(require(count_rows()), 3);
+}
+
+TEST_F(ReadSnapshotTest, IsLostWithinASecondIfItsReplicaPauses) {
+  cluster.get_process(2).set_paused(true);
+  EXPECT_EQ(require(count_rows()), 2);
+  cluster.get_process(2).set_paused(false);
+  write_batch(2);
+  cluster.get_process(1).set_paused(true);
+  const TimePoint start_time = get_time();
+  EXPECT_FALSE(count_rows());
+  EXPECT_EQ(require(count_rows()), 3);
+  EXPECT_LT(get_time() - start_time, 1s);
+  cluster.get_process(1).set_paused(false);
 }
 
 struct TimedWrite {

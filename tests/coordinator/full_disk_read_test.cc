@@ -74,6 +74,56 @@ TEST_F(FullDiskReadTest, ReadRepairHasSpaceThatRepairCannotUse) {
   EXPECT_EQ(cluster.get_hit_counts()["coordinator.read.asked_all_replicas"], 0);
 }
 
+class FullDiskSnapshotTest : public FullDiskReadTest {
+ protected:
+  // Replicas 0 and 1 open the snapshot. Replica 1 lacks the second of its two rows.
+  FullDiskSnapshotTest() {
+    write_to_replicas({0, 1, 2}, make_row(1, 0));
+    write_to_replicas({0, 2}, make_row(1, 1));
+    crash_replica(2);
+    EXPECT_EQ(require(count_rows(1)), 1);
+    cluster.restart_node(cluster.get_node_index(tablet.replicas[2].node));
+    write_to_replicas({0, 1, 2}, make_row(1, 2));
+  }
+
+  coordinator::RequestResult<std::uint64_t> count_rows(std::uint32_t row_limit = 100) {
+    const PartitionKey key = make_row(1).key;
+    ReadCommand command{schema.id, key.token, key.token, key.bytes};
+    command.row_limit = row_limit;
+    return cluster
+        .run_on_shard(get_shard(0),
+                      [&](Shard& shard) {
+                        return shard.coordinator->read_packed(schema, command, Consistency::quorum,
+                                                              shard.runtime.executor.get_deadline(5s),
+                                                              snapshot.get());
+                      })
+        .transform([](const auto& read) { return read.result.partitions.at(0).row_count; });
+  }
+
+  std::unique_ptr<coordinator::QuorumSnapshot> snapshot =
+      get_shard(0).coordinator->get_read_coordinator().create_snapshot();
+};
+
+TEST_F(FullDiskSnapshotTest, OutlastsARepairThatASpareReplicaCompletes) {
+  fill_disks({1}, SpacePriority::recovery);
+  EXPECT_EQ(require(count_rows()), 2);
+  EXPECT_GT(cluster.get_hit_counts()["coordinator.read.repair_hedged"], 0);
+}
+
+TEST_F(FullDiskSnapshotTest, IsOpenedOnAllReplicasIfNoneCanStoreARepair) {
+  write_to_replicas({0}, make_row(1, 3));
+  snapshot->record_loss();
+  EXPECT_EQ(require(count_rows(1)), 1);
+  fill_disks({1, 2}, SpacePriority::recovery);
+  EXPECT_FALSE(count_rows());
+  EXPECT_FALSE(snapshot->is_open());
+  EXPECT_EQ(require(count_rows()), 3);
+  fillers.clear();
+  write_to_replicas({0, 1, 2}, make_row(1, 4));
+  fill_disks({1, 2}, SpacePriority::recovery);
+  EXPECT_EQ(require(count_rows()), 3);
+}
+
 TEST_F(FullDiskReadTest, ReadRepairUsesTheLogOfAFullFileSystem) {
   write_to_replicas({0}, make_row(1));
   for (const std::size_t slot : {1, 2}) {

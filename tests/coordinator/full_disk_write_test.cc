@@ -109,6 +109,44 @@ TEST_F(FullDiskWriteTest, AWriteIsRetriedUntilTheExpectedSpaceIsFree) {
   EXPECT_GT(cluster.get_hit_counts()["coordinator.write.retried"], 0);
 }
 
+// Space for about 8 writes is freed every 400 ms, so in arrival order none waits for more than 2 s.
+TEST_F(FullDiskWriteTest, NewWritesDoNotStarveAWriteThatWaitsForSpace) {
+  constexpr int release_count = 50;
+  constexpr int client_count = 32;
+  std::vector<std::vector<storage::SpaceReservation>> releases(release_count);
+  TimePoint end_time = get_time();
+  for (auto& release : releases) {
+    for (const topology::ReplicaLocation& location : tablet.replicas) {
+      storage::DiskBudget& budget = cluster.get_shard(location).storage->get_budget();
+      require(release.emplace_back(budget, SpacePriority::committed).grow(32 * kibibyte));
+    }
+    end_time += 400ms;
+    cluster.get_simulation().get_executor().add_timer(end_time, [&release] { release.clear(); });
+  }
+  fill_disks(0);
+  cluster.get_simulation().get_executor().add_timer(end_time, [this] { fillers.clear(); });
+  std::int64_t write_count = 0;
+  int failure_count = 0;
+  int running_count = client_count;
+  Shard& writer = cluster.get_shard(1);
+  const auto run_client = [&]() -> Task<> {
+    while (get_time() <= end_time) {
+      const Partition partition = make_row_write(schema, write_count++, 0, Bytes(4000, 'v'), 1);
+      const auto result =
+          co_await writer.coordinator->write(schema, partition, Consistency::quorum, get_time() + 5s);
+      failure_count += result ? 0 : 1;
+    }
+    --running_count;
+  };
+  for (int index = 0; index < client_count; ++index) {
+    spawn_detached({&writer.runtime.executor}, run_client());
+  }
+  cluster.get_simulation().run_for(30s);
+  ASSERT_EQ(running_count, 0);
+  EXPECT_GT(write_count, 6 * release_count);
+  EXPECT_EQ(failure_count, 0);
+}
+
 TEST_F(FullDiskWriteTest, OneFullReplicaDelaysNoWrite) {
   fill_disks(0);
   fillers.erase(fillers.begin() + 1, fillers.end());

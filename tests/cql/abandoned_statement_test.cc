@@ -59,6 +59,139 @@ TEST_F(AbandonedStatement, DoesNotTruncateAgainWhateverTheClientClock) {
   }
 }
 
+TEST_F(AbandonedStatement, IsRefusedAsTheFirstOfAConnectionWithAFastClock) {
+  // The delay of 5 s hides the first offset.
+  for (const std::chrono::seconds clock_offset : {3s, 5s, 600s}) {
+    for (const std::string_view statement : {"TRUNCATE k.t", "DROP TABLE k.t"}) {
+      simulation.run_for(1s);
+      SimulatedClient delayed_client(cluster, 2);
+      const WallTime send_time = get_time() + clock_offset;
+      simulation.run_for(2s);
+      ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time() + clock_offset));
+      run_statement(insert);
+      simulation.run_for(3s);
+      ASSERT_THAT(run_with_timestamp(delayed_client, statement, send_time),
+                  FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+      expect_row();
+    }
+  }
+}
+
+TEST_F(AbandonedStatement, IsNotAssumedAfterAChangeByAClientWithAFastClock) {
+  SimulatedClient recent(cluster, 1);
+  SimulatedClient idle(cluster, 2);
+  const auto truncate_after_fast_client = [&](SimulatedClient& sender) {
+    simulation.run_for(10s);
+    EXPECT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time() + 15s));
+    simulation.run_for(1s);
+    return run_with_timestamp(sender, "TRUNCATE k.t", get_time());
+  };
+  EXPECT_THAT(truncate_after_fast_client(recent), SucceedsWithSuffix(""));
+  // The fast client can have sent this timestamp on such a connection.
+  EXPECT_THAT(truncate_after_fast_client(idle), FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+  EXPECT_THAT(truncate_after_fast_client(idle), SucceedsWithSuffix(""));
+}
+
+TEST_F(AbandonedStatement, DoesNotDropATableThatIsRestoredAfterARepetitionWithoutEffect) {
+  auto& shard = cluster.get_shard(0);
+  TableSchema schema = shard.view.get_snapshot()->find_table("k", "t")->schema;
+  schema.name = "restored";
+  const std::string_view drop = "DROP TABLE IF EXISTS k.restored";
+  SimulatedClient delayed_client(cluster, 2);
+  const WallTime send_time = get_time();
+  simulation.run_for(2s);
+  ASSERT_TRUE(run_with_timestamp(client, drop, get_time()));
+  // Like a restore, this is no statement.
+  ASSERT_TRUE(simulation.run(shard.runtime.executor, [&] {
+    return shard.catalog->create_table(schema, topology::TableState::serving, {}, {});
+  }));
+  EXPECT_THAT(run_with_timestamp(delayed_client, drop, send_time),
+              FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+  run_statement("SELECT v FROM k.restored");
+  EXPECT_THAT(run_with_timestamp(client, drop, get_time()), SucceedsWithSuffix("restored"));
+}
+
+TEST_F(AbandonedStatement, IsRefusedEachTimeOnOneConnection) {
+  SimulatedClient delayed_client(cluster, 2);
+  for (const auto& [delay, is_paused] :
+       {std::pair(5s, false), {3s, false}, {4s, false}, {4s, true}, {4s, true}}) {
+    simulation.run_for(2s);
+    const WallTime send_time = get_time();
+    cluster.get_process(2).set_paused(is_paused);
+    simulation.run_for(delay);
+    ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time()));
+    run_statement(insert);
+    cluster.get_process(2).set_paused(false);
+    ASSERT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
+                FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+    expect_row();
+  }
+}
+
+TEST_F(AbandonedStatement, IsRefusedAfterEqualDelaysWithAPromptRequestBetweenThem) {
+  SimulatedClient delayed_client(cluster, 2);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(run_with_timestamp(delayed_client, "SELECT * FROM k.t", get_time()));
+    const WallTime send_time = get_time();
+    simulation.run_for(3s);
+    ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time()));
+    run_statement(insert);
+    ASSERT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
+                FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+    expect_row();
+  }
+}
+
+TEST_F(AbandonedStatement, CopiesWithEqualDelaysAreRefused) {
+  SimulatedClient delayed_client(cluster, 2);
+  for (int round = 0; round < 2; ++round) {
+    const WallTime send_time = get_time();
+    ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", send_time));
+    simulation.run_for(1s);
+    EXPECT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
+                FailsWithCql(CqlErrorCode::unavailable, "a copy of it"));
+  }
+}
+
+TEST_F(AbandonedStatement, IsAssumedOnceAfterTheClientClockHasSteppedBack) {
+  ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time()));
+  simulation.run_for(2s);
+  EXPECT_THAT(run_with_timestamp(client, "TRUNCATE k.t", get_time() - 60s),
+              FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+  simulation.run_for(10s);
+  EXPECT_THAT(run_with_timestamp(client, "TRUNCATE k.t", get_time() - 60s), SucceedsWithSuffix(""));
+}
+
+TEST_F(AbandonedStatement, DelayedCopyWithANewTimestampDoesNotTruncateAgain) {
+  SimulatedClient delayed_client(cluster, 2);
+  SyncPoints& points = hold_truncate(client);
+  simulation.run_for(200ms);
+  const WallTime send_time = get_time();
+  simulation.run_for(100ms);
+  points.release("topology.tablets_written");
+  ASSERT_TRUE(client.receive_response());
+  run_statement(insert);
+  simulation.run_for(1s);
+  EXPECT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
+              FailsWithCql(CqlErrorCode::unavailable, "a copy of it"));
+  expect_row();
+}
+
+TEST_F(AbandonedStatement, CopyThatArrivesBeforeTheFenceSharesTheTruncation) {
+  SimulatedClient other(cluster, 2);
+  run_statement(insert);
+  SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
+  points.hold("cql.drop_confirmed");
+  client.send_query("TRUNCATE k.t");
+  ASSERT_TRUE(simulation.run_until([&] { return points.get_held_count("cql.drop_confirmed") > 0; }));
+  EXPECT_THAT(other.run_query("TRUNCATE k.t"), SucceedsWithSuffix(""));
+  EXPECT_EQ(count_hits(2, "topology.tablets_written"), 0);
+  EXPECT_THAT(other.run_query("SELECT count(*) FROM k.t"),
+              SucceedsWithSuffix(serialize_integer<std::int64_t>(0)));
+  points.release("cql.drop_confirmed");
+  EXPECT_TRUE(client.receive_response());
+}
+
 TEST_F(AbandonedStatement, WithoutATimestampDoesNotTruncateAgainAfterAPause) {
   SimulatedClient delayed_client(cluster, 2);
   cluster.get_process(2).set_paused(true);
@@ -86,6 +219,21 @@ TEST_F(AbandonedStatement, DoesNotDropASuccessor) {
 TEST_F(AbandonedStatement, DoesNotUndoALaterAlteration) {
   expect_refusal_after("ALTER TABLE k.t WITH default_time_to_live = 1",
                        {"ALTER TABLE k.t WITH default_time_to_live = 0 AND comment = 'kept'"});
+}
+
+TEST_F(AbandonedStatement, GuardsEveryColumnOfAWideAlteration) {
+  std::string names;
+  std::string definitions;
+  for (int index = 0; index < 200; ++index) {
+    names += fmt::format("c{}, ", index);
+    definitions += fmt::format("c{} int, ", index);
+  }
+  const std::string wide_addition = fmt::format("ALTER TABLE k.t ADD ({}v blob)", definitions);
+  expect_refusal_after("ALTER TABLE k.t DROP v",
+                       {fmt::format("ALTER TABLE k.t DROP IF EXISTS ({}v)", names), wide_addition});
+  simulation.run_for(2s);
+  expect_refusal_after(fmt::format("ALTER TABLE k.t DROP ({}v)", names),
+                       {"ALTER TABLE k.t DROP v", "ALTER TABLE k.t ADD v blob"});
 }
 
 TEST_F(AbandonedStatement, DoesNotCommitAfterItsConnectionHasClosed) {
@@ -157,8 +305,13 @@ TEST_F(AbandonedStatement, SpeculativeCopyDoesNotUndoTheNextStatement) {
     expect_row();
   };
   expect_refused_copy("TRUNCATE k.t", "TRUNCATE k.t");
+  expect_refused_copy("ALTER TABLE k.t WITH default_time_to_live = 1",
+                      "ALTER TABLE k.t WITH default_time_to_live = 0");
+  expect_refused_copy("ALTER TABLE k.t DROP v", "ALTER TABLE k.t ADD v blob");
+  expect_refused_copy("ALTER TABLE k.t DROP IF EXISTS w", "ALTER TABLE k.t ADD w blob");
   expect_refused_copy("DROP TABLE IF EXISTS k.t", creation);
-  run_statement("DROP TABLE IF EXISTS k.t");  // The next drop changes nothing, so it leaves no record.
+  run_statement(
+      "DROP TABLE IF EXISTS k.t");  // The next drop changes nothing, so the table's record lacks it.
   expect_refused_copy("DROP TABLE IF EXISTS k.t", creation);
 }
 

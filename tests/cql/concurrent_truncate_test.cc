@@ -54,6 +54,32 @@ TEST_F(ConcurrentTruncate, DoesNotVoidAConditionalAlteration) {
   });
 }
 
+// The fence of a TRUNCATE sends only the dropped record, which can overtake the responses of etcd.
+TEST_F(ConcurrentTruncate, DoesNotVoidAStatementWhoseViewLacksTheSuccessor) {
+  cluster.get_metadata_server().set_max_watch_delay(1h);
+  server::Shard& shard = cluster.get_shard(1);
+  const auto run_without_successor = [&](std::string_view statement) {
+    constexpr auto point = "cql.schema_statement_refreshed";
+    shard.runtime.sync_points.hold(point);
+    other.send_query(statement);
+    ASSERT_TRUE(simulation.run_until([&] { return shard.runtime.sync_points.get_held_count(point) > 0; }));
+    const TableId id = find_table()->schema.id;
+    test::require(cluster.run_on_shard(
+        cluster.get_shard(0), [&](server::Shard& first) { return first.catalog->truncate_table(id, {}); }));
+    shard.view.apply({.tables = {cluster.get_shard(0).view.get_snapshot()->find_table(id)}});
+    ASSERT_EQ(shard.view.get_snapshot()->find_table("k", "t"), nullptr);
+    shard.runtime.sync_points.release(point);
+    EXPECT_THAT(other.receive_response(), SucceedsWithSuffix("")) << statement;
+  };
+  run_without_successor("ALTER TABLE IF EXISTS k.t WITH default_time_to_live = 5");
+  EXPECT_EQ(find_table()->schema.options.default_ttl, 5s);
+  run_without_successor("ALTER TABLE IF EXISTS k.t ADD added int");
+  EXPECT_NE(find_table()->schema.find_column("added"), nullptr);
+  run_without_successor("TRUNCATE k.t");
+  run_without_successor("DROP TABLE IF EXISTS k.t");
+  EXPECT_EQ(find_table(), nullptr);
+}
+
 TEST_F(ConcurrentTruncate, SharesTheEffectOfAnotherTruncate) {
   run_statement("INSERT INTO k.t (p) VALUES (1)");
   hold_truncate();

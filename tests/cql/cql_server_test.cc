@@ -165,6 +165,25 @@ TEST_F(Server, FloodIsAnsweredUnderBackpressure) {
   EXPECT_GT(count_hits(0, "cql.connection_backpressure"), 0);
 }
 
+TEST_F(Server, RepeatedBurstsAreNotShedIfTheQueueEmptiesBetweenThem) {
+  constexpr StreamId request_count = max_connection_request_count + 500;
+  for (int step = 0; step < 10; ++step) {
+    client.send_query("INSERT INTO k.t (p) VALUES (1)", {}, request_count);
+    for (const bool is_paused : {true, false}) {
+      cluster.get_process(1).set_paused(is_paused);
+      cluster.get_process(2).set_paused(is_paused);
+      simulation.run_for(70ms);
+    }
+    for (StreamId index = 0; index < request_count; ++index) {
+      ASSERT_THAT(client.receive_response(), SucceedsWithSuffix("")) << step;
+    }
+    for (int index = 0; index < 4; ++index) {
+      run_statement("INSERT INTO k.t (p) VALUES (2)");
+    }
+  }
+  EXPECT_GE(count_hits(0, "cql.connection_backpressure"), 10);
+}
+
 TEST_F(Server, LastingOverloadIsShedAndTheAdmittedRequestsSucceed) {
   constexpr StreamId request_count = 12 * max_connection_request_count;
   client.send_query("INSERT INTO k.t (p) VALUES (1)", {}, request_count);
@@ -212,6 +231,36 @@ TEST_F(Server, ClientThatDoesNotReadHoldsUpNeitherOthersNorShutdown) {
   const TimePoint start_time = simulation.get_executor().get_time();
   cluster.run([](server::Shard& shard) { return shard.cql->close(); });
   EXPECT_LT(simulation.get_executor().get_time() - start_time, 2s);
+}
+
+TEST_F(Server, UnreadRefusalsDoNotFillTheMemoryForResults) {
+  const Bytes body = encode_long_string("INSERT INTO k.t (p) VALUES (1)") + encode_parameters({});
+  Bytes frames;
+  for (int index = 0; index < 120'000; ++index) {
+    frames += encode_request_frame(0, Opcode::query, body);
+  }
+  client.send_bytes(frames);
+  for (const bool is_paused : {true, false}) {
+    cluster.get_process(1).set_paused(is_paused);
+    cluster.get_process(2).set_paused(is_paused);
+    simulation.run_for(1200ms);
+  }
+  // A refusal has 46 bytes, so 1 MiB holds fewer than 23,000.
+  const std::uint64_t shed_count = cluster.get_shard(0).cql->get_statistics().shed_request_count;
+  EXPECT_GT(shed_count, 0);
+  EXPECT_LT(shed_count, 23'000);
+}
+
+TEST_F(Server, PauseOfTheNodeDoesNotDisconnectAClientThatReads) {
+  const Bytes value(4 * mebibyte, 'x');
+  run_statement("INSERT INTO k.t (p, v) VALUES (1, ?)", {value});
+  client.send_query("SELECT v FROM k.t WHERE p = 1");
+  simulation.run_for(1s);
+  cluster.get_process(0).set_paused(true);
+  simulation.run_for(3s);
+  cluster.get_process(0).set_paused(false);
+  const CqlResult<Bytes> response = client.receive_response();
+  EXPECT_TRUE(response && response->ends_with(value));
 }
 
 // The parameter is the statement that each stalled client pipelines.

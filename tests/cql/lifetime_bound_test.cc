@@ -52,6 +52,36 @@ TEST_F(LifetimeBound, ExpiredRowsLeaveNothingWhileANodeIsDown) {
   EXPECT_EQ(count_hits(0, "topology.lifetime_bound_raised"), 0);
 }
 
+TEST_F(LifetimeBound, ACellDeletionOutlivesALaterExpiredValue) {
+  const std::string late_write = fmt::format("UPDATE k.e USING TIMESTAMP {} SET v = 'old' WHERE p = 1",
+                                             cluster.get_shard(0).coordinator->generate_timestamp());
+  for (const char* text : {"DELETE v FROM k.e WHERE p = 1", "UPDATE k.e SET v = 'new' WHERE p = 1"}) {
+    simulation.run_for(1s);
+    run_statement(text);
+  }
+  simulation.run_for(30s);
+  for (const std::size_t node_index : {0, 1, 2}) {
+    EXPECT_EQ(count_files_after_compaction(node_index), 1);
+  }
+  run_statement(late_write);
+  const CqlResult<Bytes> rows = client.run_query("SELECT v FROM k.e");
+  ASSERT_THAT(rows, SucceedsWithSuffix(""));
+  EXPECT_FALSE(rows->ends_with("old"));
+}
+
+TEST_F(LifetimeBound, ACellDeletionNeedsNoEtcd) {
+  cluster.set_metadata_reachable(0, false);
+  for (const char* text : {"INSERT INTO k.e (p, v) VALUES (1, null)", "DELETE v FROM k.e WHERE p = 2"}) {
+    EXPECT_THAT(client.run_query(text), SucceedsWithSuffix("")) << text;
+  }
+}
+
+TEST_F(LifetimeBound, ANullValueDoesNotDelayThePurgeOfOtherRows) {
+  run_statement("INSERT INTO k.e (p, v) VALUES (1, null)");
+  simulation.run_for(1s);
+  EXPECT_LT(cluster.get_shard(0).view.get_snapshot()->find_table(table)->lifetime_bound, 20s);
+}
+
 TEST_F(LifetimeBound, AnOverwrittenValueWithALongerTtlNeverReturns) {
   run_statement("INSERT INTO k.e (p, v) VALUES (1, 'old') USING TTL 1000");
   expect_old_value_stays_hidden();
@@ -69,6 +99,15 @@ TEST_F(LifetimeBound, AReplicaThatCannotLearnOfARaisePurgesNothing) {
   cluster.set_metadata_reachable(1, false);
   run_statement("INSERT INTO k.e (p, v) VALUES (1, 'old') USING TTL 1000");
   expect_old_value_stays_hidden();
+}
+
+TEST_F(LifetimeBound, AReplicaWithoutEtcdPurgesNothingEvenIfNoRequestShowsARaise) {
+  cluster.crash_node(2);
+  cluster.set_metadata_reachable(1, false);
+  run_statement("INSERT INTO k.e (p, v) VALUES (1, 'value')");
+  simulation.run_for(30s);
+  EXPECT_EQ(count_files_after_compaction(0), 0);
+  EXPECT_EQ(count_files_after_compaction(1), 1);
 }
 
 TEST_F(LifetimeBound, ABatchThatMeetsATruncateRaisesTheBoundOfTheNewTable) {

@@ -405,9 +405,10 @@ TEST_F(Paging, ReadsGrowWhileTheyReturnOnlyDeadRows) {
   const SelectPlan plan = plan_select("SELECT * FROM t WHERE p = 1 LIMIT 1");
   PageBuilder builder(plan, {{}, now}, {});
   std::vector<std::uint32_t> row_limits;
-  for (int round = 0; round < 8; ++round) {
+  for (int round = 0; round < 9; ++round) {
     const ReadCommand command = builder.plan_reads(mebibyte).front();
-    EXPECT_EQ(command.resume_after.has_value(), round == 7) << "only the largest read is resumed";
+    EXPECT_EQ(command.resume_after.has_value(), round == 8) << "only a snapshot is resumed";
+    EXPECT_EQ(builder.needs_snapshot(), round >= 7);
     row_limits.push_back(command.row_limit);
     Partition partition{{command.first_token, *command.partition_key}};
     for (int index = 0; std::cmp_less(index, command.row_limit); ++index) {
@@ -416,7 +417,7 @@ TEST_F(Paging, ReadsGrowWhileTheyReturnOnlyDeadRows) {
     const ReadPosition end{command.first_token, command.partition_key, "bound"};
     builder.add_result(pack_result({{partition}, end}, false), now);
   }
-  EXPECT_THAT(row_limits, testing::ElementsAre(1, 8, 64, 512, 4096, 32'768, 131'072, 5000));
+  EXPECT_THAT(row_limits, testing::ElementsAre(1, 8, 64, 512, 4096, 32'768, 131'072, 131'072, 5000));
 }
 
 }  // namespace

@@ -50,10 +50,17 @@ class PageIsolation : public SchemaFixture {
   Page read_during_batches(std::string_view text) {
     const SelectPlan plan = plan_select(text);
     PageBuilder builder(plan, {{}, now}, {});
+    int snapshot_read_count = 0;
     while (!builder.is_complete()) {
       const ReadCommand command = builder.plan_reads(builder.get_min_read_bytes()).front();
+      snapshot_read_count += builder.needs_snapshot() ? 1 : 0;
       builder.add_result(pack_result(read_partition(command), false), now);
-      move_live_row();
+      if (snapshot_read_count == 1 && builder.needs_snapshot()) {
+        builder.restart_snapshot();  // The first snapshot is lost after one read.
+      }
+      if (snapshot_read_count <= 1) {
+        move_live_row();
+      }
     }
     return builder.finish_page();
   }
@@ -62,7 +69,7 @@ class PageIsolation : public SchemaFixture {
 };
 
 TEST_F(PageIsolation, PartitionThatAlwaysHasOneRowReturnsOneRow) {
-  for (const int dead_row_count : {1, 100, 20'000}) {
+  for (const int dead_row_count : {1, 100, 20'000, 100'000}) {
     stored = {};
     for (int index = 0; index < dead_row_count; ++index) {
       apply_statement(fmt::format("DELETE FROM t WHERE p = 1 AND c = {}", index));

@@ -69,9 +69,6 @@ TEST_F(SchemaAlteration, AlteredTypeEqualsOneCreatedWithItsFields) {
   const topology::KeyspaceSchema altered = std::exchange(schema, {.keyspace = {.name = "fleet"}});
   apply_statement("CREATE TYPE point (b int, a text)");
   create_users();
-  ASSERT_THAT(altered.keyspace.initial_user_types, testing::SizeIs(1));
-  EXPECT_THAT(altered.keyspace.initial_user_types.at("point").field_names, testing::ElementsAre("a"));
-  schema.keyspace.initial_user_types = altered.keyspace.initial_user_types;
   EXPECT_EQ(altered.keyspace, schema.keyspace);
   EXPECT_EQ(altered.tables, schema.tables);
 }

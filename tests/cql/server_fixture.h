@@ -12,14 +12,15 @@ using namespace std::string_literals;
 // Its methods run the simulation.
 class SimulatedClient {
  public:
-  SimulatedClient(test::SimulatedCluster& cluster, std::size_t node_index)
+  SimulatedClient(test::SimulatedCluster& cluster, std::size_t node_index,
+                  const Bytes& startup_body = encode_startup_body())
       : simulation_(cluster.get_simulation()),
         runtime_(simulation_.start_process("10.99.0.1").get_runtime()),
         endpoint_{test::SimulatedCluster::get_host(node_index), server::NodeOptions().cql_port},
         socket_(test::require(simulation_.run(
             runtime_.executor, [&] { return runtime_.transport.connect(endpoint_, no_deadline, {}); }))),
         writes_(runtime_.executor) {
-    send_frames(Opcode::startup, encode_startup_body());
+    send_frames(Opcode::startup, startup_body);
     EXPECT_TRUE(receive_response());
   }
 

@@ -13,6 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from cassandra.concurrent import execute_concurrent_with_args
 
+from tests.integration.test_commands import create_rows
 from tools.local_cluster import CommandError, wait_until
 from tools.minio_server import HOST, MinioServer
 
@@ -399,3 +400,30 @@ def test_a_dropped_role_is_restored_with_its_password_and_grants(tmp_path, start
     session.execute("DROP ROLE analyst")
     cluster.run("restore", tmp_path / "backups", "--roles")
     assert read_rows(connect(cluster, "analyst", "secret"), "fleet") == expected_rows
+
+
+def test_a_verification_reads_through_other_nodes_if_one_has_a_faulty_link(
+    minio, proxy, start_cluster, connect, monkeypatch
+):
+    # The region in a signature identifies the node.
+    environment = minio.get_client_environment() | {"AWS_REGION": "node1"}
+    cluster = start_cluster(node_count=1, shard_count=1, environment=environment)
+    cluster.environment["AWS_REGION"] = "node2"
+    cluster.add_nodes(1)
+    create_rows(connect(cluster), replication_factor=1)
+    location = proxy.location.partition("&region=")[0]
+    cluster.run("backup", "create", location)
+    failed_regions = set()
+
+    def handle_get(handler):
+        if handler.path.endswith(faulty_file) and f"/{faulty_region}/" in handler.headers["Authorization"]:
+            failed_regions.add(faulty_region)
+            handler.close_connection = True
+        else:
+            handler.handle_request()
+
+    faulty_file = next(key for key in minio.list_objects() if key.endswith(".sst"))
+    monkeypatch.setattr(FaultyProxyHandler, "do_GET", handle_get)
+    for faulty_region in ("node1", "node2"):
+        assert cluster.run("backup", "verify", location)["state"] == "complete", faulty_region
+    assert failed_regions

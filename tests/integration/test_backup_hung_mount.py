@@ -9,6 +9,7 @@ import pytest
 
 from tests.integration.conftest import rerun_isolated
 from tests.integration.test_backup import create_table, read_rows, wait_until_state, write_rows
+from tools.local_cluster import wait_until
 
 
 @contextlib.contextmanager
@@ -42,3 +43,18 @@ def test_a_hung_mount_stalls_only_its_backups(request, tmp_path, start_cluster, 
         cluster.run("backup", "create", tmp_path / "other", timeout_seconds=60)
         assert cluster.run("backup", "cancel", job["id"], timeout_seconds=60)["state"] == "cancelled"
         assert read_rows(session, "fleet") == expected_rows
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+def test_a_job_names_its_hung_mount(request, tmp_path, start_cluster, connect):
+    if rerun_isolated(request, tmp_path):
+        return
+    cluster = start_cluster(node_count=1, shard_count=1)
+    session = connect(cluster)
+    create_table(session, replication_factor=1)
+    write_rows(session, range(10))
+    with hang_mount_during_backup(cluster, tmp_path / "backups") as job:
+        wait_until(
+            lambda: "the mount of" in cluster.run("backup", "status", job["id"])["message"],
+            "the job names the mount",
+        )

@@ -36,3 +36,8 @@ def test_accepted_loss_keeps_the_intact_blocks(start_cluster, connect, partition
     cluster = start_cluster(node_count=1, shard_count=1)
     lost_count = count_lost_rows(cluster, connect(cluster), partition_count, damage_offset=100_000)
     assert 0 < lost_count <= 2 * MAX_BLOCK_ROW_COUNT
+
+
+def test_accepted_loss_of_a_footer_keeps_the_blocks(start_cluster, connect):
+    cluster = start_cluster(node_count=1, shard_count=1)
+    assert count_lost_rows(cluster, connect(cluster), partition_count=1, damage_offset=-10) == 0

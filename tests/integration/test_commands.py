@@ -5,13 +5,17 @@ import os
 import shutil
 import socket
 import subprocess
+import time
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cassandra import ConsistencyLevel
 
 from tests.integration.admin_http import list_samples, sum_metric
+from tests.integration.conftest import rerun_isolated
+from tools.faults.network import reject_connections
 from tools.local_cluster import (
     BINARY,
     CommandError,
@@ -132,8 +136,10 @@ def test_lag_outlives_its_coordinator_and_wait_returns_after_the_catch_up(start_
     assert cluster.run("repair")["repaired_partition_count"] == 0
 
 
-def test_repair_restores_the_rows_that_an_undetected_rollback_lost(start_cluster, connect, tmp_path):
+def test_repair_restores_the_rows_that_an_undetected_rollback_lost(start_cluster, connect, tmp_path, request):
     """No catch-up sends these rows, because every replica has acknowledged them."""
+    if rerun_isolated(request, tmp_path):
+        return
     cluster = start_cluster()
     session = connect(cluster)
     create_rows(session)
@@ -142,13 +148,14 @@ def test_repair_restores_the_rows_that_an_undetected_rollback_lost(start_cluster
     insert.consistency_level = ConsistencyLevel.ALL
     *peers, node = cluster.get_nodes()
     coordinator = session.cluster.metadata.get_host(peers[0].host)
-    # The node's position after the copy must reach neither etcd nor the restarting node.
+    # The node's position after the copy must reach neither etcd, nor its witnesses, nor the restarting node.
     kill_processes([member["pid"] for member in cluster.get_etcd_members()])
-    with pause_processes([node.pid]):
-        shutil.copytree(node.data_directory, tmp_path / "copy")
-    for key in range(ROW_COUNT, 2 * ROW_COUNT):
-        session.execute(insert, [key], host=coordinator)
-    cluster.kill_nodes(node.name)
+    with reject_connections(node.host, [peer.host for peer in peers]):
+        with pause_processes([node.pid]):
+            shutil.copytree(node.data_directory, tmp_path / "copy")
+        for key in range(ROW_COUNT, 2 * ROW_COUNT):
+            session.execute(insert, [key], host=coordinator)
+        cluster.kill_nodes(node.name)
     shutil.rmtree(node.data_directory)
     shutil.move(tmp_path / "copy", node.data_directory)
     with pause_processes([peer.pid for peer in peers]):
@@ -156,6 +163,20 @@ def test_repair_restores_the_rows_that_an_undetected_rollback_lost(start_cluster
     cluster.run("wait", "--timeout", 60)
     assert cluster.run("repair") == {"tablet_count": 2, "repaired_partition_count": ROW_COUNT}
     assert cluster.run("repair")["repaired_partition_count"] == 0
+
+
+def test_tablet_command_succeeds_beside_other_changes_of_its_tablet(start_cluster, connect):
+    cluster = start_cluster(node_count=1)
+    create_rows(connect(cluster), replication_factor=1)
+    cluster.run("flush")
+    cluster.run("compaction", "pause")  # The split cannot end.
+    with ThreadPoolExecutor(8) as executor:
+        with pause_processes([member["pid"] for member in cluster.get_etcd_members()]):
+            splits = [
+                executor.submit(cluster.run, "tablet", "split", "fleet.trucks", "1-0") for _ in range(8)
+            ]
+            time.sleep(0.5)  # The commands then read the same version.
+        assert [split.exception() for split in splits] == [None] * 8
 
 
 @pytest.mark.parametrize(

@@ -124,7 +124,9 @@ def test_copy_of_whole_collections_refuses_a_list_that_differs(migration):
         migration.copy_table(whole_collections=True)
 
 
-def test_failed_write_that_takes_effect_later_does_not_double_a_list(migration, monkeypatch):
+@pytest.fixture
+def delayed_calls(monkeypatch):
+    """Makes the first write of a list time out, and collects the arguments that execute it."""
     delayed_calls = []
     execute_concurrent = copy_from_cassandra.execute_concurrent
 
@@ -135,6 +137,56 @@ def test_failed_write_that_takes_effect_later_does_not_double_a_list(migration, 
         return [ExecutionResult(False, TimeoutError()) for _ in statements]
 
     monkeypatch.setattr(copy_from_cassandra, "execute_concurrent", delay_the_first_list_write)
+    return delayed_calls
+
+
+def test_failed_write_that_takes_effect_later_does_not_double_a_list(migration, delayed_calls):
     migration.copy_table()
-    execute_concurrent(*delayed_calls[0])
+    copy_from_cassandra.execute_concurrent(*delayed_calls[0])
     assert migration.read_copied_list() == [1, 2]
+
+
+@pytest.mark.parametrize("whole_collections", [False, True])
+def test_repeated_write_keeps_appends_with_adjacent_timestamps(migration, delayed_calls, whole_collections):
+    timestamp = copy_from_cassandra.UNKNOWN_TIMESTAMP if whole_collections else 1000
+    migration.execute_on_both("TRUNCATE fleet.trucks")
+    migration.source.execute(APPEND, (timestamp, 0))
+    for offset in (1, 2, 3):
+        migration.execute_on_both(APPEND, (timestamp + offset, offset))
+    migration.copy_table(whole_collections)
+    copy_from_cassandra.execute_concurrent(*delayed_calls[0])
+    assert migration.read_copied_list() == [0, 1, 2, 3]
+
+
+def test_append_just_after_another_cell_is_not_taken_for_a_copy(migration):
+    migration.execute_on_both("ALTER TABLE fleet.trucks ADD status text")
+    migration.execute_on_both("UPDATE fleet.trucks USING TIMESTAMP 2000 SET status = 'moving' WHERE id = 1")
+    migration.execute_on_both(APPEND, (2001, 1))
+    for _ in range(2):
+        migration.copy_table(whole_collections=True)
+        assert migration.read_copied_list() == [1, 2, 1]
+
+
+def test_append_to_only_the_target_is_not_taken_for_a_copy(migration):
+    migration.target.execute(APPEND, (1001, 3))
+    for _ in range(2):
+        migration.copy_table()
+        assert migration.read_copied_list() == [1, 2, 3]
+
+
+def test_second_copy_of_whole_collections_accepts_appends_in_flight(migration):
+    migration.copy_table(whole_collections=True)
+    sessions = [migration.source, migration.target]
+    for value, (first, second) in ((3, sessions), (4, sessions[::-1])):
+        first.execute(APPEND, (1000 * value, value))
+        migration.copy_table(whole_collections=True)
+        second.execute(APPEND, (1000 * value, value))
+    assert migration.read_copied_list() == [1, 2, 3, 4]
+
+
+def test_earlier_copy_is_not_taken_for_appends_of_its_values_in_another_order(migration):
+    migration.copy_table(whole_collections=True)
+    migration.source.execute(APPEND, (2000, 1))
+    migration.copy_table(whole_collections=True)
+    migration.target.execute(APPEND, (2000, 1))
+    assert migration.read_copied_list() == [1, 2, 1]

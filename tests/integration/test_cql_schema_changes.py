@@ -25,7 +25,7 @@ AWKWARD_SCHEMA = [
     'CREATE TABLE "Table" ("a""b" int, "B" frozen<a>, "order" text, "1" date, "x;y" int STATIC, l list<int>, '
     'm map<text, frozen<a>>, u plain, e vector<float, 2>, PRIMARY KEY (("a""b", "B"), "order", "1")) '
     'WITH CLUSTERING ORDER BY ("order" DESC) AND comment = $$it\'s /* -- \\ é;\n$$ '
-    "AND compaction = {'class': 'LeveledCompactionStrategy', 'sstable_size_in_mb': 10, 'enabled': false} "
+    "AND compaction = {'class': 'LeveledCompactionStrategy', 'sstable_size_in_mb': 10, 'log_all': false} "
     "AND compression = {'class': 'ZstdCompressor', 'compression_level': -3} AND read_repair = 'none' "
     "AND speculative_retry = 'min(10ms, 99.9PERCENTILE)' AND bloom_filter_fp_chance = 0.0001 "
     "AND consistency_floor = 'ONE' AND tablets = {'initial_count': 2} AND default_time_to_live = 7",
@@ -363,19 +363,45 @@ def test_types_survive_restore_and_the_loss_of_etcd(start_cluster, connect, tmp_
 
 def test_options_without_effect_say_so(session, keyspace):
     created = session.execute(
-        "CREATE TABLE t (k int PRIMARY KEY) WITH allow_auto_snapshot = true AND gc_grace_seconds = 5"
-        " AND compaction = {'class': 'LeveledCompactionStrategy', 'enabled': false}"
+        "CREATE TABLE t (k int PRIMARY KEY) WITH crc_check_chance = 0.5 AND gc_grace_seconds = 5"
+        " AND compaction = {'class': 'LeveledCompactionStrategy', 'log_all': true}"
     )
     (warning,) = created.response_future.warnings
-    assert warning.endswith(
-        "no effect in tabletdb: allow_auto_snapshot, compaction.class, compaction.enabled"
-    )
+    assert warning.endswith("no effect in tabletdb: compaction.class, compaction.log_all, crc_check_chance")
     assert not session.execute("ALTER TABLE t WITH default_time_to_live = 5").response_future.warnings
     altered = session.execute(f"ALTER KEYSPACE {keyspace} WITH durable_writes = false")
     assert "durable_writes" in altered.response_future.warnings[0]
     description = session.execute("DESCRIBE TABLE t").one().create_statement
-    assert "allow_auto_snapshot = true /* no effect */" in description
+    assert "crc_check_chance = 0.5 /* no effect */" in description
     assert "gc_grace_seconds = 5\n" in description
+
+
+@pytest.mark.parametrize(
+    ("option", "shown_text", "unsupported_text"),
+    [
+        ("allow_auto_snapshot = true", "allow_auto_snapshot = false", "allow_auto_snapshot = true"),
+        ("incremental_backups = 'yes'", "incremental_backups = false", "incremental_backups = true"),
+        (
+            "compaction = {'class': 'SizeTieredCompactionStrategy', 'enabled': 'FALSE'}",
+            "compaction = {",
+            "compaction = {'enabled': 'false', ",
+        ),
+    ],
+    ids=["snapshot", "backups", "compaction"],
+)
+def test_an_unsupported_value_is_refused_and_never_shown(
+    session, keyspace, option, shown_text, unsupported_text
+):
+    session.execute("CREATE TABLE t (k int PRIMARY KEY)")
+    for statement in ("CREATE TABLE u (k int PRIMARY KEY)", "ALTER TABLE t"):
+        with pytest.raises(ConfigurationException, match=r"must be (true|false): "):
+            session.execute(f"{statement} WITH {option}")
+    description = session.execute("DESCRIBE TABLE t").one().create_statement
+    session.execute("DROP TABLE t")
+    assert shown_text in description
+    imported = session.execute(description.replace(shown_text, unsupported_text))
+    assert option.split()[0] in imported.response_future.warnings[0]
+    assert session.execute("DESCRIBE TABLE t").one().create_statement == description
 
 
 def test_a_repeated_option_key_is_refused(session, keyspace):

@@ -2,8 +2,11 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
+from cassandra import RequestExecutionException
+from cassandra.cluster import NoHostAvailable
 
 from tests.integration.conftest import open_session
 from tools.local_cluster import BINARY, CommandError, kill_processes, pause_processes, wait_until
@@ -136,6 +139,65 @@ def test_etcd_is_rebuilt_from_the_nodes(start_cluster, tmp_path, has_image, is_r
     Table(cluster, "latest")
     table.append_and_check_rows()
     later_table.append_and_check_rows()
+
+
+def build_etcdctl_command(cluster) -> list[str]:
+    (etcd,) = cluster.get_etcd_members()
+    return [str(Path(f"/proc/{etcd['pid']}/exe").resolve().with_name("etcdctl")), "--endpoints", etcd["url"]]
+
+
+def save_etcd_snapshot(cluster, snapshot: Path) -> list[str]:
+    """Returns the command that restores the snapshot."""
+    (etcd,) = cluster.get_etcd_members()
+    etcdctl = build_etcdctl_command(cluster)
+    subprocess.run([*etcdctl, "snapshot", "save", snapshot], check=True)
+    arguments = Path(f"/proc/{etcd['pid']}/cmdline").read_text().split("\0")
+    options = [argument for argument in arguments if argument.startswith(("--name=", "--initial-"))]
+    return [*etcdctl, "snapshot", "restore", str(snapshot), "--data-dir", etcd["data_directory"], *options]
+
+
+def test_removed_node_takes_no_write_after_a_snapshot_restore(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, shard_count=1)
+    cluster.run("balancer", "pause")
+    table = Table(cluster, replication_factor=1)
+    cluster.add_nodes(1)
+    cluster.kill_nodes("node1")
+    restore_command = save_etcd_snapshot(cluster, tmp_path / "snapshot")
+    cluster.run("node", "remove", "node1", "--accept-data-loss")
+    cluster.stop()
+    replace_directory(cluster.get_etcd_members()[0]["data_directory"])
+    subprocess.run(restore_command, check=True)
+
+    cluster.restart_nodes("node1")
+    with open_session(cluster) as session, pytest.raises((NoHostAvailable, RequestExecutionException)):
+        session.execute(f"INSERT INTO {table.name} (key) VALUES (-1) USING TIMEOUT 500ms")
+    assert "restored from a snapshot" in cluster.run("status")["metadata_freeze_reason"]
+
+    cluster.restart_nodes("node2")
+    wait_until(lambda: not cluster.get_nodes()[0].is_running(), "the removed node has stopped")
+    assert cluster.run("metadata", "rebuild")["was_frozen"]
+    cluster.add_nodes(1)
+    cluster.stop()
+    cluster.restart_nodes("node2")
+    assert cluster.run("status")["metadata_freeze_reason"] == ""
+
+
+def test_snapshot_restore_that_running_nodes_have_verified_freezes_no_start(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, shard_count=1)
+    for rate in range(50):  # Raises the revision far above the Raft index of a restored etcd.
+        cluster.run("throttle", "--upload", rate)
+    read_command = [*build_etcdctl_command(cluster), "get", "tabletdb/recovery/raft_offset"]
+    old_offset = subprocess.check_output(read_command)
+    restore_command = save_etcd_snapshot(cluster, tmp_path / "snapshot")
+    (etcd,) = cluster.get_etcd_members()
+    kill_processes([etcd["pid"]])
+    replace_directory(etcd["data_directory"])
+    subprocess.run(restore_command, check=True)
+    cluster.restart_nodes()
+    wait_until(lambda: subprocess.check_output(read_command) != old_offset, "the nodes accept the restore")
+    cluster.kill_nodes()
+    cluster.restart_nodes("node1")
+    assert cluster.run("status")["metadata_freeze_reason"] == ""
 
 
 def test_restart_with_other_shard_counts(start_cluster):

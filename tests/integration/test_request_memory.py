@@ -50,8 +50,11 @@ def bind_short_values_of_a_wide_type(session, client, _node):
     session.execute("ALTER TABLE k.t ADD readings frozen<list<readings>>")
     value = struct.pack(">i", 60_000) + encode_bytes(struct.pack(">i", -1)) * 60_000
     parameters = struct.pack(">HBH", 1, 1, 1) + encode_bytes(value)
+    client.exchange_frame(encode_query("UPDATE k.t SET readings = ? WHERE p = 1 AND c = 1", parameters))
+    # Only a partition key gains the omitted fields.
+    session.execute("CREATE TABLE k.keyed (readings frozen<list<readings>> PRIMARY KEY)")
     client.expect_error(
-        encode_query("UPDATE k.t SET readings = ? WHERE p = 1 AND c = 1", parameters), INVALID, "limit"
+        encode_query("INSERT INTO k.keyed (readings) VALUES (?)", parameters), INVALID, "limit"
     )
 
 

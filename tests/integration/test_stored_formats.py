@@ -1,5 +1,6 @@
 """This build opens the data directories, etcd records and backups of every format version."""
 
+import fcntl
 import hashlib
 import json
 import tarfile
@@ -15,12 +16,15 @@ FORMAT_VERSIONS = [1]
 
 
 @pytest.fixture(params=FORMAT_VERSIONS)
-def directory(request, tmp_path):
+def directory(request, tmp_path, tmp_path_factory):
     with tarfile.open(REPOSITORY / f"tests/formats/version-{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     path = tmp_path / "cluster/cluster.json"
     path.write_text(path.read_text().replace(DIRECTORY_PLACEHOLDER, str(path.parent)))
-    return tmp_path
+    # The stored cluster has fixed addresses, so only one worker can run it at a time.
+    with (tmp_path_factory.getbasetemp().parent / "stored-cluster.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield tmp_path
 
 
 def sort_rows(rows):
@@ -66,6 +70,12 @@ def test_stored_table_keeps_its_prepared_ids_until_it_is_created_again(directory
             assert session.prepare(text).query_id == released_id
             session.execute(f"TRUNCATE {KEYSPACE}.cargo")
             assert session.prepare(text).query_id == released_id
+            copy_text = f"SELECT k FROM {KEYSPACE}.positions LIMIT ?"
+            copy_id = session.prepare(copy_text).query_id
+            definition = session.execute(f"DESCRIBE TABLE {KEYSPACE}.positions").one().create_statement
+            session.execute(f"DROP TABLE {KEYSPACE}.positions")
+            session.execute(definition)
+            assert session.prepare(copy_text).query_id == copy_id
             session.execute(f"DROP TABLE {KEYSPACE}.cargo")
             session.execute(f"CREATE TABLE {KEYSPACE}.cargo (k float PRIMARY KEY)")
             assert session.prepare(text).query_id != released_id

@@ -2,13 +2,13 @@
 
 import contextlib
 import os
-import subprocess
+import shutil
 
 import pytest
 
 from tests.integration.conftest import run_checked_cluster
 from tests.integration.test_backup import list_backups, wait_until_state
-from tests.integration.test_backup_hung_mount import hang_mount_during_backup
+from tests.integration.test_backup_deletion import mount_ext4_location
 from tests.integration.test_commands import create_rows
 from tests.integration.test_full_disks import fill_file_system
 from tests.integration.test_recovery import replace_directory
@@ -57,20 +57,6 @@ def test_a_backup_continues_after_a_loss_of_etcd(tmp_path, start_cluster, connec
     check_completion(cluster, tmp_path / "backups", job)
 
 
-@pytest.mark.known_bug("K134")
-def test_a_backup_does_not_wait_for_the_marker_of_a_failed_deletion(tmp_path, start_cluster, connect):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    create_rows(connect(cluster), replication_factor=1)
-    location = tmp_path / "backups"
-    backup = cluster.run("backup", "create", location)
-    run_privileged("mount", "--bind", "-o", "ro", location / "files", location / "files")
-    deletion = cluster.run("backup", "delete", location, backup["id"], "--detach")
-    wait_until(lambda: "Read-only" in cluster.run("backup", "status", deletion["id"])["message"], "it fails")
-    cluster.run("backup", "cancel", deletion["id"])
-    run_privileged("umount", "--lazy", location / "files")
-    check_completion(cluster, location, cluster.run("backup", "create", location, "--detach"))
-
-
 @pytest.mark.known_bug("K17")
 def test_a_backup_is_kept_for_a_cluster_that_cannot_write_a_lease(tmp_path, start_cluster, connect):
     source, target = (start_cluster(node_count=1, shard_count=1) for _ in range(2))
@@ -89,47 +75,55 @@ def test_a_backup_is_kept_for_a_cluster_that_cannot_write_a_lease(tmp_path, star
     check_promise(list_backups(source, location), "a backup was deleted during its restore")
 
 
-@pytest.mark.known_bug("backup-reads-ignore-throttle")
-def test_the_throttle_limits_the_reads_of_reused_objects(tmp_path, start_cluster, connect):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    create_rows(connect(cluster), replication_factor=1)
-    total_bytes = cluster.run("backup", "create", tmp_path / "backups")["total_bytes"]
-    assert total_bytes > 100
-    cluster.run("throttle", "--upload", 1)
-    job = None
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        job = cluster.run("backup", "create", tmp_path / "backups", timeout_seconds=60)
-    check_promise(job is None, f"a backup read {total_bytes} bytes within 60 s at a limit of 1 byte/s")
-
-
-@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
-@pytest.mark.known_bug("backup-hung-mount-has-no-message")
-def test_a_job_names_its_hung_mount(tmp_path, start_cluster, connect):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    create_rows(connect(cluster), replication_factor=1)
-    with hang_mount_during_backup(cluster, tmp_path / "backups") as job:
-
-        def get_message():
-            return cluster.run("backup", "status", job["id"])["message"]
-
-        with contextlib.suppress(TimeoutError):
-            wait_until(get_message, "the job has a message", 20)
-        check_promise(get_message(), "the job names no cause after 20 s")
-
-
-@pytest.mark.known_bug("unreadable-object-stalls-jobs")
-def test_a_verification_fails_on_an_object_that_stays_unreadable(tmp_path, start_cluster, connect):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    create_rows(connect(cluster), replication_factor=1)
-    cluster.run("backup", "create", tmp_path / "backups")
-    stored_file = next(tmp_path.glob("backups/files/*"))
-    stored_file.unlink()
-    stored_file.mkdir()  # It is still listed, but every read fails.
-    job = cluster.run("backup", "verify", tmp_path / "backups", "--detach")
-
-    def has_failed():
-        return cluster.run("backup", "status", job["id"])["state"] == "failed"
-
+@pytest.mark.known_bug("deletion-waits-for-foreign-backup")
+def test_a_deletion_frees_files_while_another_cluster_prepares_a_backup(tmp_path, start_cluster, connect):
+    cluster, other = (start_cluster(node_count=count, shard_count=1) for count in (1, 2))
+    for current in (cluster, other):
+        create_rows(connect(current), replication_factor=1)
+    location = tmp_path / "backups"
+    backup = cluster.run("backup", "create", location)
+    stored_files = list(location.glob("files/*"))
+    assert stored_files
+    other.kill_nodes("node2")
+    other_backup = other.run("backup", "create", location, "--detach")
+    cluster.run("backup", "delete", location, backup["id"], "--detach")
     with contextlib.suppress(TimeoutError):
-        wait_until(has_failed, "the verification fails", 45)
-    check_promise(has_failed(), "the verification has not failed after 45 s")
+        wait_until(lambda: not any(map(os.path.exists, stored_files)), "the files are deleted", 3)
+    assert other.run("backup", "status", other_backup["id"])["state"] == "preparing"
+    check_promise(not any(map(os.path.exists, stored_files)), "the files of the deleted backup remain")
+
+
+@pytest.mark.known_bug("old-full-location-refuses-deletion")
+def test_the_first_deletion_on_a_full_volume_of_an_earlier_release_starts(tmp_path, start_cluster, connect):
+    location = mount_ext4_location(tmp_path)
+    cluster = start_cluster(node_count=1, shard_count=1)
+    create_rows(connect(cluster), replication_factor=1)
+    backup = cluster.run("backup", "create", location)
+    shutil.rmtree(location / "fences")
+    fill_file_system(location.parent / "filler")
+    try:
+        cluster.run("backup", "delete", location, backup["id"], "--detach")
+    except CommandError as error:
+        check_promise("No space left" not in str(error), str(error))
+        raise
+
+
+@pytest.mark.known_bug("cancelled-backup-blocks-full-volume")
+def test_a_deletion_on_a_full_volume_frees_the_files_of_a_failed_backup(tmp_path, start_cluster, connect):
+    location = mount_ext4_location(tmp_path)
+    cluster = start_cluster(node_count=1, shard_count=1)
+    create_rows(connect(cluster), replication_factor=1)
+    backup = cluster.run("backup", "create", location)
+    (location / "deletions").mkdir()  # As after an earlier deletion.
+    stored_file = next(location.glob("files/*"))
+    for index in range(600):  # The files that a cancelled backup leaves.
+        stored_file.with_stem(f"{index:032x}").touch()
+    fill_file_system(location.parent / "filler")
+    deletion = cluster.run("backup", "delete", location, backup["id"], "--detach")
+
+    def has_ended_or_stalled():
+        deletion.update(cluster.run("backup", "status", deletion["id"]))
+        return deletion["state"] == "complete" or "No space left" in deletion["message"]
+
+    wait_until(has_ended_or_stalled, "the deletion ends or waits for space")
+    check_promise(deletion["state"] == "complete", deletion["message"])

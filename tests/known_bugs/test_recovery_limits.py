@@ -2,23 +2,22 @@
 
 import shutil
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from cassandra import OperationTimedOut, RequestExecutionException
 from cassandra.cluster import NoHostAvailable
 
-from tests.integration.admin_http import send_request
 from tests.integration.test_commands import ROW_COUNT, create_rows
 from tests.integration.test_node_commands import list_replica_nodes
-from tests.integration.test_recovery import replace_directory
+from tests.integration.test_recovery import replace_directory, save_etcd_snapshot
 from tests.known_bugs.promise import check_promise
 from tools.local_cluster import (
     CommandError,
     build_server_command,
     kill_processes,
     pause_processes,
-    wait_until,
 )
 
 
@@ -91,42 +90,6 @@ def test_rollback_of_etcd_and_all_disks(start_cluster, connect, tmp_path):
     check_row_count(connect(cluster))
 
 
-@pytest.mark.known_bug("K22", is_race=True)
-def test_rollback_to_before_the_creation_of_a_table(start_cluster, connect, tmp_path):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    session = connect(cluster)
-    session.execute(
-        "CREATE KEYSPACE fleet WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}"
-    )
-    (node,) = cluster.get_nodes()
-    image = create_image(node.pid, node.data_directory, tmp_path / "image")
-    session.execute("CREATE TABLE fleet.trucks (id int PRIMARY KEY)")
-    kill_etcd(cluster)
-    append_rows(session)
-    cluster.kill_nodes()
-    replace_directory(node.data_directory, image)
-    if "was rolled back" not in get_start_error(cluster):
-        check_row_count(connect(cluster), ROW_COUNT)
-
-
-@pytest.mark.known_bug("K21")
-def test_records_that_diverge_after_a_restore_of_etcd(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=2, shard_count=1)
-    cluster.kill_nodes("node2")
-    etcd_image = create_etcd_image(cluster, tmp_path)
-    cluster.run("throttle", "--stream", 1000)
-    cluster.kill_nodes()
-    cluster.restart_nodes("node1")  # Saves the records.
-    restore_etcd(cluster, etcd_image)
-    cluster.restart_nodes("node2")
-    cluster.run("throttle", "--stream", 2000)
-    cluster.restart_nodes()
-    cluster.run("metadata", "rebuild")
-    responses = {send_request(node, "/v1/throttle", {}) for node in cluster.get_nodes()}
-    assert {status for status, _ in responses} == {200}
-    check_promise(all("2000" in body for _, body in responses), f"the last change is lost: {responses}")
-
-
 @pytest.mark.known_bug("N7")
 def test_removed_node_starts_alone_after_a_restore_of_etcd(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2, shard_count=1)
@@ -140,59 +103,67 @@ def test_removed_node_starts_alone_after_a_restore_of_etcd(start_cluster, tmp_pa
     assert "was removed" in error
 
 
-@pytest.mark.known_bug("N62")
-def test_node_is_rolled_back_by_one_boot_together_with_etcd(start_cluster, connect, tmp_path):
-    cluster = start_cluster(shard_count=1)
-    create_rows(connect(cluster))
-    cluster.kill_nodes("node1")
-    directory = cluster.get_nodes()[0].data_directory
-    image = shutil.copytree(directory, tmp_path / "image")
-    etcd_image = create_etcd_image(cluster, tmp_path)
-    cluster.restart_nodes()
-    cluster.kill_nodes("node3")
-    cluster.restart_nodes()  # Saves the records.
-    cluster.kill_nodes("node3")
-    append_rows(connect(cluster))
-    restore_etcd(cluster, etcd_image)
-    replace_directory(directory, image)
-    cluster.restart_nodes("node1")
-    cluster.restart_nodes("node3")
-    check_row_count(connect(cluster))
-
-
-@pytest.mark.known_bug("N9")
-def test_rollback_after_an_accepted_loss_and_a_wipe_of_etcd(start_cluster, connect, tmp_path):
+@pytest.mark.known_bug("N7", is_race=True)
+def test_removed_node_that_never_stopped_resumes_after_a_restore_of_etcd(start_cluster, connect, tmp_path):
     cluster = start_cluster(node_count=2, shard_count=1)
     cluster.run("balancer", "pause")
     create_rows(connect(cluster), replication_factor=1)
+    restore_command = save_etcd_snapshot(cluster, tmp_path / "snapshot")
+    with pause_processes([cluster.get_nodes()[1].pid]):
+        # No connection may deliver the removal later.
+        cluster.kill_nodes("node1")
+        kill_etcd(cluster)
+        cluster.restart_nodes("node1")
+        cluster.run("node", "remove", "node2", "--accept-data-loss")
+        cluster.kill_nodes("node1")
+        kill_etcd(cluster)
+        replace_directory(cluster.get_etcd_members()[0]["data_directory"])
+        subprocess.run(restore_command, check=True)
+    cluster.restart_nodes("node2")
+    session = connect(cluster)
+    for key in range(10):
+        with suppress(NoHostAvailable, OperationTimedOut, RequestExecutionException):
+            session.execute("INSERT INTO fleet.trucks (id) VALUES (%s)", [key])
+            check_promise(False, "the removed node has acknowledged a write")
 
-    def move_tablets(source, destination):
-        for index, nodes in enumerate(list_replica_nodes(cluster)):
-            if nodes == [source]:
-                cluster.run(
-                    "tablet", "move", "fleet.trucks", f"1-{index}", "--from", source, "--to", destination
-                )
-        wait_until(lambda: list_replica_nodes(cluster) == [[destination]] * 2, "the moves have committed")
 
-    move_tablets("node2", "node1")
-    node = cluster.get_nodes()[0]
-    command = [*build_server_command(node.read_settings()), "--accept-rollback"]
-    image = create_image(node.pid, node.data_directory, tmp_path / "image")
-    move_tablets("node1", "node2")
+@pytest.mark.known_bug("K21")
+def test_both_halves_alter_a_table_around_an_image_of_etcd(start_cluster, connect, tmp_path):
+    cluster = start_cluster(node_count=2, shard_count=1)
+    create_rows(connect(cluster), replication_factor=2)
     cluster.kill_nodes("node2")
-    cluster.add_nodes(1)
-    cluster.run("node", "replace", "node2", "--with", "node3", "--accept-data-loss")
-    cluster.kill_nodes()
-    cluster.restart_nodes("node1", "node3")  # Saves the records.
-    restore_etcd(cluster, None)
-    cluster.restart_nodes("node1", "node3")
-    cluster.run("metadata", "rebuild")
-    cluster.kill_nodes()
-    replace_directory(node.data_directory, image)
-    check_start(command, "serves CQL")
-    cluster.restart_nodes("node1", "node3")
-    wait_until(lambda: not (node.data_directory / "rolled-back").exists(), "the recovery has ended")
-    check_row_count(connect(cluster), ROW_COUNT)
+    etcd_image = create_etcd_image(cluster, tmp_path)
+    connect(cluster).execute("ALTER TABLE fleet.trucks WITH comment = 'first'")
+    cluster.stop()
+    replace_directory(cluster.get_etcd_members()[0]["data_directory"], etcd_image)
+    cluster.restart_nodes("node2")
+    session = connect(cluster)
+    session.execute("ALTER TABLE fleet.trucks WITH gc_grace_seconds = 1000")
+    cluster.restart_nodes()
+    assert "table fleet.trucks" in cluster.run("metadata", "rebuild")["diverged_records"]
+    table = session.execute("SELECT * FROM system_schema.tables WHERE keyspace_name = 'fleet'").one()
+    options = (table.comment, table.gc_grace_seconds)
+    check_promise(options == ("first", 1000), f"comment and gc_grace_seconds are {options}")
+
+
+@pytest.mark.known_bug("K21")
+def test_one_half_writes_to_a_table_whose_drop_etcd_has_lost(start_cluster, connect, tmp_path):
+    cluster = start_cluster(node_count=2, shard_count=1)
+    create_rows(connect(cluster), replication_factor=2)
+    cluster.kill_nodes("node2")
+    etcd_image = create_etcd_image(cluster, tmp_path)
+    connect(cluster).execute("DROP TABLE fleet.trucks")
+    cluster.stop()
+    replace_directory(cluster.get_etcd_members()[0]["data_directory"], etcd_image)
+    cluster.restart_nodes("node2")
+    session = connect(cluster)
+    session.execute("ALTER TABLE fleet.trucks WITH consistency_floor = 'ONE'")
+    append_rows(session)
+    cluster.restart_nodes()
+    assert "table fleet.trucks" in cluster.run("metadata", "rebuild")["diverged_records"]
+    table = session.execute("SELECT * FROM system_schema.tables WHERE keyspace_name = 'fleet'").one()
+    check_promise(table, "the earlier DROP TABLE has deleted the later rows")
+    check_row_count(session)
 
 
 @pytest.mark.known_bug("K83")

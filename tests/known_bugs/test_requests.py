@@ -4,7 +4,6 @@ import contextlib
 import os
 import shutil
 import signal
-import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,12 +13,9 @@ from cassandra.cluster import EXEC_PROFILE_DEFAULT, ExecutionProfile, NoHostAvai
 from cassandra.policies import RoundRobinPolicy
 from cassandra.query import SimpleStatement
 
-from tests.integration.cql_frames import connect_raw_client, encode_bytes, encode_query
 from tests.integration.test_cql_schema_changes import create_keyspace, execute_all
-from tests.integration.test_stored_formats import directory  # noqa: F401
 from tests.known_bugs.promise import check_promise
-from tools.format_fixture.rows import KEYSPACE
-from tools.local_cluster import LocalCluster, kill_processes, open_driver_session, pause_processes, wait_until
+from tools.local_cluster import kill_processes, open_driver_session, pause_processes, wait_until
 
 ONE_TABLET = "tablets = {'initial_count': 1}"
 
@@ -117,82 +113,6 @@ def test_an_append_is_applied_once_if_its_connection_is_lost(start_keyspace):
             cluster.kill_nodes(coordinator.name)
         wait_until(lambda: outcomes, "the append ends")
     check_promise(read_lists() != [[1, 1]], "one append has added two elements")
-
-
-@pytest.mark.known_bug("K38")
-def test_a_prepared_value_keeps_the_type_of_an_added_field(start_keyspace):
-    _, session = start_keyspace()
-    schema = ["CREATE TYPE cargo (a int)", "CREATE TABLE t (p int PRIMARY KEY, v frozen<cargo>)"]
-    execute_all(session, *schema, "ALTER TYPE cargo ADD b int")
-    insert = session.prepare("INSERT INTO t (p, v) VALUES (1, ?)")
-    execute_all(session, "DROP TABLE t", "DROP TYPE cargo", *schema, "ALTER TYPE cargo ADD b float")
-    try:
-        session.execute(insert, [(1, 42)])
-    except DriverException:
-        return
-    value = session.execute("SELECT v.b FROM t").one()[0]
-    check_promise(value == 42, f"42 was stored as {value}")
-
-
-@pytest.mark.known_bug("K38")
-def test_a_prepared_statement_survives_an_identical_copy_of_an_altered_type(start_keyspace):
-    _, session = start_keyspace()
-    table = "CREATE TABLE t (p int PRIMARY KEY, v frozen<cargo>)"
-    execute_all(session, "CREATE TYPE cargo (a int)", "ALTER TYPE cargo ADD b int", table)
-    insert = session.prepare("INSERT INTO t (p, v) VALUES (1, ?)")
-    execute_all(session, "DROP TABLE t", "DROP TYPE cargo", "CREATE TYPE cargo (a int, b int)", table)
-    check_promise(
-        session.prepare(insert.query_string).query_id == insert.query_id, "the statement has another id"
-    )
-
-
-@pytest.mark.known_bug("K38")
-def test_a_prepared_statement_survives_a_copy_of_a_table_from_format_version_1(directory):  # noqa: F811
-    text = f"SELECT k FROM {KEYSPACE}.positions LIMIT ?"
-    with LocalCluster(directory / "cluster") as cluster:
-        cluster.restart_nodes()
-        with open_driver_session(cluster.get_nodes()) as session:
-            first_id = session.prepare(text).query_id
-            definition = session.execute(f"DESCRIBE TABLE {KEYSPACE}.positions").one().create_statement
-            execute_all(session, f"DROP TABLE {KEYSPACE}.positions", definition)
-            check_promise(session.prepare(text).query_id == first_id, "the statement has another id")
-
-
-@pytest.mark.known_bug("K46")
-def test_a_varint_key_keeps_its_bytes(start_keyspace):
-    cluster, session = start_keyspace()
-    session.execute("CREATE TABLE t (p int, c varint, PRIMARY KEY (p, c))")
-    with connect_raw_client(cluster.get_nodes()[0]) as client:
-        parameters = struct.pack(">HBH", 1, 1, 1) + encode_bytes(b"\xff\x80")
-        client.exchange_frame(encode_query("INSERT INTO fleet.t (p, c) VALUES (1, ?)", parameters))
-    key = session.execute("SELECT varint_as_blob(c) FROM t").one()[0]
-    check_promise(key == b"\xff\x80", f"the key ff80 is read as {key.hex()}")
-
-
-@pytest.mark.known_bug("K47")
-def test_a_short_bound_tuple_gains_no_null_fields(start_keyspace):
-    cluster, session = start_keyspace()
-    session.execute("CREATE TABLE t (p int PRIMARY KEY, v tuple<set<int>, int>)")
-    value = encode_bytes(encode_bytes(struct.pack(">i", 0)))
-    with connect_raw_client(cluster.get_nodes()[0]) as client:
-        parameters = struct.pack(">HBH", 1, 1, 1) + value
-        client.exchange_frame(encode_query("INSERT INTO fleet.t (p, v) VALUES (1, ?)", parameters))
-        result = client.exchange_frame(encode_query("SELECT v FROM fleet.t"))
-    check_promise(result.endswith(value), f"the value {value.hex()} is read as {result[-16:].hex()}")
-
-
-@pytest.mark.known_bug("N33", is_race=True)
-def test_one_row_with_many_slow_selectors_delays_no_other_request(start_keyspace):
-    cluster, session = start_keyspace()
-    execute_all(session, "CREATE TABLE t (p int PRIMARY KEY)", "INSERT INTO t (p) VALUES (1)")
-    selectors = ", ".join(["count(p + (decimal) 1e19990)"] * 1000)
-    with connect_raw_client(cluster.get_nodes()[0]) as client:
-        client.connection.settimeout(150)
-        client.connection.sendall(encode_query(f"SELECT {selectors} FROM fleet.t WHERE p = 1", stream=1))
-        time.sleep(0.5)
-        client.connection.sendall(encode_query("SELECT p FROM fleet.t WHERE p = 1", stream=2))
-        streams = [client.receive_frame()[0] for _ in range(2)]
-    check_promise(streams == [2, 1], "a read of one row waited for seconds of decimal arithmetic")
 
 
 @pytest.mark.known_bug("K67")

@@ -318,6 +318,26 @@ TEST(CatchUp, FollowsASplitAndSendsEachRowOnce) {
   EXPECT_NEAR(traffic.sent_bytes, 30 * partition_count * 600, 30 * partition_count * 100);
 }
 
+TEST(CatchUp, AConcurrentRepairReturnsOnlyOnceTheReplicaHasEveryRow) {
+  for (const bool is_released_first : {false, true}) {
+    ReplicatedTable table({.target_tablet_bytes = gibibyte});
+    table.cluster.crash_node(2);
+    table.append_rows(30);
+    table.cluster.restart_node(2);
+    table.set_catch_up_held(2, true);
+    table.run_for(5s);
+    ASSERT_GT(table.cluster.get_hit_counts()["repair.catch_up.before_pull"], 0);
+    ASSERT_TRUE(table.read_local_rows(2) != table.expected);
+    table.set_catch_up_held(2, !is_released_first);
+    table.repair();
+    EXPECT_TRUE(table.read_local_rows(2) == table.expected);
+    table.set_catch_up_held(2, false);
+    table.run_for(5s);
+    EXPECT_TRUE(list_lagging_nodes(table.cluster).empty());
+    EXPECT_EQ(table.repair(), 0);
+  }
+}
+
 TEST(CatchUp, DoesNotBringBackARowThatWasDeletedAndPurgedSince) {
   ReplicatedTable table({.gc_grace = 0s});
   table.cluster.crash_node(2);

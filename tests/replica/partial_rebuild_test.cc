@@ -185,6 +185,25 @@ TEST_F(PartialRebuild, KeepsTheIntactDataIfASecondReplicaIsLost) {
   expect_rebuilt(0);
 }
 
+TEST_F(PartialRebuild, LongReadErrorsDuringTheLossOfASecondReplicaLoseNoRow) {
+  write_rows({0, 1}, 20);
+  simulation::SimulatedDisk& disk = cluster.get_disk(get_node(0));
+  disk.set_fault_hook([unreadable_path = flush_slot(0)](std::string_view operation, const std::string& path) {
+    return operation == "read" && path == unreadable_path ? make_error(ErrorCode::io, "injected")
+                                                          : Result<>();
+  });
+  cluster.replace_disk(get_node(1));
+  cluster.restart_node(get_node(1));
+  detect_damage(0);
+  ASSERT_TRUE(wait_until([&] { return get_replica(0)->is_corrupt(); }));
+  cluster.get_simulation().run_for(30s);
+  disk.set_fault_hook([](std::string_view, const std::string&) { return Result<>(); });
+  expect_rebuilt(0);
+  ASSERT_TRUE(wait_until([&] { return read_tablet().has_only_voters(); }));
+  cluster.crash_node(get_node(0));
+  EXPECT_TRUE(cluster.read_all_rows(schema) == expected_rows);
+}
+
 TEST_F(PartialRebuild, TwoReplicasWithDisjointDamageNeedNoOperator) {
   write_rows({0, 1}, 1);
   corrupt_file(0, flush_slot(0));

@@ -232,6 +232,21 @@ TEST(MajorCompaction, ThatIsRequestedDuringTheHandoffRunsAtTheDestination) {
                              "storage.compaction.major.before_publish"));
 }
 
+TEST(MajorCompaction, StaysPendingAfterARestartOfTheDestination) {
+  for (const MovePoint& point :
+       {MovePoint{"replica.transfer.before_attach"}, MovePoint{"replica.move.before_commit"}}) {
+    Scenario scenario;
+    scenario.cluster.update_cluster([](auto& cluster) { cluster.is_compaction_paused = true; });
+    const MoveId move = scenario.hold_move(point);
+    scenario.find_replica(scenario.origin)->request_major_compaction();
+    scenario.release_move(point);
+    scenario.finish_move(move);
+    scenario.run_for(1s);
+    scenario.cluster.restart_node(scenario.destination_node);
+    EXPECT_TRUE(scenario.find_replica(scenario.read_tablet().replicas[0])->is_major_compaction_pending());
+  }
+}
+
 // R29
 TEST(PurgeHorizon, IsNotRaisedDuringAMoveOfAnyReplica) {
   Scenario scenario({.replication_factor = 3});

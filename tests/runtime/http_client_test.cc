@@ -1,6 +1,10 @@
 // HttpClient against a scripted HTTP server on the same shard.
+#include <array>
 #include <thread>
 
+#include <unistd.h>
+
+#include "runtime/scoped_timer.h"
 #include "runtime/task_group.h"
 #include "tests/runtime/environment.h"
 #include "tests/runtime/result_matchers.h"
@@ -62,6 +66,34 @@ class HttpClientTest : public testing::Test {
   std::stop_source stop_source;
   int connection_count = 0;
 };
+
+TEST_F(HttpClientTest, BlockedThreadOfTheBulkClientDelaysNoOtherRequest) {
+  // The thread blocks while it reads its certificate from this pipe.
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  const std::string path = fmt::format("/proc/self/fd/{}", pipe_ends[0]);
+  const auto bulk_listener = runtime.transport.listen({"127.0.0.1", 0}).value();
+  const HttpRequest bulk_request{.url = fmt::format("https://{}", bulk_listener->get_local_endpoint()),
+                                 .tls = TlsFiles{path, path, path}};
+  run(
+      [&]() -> Task<> {
+        TaskGroup tasks(runtime.executor);
+        tasks.spawn([&]() -> Task<> {
+          std::ignore = co_await machine->get_bulk_http_client().send(bulk_request, tasks.get_stop_token());
+        });
+        const auto bulk_connection = co_await bulk_listener->accept();
+        const ScopedTimer timer(runtime.executor, runtime.executor.get_deadline(20s),
+                                [&] { stop_source.request_stop(); });
+        EXPECT_TRUE(co_await send({}));
+        close(pipe_ends[1]);
+        co_await tasks.join();
+      },
+      [&](Connection& connection) -> Task<> {
+        co_await read_request(connection);
+        std::ignore = co_await connection.write(empty_response);
+      });
+  close(pipe_ends[0]);
+}
 
 TEST_F(HttpClientTest, ExchangesMethodsHeadersAndBodiesOnOneConnection) {
   const HttpRequest put{"PUT", "/key?part=1", {{"X-Name", "value"}}, Bytes(3 * mebibyte, '\0')};

@@ -1,5 +1,7 @@
+#include "balancer/decommission_check.h"
 #include "repair/range_repair.h"
 #include "tests/server/recovery_fixture.h"
+#include "topology/loss_markers.h"
 #include "topology/placement.h"
 
 namespace tabletdb::test {
@@ -40,6 +42,21 @@ class AcceptedRollbackTest : public RecoveryFixture {
     return repair::repair_range(*shard.coordinator, *shard.catalog, table_.id, {}, {});
   }
 
+  // As `tabletdb wait` does, also while the balancer is paused.
+  bool wait_until_balancer_settled() {
+    for (int attempt = 0; attempt < 1000; ++attempt) {
+      server::Shard& node = cluster_->get_shard(attempt % cluster_->get_node_count());
+      const auto status = cluster_->run_on_shard(node, [](server::Shard& shard) {
+        return shard.rpc->call(shard.rpc->get_local_address(), balancer::BalancerStatusRequest{});
+      });
+      if (status && status->is_leader && status->is_settled) {
+        return true;
+      }
+      run_for(20ms);
+    }
+    return false;
+  }
+
   void merge_halves(const topology::TabletRecord& lower, const topology::TabletRecord& upper) {
     const topology::TabletChange merge{lower, {topology::merge_tablets(lower, upper).value()}, upper};
     require(cluster_->run([&](server::Shard& shard) { return shard.catalog->change_tablets({merge}, {}); }));
@@ -52,6 +69,22 @@ class AcceptedRollbackTest : public RecoveryFixture {
       changes.back().replacements[0].is_data_loss_accepted = true;
     }
     require(cluster_->run([&](server::Shard& shard) { return shard.catalog->change_tablets(changes, {}); }));
+  }
+
+  // Two nodes, and one replica with flushed rows. Returns the index of its node.
+  std::size_t create_sole_replica() {
+    cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2, .shard_count = 1});
+    table_ = cluster_->create_table("rows", 1, 1);
+    write_new_rows();
+    const std::size_t index = cluster_->get_node_index(cluster_->list_tablets(table_.id)[0].replicas[0].node);
+    flush_shard(index, 0);
+    return index;
+  }
+
+  void damage_first_sstable(std::size_t node_index) {
+    auto paths = cluster_->get_disk(node_index).list_files("/data");
+    std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".sst"); });
+    cluster_->get_disk(node_index).flip_bit(paths.at(0), 0);
   }
 
   // Rolls every node back to before `change_topology`.
@@ -294,6 +327,266 @@ TEST_P(AcceptedRollbackTest, AnOrphanIsDeletedWhileOneOfThreeReplicasIsDown) {
   accept_rollback(source, image);
   EXPECT_TRUE(cluster_->get_simulation().run_until(
       [&] { return cluster_->get_shard(source).storage->list_replicas().empty(); }, 30s));
+}
+
+TEST_P(AcceptedRollbackTest, AnAcceptedLossSurvivesAWipeOfEtcd) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2, .shard_count = 1});
+  table_ = cluster_->create_table("rows", 1, 1);
+  write_new_rows();
+  const std::size_t source = cluster_->get_node_index(cluster_->list_tablets(table_.id)[0].replicas[0].node);
+  const DiskImage image = create_image(source);
+  cluster_->begin_move(table_.id, {}, 0, 1 - source);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  const NodeId replacement = cluster_->get_node_id(cluster_->add_node());
+  cluster_->crash_node(1 - source);
+  const auto replace_node = [&](topology::NodeRecord& node) -> Result<> {
+    node.state = topology::NodeState::removed;
+    node.is_data_loss_accepted = true;
+    node.replacement = replacement;
+    return {};
+  };
+  require(cluster_->run([&](server::Shard& shard) {
+    return shard.catalog->update_node(cluster_->get_node_id(1 - source), replace_node, {});
+  }));
+  run_for(30s);
+  ASSERT_EQ(cluster_->read_all_rows(table_).size(), 0);
+
+  cluster_->get_metadata_server().restore_snapshot({});
+  require(cluster_->run([](server::Shard& shard) {
+    return shard.rpc->call(shard.rpc->get_local_address(), topology::RebuildMetadataRequest{},
+                           {.timeout = 60s});
+  }));
+  accept_rollback(source, image);
+  run_for(10s);
+  EXPECT_EQ(cluster_->read_all_rows(table_), rows_);
+}
+
+TEST_P(AcceptedRollbackTest, AnUnrepairedReplicaPermitsNeitherDeletionNorRemoval) {
+  for (const std::uint32_t replication_factor : {2, 3}) {
+    create_cluster(replication_factor, replication_factor);
+    cluster_->add_node();
+    const std::array images{create_image(0), create_image(1)};
+    cluster_->restart_node(0);
+    cluster_->crash_node(0);
+    accept_rollback(1, images[1]);
+    const auto check_removal = [&](server::Shard& shard) {
+      topology::NodeRecord node = *shard.view.get_snapshot()->find_node(cluster_->get_node_id(0));
+      node.state = topology::NodeState::removed;
+      return balancer::check_decommission(*shard.view.get_snapshot(), {}, node);
+    };
+    EXPECT_THAT(get_error_message(cluster_->run(check_removal)), testing::HasSubstr("--accept-data-loss"));
+    cluster_->replace_disk(0, images[0]);
+    EXPECT_THAT(get_error_message(cluster_->try_restart_node(0)), testing::HasSubstr("is not repaired yet"));
+  }
+}
+
+TEST_P(AcceptedRollbackTest, TwoReplicasAreNotSettledBeforeTheirRepair) {
+  create_cluster(2, 2);
+  const DiskImage image = create_image(1);
+  accept_rollback(1, image);
+  ASSERT_TRUE(wait_until_balancer_settled());
+  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+    EXPECT_GT(tablet.repaired_version, 0);
+  }
+}
+
+TEST_P(AcceptedRollbackTest, ARaisedFloorIsNotSettledBeforeItsRepair) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam()});
+  table_ = cluster_->create_table("rows", 3, 2, {.consistency_floor = Consistency::one});
+  ASSERT_TRUE(wait_until_balancer_settled());
+  const auto raise_floor = [](topology::TableRecord& table) -> Result<> {
+    table.schema.options.consistency_floor = Consistency::quorum;
+    return {};
+  };
+  require(cluster_->run(
+      [&](server::Shard& shard) { return shard.catalog->update_table(table_.id, raise_floor, {}); }));
+  ASSERT_TRUE(wait_until_balancer_settled());
+  EXPECT_FALSE(cluster_->get_shard(0).view.get_snapshot()->find_table(table_.id)->is_floor_repair_due);
+}
+
+TEST_P(AcceptedRollbackTest, RowsOfAHalfThatHasMovedSinceAreKept) {
+  const std::size_t source = create_sole_replica();
+  const std::array images{create_image(0), create_image(1)};
+  cluster_->begin_split(table_.id, {});
+  ASSERT_TRUE(cluster_->run_until_settled());
+  cluster_->begin_move(table_.id, TabletRange().get_child(1), 0, 1 - source);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  for (int round = 0; round < 20; ++round) {
+    const topology::TabletRecord half = cluster_->list_tablets(table_.id).front();
+    require(cluster_->run(
+        [&](server::Shard& shard) { return shard.catalog->change_tablets({{half, {half}}}, {}); }));
+  }
+  accept_rollback(1 - source, images[1 - source]);
+  run_for(5s);
+  accept_data_loss();
+  run_for(30s);
+  accept_rollback(source, images[source]);
+  run_for(30s);
+  EXPECT_EQ(cluster_->read_all_rows(table_), rows_);
+}
+
+TEST_P(AcceptedRollbackTest, TheIntactFilesOfADamagedOrphanAreKept) {
+  const std::size_t source = create_sole_replica();
+  write_new_rows();
+  flush_shard(source, 0);
+  damage_first_sstable(source);
+  const std::array images{cluster_->get_disk(0).create_image(), cluster_->get_disk(1).create_image()};
+  damage_first_sstable(source);  // Restores the bit.
+  cluster_->begin_move(table_.id, {}, 0, 1 - source);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  crash_all_nodes();
+  for (const std::size_t index : {0, 1}) {
+    accept_rollback(index, images[index]);
+  }
+  run_for(5s);
+  accept_data_loss();
+  run_for(30s);
+  EXPECT_GE(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
+  EXPECT_TRUE(cluster_->run_until_settled());
+}
+
+TEST_P(AcceptedRollbackTest, QuartersThatHaveMergedTwiceSinceAreRebuilt) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .shard_count = 1});
+  table_ = cluster_->create_table("rows", 3, 1);
+  write_new_rows();
+  for (const TabletRange range : {TabletRange(), TabletRange().get_child(0), TabletRange().get_child(1)}) {
+    cluster_->begin_split(table_.id, range);
+    ASSERT_TRUE(cluster_->run_until_settled());
+  }
+  const DiskImage image = create_image(2);
+  for (const std::size_t index : {2, 0, 0}) {
+    const auto tablets = cluster_->list_tablets(table_.id);
+    merge_halves(tablets[index], tablets[index + 1]);
+    run_for(5s);
+  }
+  accept_rollback(2, image);
+  run_for(10s);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  EXPECT_EQ(cluster_->get_shard(2).storage->list_replicas().size(), 1);
+  cluster_->crash_node(0);
+  EXPECT_EQ(cluster_->read_all_rows(table_), rows_);
+}
+
+TEST_P(AcceptedRollbackTest, AnOrphanIsKeptIfItsSuccessorHasUndetectedDamage) {
+  const std::size_t source = create_sole_replica();
+  const DiskImage image = create_image(source);
+  cluster_->begin_move(table_.id, {}, 0, 1 - source);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  damage_first_sstable(1 - source);
+  accept_rollback(source, image);
+  run_for(10s);
+  ASSERT_EQ(cluster_->get_shard(source).storage->list_replicas().size(), 1);
+  accept_data_loss();
+  run_for(30s);
+  EXPECT_EQ(cluster_->read_all_rows(table_), rows_);
+}
+
+TEST_P(AcceptedRollbackTest, AnUnrepairedReplicaThatHasMovedPermitsNoDeletion) {
+  create_cluster(3, 3);
+  const std::size_t destination = cluster_->add_node();
+  const std::array images{create_image(0), create_image(1)};
+  cluster_->restart_node(0);
+  cluster_->crash_node(0);
+  accept_rollback(1, images[1]);
+  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+    const auto source =
+        std::ranges::find(tablet.replicas, cluster_->get_node_id(1), &topology::ReplicaLocation::node);
+    cluster_->begin_move(table_.id, tablet.range, source - tablet.replicas.begin(), destination);
+  }
+  run_for(10s);
+  ASSERT_EQ(count_local_rows(destination), rows_.size());
+  cluster_->replace_disk(0, images[0]);
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(0)), testing::HasSubstr("is not repaired yet"));
+}
+
+TEST_P(AcceptedRollbackTest, ARepairedReplicaCountsDuringTheRollbackOfAnother) {
+  create_cluster(3, 3);
+  accept_rollback(0, create_image(0));
+  ASSERT_TRUE(wait_until_balancer_settled());
+  cluster_->crash_node(2);
+  accept_rollback(1, create_image(1));
+  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+    EXPECT_FALSE(topology::is_rolled_back(tablet, cluster_->get_node_id(0)));
+    EXPECT_TRUE(topology::is_rolled_back(tablet, cluster_->get_node_id(1)));
+  }
+}
+
+TEST_P(AcceptedRollbackTest, ALowerFactorKeepsTheIntactFilesOfTheOnlyCopy) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2, .shard_count = 1});
+  table_ = cluster_->create_table("rows", 2, 1);
+  const DiskImage image = create_image(1);
+  for (int file_count = 0; file_count < 2; ++file_count) {
+    write_new_rows();
+    flush_shard(0, 0);
+  }
+  cluster_->crash_node(1);
+  damage_first_sstable(0);
+  SyncPoints& sync_points = cluster_->get_shard(0).runtime.sync_points;
+  sync_points.hold("replica.rebuild.before_fence");
+  accept_rollback(1, image);
+  ASSERT_TRUE(cluster_->get_simulation().run_until(
+      [&] { return sync_points.get_held_count("replica.rebuild.before_fence") > 0; }, 600s));
+  run_for(10s);  // The balancer learns of the damage.
+  const auto lower_factor = [](topology::KeyspaceRecord& keyspace) -> Result<> {
+    keyspace.replication_factor = 1;
+    return {};
+  };
+  require(cluster_->run([&](server::Shard& shard) {
+    return shard.catalog->update_keyspace(table_.keyspace, lower_factor, {});
+  }));
+  run_for(10s);
+  sync_points.release_all();
+  run_for(60s);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  EXPECT_EQ(cluster_->list_tablets(table_.id).front().replicas.size(), 1);
+  EXPECT_GE(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
+}
+
+TEST_P(AcceptedRollbackTest, TheIntactFilesOfAnOrphanWithABadSectorAreKept) {
+  const std::size_t source = create_sole_replica();
+  auto paths = cluster_->get_disk(source).list_files("/data");
+  std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".sst"); });
+  write_new_rows();
+  flush_shard(source, 0);
+  const std::array images{create_image(0), create_image(1)};
+  cluster_->begin_move(table_.id, {}, 0, 1 - source);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  crash_all_nodes();
+  accept_rollback(source, images[source]);
+  cluster_->get_disk(source).set_fault_hook(
+      [paths](std::string_view operation, const std::string& path) -> Result<> {
+        if (operation == "read" && path == paths.at(0)) {
+          return make_error(ErrorCode::io, "bad sector in {}", path);
+        }
+        return {};
+      });
+  accept_rollback(1 - source, images[1 - source]);
+  run_for(5s);
+  accept_data_loss();
+  run_for(120s);
+  EXPECT_GE(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
+  EXPECT_TRUE(cluster_->run_until_settled());
+}
+
+TEST_P(AcceptedRollbackTest, DISABLED_ADamagedParentOfASplitIsRebuilt) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .shard_count = 1});
+  table_ = cluster_->create_table("rows", 3, 1);
+  write_new_rows();
+  run_for(1s);
+  flush_shard(2, 0);
+  damage_first_sstable(2);
+  const DiskImage image = cluster_->get_disk(2).create_image();
+  damage_first_sstable(2);  // Restores the bit.
+  cluster_->begin_split(table_.id, {});
+  ASSERT_TRUE(cluster_->run_until_settled());
+  accept_rollback(2, image);
+  run_for(30s);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  cluster_->crash_node(0);
+  const auto read_table = [&](server::Shard& shard) { return read_rows(shard, table_); };
+  const auto rows = cluster_->run_on_shard(cluster_->get_shard(1), read_table);
+  ASSERT_TRUE(rows) << "the damaged parent was not replaced";
+  EXPECT_EQ(*rows, rows_);
 }
 
 }  // namespace

@@ -37,6 +37,26 @@ class ClonedDiskTest : public RecoveryFixture {
     }
   }
 
+  // Each of its two nodes has 20 MiB of replicas.
+  void create_filled_cluster() {
+    cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2, .shard_count = 1});
+    table_ = cluster_->create_table("rows", 2, 8, {.target_tablet_bytes = 8 * mebibyte});
+    for (std::int64_t key = 0; key < 320; ++key) {
+      for (Bytes& value = rows_[{key, 0}]; value.size() < 64 * kibibyte;) {
+        ByteWriter(value).write_little_endian(cluster_->get_simulation().get_random()());
+      }
+    }
+    cluster_->write_rows(table_, rows_);
+    run_for(5s);
+  }
+
+  std::size_t begin_replacement(std::uint64_t capacity_bytes) {
+    return cluster_->begin_add_node([=](auto& options) {
+      options.replaces = "node1";
+      options.disk_capacity_bytes = capacity_bytes;
+    });
+  }
+
   topology::NodeRecord get_node(NodeId node) {
     return *cluster_->get_shard(0).view.get_snapshot()->find_node(node);
   }
@@ -155,6 +175,51 @@ TEST_P(ClonedDiskTest, NewNodeTakesExactlyTheReplicasOfTheNodeThatItReplaces) {
     }
   }
   expect_rows_on_every_node();
+}
+
+TEST_P(ClonedDiskTest, ReplacementIsRefusedIfTheReplicasDoNotFit) {
+  create_filled_cluster();
+  cluster_->crash_node(1);
+  const std::size_t index = begin_replacement(16 * mebibyte);
+  ASSERT_THAT(get_error_message(cluster_->try_restart_node(index)), HasSubstr("would not fit"));
+  EXPECT_FALSE(get_node(cluster_->get_node_id(1)).is_removed());
+  cluster_->configure_node(index, [](auto& options) {
+    options.replaces = "node1";
+    options.disk_capacity_bytes = 32 * mebibyte;
+  });
+  cluster_->restart_node(index);
+  run_for(30s);
+  EXPECT_TRUE(cluster_->read_all_rows(table_) == rows_);
+}
+
+// A rebuild may fill 96.25% of the disk, and the logs and manifests take 2%.
+TEST_P(ClonedDiskTest, ReplacementNeedsSpaceForItsLogs) {
+  create_filled_cluster();
+  flush_shard(0, 0);
+  run_for(60s);
+  std::uint64_t live_bytes = 0;
+  for (const auto& replica : cluster_->get_shard(0).storage->list_replicas()) {
+    live_bytes += replica->get_live_bytes();
+  }
+  cluster_->crash_node(1);
+  const std::size_t index = begin_replacement(live_bytes * 100 / 95);
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(index)), HasSubstr("would not fit"));
+}
+
+TEST_P(ClonedDiskTest, ReplacementThatStartsBeforeItsPeersIsAcceptedOnlyIfTheReplicasFit) {
+  create_filled_cluster();
+  for (const bool has_space : {false, true}) {
+    crash_all_nodes();
+    const std::size_t index = begin_replacement((has_space ? 32 : 16) * mebibyte);
+    run_for(4s);
+    cluster_->restart_node(0);
+    run_for(60s);
+    ASSERT_EQ(get_node(cluster_->get_node_id(1)).is_removed(), has_space);
+    if (!has_space) {
+      EXPECT_THAT(cluster_->get_start_error(index).value_or(Error{}).message, HasSubstr("would not fit"));
+    }
+  }
+  EXPECT_TRUE(cluster_->read_all_rows(table_) == rows_);
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "repair/range_repair.h"
 #include "tests/server/recovery_fixture.h"
 
 namespace tabletdb::test {
@@ -388,6 +389,112 @@ TEST_P(DiskRecoveryTest, DecommissioningGoesOnAfterARestartWithAnEmptyDisk) {
   EXPECT_FALSE(cluster_->is_serving(2));
   cluster_->crash_node(0);
   expect_rows_on_every_node();
+}
+
+class RollbackWitnessTest : public DiskRecoveryTest {
+ protected:
+  // Stops all nodes. Only node 1 has the last rows, and only it knows that node 2 had them too.
+  void roll_back_without_etcd() {
+    create_cluster(3, 3);
+    old_id_ = cluster_->get_node_id(2);
+    cluster_->crash_node(0);
+    cluster_->set_metadata_reachable(2, false);
+    run_for(2s);
+    const Image image = create_image(2);
+    write_new_rows();
+    run_for(1s);
+    crash_all_nodes();
+    cluster_->set_metadata_reachable(2, true);
+    cluster_->replace_disk(2, image);
+  }
+
+  NodeId old_id_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RollbackWitnessTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(RollbackWitnessTest, WitnessThatHasRestartedRevealsTheImage) {
+  roll_back_without_etcd();
+  for (const std::size_t index : {0, 1, 2}) {
+    cluster_->restart_node(index);
+  }
+  expect_rebuild(old_id_);
+}
+
+TEST_P(RollbackWitnessTest, WitnessThatStartsLastStopsTheNode) {
+  roll_back_without_etcd();
+  cluster_->restart_node(0);
+  for (int round = 0; round < 3; ++round) {
+    cluster_->restart_node(2);
+    write_new_rows();
+  }
+  cluster_->restart_node(1);
+  expect_rows_on_every_node();
+  ASSERT_FALSE(cluster_->is_serving(2));
+  cluster_->restart_node(2);
+  expect_rebuild(old_id_);
+}
+
+TEST_P(RollbackWitnessTest, WitnessThatStartsAtTheSameTimeStopsTheNode) {
+  roll_back_without_etcd();
+  for (const std::size_t index : {0, 1, 2}) {
+    cluster_->begin_restart_node(index);
+  }
+  run_for(10s);
+  EXPECT_TRUE(!cluster_->is_serving(2) || cluster_->get_node_id(2) != old_id_);
+  expect_rows_on_every_node();
+}
+
+TEST_P(RollbackWitnessTest, WitnessDoesNotRevokeAnAcceptedRollback) {
+  roll_back_without_etcd();
+  cluster_->configure_node(2, [](auto& options) { options.accept_rollback = true; });
+  cluster_->restart_node(2);
+  cluster_->configure_node(2, [](auto& options) { options.accept_rollback = false; });
+  for (const std::size_t index : {0, 1, 2}) {
+    ASSERT_TRUE(cluster_->is_serving(2));
+    cluster_->restart_node(index);
+  }
+  EXPECT_EQ(cluster_->get_node_id(2), old_id_);
+}
+
+TEST_P(DiskRecoveryTest, ImageFromBeforeATableDoesNotCreateItsReplicasAgain) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 1});
+  const Image image = create_image(0);
+  table_ = cluster_->create_table("rows", 1, 8);
+  write_new_rows();
+  cluster_->replace_disk(0, image);
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(0)), HasSubstr("was rolled back"));
+}
+
+TEST_P(DiskRecoveryTest, NewTableTakesWritesIfEtcdFailsBeforeItsReplicasExist) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2});
+  SyncPoints& sync_points = cluster_->get_shard(0).runtime.sync_points;
+  sync_points.hold("replica.create.before_create");
+  table_ = cluster_->create_table("rows", 2, 2);
+  cluster_->get_metadata_server().set_available(false);
+  sync_points.release_all();
+  write_new_rows();
+  expect_rows_on_every_node();
+}
+
+TEST_P(DiskRecoveryTest, FilesThatAreFlushedBeforeARebuildDoNotCountAsRepaired) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .shard_count = 1});
+  table_ = cluster_->create_table("rows", 3, 1);
+  require(cluster_->run([&](server::Shard& shard) {
+    return repair::repair_range(*shard.coordinator, *shard.catalog, table_.id, {}, {});
+  }));
+  server::Shard& destination = cluster_->get_shard(cluster_->add_node());
+  destination.runtime.sync_points.hold("replica.rebuild.before_fence");
+  cluster_->crash_node(2);
+  set_node_state(cluster_->get_node_id(2), topology::NodeState::removed);
+  run_for(30s);
+  write_new_rows();
+  run_for(1s);
+  flush_shard(3, 0);
+  const auto snapshot =
+      require(destination.storage->list_replicas().at(0)->take_snapshot(storage::FileHolder::reader));
+  EXPECT_GE(snapshot.files.at(0).get_info().epoch,
+            cluster_->list_tablets(table_.id).front().repaired_version);
 }
 
 }  // namespace

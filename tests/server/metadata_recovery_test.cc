@@ -119,6 +119,8 @@ TEST_P(MetadataRecoveryTest, OutagesFreezeNothingAndListNothing) {
   EXPECT_GE(cluster_->get_hit_counts()["server.mirror_compared"], cluster_->get_node_count());
   EXPECT_EQ(cluster_->get_hit_counts()["topology.all_records_listed"], listing_count);
   EXPECT_FALSE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+  // One before it asks the peers, and one for the comparison with their records.
+  EXPECT_EQ(cluster_->get_hit_counts()["topology.all_records_listed"], listing_count + 2);
 }
 
 TEST_P(MetadataRecoveryTest, RestoreWhoseRevisionHasCaughtUpDuringAnOutage) {
@@ -384,6 +386,32 @@ TEST_P(MetadataRecoveryTest, RebuildFindsALostChangeThatOnlyAPeerKnows) {
   EXPECT_TRUE(create_snapshot().values.contains(topology::format_key(topology::table_prefix, later.id)));
 }
 
+TEST_P(MetadataRecoveryTest, RebuildFindsADivergedRecordOfAPeerWithoutEtcd) {
+  const auto set_rate = [&](std::uint64_t rate) {
+    cluster_->update_cluster([rate](auto& cluster) { cluster.upload_bytes_per_second = rate; });
+    run_for(1s);
+  };
+  create_cluster(2, 2);
+  cluster_->crash_node(0);
+  const Snapshot snapshot = create_snapshot();
+  set_rate(1000);
+  cluster_->set_metadata_reachable(1, false);
+  cluster_->get_process(1).set_paused(true);
+  restore_snapshot(snapshot);
+  cluster_->restart_node(0);
+  set_rate(2000);
+  cluster_->get_process(1).set_paused(false);
+  run_for(5s);
+  EXPECT_THAT(require(call_node(0, topology::RebuildMetadataRequest{})).diverged_records,
+              testing::ElementsAre("cluster tabletdb"));
+  // The peer still has its branch, which the merged record supersedes.
+  EXPECT_FALSE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+  cluster_->set_metadata_reachable(1, true);
+  run_for(5s);
+  expect_frozen(false);
+  EXPECT_EQ(cluster_->get_shard(1).view.get_snapshot()->get_cluster().upload_bytes_per_second, 2000);
+}
+
 TEST_P(MetadataRecoveryTest, NodeThatIsPausedDuringARestoreGetsTheLaterChanges) {
   create_cluster(3, 3);
   ASSERT_TRUE(cluster_->run_until_settled());
@@ -440,6 +468,178 @@ TEST_P(MetadataRecoveryTest, RemovedNodeThatRegistersInARestoredEtcdStops) {
   EXPECT_FALSE(cluster_->is_serving(1));
   EXPECT_TRUE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
   expect_frozen(false);
+}
+
+TEST_P(MetadataRecoveryTest, NodeThatIsRolledBackTogetherWithEtcdStops) {
+  for (const int start_count : {1, 3}) {
+    rows_.clear();
+    create_cluster(3, 3);
+    cluster_->crash_node(2);
+    const auto image = cluster_->get_disk(2).create_image();
+    const Snapshot snapshot = create_snapshot();
+    cluster_->restart_node(2);
+    run_for(1s);
+    cluster_->crash_node(0);
+    write_new_rows();
+    crash_all_nodes();
+    restore_snapshot(snapshot);
+    cluster_->replace_disk(2, image);
+    for (int count = 0; count < start_count; ++count) {
+      cluster_->restart_node(2);
+    }
+    cluster_->restart_node(0);
+    run_for(1s);
+    EXPECT_FALSE(cluster_->is_serving(2)) << start_count;
+    cluster_->restart_node(1);
+    expect_rows_on_every_node();
+  }
+}
+
+TEST_P(MetadataRecoveryTest, BranchesOfAnyLengthsAreDetectedAndTheLaterOneWins) {
+  const auto set_rate = [&](int change_count, std::uint64_t rate) {
+    for (int count = 0; count < change_count; ++count) {
+      cluster_->update_cluster([rate](auto& cluster) { cluster.upload_bytes_per_second = rate; });
+    }
+    run_for(1s);
+  };
+  for (const int later_change_count : {1, 2, 5}) {
+    rows_.clear();
+    create_cluster(2, 2);
+    cluster_->crash_node(1);
+    const Snapshot snapshot = create_snapshot();
+    set_rate(2, 1000);
+    crash_all_nodes();
+    restore_snapshot(snapshot);
+    cluster_->restart_node(1);
+    set_rate(later_change_count, 2000);
+    cluster_->restart_node(0);
+    expect_frozen(true);
+    EXPECT_THAT(require(call_node(GetParam() % 2, topology::RebuildMetadataRequest{})).diverged_records,
+                testing::ElementsAre("cluster tabletdb"));
+    expect_frozen(false);
+    for (const std::size_t index : {0, 1}) {
+      EXPECT_EQ(cluster_->get_shard(index, 1).view.get_snapshot()->get_cluster().upload_bytes_per_second,
+                2000);
+    }
+  }
+}
+
+TEST_P(MetadataRecoveryTest, LongerBranchDoesNotDeleteTheDestinationOfALostMove) {
+  create_cluster(2, 1);
+  cluster_->crash_node(cluster_->add_node());
+  cluster_->crash_node(cluster_->add_node());
+  const Snapshot snapshot = create_snapshot();
+  for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+    cluster_->begin_move(table_.id, tablet.range, 0, 1 - cluster_->get_node_index(tablet.replicas[0].node));
+  }
+  run_for(5s);
+  cluster_->begin_split(table_.id, cluster_->list_tablets(table_.id).front().range);
+  run_for(5s);
+  ASSERT_EQ(cluster_->list_tablets(table_.id).size(), 9);
+  write_new_rows();
+  crash_all_nodes();
+  restore_snapshot(snapshot);
+  cluster_->restart_node(2);
+  cluster_->restart_node(3);
+  for (int round = 0; round < 6; ++round) {
+    for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+      require(cluster_->run(
+          [&](server::Shard& shard) { return shard.catalog->change_tablets({{tablet, {tablet}}}, {}); }));
+    }
+  }
+  cluster_->restart_node(0);
+  cluster_->restart_node(1);
+  expect_frozen(true);
+  require(call_node(GetParam(), topology::RebuildMetadataRequest{}));
+  expect_frozen(false);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  expect_rows_on_every_node();
+}
+
+TEST_P(MetadataRecoveryTest, WritesThatBothBranchesOfATabletTookAreKept) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2});
+  table_ = cluster_->create_table("rows", 1, 1);
+  write_new_rows();
+  const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
+  const std::size_t source = cluster_->get_node_index(tablet.replicas[0].node);
+  SyncPoints& sync_points = cluster_->get_shard(tablet.replicas[0]).runtime.sync_points;
+  sync_points.hold("replica.move.before_commit");
+  sync_points.hold("replica.cleanup.before_remove");
+  begin_move(tablet);
+  run_for(1s);
+  const Snapshot snapshot = create_snapshot();
+  const auto image = cluster_->get_disk(source).create_image();  // As after a crash before the next save.
+  sync_points.release("replica.move.before_commit");
+  write_new_rows();
+  crash_all_nodes();
+  restore_snapshot(snapshot);
+  cluster_->replace_disk(source, image);
+  cluster_->restart_node(source);
+  run_for(10s);
+  write_new_rows();
+  cluster_->restart_node(1 - source);
+  expect_frozen(true);
+  require(call_node(GetParam() == 1 ? source : 1 - source, topology::RebuildMetadataRequest{}));
+  run_for(5s);
+  ASSERT_TRUE(cluster_->run_until_settled());
+  expect_rows_on_every_node();
+}
+
+TEST_P(MetadataRecoveryTest, NodeThatMissedItsRemovalStopsAtASecondFreeze) {
+  create_cluster(3, 1);
+  restore_snapshot({});
+  run_for(3s);
+  require(call_node(0, topology::RebuildMetadataRequest{}));
+  expect_frozen(false);
+  cluster_->set_metadata_reachable(2, false);
+  cluster_->get_process(2).set_paused(true);
+  set_node_state(cluster_->get_node_id(2), topology::NodeState::removed);
+  run_for(1s);
+  restore_snapshot({});
+  run_for(3s);
+  cluster_->set_metadata_reachable(2, true);
+  cluster_->get_process(2).set_paused(false);
+  run_for(5s);
+  EXPECT_FALSE(cluster_->is_serving(2));
+}
+
+TEST_P(MetadataRecoveryTest, DestinationThatCannotSaveAMoveTakesNoWrite) {
+  cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2});
+  table_ = cluster_->create_table("rows", 1, 1);
+  const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
+  auto& disk = cluster_->get_disk(1 - cluster_->get_node_index(tablet.replicas[0].node));
+  const auto is_full = std::make_shared<bool>(true);
+  disk.set_fault_hook([is_full](std::string_view operation, const std::string& path) -> Result<> {
+    if (*is_full && operation == "write" && path.contains("/records-")) {
+      return make_error(ErrorCode::disk_full, "no space for {}", path);
+    }
+    return {};
+  });
+  begin_move(tablet);
+  run_for(2s);
+  const auto write_value = [&](server::Shard& shard) { return write_row(shard, table_, 0, 0, "value"); };
+  const auto refused = cluster_->run(write_value);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().error.code, ErrorCode::disk_full);
+  *is_full = false;
+  run_for(5s);
+  EXPECT_TRUE(cluster_->run(write_value));
+}
+
+TEST_P(MetadataRecoveryTest, SourceOfAPendingMoveServesItsOtherReplicasWhileFrozen) {
+  create_cluster(2, 1);
+  const topology::TabletRecord moving =
+      cluster_->list_tablets(cluster_->create_table("moving", 1, 1).id).front();
+  cluster_->get_shard(moving.replicas.front()).runtime.sync_points.hold("replica.move.before_commit");
+  cluster_->begin_move(moving.table, moving.range, 0,
+                       1 - cluster_->get_node_index(moving.replicas.front().node));
+  run_for(2s);
+  crash_all_nodes();
+  restore_snapshot({});
+  restart_all_nodes();
+  expect_frozen(true);
+  write_new_rows();
+  expect_rows_on_every_node();
 }
 
 }  // namespace

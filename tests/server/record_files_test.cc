@@ -66,6 +66,25 @@ TEST_P(RecordFilesTest, SavesOneChangeInOneBlock) {
   });
 }
 
+TEST_P(RecordFilesTest, SavesADropMarkerInUnder110Bytes) {
+  constexpr std::size_t marker_count = 1000;
+  run_process([&](topology::TopologyView& view, RecordFiles& files) -> Task<> {
+    for (std::size_t index = 0; index < marker_count; ++index) {
+      topology::TableRecord marker{.version = 3, .state = topology::TableState::dropped};
+      marker.schema.id = TableId::generate(simulation_.get_random());
+      marker.schema.keyspace = "truncation";
+      marker.schema.name = "rows";
+      view.apply(topology::TopologyUpdate{.tables = {std::make_shared<topology::TableRecord>(marker)}});
+    }
+    EXPECT_TRUE(co_await files.save_view());
+  });
+  EXPECT_LT(read_both_files().size(), 2 * marker_count * 110);  // Half of a file is spare space.
+  run_process([&](topology::TopologyView& view, RecordFiles&) -> Task<> {
+    EXPECT_EQ(view.get_snapshot()->get_tables().size(), marker_count);
+    co_return;
+  });
+}
+
 TEST_P(RecordFilesTest, SavesWhileTheNextCheckpointIsEncodedAndKeepsThoseChanges) {
   const std::string point = "server.records.before_encode_checkpoint";
   std::vector<topology::KeyspaceRecord> saved_records;

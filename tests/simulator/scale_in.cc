@@ -1,21 +1,9 @@
 #include "tests/simulator/scale_in.h"
 
-#include "admin/command.h"
 #include "tests/simulator/cluster_checks.h"
+#include "tests/support/node_commands.h"
 
 namespace tabletdb::simulator {
-
-namespace {
-
-Task<Result<>> run_decommission_command(server::Shard& shard, NodeId node) {
-  admin::AdminContext context{shard.runtime, *shard.catalog, *shard.rpc, *shard.coordinator};
-  admin::Command command{context};
-  command.arguments["name"] = topology::get_node_name(*shard.view.get_snapshot(), node);
-  CO_RETURN_IF_ERROR(co_await admin::decommission_node(command));
-  co_return {};
-}
-
-}  // namespace
 
 void start_scale_in(RunState& state) {
   server::Shard* shard = state.draw_shard();
@@ -25,7 +13,7 @@ void start_scale_in(RunState& state) {
   }
   state.scale_in_node = node_index;
   state.spawn(*shard, [&state, shard, node = state.cluster.get_node_id(node_index)]() -> Task<> {
-    const Result<> result = co_await run_decommission_command(*shard, node);
+    const Result<> result = co_await test::run_decommission_command(*shard, node);
     state.log_event(result ? "the scale-in is accepted" : "the scale-in fails: " + result.error().message);
     if (result) {
       state.count("scale_ins.accepted");

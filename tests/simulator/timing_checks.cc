@@ -141,26 +141,32 @@ class TimingMonitor {
         .has_file(fmt::format("{}/{}", backup_location, backup::get_file_key(file)));
   }
 
+  bool is_on_disk(const ShardFile& file) {
+    const server::Shard& shard = *shards_[file.first];
+    const auto paths =
+        state_.cluster.get_disk(state_.get_node_index(shard))
+            .list_files(fmt::format("{}/shard-{}", SimulatedCluster::data_directory, shard.index));
+    const std::string name = file.second.to_string();
+    return std::ranges::any_of(paths, [&](const std::string& path) { return path.contains(name); });
+  }
+
   void check_dropped_files() {
     for (auto entry = dropped_files_.begin(); entry != dropped_files_.end();) {
       auto& [key, unpinned_time] = *entry;
       unpinned_time = pins_.contains(key) ? state_.get_time() : unpinned_time;
-      if (state_.get_time() - unpinned_time <= max_deletion_delay) {
+      // A deleted file is not checked again, because a later move can bring it back.
+      const bool is_kept = pins_.contains(key) || is_on_disk(key);
+      if (is_kept && state_.get_time() - unpinned_time <= max_deletion_delay) {
         ++entry;
         continue;
       }
       state_.count("checks.P5");
-      const server::Shard& shard = *shards_[key.first];
-      const auto paths =
-          state_.cluster.get_disk(state_.get_node_index(shard))
-              .list_files(fmt::format("{}/shard-{}", SimulatedCluster::data_directory, shard.index));
-      const std::string name = key.second.to_string();
-      if (std::ranges::any_of(paths, [&](const std::string& path) { return path.contains(name); })) {
-        const storage::SpaceUsage usage = shard.storage->get_file_registry().get_space_usage();
+      if (is_kept) {
+        const storage::SpaceUsage usage = shards_[key.first]->storage->get_file_registry().get_space_usage();
         state_.report_violation(
             {"P5", fmt::format("file {} exists 2 s after its cleanup and release; streams hold {} bytes, "
                                "compactions {}, readers {} and backups {}",
-                               name, usage.stream_bytes, usage.compaction_bytes, usage.reader_bytes,
+                               key.second, usage.stream_bytes, usage.compaction_bytes, usage.reader_bytes,
                                usage.backup_bytes)});
       }
       entry = dropped_files_.erase(entry);

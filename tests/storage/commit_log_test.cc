@@ -157,6 +157,29 @@ TEST(CommitLog, FailedSyncIsNotAcknowledgedAndLosesNoLaterWrite) {
   }
 }
 
+TEST(CommitLog, WriteBehindAFailingFrameIsDurableOrFailsOnlyOnce) {
+  std::size_t overlap_count = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestNode node({.seed = seed});
+    const ReplicaPointer replica = node.create_replica();
+    const IncarnationId incarnation = replica->get_descriptor().incarnation;
+    node.write_rows(replica, 5);
+    node.fail_operations(seed % 2 == 0 ? "sync" : "write", "/log/", 1);
+    const Partition failed_row = node.create_random_insert({}, 2000);
+    const auto failed_write = node.run_in_background(node.write_partition(incarnation, failed_row));
+    node.run_for(seed * 10us);
+    overlap_count += failed_write->has_value() ? 0 : 1;
+    const Partition next_row = node.create_random_insert({}, 2000);
+    if (!node.run(node.write_partition(incarnation, next_row))) {
+      node.write(replica, next_row);
+    }
+    ASSERT_THAT(node.wait_for(failed_write), FailsWith(ErrorCode::io));
+    node.write(replica, node.create_deletion(failed_row));
+    EXPECT_TRUE(matches_model_after_crash(node, replica));
+  }
+  EXPECT_GE(overlap_count, 5);
+}
+
 TEST(CommitLog, WriteThatSurfacedAfterAFailedSyncSurvivesALaterPowerLoss) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();

@@ -296,5 +296,24 @@ TEST(DiskSpace, AFlushThatExceedsItsReservationWaitsForWorkingSpace) {
   EXPECT_EQ(replica->get_file_count(), 5);
 }
 
+TEST(DiskSpace, NewMemtablesStayWithinTheLimitOfADiskThatABackupFills) {
+  TestNode node({.capacity_bytes = 16 * mebibyte});
+  DiskBudget& budget = node.get_budget();
+  std::vector<ReplicaPointer> replicas;
+  std::generate_n(std::back_inserter(replicas), 64, [&] { return node.create_replica(); });
+  const SpaceReservation other_data = occupy_until(budget, 959);
+  budget.add_backup_bytes(mebibyte);
+  const SpaceReservation reserve =
+      get_value(node.run(budget.reserve_working_space(SpacePriority::write, gibibyte, {})));
+  const auto start_write = [&](const ReplicaPointer& replica) {
+    return node.run_in_background(
+        node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, 10)));
+  };
+  const auto writes = replicas | std::views::transform(start_write) | std::ranges::to<std::vector>();
+  EXPECT_THAT(node.wait_for(writes.front()), IsOk());
+  EXPECT_FALSE(
+      node.run_until([&] { return budget.get_used_bytes() > budget.get_capacity_bytes() / 100 * 98; }, 10s));
+}
+
 }  // namespace
 }  // namespace tabletdb::storage

@@ -1,4 +1,8 @@
 // Failures of real etcd members.
+#include <set>
+
+#include <boost/json/parse.hpp>
+
 #include "runtime/scoped_timer.h"
 #include "tests/topology/store_fixture.h"
 #include "topology/etcd/etcd_protocol.h"
@@ -7,6 +11,32 @@ namespace tabletdb::topology {
 namespace {
 
 using test::FailsWith;
+
+// Records which members have failed to create a watch since one last did.
+struct WatchRefusalRecorder final : HttpClient {
+  Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) override {
+    if (request.on_body) {
+      refusing_urls.insert(request.url);
+      const Revision start_revision =
+          boost::json::parse(request.body).at_pointer("/create_request/start_revision").as_int64();
+      request.on_body = [this, start_revision, on_body = std::move(request.on_body),
+                         body = Bytes()](BytesView bytes) mutable {
+        body += bytes;
+        const auto first_message = etcd::parse_response(BytesView(body).substr(0, body.find('\n')));
+        // A member that lags behind the watch cannot serve it.
+        if (first_message && first_message->is_watch_created &&
+            first_message->revision + 1 >= start_revision) {
+          refusing_urls.clear();
+        }
+        on_body(bytes);
+      };
+    }
+    co_return co_await client->send(std::move(request), stop);
+  }
+
+  HttpClient* client = nullptr;
+  std::set<std::string> refusing_urls;
+};
 
 class EtcdFailoverTest : public StoreFixture {
  protected:
@@ -23,19 +53,39 @@ class EtcdFailoverTest : public StoreFixture {
     }));
   }
 
+  // During a long election no member serves a watch, which then ends. Like TopologyWatcher, this resumes it
+  // after its last batch. A watch that ends for any other reason fails the test.
+  void expect_all_entries_watched() {
+    const TimePoint deadline = std::chrono::steady_clock::now() + 60s;
+    Watch watch = wait_for_watch(expected_entries.size());
+    while (watch.error) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline) << watch.error->message;
+      ASSERT_THAT(recorder.refusing_urls, testing::SizeIs(3)) << watch.error->message;
+      ASSERT_TRUE(is_transient(watch.error->code)) << watch.error->message;
+      recorder.refusing_urls.clear();
+      ASSERT_TRUE(wait_until_serving(*store));
+      start_watch(*store, "key/", watch.batches.empty() ? 1 : watch.batches.back().revision);
+      watch = wait_for_watch(expected_entries.size());
+    }
+    EXPECT_EQ(watch.entries, expected_entries);
+  }
+
   // Each member is the one that the store uses in at least one round.
   void expect_progress_without_each_member(const std::function<void(std::size_t, bool)>& set_failed) {
+    recorder.client = &machine->get_http_client();
+    store = create_etcd_store(*runtime, recorder, etcd->get_client_urls()).value();
     start_watch(*store, "key/", 1);
     for (std::size_t index = 0; index < 3; ++index) {
       append_key();
       set_failed(index, true);
       append_key();
-      EXPECT_EQ(wait_for_watch(expected_entries.size()).entries, expected_entries);
+      ASSERT_NO_FATAL_FAILURE(expect_all_entries_watched());
       set_failed(index, false);
       ASSERT_TRUE(wait_until_serving(*connect({etcd->get_client_urls()[index]})));
     }
   }
 
+  WatchRefusalRecorder recorder;
   std::vector<KeyValue> expected_entries;
 };
 

@@ -1,5 +1,6 @@
 // Behavior of etcd that a real one shows only after a minute or under overload, from a scripted gateway.
 #include "tests/topology/store_fixture.h"
+#include "topology/etcd/etcd_protocol.h"
 
 namespace tabletdb::topology {
 namespace {
@@ -64,6 +65,35 @@ TEST_F(ScriptedEtcdTest, AWatchLeavesALaggingMemberWithoutANewListing) {
   EXPECT_THAT(wait_for_watch(1).batches, ElementsAre(Field(&Listing::revision, 11)));
 }
 
+TEST_F(ScriptedEtcdTest, AWatchEndsOnlyAfterConsecutiveRefusalsByAllMembers) {
+  const ScriptedGateway::Message refusal{1ms, R"({"code":14,"error":"etcdserver: no leader"})"};
+  gateway.responses = {{refusal},
+                       {{1ms, format_creation(10)}, {1ms, format_event(11)}, refusal},
+                       {refusal},
+                       {{1ms, format_creation(11)}, {1ms, format_event(12)}, refusal},
+                       {refusal}};
+  start_watch(*store, "key", 10);
+  const Watch watch = wait_for_watch();
+  EXPECT_THAT(watch.batches, ElementsAre(Field(&Listing::revision, 11), Field(&Listing::revision, 12)));
+  ASSERT_TRUE(watch.error);
+  EXPECT_EQ(watch.error->code, ErrorCode::unavailable);
+  ASSERT_EQ(gateway.request_urls.size(), 6);
+  EXPECT_NE(gateway.request_urls[4], gateway.request_urls[5]);
+}
+
+TEST_F(ScriptedEtcdTest, AWatchSendsTheSameRequestToEachMemberBeforeItEnds) {
+  store = create_etcd_store(*runtime, gateway, {"http://a.test", "http://b.test", "http://c.test"}).value();
+  const ScriptedGateway::Message refusal{1ms, R"({"code":14,"error":"etcdserver: no leader"})"};
+  gateway.responses = {{{1ms, format_creation(10)}, {1ms, format_event(11)}, refusal}, {refusal}};
+  start_watch(*store, "key", 10);
+  ASSERT_TRUE(wait_for_watch().error);
+  const Bytes resumed = etcd::format_watch_request("key", 12);
+  ASSERT_THAT(gateway.request_bodies, ElementsAre(testing::_, resumed, resumed, resumed));
+  EXPECT_THAT(std::span(gateway.request_urls).subspan(1),
+              testing::UnorderedElementsAre("http://a.test/v3/watch", "http://b.test/v3/watch",
+                                            "http://c.test/v3/watch"));
+}
+
 TEST_F(ScriptedEtcdTest, AWatchGetsABacklogThatTakesLongerThanTheIdleTimeout) {
   gateway.responses = {{{1ms, format_creation(20)}, {5s, format_event(20)}}};
   start_watch(*store, "key", 10);
@@ -84,6 +114,20 @@ TEST_F(ScriptedEtcdTest, AWatchReconnectsBeforeACompactionCanOvertakeIt) {
   start_watch(*store, "key", 10);
   const Watch watch = wait_for_watch();
   EXPECT_LT(watch.batches.back().revision, 70);
+  EXPECT_EQ(watch.error->code, ErrorCode::not_found);
+}
+
+TEST_F(ScriptedEtcdTest, AWatchAcceptsNoBatchAfterAFullQueue) {
+  constexpr Revision last_queued_revision = 10 + 128;
+  gateway.responses = {{{1ms, format_creation(10)}},
+                       {{1ms, R"({"result":{"compact_revision":"500","canceled":true}})"}}};
+  for (Revision revision = 11; revision <= last_queued_revision; ++revision) {
+    gateway.responses.front().push_back({1ms, format_event(revision)});
+  }
+  gateway.responses.front().push_back({1ms, format_event(1000)});
+  start_watch(*store, "key", 10);
+  const Watch watch = wait_for_watch();
+  EXPECT_EQ(watch.batches.back().revision, last_queued_revision);
   EXPECT_EQ(watch.error->code, ErrorCode::not_found);
 }
 

@@ -87,9 +87,10 @@ class StoreFixture : public testing::Test {
     return run(store->commit({std::move(conditions), std::move(changes)}, {}));
   }
 
-  // REQUIRES: called once, and `target` outlives the test body.
+  // REQUIRES: any earlier watch has ended, and `target` outlives the test body.
   void start_watch(MetadataStore& target, const std::string& prefix, Revision revision) {
     run([&]() -> Task<> {
+      watch_.error.reset();
       watch_tasks_->spawn([this, &target, prefix, revision]() -> Task<> {
         const auto record_batch = [this](const Listing& batch) {
           watch_.batches.push_back(batch);

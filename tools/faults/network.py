@@ -3,12 +3,25 @@
 import contextlib
 import re
 from collections.abc import Collection, Iterator
+from pathlib import Path
 
 from tools.faults.isolation import run_privileged
 
 
 def enable_loopback() -> None:
     run_privileged("ip", "link", "set", "lo", "up")
+
+
+@contextlib.contextmanager
+def apply_rules(rules: str) -> Iterator[None]:
+    table = f"table ip faults {{ chain input {{ type filter hook input priority 0; {rules}}}; }}\n"
+    run_privileged("nft", "--file", "-", standard_input=table)
+    try:
+        yield
+        if not re.search("packets [1-9]", run_privileged("nft", "list", "table", "ip", "faults")):
+            raise RuntimeError(f"no packet matched the rules {rules}")
+    finally:
+        run_privileged("nft", "delete", "table", "ip", "faults")
 
 
 @contextlib.contextmanager
@@ -21,11 +34,14 @@ def drop_packets(
         f"ip saddr {{ {', '.join(senders)} }} ip daddr {{ {', '.join(receivers)} }} {selector} counter drop; "
         for senders, receivers in directions
     )
-    table = f"table ip faults {{ chain input {{ type filter hook input priority 0; {rules}}}; }}\n"
-    run_privileged("nft", "--file", "-", standard_input=table)
-    try:
+    with apply_rules(rules):
         yield
-        if not re.search("packets [1-9]", run_privileged("nft", "list", "table", "ip", "faults")):
-            raise RuntimeError(f"the partition between {sources} and {destinations} dropped no packet")
-    finally:
-        run_privileged("nft", "delete", "table", "ip", "faults")
+
+
+def reject_connections(source: str, destinations: Collection[str]) -> contextlib.AbstractContextManager[None]:
+    """Resets the connections that source opens. Those that it accepts, from ephemeral ports, still work."""
+    first_ephemeral_port = Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0]
+    return apply_rules(
+        f"ip saddr {source} ip daddr {{ {', '.join(destinations)} }} tcp dport < {first_ephemeral_port}"
+        " counter reject with tcp reset; "
+    )

@@ -785,7 +785,7 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {was_frozen: *flag, record_count: *count, skipped_nodes: *texts}
+                properties: {was_frozen: *flag, record_count: *count, skipped_nodes: *texts, diverged_records: *texts}
   /v1/flush:
     post:
       summary: Writes memtables to SSTables

@@ -26,7 +26,7 @@ class BackupDriver {
         job_(job),
         id_(job.get_record().status.id),
         stop_(job.get_stop_token()),
-        spool_(context.runtime, context.storage),
+        spool_(context.runtime, context.storage, &job),
         collector_(context, job, spool_),
         uploads_(context, job, files_, spare_files_) {}
 
@@ -43,6 +43,8 @@ class BackupDriver {
  private:
   Task<Result<>> write_backup();
   Task<Result<BackupManifest>> load_pending_manifest();
+  Task<Result<>> write_final_manifest(bool has_earlier_writer);
+  Task<Result<>> check_not_deleted();
   Task<Result<>> upload_captures();
   Task<Result<>> replace_lost_captures();
   // Returns false if a capture is lost: no reachable shard pins one of its files, and the store lacks it.
@@ -61,6 +63,7 @@ class BackupDriver {
   BackupId id_;
   std::stop_token stop_;
   bool has_final_manifest_ = false;
+  bool has_sent_manifest_ = false;
   std::unique_ptr<ObjectStore> store_;
   Spool spool_;
   CaptureCollector collector_;
@@ -68,7 +71,8 @@ class BackupDriver {
   FileIndex spare_files_;
   // Stored at the first listing after the captures, so perhaps by an earlier backup, and not verified yet.
   FileIndex reused_files_;
-  bool has_listed_reused_files_ = false;
+  bool has_listed_reused_files_ = false;  // Since the last captures.
+  bool has_listed_store_ = false;
   UploadMonitor uploads_;
 };
 
@@ -107,6 +111,10 @@ Task<Result<>> BackupDriver::write_backup() {
   }
   CO_ASSIGN_OR_RETURN(BackupManifest manifest,
                       co_await job_.retry([this] { return load_pending_manifest(); }));
+  if (job_.get_record().outcome == JobOutcome::commit) {
+    // The earlier driver may only be suspended.
+    CO_RETURN_IF_ERROR(co_await job_.retry([this] { return mark_manifest_contended(*store_, id_, stop_); }));
+  }
   if (has_final_manifest_) {
     co_return {};
   }
@@ -114,21 +122,51 @@ Task<Result<>> BackupDriver::write_backup() {
   CO_RETURN_IF_ERROR(co_await upload_captures());
   co_await context_.runtime.sync_points.reach("backup.files_verified", stop_);
   co_await collector_.discard_spare_captures();
-  const BackupManifest& complete = collector_.get_manifest();
-  CO_RETURN_IF_ERROR(co_await job_.decide_outcome({}));
+  bool has_earlier_writer = false;
+  CO_RETURN_IF_ERROR(co_await job_.update_record([&](JobRecord& record) {
+    has_earlier_writer = record.outcome != JobOutcome::undecided;
+    record.outcome = has_earlier_writer ? record.outcome : JobOutcome::commit;
+  }));
   if (job_.get_record().outcome != JobOutcome::commit) {
     co_return {};
   }
-  co_return co_await job_.retry([&]() -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(files_directory), stop_));
-    // A complete backup never changes, whatever the job's record says.
-    const std::string key = get_manifest_key(id_, complete.start_time);
-    if (const auto size_bytes = co_await store_->get_object_size(key, stop_);
-        size_bytes || size_bytes.error().code != ErrorCode::not_found) {
-      co_return size_bytes.transform([](std::uint64_t) {});
-    }
-    co_return co_await write_manifest(*store_, key, complete, stop_);
-  });
+  CO_RETURN_IF_ERROR(
+      co_await job_.retry([&] { return write_final_manifest(std::exchange(has_earlier_writer, true)); }));
+  if (!has_sent_manifest_) {
+    co_return {};
+  }
+  co_return co_await job_.retry([this] { return check_not_deleted(); });
+}
+
+Task<Result<>> BackupDriver::write_final_manifest(bool has_earlier_writer) {
+  if (has_earlier_writer) {
+    CO_RETURN_IF_ERROR(co_await mark_manifest_contended(*store_, id_, stop_));
+    // Fails if the job has finished, and so a deletion may have missed the mark.
+    CO_RETURN_IF_ERROR(co_await job_.update_record([](JobRecord&) {}));
+  }
+  CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(files_directory), stop_));
+  // A complete backup never changes, whatever the job's record says.
+  const std::string key = get_manifest_key(id_, job_.get_record().status.start_time);
+  if (const auto size_bytes = co_await store_->get_object_size(key, stop_);
+      size_bytes || size_bytes.error().code != ErrorCode::not_found) {
+    co_return size_bytes.transform([](std::uint64_t) {});
+  }
+  has_sent_manifest_ = true;
+  co_return co_await write_manifest(*store_, key, collector_.get_manifest(), stop_);
+}
+
+// Another cluster can delete a backup whose lease has expired. It removes the pending manifest before any
+// file, and keeps the files of a manifest that exists by then.
+Task<Result<>> BackupDriver::check_not_deleted() {
+  if (const auto size_bytes = co_await store_->get_object_size(get_pending_manifest_key(id_), stop_);
+      size_bytes || size_bytes.error().code != ErrorCode::not_found) {
+    co_return size_bytes.transform([](std::uint64_t) {});
+  }
+  // Fails if another driver has finished the job, and has removed the pending manifest for that reason.
+  const std::string message = "the backup was deleted before it was complete";
+  CO_RETURN_IF_ERROR(
+      co_await job_.update_record([&](JobRecord& record) { record.notes[NoteKind::failure] = message; }));
+  co_return co_await store_->delete_object(get_manifest_key(id_, job_.get_record().status.start_time), stop_);
 }
 
 Task<Result<>> BackupDriver::upload_captures() {
@@ -200,9 +238,16 @@ Task<Result<BackupManifest>> BackupDriver::load_pending_manifest() {
 }
 
 Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
-  has_listed_reused_files_ = false;
   const bool has_lost_files = files_.get_file_count() > 0;
-  CO_RETURN_IF_ERROR(co_await files_.add_files(collector_.get_manifest()));
+  const auto add_files = [this](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
+    for (const storage::FileInfo& file : files) {
+      if (files_.add_file(file) && has_listed_store_) {
+        reused_files_.add_file(file);
+      }
+    }
+  };
+  CO_RETURN_IF_ERROR(co_await visit_captures(collector_.get_manifest(), add_files));
+  has_listed_reused_files_ = false;
   std::uint64_t total_bytes = files_.get_total_bytes();
   if (has_lost_files) {
     CO_ASSIGN_OR_RETURN(total_bytes, co_await compute_manifest_bytes());
@@ -294,7 +339,9 @@ Task<Result<>> BackupDriver::list_stored_files(std::stop_token stop) {
   CO_RETURN_IF_ERROR(co_await files_.find_stored_files(*store_, manifest.start_time, stop));
   const auto add_reused_files = [this](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
     for (const storage::FileInfo& file : files) {
-      if (files_.is_stored(file.id)) {
+      if (!files_.is_stored(file.id)) {
+        reused_files_.remove_file(file);
+      } else if (!has_listed_store_) {
         reused_files_.add_file(file);
       }
     }
@@ -302,16 +349,29 @@ Task<Result<>> BackupDriver::list_stored_files(std::stop_token stop) {
   if (!has_listed_reused_files_) {
     CO_RETURN_IF_ERROR(co_await visit_captures(manifest, add_reused_files));
     has_listed_reused_files_ = true;
+    has_listed_store_ = true;
   }
   co_return {};
 }
 
 // The next listing counts an object that is found corrupt as missing, so its capture is replaced.
 Task<Result<>> BackupDriver::verify_reused_files() {
-  FileVerifier verifier(context_, job_, get_pending_manifest_key(id_), reused_files_, nullptr);
+  const auto report_progress = [this,
+                                total_bytes = reused_files_.get_total_bytes()](std::uint64_t verified_bytes) {
+    if (verified_bytes < total_bytes) {
+      job_.set_wait_cause(
+          fmt::format("{} bytes of reused files remain to be verified", total_bytes - verified_bytes));
+    }
+  };
+  if (reused_files_.get_file_count() > 0) {
+    // The reads can be slow, so the spare captures must not keep their pins meanwhile.
+    CO_RETURN_IF_ERROR(co_await review_pins());
+    co_await uploads_.poll_shards();
+  }
+  report_progress(0);
+  FileVerifier verifier(context_, job_, get_pending_manifest_key(id_), reused_files_, report_progress);
   Result<> result = co_await verifier.verify_files(collector_.get_manifest());
   if (!result) {
-    has_listed_reused_files_ = false;
     result.error().code = ErrorCode::unavailable;
   }
   co_return result;

@@ -17,9 +17,11 @@ constexpr Duration log_read_timeout = 5s;
 constexpr std::size_t retention_call_concurrency = 256;
 constexpr std::size_t log_read_concurrency = 16;
 
-// Returns the shortest BatchActivity::idle_duration, which is zero if a shard does not answer.
-Task<Duration> request_retention(BackupContext& context, RetainBatchesRequest request, std::stop_token stop) {
-  Duration idle_duration = Duration::max();
+// Returns the sum of `retained_bytes` and the shortest `idle_duration`, which is zero if a shard does not
+// answer.
+Task<BatchActivity> request_retention(BackupContext& context, RetainBatchesRequest request,
+                                      std::stop_token stop) {
+  BatchActivity total{Duration::max()};
   const rpc::CallOptions options{.timeout = retention_call_timeout, .stop = stop};
   const std::vector<ShardKey> shards = context.list_shards();
   std::ignore = co_await for_each_concurrently(
@@ -29,10 +31,11 @@ Task<Duration> request_retention(BackupContext& context, RetainBatchesRequest re
           const auto response = co_await context.call_shard(shard.first, shard.second, request, options);
           activity = response.value_or(activity);
         }
-        idle_duration = std::min(idle_duration, activity.idle_duration);
+        total.idle_duration = std::min(total.idle_duration, activity.idle_duration);
+        total.retained_bytes += activity.retained_bytes;
         co_return {};
       });
-  co_return idle_duration;
+  co_return total;
 }
 
 bool has_new_deletion(const Partition& initial, const Partition& current) {
@@ -74,7 +77,8 @@ Task<> BatchRecorder::renew_retention() {
     if (!co_await sleep_for(retention_renewal_interval, stop)) {
       co_return;
     }
-    co_await request_retention(context_, request, stop);
+    const BatchActivity activity = co_await request_retention(context_, request, stop);
+    retained_bytes_ = std::max(retained_bytes_, activity.retained_bytes);
   }
 }
 
@@ -176,14 +180,19 @@ Task<Result<Partition>> BatchRecorder::read_replica(const topology::TabletRecord
   co_return merged;
 }
 
-Task<bool> is_batch_log_idle(BackupContext& context, BackupId backup, Duration duration,
+Task<bool> is_batch_log_idle(BackupContext& context, const BackupManifest& manifest, Duration duration,
                              std::stop_token stop) {
   if (!context.get_topology()->find_batch_log()) {
     co_return true;
   }
-  const RetainBatchesRequest request{backup};
-  const Duration idle_duration = co_await request_retention(context, request, std::move(stop));
-  co_return idle_duration > duration;
+  const RetainBatchesRequest request{manifest.id};
+  const BatchActivity activity = co_await request_retention(context, request, std::move(stop));
+  const auto is_removed_member = [&](const topology::NodeRecord& node) {
+    return node.is_removed() && manifest.racks.contains(node.id);
+  };
+  co_return activity.idle_duration >
+      duration&& std::ranges::none_of(context.get_topology()->get_nodes() | std::views::values,
+                                      is_removed_member);
 }
 
 Task<Result<BatchActivity>> retain_batches(BackupContext& context, RetainBatchesRequest request,
@@ -192,8 +201,8 @@ Task<Result<BatchActivity>> retain_batches(BackupContext& context, RetainBatches
   co_await batches.get_log_retention().retain_entries(
       request.backup, std::clamp(request.duration, Duration(), retention_lease_duration), call.stop,
       call.deadline);
-  co_return BatchActivity{
-      std::max(Duration(), context.get_time() - batches.get_last_logged_batch_deadline())};
+  co_return BatchActivity{std::max(Duration(), context.get_time() - batches.get_last_logged_batch_deadline()),
+                          batches.get_log_retention().get_retained_bytes()};
 }
 
 }  // namespace tabletdb::backup

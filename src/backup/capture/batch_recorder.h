@@ -22,6 +22,8 @@ class BatchRecorder {
   // missed the request to retain it.
   Task<Result<std::vector<coordinator::LoggedMutation>>> read_mutations();
   Task<> close();
+  // Of the batches since start(). It is about a second old.
+  [[nodiscard]] std::uint64_t get_retained_bytes() const { return retained_bytes_; }
 
  private:
   // The one partition of each tablet, with its tombstones.
@@ -39,11 +41,13 @@ class BatchRecorder {
   LogContents initial_contents_;
   WallSeconds start_time_;
   bool is_retaining_ = false;
+  std::uint64_t retained_bytes_ = 0;
   TaskGroup tasks_;
 };
 
-// True if every shard confirms that it has not coordinated a logged batch for `duration`.
-Task<bool> is_batch_log_idle(BackupContext& context, BackupId backup, Duration duration,
+// True if every shard confirms that it has not coordinated a logged batch for `duration`. A node of
+// `manifest` that has been removed cannot.
+Task<bool> is_batch_log_idle(BackupContext& context, const BackupManifest& manifest, Duration duration,
                              std::stop_token stop);
 
 Task<Result<BatchActivity>> retain_batches(BackupContext& context, RetainBatchesRequest request,

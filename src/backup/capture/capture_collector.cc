@@ -26,7 +26,12 @@ constexpr std::size_t max_captures_in_flight = 2048;
 // need.
 constexpr std::size_t max_captures_in_flight_for_each_shard = 64;
 constexpr std::size_t max_capture_task_count = 6 * max_captures_in_flight;
-// A backup does not wait for a spare capture that keeps failing.
+// A missing spare capture is requested again for this long, so a short outage of its node does not cost it.
+constexpr Duration spare_capture_timeout = 15s;
+// The logged batches of that time go into the leader's memory and the manifest, so more than this ends the
+// wait.
+constexpr std::uint64_t max_spare_wait_batch_bytes = 2 * mebibyte;
+// After that timeout, only the first rounds request spare captures, and only from shards without a failure.
 constexpr std::size_t max_spare_round_count = 3;
 constexpr Duration capture_timeout = 10s;
 constexpr Duration min_round_delay = 10ms;
@@ -52,6 +57,35 @@ void refresh_column_types(const topology::Topology& topology, TableSchema& schem
       column->type = current.type;
     }
   }
+}
+
+// A restore sends the batches of a tablet in one request, together with its file list.
+Task<Result<>> check_batch_sizes(const TableBackup& table) {
+  constexpr std::uint64_t max_tablet_batch_bytes = rpc::max_message_bytes - (16 * mebibyte);
+  std::map<Token, std::uint64_t> bytes_by_tablet;
+  for (const auto& [key, partition] : table.batch_partitions) {
+    const auto range = std::ranges::lower_bound(table.ranges, key.token, {}, &TabletRange::get_last_token);
+    std::uint64_t& byte_count = bytes_by_tablet[range->get_last_token()];
+    byte_count += encode(partition).size();
+    if (byte_count > max_tablet_batch_bytes) {
+      co_return make_changed_data_error(
+          get_qualified_name(table.schema),
+          fmt::format("logged batches wrote over {} bytes to tablet {} during the captures",
+                      max_tablet_batch_bytes, *range));
+    }
+    co_await maybe_yield();
+  }
+  co_return {};
+}
+
+// After a split during the captures, different slots can cover the parts of `range`.
+SlotCounts count_slots_by_range(const CaptureSet& captures, TabletRange range) {
+  SlotCounts slot_counts;
+  for (const Capture* capture : captures.find_overlapping(range)) {
+    const TabletRange part = range.contains(capture->range) ? capture->range : range;
+    slot_counts.emplace_back(part, captures.count_covering_slots(part));
+  }
+  return slot_counts;
 }
 
 }  // namespace
@@ -94,10 +128,10 @@ Task<Result<>> CaptureCollector::capture_missing_ranges() {
   if (table == manifest_.tables.end()) {
     co_return {};
   }
-  CO_RETURN_IF_ERROR(co_await run_rounds());
+  CO_RETURN_IF_ERROR(co_await run_rounds(/*batches=*/nullptr));
   CO_RETURN_IF_ERROR(co_await wait_for_clock());
   const Duration age = context_.runtime.cluster_clock.get_upper_bound() - manifest_.start_time;
-  if (!co_await is_batch_log_idle(context_, manifest_.id, age, job_.get_stop_token())) {
+  if (!co_await is_batch_log_idle(context_, manifest_, age, job_.get_stop_token())) {
     co_return make_changed_data_error(get_qualified_name(table->schema),
                                       "it may have a part of a later logged batch");
   }
@@ -111,6 +145,7 @@ Task<Result<>> CaptureCollector::take_first_captures() {
     BatchRecorder batches(context_, manifest_.id, job_.get_stop_token());
     const Result<bool> is_captured = co_await try_capture_with_batches(batches);
     co_await batches.close();
+    initial_topology_.reset();
     CO_RETURN_IF_ERROR(is_captured);
     if (*is_captured) {
       CO_RETURN_IF_ERROR(co_await wait_for_clock());
@@ -126,9 +161,53 @@ Task<Result<>> CaptureCollector::take_first_captures() {
 
 Task<Result<bool>> CaptureCollector::try_capture_with_batches(BatchRecorder& batches) {
   CO_RETURN_IF_ERROR(co_await job_.retry([&] { return batches.start(); }));
+  initial_topology_ = context_.get_topology();
   remaining_spare_round_count_ = max_spare_round_count;
-  CO_RETURN_IF_ERROR(co_await run_rounds());
+  CO_ASSIGN_OR_RETURN(const bool is_captured, co_await capture_tables_and_batches(batches));
   remaining_spare_round_count_ = 0;
+  if (!is_captured) {
+    co_return false;
+  }
+  co_return co_await complete_spare_captures(batches);
+}
+
+Task<Result<bool>> CaptureCollector::complete_spare_captures(BatchRecorder& batches) {
+  // The wait must leave time to repeat all captures before the snapshot time.
+  const Duration max_delay =
+      snapshot_time_ - (max_snapshot_delay / 2) - context_.runtime.cluster_clock.get_upper_bound();
+  if (max_delay <= Duration() || batches.get_retained_bytes() > max_spare_wait_batch_bytes) {
+    co_return true;
+  }
+  co_await remove_incompatible_captures();
+  if (!is_spare_missing_) {
+    co_return true;
+  }
+  BackupManifest first_manifest = manifest_;
+  manifest_.keyspaces.clear();
+  for (TableBackup& table : manifest_.tables) {
+    table.ranges.clear();
+  }
+  job_.set_wait_cause("spare captures are missing");
+  spare_deadline_ = context_.get_time() + std::min(spare_capture_timeout, max_delay);
+  const Result<bool> is_captured = co_await capture_tables_and_batches(batches);
+  spare_deadline_ = TimePoint::min();
+  CO_RETURN_IF_ERROR(check_stop(job_.get_stop_token()));
+  const auto is_unchanged = [this](std::size_t index) {
+    return check_table(*context_.get_topology(), index).has_value();
+  };
+  if (is_captured && std::ranges::all_of(std::views::iota(0UZ, table_ids_.size()), is_unchanged)) {
+    co_return is_captured;
+  }
+  // A TRUNCATE or DROP during the wait costs only the missing spare captures.
+  failures_.clear();
+  job_.set_wait_cause("");
+  co_await load_manifest(std::move(first_manifest));
+  co_return true;
+}
+
+Task<Result<bool>> CaptureCollector::capture_tables_and_batches(BatchRecorder& batches) {
+  CO_RETURN_IF_ERROR(co_await run_rounds(&batches));
+  co_await context_.runtime.sync_points.reach("backup.tables_captured", job_.get_stop_token());
   for (const topology::KeyspaceRecord* keyspace : context_.get_topology()->list_keyspaces()) {
     if (job_.get_record().selection.includes_keyspace(keyspace->name)) {
       manifest_.keyspaces.try_emplace(keyspace->name, *keyspace);
@@ -172,6 +251,7 @@ Task<Result<>> CaptureCollector::add_batch_mutations(std::vector<coordinator::Lo
   for (coordinator::LoggedMutation& mutation : mutations) {
     const auto table = tables.find(mutation.table);
     if (table == tables.end()) {
+      CO_RETURN_IF_ERROR(check_not_new_table(mutation.table));
       continue;
     }
     if (is_late) {
@@ -183,12 +263,31 @@ Task<Result<>> CaptureCollector::add_batch_mutations(std::vector<coordinator::Lo
                     std::move(mutation.partition));
     co_await maybe_yield();
   }
+  for (const TableBackup& table : manifest_.tables) {
+    CO_RETURN_IF_ERROR(co_await check_batch_sizes(table));
+  }
   co_return {};
 }
 
-Task<Result<>> CaptureCollector::run_rounds() {
+// A backup lacks a selected table that is newer than it, and so a part of each batch that writes to that
+// table.
+Result<> CaptureCollector::check_not_new_table(TableId id) const {
+  const topology::TablePointer table = context_.get_topology()->find_table(id);
+  const bool was_dropped = initial_topology_->find_table(id) && is_dropped(*initial_topology_, id);
+  if (table && !was_dropped &&
+      job_.get_record().selection.includes_table(get_qualified_name(table->schema))) {
+    return make_changed_data_error(get_qualified_name(table->schema),
+                                   "it was dropped or truncated, or is new");
+  }
+  return {};
+}
+
+Task<Result<>> CaptureCollector::run_rounds(const BatchRecorder* batches) {
   const std::stop_token stop = job_.get_stop_token();
   for (Backoff backoff(min_round_delay, max_round_delay);;) {
+    if (batches != nullptr && batches->get_retained_bytes() > max_spare_wait_batch_bytes) {
+      spare_deadline_ = TimePoint::min();
+    }
     // The manifest's schema is read after the last capture, so it has every column of the captured data.
     if (const Result<> result = co_await context_.catalog.refresh_schema(stop); result) {
       const auto topology = context_.get_topology();
@@ -197,7 +296,7 @@ Task<Result<>> CaptureCollector::run_rounds() {
       CO_ASSIGN_OR_RETURN(const Round round, co_await run_in_class(SchedulingClass::flush, plan));
       if (!round.voter_shortage.empty()) {
         job_.set_wait_cause(round.voter_shortage);
-      } else if (round.captures.empty() && !round.has_incomplete_topology) {
+      } else if (round.captures.empty() && !round.has_incomplete_topology && !round.has_unreachable_spare) {
         if (round.skipped_replica_count > 0) {
           job_.set_note(
               NoteKind::unreachable_replicas,
@@ -208,13 +307,37 @@ Task<Result<>> CaptureCollector::run_rounds() {
         }
         failures_.clear();
         job_.set_wait_cause("");
+        is_spare_missing_ = round.is_spare_missing;
         co_return co_await complete_manifest(*topology);
       }
       CO_RETURN_IF_ERROR(co_await run_in_class(SchedulingClass::flush, [&] { return run_round(round); }));
+      if (context_.get_time() < spare_deadline_) {
+        co_await remove_incompatible_captures();
+      }
       remaining_spare_round_count_ -= std::min(remaining_spare_round_count_, 1UZ);
     }
     co_await sleep_for(backoff.take_delay(), stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
+  }
+}
+
+// A spare capture can replace only a capture of the same basis. The next round repeats the older ones.
+Task<> CaptureCollector::remove_incompatible_captures() {
+  for (auto&& [captures, spares] : std::views::zip(capture_sets_, spare_captures_)) {
+    std::vector<Capture> incompatible_spares;
+    for (const Capture& spare : spares.list_captures()) {
+      if (std::ranges::any_of(captures.find_overlapping(spare.range),
+                              [&](const Capture* capture) { return capture->basis != spare.basis; })) {
+        incompatible_spares.push_back(spare);
+      }
+      co_await maybe_yield();
+    }
+    for (Capture& spare : incompatible_spares) {
+      is_spare_missing_ = true;
+      spares.remove_capture(spare);
+      captures.add_capture(std::move(spare));  // Keeps only the captures of the newest basis.
+      co_await maybe_yield();
+    }
   }
 }
 
@@ -225,19 +348,27 @@ Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate i
     if (earlier_captures_[index].list_captures().empty()) {
       earlier_captures_[index] = co_await build_capture_set(table.captures);
     }
+    std::vector<std::pair<const Capture*, SlotCounts>> losses;
     for (const Capture& capture : table.captures) {
       co_await maybe_yield();
       CO_ASSIGN_OR_RETURN(const bool is_capture_lost, co_await is_lost(capture));
-      if (!is_capture_lost) {
-        continue;
+      if (is_capture_lost) {
+        losses.emplace_back(&capture, count_slots_by_range(capture_sets_[index], capture.range));
       }
-      add_failure({capture.node, capture.shard});
-      if (try_replace_by_spare(index, capture)) {
+    }
+    for (const Capture* lost : losses | std::views::keys) {
+      add_failure({lost->node, lost->shard});
+      capture_sets_[index].remove_capture(*lost);
+      co_await maybe_yield();
+    }
+    for (const auto& [lost, slot_counts] : losses) {
+      if (try_replace_by_spare(index, *lost, slot_counts)) {
         ++counts.replaced_count;
       } else {
         ++counts.missing_count;
         table.ranges.clear();
       }
+      co_await maybe_yield();
     }
     table.captures = co_await capture_sets_[index].copy_captures();
     table.spare_captures = co_await spare_captures_[index].copy_captures();
@@ -245,24 +376,22 @@ Task<Result<LossCounts>> CaptureCollector::remove_captures_if(CapturePredicate i
   co_return counts;
 }
 
-// Removes `lost` in any case.
-bool CaptureCollector::try_replace_by_spare(std::size_t table_index, const Capture& lost) {
+// `slot_counts` are those from before the loss.
+bool CaptureCollector::try_replace_by_spare(std::size_t table_index, const Capture& lost,
+                                            const SlotCounts& slot_counts) {
   CaptureSet& captures = capture_sets_[table_index];
-  const std::size_t slot_count = captures.count_covering_slots(lost.range);
-  // With parts of the range in different captures, the slots that cover all of it say too little.
-  const bool is_uniform =
-      std::ranges::all_of(captures.find_overlapping(lost.range),
-                          [&](const Capture* other) { return other->range.contains(lost.range); });
-  captures.remove_capture(lost);
+  const auto is_replaced = [&] {
+    return std::ranges::all_of(slot_counts, [&](const auto& entry) {
+      return captures.count_covering_slots(entry.first) >= entry.second;
+    });
+  };
   for (const Capture* found : spare_captures_[table_index].find_overlapping(lost.range)) {
-    if (const Capture spare = *found;
-        spare.basis == lost.basis &&
-        (!is_uniform || captures.count_covering_slots(lost.range) < slot_count)) {
+    if (const Capture spare = *found; spare.basis == lost.basis && !is_replaced()) {
       spare_captures_[table_index].remove_capture(spare);
       captures.add_capture(spare);
     }
   }
-  return is_uniform && captures.count_covering_slots(lost.range) >= slot_count;
+  return is_replaced();
 }
 
 Task<Result<>> CaptureCollector::add_spare_files(FileIndex& files, CapturePredicate is_at_risk) const {
@@ -377,11 +506,20 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
       }
       round.captures[{replica.node, replica.shard}].push_back({table_index, tablet, slot});
       ++round.capture_counts[replica.node];
-    } else if (remaining_spare_round_count_ > 0 && get_failure_count(replica) == 0 &&
-               context_.rpc.is_responsive(replica.node) &&
-               !spare_captures_[table_index].is_covered(tablet->range, slot)) {
-      round.captures[{replica.node, replica.shard}].push_back({table_index, tablet, slot, true});
+    } else if (!spare_captures_[table_index].is_covered(tablet->range, slot)) {
+      plan_spare_capture({table_index, tablet, slot, true}, round);
     }
+  }
+}
+
+void CaptureCollector::plan_spare_capture(PlannedCapture spare, Round& round) const {
+  const topology::ReplicaLocation& replica = spare.tablet->replicas[spare.slot];
+  round.is_spare_missing = true;
+  const bool can_wait = context_.get_time() < spare_deadline_;
+  if (!context_.rpc.is_responsive(replica.node)) {
+    round.has_unreachable_spare |= can_wait;
+  } else if (can_wait || (remaining_spare_round_count_ > 0 && get_failure_count(replica) == 0)) {
+    round.captures[{replica.node, replica.shard}].push_back(std::move(spare));
   }
 }
 

@@ -16,6 +16,9 @@ struct LossCounts {
   std::size_t missing_count = 0;
 };
 
+// The number of slots whose captures cover each range.
+using SlotCounts = std::vector<std::pair<TabletRange, std::size_t>>;
+
 class CaptureCollector {
  public:
   using CapturePredicate = std::function<Task<Result<bool>>(const Capture&)>;
@@ -48,20 +51,28 @@ class CaptureCollector {
     std::map<ShardKey, std::vector<PlannedCapture>> captures;
     std::map<NodeId, std::size_t> capture_counts;  // Taken and planned.
     bool has_incomplete_topology = false;
+    bool is_spare_missing = false;
+    bool has_unreachable_spare = false;  // Only before `spare_deadline_`.
     std::size_t skipped_replica_count = 0;
     std::string voter_shortage;  // Describes a tablet that must wait for a rebuild.
     Result<> outcome;  // An error if a tablet has too few replicas with the history since the snapshot time.
   };
 
   Task<Result<>> take_first_captures();
-  // Returns false if the captures may hold a part of a batch that `batches` has missed.
+  // These three return false if the captures may hold a part of a batch that `batches` has missed.
   Task<Result<bool>> try_capture_with_batches(BatchRecorder& batches);
+  Task<Result<bool>> complete_spare_captures(BatchRecorder& batches);
+  Task<Result<bool>> capture_tables_and_batches(BatchRecorder& batches);
   Task<Result<>> add_batch_mutations(std::vector<coordinator::LoggedMutation> mutations);
-  Task<Result<>> run_rounds();
+  [[nodiscard]] Result<> check_not_new_table(TableId id) const;
+  // `batches` is null after the first captures.
+  Task<Result<>> run_rounds(const BatchRecorder* batches);
+  Task<> remove_incompatible_captures();
   [[nodiscard]] Result<> check_table(const topology::Topology& topology, std::size_t table_index) const;
   Task<Result<Round>> plan_round(const topology::Topology& topology) const;
   void plan_tablet(std::size_t table_index, const topology::TabletPointer& tablet,
                    Consistency consistency_floor, Round& round) const;
+  void plan_spare_capture(PlannedCapture spare, Round& round) const;
   [[nodiscard]] std::size_t get_failure_count(const topology::ReplicaLocation& replica) const;
   void add_failure(ShardKey shard);
   Task<Result<>> run_round(const Round& round);
@@ -70,7 +81,8 @@ class CaptureCollector {
   [[nodiscard]] bool is_after_snapshot_time() const;
   [[nodiscard]] bool has_only_expired_data(std::size_t table_index, TabletRange range) const;
   Task<Result<>> add_capture(std::size_t table_index, Capture capture);
-  [[nodiscard]] bool try_replace_by_spare(std::size_t table_index, const Capture& lost);
+  [[nodiscard]] bool try_replace_by_spare(std::size_t table_index, const Capture& lost,
+                                          const SlotCounts& slot_counts);
   Task<Result<>> complete_manifest(const topology::Topology& topology);
   // Fails if an earlier copy of another table does not fit the current types of the keyspace.
   [[nodiscard]] Result<> copy_schema(const topology::Topology& topology, std::size_t table_index);
@@ -82,6 +94,9 @@ class CaptureCollector {
   std::vector<CaptureSet> capture_sets_;
   std::vector<CaptureSet> spare_captures_;
   std::size_t remaining_spare_round_count_ = 0;
+  std::shared_ptr<const topology::Topology> initial_topology_;  // Only during the first captures.
+  bool is_spare_missing_ = false;
+  TimePoint spare_deadline_ = TimePoint::min();
   std::vector<CaptureSet> earlier_captures_;                              // From before the first removal.
   std::vector<std::pair<std::size_t, Capture>> unchecked_late_captures_;  // With the index of the table.
   std::set<storage::RangeKey> replicas_without_history_;  // See CaptureResponse::is_history_missing.

@@ -20,6 +20,7 @@ class UploadMonitor {
   Task<Result<>> estimate_remaining_bytes(const BackupManifest& manifest);
   // The next poll of each shard releases the pins that the backup does not need.
   void request_pin_review() { ++review_number_; }
+  Task<> poll_shards();
   // Goes on without a shard that has not answered for `unreachable_timeout`.
   Task<Result<>> wait_for_uploads(std::uint64_t total_bytes, Duration unreachable_timeout);
   // A shard that misses this call reads from the job's record that its pins have ended.
@@ -44,7 +45,6 @@ class UploadMonitor {
   };
 
   ShardUploads& get_or_add_shard(ShardKey shard);
-  Task<> poll_shards();
   Task<Result<>> poll_shard(ShardKey shard, ShardUploads& uploads);
   Task<Result<UploadProgress>> request_progress(ShardKey shard, ShardUploads& uploads);
   [[nodiscard]] rpc::CallOptions get_call_options(NodeId node, std::stop_token stop) const;

@@ -112,6 +112,9 @@ Task<Result<>> follow_backup(BackupContext& context, const Schedule& expected, B
   const bool is_complete = job->status.state == JobState::complete;
   std::string message = is_complete ? "" : fmt::format("the last backup {} was cancelled", id);
   if (is_complete) {
+    if (job->notes.contains(NoteKind::dropped_tables)) {
+      message = job->notes.at(NoteKind::dropped_tables);
+    }
     JobRecord deletion = make_job(context, JobKind::deletion, expected.location);
     deletion.series = get_series(context, expected);
     deletion.retained_count = expected.retained_count;

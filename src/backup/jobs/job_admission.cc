@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "backup/objects/backup_lease.h"
 #include "backup/objects/backup_listing.h"
 #include "backup/objects/deletion_marker.h"
+#include "backup/objects/manifest_roles.h"
 #include "backup/restore/restore_placement.h"
 #include "backup/restore/restore_plan.h"
 #include "backup/restore/restore_selection.h"
@@ -73,10 +75,35 @@ Task<Result<>> check_location_on_all_nodes(BackupContext& context, CheckLocation
   co_return co_await for_each_concurrently(nodes, node_concurrency, check_node);
 }
 
-Result<> select_tables(const topology::Topology& topology, const StartBackupRequest& request,
-                       JobRecord& job) {
-  const std::string& keyspace = job.selection.keyspace = request.keyspace;
-  ASSIGN_OR_RETURN(job.selection.tables, qualify_table_names(keyspace, request.tables));
+// A TRUNCATE during a refresh can put the drop of its table in the view without the successor.
+Task<Result<std::shared_ptr<const topology::Topology>>> refresh_selected_tables(BackupContext& context,
+                                                                                const Selection& selection,
+                                                                                std::stop_token stop) {
+  constexpr int max_attempt_count = 16;
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    const auto previous = context.get_topology();
+    CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(stop));
+    co_await context.runtime.sync_points.reach("backup.tables_refreshed", stop);
+    const auto current = context.get_topology();
+    const auto may_lack_successor = [&](const topology::TablePointer& table) {
+      const topology::TablePointer known = previous->find_table(table->schema.id);
+      if (table->state != topology::TableState::dropped || (known && known->state == table->state)) {
+        return false;
+      }
+      return selection.includes_table(get_qualified_name(table->schema)) &&
+             !current->find_table(table->schema.keyspace, table->schema.name);
+    };
+    if (std::ranges::none_of(current->get_tables() | std::views::values, may_lack_successor)) {
+      co_return current;
+    }
+  }
+  co_return make_error(ErrorCode::overloaded,
+                       "tables were dropped or truncated during each of {} attempts to list them",
+                       max_attempt_count);
+}
+
+Result<> select_tables(const topology::Topology& topology, JobRecord& job) {
+  const std::string& keyspace = job.selection.keyspace;
   if (!keyspace.empty() && topology.find_keyspace(keyspace) == nullptr) {
     return make_error(ErrorCode::not_found, "the keyspace '{}' does not exist", keyspace);
   }
@@ -88,9 +115,14 @@ Result<> select_tables(const topology::Topology& topology, const StartBackupRequ
     }
   }
   for (const std::string& name : job.selection.tables) {
-    if (!tables.contains(name)) {
+    if (tables.contains(name)) {
+      continue;
+    }
+    if (!job.series || tables.empty()) {
       return make_error(ErrorCode::not_found, "the table '{}' does not exist", name);
     }
+    job.notes.try_emplace(NoteKind::dropped_tables, "these tables of the schedule do not exist:")
+        .first->second += " " + name;
   }
   if (tables.empty()) {
     return make_error(ErrorCode::not_found, "{} has no table to back up",
@@ -185,8 +217,11 @@ Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest 
 Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, StartBackupRequest request,
                                      rpc::CallContext call) {
   CO_ASSIGN_OR_RETURN(const auto store, open_location(context, job.status.location));
-  CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
-  CO_RETURN_IF_ERROR(select_tables(*context.get_topology(), request, job));
+  job.selection.keyspace = request.keyspace;
+  CO_ASSIGN_OR_RETURN(job.selection.tables, qualify_table_names(request.keyspace, request.tables));
+  CO_ASSIGN_OR_RETURN(const auto topology,
+                      co_await refresh_selected_tables(context, job.selection, call.stop));
+  CO_RETURN_IF_ERROR(select_tables(*topology, job));
 
   const StopScope check_scope(context.runtime.executor, call.stop,
                               std::min(get_check_deadline(call), context.get_time() + probe_timeout));
@@ -204,11 +239,15 @@ Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, Star
   if (result) {
     result = describe_location_error(co_await store->create_location(stop));
   }
+  bool is_manifest_needed = false;
   if (result) {
-    result = co_await context.jobs.create_job(job, call.stop);
+    result = co_await create_leased_job(context, *store, job, stop, call.stop);
+    is_manifest_needed = may_job_exist(result);
   }
-  if (!result) {
+  if (!is_manifest_needed) {
     std::ignore = co_await store->delete_object(probe.key, stop);
+  } else if (!result && context.on_unconfirmed_backup) {
+    context.on_unconfirmed_backup(job);
   }
   co_return result.transform([&] { return job.status; });
 }
@@ -231,11 +270,16 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
   const auto topology = context.get_topology();
   CO_RETURN_IF_ERROR(check_restored_tables(*topology, manifest));
+  if (const std::size_t role_count = count_roles_with_missing_grants(topology->get_cluster(), manifest);
+      role_count > 0 && !request.includes_roles) {
+    job.status.message = job.notes[NoteKind::summary] = fmt::format(
+        "the grants of {} roles are in the backup, but are not restored without --roles", role_count);
+  }
   CO_RETURN_IF_ERROR(co_await place_restored_tablets(context, manifest, job.selection.rows, stop));
   co_await clear_captures(manifest);
   const CheckLocationRequest probe{request.location, job.manifest_key};
   CO_RETURN_IF_ERROR(co_await check_location_on_all_nodes(context, probe, stop));
-  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
+  CO_RETURN_IF_ERROR(co_await create_leased_job(context, *store, job, stop, call.stop));
   co_return job.status;
 }
 
@@ -248,7 +292,7 @@ Task<Result<JobStatus>> start_verification(BackupContext& context, StartVerifica
                       co_await select_backup(*store, request.backup, job, scope.get_token()));
   job.status.tables = list_table_names(manifest);
   co_await clear_captures(manifest);
-  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
+  CO_RETURN_IF_ERROR(co_await create_leased_job(context, *store, job, scope.get_token(), call.stop));
   co_return job.status;
 }
 

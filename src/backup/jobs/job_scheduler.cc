@@ -16,6 +16,8 @@ namespace {
 constexpr Duration election_poll_interval = 100ms;
 // A watch on a broken connection looks the same as an idle one.
 constexpr Duration watch_lifetime = 10s;
+constexpr Duration store_probe_interval = 3s;
+constexpr Duration store_probe_timeout = 6s;
 
 Task<> create_driver_task(BackupContext& context, RunningJob& job) {
   switch (job.get_record().kind) {
@@ -61,11 +63,50 @@ Task<Result<>> check_resumable(BackupContext& context, RunningJob& job) {
   co_return make_error(ErrorCode::closed, "job {} has finished", job.get_record().status.id);
 }
 
+// A call to a hung mount has no timeout, and so gives no error. While the job makes no progress, this has
+// every node read from the directory.
+Task<> report_hung_mounts(BackupContext& context, RunningJob& job, std::stop_token stop) {
+  const JobRecord& record = job.get_record();
+  const CheckLocationRequest request{record.status.location, record.manifest_key.empty()
+                                                                 ? get_pending_manifest_key(record.status.id)
+                                                                 : record.manifest_key};
+  const rpc::CallOptions options{.timeout = store_probe_timeout, .stop = stop};
+  std::uint64_t transferred_bytes = 0;
+  while (co_await sleep_for(store_probe_interval, stop)) {
+    std::set<std::string> node_names;
+    const auto probe_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
+      const auto check = co_await context.call_shard(node.id, 0, request, options);
+      if (check && check->error && check->error->code == ErrorCode::timeout) {
+        node_names.insert(node.name);
+      }
+      co_return {};
+    };
+    if (std::exchange(transferred_bytes, record.status.transferred_bytes) ==
+        record.status.transferred_bytes) {
+      const auto nodes = context.list_nodes();
+      std::ignore = co_await for_each_concurrently(nodes, nodes.size(), probe_node);
+    }
+    job.set_stall_cause(node_names.empty()
+                            ? ""
+                            : fmt::format("the mount of {} does not answer on {} nodes, including {}",
+                                          request.location, node_names.size(), *node_names.begin()));
+  }
+}
+
 }  // namespace
 
 // A driver can have thousands of runnable tasks, behind which no client request may wait.
 Task<> drive_job(BackupContext& context, RunningJob& job) {
   return run_in_class(SchedulingClass::backup, [&] { return create_driver_task(context, job); });
+}
+
+void JobScheduler::start() {
+  tasks_.spawn(follow_election());
+  context_.on_unconfirmed_backup = [this](const JobRecord& job) {
+    if (tasks_.get_task_count() <= JobStore::max_running_job_count) {
+      tasks_.spawn(resolve_unconfirmed_backup(context_, job, tasks_.get_stop_token()));
+    }
+  };
 }
 
 Task<> JobScheduler::follow_election() {
@@ -105,6 +146,9 @@ Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {
   if (const Result<> result = co_await check_resumable(context_, job); result) {
     TaskGroup publisher(context_.runtime.executor);
     publisher.spawn(job.publish_progress(publisher.get_stop_token()));
+    if (job.get_record().status.location.starts_with('/')) {
+      publisher.spawn(report_hung_mounts(context_, job, publisher.get_stop_token()));
+    }
     TaskGroup lease_holder(context_.runtime.executor);
     lease_holder.spawn(hold_backup_lease(context_, job, lease_holder.get_stop_token()));
     job.set_finish_hook([&] { return lease_holder.close(); });

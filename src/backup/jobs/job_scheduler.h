@@ -17,7 +17,7 @@ class JobScheduler {
   JobScheduler(BackupContext& context, topology::LeaderElection& election)
       : context_(context), election_(election), tasks_(context.runtime.executor) {}
 
-  void start() { tasks_.spawn(follow_election()); }
+  void start();
   Task<> close() { return tasks_.close(); }
 
  private:

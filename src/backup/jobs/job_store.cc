@@ -132,6 +132,18 @@ Task<Result<>> JobStore::create_job(JobRecord job, std::stop_token stop) {
   co_return {};
 }
 
+Task<Result<bool>> JobStore::revoke_creation(BackupId id, BackupId unused_id, std::stop_token stop) {
+  const auto write_revocation = [&](topology::TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const auto job, co_await transaction.read<JobRecord>(get_job_key(id)));
+    if (!job) {
+      transaction.write(topology::encode_entry(std::string(newest_job_key), unused_id));
+    }
+    co_return {};
+  };
+  CO_ASSIGN_OR_RETURN(const auto committed, co_await client_.run_transaction(write_revocation, stop));
+  co_return !committed.changes.empty();
+}
+
 Task<Result<JobRecord>> JobStore::update_job(BackupId id, std::function<void(JobRecord&)> update,
                                              std::stop_token stop) {
   std::optional<JobRecord> job;

@@ -81,6 +81,9 @@ class JobStore {
   // location, or if one deletes the backup that the other uses. Deletes the oldest finished records beyond
   // the limit.
   Task<Result<>> create_job(JobRecord job, std::stop_token stop);
+  // Returns false if the job has a record. Otherwise, a delayed transaction can no longer create it.
+  // REQUIRES: create_job() of that job has returned.
+  Task<Result<bool>> revoke_creation(BackupId id, BackupId unused_id, std::stop_token stop);
   // Returns the new record. Calls `update` again after a conflict. Fails with `closed` if the job has
   // finished.
   Task<Result<JobRecord>> update_job(BackupId id, std::function<void(JobRecord&)> update,

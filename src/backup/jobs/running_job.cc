@@ -8,10 +8,12 @@ namespace {
 
 constexpr Duration publish_interval = 250ms;
 
-std::string compose_message(const JobRecord& record, const std::string& wait_cause) {
+std::string compose_message(const JobRecord& record, const std::vector<std::string>& wait_causes) {
   std::vector<std::string> parts(std::from_range, record.notes | std::views::values);
-  if (!wait_cause.empty() && !record.is_finished()) {
-    parts.push_back("waiting: " + wait_cause);
+  for (const std::string& wait_cause : wait_causes) {
+    if (!wait_cause.empty() && !record.is_finished()) {
+      parts.push_back("waiting: " + wait_cause);
+    }
   }
   return fmt::to_string(fmt::join(parts, "; "));
 }
@@ -59,7 +61,7 @@ Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update)
     if (!record.snapshot_time && (progress_.is_transferring || record.has_pending_manifest)) {
       record.snapshot_time = progress_.snapshot_time;
     }
-    record.status.message = compose_message(record, progress_.wait_cause);
+    record.status.message = compose_message(record, {progress_.wait_cause, progress_.stall_cause});
   };
   while (true) {
     auto record = co_await context_.jobs.update_job(record_.status.id, apply_changes, stop);

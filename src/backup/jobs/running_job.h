@@ -28,6 +28,8 @@ class RunningJob {
   void set_snapshot_time(WallTime time) { progress_.snapshot_time = time; }
   void set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes);
   void set_wait_cause(std::string wait_cause) { progress_.wait_cause = std::move(wait_cause); }
+  // Shown beside the wait cause, which a driver that is blocked in a call cannot update.
+  void set_stall_cause(std::string stall_cause) { progress_.stall_cause = std::move(stall_cause); }
   void set_note(NoteKind kind, std::string note) { progress_.notes[kind] = std::move(note); }
 
   // These retry until they succeed or the driver must stop.
@@ -72,6 +74,7 @@ class RunningJob {
     std::uint64_t transferred_bytes = 0;
     std::optional<WallTime> snapshot_time;
     std::string wait_cause;
+    std::string stall_cause;
     std::map<NoteKind, std::string> notes;
 
     friend bool operator==(const Progress&, const Progress&) = default;

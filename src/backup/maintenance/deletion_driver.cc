@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::size_t deletion_concurrency = 32;
 constexpr std::size_t max_marker_file_count = 2000;
+constexpr Duration marker_removal_timeout = 1s;
+constexpr Duration request_drain_timeout = 3s;
 // The index of one pass takes about an eighth of the shard's memory.
 constexpr std::uint64_t shard_memory_bytes_for_each_indexed_file = 128;
 
@@ -43,6 +45,8 @@ class DeletionDriver {
       : context_(context), job_(job), stop_(job.get_stop_token()) {}
 
   Task<Result<>> run();
+  // Removes the marker of a failed or stopped run(), if the store permits it.
+  Task<> close();
 
  private:
   Task<Result<>> delete_manifests();
@@ -91,6 +95,14 @@ Task<Result<>> DeletionDriver::run() {
   co_return {};
 }
 
+Task<> DeletionDriver::close() {
+  if (marker_key_) {
+    const StopScope scope(context_.runtime.executor, std::stop_token(),
+                          context_.get_time() + marker_removal_timeout);
+    std::ignore = co_await remove_deletion_marker(*store_, *marker_key_, scope.get_token());
+  }
+}
+
 Task<Result<>> DeletionDriver::delete_manifests() {
   const JobRecord record = job_.get_record();
   CO_ASSIGN_OR_RETURN(store_, context_.stores.open_store(record.status.location));
@@ -120,7 +132,13 @@ Task<Result<>> DeletionDriver::delete_manifests() {
                            *record.source_backup);
     }
   }
+  if (record.source_backup) {
+    CO_RETURN_IF_ERROR(co_await write_manifest_tombstone(*store_, *record.source_backup, stop_));
+  }
   for (const std::string& key : keys) {
+    if (record.series && key.starts_with(manifests_directory)) {
+      CO_RETURN_IF_ERROR(co_await write_manifest_tombstone(*store_, *parse_manifest_key(key), stop_));
+    }
     CO_RETURN_IF_ERROR(co_await store_->delete_object(key, stop_));
     context_.runtime.logger.info("deleted {}", store_->describe_object(key));
   }
@@ -135,6 +153,7 @@ Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(
   std::vector<std::string> expired_keys;
   std::uint64_t newer_count = 0;
   WallTime newest_start_time;
+  std::set<std::string> unseen_tables(std::from_range, record.series->tables);
   for (const std::string& key : keys | std::views::reverse) {
     CO_ASSIGN_OR_RETURN(
         BackupManifest manifest,
@@ -144,7 +163,11 @@ Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(
       continue;
     }
     newest_start_time = std::max(newest_start_time, manifest.start_time);
-    if (newer_count++ >= std::max<std::uint64_t>(record.retained_count, 1)) {
+    bool is_last_of_named_table = false;
+    for (const std::string& table : list_table_names(manifest)) {
+      is_last_of_named_table |= unseen_tables.erase(table) > 0;
+    }
+    if (newer_count++ >= std::max<std::uint64_t>(record.retained_count, 1) && !is_last_of_named_table) {
       expired_keys.push_back(key);
     }
   }
@@ -288,7 +311,7 @@ Task<Result<>> DeletionDriver::exclude_manifest_files(std::string key, std::uint
 
 Task<Result<>> DeletionDriver::delete_batch() {
   if (marker_key_) {
-    CO_RETURN_IF_ERROR(co_await store_->delete_object(*marker_key_, stop_));
+    CO_RETURN_IF_ERROR(co_await remove_deletion_marker(*store_, *marker_key_, stop_));
     marker_key_.reset();
   }
   const std::vector<std::string> keys(std::from_range,
@@ -300,17 +323,35 @@ Task<Result<>> DeletionDriver::delete_batch() {
   const std::string marker_key =
       get_deletion_marker_key(context_.get_wall_time(), BackupId::generate(context_.runtime.random));
   marker_key_ = marker_key;
+  // The cluster time hides one fast clock, and the local clock a wide bound.
+  const DeletionFence fence{
+      get_fence_name(marker_key),
+      std::min(context_.runtime.executor.get_wall_time(), context_.runtime.cluster_clock.get_upper_bound())};
   co_await context_.runtime.sync_points.reach("backup.garbage_listed", stop_);
   CO_RETURN_IF_ERROR(co_await write_deletion_marker(*store_, marker_key, keys, stop_));
   CO_RETURN_IF_ERROR(co_await exclude_listed_files());
   co_await context_.runtime.sync_points.reach("backup.garbage_confirmed", stop_);
+  // A cancelled request to S3 keeps the marker until it expires, so a stop lets the sent requests finish.
+  const bool has_timed_fence = store_->get_fence_duration() > Duration();
+  std::stop_source request_stop_source;
+  std::optional<ScopedTimer> drain_timer;
+  const std::stop_callback start_drain(stop_, [&] {
+    drain_timer.emplace(context_.runtime.executor, context_.get_time() + request_drain_timeout,
+                        [&] { request_stop_source.request_stop(); });
+  });
+  const std::stop_token request_stop = has_timed_fence ? request_stop_source.get_token() : stop_;
   const auto delete_file = [&](const std::string& key) -> Task<Result<>> {
     if (!garbage_.contains(key) || context_.get_time() > deadline) {
       co_return {};
     }
-    if (const Result<> result = co_await store_->delete_object(key, stop_); !result) {
-      // The store may still apply the request, so the marker stays until it expires.
-      marker_key_.reset();
+    co_await context_.runtime.sync_points.reach("backup.deletion_deadline_checked", stop_);
+    CO_RETURN_IF_ERROR(check_stop(stop_));
+    if (const Result<> result = co_await store_->delete_fenced_object(key, fence, request_stop); !result) {
+      if (has_timed_fence &&
+          (result.error().code == ErrorCode::timeout || result.error().code == ErrorCode::cancelled)) {
+        // The store may still apply the request, so the marker stays until it expires.
+        marker_key_.reset();
+      }
       co_return result;
     }
     ++deleted_file_count_;
@@ -338,6 +379,7 @@ Task<Result<>> DeletionDriver::delete_temporary_objects() {
 Task<> drive_deletion(BackupContext& context, RunningJob& job) {
   DeletionDriver driver(context, job);
   const Result<> result = co_await driver.run();
+  co_await driver.close();
   co_await job.finish_with(result);
 }
 

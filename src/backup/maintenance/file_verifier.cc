@@ -13,10 +13,14 @@ namespace {
 constexpr std::size_t files_in_flight_for_each_shard = 2;
 // The job's record names this many objects, and the leader's log all of them.
 constexpr std::size_t max_named_object_count = 50;
-// A backup replaces an object whose reads fail for this long, which can fail the backup. An HTTP error status
+// An object whose reads fail for this long counts as damaged, which can fail a backup. An HTTP error status
 // nearly always means throttling or an outage.
 constexpr Duration unreadable_object_timeout = 30s;
 constexpr Duration refused_object_timeout = 1h;
+constexpr std::size_t min_read_failure_count = 3;
+// The failures of a single node can come from its own link.
+constexpr std::size_t min_failed_node_count = 2;
+constexpr Duration max_counted_retry_delay = 1s;
 
 }  // namespace
 
@@ -42,9 +46,22 @@ Task<Result<>> FileVerifier::verify_files(const BackupManifest& manifest) {
 
 Task<Result<>> FileVerifier::verify_remaining_files() {
   TaskGroup workers(co_await get_task_context());
+  std::vector<topology::NodeRecord> nodes = context_.list_nodes();
+  std::erase_if(nodes, [this](const auto& node) { return !context_.rpc.is_responsive(node.id); });
+  // A node without access to the store fails every call, and so never reports a failed read.
+  const auto has_access = [this](const auto& node) {
+    return failed_call_counts_[node.id] < min_read_failure_count;
+  };
+  const auto reader_count = static_cast<std::size_t>(std::ranges::count_if(nodes, has_access));
+  required_node_count_ =
+      std::min(nodes.size(), std::clamp(reader_count, min_failed_node_count, min_read_failure_count));
+  // The first node takes the file that failed last, and its own link may be the cause.
+  if (!nodes.empty()) {
+    std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(round_count_++ % nodes.size()));
+  }
   for (std::size_t count = 0; count < files_in_flight_for_each_shard; ++count) {
-    for (const topology::NodeRecord& node : context_.list_nodes()) {
-      for (ShardIndex shard = 0; shard < node.shard_count && context_.rpc.is_responsive(node.id); ++shard) {
+    for (const topology::NodeRecord& node : nodes) {
+      for (ShardIndex shard = 0; shard < node.shard_count; ++shard) {
         workers.spawn(verify_on_shard(node.id, shard));
       }
     }
@@ -69,13 +86,42 @@ Task<Result<std::optional<storage::FileInfo>>> FileVerifier::take_next_file() {
   co_return file;
 }
 
-void FileVerifier::record_read_failure(FileId file, const Error& error) {
-  if (job_.get_record().kind == JobKind::backup) {
-    ReadFailures& failures = read_failures_.try_emplace(file, context_.get_time()).first->second;
-    const Duration timeout =
-        error.message.contains("failed: HTTP ") ? refused_object_timeout : unreadable_object_timeout;
-    failures.is_persistent = context_.get_time() > failures.first_time + timeout;
+bool FileVerifier::record_read_failure(FileId file, NodeId node, const Error& error, TimePoint start_time) {
+  const Duration timeout =
+      error.message.contains("failed: HTTP ") ? refused_object_timeout : unreadable_object_timeout;
+  ReadFailures& failures = read_failures_[file][timeout];
+  const TimePoint now = context_.get_time();
+  failures.duration +=
+      now - std::max(std::exchange(failures.last_time, now), start_time - max_counted_retry_delay);
+  failures.nodes.insert(node);
+  return ++failures.count >= min_read_failure_count && failures.duration > timeout &&
+         failures.nodes.size() >= required_node_count_;
+}
+
+Task<Result<std::string>> FileVerifier::request_verification(ShardKey shard, storage::FileInfo file) {
+  const VerifyFileRequest request{job_.get_record().status.location, manifest_key_, file,
+                                  job_.get_record().kind == JobKind::backup};
+  const rpc::CallOptions options{.timeout = compute_download_timeout(file.size_bytes), .stop = stop_};
+  TimePoint start_time;
+  FileVerification verification{.is_unfinished = true};
+  while (verification.is_unfinished) {
+    start_time = context_.get_time();
+    auto response = co_await context_.call_shard(shard.first, shard.second, request, options);
+    std::size_t& failed_call_count = failed_call_counts_[shard.first];
+    failed_call_count = response ? 0 : failed_call_count + 1;
+    CO_ASSIGN_OR_RETURN(verification, std::move(response));
   }
+  // A store with checksums of its own lists a corrupt object, but fails every read of it.
+  if (const std::optional<Error> error = verification.read_error) {
+    if (!record_read_failure(file.id, shard.first, *error, start_time)) {
+      co_return std::unexpected(*error);
+    }
+    CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
+    const Error damage = co_await mark_object_corrupt(*store, file.id, *error, stop_);
+    verification.damage = damage.message;
+  }
+  read_failures_.erase(file.id);
+  co_return verification.damage;
 }
 
 void FileVerifier::record_damage(std::string damage) {
@@ -98,24 +144,20 @@ Task<> FileVerifier::verify_on_shard(NodeId node, ShardIndex shard) {
            context_.get_topology()->get_cluster().is_upload_paused && !stop_.stop_requested()) {
       co_await sleep_for(RunningJob::retry_delay, stop_);
     }
-    const FileId id = (*file)->id;
-    const VerifyFileRequest request{job_.get_record().status.location, manifest_key_, **file,
-                                    read_failures_.contains(id) && read_failures_.at(id).is_persistent};
-    const rpc::CallOptions options{.timeout = compute_download_timeout(request.file.size_bytes),
-                                   .stop = stop_};
-    const auto verification = co_await context_.call_shard(node, shard, request, options);
-    if (!verification) {
-      record_read_failure(id, verification.error());
-      queued_files_.push_back(request.file);
+    const Result<std::string> damage = co_await request_verification(ShardKey(node, shard), **file);
+    if (!damage) {
+      queued_files_.push_back(**file);
       last_error_.message =
-          fmt::format("node {} cannot read a file: {}", context_.get_node_name(node), verification.error());
+          fmt::format("node {} cannot read a file: {}", context_.get_node_name(node), damage.error());
       co_return;
     }
-    read_failures_.erase(id);
-    if (!verification->damage.empty()) {
-      record_damage(verification->damage);
+    if (!damage->empty()) {
+      record_damage(*damage);
+      if (job_.get_record().kind == JobKind::backup) {
+        unqueued_files_.add_file(**file);
+      }
     }
-    verified_bytes_ += request.file.size_bytes;
+    verified_bytes_ += (*file)->size_bytes;
     if (report_progress_) {
       report_progress_(verified_bytes_);
     }

@@ -11,7 +11,7 @@ class FileVerifier {
  public:
   using ProgressCallback = std::function<void(std::uint64_t verified_bytes)>;
 
-  // Takes the files out of `files`. `report_progress` can be empty.
+  // Takes the files out of `files`, except the damaged ones of a backup. `report_progress` can be empty.
   FileVerifier(BackupContext& context, RunningJob& job, std::string manifest_key, FileIndex& files,
                ProgressCallback report_progress)
       : context_(context),
@@ -27,11 +27,16 @@ class FileVerifier {
 
  private:
   struct ReadFailures {
-    TimePoint first_time;
-    bool is_persistent = false;
+    std::size_t count = 0;
+    Duration duration{};  // Of the failed reads and their retry delays, without outages between them.
+    TimePoint last_time;
+    std::set<NodeId> nodes;
   };
 
-  void record_read_failure(FileId file, const Error& error);
+  // Returns true if the object now counts as damaged.
+  [[nodiscard]] bool record_read_failure(FileId file, NodeId node, const Error& error, TimePoint start_time);
+  // Returns a description of the damage, or an empty string.
+  Task<Result<std::string>> request_verification(ShardKey shard, storage::FileInfo file);
   Task<Result<>> verify_remaining_files();
   // Returns nothing if no file remains.
   Task<Result<std::optional<storage::FileInfo>>> take_next_file();
@@ -47,7 +52,11 @@ class FileVerifier {
   ProgressCallback report_progress_;
   std::vector<const Capture*> unqueued_captures_;
   std::vector<storage::FileInfo> queued_files_;
-  std::map<FileId, ReadFailures> read_failures_;  // Of a backup: the files whose last read has failed.
+  // Of the files whose last read has failed, by the timeout for the kind of error.
+  std::map<FileId, std::map<Duration, ReadFailures>> read_failures_;
+  std::size_t round_count_ = 0;
+  std::map<NodeId, std::size_t> failed_call_counts_;  // Since the node's last successful call.
+  std::size_t required_node_count_ = 0;  // So many must fail to read an object before it counts as damaged.
   Semaphore queue_mutex_{1};
   std::uint64_t damaged_file_count_ = 0;
   std::multiset<std::string> named_damages_;

@@ -4,11 +4,14 @@
 #include "backup/objects/file_object.h"
 #include "runtime/run_on.h"
 #include "runtime/task_group.h"
-#include "storage/files/file_checksum.h"
 
 namespace tabletdb::backup {
 
 namespace {
+
+constexpr std::uint64_t verification_chunk_bytes = 4 * mebibyte;
+constexpr Duration verification_call_duration = 5s;
+constexpr Duration partial_read_lifetime = 1min;
 
 Task<Result<>> verify_backup(BackupContext& context, RunningJob& job, Spool& spool, BackupManifest& manifest,
                              FileIndex& files) {
@@ -29,40 +32,10 @@ Task<Result<>> verify_backup(BackupContext& context, RunningJob& job, Spool& spo
   co_return {};
 }
 
-Task<Result<>> check_file_object(ObjectStore& store, storage::FileInfo file, std::stop_token stop) {
-  storage::FileChecksum checksum;
-  co_return co_await read_file_object(
-      store, file,
-      [&](BytesView chunk) -> Task<Result<>> {
-        checksum.update(chunk);
-        co_return {};
-      },
-      [&]() -> Task<Result<>> { co_return checksum.verify(file); }, stop);
-}
-
-// A store with checksums of its own lists a corrupt object, but fails every read of it.
-Task<Result<>> check_reused_object(ObjectStore& store, const VerifyFileRequest& request,
-                                   std::stop_token stop) {
-  constexpr int max_read_attempt_count = 3;
-  constexpr Duration read_retry_delay = 1s;
-  for (int attempt_count = 1;; ++attempt_count) {
-    const Result<> result = co_await check_file_object(store, request.file, stop);
-    if (result || is_permanent_error(result.error())) {
-      co_return result;
-    }
-    // An outage of the store marks no object.
-    CO_RETURN_IF_ERROR(co_await read_manifest_header(store, request.manifest_key, stop));
-    if (attempt_count == max_read_attempt_count) {
-      co_return std::unexpected(co_await mark_object_corrupt(store, request.file.id, result.error(), stop));
-    }
-    co_await sleep_for(read_retry_delay, stop);
-  }
-}
-
 }  // namespace
 
 Task<> drive_verification(BackupContext& context, RunningJob& job) {
-  Spool spool(context.runtime, context.storage);
+  Spool spool(context.runtime, context.storage, &job);
   BackupManifest manifest;
   FileIndex files;
   const Result<> result = co_await verify_backup(context, job, spool, manifest, files);
@@ -72,19 +45,51 @@ Task<> drive_verification(BackupContext& context, RunningJob& job) {
   co_await job.finish_with(result);
 }
 
-Task<Result<FileVerification>> verify_file(BackupContext& context, VerifyFileRequest request,
-                                           rpc::CallContext call) {
-  CO_ASSIGN_OR_RETURN(const auto store, context.stores.open_store(request.location));
-  const StopScope scope(context.runtime.executor, call.stop, call.deadline);
+Task<Result<bool>> ObjectVerifier::continue_read(ObjectStore& store, const VerifyFileRequest& request,
+                                                 PartialRead& read, std::stop_token stop) {
+  const StopScope scope(context_.runtime.executor, stop, context_.get_time() + verification_call_duration);
+  while (read.checksum.get_size_bytes() < request.file.size_bytes) {
+    const std::uint64_t offset = read.checksum.get_size_bytes();
+    const std::uint64_t end_offset = std::min(request.file.size_bytes, offset + verification_chunk_bytes);
+    while (request.is_throttled && read.acquired_bytes < end_offset && !scope.get_token().stop_requested()) {
+      const auto byte_count =
+          co_await uploader_.acquire_spare_bandwidth(end_offset - read.acquired_bytes, scope.get_token());
+      read.acquired_bytes += byte_count.value_or(0);
+    }
+    if (scope.get_token().stop_requested()) {
+      co_return false;
+    }
+    CO_ASSIGN_OR_RETURN(const Bytes chunk,
+                        co_await read_file_range(store, request.file, offset, end_offset - offset, stop));
+    read.checksum.update(chunk);
+  }
+  if (const Result<> result = read.checksum.verify(request.file); !result) {
+    co_return std::unexpected(co_await mark_object_corrupt(store, request.file.id, result.error(), stop));
+  }
+  co_return true;
+}
+
+Task<Result<FileVerification>> ObjectVerifier::verify_file(VerifyFileRequest request, rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
+  const StopScope scope(context_.runtime.executor, call.stop, call.deadline);
   // A node that lacks the mount of a directory must not report the files as missing.
   CO_RETURN_IF_ERROR(co_await store->get_object_size(request.manifest_key, scope.get_token()));
-  const Result<> result = co_await run_in_class(SchedulingClass::backup, [&] {
-    return request.marks_unreadable_object ? check_reused_object(*store, request, scope.get_token())
-                                           : check_file_object(*store, request.file, scope.get_token());
-  });
-  context.runtime.sync_points.mark("backup.file_verified");
+  const std::tuple key(request.location, request.manifest_key, request.file.id);
+  auto earlier_read = partial_reads_.extract(key);
+  PartialRead read = earlier_read ? std::move(earlier_read.mapped()) : PartialRead();
+  const Result<bool> result = co_await run_in_class(
+      SchedulingClass::backup, [&] { return continue_read(*store, request, read, scope.get_token()); });
+  if (result && !*result) {
+    std::erase_if(partial_reads_,
+                  [this](const auto& entry) { return entry.second.expiry_time < context_.get_time(); });
+    read.expiry_time = context_.get_time() + partial_read_lifetime;
+    partial_reads_.emplace(key, std::move(read));
+    co_return FileVerification{.is_unfinished = true};
+  }
+  context_.runtime.sync_points.mark("backup.file_verified");
   if (!result && !is_permanent_error(result.error())) {
-    co_return std::unexpected(result.error());
+    CO_RETURN_IF_ERROR(co_await read_manifest_header(*store, request.manifest_key, scope.get_token()));
+    co_return FileVerification{.read_error = result.error()};
   }
   co_return FileVerification{result ? "" : result.error().message};
 }

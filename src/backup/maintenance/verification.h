@@ -3,14 +3,35 @@
 #pragma once
 
 #include "backup/jobs/running_job.h"
-#include "backup/shard_messages.h"
+#include "backup/upload/uploader.h"
+#include "storage/files/file_checksum.h"
 
 namespace tabletdb::backup {
 
 // Returns when the job has finished or the driver must stop.
 Task<> drive_verification(BackupContext& context, RunningJob& job);
 
-Task<Result<FileVerification>> verify_file(BackupContext& context, VerifyFileRequest request,
-                                           rpc::CallContext call);
+// The shard's side.
+class ObjectVerifier {
+ public:
+  ObjectVerifier(BackupContext& context, Uploader& uploader) : context_(context), uploader_(uploader) {}
+
+  Task<Result<FileVerification>> verify_file(VerifyFileRequest request, rpc::CallContext call);
+
+ private:
+  struct PartialRead {
+    storage::FileChecksum checksum;
+    std::uint64_t acquired_bytes = 0;  // From the upload limit.
+    TimePoint expiry_time;
+  };
+
+  // Returns false if the call must end before the object does.
+  Task<Result<bool>> continue_read(ObjectStore& store, const VerifyFileRequest& request, PartialRead& read,
+                                   std::stop_token stop);
+
+  BackupContext& context_;
+  Uploader& uploader_;
+  std::map<std::tuple<std::string, std::string, FileId>, PartialRead> partial_reads_;  // Between two calls.
+};
 
 }  // namespace tabletdb::backup

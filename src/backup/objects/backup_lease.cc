@@ -13,6 +13,8 @@ constexpr Duration lease_renewal_interval = 1min;
 constexpr Duration lease_retry_interval = 5s;
 // A store that does not answer delays the end of a job this long.
 constexpr Duration lease_deletion_timeout = 1s;
+constexpr Duration revocation_retry_interval = 1s;
+constexpr Duration unconfirmed_backup_deletion_timeout = 30s;
 
 // Fails with `not_found` if the lease has just been deleted.
 Task<Result<bool>> is_lease_expired(BackupContext& context, ObjectStore& store, std::string key,
@@ -22,7 +24,59 @@ Task<Result<bool>> is_lease_expired(BackupContext& context, ObjectStore& store, 
   co_return !expiry_time || *expiry_time < context.get_wall_time();
 }
 
+std::string get_backup_lease_key(const BackupContext& context, const JobRecord& job) {
+  return fmt::format("{}/{}-{}-{}", leases_directory, job.source_backup.value_or(job.status.id),
+                     context.get_topology()->get_cluster().id, job.status.id);
+}
+
+Task<Result<>> write_backup_lease(BackupContext& context, ObjectStore& store, std::string key,
+                                  std::stop_token stop) {
+  const WallTime expiry_time = context.runtime.cluster_clock.get_upper_bound() + backup_lease_duration;
+  return store.put_whole_object(std::move(key), encode_versioned(lease_format_version, expiry_time),
+                                std::move(stop));
+}
+
 }  // namespace
+
+Task<Result<>> create_leased_job(BackupContext& context, ObjectStore& store, const JobRecord& job,
+                                 std::stop_token store_stop, std::stop_token stop) {
+  const std::string key = get_backup_lease_key(context, job);
+  const bool is_required = job.kind == JobKind::backup;
+  const StopScope scope(context.runtime.executor, store_stop,
+                        is_required ? no_deadline : context.get_time() + lease_retry_interval);
+  const Result<> written = co_await write_backup_lease(context, store, key, scope.get_token());
+  if (!written && is_required) {
+    co_return make_error(ErrorCode::invalid_argument, "the location does not accept the lease {}: {}",
+                         store.describe_object(key), written.error());
+  }
+  const Result<> result = co_await context.jobs.create_job(job, stop);
+  if (written && !may_job_exist(result)) {
+    std::ignore = co_await store.delete_object(key, store_stop);
+  }
+  co_return result;
+}
+
+bool may_job_exist(const Result<>& result) {
+  return result || result.error().code == ErrorCode::timeout || result.error().code == ErrorCode::cancelled;
+}
+
+Task<> resolve_unconfirmed_backup(BackupContext& context, JobRecord job, std::stop_token stop) {
+  while (co_await sleep_for(revocation_retry_interval, stop)) {
+    const Result<bool> is_revoked = co_await context.jobs.revoke_creation(
+        job.status.id, BackupId::generate(context.runtime.random), stop);
+    if (!is_revoked) {
+      continue;
+    }
+    if (const auto store = context.stores.open_store(job.status.location); store && *is_revoked) {
+      const StopScope scope(context.runtime.executor, stop,
+                            context.get_time() + unconfirmed_backup_deletion_timeout);
+      std::ignore =
+          co_await (*store)->delete_object(get_pending_manifest_key(job.status.id), scope.get_token());
+      std::ignore = co_await (*store)->delete_object(get_backup_lease_key(context, job), scope.get_token());
+    }
+    co_return;
+  }
+}
 
 Task<> hold_backup_lease(BackupContext& context, const RunningJob& job, std::stop_token stop) {
   const JobRecord& record = job.get_record();
@@ -30,13 +84,9 @@ Task<> hold_backup_lease(BackupContext& context, const RunningJob& job, std::sto
   if (!store || record.kind == JobKind::deletion) {
     co_return;
   }
-  const std::string key =
-      fmt::format("{}/{}-{}-{}", leases_directory, record.source_backup.value_or(record.status.id),
-                  context.get_topology()->get_cluster().id, record.status.id);
+  const std::string key = get_backup_lease_key(context, record);
   while (!stop.stop_requested()) {
-    const WallTime expiry_time = context.runtime.cluster_clock.get_upper_bound() + backup_lease_duration;
-    const Result<> result =
-        co_await (*store)->put_whole_object(key, encode_versioned(lease_format_version, expiry_time), stop);
+    const Result<> result = co_await write_backup_lease(context, **store, key, stop);
     co_await sleep_for(result ? lease_renewal_interval : lease_retry_interval, stop);
   }
   const StopScope scope(context.runtime.executor, job.get_driver_stop_token(),

@@ -19,6 +19,14 @@ constexpr std::size_t manifest_chunk_bytes = mebibyte;
 constexpr std::size_t id_digit_count = 32;
 constexpr std::string_view manifest_extension = ".manifest";
 
+std::string get_contention_key(BackupId backup) {
+  return fmt::format("{}/{}.contended", manifests_directory, backup);
+}
+
+std::string get_tombstone_key(BackupId backup) {
+  return fmt::format("{}/{}.deleted", manifests_directory, backup);
+}
+
 Result<> check_tables(const BackupManifest& manifest) {
   for (const TableBackup& table : manifest.tables) {
     if (!std::ranges::all_of(table.spare_captures, &TabletRange::is_valid, &Capture::range) ||
@@ -363,11 +371,27 @@ Task<Result<Bytes>> read_manifest_header(ObjectStore& store, std::string key, st
   return store.read_object(std::move(key), 0, manifest_header_bytes, std::move(stop));
 }
 
+Task<Result<>> mark_manifest_contended(ObjectStore& store, BackupId backup, std::stop_token stop) {
+  return store.put_whole_object(get_contention_key(backup), Bytes(), std::move(stop));
+}
+
+Task<Result<>> write_manifest_tombstone(ObjectStore& store, BackupId backup, std::stop_token stop) {
+  if (const auto size_bytes = co_await store.get_object_size(get_contention_key(backup), stop); !size_bytes) {
+    co_return size_bytes.error().code == ErrorCode::not_found ? Result<>()
+                                                              : std::unexpected(size_bytes.error());
+  }
+  CO_RETURN_IF_ERROR(co_await store.put_whole_object(get_tombstone_key(backup), Bytes(), stop));
+  co_return co_await store.delete_object(get_contention_key(backup), stop);
+}
+
 Task<Result<std::vector<std::string>>> list_manifest_keys(ObjectStore& store, std::string_view directory,
                                                           std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const auto listing, co_await store.list_objects(std::string(directory), stop));
   std::vector<std::string> keys(std::from_range, listing | std::views::keys);
-  std::erase_if(keys, [](const std::string& key) { return !parse_manifest_key(key); });
+  std::erase_if(keys, [&](const std::string& key) {
+    const std::optional<BackupId> backup = parse_manifest_key(key);
+    return !backup || listing.contains(get_tombstone_key(*backup));
+  });
   co_return keys;
 }
 

@@ -1,6 +1,8 @@
 // The description of one backup, and the layout of a location:
 //   files/FILE_ID.sst                  SSTables, shared by all backups
 //   manifests/START_TIME-ID.manifest   written last; a backup exists if and only if its manifest does
+//   manifests/ID.contended             a suspended leader or request may still write the manifest
+//   manifests/ID.deleted               replaces that at the backup's deletion, and hides such a manifest
 //   pending/ID.manifest                the captures of a running backup, for a new leader and for deletions
 //   deletions/TIME-ID.marker           the files that a deletion is about to remove (deletion_marker.h)
 //   leases/BACKUP-CLUSTER-JOB          a job uses the backup (backup_lease.h)
@@ -123,7 +125,11 @@ Task<Result<BackupManifest>> scan_manifest(ObjectStore& store, std::string key,
                                            std::stop_token stop);
 // Reads a few bytes, which differ between any two manifests.
 Task<Result<Bytes>> read_manifest_header(ObjectStore& store, std::string key, std::stop_token stop);
-// The keys of the manifests in `directory`, in ascending order. Skips other objects.
+Task<Result<>> mark_manifest_contended(ObjectStore& store, BackupId backup, std::stop_token stop);
+// Call before the deletion of a backup. Does nothing unless its manifest is marked as contended.
+Task<Result<>> write_manifest_tombstone(ObjectStore& store, BackupId backup, std::stop_token stop);
+// The keys of the manifests in `directory`, in ascending order. Skips other objects, and manifests with a
+// tombstone.
 Task<Result<std::vector<std::string>>> list_manifest_keys(ObjectStore& store, std::string_view directory,
                                                           std::stop_token stop);
 // Returns the key of the manifest of `backup`, or without one of the backup that started last.

@@ -13,6 +13,10 @@ constexpr std::uint32_t marker_format_version = 1;
 // The leader and the waiting shards poll, and all must see the expiry within the lifetime.
 constexpr Duration marker_expiry_margin = 1s;
 
+Duration get_marker_lifetime(const ObjectStore& store) {
+  return std::max(deletion_marker_lifetime, store.get_fence_duration());
+}
+
 // Returns the time from which this shard counts the lifetime of each marker, by key.
 Task<Result<std::map<std::string, TimePoint>>> list_markers(BackupContext& context, ObjectStore& store,
                                                             std::stop_token stop) {
@@ -32,7 +36,7 @@ Task<Result<std::map<std::string, TimePoint>>> list_markers(BackupContext& conte
   };
   if (!markers.empty() && !std::ranges::all_of(context.list_nodes(), is_responsive)) {
     for (TimePoint& time : markers | std::views::values) {
-      time = std::max(time, context.get_time() + deletion_window - deletion_marker_lifetime);
+      time = std::max(time, context.get_time() + deletion_window - get_marker_lifetime(store));
     }
   }
   if (markers.empty()) {
@@ -49,16 +53,27 @@ std::string get_deletion_marker_key(WallTime time, BackupId id) {
                      std::chrono::floor<std::chrono::seconds>(time).time_since_epoch().count(), id);
 }
 
+std::string get_fence_name(std::string_view marker_key) {
+  return std::string(marker_key.substr(deletions_directory.size() + 1));
+}
+
 Task<Result<>> write_deletion_marker(ObjectStore& store, std::string key,
                                      const std::vector<std::string>& file_keys, std::stop_token stop) {
-  return store.put_whole_object(std::move(key), encode_versioned(marker_format_version, file_keys),
-                                std::move(stop));
+  CO_RETURN_IF_ERROR(co_await store.open_fence(get_fence_name(key), stop));
+  co_return co_await store.put_whole_object(key, encode_versioned(marker_format_version, file_keys), stop);
+}
+
+Task<Result<>> remove_deletion_marker(ObjectStore& store, std::string key, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(co_await store.close_fence(get_fence_name(key), stop));
+  co_return co_await store.delete_object(key, stop);
 }
 
 Task<Result<>> check_marker_access(ObjectStore& store, std::stop_token stop) {
   const std::string key = fmt::format("{}/probe", deletions_directory);
   CO_RETURN_IF_ERROR(co_await store.put_whole_object(key, Bytes(), stop));
-  co_return co_await store.delete_object(key, stop);
+  CO_RETURN_IF_ERROR(co_await store.delete_object(key, stop));
+  CO_RETURN_IF_ERROR(co_await store.open_fence(get_fence_name(key), stop));
+  co_return co_await store.close_fence(get_fence_name(key), stop);
 }
 
 Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store,
@@ -67,8 +82,8 @@ Task<Result<>> check_deletion_markers(BackupContext& context, ObjectStore& store
   CO_ASSIGN_OR_RETURN(const auto markers, co_await list_markers(context, store, stop));
   for (const auto& [key, discovery_time] : markers) {
     if (expiry == MarkerExpiry::apply &&
-        context.get_time() + marker_expiry_margin > discovery_time + deletion_marker_lifetime) {
-      CO_RETURN_IF_ERROR(co_await store.delete_object(key, stop));
+        context.get_time() + marker_expiry_margin > discovery_time + get_marker_lifetime(store)) {
+      CO_RETURN_IF_ERROR(co_await remove_deletion_marker(store, key, stop));
       continue;
     }
     const Result<Bytes> contents = co_await store.read_whole_object(key, stop);

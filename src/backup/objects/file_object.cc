@@ -6,7 +6,6 @@ namespace tabletdb::backup {
 
 namespace {
 
-constexpr std::size_t chunk_bytes = 4 * mebibyte;
 constexpr Duration base_download_timeout = 30s;
 constexpr std::uint64_t min_download_bytes_per_second = 256 * kibibyte;
 
@@ -35,21 +34,6 @@ Task<Error> mark_object_corrupt(ObjectStore& store, FileId file, Error cause, st
   std::ignore = co_await store.put_whole_object(get_damage_marker_key(file), {}, stop);
   co_return Error{ErrorCode::corruption, fmt::format("the object {} is corrupt: {}",
                                                      store.describe_object(get_file_key(file)), cause)};
-}
-
-Task<Result<>> read_file_object(ObjectStore& store, storage::FileInfo file, ChunkSink append,
-                                std::function<Task<Result<>>()> finish, std::stop_token stop) {
-  for (std::uint64_t offset = 0; offset < file.size_bytes; offset += chunk_bytes) {
-    CO_ASSIGN_OR_RETURN(
-        const Bytes chunk,
-        co_await read_file_range(store, file, offset, std::min(file.size_bytes - offset, chunk_bytes), stop));
-    CO_RETURN_IF_ERROR(co_await append(chunk));
-  }
-  const Result<> result = co_await finish();
-  if (!result && result.error().code == ErrorCode::corruption) {
-    co_return std::unexpected(co_await mark_object_corrupt(store, file.id, result.error(), stop));
-  }
-  co_return result;
 }
 
 }  // namespace tabletdb::backup

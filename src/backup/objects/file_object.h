@@ -15,11 +15,4 @@ Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, 
 // Writes the damage marker if the store permits it. Returns an error that names the object.
 Task<Error> mark_object_corrupt(ObjectStore& store, FileId file, Error cause, std::stop_token stop);
 
-using ChunkSink = std::function<Task<Result<>>(BytesView chunk)>;
-
-// Passes the object's bytes to `append` in order, and then calls `finish`, which checks their checksum. Fails
-// with `not_found` or `corruption`, and a message that names the object, if it is missing or damaged.
-Task<Result<>> read_file_object(ObjectStore& store, storage::FileInfo file, ChunkSink append,
-                                std::function<Task<Result<>>()> finish, std::stop_token stop);
-
 }  // namespace tabletdb::backup

@@ -46,6 +46,16 @@ void rename_grants(topology::RoleMap& roles, const std::string& keyspace, const 
   }
 }
 
+std::size_t count_roles_with_missing_grants(const topology::ClusterRecord& cluster,
+                                            const BackupManifest& manifest) {
+  topology::RoleMap existing_roles = cluster.roles;
+  return std::ranges::count_if(manifest.roles, [&](const auto& role) {
+    return std::ranges::any_of(role.second.permissions, [&](const auto& grant) {
+      return (existing_roles[role.first].permissions[grant.first] & grant.second) != grant.second;
+    });
+  });
+}
+
 void add_restored_roles(topology::ClusterRecord& cluster, const BackupManifest& manifest) {
   if (manifest.has_role_definitions) {
     for (const auto& [name, role] : manifest.roles) {

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "backup/jobs/running_job.h"
 #include "storage/shard_storage.h"
 
 namespace tabletdb::backup {
@@ -32,24 +33,32 @@ Spool::Extent Spool::append(BytesView bytes) {
   return extent;
 }
 
+bool Spool::has_excess_block() const {
+  return memory_bytes_ > storage_.get_memory_limit_bytes() / spool_memory_divisor &&
+         written_block_count_ + 1 < blocks_.size();
+}
+
 Task<Result<>> Spool::spill() {
   CO_RETURN_IF_ERROR(read_outcome_);
-  const std::uint64_t shard_memory_bytes = storage_.get_memory_limit_bytes();
-  const auto has_excess_block = [&] {
-    return memory_bytes_ > shard_memory_bytes / spool_memory_divisor &&
-           written_block_count_ + 1 < blocks_.size();
-  };
   if (!has_excess_block()) {
     co_return {};
   }
   CO_ASSIGN_OR_RETURN(const auto lock, co_await spill_mutex_.acquire());
+  const Result<> result = co_await write_excess_blocks();
+  if (result || job_ == nullptr) {
+    co_return result;
+  }
+  co_return co_await job_->retry([this] { return write_excess_blocks(); });
+}
+
+Task<Result<>> Spool::write_excess_blocks() {
   Result<> result;
   while (result && has_excess_block()) {
     result = co_await write_oldest_block();
   }
-  if (!result && memory_bytes_ > shard_memory_bytes / unwritable_spool_memory_divisor) {
+  if (!result && memory_bytes_ > storage_.get_memory_limit_bytes() / unwritable_spool_memory_divisor) {
     co_return make_error(
-        ErrorCode::invalid_argument,
+        result.error().code == ErrorCode::disk_full ? ErrorCode::disk_full : ErrorCode::invalid_argument,
         "the file lists take {} bytes of the leader's memory, and its disk does not accept them: {}",
         memory_bytes_, result.error());
   }

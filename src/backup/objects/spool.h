@@ -15,6 +15,8 @@ class ShardStorage;
 
 namespace tabletdb::backup {
 
+class RunningJob;
+
 // Its errors are permanent for a job. REQUIRES: close() has completed before destruction.
 class Spool {
  public:
@@ -25,12 +27,14 @@ class Spool {
     std::uint32_t checksum = 0;
   };
 
-  Spool(Runtime& runtime, storage::ShardStorage& storage) : runtime_(runtime), storage_(storage) {}
+  Spool(Runtime& runtime, storage::ShardStorage& storage, RunningJob* job = nullptr)
+      : runtime_(runtime), storage_(storage), job_(job) {}
 
   // Only to memory. The caller awaits spill() next.
   [[nodiscard]] Extent append(BytesView bytes);
   // Writes what exceeds the spool's share of the shard's memory to the disk. If the disk refuses that, it
-  // succeeds until a larger share is exceeded. It also fails once a read has failed.
+  // succeeds until a larger share is exceeded. Then `job` waits if the disk is full, and otherwise it fails.
+  // It also fails once a read has failed.
   Task<Result<>> spill();
   Task<Result<Bytes>> read(Extent extent);
   // Frees the disk space. REQUIRES: no other call is running, and none follows.
@@ -45,10 +49,13 @@ class Spool {
     storage::DiskBudget::Charge charge;
   };
 
+  Task<Result<>> write_excess_blocks();
   Task<Result<>> write_oldest_block();
+  [[nodiscard]] bool has_excess_block() const;
 
   Runtime& runtime_;
   storage::ShardStorage& storage_;
+  RunningJob* job_;
   std::deque<Block> blocks_;
   std::size_t written_block_count_ = 0;
   std::uint64_t memory_bytes_ = 0;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t load_request_concurrency = 64;
 constexpr Duration load_request_timeout = 2s;
+// The metadata of an empty node can take a few blocks more than that of the source's node did.
+constexpr std::uint64_t empty_node_margin_bytes = 64 * kibibyte;
 
 using BytesByNode = std::map<NodeId, std::int64_t>;
 using TabletSizes = std::vector<std::vector<std::int64_t>>;  // By table and tablet.
@@ -28,8 +30,9 @@ Task<Result<AvailableSpace>> measure_available_space(BackupContext& context, std
   // A restore is admitted one priority below the one at which it writes, which covers the error of its
   // estimate. An empty cluster admits all that a source can have held.
   const storage::DiskBudget& budget = context.storage.get_budget();
-  const auto priority = has_serving_tables(*context.get_topology()) ? storage::SpacePriority::write
-                                                                    : storage::SpacePriority::reclaim;
+  const bool is_empty = !has_serving_tables(*context.get_topology());
+  const auto priority = is_empty ? storage::SpacePriority::reclaim : storage::SpacePriority::write;
+  const std::uint64_t margin_bytes = is_empty ? empty_node_margin_bytes : 0;
   const double limit_ratio = static_cast<double>(budget.get_limit_bytes(priority)) /
                              static_cast<double>(budget.get_limit_bytes(storage::SpacePriority::recovery));
   const auto measure_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
@@ -46,7 +49,8 @@ Task<Result<AvailableSpace>> measure_available_space(BackupContext& context, std
       };
       space.below_move_limit[node.id] = get_free_bytes(load->node_stream_limit_bytes);
       space.below_restore_limit[node.id] = get_free_bytes(
-          static_cast<std::uint64_t>(limit_ratio * static_cast<double>(load->node_rebuild_limit_bytes)));
+          static_cast<std::uint64_t>(limit_ratio * static_cast<double>(load->node_rebuild_limit_bytes)) +
+          margin_bytes);
     }
     co_return {};
   };

@@ -7,6 +7,7 @@
 
 #include "backup/objects/manifest_roles.h"
 #include "cql/cql_error.h"
+#include "cql/values/composite.h"
 #include "cql/values/json.h"
 #include "model/key_encoding.h"
 
@@ -18,6 +19,8 @@ constexpr std::size_t max_target_name_size = 48;
 // The keys are stored in the job's record.
 constexpr std::size_t max_selected_partition_count = 1000;
 constexpr std::size_t max_selected_key_bytes = 64 * kibibyte;
+constexpr std::size_t min_key_encoding_limit = 4;
+constexpr std::size_t max_key_encoding_limit = 256;
 
 bool is_valid_target_name(std::string_view name) {
   const auto is_word_character = [](unsigned char character) {
@@ -53,7 +56,64 @@ Result<> check_names_exist(const Selection& selection, const BackupManifest& man
   return {};
 }
 
-Result<PartitionKey> parse_partition_key(const TableSchema& schema, const std::string& text) {
+using ValueCombinations = std::vector<std::vector<std::optional<Bytes>>>;
+
+std::vector<Bytes> list_value_encodings(const DataType& type, BytesView value, std::size_t max_count);
+
+// Appends each encoding of `value` to each combination, and keeps the first `max_count` results.
+void append_value_encodings(ValueCombinations& combinations, const DataType& type, cql::ValueView value,
+                            std::size_t max_count) {
+  std::vector<std::optional<Bytes>> encodings(1);
+  if (value.is_present()) {
+    encodings.assign_range(list_value_encodings(type, value.bytes, max_count));
+  }
+  const std::size_t prefix_count = combinations.size();
+  for (std::size_t index = 0; index < std::min(max_count, prefix_count * encodings.size()); ++index) {
+    if (index < prefix_count) {
+      combinations[index].emplace_back();
+    } else {
+      combinations.push_back(combinations[index % prefix_count]);
+    }
+    combinations[index].back() = encodings[index / prefix_count];
+  }
+}
+
+// Encodings with the same JSON have different tokens: trailing null fields can be omitted, and an IPv4
+// address can be mapped to IPv6. The first one is `value`.
+std::vector<Bytes> list_value_encodings(const DataType& type, BytesView value, std::size_t max_count) {
+  constexpr BytesView mapped_prefix("\0\0\0\0\0\0\0\0\0\0\xFF\xFF", 12);
+  if (type.kind == TypeKind::inet && value.size() == 4) {
+    return {Bytes(value), Bytes(mapped_prefix).append(value)};
+  }
+  if (type.kind == TypeKind::inet && value.starts_with(mapped_prefix)) {
+    return {Bytes(value), Bytes(value.substr(mapped_prefix.size()))};
+  }
+  if (value.empty() || type.parameters.empty()) {
+    return {Bytes(value)};
+  }
+  ValueCombinations combinations(1);
+  for (const auto& [index, element] : std::views::enumerate(cql::split_elements(type, value))) {
+    append_value_encodings(combinations, cql::get_element_type(type, index), element, max_count);
+  }
+  std::vector<Bytes> encodings;
+  for (const auto& combination : combinations) {
+    std::vector<cql::ValueView> elements(
+        std::from_range, combination | std::views::transform([](const std::optional<Bytes>& element) {
+                           return element ? cql::ValueView(*element) : cql::ValueView();
+                         }));
+    for (; encodings.size() < max_count; elements.pop_back()) {
+      encodings.push_back(cql::join_elements(type, elements));
+      if (elements.size() <= 1 || elements.back().is_present()) {
+        break;
+      }
+    }
+  }
+  return encodings;
+}
+
+// Returns up to `max_count` keys that have this JSON. The first one is that of INSERT JSON.
+Result<std::vector<PartitionKey>> parse_partition_key(const TableSchema& schema, const std::string& text,
+                                                      std::size_t max_count) {
   std::vector<cql::JsonColumnValue> columns;
   try {
     columns = cql::parse_json_row(schema, text);
@@ -73,21 +133,42 @@ Result<PartitionKey> parse_partition_key(const TableSchema& schema, const std::s
                       "the partition {} must have a value for exactly these columns: {}", text,
                       fmt::join(key_columns | std::views::transform(&Column::name), ", "));
   }
-  return encode_partition_key(values);
+  RETURN_IF_ERROR(encode_partition_key(values));
+  ValueCombinations combinations(1);
+  for (const auto& [column, value] : std::views::zip(key_columns, values)) {
+    append_value_encodings(combinations, column.type, cql::ValueView(value), max_count);
+  }
+  std::vector<PartitionKey> keys;
+  for (const auto& combination : combinations) {
+    values.assign_range(combination |
+                        std::views::transform([](const std::optional<Bytes>& value) { return *value; }));
+    if (Result<PartitionKey> key = encode_partition_key(values)) {
+      keys.push_back(*std::move(key));
+    }
+  }
+  return keys;
 }
 
 Result<RowSelection> parse_partitions(const TableSchema& schema, const std::vector<std::string>& partitions) {
   std::set<PartitionKey> keys;
   std::size_t key_bytes = 0;
   for (const std::string& text : partitions) {
-    ASSIGN_OR_RETURN(PartitionKey key, parse_partition_key(schema, text));
-    key_bytes += key.bytes.size();
-    keys.insert(std::move(key));
+    ASSIGN_OR_RETURN(const auto encodings, parse_partition_key(schema, text, 1));
+    key_bytes += encodings.front().bytes.size();
+    keys.insert(encodings.front());
   }
   if (keys.size() > max_selected_partition_count || key_bytes > max_selected_key_bytes) {
     return make_error(ErrorCode::invalid_argument,
                       "the restore selects {} partitions with {} bytes of keys, but the limits are {} and {}",
                       keys.size(), key_bytes, max_selected_partition_count, max_selected_key_bytes);
+  }
+  const std::size_t max_encoding_count =
+      std::min(max_key_encoding_limit,
+               min_key_encoding_limit * std::min(max_selected_partition_count / keys.size(),
+                                                 max_selected_key_bytes / std::max(key_bytes, 1UZ)));
+  for (const std::string& text : partitions) {
+    ASSIGN_OR_RETURN(const auto encodings, parse_partition_key(schema, text, max_encoding_count));
+    keys.insert_range(encodings);
   }
   return RowSelection{.partitions = {std::from_range, keys}};
 }
@@ -209,9 +290,7 @@ Result<> apply_selection(BackupManifest& manifest, const Selection& selection,
       return table.schema.keyspace == entry.first;
     });
   });
-  if (!selection.includes_roles) {
-    manifest.roles.clear();
-  } else if (!manifest.keyspaces.empty()) {
+  if (!selection.includes_roles || !manifest.keyspaces.empty()) {
     keep_only_grants(manifest, selection.tables.empty());
     rename_grants(manifest.roles, target_keyspace, selection.target_table);
   }

@@ -14,7 +14,7 @@ namespace tabletdb::backup {
 [[nodiscard]] Result<Selection> parse_selection(const StartRestoreRequest& request,
                                                 const BackupManifest& manifest);
 
-// Of the roles it leaves all, or for selected tables only the grants on those, or none. It joins the ranges
+// Of the roles it leaves all, or for selected tables only the grants on those. It joins the ranges
 // that have no selected row. An empty `target_keyspace` keeps the names.
 [[nodiscard]] Result<> apply_selection(BackupManifest& manifest, const Selection& selection,
                                        const std::string& target_keyspace);

@@ -6,6 +6,7 @@
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
+#include <fmt/chrono.h>
 #include <openssl/evp.h>
 #include <pugixml.hpp>
 
@@ -26,9 +27,12 @@ constexpr Duration abort_timeout = 2s;
 constexpr std::size_t digest_slice_bytes = 64 * kibibyte;
 // S3 refuses a request whose time differs more from its own.
 constexpr std::chrono::minutes max_store_clock_offset(15);
+// A fence holds if the cluster time is at most this far ahead of the store's clock.
+constexpr std::chrono::minutes fence_clock_margin(5);
 // Intelligent-Tiering archives no younger object.
 constexpr std::chrono::days min_archive_tier_age(89);
 constexpr std::size_t metadata_concurrency = 32;
+constexpr int request_timeout_status = 408;
 constexpr int range_not_satisfiable = 416;
 constexpr int not_implemented = 501;
 constexpr int bad_gateway = 502;
@@ -119,8 +123,13 @@ Result<> check_response(const std::string& method, const HttpResponse& response)
 
 // True if the server itself has not answered, and may still apply the request.
 bool is_outcome_unknown(const Result<HttpResponse>& response) {
-  return response ? response->status == bad_gateway || response->status == gateway_timeout
-                  : response.error().code != ErrorCode::unavailable;
+  if (!response) {
+    return response.error().code != ErrorCode::unavailable;
+  }
+  // An error without S3's document comes from a gateway, which may have forwarded the request.
+  return response->status == bad_gateway || response->status == gateway_timeout ||
+         ((response->status >= 500 || response->status == request_timeout_status) &&
+          !parse_xml(response->body).child("Error"));
 }
 
 }  // namespace
@@ -194,11 +203,13 @@ Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest re
     }
     CO_RETURN_IF_ERROR(check_stop(stop));
     // A successful second DELETE would hide that the first can still remove a later upload of the key.
-    const bool is_delete_in_flight = request.method == "DELETE" && is_outcome_unknown(response);
-    if (outcome.error().code != ErrorCode::unavailable || attempt == max_attempt_count ||
-        is_delete_in_flight) {
-      co_return make_error(outcome.error().code, "{} {} failed: {}", request.method, describe_object(key),
-                           outcome.error());
+    // Likewise, the first PUT of a manifest can still create it after the deletion of its backup.
+    const bool is_manifest_put =
+        request.method == "PUT" && key.starts_with(manifests_directory) && request.url.ends_with(".manifest");
+    const bool is_in_flight = (request.method == "DELETE" || is_manifest_put) && is_outcome_unknown(response);
+    if (outcome.error().code != ErrorCode::unavailable || attempt == max_attempt_count || is_in_flight) {
+      co_return make_error(is_in_flight ? ErrorCode::timeout : outcome.error().code, "{} {} failed: {}",
+                           request.method, describe_object(key), outcome.error());
     }
     co_await sleep_for(retry_delay, stop);
   }
@@ -452,8 +463,19 @@ Task<Result<>> S3Store::delete_object(std::string key, std::stop_token stop) {
   return send_delete(key, get_object_url(key), std::move(stop));
 }
 
-Task<Result<>> S3Store::send_delete(std::string key, std::string url, std::stop_token stop) {
+Task<Result<>> S3Store::delete_fenced_object(std::string key, DeletionFence fence, std::stop_token stop) {
+  return send_delete(key, get_object_url(key), std::move(stop), fence.time);
+}
+
+Duration S3Store::get_fence_duration() const { return max_store_clock_offset + fence_clock_margin; }
+
+Task<Result<>> S3Store::send_delete(std::string key, std::string url, std::stop_token stop,
+                                    std::optional<WallTime> signature_time) {
   HttpRequest request{.method = "DELETE", .url = std::move(url), .timeout = base_request_timeout};
+  if (signature_time) {
+    request.headers["X-Amz-Date"] =
+        fmt::format("{:%Y%m%dT%H%M%S}Z", std::chrono::floor<std::chrono::seconds>(*signature_time));
+  }
   const auto response = co_await send_request(key, std::move(request), stop);
   if (!response && response.error().code != ErrorCode::not_found) {
     co_return std::unexpected(response.error());

@@ -14,6 +14,11 @@ constexpr Duration sender_upload_timeout = 2s;
 
 }  // namespace
 
+bool is_store_access_denied(const Error& error) {
+  return error.message.contains("failed: HTTP 400") || error.message.contains("failed: HTTP 401") ||
+         error.message.contains("failed: HTTP 403") || error.message.contains("Permission denied");
+}
+
 double get_used_fraction(const storage::DiskBudget& budget) {
   return static_cast<double>(budget.get_used_bytes()) / static_cast<double>(budget.get_capacity_bytes());
 }
@@ -47,8 +52,8 @@ Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc:
   co_return adopted;
 }
 
-// The node may have joined after the backup checked the location, and may lack credentials or the mount of a
-// directory. A store that fails or does not answer does so for the sender too.
+// The node may have joined after the backup checked the location, and may lack valid credentials or the mount
+// of a directory. A store that fails or does not answer does so for the sender too.
 Task<Result<>> PinReceiver::check_store_access(const AdoptPinsRequest& request, std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const auto store,
                       context_.stores.open_store(request.location, LocationPresence::optional));
@@ -59,7 +64,8 @@ Task<Result<>> PinReceiver::check_store_access(const AdoptPinsRequest& request, 
   const StopScope scope(context_.runtime.executor, stop, context_.get_time() + store_check_timeout);
   const auto size_bytes =
       co_await store->get_object_size(get_pending_manifest_key(request.backup), scope.get_token());
-  if (!size_bytes && size_bytes.error().code == ErrorCode::not_found) {
+  if (!size_bytes && (size_bytes.error().code == ErrorCode::not_found ||
+                      (is_store_access_denied(size_bytes.error()) && !request.is_sender_denied))) {
     co_return std::unexpected(size_bytes.error());
   }
   checked_backup_ = request.backup;

@@ -49,6 +49,8 @@ class PinReceiver {
   std::map<FileId, Adoption> adopted_files_;
 };
 
+// True if the store has refused the node's credentials or permissions.
+[[nodiscard]] bool is_store_access_denied(const Error& error);
 // Of the node's disk, from 0 to 1.
 [[nodiscard]] double get_used_fraction(const storage::DiskBudget& budget);
 

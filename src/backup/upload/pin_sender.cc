@@ -159,6 +159,7 @@ Task<std::optional<ShardKey>> PinSender::run_offer(AdoptPinsRequest request,
       request.spare_files.push_back(file.id);
     }
   }
+  request.is_sender_denied = context_.denied_locations.contains(request.location);
   std::optional<ShardKey> adopter;
   for (const ShardKey& receiver : receivers) {
     const std::size_t file_count = request.files.size();

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "backup/objects/deletion_marker.h"
+#include "backup/upload/pin_receiver.h"
 #include "storage/files/file_checksum.h"
 
 namespace tabletdb::backup {
@@ -24,6 +25,7 @@ constexpr Duration min_retry_delay = 100ms;
 constexpr Duration max_retry_delay = 3s;
 constexpr Duration marker_poll_interval = 250ms;
 constexpr Duration read_retry_timeout = 20s;
+constexpr Duration hung_store_timeout = 1min;
 constexpr std::size_t max_read_error_count = 4096;
 // Unless a capture is slow, the backup's driver has released the stored files by then.
 constexpr Duration stored_file_check_delay = 400ms;
@@ -144,6 +146,18 @@ bool UploadQueue::is_uploading(BackupId backup) const {
   });
 }
 
+bool UploadQueue::needs_bandwidth() const {
+  return !uploads_.empty() && store_error_.empty() &&
+         context_.get_time() < activity_time_ + hung_store_timeout;
+}
+
+bool UploadQueue::is_freeing_space() const {
+  return needs_bandwidth() && std::ranges::any_of(uploads_ | std::views::values, [](const Upload& upload) {
+           return !upload.is_stored &&
+                  (upload.file.rank == UploadRank::cleaned_up || upload.file.rank == UploadRank::compacted);
+         });
+}
+
 std::uint64_t UploadQueue::get_sent_bytes(FileId file) const {
   const auto upload = uploads_.find(file);
   return upload == uploads_.end() ? 0 : upload->second.sent_bytes;
@@ -154,6 +168,7 @@ void UploadQueue::start_uploads() {
     Upload& upload = uploads_[waiting_files_.back().info.id];
     upload.file = std::move(waiting_files_.back());
     waiting_files_.pop_back();
+    activity_time_ = context_.get_time();
     tasks_.spawn(run_upload(upload));
   }
   uploads_changed_.notify_all();
@@ -182,6 +197,10 @@ bool UploadQueue::is_preempted(const Upload& upload) const {
   // The next ranking can be many short uploads away.
   if (upload.file.rank != UploadRank::cleaned_up &&
       ranked_cleanup_count_ != context_.storage.get_file_registry().get_backup_cleanup_count()) {
+    return true;
+  }
+  // The next ranking wakes an upload that waits for another location.
+  if (upload.file.rank > UploadRank::compacted && resources_.is_any_queue_freeing_space()) {
     return true;
   }
   auto uploads = uploads_ | std::views::values | std::views::filter(std::not_fn(&Upload::is_stored));
@@ -228,6 +247,9 @@ Task<> UploadQueue::run_upload(Upload& upload) {
   if (!outcome && !stop.stop_requested() && !upload.is_obsolete) {
     if (std::exchange(store_error_, outcome.error().message).empty()) {
       context_.runtime.logger.warn("uploads to {} fail and are retried: {}", location_, outcome.error());
+    }
+    if (is_store_access_denied(outcome.error())) {
+      context_.denied_locations.insert(location_);
     }
     upload.sent_bytes = 0;
     if (co_await sleep_for(retry_backoff_.take_delay(), stop)) {
@@ -296,7 +318,7 @@ Task<Result<>> UploadQueue::acquire_bandwidth(const Upload& upload, std::size_t 
 }
 
 Task<> UploadQueue::accumulate_credit() {
-  while (!uploads_.empty() && credit_bytes_ < (*store_)->get_buffer_bytes() &&
+  while (needs_bandwidth() && credit_bytes_ < (*store_)->get_buffer_bytes() &&
          resources_.bytes_per_second >= min_chunk_bytes) {
     const std::uint64_t byte_count =
         std::min(max_chunk_bytes, resources_.bytes_per_second / throttled_chunks_per_second);
@@ -314,6 +336,7 @@ Task<Result<Bytes>> UploadQueue::read_chunk(Upload& upload) {
       std::min(upload.file.info.size_bytes - upload.sent_bytes,
                rate == 0 ? max_chunk_bytes
                          : std::clamp(rate / throttled_chunks_per_second, min_chunk_bytes, max_chunk_bytes));
+  activity_time_ = context_.get_time();
   CO_RETURN_IF_ERROR(co_await acquire_bandwidth(upload, size));
   (*store_)->set_max_send_rate(resources_.node_bytes_per_second * send_rate_factor);
   if (rate != 0 && !std::exchange(is_accumulating_credit_, true)) {
@@ -344,6 +367,7 @@ Task<Result<Bytes>> UploadQueue::read_chunk(Upload& upload) {
 
 Task<Result<>> UploadQueue::finish_upload(const Upload& upload, bool was_uploaded) {
   store_error_.clear();
+  context_.denied_locations.erase(location_);
   retry_backoff_.reset();
   UploadStatistics& statistics = resources_.statistics;
   if (was_uploaded) {

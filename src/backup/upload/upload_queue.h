@@ -39,6 +39,7 @@ struct UploadResources {
   // Called before the pins of a file that cannot be read, or does not match its checksum, are released.
   std::function<void(const PendingFile&, const Error&)> on_unreadable_file;
   std::map<FileId, TimePoint> first_read_error_times;
+  std::function<bool()> is_any_queue_freeing_space = [] { return false; };
 };
 
 class UploadQueue {
@@ -53,6 +54,10 @@ class UploadQueue {
   // An idle queue can be destroyed without close().
   [[nodiscard]] bool is_idle() const { return tasks_.get_task_count() == 0 && waiting_files_.empty(); }
   [[nodiscard]] bool is_uploading(BackupId backup) const;
+  // False if there is no upload, or the store fails or hangs.
+  [[nodiscard]] bool needs_bandwidth() const;
+  // The same for the files that only backups hold.
+  [[nodiscard]] bool is_freeing_space() const;
   [[nodiscard]] std::uint64_t get_sent_bytes(FileId file) const;
   // Empty unless the last attempt failed.
   [[nodiscard]] const std::string& get_store_error() const { return store_error_; }
@@ -99,6 +104,7 @@ class UploadQueue {
   Condition uploads_changed_;
   std::uint64_t credit_bytes_ = 0;  // Acquired from the limiter and not used yet.
   bool is_accumulating_credit_ = false;
+  TimePoint activity_time_;                     // The last start of an upload or a chunk.
   std::set<BackupId> backups_without_markers_;  // The location had no deletion marker after their start.
   Semaphore marker_polling_mutex_{1};
   std::string store_error_;

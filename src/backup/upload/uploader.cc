@@ -13,6 +13,8 @@ constexpr Duration max_ranking_interval = 1s;
 constexpr Duration job_check_interval = 5s;
 constexpr Duration retry_delay = 250ms;
 constexpr Duration min_release_interval = 5ms;
+// A new upload waits for at most one grant of spare bandwidth.
+constexpr std::uint64_t spare_grants_per_second = 50;
 
 }  // namespace
 
@@ -22,6 +24,9 @@ Uploader::Uploader(BackupContext& context, PinReceiver& pin_receiver)
       pin_sender_(context, pin_receiver),
       resources_{.limiter = RateLimiter(context.runtime.executor)},
       tasks_(context.runtime.executor, SchedulingClass::backup) {
+  resources_.is_any_queue_freeing_space = [this] {
+    return std::ranges::any_of(queues_ | std::views::values, &UploadQueue::is_freeing_space);
+  };
   resources_.on_unreadable_file = [this](const PendingFile& file, const Error& error) {
     context_.runtime.logger.error("file {} cannot be uploaded: {}", file.info.id, error);
     for (const BackupId backup : file.backups) {
@@ -78,6 +83,19 @@ void Uploader::apply_rate_limit() {
   resources_.node_bytes_per_second = node_rate;
   resources_.limiter.set_rate(resources_.bytes_per_second);
   resources_.limiter.set_paused(topology->get_cluster().is_upload_paused);
+}
+
+Task<Result<std::uint64_t>> Uploader::acquire_spare_bandwidth(std::uint64_t max_bytes, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await spare_bandwidth_mutex_.acquire(1, stop));
+  while (std::ranges::any_of(queues_ | std::views::values, &UploadQueue::needs_bandwidth)) {
+    co_await sleep_for(retry_delay, stop);
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
+  const std::uint64_t rate = resources_.bytes_per_second;
+  const std::uint64_t byte_count =
+      rate == 0 ? max_bytes : std::clamp<std::uint64_t>(rate / spare_grants_per_second, 1, max_bytes);
+  CO_RETURN_IF_ERROR(co_await resources_.limiter.acquire(byte_count, stop));
+  co_return byte_count;
 }
 
 Task<> Uploader::watch_pins() {

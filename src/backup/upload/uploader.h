@@ -18,6 +18,8 @@ class Uploader {
 
   Task<Result<UploadProgress>> get_progress(UploadProgressRequest request, rpc::CallContext call);
   Task<Result<ReleasedPins>> release_pins(ReleasePinsRequest request, rpc::CallContext call);
+  // Waits until no upload needs the limit, and then takes up to `max_bytes` from it. Returns their number.
+  Task<Result<std::uint64_t>> acquire_spare_bandwidth(std::uint64_t max_bytes, std::stop_token stop);
   [[nodiscard]] UploadStatistics get_statistics() const;
 
  private:
@@ -49,6 +51,7 @@ class Uploader {
   UploadResources resources_;
   std::map<BackupId, PinningJob> jobs_;
   std::map<std::string, UploadQueue> queues_;  // By location, so that one outage does not stop the others.
+  Semaphore spare_bandwidth_mutex_{1};
   bool is_ranking_stale_ = true;
   Condition ranking_requested_;
   Condition pins_ranked_;

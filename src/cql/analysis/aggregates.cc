@@ -11,7 +11,19 @@ namespace {
 
 using ast::TermKind;
 
-class CountAccumulator final : public Accumulator {
+template <typename Derived>
+class CopyableAccumulator : public Accumulator {
+ public:
+  [[nodiscard]] std::unique_ptr<Accumulator> clone() const final {
+    return std::make_unique<Derived>(static_cast<const Derived&>(*this));
+  }
+
+ private:
+  friend Derived;
+  CopyableAccumulator() = default;
+};
+
+class CountAccumulator final : public CopyableAccumulator<CountAccumulator> {
  public:
   void add_value(BytesView /*value*/) override { ++count_; }
   [[nodiscard]] std::optional<Bytes> compute_result() const override { return serialize_integer(count_); }
@@ -20,7 +32,7 @@ class CountAccumulator final : public Accumulator {
   std::int64_t count_ = 0;
 };
 
-class ExtremumAccumulator final : public Accumulator {
+class ExtremumAccumulator final : public CopyableAccumulator<ExtremumAccumulator> {
  public:
   ExtremumAccumulator(const DataType& type, bool is_max) : type_(type), is_max_(is_max) {}
 
@@ -110,7 +122,7 @@ struct DecimalSum {
 
 // Ignores empty values. Without values, both the sum and the average are zero.
 template <typename Sum>
-class SumAccumulator final : public Accumulator {
+class SumAccumulator final : public CopyableAccumulator<SumAccumulator<Sum>> {
  public:
   explicit SumAccumulator(bool is_average) : is_average_(is_average) {}
 

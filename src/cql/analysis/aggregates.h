@@ -27,6 +27,7 @@ class Accumulator {
  public:
   virtual ~Accumulator() = default;
 
+  [[nodiscard]] virtual std::unique_ptr<Accumulator> clone() const = 0;
   // Null values are not added. For row_count, the caller adds an empty value for each row.
   virtual void add_value(BytesView value) = 0;
   [[nodiscard]] virtual std::optional<Bytes> compute_result() const = 0;

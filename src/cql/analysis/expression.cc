@@ -43,7 +43,7 @@ struct Evaluator {
   ValueView operator()(const Expression::Variable& variable) const {
     const ValueView value = context.variables[variable.index];
     return variable.needs_normalization && value.is_present()
-               ? store_value(normalize_value(type, value.bytes))
+               ? store_value(normalize_value(type, value.bytes, OmittedFields::keep_omitted))
                : value;
   }
 
@@ -199,7 +199,9 @@ Expression make_column_expression(const TableSchema& table, const Column& column
 }
 
 ValueView evaluate_expression(const Expression& expression, const EvaluationContext& context, Bytes& buffer) {
-  return std::visit(Evaluator{expression.type, context, buffer}, expression.node);
+  const ValueView value = std::visit(Evaluator{expression.type, context, buffer}, expression.node);
+  WorkBudget::charge_bytes(value.bytes.size());
+  return value;
 }
 
 void check_constant_calls(const Expression& expression, const EvaluationContext& context) {

@@ -226,7 +226,15 @@ KeyList<PartitionKey> compute_partition_keys(const Restrictions& restrictions,
                                              const EvaluationContext& context) {
   ExpansionBudget budget;
   KeyList<PartitionKey> keys;
-  for (const KeyValues& values : expand_restrictions(restrictions.partition_key, context, budget)) {
+  for (KeyValues& values : expand_restrictions(restrictions.partition_key, context, budget)) {
+    for (auto [restriction, value] : std::views::zip(restrictions.partition_key, values)) {
+      if (const Column& column = *restriction.column; needs_normalization(column.type)) {
+        const std::size_t stated_bytes = value.size();
+        value = normalize_value(column.type, value);
+        check_key_value_size(column, value);
+        budget.consume_bytes(std::max(value.size(), stated_bytes) - stated_bytes);
+      }
+    }
     keys.push_back(get_value_or_throw(encode_partition_key(get_span(values)), CqlErrorCode::invalid));
   }
   if (!restrictions.token.empty()) {

@@ -7,6 +7,7 @@
 #include "cql/analysis/type_resolution.h"
 #include "cql/limits.h"
 #include "cql/values/temporal.h"
+#include "topology/value_signatures.h"
 
 namespace tabletdb::cql {
 
@@ -194,7 +195,7 @@ TableSchema build_table_schema(std::string keyspace, const ast::CreateTable& sta
     column.id = ColumnId{schema.next_column_id++};
   }
   apply_table_options(schema.options, statement.properties);
-  schema.options.cql_options.try_emplace(typed_ids_option);
+  schema.options.cql_options.try_emplace(topology::typed_ids_option);
   return schema;
 }
 

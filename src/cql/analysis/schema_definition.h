@@ -6,10 +6,6 @@
 
 namespace tabletdb::cql {
 
-// An entry of TableOptions::cql_options that no statement shows or sets. Tables from release 0.1.0 lack it,
-// and keep the prepared ids of that release.
-inline constexpr const char* typed_ids_option = "typed_prepared_ids";
-
 // For the columns of one table, and for the user-defined types of one keyspace.
 inline constexpr std::size_t max_type_node_total = 16384;
 

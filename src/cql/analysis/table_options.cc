@@ -4,6 +4,7 @@
 #include <array>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <fmt/ranges.h>
 
 #include "cql/analysis/table_option_maps.h"
@@ -52,6 +53,46 @@ constexpr auto definitions = std::to_array<OptionDefinition>({
 constexpr auto options_with_effect =
     std::to_array<std::string_view>({"cdc", "comment", "compaction", "consistency_floor",
                                      "default_time_to_live", "gc_grace_seconds", "tablets"});
+
+// A value that promises to keep or remove data, which tabletdb would not do.
+struct UnsupportedValue {
+  const char* option;
+  const char* key;  // Empty for a scalar option.
+  std::string_view value;
+  std::string_view message;
+};
+
+constexpr auto unsupported_values = std::to_array<UnsupportedValue>({
+    {"allow_auto_snapshot", "", "true",
+     "Option 'allow_auto_snapshot' must be false: DROP and TRUNCATE keep no snapshot, so take a backup "
+     "first"},
+    {"incremental_backups", "", "true",
+     "Option 'incremental_backups' must be false: use `tabletdb backup schedule` instead"},
+    {"compaction", "enabled", "false",
+     "The compaction option 'enabled' must be true: use `tabletdb compaction pause` instead"},
+});
+
+// Returns the last one that `options` had, or null.
+const UnsupportedValue* remove_unsupported_values(TableOptions& options) {
+  const UnsupportedValue* removed = nullptr;
+  for (const UnsupportedValue& unsupported : unsupported_values) {
+    const auto is_match = [&](const auto& entry) {
+      return entry.first == unsupported.key && boost::iequals(entry.second, unsupported.value);
+    };
+    if (const auto stored = options.cql_options.find(unsupported.option);
+        stored != options.cql_options.end() && std::erase_if(stored->second, is_match) > 0) {
+      removed = &unsupported;
+    }
+  }
+  return removed;
+}
+
+// DESCRIBE prints every option, and so Cassandra's defaults, which nobody has chosen.
+bool is_described_table(const ast::Properties& properties) {
+  return std::ranges::all_of(definitions, [&](const OptionDefinition& definition) {
+    return definition.is_extension || properties.contains(std::string(definition.name));
+  });
+}
 
 // Returns nothing unless `text`, in lower case, is a percentile or a number of milliseconds.
 std::optional<std::string> normalize_threshold(std::string_view text) {
@@ -164,7 +205,8 @@ void apply_map(TableOptions& options, const std::string& name, const ast::Proper
 }
 
 // Has a value for every definition.
-ast::Properties list_values(const TableOptions& options) {
+ast::Properties list_values(TableOptions options) {
+  remove_unsupported_values(options);
   const bool is_time_window = options.compaction.strategy == CompactionStrategy::time_window;
   ast::Properties values;
   values["caching"] = normalize_caching({{"keys", "ALL"}});
@@ -211,6 +253,10 @@ void apply_table_options(TableOptions& options, const ast::Properties& propertie
 void check_table_options(const ast::Properties& properties) {
   TableOptions options;
   apply_table_options(options, properties);
+  if (const UnsupportedValue* unsupported = remove_unsupported_values(options);
+      unsupported != nullptr && !is_described_table(properties)) {
+    throw_error(CqlErrorCode::configuration, "{}", unsupported->message);
+  }
   const ast::Properties values = list_values(options);
   const int minimum = std::stoi(std::get<std::string>(values.at("min_index_interval")));
   if (const int maximum = std::stoi(std::get<std::string>(values.at("max_index_interval")));

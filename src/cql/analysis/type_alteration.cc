@@ -114,9 +114,6 @@ void alter_user_type(topology::KeyspaceSchema& schema, const ast::AlterType& sta
   const topology::UserTypes changed{{name, build_altered_type(schema.keyspace, statement)}};
   const bool has_new_field =
       changed.at(name).parameters.size() > schema.keyspace.user_types.at(name).parameters.size();
-  if (const DataType& previous = schema.keyspace.user_types.at(name); previous != changed.at(name)) {
-    schema.keyspace.initial_user_types.emplace(name, previous);
-  }
   for (DataType& type : schema.keyspace.user_types | std::views::values) {
     if (update_copies(type, changed)) {
       check_keyspace_size(schema.keyspace);

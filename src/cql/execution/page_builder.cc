@@ -139,11 +139,18 @@ std::uint64_t PageBuilder::count_needed_rows() const {
 KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
   const std::uint64_t row_limit =
       std::max(std::min(count_needed_rows(), max_read_row_count_), min_read_row_count_);
-  const std::size_t command_count =
-      std::min({read_concurrency_, cursor_.get_command_count(), read_bytes / min_read_bytes_});
+  const std::size_t command_count = std::min(
+      {needs_snapshot() ? 1 : read_concurrency_, cursor_.get_command_count(), read_bytes / min_read_bytes_});
   KeyList<ReadCommand> commands;
   for (std::size_t offset = 0; offset < command_count; ++offset) {
     ReadCommand& command = commands.emplace_back(cursor_.build_command(offset));
+    if (snapshot_start_) {
+      command.first_token = command.last_token = snapshot_start_->key.token;
+      command.partition_key = snapshot_start_->key.bytes;
+      if (!ends_within(command.resume_after, snapshot_start_->key)) {
+        command.resume_after.reset();
+      }
+    }
     command.row_limit = static_cast<std::uint32_t>(row_limit);
     command.byte_limit = static_cast<std::uint32_t>(read_bytes / command_count);
     command.max_result_bytes = 2 * std::uint64_t{command.byte_limit};
@@ -153,6 +160,7 @@ KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
     read_limits_ = {command.row_limit, command.byte_limit};
   }
   read_concurrency_ = std::min(read_concurrency_ * 2, max_read_concurrency);
+  is_pause_requested_ = false;
   pause_bytes_ = rows_.get_size_bytes() + (2 * read_bytes);
   return commands;
 }
@@ -173,18 +181,16 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now,
   if (is_suspended()) {
     return false;
   }
-  if (std::exchange(must_reread_, false)) {
-    const ReadLimits limits = grow_read_limits(result);
-    min_read_row_count_ = limits.row_count;
-    if (limits.byte_count > read_limits_.byte_count) {
-      min_read_bytes_ = limits.byte_count;
-    }
-    read_concurrency_ = 1;
+  if (std::optional<PartitionKey> key = std::exchange(reread_key_, std::nullopt)) {
+    plan_reread(result, *std::move(key));
     return false;
+  }
+  if (snapshot_start_ && !ends_within(position, snapshot_start_->key)) {
+    position = {snapshot_start_->key.token, std::move(snapshot_start_->key.bytes)};
+    snapshot_start_.reset();
   }
   has_progress_ = true;
   omits_unused_values_ = false;
-  is_within_partition_ = position && position->clustering_bound;
   // Reads grow while they stop at their limit, as on dead or filtered rows. They shrink to twice their useful
   // part when they end in rows that a limit on the partition discards.
   if (position && position->partition_key) {
@@ -197,7 +203,45 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now,
     read_concurrency_ = 1;
     return false;
   }
-  return !must_pause() && cursor_.get_command_count() > 0;
+  return !must_pause_after_partition() && cursor_.get_command_count() > 0;
+}
+
+PageBuilder::PartitionStart PageBuilder::get_partition_start(std::size_t index) const {
+  return {index, rows_.get_checkpoint(), partition_, partition_key_.has_value()};
+}
+
+void PageBuilder::restore_partition_start(const PartitionStart& start) {
+  rows_.restore_checkpoint(start.checkpoint);
+  partition_ = start.progress;
+  if (!start.is_resumed) {
+    partition_key_.reset();
+  }
+  if (plan_.grouping) {
+    group_.reset();
+  }
+}
+
+void PageBuilder::plan_reread(const PackedResult& result, PartitionKey key) {
+  const ReadLimits limits = grow_read_limits(result);
+  min_read_row_count_ = limits.row_count;
+  if (limits.byte_count > read_limits_.byte_count) {
+    min_read_bytes_ = limits.byte_count;
+  }
+  read_concurrency_ = 1;
+  // If `result` has the end of the partition, then its rows have reached pause_bytes_.
+  if (limits == read_limits_ || !ends_within(result.stopped_at, key)) {
+    snapshot_start_.emplace(std::move(key), cursor_.build_command(0).resume_after, get_partition_start(0),
+                            group_, has_progress_);
+  }
+}
+
+void PageBuilder::restart_snapshot() {
+  cursor_.rewind_to(snapshot_start_->cursor_position);
+  restore_partition_start(snapshot_start_->partition);
+  if (snapshot_start_->group) {
+    group_.emplace(*snapshot_start_->group);
+  }
+  has_progress_ = snapshot_start_->has_progress;
 }
 
 PageBuilder::ReadLimits PageBuilder::grow_read_limits(const PackedResult& result) const {
@@ -215,14 +259,14 @@ PageBuilder::ReadLimits PageBuilder::grow_read_limits(const PackedResult& result
 // Returns the position up to which the command has now been read, or nothing at its end.
 // Two reads can see different states of a partition. So if the page needs more of the last partition than
 // `result` has, that partition is discarded and read again, until it fills the largest read alone.
+// It is then read from a snapshot.
 std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& result) {
   std::optional<ReadPosition> position = result.stopped_at;
   std::optional<ReadPosition> previous_end = std::exchange(suspended_previous_end_, std::nullopt);
-  const auto can_reread = [&] {
-    return previous_end || (!is_within_partition_ && grow_read_limits(result) != read_limits_);
-  };
-  const auto plan_reread = [&] {
-    must_reread_ = !previous_end;
+  const auto discard_partition = [&](const PartitionKey& key) {
+    if (!previous_end) {
+      reread_key_ = key;
+    }
     return previous_end;
   };
   for (std::size_t index = is_suspended() ? partition_start_.index : 0; index < result.partitions.size();
@@ -231,40 +275,33 @@ std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& resu
     // The rest of the previous partition had no live data.
     if (partition_key_ && *partition_key_ != partition.header.key) {
       previous_end = finish_partition();
-      if (must_pause()) {
+      if (must_pause_after_partition()) {
         return previous_end;
       }
     }
     const bool is_continued = ends_within(result.stopped_at, partition.header.key);
-    const bool is_tentative = is_continued && can_reread();
-    if (is_tentative && plan_.is_single_group() && !plan_.reads_first_rows_only) {
-      return plan_reread();
+    if (is_continued && !needs_snapshot() && plan_.is_single_group() && !plan_.reads_first_rows_only) {
+      return discard_partition(partition.header.key);
     }
     if (!is_suspended()) {
-      partition_start_ = {index, rows_.get_checkpoint(), partition_, partition_key_.has_value()};
+      partition_start_ = get_partition_start(index);
     }
     std::optional<ReadPosition> stop_position = add_partition(partition, is_continued);
     if (is_suspended()) {
       suspended_previous_end_ = previous_end;
       return std::nullopt;
     }
-    if (is_tentative && !stop_position && !is_full()) {
-      rows_.restore_checkpoint(partition_start_.checkpoint);
-      partition_ = partition_start_.progress;
-      if (!partition_start_.is_resumed) {
-        partition_key_.reset();
-      }
-      if (plan_.grouping) {
-        group_.reset();
-      }
-      return plan_reread();
+    const bool has_remainder = stop_position ? stop_position->clustering_bound.has_value() : is_continued;
+    if (has_remainder && !needs_snapshot() && !is_full()) {
+      restore_partition_start(partition_start_);
+      return discard_partition(partition.header.key);
     }
     if (stop_position && stop_position->clustering_bound) {
       return stop_position;
     }
     if (stop_position || !is_continued) {
       previous_end = finish_partition();
-      if (is_continued || (must_pause() && &partition != &result.partitions.back())) {
+      if (is_continued || (must_pause_after_partition() && &partition != &result.partitions.back())) {
         return previous_end;
       }
     }
@@ -273,10 +310,13 @@ std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& resu
     previous_end = finish_partition();
   }
   const bool ends_in_absent_partition = position && position->clustering_bound && !partition_key_;
-  return ends_in_absent_partition && can_reread() ? plan_reread() : position;
+  return ends_in_absent_partition && !needs_snapshot()
+             ? discard_partition({position->token, *position->partition_key})
+             : position;
 }
 
 std::optional<ReadPosition> PageBuilder::add_partition(const PackedPartition& partition, bool is_continued) {
+  const WorkBudget static_row_budget;
   const PartitionKey& key = partition.header.key;
   partition_key_ = key;
   skipped_row_count_ = 0;
@@ -326,6 +366,7 @@ std::optional<ReadPosition> PageBuilder::add_rows(const PackedPartition& packed,
   EvaluationContext context = context_;
   Row row;
   while (reader.get_remaining_count() > 0 && !try_suspend()) {
+    const WorkBudget row_budget;
     get_value_or_throw(reader.read_row(row), CqlErrorCode::server);
     remove_dropped_cells(row.cells, plan_.table->schema.dropped_column_ids);
     remove_dead_data(row, packed.header, context.now);
@@ -381,6 +422,7 @@ void PageBuilder::add_result_row(const EvaluationContext& context) {
 }
 
 void PageBuilder::finish_group() {
+  const WorkBudget group_budget;
   group_->visit_result(context_, [this](const EvaluationContext& context) { add_result_row(context); });
   group_.reset();
 }

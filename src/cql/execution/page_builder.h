@@ -37,7 +37,16 @@ class PageBuilder {
   // repeats the call with the same `result`, and only the last return value counts.
   bool add_result(const PackedResult& result, WallSeconds now, std::function<bool()> should_yield = {});
   [[nodiscard]] bool is_suspended() const { return suspended_reader_.has_value(); }
+  // Makes add_result() stop at the end of a partition, until the next plan_reads().
+  void request_pause() { is_pause_requested_ = true; }
   [[nodiscard]] Page finish_page();
+  [[nodiscard]] std::uint64_t get_row_limit() const { return row_limit_; }
+
+  // True while the reads are for one partition that takes several. They must all see one state of it, and
+  // their results must be added with the same `now`.
+  [[nodiscard]] bool needs_snapshot() const { return snapshot_start_.has_value(); }
+  // Discards what those reads have added. REQUIRES: needs_snapshot().
+  void restart_snapshot();
 
  private:
   struct ReadLimits {
@@ -55,11 +64,24 @@ class PageBuilder {
     bool is_resumed = false;  // From an earlier result.
   };
 
+  // The state before the first read of a snapshot.
+  struct SnapshotStart {
+    PartitionKey key;
+    std::optional<ReadPosition> cursor_position;
+    PartitionStart partition;
+    std::optional<RowGroup> group;
+    bool has_progress = false;
+  };
+
+  [[nodiscard]] PartitionStart get_partition_start(std::size_t index) const;
+  void restore_partition_start(const PartitionStart& start);
+  void plan_reread(const PackedResult& result, PartitionKey key);
   // Raises the one of read_limits_ at which `result` stopped, unless it has its maximum.
   [[nodiscard]] ReadLimits grow_read_limits(const PackedResult& result) const;
   [[nodiscard]] bool has_reached_limit() const;
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool must_pause() const { return is_full() || rows_.get_size_bytes() >= pause_bytes_; }
+  [[nodiscard]] bool must_pause_after_partition() const { return must_pause() || is_pause_requested_; }
   [[nodiscard]] std::uint64_t count_needed_rows() const;
 
   void restore_state(BytesView encoded_state);
@@ -90,9 +112,10 @@ class PageBuilder {
   std::optional<RowGroup> group_;
   Bytes group_start_bound_;  // The clustering bound before the first row of group_.
   bool has_progress_ = false;
-  bool is_within_partition_ = false;  // This page has taken a result that ended within a partition.
-  bool must_reread_ = false;          // add_partitions() has taken nothing of the current result.
-  ReadLimits read_limits_;            // Of the current result.
+  std::optional<PartitionKey>
+      reread_key_;  // Set if add_partitions() has taken nothing of the current result.
+  std::optional<SnapshotStart> snapshot_start_;
+  ReadLimits read_limits_;  // Of the current result.
 
   PartitionStart partition_start_;
   std::function<bool()> should_yield_;  // Of the running add_result().
@@ -107,6 +130,7 @@ class PageBuilder {
   std::size_t read_concurrency_ = 1;
   bool omits_unused_values_ = false;
   std::size_t pause_bytes_ = 0;
+  bool is_pause_requested_ = false;
 };
 
 }  // namespace tabletdb::cql

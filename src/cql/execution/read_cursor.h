@@ -21,6 +21,8 @@ class ReadCursor {
   // Records that the current command was read up to `position`, or without one to its end. Returns true if
   // the next command has become the current one.
   bool advance_to(std::optional<ReadPosition> position);
+  // Returns to an earlier `resume_after` of the current command.
+  void rewind_to(std::optional<ReadPosition> position) { position_ = std::move(position); }
   // REQUIRES: advance_to() was called, and get_command_count() > 0.
   [[nodiscard]] ReadPosition get_position() const;
   [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }

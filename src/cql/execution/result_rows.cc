@@ -32,6 +32,10 @@ void ResultRows::add_row(const EvaluationContext& context) {
       json.add_column(name, expression.type, value);
     } else {
       check_size(sizeof(std::int32_t) + value.bytes.size());
+      // With spare capacity, encode_rows_result() inserts the metadata without a copy of a large result.
+      if (value.bytes.size() >= 64 * kibibyte) {
+        page_.rows.reserve(page_.rows.size() + value.bytes.size() + (4 * kibibyte));
+      }
       write_value(writer, value);
     }
   }

@@ -14,6 +14,17 @@ RowGroup::RowGroup(const SelectPlan& plan)
       accumulators_(plan.aggregates | std::views::transform(create_accumulator) |
                     std::ranges::to<std::vector>()) {}
 
+RowGroup::RowGroup(const RowGroup& other)
+    : plan_(other.plan_),
+      accumulators_(other.accumulators_ | std::views::transform(&Accumulator::clone) |
+                    std::ranges::to<std::vector>()),
+      first_row_(other.first_row_),
+      partition_values_(other.partition_values_),
+      clustering_values_(other.clustering_values_),
+      function_value_(other.function_value_),
+      memory_bytes_(other.memory_bytes_),
+      value_bytes_(other.value_bytes_) {}
+
 std::optional<Bytes> RowGroup::evaluate_grouping_function(const EvaluationContext& context) const {
   if (!plan_.grouping || !plan_.grouping->function) {
     return std::nullopt;

@@ -10,6 +10,8 @@ class RowGroup {
  public:
   // `plan` must outlive the group.
   explicit RowGroup(const SelectPlan& plan);
+  RowGroup(const RowGroup& other);
+  RowGroup& operator=(const RowGroup&) = delete;
 
   // REQUIRES: the plan has a grouping, the group has a row, and context.row is a row of the same partition.
   [[nodiscard]] bool includes_row(const EvaluationContext& context) const;

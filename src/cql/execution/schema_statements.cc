@@ -13,12 +13,18 @@
 #include "cql/execution/replication_space.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "cql/execution/statement.h"
+#include "topology/creation_messages.h"
 #include "topology/fence_tolerance.h"
+#include "topology/metadata_keys.h"
+#include "topology/node_list.h"
 #include "topology/user_types.h"
+#include "topology/value_signatures.h"
 
 namespace tabletdb::cql {
 
 namespace {
+
+constexpr Duration replica_creation_timeout = 2s;
 
 class UseStatement final : public Statement {
  public:
@@ -33,21 +39,52 @@ class UseStatement final : public Statement {
   std::string keyspace_;
 };
 
+// A TRUNCATE that shares the commit of an earlier one passes no CommitGuard, but must stop those that were
+// sent between the two. One of them can commit until then, so the view is refreshed for the fence.
+Task<Result<>> record_truncation(const ExecutionContext& context, const SchemaChange& change,
+                                 WallTime start_time) {
+  const std::string key =
+      topology::format_key(topology::statement_prefix, format_resource({change.keyspace, *change.table}));
+  const Timestamp timestamp = *context.options.default_timestamp;
+  bool is_recorded = false;
+  const auto write_record = [&](topology::TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const auto last, co_await transaction.read<topology::StatementRecord>(key));
+    topology::StatementRecord record = last.value_or(topology::StatementRecord());
+    is_recorded = std::ranges::contains(record.committed_timestamps, timestamp);
+    if (!is_recorded) {
+      add_committed_timestamp(record, timestamp);
+      record.client_timestamp = std::max(record.client_timestamp, timestamp);
+      record.start_time = std::max(record.start_time, start_time);
+      transaction.write(topology::encode_entry(key, record));
+    }
+    co_return {};
+  };
+  topology::MetadataClient client(context.services.runtime, context.services.catalog.get_store());
+  CO_RETURN_IF_ERROR(co_await client.run_transaction(write_record, {}));
+  if (!is_recorded) {
+    CO_RETURN_IF_ERROR(co_await context.services.catalog.refresh_schema({}));
+  }
+  co_return {};
+}
+
 // Resolves its names only when it runs, against the stored schema: a conditional statement must not
 // succeed as a no-op because the shard's view is behind.
 class SchemaStatement final : public Statement {
  public:
   using Action = std::function<Task<Result<>>(const ShardServices&)>;
 
+  // The data that a change of the kind `updated` removes.
+  enum class Removal : std::uint8_t { none, columns, rows };
+
   SchemaStatement(SchemaChange change, bool is_conditional, Action action,
                   std::vector<std::string> options_without_effect = {},
-                  std::vector<std::string> altered_properties = {}, bool is_truncate = false)
+                  std::vector<std::string> altered_properties = {}, Removal removal = Removal::none)
       : change_(std::move(change)),
         is_conditional_(is_conditional),
         action_(std::move(action)),
         options_without_effect_(std::move(options_without_effect)),
         altered_properties_(std::move(altered_properties)),
-        is_truncate_(is_truncate) {
+        removal_(removal) {
     check_keyspace_writable(change_.keyspace);
   }
 
@@ -59,11 +96,18 @@ class SchemaStatement final : public Statement {
       may_change_roles |= changes_roles;
       co_return {};
     };
+    const WallTime start_time = context.services.runtime.cluster_clock.get_lower_bound();
     CommitGuard guard(context, build_commit_scope(), reset_permissions);
+    if (removal_ == Removal::rows) {
+      if (const Result<> checked = co_await guard.check_completion_order(); !checked) {
+        co_return std::unexpected(map_error(checked.error()));
+      }
+    }
     topology::Catalog& catalog = context.services.catalog;
     if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
       co_return std::unexpected(map_error({ErrorCode::unavailable, refreshed.error().message}));
     }
+    co_await context.services.runtime.sync_points.reach("cql.schema_statement_refreshed", context.stop);
     const std::shared_ptr<const topology::Topology> previous = catalog.get_view().get_snapshot();
     const auto has_schema_changed = [&] {
       return catalog.get_view().get_snapshot()->get_schema_version() != previous->get_schema_version();
@@ -78,6 +122,16 @@ class SchemaStatement final : public Statement {
     if (!result && !(is_conditional_ && result.error().code == no_op_code)) {
       co_return std::unexpected(map_error(result.error()));
     }
+    if (!result && change_.kind == SchemaChangeKind::dropped) {
+      // It fails if a later drop has recorded the same, or if etcd takes no writes, which a no-op must
+      // survive.
+      std::ignore = co_await guard.record_absence();
+    }
+    if (removal_ == Removal::rows) {
+      if (const Result<> recorded = co_await record_truncation(context, change_, start_time); !recorded) {
+        co_return std::unexpected(map_error({ErrorCode::timeout, recorded.error().message}));
+      }
+    }
     if (may_change_roles) {
       if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
         co_return std::unexpected(map_error({ErrorCode::timeout, refreshed.error().message}));
@@ -88,7 +142,10 @@ class SchemaStatement final : public Statement {
     if (const Result<> published = co_await publish_change(context.services); !published) {
       co_return std::unexpected(map_error(published.error()));
     }
-    const bool is_reported = !is_truncate_ && result && has_schema_changed();
+    if (removal_ == Removal::rows) {
+      std::ignore = co_await guard.record_completion();  // The table is truncated in any case.
+    }
+    const bool is_reported = removal_ != Removal::rows && result && has_schema_changed();
     Response response = is_reported ? encode_schema_change_result(change_) : encode_void_result();
     if (!options_without_effect_.empty()) {
       set_warning(response, fmt::format("These options have no effect in tabletdb: {}",
@@ -112,7 +169,11 @@ class SchemaStatement final : public Statement {
     if (change_.kind == SchemaChangeKind::created) {
       scope.objects = {scope.objects.back()};  // It undoes nothing in a newer keyspace.
     }
-    scope.is_drop = change_.kind == SchemaChangeKind::dropped;
+    scope.is_drop = change_.kind == SchemaChangeKind::dropped || removal_ == Removal::columns;
+    if ((scope.is_drop || removal_ == Removal::rows) && !change_.user_type) {
+      scope.objects.insert(scope.objects.begin(),
+                           topology::format_restore_name(change_.keyspace, change_.table.value_or("")));
+    }
     return scope;
   }
 
@@ -136,7 +197,29 @@ class SchemaStatement final : public Statement {
       }
     }
     co_await services.schema_synchronizer.publish_change(std::move(tables));
+    if (change_.table && (change_.kind == SchemaChangeKind::created || removal_ == Removal::rows)) {
+      co_await await_local_replicas(services);
+    }
     co_return {};
+  }
+
+  // A new replica admits writes once etcd or a peer knows of it. Only this node can lack a peer.
+  Task<> await_local_replicas(const ShardServices& services) const {
+    const std::shared_ptr<const topology::Topology> current = services.catalog.get_view().get_snapshot();
+    rpc::RpcService& rpc = services.coordinator.get_context().rpc;
+    const topology::TablePointer table = current->find_table(change_.keyspace, *change_.table);
+    const topology::NodeRecord* node = current->find_node(rpc.get_local_address().node);
+    if (!table || node == nullptr) {
+      co_return;
+    }
+    const topology::AwaitWritableRequest request{table->schema.id};
+    for (ShardIndex shard = 0; shard < node->shard_count; ++shard) {
+      const auto response =
+          co_await rpc.call(node->get_address(shard), request, {.timeout = replica_creation_timeout});
+      if (!response) {
+        break;
+      }
+    }
   }
 
   [[nodiscard]] CqlError map_error(Error error) const {
@@ -158,7 +241,7 @@ class SchemaStatement final : public Statement {
   Action action_;
   std::vector<std::string> options_without_effect_;
   std::vector<std::string> altered_properties_;
-  bool is_truncate_;
+  Removal removal_;
 };
 
 // REQUIRES: `function` throws only errors with code `invalid`.
@@ -192,6 +275,13 @@ std::unexpected<Error> make_missing_table_error(const SchemaChange& change) {
   return make_error(ErrorCode::not_found, "Table {}.{} does not exist", change.keyspace, *change.table);
 }
 
+constexpr int max_named_table_attempt_count = 16;
+
+std::unexpected<Error> make_contended_table_error(const SchemaChange& change) {
+  return make_error(ErrorCode::overloaded, "Table {}.{} has changed {} times during the statement",
+                    change.keyspace, *change.table, max_named_table_attempt_count);
+}
+
 Result<topology::TablePointer> find_changed_table(topology::Catalog& catalog, const SchemaChange& change) {
   auto table = catalog.get_view().get_snapshot()->find_table(change.keyspace, *change.table);
   if (!table) {
@@ -200,13 +290,34 @@ Result<topology::TablePointer> find_changed_table(topology::Catalog& catalog, co
   return table;
 }
 
+// The view can have the drop of a truncated table without its successor, so only etcd proves a name absent.
+Task<Result<topology::TablePointer>> resolve_changed_table(const ShardServices& services,
+                                                           const SchemaChange& change) {
+  topology::Catalog& catalog = services.catalog;
+  topology::MetadataClient client(services.runtime, catalog.get_store());
+  const std::string name_key = topology::format_table_name_key(change.keyspace, *change.table);
+  std::optional<Bytes> previous_id;
+  for (int attempt = 0; attempt < max_named_table_attempt_count; ++attempt) {
+    if (Result<topology::TablePointer> table = find_changed_table(catalog, change)) {
+      co_return table;
+    }
+    CO_ASSIGN_OR_RETURN(std::optional<Bytes> id, co_await client.get_value(name_key, {}));
+    // A table that has kept the name during a refresh, and does not serve, is being restored or dropped.
+    if (!id || id == previous_id) {
+      co_return make_missing_table_error(change);
+    }
+    previous_id = std::move(id);
+    CO_RETURN_IF_ERROR(co_await catalog.refresh_schema({}));
+  }
+  co_return make_contended_table_error(change);
+}
+
 // The catalog knows a table by its id, which a TRUNCATE replaces. Calls `operation` again if it has lost the
 // race against a change of the table's record.
 Task<Result<>> run_on_named_table(const ShardServices& services, const SchemaChange& change,
                                   std::function<Task<Result<>>(topology::TablePointer)> operation) {
-  constexpr int max_attempt_count = 16;
-  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
-    CO_ASSIGN_OR_RETURN(const auto table, find_changed_table(services.catalog, change));
+  for (int attempt = 0; attempt < max_named_table_attempt_count; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const auto table, co_await resolve_changed_table(services, change));
     const Result<> result = co_await operation(table);
     if (result ||
         (result.error().code != ErrorCode::not_found && result.error().code != ErrorCode::conflict)) {
@@ -217,8 +328,7 @@ Task<Result<>> run_on_named_table(const ShardServices& services, const SchemaCha
       co_return result;
     }
   }
-  co_return make_error(ErrorCode::overloaded, "Table {}.{} has changed {} times during the statement",
-                       change.keyspace, *change.table, max_attempt_count);
+  co_return make_contended_table_error(change);
 }
 
 enum class Confirmation : std::uint8_t { every_quorum, every_node };
@@ -232,9 +342,12 @@ Task<Result<>> confirm_newest_record(const ShardServices& services, TableId tabl
   if (auto successor = topology.find_table(record->schema.keyspace, record->schema.name)) {
     record = std::move(successor);
   }
-  return services.schema_synchronizer.confirm_table(
-      record,
-      confirmation == Confirmation::every_node ? 0 : topology::compute_fence_tolerance(topology, *record));
+  // Any two changes share a node, so after a restore of etcd no second branch can assign the same column id.
+  const std::size_t minority_count = (topology::list_member_nodes(topology).size() - 1) / 2;
+  const std::uint32_t tolerance =
+      std::min<std::size_t>(topology::compute_fence_tolerance(topology, *record), minority_count);
+  return services.schema_synchronizer.confirm_table(record,
+                                                    confirmation == Confirmation::every_node ? 0 : tolerance);
 }
 
 // For a change after which a node with the old record would give wrong results.
@@ -250,7 +363,12 @@ Task<Result<>> run_confirmed_alteration(const ShardServices& services, TableId t
 
 // If another statement replaces the table meanwhile, this one takes effect just before that.
 Task<Result<>> run_truncation(const ShardServices& services, const SchemaChange& change) {
-  CO_ASSIGN_OR_RETURN(const auto initial, find_changed_table(services.catalog, change));
+  CO_ASSIGN_OR_RETURN(const auto initial, co_await resolve_changed_table(services, change));
+  // A new table takes no write until its predecessor is fenced. A restored one has a higher version.
+  if (initial->version == 1 &&
+      services.catalog.get_view().get_snapshot()->has_unfenced_drop(change.keyspace, *change.table)) {
+    co_return {};
+  }
   const TableId id = initial->schema.id;
   const auto truncate_table = [&](topology::TablePointer current) -> Task<Result<>> {
     if (current->schema.id != id) {
@@ -272,7 +390,12 @@ Result<TableSchema> build_new_table(const topology::Topology& topology, const st
     return make_error(ErrorCode::already_exists, "Table {}.{} already exists", keyspace_name,
                       syntax.table.name);
   }
-  return catch_invalid([&] { return build_table_schema(keyspace_name, syntax, keyspace->user_types); });
+  Result<TableSchema> schema =
+      catch_invalid([&] { return build_table_schema(keyspace_name, syntax, keyspace->user_types); });
+  if (schema && topology::can_keep_untyped_ids(topology, *schema)) {
+    schema->options.cql_options.erase(topology::typed_ids_option);
+  }
+  return schema;
 }
 
 // Returns the ids of the dropped columns whose names the statement gives to other columns.
@@ -292,7 +415,7 @@ std::vector<ColumnId> list_replaced_columns(const TableSchema& table, const ast:
 // a name is reused only after every node has confirmed the drop.
 Task<Result<>> run_column_alteration(const ShardServices& services, const SchemaChange& change,
                                      const ast::AlterColumns& syntax) {
-  CO_ASSIGN_OR_RETURN(const auto known, find_changed_table(services.catalog, change));
+  CO_ASSIGN_OR_RETURN(const auto known, co_await resolve_changed_table(services, change));
   const std::vector<ColumnId> confirmed_ids = list_replaced_columns(known->schema, syntax);
   if (!confirmed_ids.empty()) {
     if (const Result<> confirmed = co_await services.schema_synchronizer.confirm_table(known, 0);
@@ -420,10 +543,13 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Creat
         const Result<TableId> id =
             co_await services.catalog.create_table(schema, topology::TableState::serving, {}, {});
         // A conditional creation that succeeds promises a usable table.
-        if (!id && id.error().code == ErrorCode::already_exists && syntax.is_conditional &&
-            !find_changed_table(services.catalog, change)) {
-          co_return make_error(ErrorCode::closed, "Table {}.{} is being restored or dropped", change.keyspace,
-                               *change.table);
+        if (!id && id.error().code == ErrorCode::already_exists && syntax.is_conditional) {
+          const auto existing = co_await resolve_changed_table(services, change);
+          if (!existing && existing.error().code == ErrorCode::not_found) {
+            co_return make_error(ErrorCode::closed, "Table {}.{} is being restored or dropped",
+                                 change.keyspace, *change.table);
+          }
+          CO_RETURN_IF_ERROR(existing);
         }
         co_return id.transform([](TableId) {});
       },
@@ -477,7 +603,8 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Alter
       [change, syntax](const ShardServices& services) {
         return run_column_alteration(services, change, syntax);
       },
-      std::vector<std::string>(), list_altered_properties(syntax));
+      std::vector<std::string>(), list_altered_properties(syntax),
+      syntax.dropped.empty() ? SchemaStatement::Removal::none : SchemaStatement::Removal::columns);
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::CreateType& syntax) {
@@ -515,7 +642,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Trunc
                             syntax.table.name};
   return std::make_unique<SchemaStatement>(
       change, false, [change](const ShardServices& services) { return run_truncation(services, change); },
-      std::vector<std::string>(), std::vector<std::string>(), true);
+      std::vector<std::string>(), std::vector<std::string>(), SchemaStatement::Removal::rows);
 }
 
 }  // namespace tabletdb::cql

@@ -5,6 +5,7 @@
 
 #include <fmt/ranges.h>
 
+#include "topology/record_history.h"
 #include "topology/replica_messages.h"
 
 namespace tabletdb::cql {
@@ -96,6 +97,21 @@ Task<Result<>> confirm_change(const Clock& clock, rpc::RpcService& rpc, topology
   }
 }
 
+// Succeeds if etcd holds `table` or a descendant of it.
+Task<Result<>> check_stored(topology::MetadataStore& store, const topology::TableRecord& table,
+                            std::stop_token stop) {
+  topology::KeyValue entry{.key = topology::format_key(topology::table_prefix, table.schema.id)};
+  CO_ASSIGN_OR_RETURN(entry.value, co_await store.get_value(entry.key, stop));
+  if (entry.value) {
+    CO_ASSIGN_OR_RETURN(const auto stored, topology::decode_entry<topology::TableRecord>(entry));
+    if (stored.version >= table.version && !topology::have_diverged(stored, table)) {
+      co_return {};
+    }
+  }
+  co_return make_error(ErrorCode::unavailable, "etcd lacks version {} of table {}", table.version,
+                       table.schema.id);
+}
+
 }  // namespace
 
 std::shared_ptr<SchemaSynchronizer> SchemaSynchronizer::create(Runtime& runtime, topology::Catalog& catalog,
@@ -173,6 +189,12 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::apply_table(topology::TablePoi
     CO_RETURN_IF_ERROR(co_await refresh_schema());  // Loads the tablets.
   }
   catalog_.get_view().apply({.tables = {table}});
+  const topology::TablePointer known = catalog_.get_view().get_snapshot()->find_table(table->schema.id);
+  if (table->state != topology::TableState::dropped &&
+      (known->version > table->version || topology::have_diverged(*known, *table))) {
+    // The sender is behind a concurrent change, or about to fork the record in a restored etcd.
+    CO_RETURN_IF_ERROR(co_await check_stored(catalog_.get_store(), *known, tasks_.get_stop_token()));
+  }
   co_return Acknowledgement{};
 }
 

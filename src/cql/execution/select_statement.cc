@@ -14,6 +14,8 @@ namespace {
 // because an application that asks only for the first row takes it for an empty result.
 constexpr Duration page_time_limit = 1s;
 constexpr Duration empty_page_time_limit = 5s;
+// Without accepts_short_pages, a page ends only before the default timeout of the Node.js driver, 12 s.
+constexpr Duration full_page_time_limit = 8s;
 
 // Longer than the executor's time slice, because the builder copies the static cells whenever it resumes.
 constexpr Duration evaluation_slice = 10ms;
@@ -21,7 +23,20 @@ constexpr Duration evaluation_slice = 10ms;
 // A round of reads reserves this multiple of its byte limits: for the answers of the replicas, and the page.
 constexpr std::size_t reservation_factor = 4;
 
+// A statement fails when it has lost this many snapshots of one partition.
+constexpr int max_snapshot_loss_count = 6;
+
 using ReadOutcome = coordinator::RequestResult<coordinator::ReconciledRead>;
+
+// The state that the rounds share while PageBuilder::needs_snapshot().
+struct SelectSnapshot {
+  std::unique_ptr<coordinator::QuorumSnapshot> replicas;
+  std::optional<WallSeconds> read_time;
+};
+
+Duration get_page_time_limit(const ExecutionContext& context) {
+  return context.options.accepts_short_pages ? page_time_limit : full_page_time_limit;
+}
 
 std::size_t choose_read_bytes(const ExecutionContext& context, std::size_t min_bytes) {
   const std::size_t share_bytes = context.output.get_budget().get_share_bytes() / reservation_factor;
@@ -43,10 +58,13 @@ CqlResult<> check_scan_stop(const ExecutionContext& context, Duration elapsed) {
 
 // PageBuilder::add_result(), for rows whose selectors can take any time.
 Task<CqlResult<bool>> evaluate_result(const ExecutionContext& context, PageBuilder& builder,
-                                      const PackedResult& result, WallSeconds now) {
+                                      const PackedResult& result, WallSeconds now, TimePoint start_time) {
   Executor& executor = context.services.runtime.executor;
-  const TimePoint start_time = executor.get_time();
   while (true) {
+    if (context.options.page_size && builder.has_rows() &&
+        executor.get_time() - start_time >= get_page_time_limit(context)) {
+      builder.request_pause();
+    }
     const TimePoint yield_time = executor.get_deadline(evaluation_slice);
     const auto should_yield = [&] { return executor.should_yield() && executor.get_time() >= yield_time; };
     CO_ASSIGN_OR_RETURN(const bool needs_next,
@@ -85,20 +103,28 @@ class SelectStatement final : public Statement {
     CO_RETURN_IF_ERROR(catch_cql_error([&] { builder.emplace(plan_, context.evaluation, context.options); }));
     const Clock& clock = context.services.runtime.executor;
     const TimePoint start_time = clock.get_time();
+    SelectSnapshot snapshot;
+    const bool accepts_empty_pages = context.options.accepts_empty_pages && builder->get_row_limit() > 1;
+    Duration elapsed{};
+    Duration longest_round{};  // It may hold a pause of a node, which must not cause an empty page.
+    bool is_repetition = false;
     for (bool is_first_round = true; !builder->is_complete(); is_first_round = false) {
-      CO_RETURN_IF_ERROR(
-          co_await read_round(context, *builder, read_bytes, clock.get_deadline(timeout), is_first_round));
-      const Duration elapsed = clock.get_time() - start_time;
-      if (builder->is_complete() ||
-          (builder->can_end_early() &&
-           elapsed >= (builder->has_rows() ? page_time_limit : empty_page_time_limit))) {
+      CO_ASSIGN_OR_RETURN(is_repetition,
+                          co_await read_round(context, *builder, snapshot, read_bytes, start_time,
+                                              clock.get_deadline(timeout), is_first_round, is_repetition));
+      const Duration previous_elapsed = std::exchange(elapsed, clock.get_time() - start_time);
+      longest_round = std::max(longest_round, elapsed - previous_elapsed);
+      const bool is_page_due = builder->has_rows()
+                                   ? elapsed >= get_page_time_limit(context)
+                                   : accepts_empty_pages && elapsed - longest_round >= empty_page_time_limit;
+      if (builder->is_complete() || (builder->can_end_early() && is_page_due)) {
         break;
       }
       CO_RETURN_IF_ERROR(check_scan_stop(context, elapsed));
       memory.set_bytes(builder->get_memory_bytes());
       read_bytes = choose_read_bytes(context, builder->get_min_read_bytes());
       if (!memory.try_grow(read_bytes * reservation_factor)) {
-        if (builder->has_rows() && builder->can_end_early()) {
+        if (context.options.accepts_short_pages && builder->has_rows() && builder->can_end_early()) {
           break;
         }
         CO_RETURN_IF_ERROR(co_await wait_for_memory(context, memory, read_bytes, timeout));
@@ -132,16 +158,29 @@ class SelectStatement final : public Statement {
     co_return coordinator::ReconciledRead{pack_result(std::move(result), command.is_reversed)};
   }
 
-  Task<CqlResult<>> read_round(const ExecutionContext& context, PageBuilder& builder, std::size_t read_bytes,
-                               TimePoint deadline, bool is_first_round) const {
+  // Returns true if it has discarded a result because of has_expired_during_read().
+  Task<CqlResult<bool>> read_round(const ExecutionContext& context, PageBuilder& builder,
+                                   SelectSnapshot& snapshot, std::size_t read_bytes, TimePoint start_time,
+                                   TimePoint deadline, bool is_first_round, bool is_repetition) const {
     const ShardServices& services = context.services;
+    const Clock& clock = services.runtime.executor;
+    const TimePoint round_start_time = clock.get_time();
+    if (!builder.needs_snapshot()) {
+      snapshot = {};
+    } else if (!snapshot.replicas) {
+      snapshot.replicas = services.coordinator.get_read_coordinator().create_snapshot();
+    }
+    const bool had_open_snapshot = snapshot.replicas && snapshot.replicas->is_open();
+    // A snapshot is replaced only after its first read, since a new one would reset the loss count.
+    const bool can_repeat = !is_repetition && !had_open_snapshot &&
+                            (!snapshot.replicas || snapshot.replicas->get_loss_count() == 0);
     const KeyList<ReadCommand> commands = builder.plan_reads(read_bytes);
     std::vector<Task<ReadOutcome>> reads;
     for (const ReadCommand& command : commands) {
-      reads.push_back(is_system_table_
-                          ? read_system_table(services, command)
-                          : services.coordinator.read_packed(plan_.table->schema, command,
-                                                             context.options.consistency, deadline));
+      reads.push_back(is_system_table_ ? read_system_table(services, command)
+                                       : services.coordinator.read_packed(plan_.table->schema, command,
+                                                                          context.options.consistency,
+                                                                          deadline, snapshot.replicas.get()));
     }
     std::vector<ReadOutcome> outcomes;
     if (reads.size() == 1) {
@@ -151,9 +190,19 @@ class SelectStatement final : public Statement {
     }
     for (const ReadOutcome& outcome : outcomes) {
       if (!outcome) {
+        const bool has_lost_snapshot = had_open_snapshot && !snapshot.replicas->is_open();
+        if (has_lost_snapshot && snapshot.replicas->get_loss_count() < max_snapshot_loss_count) {
+          snapshot.read_time.reset();
+          builder.restart_snapshot();
+          break;
+        }
         co_return std::unexpected(map_read_error(outcome.error()));
       }
-      std::optional<WallSeconds> now = coordinator::try_get_read_time(services.runtime);
+      std::optional<WallSeconds> now =
+          snapshot.read_time ? snapshot.read_time : coordinator::try_get_read_time(services.runtime);
+      if (snapshot.replicas) {
+        snapshot.read_time = now;
+      }
       if (!now) {
         const auto time = co_await coordinator::wait_for_read_time(services.runtime, outcome->result);
         if (!time) {
@@ -165,13 +214,22 @@ class SelectStatement final : public Statement {
       if (!is_system_table_ && is_plan_outdated(services, is_first_round)) {
         co_return std::unexpected(CqlError{.has_newer_schema = true});
       }
+      if (can_repeat &&
+          coordinator::has_expired_during_read(outcome->result, *now, clock.get_time() - round_start_time)) {
+        services.runtime.sync_points.mark("cql.select_repeated_round");
+        if (builder.needs_snapshot()) {
+          snapshot = {};
+          builder.restart_snapshot();
+        }
+        co_return true;
+      }
       CO_ASSIGN_OR_RETURN(const bool needs_next,
-                          co_await evaluate_result(context, builder, outcome->result, *now));
+                          co_await evaluate_result(context, builder, outcome->result, *now, start_time));
       if (!needs_next) {
         break;
       }
     }
-    co_return {};
+    co_return false;
   }
 
   SelectPlan plan_;

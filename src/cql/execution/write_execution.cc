@@ -138,6 +138,9 @@ Task<coordinator::BatchResult> write_batch_across_truncates(const ShardServices&
       break;
     }
     // A successor starts with the lifetime bound of its default TTL.
+    for (Mutation& mutation : mutations) {
+      coordinator::retain_cell_deletions(services.catalog, mutation);
+    }
     if (Result<> raised = co_await raise_lifetime_bounds(services, mutations, deadline); !raised) {
       result.error().error = std::move(raised).error();
       continue;
@@ -248,7 +251,8 @@ std::optional<SingleWrite> try_start_single_write(const ShardServices& services,
   if (!permit) {
     return std::nullopt;
   }
-  const Mutation& mutation = writes.get_mutations().front();
+  Mutation& mutation = writes.get_mutations().front();
+  coordinator::retain_cell_deletions(services.catalog, mutation);
   auto started = services.coordinator.get_write_coordinator().start_write(
       *mutation.table, mutation.partition, options.consistency,
       services.runtime.executor.get_deadline(writes.get_timeout()));
@@ -277,6 +281,9 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphor
     writes.group_by_partition();
   }
   const std::span<Mutation> mutations = writes.get_mutations();
+  for (Mutation& mutation : mutations) {
+    coordinator::retain_cell_deletions(services.catalog, mutation);
+  }
   const TimePoint deadline = services.runtime.executor.get_deadline(writes.get_timeout());
   if (!std::ranges::all_of(
           mutations, std::bind_front(coordinator::is_within_lifetime_bound, std::ref(services.catalog)))) {

@@ -1,6 +1,7 @@
 #include "cql/functions/builtin_functions.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cql/cql_error.h"
 #include "cql/functions/collection_functions.h"
@@ -124,10 +125,10 @@ Function make_from_json_function(const DataType& result) {
 }
 
 Function make_token_function(std::vector<DataType> parameters) {
-  const auto compute_token = [](const Arguments& arguments) {
+  const auto compute_token = [parameters](const Arguments& arguments) {
     std::vector<Bytes> values;
-    for (const ValueView& value : arguments.values) {
-      values.emplace_back(value.bytes);
+    for (const auto& [type, value] : std::views::zip(parameters, arguments.values)) {
+      values.push_back(normalize_value(type, value.bytes));
     }
     if (values.size() == 1 && values.front().empty()) {
       return serialize_integer(min_token);

@@ -113,7 +113,7 @@ Function make_constructor(const DataType& type) {
                       element.is_unset() ? "unset" : "null or empty", type);
       }
     }
-    return normalize_value(type, join_elements(type, arguments.values));
+    return normalize_value(type, join_elements(type, arguments.values), OmittedFields::keep_omitted);
   };
   return {{}, type, construct, NullPolicy::accepts_unset};
 }

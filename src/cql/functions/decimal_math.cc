@@ -76,6 +76,7 @@ Decimal apply_transcendental(Transcendental operation, const Decimal& number) {
         "The argument of exp(), log() or log10() has {} digits and scale {}, but the limits are {} and {}",
         precision, number.scale, max_transcendental_precision, max_decimal_digit_count);
   }
+  WorkBudget::charge_digits(max_precision);  // A step on that many digits takes about as long.
   const BigFloat argument(fmt::format("{}e{}", number.unscaled.str(), -number.scale));
   BigFloat result;
   if (operation == Transcendental::exp) {

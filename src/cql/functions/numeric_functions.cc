@@ -78,7 +78,7 @@ Bytes convert_exact_number(const Decimal& number, TypeKind target) {
   if (!is_binary_float(target)) {
     return write_integer(target, truncate_decimal(number));
   }
-  const std::string digits = fmt::format("{}e{}", number.unscaled.str(), -number.scale);
+  const std::string digits = fmt::format("{}e{}", format_digits(number.unscaled), -number.scale);
   return target == float32 ? write_float(std::strtof(digits.c_str(), nullptr))
                            : write_float(std::strtod(digits.c_str(), nullptr));
 }
@@ -157,6 +157,7 @@ struct NumericOperation {
           apply_decimal_operator(symbol, read_decimal_operand(left_kind, arguments[0]), right));
     }
     if (result_kind == varint) {
+      WorkBudget::charge_number(std::max(arguments[0].size(), arguments[1].size()));
       const BigInteger right = deserialize_varint(arguments[1]);
       check_divisor(right == 0);
       return serialize_varint(apply_operator(symbol, deserialize_varint(arguments[0]), right));

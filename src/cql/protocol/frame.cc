@@ -38,15 +38,20 @@ CqlResult<> validate_frame_header(const FrameHeader& header) {
   return {};
 }
 
-void append_response_frame(Bytes& output, StreamId stream, Opcode opcode, BytesView body,
-                           std::uint8_t flags) {
+void append_response_header(Bytes& output, StreamId stream, Opcode opcode, std::size_t body_bytes,
+                            std::uint8_t flags) {
   ByteWriter writer(output);
   writer.write_big_endian<std::uint8_t>(response_bit | protocol_version);
   writer.write_big_endian(flags);
   writer.write_big_endian(stream);
   writer.write_big_endian(std::to_underlying(opcode));
-  writer.write_big_endian(static_cast<std::int32_t>(body.size()));
-  writer.write_raw(body);
+  writer.write_big_endian(static_cast<std::int32_t>(body_bytes));
+}
+
+void append_response_frame(Bytes& output, StreamId stream, Opcode opcode, BytesView body,
+                           std::uint8_t flags) {
+  append_response_header(output, stream, opcode, body.size(), flags);
+  output += body;
 }
 
 BytesView read_string(ByteReader& reader) { return reader.read_raw(reader.read_big_endian<std::uint16_t>()); }

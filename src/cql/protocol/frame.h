@@ -51,6 +51,8 @@ struct FrameHeader {
 [[nodiscard]] std::optional<FrameHeader> decode_frame_header(BytesView input);
 // After a failure the start of the next frame is unknown, so the connection must close.
 [[nodiscard]] CqlResult<> validate_frame_header(const FrameHeader& header);
+void append_response_header(Bytes& output, StreamId stream, Opcode opcode, std::size_t body_bytes,
+                            std::uint8_t flags);
 void append_response_frame(Bytes& output, StreamId stream, Opcode opcode, BytesView body,
                            std::uint8_t flags = 0);
 

@@ -134,13 +134,14 @@ Response encode_supported(SupportedOptions options) {
 
 Response encode_void_result() { return begin_result(ResultKind::void_result); }
 
-Response encode_rows_result(std::span<const ColumnSpecification> columns, const Page& page,
-                            bool skips_metadata) {
+Response encode_rows_result(std::span<const ColumnSpecification> columns, Page page, bool skips_metadata) {
   Response response = begin_result(ResultKind::rows);
   ByteWriter writer(response.body);
   write_result_metadata(writer, columns, page.paging_state, skips_metadata);
   writer.write_big_endian(page.row_count);
-  writer.write_raw(page.rows);
+  // The rows can take 64 MiB, and their buffer usually has spare capacity.
+  page.rows.insert(0, response.body);
+  response.body = std::move(page.rows);
   return response;
 }
 

@@ -52,7 +52,7 @@ struct SchemaChange {
 // Adds the protocol's standard options to `options`.
 [[nodiscard]] Response encode_supported(SupportedOptions options);
 [[nodiscard]] Response encode_void_result();
-[[nodiscard]] Response encode_rows_result(std::span<const ColumnSpecification> columns, const Page& page,
+[[nodiscard]] Response encode_rows_result(std::span<const ColumnSpecification> columns, Page page,
                                           bool skips_metadata);
 [[nodiscard]] Response encode_keyspace_result(std::string_view keyspace);
 [[nodiscard]] Response encode_prepared_result(BytesView id, const StatementMetadata& metadata);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "cql/execution/error_mapping.h"
 #include "cql/protocol/compression.h"
 #include "runtime/scoped_timer.h"
 
@@ -17,13 +18,19 @@ constexpr std::size_t max_small_request_bytes = max_read_buffer_bytes + request_
 // The second half of the memory for small frames is for connections with fewer requests in flight than this,
 // so the blocked requests of clients that do not read cannot exhaust it.
 constexpr std::size_t reserved_request_count = 16;
-// A backlog that lasts this long is no burst. It has ended when no request has waited for backlog_gap.
+// A backlog that lasts this long is no burst. It has ended when no request has waited for backlog_gap, or
+// for min_draining_read_count small reads in a row, which show that the client's queue is empty.
 constexpr Duration max_backlog_duration = 1s;
 constexpr Duration backlog_gap = 250ms;
+// A larger read may have emptied only a full TCP window, behind which the client has queued more.
+constexpr std::size_t max_draining_read_bytes = 32 * kibibyte;
+constexpr std::size_t min_draining_read_count = 3;
 // A connection with such a backlog is refused while the shard has more requests in flight than this. They
 // keep the shard busy, and more would only slow every response. A client with a usual concurrency limit stays
 // below.
 constexpr std::size_t max_overloaded_request_count = 1024;
+// Unsent refusals count against the memory for results, so shedding waits for the client above this.
+constexpr std::size_t max_shedding_output_bytes = 16 * kibibyte;
 constexpr Duration large_frame_timeout = 30s;
 // While others wait for its memory, a frame must arrive at about the rate that this timeout demands of the
 // largest one. Checks are counted, so that a pause of the node does not count against the client.
@@ -47,6 +54,14 @@ std::size_t get_memory_bytes(const FrameHeader& header, BytesView body_prefix) {
   const bool is_compressed = (header.flags & compression_flag) != 0;
   return request_overhead_bytes + header.body_bytes +
          (is_compressed ? get_decompression_bytes(body_prefix) : 0);
+}
+
+// The error after which the driver repeats any request on another node.
+CqlError make_shutdown_error(DriverKind kind) {
+  constexpr auto message = "The node is shutting down";
+  return kind == DriverKind::node_js
+             ? map_read_error({{ErrorCode::unavailable, message}, Consistency::one, 1})
+             : CqlError{CqlErrorCode::is_bootstrapping, message};
 }
 
 }  // namespace
@@ -94,6 +109,8 @@ Task<> ClientConnection::drain_client() {
   }
   if (get_driver_kind() != DriverKind::gocql) {
     co_await request_tasks_.close();
+  }
+  if (!needs_paused_peers(get_driver_kind())) {
     // Without responses, a client soon has no request to send.
     writer_.pause_until(no_deadline);
   }
@@ -154,8 +171,13 @@ Task<Result<>> ClientConnection::read_frames() {
     } else if (should_shed_request(*header)) {
       record_backlog();
       ++shard_.statistics.shed_request_count;
-      writer_.send_response(header->stream, overload_response_);
+      writer_.send_refusal(header->stream, overload_response_);
       unread_.remove_prefix(frame_header_bytes + body_bytes);
+      const auto can_shed = [this] { return writer_.get_unsent_bytes() < max_shedding_output_bytes; };
+      if (!can_shed()) {
+        co_await writer_.get_progress_condition().wait_until(can_shed, socket_tasks_.get_stop_token());
+        backlog_end_time_ = shard_.services.runtime.executor.get_deadline(backlog_gap);
+      }
     } else {
       auto permit = has_capacity() ? shard_.small_frame_bytes.try_acquire(memory_bytes) : std::nullopt;
       if (!permit) {
@@ -185,6 +207,11 @@ Task<Result<>> ClientConnection::fill_buffer() {
   CO_ASSIGN_OR_RETURN(const std::size_t read_bytes,
                       co_await socket_->read_some(std::span(buffer_).subspan(kept_bytes)));
   filled_bytes_ = kept_bytes + read_bytes;
+  const bool is_draining = filled_bytes_ < buffer_.size() && read_bytes < max_draining_read_bytes;
+  draining_read_count_ = is_draining ? draining_read_count_ + 1 : 0;
+  if (draining_read_count_ >= min_draining_read_count) {
+    backlog_end_time_ = TimePoint::min();
+  }
   unread_ = BytesView(buffer_).substr(0, filled_bytes_);
   co_return {};
 }
@@ -317,6 +344,7 @@ bool ClientConnection::has_capacity() const {
 }
 
 void ClientConnection::record_backlog() {
+  draining_read_count_ = 0;
   const TimePoint now = shard_.services.runtime.executor.get_time();
   if (now > std::exchange(backlog_end_time_, now + backlog_gap)) {
     backlog_start_time_ = now;
@@ -339,8 +367,7 @@ void ClientConnection::start_request(const FrameHeader& header, Bytes body, Sema
   ++request_count_;
   if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(memory_permit),
                                                     *shard_.running_requests.try_enter()))) {
-    writer_.send_response(header.stream,
-                          encode_error({CqlErrorCode::is_bootstrapping, "The node is shutting down"}));
+    writer_.send_response(header.stream, encode_error(make_shutdown_error(get_driver_kind())));
   }
 }
 

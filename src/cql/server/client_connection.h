@@ -66,6 +66,7 @@ class ClientConnection {
   Semaphore::Permit burst_buffer_permit_;
   TimePoint backlog_start_time_;
   TimePoint backlog_end_time_ = TimePoint::min();
+  std::size_t draining_read_count_ = 0;
   const Response overload_response_;
   std::uint64_t request_count_ = 0;
   bool has_input_ended_ = false;

@@ -10,8 +10,8 @@ constexpr Duration notification_timeout = 500ms;
 constexpr std::size_t notification_concurrency = 256;
 // gocql uses a node again 11 s after UP. A faster rolling restart would leave it without any node.
 constexpr Duration gocql_reconnect_delay = 13s;
-// The other nodes delay their responses to gocql for this long. A client with a bounded number of requests in
-// flight then sends none to the node that closes its connections.
+// The other nodes delay their responses to gocql and Node.js for this long. A client with a bounded number of
+// requests in flight then sends none to the node that closes its connections.
 constexpr Duration gocql_pause_duration = 100ms;
 
 struct AssistDrainRequest {
@@ -51,6 +51,9 @@ Task<> ClientDrain::drain_connections() {
   if (has_driver(DriverKind::gocql)) {
     co_await sleep_until(std::max(clock_.get_time(), events_.get_last_return_time() + gocql_reconnect_delay));
     co_await notify_peers(DriverKind::gocql);
+  }
+  if (has_driver(DriverKind::node_js)) {
+    co_await notify_peers(DriverKind::node_js);
   }
   if (subscription_ && view_.get_snapshot()->find_node(rpc_.get_local_address().node)->is_active()) {
     co_return;  // The decommission was cancelled.

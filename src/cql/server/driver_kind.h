@@ -13,15 +13,32 @@ enum class DriverKind : std::uint8_t {
   other,  // Repeats a request on another node after IS_BOOTSTRAPPING.
   java,   // After REMOVED_NODE, sends no more requests and closes its connections when the last is answered.
   gocql,  // Repeats no request by default, and closes connections with requests in flight after DOWN.
+  node_js,  // Repeats a request that is not marked as idempotent only after UNAVAILABLE.
 };
 
 // True if, after UNPREPARED, the driver takes the new id and serializes its values for the new types.
 [[nodiscard]] inline bool can_rebind_values(DriverKind kind) { return kind == DriverKind::gocql; }
 
+// The iterators of the Java and Node.js drivers end at an empty page, even if that has a paging state.
+[[nodiscard]] inline bool can_skip_empty_pages(DriverKind kind) {
+  return kind != DriverKind::java && kind != DriverKind::node_js;
+}
+
+// execute() of the Node.js driver returns one page, and applications take a short one for the whole result.
+[[nodiscard]] inline bool can_continue_short_pages(DriverKind kind) { return kind != DriverKind::node_js; }
+
+// True if the other nodes delay their responses to the driver while a node closes its connections.
+[[nodiscard]] inline bool needs_paused_peers(DriverKind kind) {
+  return kind == DriverKind::gocql || kind == DriverKind::node_js;
+}
+
 // `driver_name` is the option DRIVER_NAME of STARTUP.
 [[nodiscard]] inline DriverKind identify_driver(std::string_view driver_name) {
   if (boost::algorithm::icontains(driver_name, "java driver")) {
     return DriverKind::java;
+  }
+  if (boost::algorithm::icontains(driver_name, "node.js")) {
+    return DriverKind::node_js;
   }
   return boost::algorithm::icontains(driver_name, "gocql") ? DriverKind::gocql : DriverKind::other;
 }

@@ -1,11 +1,8 @@
 #include "cql/server/statement_cache.h"
 
-#include <array>
-
-#include <openssl/sha.h>
-
 #include "base/codec.h"
-#include "cql/analysis/schema_definition.h"
+#include "topology/user_types.h"
+#include "topology/value_signatures.h"
 
 namespace tabletdb::cql {
 
@@ -25,48 +22,54 @@ PreparedId read_prepared_id(BytesView bytes) {
 // The key of the caches, which all ids of one text share.
 PreparedId remove_type_digest(PreparedId id) { return {id.high, id.low >> (8 * type_digest_bytes)}; }
 
-Bytes compute_digest(BytesView input, std::size_t byte_count) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest.data());
-  return {digest.begin(), digest.begin() + byte_count};
-}
-
-// Values stay valid across ALTER TYPE, so a user-defined type counts with its first definition.
-void write_type_signature(ByteWriter& writer, const DataType& type, const topology::Topology& topology) {
-  const DataType* definition = &type;
-  if (const topology::KeyspaceRecord* keyspace = topology.find_keyspace(type.keyspace)) {
-    for (const topology::UserTypes* types : {&keyspace->user_types, &keyspace->initial_user_types}) {
-      if (const auto entry = types->find(type.name); entry != types->end()) {
-        definition = &entry->second;
-      }
-    }
-  }
-  encode_value(writer, definition->kind);
-  encode_value(writer, definition->dimension);
-  encode_value(writer, definition->field_names);
-  encode_value(writer, definition->parameters.size());
-  for (const DataType& parameter : definition->parameters) {
-    write_type_signature(writer, parameter, topology);
-  }
-}
-
+// `former_types` applies to the variables of `former_keyspace`.
 Bytes compute_id_bytes(const PreparedSource& source, const StatementMetadata& metadata,
-                       const topology::Topology& topology) {
+                       const topology::Topology& topology, std::string_view former_keyspace = {},
+                       const topology::FormerTypes& former_types = {}) {
   const auto has_typed_id = [&](const ColumnSpecification& variable) {
     const topology::TablePointer table = topology.find_table(variable.keyspace, variable.table);
-    return table && table->schema.options.cql_options.contains(typed_ids_option);
+    return table && table->schema.options.cql_options.contains(topology::typed_ids_option);
   };
   const std::string input = source.keyspace + '\0' + source.text;
   if (std::ranges::none_of(metadata.variables, has_typed_id)) {
-    return compute_digest(input, sizeof(PreparedId));
+    return topology::compute_short_digest(input, sizeof(PreparedId));
   }
   Bytes signature;
   ByteWriter writer(signature);
+  const topology::FormerTypes current_types;
   for (const ColumnSpecification& variable : metadata.variables) {
-    write_type_signature(writer, variable.type, topology);
+    topology::write_type_signature(writer, variable.type, topology.find_keyspace(variable.keyspace),
+                                   variable.keyspace == former_keyspace ? former_types : current_types);
   }
-  return compute_digest(input, sizeof(PreparedId) - type_digest_bytes) +
-         compute_digest(signature, type_digest_bytes);
+  return topology::compute_short_digest(input, sizeof(PreparedId) - type_digest_bytes) +
+         topology::compute_short_digest(signature, type_digest_bytes);
+}
+
+// ALTER TYPE ADD changes an id if a dropped type with that id had another field at that index. A client that
+// has never seen either field sends values without it, which mean the same for the new id.
+bool is_compatible_call(const StatementCall& call, const PreparedSource& source, StatementMetadata metadata,
+                        const topology::Topology& topology) {
+  std::map<std::string, std::vector<DataType>> types_by_keyspace;
+  for (const ColumnSpecification& variable : metadata.variables) {
+    if (topology.find_keyspace(variable.keyspace) != nullptr) {
+      types_by_keyspace[variable.keyspace].push_back(variable.type);
+    }
+  }
+  for (const auto& [keyspace, types] : types_by_keyspace) {
+    for (const auto& former_types : topology::list_former_types(*topology.find_keyspace(keyspace), types)) {
+      if (compute_id_bytes(source, metadata, topology, keyspace, former_types) != call.text_or_id) {
+        continue;
+      }
+      for (ColumnSpecification& variable : metadata.variables) {
+        if (variable.keyspace == keyspace) {
+          topology::substitute_user_types(variable.type, former_types.shared_definitions);
+        }
+      }
+      BoundValues bound = call.bound;
+      return bind_values(metadata, bound).has_value();
+    }
+  }
+  return false;
 }
 
 std::unexpected<CqlError> make_unprepared_error(BytesView id_bytes, std::string_view cause) {
@@ -109,7 +112,7 @@ CqlResult<Response> StatementCache::prepare_statement(std::string_view text, std
 CqlResult<ResolvedStatement> StatementCache::resolve_statement(const StatementCall& call,
                                                                std::string_view keyspace, bool can_rebind) {
   if (call.is_prepared) {
-    return resolve_prepared(call.text_or_id, can_rebind);
+    return resolve_prepared(call, can_rebind);
   }
   Analyzer analyzer(*view_.get_snapshot(), system_tables_, keyspace);
   ASSIGN_OR_RETURN(StatementPointer statement, compile_statement(analyzer, call.text_or_id));
@@ -122,7 +125,8 @@ PreparedSourcePointer StatementCache::find_source(BytesView id_bytes) {
              : nullptr;
 }
 
-CqlResult<ResolvedStatement> StatementCache::resolve_prepared(BytesView id_bytes, bool can_rebind) {
+CqlResult<ResolvedStatement> StatementCache::resolve_prepared(const StatementCall& call, bool can_rebind) {
+  const BytesView id_bytes = call.text_or_id;
   if (id_bytes.size() != sizeof(PreparedId)) {
     return make_unprepared_error(id_bytes, "is unknown");
   }
@@ -139,6 +143,11 @@ CqlResult<ResolvedStatement> StatementCache::resolve_prepared(BytesView id_bytes
   ASSIGN_OR_RETURN(StatementPointer statement, compile_statement(analyzer, source->text));
   const Bytes current_id = compute_id_bytes(*source, statement->metadata, *view_.get_snapshot());
   const bool has_other_types = current_id != id_bytes;
+  // Not cached, because the values of each call must be checked.
+  if (has_other_types && !can_rebind &&
+      is_compatible_call(call, *source, statement->metadata, *view_.get_snapshot())) {
+    return ResolvedStatement{std::move(statement)};
+  }
   if (encode_prepared_result(current_id, statement->metadata).body != source->response_body ||
       (has_other_types && can_rebind)) {
     auto error =

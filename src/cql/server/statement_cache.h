@@ -24,6 +24,7 @@ class StatementCache {
   // A prepared statement is analyzed again after a schema change. Fails with `unprepared` if its id is
   // unknown, or if its metadata is no longer what the last PREPARE returned. An id for other types than those
   // of the last PREPARE is `invalid`, since most drivers would send it again, unless `can_rebind`.
+  // It is accepted if only fields of user-defined types differ, and the bound values omit those fields.
   [[nodiscard]] CqlResult<ResolvedStatement> resolve_statement(const StatementCall& call,
                                                                std::string_view keyspace,
                                                                bool can_rebind = false);
@@ -37,7 +38,7 @@ class StatementCache {
     PreparedId id;  // For the types of that generation.
   };
 
-  CqlResult<ResolvedStatement> resolve_prepared(BytesView id_bytes, bool can_rebind);
+  CqlResult<ResolvedStatement> resolve_prepared(const StatementCall& call, bool can_rebind);
   ResolvedStatement cache_statement(PreparedId id, const PreparedSource& source, StatementPointer statement,
                                     const Analyzer& analyzer);
 

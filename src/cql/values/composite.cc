@@ -22,9 +22,7 @@ std::vector<ValueView> sort_entries(const DataType& type, std::span<const ValueV
   return sorted;
 }
 
-}  // namespace
-
-std::vector<ValueView> split_elements(const DataType& type, BytesView value) {
+std::vector<ValueView> split_stated_elements(const DataType& type, BytesView value) {
   ByteReader reader(value);
   std::vector<ValueView> elements;
   if (type.is_collection()) {
@@ -39,6 +37,13 @@ std::vector<ValueView> split_elements(const DataType& type, BytesView value) {
       elements.emplace_back();
     }
   }
+  return elements;
+}
+
+}  // namespace
+
+std::vector<ValueView> split_elements(const DataType& type, BytesView value) {
+  std::vector<ValueView> elements = split_stated_elements(type, value);
   if (type.has_fields()) {
     elements.resize(type.parameters.size());
   }
@@ -61,18 +66,21 @@ Bytes join_elements(const DataType& type, std::span<const ValueView> elements) {
   return value;
 }
 
-Bytes normalize_value(const DataType& type, BytesView value) {
+Bytes normalize_value(const DataType& type, BytesView value, OmittedFields omitted_fields) {
   if (value.empty() || !needs_normalization(type)) {
     return Bytes(value);
   }
-  std::vector<ValueView> elements = split_elements(type, value);
+  std::vector<ValueView> elements = omitted_fields == OmittedFields::keep_omitted
+                                        ? split_stated_elements(type, value)
+                                        : split_elements(type, value);
   std::vector<Bytes> buffers;
   buffers.reserve(std::ranges::any_of(type.parameters, needs_normalization) ? elements.size() : 0);
   std::size_t total_bytes = 0;
   for (std::size_t index = 0; index < elements.size(); ++index) {
     const DataType& element_type = get_element_type(type, index);
     if (elements[index].is_present() && needs_normalization(element_type)) {
-      elements[index].bytes = buffers.emplace_back(normalize_value(element_type, elements[index].bytes));
+      elements[index].bytes =
+          buffers.emplace_back(normalize_value(element_type, elements[index].bytes, omitted_fields));
       total_bytes += buffers.back().size();
     }
     if (total_bytes > max_expanded_request_bytes) {

@@ -17,9 +17,13 @@ namespace tabletdb::cql {
 // The inverse of split_elements(). Keeps the order of the elements.
 [[nodiscard]] Bytes join_elements(const DataType& type, std::span<const ValueView> elements);
 
+enum class OmittedFields : std::uint8_t { append_nulls, keep_omitted };
+
 // Sorts set elements and map keys at every depth, and removes their duplicates; the last value of a map key
 // remains. Other values are unchanged. Throws CqlException if omitted fields make the result too large.
-[[nodiscard]] Bytes normalize_value(const DataType& type, BytesView value);
+// A partition key needs `append_nulls`, because the stored tokens are hashes of that form.
+[[nodiscard]] Bytes normalize_value(const DataType& type, BytesView value,
+                                    OmittedFields omitted_fields = OmittedFields::append_nulls);
 // False if normalize_value() changes no value of `type`.
 [[nodiscard]] bool needs_normalization(const DataType& type);
 

@@ -32,6 +32,7 @@ std::string format_varint(BytesView value) {
     throw_invalid("A number of {} bytes exceeds the limit of {} bytes for the conversion to text",
                   value.size(), max_number_literal_bytes);
   }
+  WorkBudget::charge_number(value.size());
   const std::vector<std::uint8_t> bytes(value.begin(), value.end());
   boost::multiprecision::cpp_int number;
   import_bits(number, bytes.begin(), bytes.end(), 8);

@@ -10,6 +10,10 @@ namespace tabletdb::cql {
 
 namespace {
 
+void charge_arithmetic(const BigInteger& number) {
+  WorkBudget::charge_number(number.backend().size() * sizeof(boost::multiprecision::limb_type));
+}
+
 BigInteger shift_left(const BigInteger& number, std::int64_t digit_count) {
   if (number == 0 || digit_count == 0) {
     return number;
@@ -18,6 +22,7 @@ BigInteger shift_left(const BigInteger& number, std::int64_t digit_count) {
     throw_invalid("The decimal operation needs {} digits, but the limit is {}", digit_count,
                   max_decimal_digit_count);
   }
+  WorkBudget::charge_digits(digit_count);
   return number * pow(BigInteger(10), static_cast<unsigned>(digit_count));
 }
 
@@ -61,7 +66,12 @@ std::optional<Decimal> parse_decimal(std::string_view text) {
   return Decimal{is_negative ? -magnitude : magnitude, scale};
 }
 
-std::int64_t count_digits(const BigInteger& number) { return std::ssize(abs(number).str()); }
+std::string format_digits(const BigInteger& number) {
+  charge_arithmetic(number);
+  return number.str();
+}
+
+std::int64_t count_digits(const BigInteger& number) { return std::ssize(format_digits(abs(number))); }
 
 Decimal add_decimals(const Decimal& left, const Decimal& right) {
   const std::int64_t scale = std::max(left.scale, right.scale);
@@ -72,6 +82,7 @@ Decimal add_decimals(const Decimal& left, const Decimal& right) {
 Decimal divide_decimals(const Decimal& left, const Decimal& right, std::int64_t scale, Rounding rounding) {
   const std::int64_t shift = scale - left.scale + right.scale;
   const BigInteger divisor = shift_left(right.unscaled, std::max<std::int64_t>(-shift, 0));
+  charge_arithmetic(left.unscaled);
   BigInteger quotient;
   BigInteger remainder;
   divide_qr(shift_left(left.unscaled, std::max<std::int64_t>(shift, 0)), divisor, quotient, remainder);
@@ -91,7 +102,7 @@ Decimal strip_trailing_zeros(const Decimal& number, std::int64_t min_scale) {
   if (number.unscaled == 0) {
     return {0, std::max<std::int64_t>(min_scale, 0)};
   }
-  const std::string digits = number.unscaled.str();
+  const std::string digits = format_digits(number.unscaled);
   const auto zero_count = static_cast<std::int64_t>(digits.size() - 1 - digits.find_last_not_of('0'));
   return rescale_decimal(number, std::max(number.scale - zero_count, min_scale), Rounding::toward_zero);
 }

@@ -25,6 +25,7 @@ enum class Rounding : std::uint8_t { toward_zero, half_up, half_even };
 // From "[-]digits[.digits][e[+-]digits]". Returns nothing for other text, or if the scale is out of range.
 [[nodiscard]] std::optional<Decimal> parse_decimal(std::string_view text);
 
+[[nodiscard]] std::string format_digits(const BigInteger& number);
 [[nodiscard]] std::int64_t count_digits(const BigInteger& number);
 [[nodiscard]] Decimal add_decimals(const Decimal& left, const Decimal& right);
 // REQUIRES: `right` is not zero.

@@ -1,5 +1,6 @@
 #include "cql/values/value.h"
 
+#include "cql/work_budget.h"
 #include "model/key_encoding.h"
 
 namespace tabletdb::cql {
@@ -62,6 +63,9 @@ std::vector<ValueView> deserialize_list(BytesView list) {
 Bytes get_sort_key(const DataType& type, BytesView value) {
   if (type.kind == TypeKind::duration) {
     return Bytes(value);  // Durations have no order; only equality is used.
+  }
+  if (type.kind == TypeKind::decimal) {
+    WorkBudget::charge_number(value.size());
   }
   Bytes key;
   append_comparable(key, type, value);

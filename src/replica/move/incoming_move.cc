@@ -183,6 +183,7 @@ Task<Result<>> IncomingMove::apply_forwards(std::stop_token stop) {
                                                 shard_.get_time() + transfer_call_timeout));
     if (batch.is_major_compaction_pending && !replica_->is_major_compaction_pending()) {
       replica_->request_major_compaction();
+      std::ignore = co_await replica_->store_compaction_request();  // A full disk must not abort the move.
     }
     if (batch.has_backup_pins) {
       // The source offers its pins after the commit, and must keep each file that is no longer here by then.

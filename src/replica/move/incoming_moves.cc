@@ -77,6 +77,9 @@ Task<Result<Acknowledgement>> IncomingMoves::handle_commit(NotifyCommitRequest r
     replica->request_major_compaction();
   }
   shard_.get_view().apply(std::move(request.tablet));
+  if (replica && request.is_major_compaction_pending) {
+    CO_RETURN_IF_ERROR(co_await replica->store_compaction_request());
+  }
   co_return Acknowledgement{};
 }
 

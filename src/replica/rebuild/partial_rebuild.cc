@@ -4,6 +4,7 @@
 #include "replica/transfer/snapshot_io.h"
 #include "storage/tablet/file_replacer.h"
 #include "topology/loss_markers.h"
+#include "topology/record_history.h"
 
 namespace tabletdb::replica {
 
@@ -97,8 +98,8 @@ class PartialRebuild {
         tablet->is_data_loss_accepted || tablet->repair_time == topology::rolled_back_repair_time;
     const auto suspension = admission_.suspend_reads(*replica_);
     CO_RETURN_IF_ERROR(co_await try_replace_tablet(shard_.catalog, tablet, *tablet, stop));
-    OpenSnapshotRequest request{*tablet, {}, get_incarnation(), plan.tokens};
-    ++request.tablet.version;
+    const OpenSnapshotRequest request{
+        topology::create_next_version(*tablet), {}, get_incarnation(), plan.tokens};
     co_await shard_.runtime.sync_points.reach("replica.rebuild.before_fence", stop);
     CO_RETURN_IF_ERROR(co_await replica_->raise_fence(request.tablet.version));
     CO_ASSIGN_OR_RETURN(const auto snapshots, co_await open_voter_snapshots(receiver_, request, stop));

@@ -89,6 +89,10 @@ void CurlHttpClient::start_transfer(const std::shared_ptr<HttpTransfer>& transfe
 void CurlHttpClient::finish_transfer(CURL* handle, CURLcode code) {
   if (const auto entry = transfers_.extract(handle)) {
     curl_multi_remove_handle(multi_handle_.get(), handle);
+    // A NAT or load balancer drops the state of many connections at once, and each would fail one attempt.
+    if (entry.mapped()->has_used_stale_s3_connection()) {
+      curl_multi_setopt(multi_handle_.get(), CURLMOPT_NETWORK_CHANGED, CURLMNWC_CLEAR_CONNS);
+    }
     entry.mapped()->finish(code);
   }
 }

@@ -58,6 +58,13 @@ CURL* HttpTransfer::create_handle() {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS,
                    static_cast<long>(std::chrono::ceil<std::chrono::milliseconds>(request_.timeout).count()));
+  if (request_.bulk_bytes_per_second) {
+    // A bulk body shares a rate with any number of others, so its timeout counts only time without progress.
+    const long timeout_seconds = std::chrono::ceil<std::chrono::seconds>(request_.timeout).count();
+    curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, 0L);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, timeout_seconds);
+  }
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, connect_timeout_ms);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, socket_buffer_bytes);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
@@ -137,16 +144,18 @@ void HttpTransfer::set_callbacks() {
 }
 
 // libcurl repeats a request if a reused connection ends before the response starts. The server may have
-// executed the first one, or may do so later, when a DELETE would remove a newer object.
+// executed the first one, or may do so later, when a DELETE would remove a newer object, and a PUT would
+// create a deleted one.
 int HttpTransfer::handle_request_start() {
   if (curl_socket_t socket = CURL_SOCKET_BAD;
       request_.bulk_bytes_per_second &&
       curl_easy_getinfo(get_handle(), CURLINFO_ACTIVESOCKET, &socket) == CURLE_OK) {
     pacer_.add_socket(this, socket, *request_.bulk_bytes_per_second);
   }
-  const bool is_repeated = std::exchange(may_have_been_sent_, true);
-  const bool is_sent_once = request_.method == "POST" || request_.method == "DELETE";
-  return is_repeated && is_sent_once ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
+  is_repeated_ = std::exchange(may_have_been_sent_, true);
+  const bool is_sent_once = request_.method == "POST" || request_.method == "DELETE" ||
+                            (request_.method == "PUT" && request_.s3_credentials.has_value());
+  return is_repeated_ && is_sent_once ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
 }
 
 std::size_t HttpTransfer::handle_body(BytesView bytes) {

@@ -32,6 +32,10 @@ class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
   // The rest is called on the HTTP thread. The handle is null if libcurl could not allocate it.
   CURL* create_handle();
   [[nodiscard]] CURL* get_handle() const { return handle_.get(); }
+  // True if a reused connection to S3 has ended before the response started.
+  [[nodiscard]] bool has_used_stale_s3_connection() const {
+    return is_repeated_ && request_.s3_credentials.has_value();
+  }
   void resume();
   // Destroys the handle and posts the result. REQUIRES: the handle is not in a multi handle.
   void finish(CURLcode code);
@@ -53,6 +57,7 @@ class HttpTransfer : public std::enable_shared_from_this<HttpTransfer> {
   std::unique_ptr<CURL, void (*)(CURL*)> handle_{nullptr, curl_easy_cleanup};
   Bytes body_;
   bool may_have_been_sent_ = false;
+  bool is_repeated_ = false;
   std::atomic<std::size_t> unacknowledged_bytes_ = 0;
   Output output_;
 };

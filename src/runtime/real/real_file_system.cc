@@ -188,7 +188,8 @@ Task<Result<FileStatus>> RealFileSystem::get_file_status(std::string path) {
 }
 
 Task<Result<>> RealFileSystem::remove_file(std::string path) {
-  const int status = co_await ring_.execute(io_uring_prep_unlinkat, AT_FDCWD, path.c_str(), 0);
+  const int flags = path.ends_with('/') ? AT_REMOVEDIR : 0;
+  const int status = co_await ring_.execute(io_uring_prep_unlinkat, AT_FDCWD, path.c_str(), flags);
   co_return check_status(status, "remove", path);
 }
 

@@ -13,6 +13,7 @@ namespace tabletdb::real {
 namespace {
 
 constexpr Duration accept_retry_delay = 10ms;
+constexpr Duration accept_warning_interval = 10s;
 // The kernel copies the data during submission, which would stall the event loop for a larger request.
 constexpr std::size_t max_socket_transfer_bytes = 512 * kibibyte;
 // Keepalive probes close the connections of peers that lost power, after about 2 minutes.
@@ -91,8 +92,14 @@ class RealConnection final : public Connection {
 
 class RealListener final : public Listener {
  public:
-  RealListener(IoRing& ring, FileDescriptor socket, Endpoint endpoint, EndpointLocks::Lock lock)
-      : ring_(ring), socket_(std::move(socket)), endpoint_(std::move(endpoint)), lock_(std::move(lock)) {}
+  RealListener(EventLoop& loop, Logger logger, FileDescriptor socket, Endpoint endpoint,
+               EndpointLocks::Lock lock)
+      : clock_(loop),
+        ring_(loop.get_ring()),
+        logger_(std::move(logger)),
+        socket_(std::move(socket)),
+        endpoint_(std::move(endpoint)),
+        lock_(std::move(lock)) {}
 
   Task<Result<std::unique_ptr<Connection>>> accept() override {
     while (lock_) {
@@ -104,6 +111,7 @@ class RealListener final : public Listener {
         co_return std::make_unique<RealConnection>(ring_, std::move(socket), peer.to_endpoint());
       }
       if (lock_) {
+        log_accept_failure(-status);
         co_await sleep_for(accept_retry_delay);
       }
     }
@@ -119,7 +127,19 @@ class RealListener final : public Listener {
   [[nodiscard]] Endpoint get_local_endpoint() const override { return endpoint_; }
 
  private:
+  void log_accept_failure(int error_number) {
+    if (error_number != ECONNABORTED && clock_.get_time() >= next_warning_time_) {
+      next_warning_time_ = clock_.get_deadline(accept_warning_interval);
+      logger_.warn("{}", make_system_error(ErrorCode::unavailable, error_number, "accept a connection on",
+                                           fmt::to_string(endpoint_))
+                             .error());
+    }
+  }
+
+  const Clock& clock_;
   IoRing& ring_;
+  Logger logger_;
+  TimePoint next_warning_time_ = TimePoint::min();
   FileDescriptor socket_;
   Endpoint endpoint_;
   EndpointLocks::Lock lock_;  // Null once shut down.
@@ -142,7 +162,7 @@ Result<std::unique_ptr<Listener>> RealTransport::listen(const Endpoint& endpoint
   if (::listen(socket.get_number(), SOMAXCONN) != 0) {
     return make_listen_error(errno, endpoint);
   }
-  return std::make_unique<RealListener>(loop_.get_ring(), std::move(socket), address.to_endpoint(),
+  return std::make_unique<RealListener>(loop_, logger_, std::move(socket), address.to_endpoint(),
                                         std::move(lock));
 }
 

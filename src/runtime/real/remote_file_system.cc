@@ -165,7 +165,10 @@ class RemoteFileSystem final : public FileSystem {
   }
 
   Task<Result<>> remove_file(std::string path) override {
-    return caller_.run_call([path] { return check_system_call(unlink(path.c_str()), "remove", path); });
+    return caller_.run_call([path] {
+      return check_system_call(path.ends_with('/') ? rmdir(path.c_str()) : unlink(path.c_str()), "remove",
+                               path);
+    });
   }
 
   Task<Result<>> rename_file(std::string old_path, std::string new_path) override {

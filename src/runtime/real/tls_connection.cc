@@ -9,6 +9,8 @@ namespace tabletdb::real {
 namespace {
 
 constexpr std::size_t buffer_bytes = 65 * kibibyte;  // Four records of the maximum size.
+constexpr std::size_t small_output_buffer_bytes = 17 * kibibyte;
+constexpr std::size_t small_input_buffer_bytes = 8 * kibibyte;
 constexpr Duration handshake_timeout = 10s;
 // In the error format of the admin API, so that both a browser and the CLI show it.
 constexpr BytesView plain_http_response =
@@ -20,8 +22,17 @@ constexpr BytesView plain_http_response =
 TlsConnection::TlsConnection(TlsSession session, std::unique_ptr<Connection> socket,
                              std::shared_ptr<HandshakeLog> handshake_log)
     : session_(std::move(session)), socket_(std::move(socket)), handshake_log_(std::move(handshake_log)) {
+  create_buffers(buffer_bytes, buffer_bytes);
+}
+
+void TlsConnection::shrink_buffers() {
+  create_buffers(small_output_buffer_bytes, small_input_buffer_bytes);
+  SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);
+}
+
+void TlsConnection::create_buffers(std::size_t output_bytes, std::size_t input_bytes) {
   BIO* session_side = nullptr;
-  BIO_new_bio_pair(&session_side, buffer_bytes, std::out_ptr(buffers_), buffer_bytes);
+  BIO_new_bio_pair(&session_side, output_bytes, std::out_ptr(buffers_), input_bytes);
   SSL_set_bio(session_.get(), session_side, session_side);
 }
 

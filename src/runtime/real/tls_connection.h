@@ -6,6 +6,7 @@
 #include "runtime/condition.h"
 #include "runtime/real/handshake_log.h"
 #include "runtime/real/tls_context.h"
+#include "runtime/semaphore.h"
 #include "runtime/transport.h"
 
 namespace tabletdb::real {
@@ -22,10 +23,15 @@ class TlsConnection final : public Connection {
 
   // Moves the socket to the shard of `transport`.
   void move_socket(Transport& transport) { socket_ = transport.adopt_connection(std::move(socket_)); }
+  // These require that the handshake has not begun, which is_unused() reports.
+  [[nodiscard]] bool is_unused() const { return state_ == State::initial; }
+  void keep_large_buffers(Semaphore::Permit permit) { large_buffer_permit_ = std::move(permit); }
+  void shrink_buffers();
 
  private:
   enum class State : std::uint8_t { initial, handshaking, established, failed };
 
+  void create_buffers(std::size_t output_bytes, std::size_t input_bytes);
   // Fails with `failure_` unless the state becomes `established`.
   Task<Result<>> wait_for_handshake();
   Task<Result<>> run_handshake();
@@ -40,6 +46,7 @@ class TlsConnection final : public Connection {
   std::unique_ptr<BIO, decltype(&BIO_free)> buffers_{nullptr, BIO_free};
   std::unique_ptr<Connection> socket_;
   std::shared_ptr<HandshakeLog> handshake_log_;
+  Semaphore::Permit large_buffer_permit_;
   State state_ = State::initial;
   Error failure_;
   Condition handshake_ended_;

@@ -45,7 +45,16 @@ Task<Result<std::unique_ptr<Connection>>> TlsTransport::connect(Endpoint endpoin
 }
 
 std::unique_ptr<Connection> TlsTransport::adopt_connection(std::unique_ptr<Connection> connection) {
-  dynamic_cast<TlsConnection&>(*connection).move_socket(sockets_);
+  auto& tls_connection = dynamic_cast<TlsConnection&>(*connection);
+  tls_connection.move_socket(sockets_);
+  // A client's connection is adopted before its handshake, and another node's afterwards.
+  if (tls_connection.is_unused()) {
+    if (auto permit = large_buffer_slots_.try_acquire(1)) {
+      tls_connection.keep_large_buffers(*std::move(permit));
+    } else {
+      tls_connection.shrink_buffers();
+    }
+  }
   return connection;
 }
 

@@ -6,6 +6,7 @@
 
 #include "runtime/logger.h"
 #include "runtime/real/tls_context.h"
+#include "runtime/semaphore.h"
 #include "runtime/transport.h"
 
 namespace tabletdb::real {
@@ -28,6 +29,7 @@ class TlsTransport final : public Transport {
   TlsContext context_;
   std::set<std::uint16_t> client_ports_;
   Logger logger_;
+  Semaphore large_buffer_slots_{128};  // Further client connections of the shard get small buffers.
 };
 
 }  // namespace tabletdb::real

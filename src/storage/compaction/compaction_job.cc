@@ -71,7 +71,22 @@ class CompactionJob {
     return sources;
   }
 
+  // In format version 1, only the checksum of the whole file detects a block of another file.
+  Task<Result<>> verify_version_1_inputs() {
+    for (const FileInfo& input : inputs_) {
+      if (!input.summary) {
+        CO_RETURN_IF_ERROR(co_await throttle_(input.size_bytes));
+        const std::vector<FilePin> pins = group_->pin_files({input}, FileHolder::compaction);
+        for (const FilePin& pin : pins) {
+          CO_RETURN_IF_ERROR(co_await pin.verify(claim_.stop.get_token()));
+        }
+      }
+    }
+    co_return check_stop(claim_.stop.get_token());
+  }
+
   Task<Result<>> rewrite_inputs() {
+    CO_RETURN_IF_ERROR(co_await verify_version_1_inputs());
     const TabletRange range = group_->key.range;
     const std::vector<TabletRange> fragments =
         plan_fragments(range, inputs_, plan_.fragment_bytes, plan_.kind == CompactionKind::split);

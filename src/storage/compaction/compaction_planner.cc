@@ -245,6 +245,13 @@ class CompactionPlanner {
     if (auto inputs = pick_overwritten_runs(runs, criteria.pressure); !inputs.empty()) {
       return {{.inputs = std::move(inputs), .goal = CompactionGoal::overwrites, .is_urgent = true}};
     }
+    // The checksums of format version 1 do not detect a block of another file.
+    for (const Run& run : runs) {
+      if (!is_short &&
+          !std::ranges::all_of(run.files, [](const FileInfo& file) { return file.summary.has_value(); })) {
+        return {{.inputs = {run}}};
+      }
+    }
     return std::nullopt;
   }
 

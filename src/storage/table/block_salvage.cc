@@ -23,7 +23,10 @@ class SalvageStream final : public PartitionStream {
   // Returns the lost parts. Call it once, before read_chunk().
   Task<Result<std::vector<FileInfo>>> find_intact_blocks(std::stop_token stop) {
     SectionLoader loader = create_loader();
-    CO_ASSIGN_OR_RETURN(const auto root, ignore_damage(co_await loader.load_root()));
+    CO_ASSIGN_OR_RETURN(auto root, ignore_damage(co_await loader.load_root()));
+    if (!root && file_.summary) {
+      CO_ASSIGN_OR_RETURN(root, ignore_damage(co_await loader.search_root()));
+    }
     if (!root || !file_.summary) {
       co_return std::vector(1, file_);
     }

@@ -383,11 +383,35 @@ struct Memtable::Contents {
   }
 };
 
+class Memtable::Snapshot {
+ public:
+  Snapshot(std::shared_ptr<const Memtable> memtable, const StoredPartition& stored)
+      : memtable_(std::move(memtable)),
+        entry_(memtable_->contents_->snapshots.emplace(&stored, &partition_)) {
+    if (stored.header) {
+      partition_.header = *stored.header;
+    }
+  }
+  Snapshot(const Snapshot&) = delete;
+  Snapshot& operator=(const Snapshot&) = delete;
+  ~Snapshot() { memtable_->contents_->snapshots.erase(entry_); }
+
+  [[nodiscard]] const PartitionSnapshot& get_partition() const { return partition_; }
+
+ private:
+  std::shared_ptr<const Memtable> memtable_;
+  PartitionSnapshot partition_;
+  Contents::Snapshots::iterator entry_;
+};
+
 // Keeps only keys and a snapshot between chunks, so writes cannot invalidate it.
 class Memtable::Stream final : public PartitionStream {
  public:
-  Stream(std::shared_ptr<const Memtable> memtable, ReadCommand command)
-      : memtable_(std::move(memtable)), cursor_(std::move(command)) {}
+  Stream(std::shared_ptr<const Memtable> memtable, ReadCommand command,
+         std::shared_ptr<const Snapshot> shared_snapshot)
+      : memtable_(std::move(memtable)),
+        shared_snapshot_(std::move(shared_snapshot)),
+        cursor_(std::move(command)) {}
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
   ~Stream() override { release_snapshot(); }
@@ -401,13 +425,13 @@ class Memtable::Stream final : public PartitionStream {
       co_return std::nullopt;
     }
     std::optional<PartitionChunk> chunk =
-        has_row_slices() && !snapshot_.header ? try_read_slice() : std::nullopt;
+        has_row_slices() && !get_snapshot().header ? try_read_slice() : std::nullopt;
     if (!chunk) {
       chunk = read_next_chunk();
     }
     if (!cursor_.is_in_partition()) {
       release_snapshot();
-    } else if (!snapshot_entry_) {
+    } else if (!snapshot_entry_ && !shared_snapshot_) {
       snapshot_entry_ = memtable_->contents_->snapshots.emplace(stored_, &snapshot_);
     }
     co_return chunk;
@@ -416,6 +440,10 @@ class Memtable::Stream final : public PartitionStream {
   [[nodiscard]] bool has_overwrites() const override { return memtable_->contents_->has_overwrites; }
 
  private:
+  [[nodiscard]] const PartitionSnapshot& get_snapshot() const {
+    return shared_snapshot_ ? shared_snapshot_->get_partition() : snapshot_;
+  }
+
   void release_snapshot() {
     if (const auto entry = std::exchange(snapshot_entry_, std::nullopt)) {
       memtable_->contents_->snapshots.erase(*entry);
@@ -477,7 +505,7 @@ class Memtable::Stream final : public PartitionStream {
         covered.end = rows[next].get_key();
         break;
       }
-      const StoredRow row = snapshot_.find_version(rows[next]);
+      const StoredRow row = get_snapshot().find_version(rows[next]);
       if (!row.is_present() || !row.parse_inserted(inserted_row_) ||
           !row_columns_->try_add_row(row.get_key(), inserted_row_)) {
         row_columns_.reset();
@@ -492,7 +520,7 @@ class Memtable::Stream final : public PartitionStream {
   PartitionChunk read_next_chunk() {
     Partition partition{cursor_.get_key()};
     ClusteringRange covered = cursor_.get_range();
-    if (const std::optional<PartitionHeader>& header = snapshot_.header) {
+    if (const std::optional<PartitionHeader>& header = get_snapshot().header) {
       partition.deletion = header->deletion;
       if (header->static_row.is_present()) {
         partition.static_cells = header->static_row.decode().cells;
@@ -501,7 +529,7 @@ class Memtable::Stream final : public PartitionStream {
         partition.range_tombstones = read_range_tombstones(*header->range_tombstones, cursor_, covered);
       }
     }
-    partition.rows = read_rows(*stored_, snapshot_, cursor_, covered);
+    partition.rows = read_rows(*stored_, get_snapshot(), cursor_, covered);
     partition.range_tombstones = clip_range_tombstones(partition.range_tombstones, covered);
     const std::size_t stored_bytes = estimate_row_bytes(partition);
     normalize_partition(partition);
@@ -511,6 +539,7 @@ class Memtable::Stream final : public PartitionStream {
   }
 
   std::shared_ptr<const Memtable> memtable_;
+  std::shared_ptr<const Snapshot> shared_snapshot_;  // If not null, it replaces snapshot_.
   ScanCursor cursor_;
   const StoredPartition* stored_ = nullptr;  // The cursor's partition; its address is stable.
   SortedSequence<PartitionSlot>::Position
@@ -571,9 +600,31 @@ WallSeconds Memtable::get_min_expiry_time() const { return contents_->time_bound
 Timestamp Memtable::get_min_timestamp() const { return contents_->time_bounds.min_timestamp; }
 Timestamp Memtable::get_max_timestamp() const { return contents_->time_bounds.max_timestamp; }
 
-std::unique_ptr<PartitionStream> Memtable::create_stream(ReadCommand command) const {
+std::unique_ptr<PartitionStream> Memtable::create_stream(ReadCommand command,
+                                                         std::shared_ptr<const Snapshot> snapshot) const {
   contents_->apply_queued_writes();
-  return std::make_unique<Stream>(shared_from_this(), std::move(command));
+  return std::make_unique<Stream>(shared_from_this(), std::move(command), std::move(snapshot));
+}
+
+std::shared_ptr<const Memtable::Snapshot> Memtable::take_snapshot(const PartitionKey& key) const {
+  contents_->apply_queued_writes();
+  const auto position = contents_->find_partition(key.token, key.bytes);
+  if (position == contents_->partitions.get_end()) {
+    return nullptr;
+  }
+  const PartitionSlot& slot = contents_->partitions[position];
+  if (slot.token != key.token || slot.partition->get_key() != key.bytes) {
+    return nullptr;
+  }
+  return std::make_shared<Snapshot>(shared_from_this(), *slot.partition);
+}
+
+std::size_t Memtable::get_snapshot_bytes(const Snapshot& snapshot) {
+  constexpr std::size_t replaced_row_bytes = 64;
+  const auto& [header, replaced_rows] = snapshot.get_partition();
+  const bool owns_ranges = header && header->range_tombstones.use_count() == 1;
+  return (replaced_rows.size() * replaced_row_bytes) +
+         (owns_ranges ? header->range_tombstones->size() * range_overhead_bytes : 0);
 }
 
 }  // namespace tabletdb::storage

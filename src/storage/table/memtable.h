@@ -15,6 +15,8 @@ namespace tabletdb::storage {
 // REQUIRES: owned by a shared_ptr.
 class Memtable : public std::enable_shared_from_this<Memtable> {
  public:
+  class Snapshot;
+
   Memtable();
   ~Memtable();
 
@@ -40,8 +42,14 @@ class Memtable : public std::enable_shared_from_this<Memtable> {
   [[nodiscard]] WallSeconds get_min_expiry_time() const;
 
   // The stream keeps the memtable alive. It yields each partition with exactly the writes that were applied
-  // before its first chunk of that partition.
-  [[nodiscard]] std::unique_ptr<PartitionStream> create_stream(ReadCommand command) const;
+  // before its first chunk of that partition, or before `snapshot` was taken.
+  // REQUIRES: `snapshot` is null, or is of this memtable and of command.partition_key.
+  [[nodiscard]] std::unique_ptr<PartitionStream> create_stream(
+      ReadCommand command, std::shared_ptr<const Snapshot> snapshot = nullptr) const;
+  // Returns null if the partition is absent. The snapshot keeps the memtable alive.
+  [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot(const PartitionKey& key) const;
+  // Grows with the rows that are written to the partition after the snapshot.
+  [[nodiscard]] static std::size_t get_snapshot_bytes(const Snapshot& snapshot);
 
  private:
   struct Contents;

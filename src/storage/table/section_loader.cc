@@ -90,6 +90,21 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_root() {
                                              SectionCache::root_offset);
 }
 
+Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::search_root() {
+  constexpr std::uint64_t max_root_bytes = 128 * kibibyte;  // The search is quadratic in this.
+  const std::uint64_t footer_offset = file_bytes_ - footer_bytes;
+  const std::uint64_t tail_bytes = std::min(footer_offset, max_root_bytes);
+  CO_ASSIGN_OR_RETURN(const Bytes tail, co_await source_->read(footer_offset - tail_bytes, tail_bytes));
+  const std::uint64_t salt = compute_checksum_salt(file_id_);
+  for (std::uint64_t size = sizeof(std::uint64_t); size <= tail_bytes && tail.size() == tail_bytes; ++size) {
+    if (verify_section(BytesView(tail).substr(tail_bytes - size), footer_offset - size + salt)) {
+      co_return co_await load_section<IndexNode>({footer_offset - size, size}, SectionCache::root_offset);
+    }
+    co_await maybe_yield();
+  }
+  co_return nullptr;
+}
+
 Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_leaf(SectionLocation location) {
   return load_section<IndexNode>(location, location.offset);
 }

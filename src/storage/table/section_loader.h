@@ -24,6 +24,8 @@ class SectionLoader {
         has_checksum_salt_(file.summary.has_value()) {}
 
   Task<Result<std::shared_ptr<const IndexNode>>> load_root();
+  // Finds the root without the footer, by its checksum. Returns null if there is none.
+  Task<Result<std::shared_ptr<const IndexNode>>> search_root();
   Task<Result<std::shared_ptr<const IndexNode>>> load_leaf(SectionLocation location);
   Task<Result<std::shared_ptr<const DataBlock>>> load_block(SectionLocation location);
 

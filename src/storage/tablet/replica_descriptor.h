@@ -50,7 +50,7 @@ struct ReplayFilter {
 
 // Durable in the manifest.
 struct ReplicaDescriptor {
-  static constexpr std::array earlier_field_counts{6};
+  static constexpr std::array earlier_field_counts{6, 7};
 
   TableId table;
   IncarnationId incarnation;
@@ -62,6 +62,7 @@ struct ReplicaDescriptor {
   // copy can lack a value that was overwritten before then, and no FileInfo::overwrite_time need record that.
   // WallTime::max() if no bound is known yet.
   WallTime history_start_time;
+  bool has_compaction_request = false;  // An operator's major compaction may still be pending.
 };
 
 }  // namespace tabletdb::storage

@@ -131,8 +131,32 @@ Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command) {
   co_return unpack_result(std::move(result));
 }
 
+std::vector<SourceFile> TabletReplica::pin_read_files(TokenInterval tokens, Timestamp min_timestamp,
+                                                      const TimestampLimit& limit) const {
+  std::vector<SourceFile> files;
+  files.reserve(get_file_count());
+  for (const GroupContents& group : get_groups()) {
+    for (const FilePin& file : group.files) {
+      if (overlaps(file.get_info(), tokens.first, tokens.last) &&
+          file.get_info().max_timestamp >= min_timestamp && !limit.excludes(file.get_info())) {
+        files.emplace_back(file.get_info(), create_byte_source(file.clone(FileHolder::reader)));
+      }
+    }
+  }
+  return files;
+}
+
+Result<ReadSnapshot> TabletReplica::take_read_snapshot(const PartitionKey& key) const {
+  RETURN_IF_ERROR(check_open());
+  ReadSnapshot snapshot{.key = key, .files = pin_read_files({key.token, key.token}, no_timestamp, {})};
+  for (const GroupContents& group : get_groups()) {
+    group.memtables.add_to_snapshot(snapshot);
+  }
+  return snapshot;
+}
+
 Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command, TimestampLimit limit,
-                                                      TimePoint deadline) {
+                                                      TimePoint deadline, const ReadSnapshot* snapshot) {
   CO_RETURN_IF_ERROR(check_open());
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   const Token start_token = command.get_start_token();
@@ -145,15 +169,18 @@ Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command
   std::vector<std::unique_ptr<PartitionStream>> sources;
   const std::vector<ColumnId> dropped_column_ids = get_main_group().policy.dropped_column_ids;
   std::vector<SourceFile> files;
-  files.reserve(get_file_count());
-  for (const GroupContents& group : get_groups()) {
-    group.memtables.add_streams(command, sources, limit);
-    for (const FilePin& file : group.files) {
-      if (overlaps(file.get_info(), start_token, last_token) &&
-          file.get_info().max_timestamp >= command.min_timestamp && !limit.excludes(file.get_info())) {
-        files.emplace_back(file.get_info(), create_byte_source(file.clone(FileHolder::reader)));
-      }
+  if (snapshot != nullptr) {
+    for (const ReadSnapshot::UnflushedPart& part : snapshot->unflushed_parts) {
+      sources.push_back(part.memtable->create_stream(command, part.snapshot));
     }
+    std::ranges::copy_if(snapshot->files, std::back_inserter(files), [&](const SourceFile& file) {
+      return file.info.max_timestamp >= command.min_timestamp;
+    });
+  } else {
+    for (const GroupContents& group : get_groups()) {
+      group.memtables.add_streams(command, sources, limit);
+    }
+    files = pin_read_files({start_token, last_token}, command.min_timestamp, limit);
   }
   const auto stream = merge_files(shard_.reader, std::move(files), command, std::move(sources), deadline);
   std::function<void(Partition&)> filter;
@@ -414,6 +441,22 @@ void TabletReplica::request_major_compaction() {
     group.compaction.major_error.reset();
   }
   schedule_compactions();
+}
+
+Task<Result<>> TabletReplica::store_compaction_request() {
+  const auto self = shared_from_this();
+  CO_RETURN_IF_ERROR(check_open());
+  CO_ASSIGN_OR_RETURN(const auto shard_operation, shard_.begin_operation());
+  descriptor_.has_compaction_request = is_major_compaction_pending();
+  co_return co_await store_descriptor();
+}
+
+void TabletReplica::clear_finished_compaction_request() {
+  if (descriptor_.has_compaction_request && !is_major_compaction_pending()) {
+    // After a failure, a restart repeats the compaction.
+    shard_.tasks.spawn(
+        [self = shared_from_this()]() -> Task<> { std::ignore = co_await self->store_compaction_request(); });
+  }
 }
 
 bool TabletReplica::is_major_compaction_pending() const {

@@ -15,6 +15,7 @@
 #include "storage/files/staged_file.h"
 #include "storage/read/damage_filter.h"
 #include "storage/read/partition_stream.h"
+#include "storage/read/read_snapshot.h"
 #include "storage/tablet/compaction_group.h"
 #include "storage/tablet/replica_descriptor.h"
 
@@ -89,9 +90,12 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   [[nodiscard]] Result<> apply(LoggedWrite write);
   // Sees every write applied before the task starts. Returns tombstones too. Stops at the last token of this
   // replica if the command goes on. Fails with `timeout` after `deadline`.
-  // REQUIRES: the replica covers command.get_start_token().
+  // With a `snapshot`, it sees only the writes applied before that was taken.
+  // REQUIRES: the replica covers command.get_start_token(); `snapshot` is null or of command.partition_key.
   Task<Result<PackedResult>> read_packed(const ReadCommand& command, TimestampLimit limit = {},
-                                         TimePoint deadline = no_deadline);
+                                         TimePoint deadline = no_deadline,
+                                         const ReadSnapshot* snapshot = nullptr);
+  [[nodiscard]] Result<ReadSnapshot> take_read_snapshot(const PartitionKey& key) const;
   Task<Result<ReadResult>> read(const ReadCommand& command);
   // A lower bound of the timestamps of the data within `tokens` that the repairs up to `repaired_version`
   // have not covered; max_timestamp if there is none.
@@ -144,6 +148,8 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   void set_lifetime_horizon(const LifetimeHorizon& horizon);
   // Stays pending, across pauses and into the children of a split, until it has been done.
   void request_major_compaction();
+  // Records in the manifest whether one is pending, so that a restart resumes it.
+  Task<Result<>> store_compaction_request();
   [[nodiscard]] bool is_major_compaction_pending() const;
 
   // The rest is internal to storage.
@@ -173,6 +179,8 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   // Until the result is destroyed, the snapshots of transfers also have `files`.
   [[nodiscard]] std::shared_ptr<void> announce_files(const std::vector<FilePin>& files);
   void schedule_compactions();
+  // Removes a durable request for a major compaction from the manifest, if that compaction has ended.
+  void clear_finished_compaction_request();
   [[nodiscard]] const std::vector<GroupHolder>& list_groups() const { return groups_; }
 
  private:
@@ -186,6 +194,9 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   [[nodiscard]] auto get_groups() const {
     return std::views::transform(groups_, [](const auto& group) -> auto& { return *group; });
   }
+
+  [[nodiscard]] std::vector<SourceFile> pin_read_files(TokenInterval tokens, Timestamp min_timestamp,
+                                                       const TimestampLimit& limit) const;
 
   template <typename Predicate>
   Task<Result<>> flush_groups(Predicate needs_flush, bool is_running_flush_enough, std::stop_token stop);

@@ -57,6 +57,8 @@ void TabletReplica::recover(const std::map<FileId, FilePin>& files) {
   }
   for (GroupContents& group : get_groups()) {
     const GroupRecord& record = records.at(group.key);
+    group.compaction.requested_major_count =
+        descriptor_.has_compaction_request && group.children.empty() ? 1 : 0;
     group.memtables.complete_flush({}, record.flushed_position);
     for (const auto& [id, info] : record.files) {
       group.files.push_back(files.at(id).clone(FileHolder::live_set));

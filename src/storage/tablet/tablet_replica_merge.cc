@@ -76,6 +76,8 @@ Task<Result<std::shared_ptr<TabletReplica>>> TabletReplica::commit_merge(TabletR
   ReplicaDescriptor descriptor{descriptor_.table, descriptor_.incarnation, descriptor_.range.get_parent(),
                                record_version};
   inherit_fences(descriptor, descriptor_, upper.descriptor_);
+  descriptor.has_compaction_request =
+      descriptor_.has_compaction_request || upper.descriptor_.has_compaction_request;
   const LogPosition next_position = shard_.log.get_next_position();
   descriptor.replay.routes.push_back({{descriptor.incarnation, upper.descriptor_.range}, next_position});
   ManifestEdit edit{.groups = {{{descriptor.incarnation, descriptor.range}, next_position}}};

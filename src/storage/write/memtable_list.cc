@@ -3,6 +3,7 @@
 #include "base/prefetch.h"
 #include "model/timestamp_range.h"
 #include "storage/files/file_stream.h"
+#include "storage/read/read_snapshot.h"
 #include "storage/shard_core.h"
 
 namespace tabletdb::storage {
@@ -145,6 +146,15 @@ void MemtableList::add_streams(const ReadCommand& command,
         clipped && logged->memtable->get_max_timestamp() >= command.min_timestamp &&
         !limit.excludes(logged->memtable->get_min_timestamp(), logged->memtable->get_min_expiry_time())) {
       streams.push_back(logged->memtable->create_stream(*clipped));
+    }
+  }
+}
+
+void MemtableList::add_to_snapshot(ReadSnapshot& snapshot) const {
+  for (const auto& [logged, range] : memtables_) {
+    if (auto part =
+            range.contains(snapshot.key.token) ? logged->memtable->take_snapshot(snapshot.key) : nullptr) {
+      snapshot.unflushed_parts.emplace_back(logged->memtable, std::move(part), logged);
     }
   }
 }

@@ -9,6 +9,7 @@
 
 namespace tabletdb::storage {
 
+struct ReadSnapshot;
 struct ShardCore;
 
 // A memtable with the log segments, memory and disk space that it holds until it is flushed. A split shares
@@ -80,6 +81,8 @@ class MemtableList {
 
   void add_streams(const ReadCommand& command, std::vector<std::unique_ptr<PartitionStream>>& streams,
                    TimestampLimit limit = {}) const;
+  // Adds the memtables that have the partition snapshot.key.
+  void add_to_snapshot(ReadSnapshot& snapshot) const;
 
   [[nodiscard]] bool has_unsealed_writes() const { return has_unsealed_writes_; }
   [[nodiscard]] bool has_replayable_records() const { return replayable_records_.has_value(); }

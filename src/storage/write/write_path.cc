@@ -118,7 +118,9 @@ Task<Result<std::vector<Result<LoggedWrite>>>> WritePath::log_writes(std::span<c
   std::uint64_t log_bytes = 0;
   // The shards of a node contend for the budget, so it is consulted once for the client writes of a batch.
   SpaceReservation client_space = reserve_client_space(shard_.budget, inputs);
-  const bool is_space_critical = shard_.budget.get_pressure() == SpacePressure::critical;
+  // Not the pressure, which omits the space that backups and compactions hold.
+  const bool is_space_critical =
+      shard_.budget.get_used_bytes() > shard_.budget.get_limit_bytes(SpacePriority::background);
   std::set<RangeKey> groups;
   const auto admit_write = [&](const WriteInput& input) -> Result<LoggedWrite> {
     ASSIGN_OR_RETURN(std::unique_ptr<PendingWrite> write, begin_write(input));

@@ -181,7 +181,8 @@ Result<Response> parse_response(BytesView body) {
   Response response{.revision = get_revision(message, "/header/revision"),
                     .has_more = get_flag(message, "/more") || get_flag(message, "/fragment"),
                     .has_succeeded = get_flag(message, "/succeeded"),
-                    .is_watch_created = get_flag(message, "/created")};
+                    .is_watch_created = get_flag(message, "/created"),
+                    .raft_index = get_revision(message, "/raftIndex")};
   bool is_valid = response.revision > 0;
   for (const json::value& entry : get_elements(message, "/kvs")) {
     is_valid &= append_entry(entry, "", response.entries);

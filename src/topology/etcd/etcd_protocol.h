@@ -12,7 +12,7 @@ struct RangeRequest {
   Revision revision = 0;  // 0: the current one.
 };
 
-// The fields of the range, transaction and watch responses that the store uses.
+// The fields of the range, transaction, status and watch responses that the store uses.
 struct Response {
   Revision revision = 0;          // The member's current revision.
   std::vector<KeyValue> entries;  // The keys of a range, or the events of a watch.
@@ -20,6 +20,7 @@ struct Response {
   bool has_succeeded = false;     // The conditions of the transaction held.
   bool is_watch_created = false;
   Revision last_event_revision = 0;
+  std::int64_t raft_index = 0;  // Of a status: the last committed entry, read after `revision`.
 };
 
 // The range_end of all keys that start with `prefix`.

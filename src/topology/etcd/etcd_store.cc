@@ -8,6 +8,7 @@
 #include "runtime/stop_scope.h"
 #include "runtime/task_group.h"
 #include "topology/etcd/etcd_pager.h"
+#include "topology/metadata_keys.h"
 
 namespace tabletdb::topology {
 
@@ -29,6 +30,9 @@ constexpr Duration max_backlog_timeout = 32s;
 // etcd 3.4.16 silently skips changes when a compaction overtakes a watch whose receiver does not read. A
 // connection is therefore used for less than the minute for which LeaderElection keeps the history.
 constexpr Duration watch_connection_lifetime = 50s;
+// An operator can compact at any time. But etcd skips changes only after its queue for the connection has
+// filled, which takes at least 128 batches, so this many batches from the start of a connection have no gap.
+constexpr std::size_t max_watch_batch_count = 128;
 constexpr Duration watch_reconnect_delay = 50ms;
 // Pages after the first may wait behind the listings of all other nodes, because a listing that fails starts
 // again and so adds to the overload.
@@ -74,6 +78,10 @@ class WatchStream {
     if (!response.has_more && !fragments_.empty()) {
       revision_ = response.last_event_revision;
       on_changes_({revision_, std::exchange(fragments_, {})});
+      if (++batch_count_ == max_watch_batch_count) {
+        return make_error(ErrorCode::timeout, "the connection of the watch has expired after {} batches",
+                          batch_count_);
+      }
     }
     return {};
   }
@@ -82,6 +90,7 @@ class WatchStream {
   Revision start_revision_;
   Revision member_revision_ = 0;  // When it created the watch.
   const std::function<void(Listing)>& on_changes_;
+  std::size_t batch_count_ = 0;
   Bytes line_;
   std::vector<KeyValue> fragments_;
 };
@@ -177,6 +186,21 @@ class EtcdStore final : public MetadataStore {
       co_return std::unexpected(response.error());
     }
     co_return {};
+  }
+
+  Task<Result<RaftOffsetBounds>> read_raft_offset(std::stop_token stop) {
+    const etcd::RangeRequest request{.key = std::string(freeze_key)};  // Only the revision is used.
+    CO_ASSIGN_OR_RETURN(const etcd::Response before, co_await read_range(request, stop));
+    CO_ASSIGN_OR_RETURN(const etcd::Response status,
+                        co_await call_any_member("maintenance/status", "{}", Repetition::safe, stop));
+    CO_ASSIGN_OR_RETURN(const etcd::Response after, co_await read_range(request, stop));
+    // A status is not linearizable.
+    if (status.revision < before.revision || status.raft_index <= 0) {
+      co_return make_error(ErrorCode::unavailable,
+                           "an etcd member is at revision {} and Raft index {}, but etcd is at revision {}",
+                           status.revision, status.raft_index, before.revision);
+    }
+    co_return RaftOffsetBounds{status.raft_index - after.revision, status.raft_index - before.revision};
   }
 
  private:
@@ -341,6 +365,14 @@ Result<std::unique_ptr<MetadataStore>> create_etcd_store(Runtime& runtime, HttpC
     text.erase(text.find_last_not_of('/') + 1);
   }
   return std::make_unique<EtcdStore>(runtime, http_client, std::move(endpoint_urls), std::move(source_host));
+}
+
+Task<Result<RaftOffsetBounds>> read_raft_offset(MetadataStore& store, std::stop_token stop) {
+  auto* etcd_store = dynamic_cast<EtcdStore*>(&store);
+  if (etcd_store == nullptr) {
+    co_return make_error(ErrorCode::invalid_argument, "the metadata store has no Raft log");
+  }
+  co_return co_await etcd_store->read_raft_offset(stop);
 }
 
 }  // namespace tabletdb::topology

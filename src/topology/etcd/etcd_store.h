@@ -22,4 +22,14 @@ namespace tabletdb::topology {
                                                                        std::vector<std::string> endpoint_urls,
                                                                        std::string source_host = "");
 
+// The Raft offset is the Raft index minus the revision. Each revision takes a Raft entry, so the offset never
+// decreases, except that `etcdctl snapshot restore` keeps the revision and begins a new log.
+struct RaftOffsetBounds {
+  std::int64_t lower = 0;  // At most the offset at the end of the call.
+  std::int64_t upper = 0;  // At least the offset at the last write before the call.
+};
+
+// Fails with `invalid_argument` if `store` is not from create_etcd_store(), or etcd denies its status.
+Task<Result<RaftOffsetBounds>> read_raft_offset(MetadataStore& store, std::stop_token stop);
+
 }  // namespace tabletdb::topology

@@ -1,0 +1,42 @@
+// The partition snapshots that a shard keeps between the rounds of a read. Any of them may be dropped at any
+// time; its coordinator then reads the partition again. Single shard.
+#pragma once
+
+#include <list>
+
+#include "replica/replica_context.h"
+#include "topology/replica_messages.h"
+
+namespace tabletdb::replica {
+
+class ReadSnapshots {
+ public:
+  using SnapshotPointer = std::shared_ptr<const storage::ReadSnapshot>;
+
+  // Registers the handler of ReleaseReadSnapshotRequest.
+  explicit ReadSnapshots(ReplicaContext shard);
+
+  // Returns null if `request` names no snapshot. Fails with `not_found` if its snapshot has been dropped.
+  [[nodiscard]] Result<SnapshotPointer> find_or_open(const topology::PackedReadRequest& request,
+                                                     const ReplicaPointer& replica);
+
+ private:
+  struct Entry {
+    std::uint64_t id = 0;
+    IncarnationId incarnation;  // The children of a split inherit it, and so the snapshot.
+    SnapshotPointer snapshot;
+    TimePoint last_use_time;
+  };
+
+  Task<Result<Acknowledgement>> handle_release(topology::ReleaseReadSnapshotRequest request,
+                                               rpc::CallContext context);
+  void enforce_memory_limit();
+  // Drops the snapshots that are idle, of a removed replica or beyond the memory limit, and all after `stop`.
+  Task<> expire_snapshots(std::stop_token stop);
+
+  ReplicaContext shard_;
+  std::list<Entry> entries_;  // The oldest is first.
+  bool is_expiry_running_ = false;
+};
+
+}  // namespace tabletdb::replica

@@ -1,0 +1,59 @@
+// Compares the history of this node's processes with what its peers remember of them, and remembers theirs.
+// A peer that was down during this node's start so still reveals a rollback when it returns. Runs on shard 0.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "server/node_identity.h"
+#include "server/shard.h"
+#include "topology/recovery_messages.h"
+
+namespace tabletdb::server {
+
+using BootReports = std::map<NodeId, topology::BootReport>;
+
+// Returns `boots` with one more, and without the oldest if they are too many. Empty `boots` begin an epoch.
+[[nodiscard]] std::vector<StoredBoot> append_boot(std::vector<StoredBoot> boots, PositionList start_positions,
+                                                  Random& random);
+
+class BootWitness {
+ public:
+  explicit BootWitness(Shard& shard) : executor_(shard.runtime.executor), view_(shard.view) {}
+
+  // REQUIRES: the view has the saved records, which those of a restored etcd have not replaced yet.
+  void load_reports(BootReports reports);
+  // Exchanges reports with every peer. Those that do not answer become pending.
+  Task<> begin_exchanges(rpc::RpcService& rpc, NodeId local_node, std::stop_token stop);
+  // Repeats the exchange until no peer is pending.
+  Task<> finish_exchanges(rpc::RpcService& rpc, std::stop_token stop);
+  // Returns when finish_exchanges() has tried each peer, or after a short timeout.
+  Task<> wait_for_first_round(std::stop_token stop);
+  void register_handler(rpc::RpcService& rpc);
+
+  // A pending peer must keep its report of this node.
+  [[nodiscard]] bool is_pending(NodeId peer) const { return pending_peers_.contains(peer); }
+  void set_report(NodeId peer, topology::BootReport report);
+  [[nodiscard]] const BootReports& get_reports() const { return peer_reports_; }
+
+  // Returns an empty string unless a peer's report contradicts `boots`, whose last is this process.
+  [[nodiscard]] std::string describe_rollback(const std::vector<StoredBoot>& boots) const;
+  // Notified when the result of describe_rollback() may have changed.
+  [[nodiscard]] Condition& get_change_condition() { return changed_; }
+
+ private:
+  [[nodiscard]] std::vector<topology::BootReport> list_reports(NodeId peer) const;
+  Task<> exchange_reports(rpc::RpcService& rpc, NodeId local_node, std::stop_token stop);
+
+  Executor& executor_;
+  topology::TopologyView& view_;
+  BootReports peer_reports_;
+  std::vector<NodeId> report_order_;  // The keys of peer_reports_; the most recently set is last.
+  std::map<NodeId, topology::BootId> saved_boot_ids_;
+  std::map<NodeId, std::vector<topology::BootReport>> own_reports_;  // By the peer that has sent them.
+  std::set<NodeId> pending_peers_;
+  bool has_tried_peers_ = false;
+  Condition changed_;
+};
+
+}  // namespace tabletdb::server

@@ -1,0 +1,196 @@
+// Schema changes by nodes that have missed the changes that a restore of etcd has lost.
+#include "tests/cql/server_fixture.h"
+#include "topology/recovery_messages.h"
+
+namespace tabletdb::cql {
+namespace {
+
+// Node 0 alone commits the branch that etcd loses, and node 1 alone the later one.
+class ForkedSchema : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  ForkedSchema() {
+    run_statement(
+        0, "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 2}");
+  }
+
+  CqlResult<Bytes> run_query(std::size_t node_index, std::string_view text) {
+    return SimulatedClient(cluster, node_index).run_query(text);
+  }
+
+  void run_statement(std::size_t node_index, std::string_view text) {
+    EXPECT_THAT(run_query(node_index, text), SucceedsWithSuffix("")) << text;
+  }
+
+  TableSchema get_table(std::size_t node_index) {
+    return cluster.get_shard(node_index).view.get_snapshot()->find_table("k", "t")->schema;
+  }
+
+  void begin_lost_branch() {
+    simulation.run_for(1s);
+    cluster.crash_node(1);
+    snapshot = cluster.get_metadata_server().create_snapshot();
+  }
+
+  void begin_later_branch() {
+    simulation.run_for(1s);
+    cluster.crash_node(0);
+    cluster.get_metadata_server().restore_snapshot(snapshot);
+    cluster.restart_node(1);
+  }
+
+  std::vector<std::string> rebuild_metadata() {
+    cluster.restart_node(0);
+    simulation.run_for(2s);
+    const auto call_rebuild = [](server::Shard& shard) {
+      return shard.rpc->call(shard.rpc->get_local_address(), topology::RebuildMetadataRequest{},
+                             {.timeout = 60s});
+    };
+    const topology::RebuildReport report =
+        test::require(cluster.run_on_shard(cluster.get_shard(GetParam() % 2), call_rebuild));
+    simulation.run_for(90s);  // Includes a garbage collection.
+    return report.diverged_records;
+  }
+
+  // Nodes 0 and 1 store a value that raises the bound. Nodes 1 and 2 miss the raise, and the others crash.
+  void lose_raise_of_lifetime_bound(std::size_t node_count) {
+    run_statement(0,
+                  "CREATE TABLE k.t (p int PRIMARY KEY, v text) WITH default_time_to_live = 10 AND tablets = "
+                  "{'initial_count': 1}");
+    for (std::size_t index = 2; index < node_count; ++index) {
+      cluster.add_node();
+    }
+    const auto set_metadata_reachable = [&](bool is_reachable) {
+      for (std::size_t index = 1; index < node_count && index <= 2; ++index) {
+        cluster.set_metadata_reachable(index, is_reachable);
+      }
+    };
+    simulation.run_for(1s);
+    snapshot = cluster.get_metadata_server().create_snapshot();
+    set_metadata_reachable(false);
+    run_statement(0, "INSERT INTO k.t (p, v) VALUES (1, 'value') USING TTL 1000");
+    run_statement(0, "INSERT INTO k.t (p, v) VALUES (1, 'new')");  // Its marker must outlive that value.
+    cluster.crash_node(0);
+    for (std::size_t index = 3; index < node_count; ++index) {
+      cluster.crash_node(index);
+    }
+    cluster.get_metadata_server().restore_snapshot(snapshot);
+    set_metadata_reachable(true);
+  }
+
+  void expect_marker_after_compaction() {
+    simulation.run_for(120s);
+    const topology::TabletRecord tablet = cluster.list_tablets(get_table(1).id).front();
+    const auto location =
+        std::ranges::find(tablet.replicas, cluster.get_node_id(1), &topology::ReplicaLocation::node);
+    ASSERT_NE(location, tablet.replicas.end());
+    server::Shard& shard = cluster.get_shard(*location);
+    const auto replica = shard.storage->list_replicas().front();
+    test::require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
+    replica->request_major_compaction();
+    simulation.run_for(1s);
+    EXPECT_EQ(replica->get_file_count(), 1) << "the marker was purged";
+  }
+
+  test::SimulatedCluster cluster{{.seed = GetParam(), .node_count = 2}};
+  simulation::Simulation& simulation = cluster.get_simulation();
+  topology::SimulatedMetadataServer::Snapshot snapshot;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ForkedSchema, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(ForkedSchema, DuplicateTableIsRenamed) {
+  begin_lost_branch();
+  run_statement(0, "CREATE TABLE k.t (p int PRIMARY KEY, v text)");
+  const std::string new_name = "t_diverged_" + get_table(0).id.to_string().substr(0, 8);
+  begin_later_branch();
+  run_statement(1, "CREATE TABLE k.t (p int PRIMARY KEY, v text)");
+  const TableId later_id = get_table(1).id;
+  EXPECT_THAT(rebuild_metadata(), testing::ElementsAre("table k.t, renamed to " + new_name));
+  EXPECT_EQ(get_table(0).id, later_id);
+  run_statement(0, fmt::format("INSERT INTO k.{} (p, v) VALUES (1, 'value')", new_name));
+  run_statement(0, "DROP TABLE k.t");
+  for (const std::size_t node_index : {0, 1}) {
+    EXPECT_THAT(run_query(node_index, "SELECT v FROM k.t"), FailsWithCql(CqlErrorCode::invalid, ""));
+    EXPECT_THAT(run_query(node_index, "SELECT v FROM k." + new_name), SucceedsWithSuffix("value"));
+  }
+}
+
+TEST_P(ForkedSchema, HalfOfTheNodesNeitherAddAColumnNorTruncate) {
+  run_statement(0, "CREATE TABLE k.t (p int PRIMARY KEY)");
+  begin_lost_branch();
+  for (const char* text : {"ALTER TABLE k.t ADD v text", "TRUNCATE k.t"}) {
+    EXPECT_THAT(run_query(0, text), FailsWithCql(CqlErrorCode::unavailable, "do not answer")) << text;
+  }
+}
+
+TEST_P(ForkedSchema, DroppedColumnStaysDropped) {
+  const std::size_t third_index = cluster.add_node();
+  run_statement(0, "CREATE TABLE k.t (p int PRIMARY KEY, v text)");
+  begin_lost_branch();
+  run_statement(0, "ALTER TABLE k.t DROP v");
+  cluster.crash_node(third_index);
+  begin_later_branch();
+  run_statement(1, "ALTER TABLE k.t WITH comment = 'later'");
+  cluster.restart_node(third_index);
+  EXPECT_THAT(rebuild_metadata(), testing::Contains("table k.t"));
+  EXPECT_EQ(get_table(1).find_column("v"), nullptr);
+}
+
+TEST_P(ForkedSchema, LostDropOfAKeyspaceDoesNotDeleteALaterTable) {
+  begin_lost_branch();
+  run_statement(0, "DROP KEYSPACE k");
+  begin_later_branch();
+  run_statement(1, "CREATE TABLE k.t (p int PRIMARY KEY)");
+  EXPECT_THAT(rebuild_metadata(), testing::ElementsAre("keyspace k"));
+  run_statement(0, "SELECT p FROM k.t");
+}
+
+TEST_P(ForkedSchema, NodeThatMissedARaiseOfTheLifetimeBoundPurgesNothing) {
+  lose_raise_of_lifetime_bound(2);
+  expect_marker_after_compaction();
+}
+
+TEST_P(ForkedSchema, HalfOfTheNodesPurgeNothingAfterARestart) {
+  lose_raise_of_lifetime_bound(4);
+  cluster.crash_node(1);
+  cluster.restart_node(1);
+  expect_marker_after_compaction();
+}
+
+TEST_P(ForkedSchema, DISABLED_MostNodesPurgeNothingAfterARestart) {
+  lose_raise_of_lifetime_bound(3);
+  cluster.crash_node(1);
+  cluster.restart_node(1);
+  expect_marker_after_compaction();
+}
+
+TEST_P(ForkedSchema, DISABLED_MostNodesPurgeNothingAfterAnAlter) {
+  lose_raise_of_lifetime_bound(3);
+  run_statement(1, "ALTER TABLE k.t WITH comment = 'later'");
+  expect_marker_after_compaction();
+}
+
+TEST_P(ForkedSchema, NodeThatKnowsALostColumnConfirmsNoOtherOne) {
+  const std::size_t third_index = cluster.add_node();
+  run_statement(0, "CREATE TABLE k.t (p int PRIMARY KEY)");
+  simulation.run_for(5s);
+  const auto set_isolated = [&](bool is_isolated) {
+    cluster.set_metadata_reachable(1, !is_isolated);
+    for (const std::size_t index : {0UZ, third_index}) {
+      cluster.set_metadata_reachable(index, is_isolated);
+      simulation.set_link_blocked(cluster.get_host(1), cluster.get_host(index), is_isolated);
+      simulation.set_link_blocked(cluster.get_host(index), cluster.get_host(1), is_isolated);
+    }
+  };
+  set_isolated(true);
+  simulation.run_for(5s);
+  snapshot = cluster.get_metadata_server().create_snapshot();
+  run_statement(0, "ALTER TABLE k.t ADD a text");
+  cluster.get_metadata_server().restore_snapshot(snapshot);
+  set_isolated(false);
+  simulation.run_for(5s);
+  EXPECT_THAT(run_query(1, "ALTER TABLE k.t ADD b text"), FailsWithCql(CqlErrorCode::unavailable, ""));
+}
+
+}  // namespace
+}  // namespace tabletdb::cql

@@ -1,0 +1,70 @@
+"""Open bugs that disabled C++ tests show."""
+
+import subprocess
+
+import pytest
+
+from tests.known_bugs.promise import check_promise
+from tools.local_cluster import BINARY
+
+
+def run_disabled_test(program, test_filter, expected_failure_text):
+    command = [BINARY.with_name(program), "--gtest_also_run_disabled_tests", f"--gtest_filter={test_filter}"]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    check_promise(expected_failure_text not in output, output)
+    assert "[  PASSED  ] 1 test" in output, output
+
+
+@pytest.mark.known_bug("K96")
+def test_uneven_scale_out_copies_each_replica_once():
+    run_disabled_test("balancer_test", "DISABLED_OpenBug/UnevenScaleOutTest.*", "repeated_bytes")
+
+
+@pytest.mark.known_bug("K131")
+def test_first_write_of_a_shard_is_unavailable_without_a_quorum():
+    run_disabled_test("coordinator_test", "FirstWrite.DISABLED_*", "respond, but 2 are required")
+
+
+@pytest.mark.known_bug("rollback-damaged-parent-stuck")
+def test_damaged_parent_of_a_split_is_rebuilt():
+    run_disabled_test("server_test", "*DISABLED_ADamagedParent*/0", "the damaged parent was not replaced")
+
+
+@pytest.mark.known_bug("K134")
+def test_crashed_deletion_does_not_delay_a_backup():
+    run_disabled_test("backup_test", "*.DISABLED_ACrashedDeletion*", "a deletion may be removing files")
+
+
+@pytest.mark.known_bug("unreadable-object-stalls-jobs")
+def test_restore_ends_if_an_object_stays_unreadable():
+    run_disabled_test("backup_test", "*.DISABLED_EndsARestore*", "waits for the unreadable object")
+
+
+@pytest.mark.known_bug("spare-wait-outage-fails-backup")
+def test_backup_survives_an_outage_during_its_wait_for_spare_captures():
+    run_disabled_test("backup_test", "SpareCapture.DISABLED_*", "later logged batches write to it")
+
+
+@pytest.mark.known_bug("new-table-fails-backup")
+def test_backup_ignores_a_batch_that_writes_only_to_a_new_table():
+    run_disabled_test("backup_test", "FirstCapture.DISABLED_IgnoresABatch*", "or is new")
+
+
+@pytest.mark.known_bug("delayed-read-expires-refreshed-row")
+def test_read_finds_a_refreshed_row_after_two_pauses():
+    run_disabled_test("cql_test", "DelayedRead.DISABLED_*", "the refreshed row is missing")
+
+
+@pytest.mark.known_bug("removed-coordinator-tears-batches")
+def test_backup_notices_the_batches_of_a_node_that_joins_and_leaves():
+    run_disabled_test("backup_test", "BackupTopology.DISABLED_DoesNot*", "has ignored a logged batch")
+
+
+@pytest.mark.known_bug("node-execute-returns-partial-rows")
+def test_first_page_for_node_js_has_all_of_fifty_large_rows():
+    run_disabled_test("cql_test", "DriverKinds.DISABLED_*", "the first page lacks rows")
+
+
+@pytest.mark.known_bug("cut-link-fails-backup")
+def test_backup_needs_no_link_from_the_leader_to_a_coordinator_of_batches():
+    run_disabled_test("backup_test", "FirstCapture.DISABLED_NeedsNoLink*", "is not complete after 50 s")
