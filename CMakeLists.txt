@@ -13,6 +13,9 @@ add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-arra
 # In a unity build, GCC takes source files for headers and reports their types with internal linkage.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>")
 
+# Objects contain no absolute path of the checkout, so that ccache shares them between checkouts.
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+
 set(TABLETDB_SANITIZERS "" CACHE STRING "Value of -fsanitize=")
 if(TABLETDB_SANITIZERS)
   add_compile_options(-fsanitize=${TABLETDB_SANITIZERS} -fno-sanitize-recover=all)
