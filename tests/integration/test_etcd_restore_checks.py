@@ -1,6 +1,7 @@
 """Restores of etcd that raise its revision. A proxy switches to the restored member without an outage."""
 
 import contextlib
+import re
 import shutil
 import signal
 import socket
@@ -71,10 +72,16 @@ class ProxiedNode:
         self.start_process()
 
     def start_process(self) -> None:
+        """Returns once the new process serves. Its registration is then in etcd, unless that is frozen."""
+        log_offset = self.node.log_file.stat().st_size
         with self.node.log_file.open("a") as log:
             self.process = self.stack.enter_context(subprocess.Popen(self.command, stderr=log))
         self.stack.callback(self.process.kill)
-        wait_until(lambda: is_listening(self.node.host, self.node.cql_port), "the node has started")
+        # An open port proves nothing: io_uring keeps the listener of a killed process for tens of
+        # milliseconds after its exit, and a booting node opens each port briefly to check it.
+        wait_until(
+            lambda: b"serves CQL" in self.node.log_file.read_bytes()[log_offset:], "the node has started"
+        )
 
     def set_target(self, url: str | None) -> None:
         """Closes all connections. With None, the proxy also closes each new one."""
@@ -115,17 +122,14 @@ class ProxiedNode:
                 "CREATE KEYSPACE lost WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}"
             )
 
-    def wait_until_frozen(self) -> None:
-        wait_until(
-            lambda: "the metadata is frozen" in self.node.log_file.read_text(),
-            "the metadata is frozen",
-            FREEZE_TIMEOUT_SECONDS,
-        )
+    def wait_until_frozen(self, reason_pattern: str) -> None:
+        """A freeze for another reason means that the test has not reached its scenario."""
+        wait_until(self.find_freeze_message, "the metadata is frozen", FREEZE_TIMEOUT_SECONDS)
+        assert re.search(reason_pattern, self.find_freeze_message())
 
-
-def is_listening(host: str, port: int) -> bool:
-    with socket.socket() as connection:
-        return connection.connect_ex((host, port)) == 0
+    def find_freeze_message(self) -> str:
+        lines = self.node.log_file.read_text().splitlines()
+        return next((line for line in lines if "the metadata is frozen until" in line), "")
 
 
 @pytest.fixture
@@ -178,7 +182,7 @@ def test_restore_between_two_polls_freezes_the_metadata(start_cluster, stack):
     restored_url = start_etcd_copy(cluster, stack, is_snapshot=True)
     node.create_keyspace()
     node.set_target(restored_url)
-    node.wait_until_frozen()
+    node.wait_until_frozen("keyspace lost")
 
 
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
@@ -195,7 +199,8 @@ def test_restore_is_not_accepted_if_a_peer_knows_a_lost_change(start_cluster, st
     stale_node.set_target(restored_url)
     if is_restarted:
         stale_node.start_process()
-    stale_node.wait_until_frozen()
+    # A start also freezes if the peer answers too late.
+    stale_node.wait_until_frozen("keyspace lost|did not answer" if is_restarted else "keyspace lost")
 
 
 def test_pause_during_the_restore_check_causes_a_comparison(start_cluster, stack):
@@ -215,7 +220,7 @@ def test_pause_during_the_restore_check_causes_a_comparison(start_cluster, stack
     node.set_target(restored_url)
     time.sleep(3.5)  # Longer than max_poll_gap.
     node.process.send_signal(signal.SIGCONT)
-    node.wait_until_frozen()
+    node.wait_until_frozen("keyspace lost")
 
 
 def test_start_freezes_if_the_records_of_the_peers_time_out(request, tmp_path, start_cluster, stack):
@@ -236,7 +241,7 @@ def test_start_freezes_if_the_records_of_the_peers_time_out(request, tmp_path, s
         f"ip saddr {peer.node.host} ip daddr {stale_node.node.host} counter meta length > 4000 drop; "
     ):
         stale_node.start_process()
-    stale_node.wait_until_frozen()
+    stale_node.wait_until_frozen("restored from a snapshot")
 
 
 def test_diverged_record_of_a_peer_freezes_the_metadata(request, tmp_path, start_cluster, stack):
@@ -253,4 +258,4 @@ def test_diverged_record_of_a_peer_freezes_the_metadata(request, tmp_path, start
         stale_node.set_target(restored_url)
         time.sleep(5)  # The node detects the restore, and its requests to the peer time out.
         execute_statements(stale_node.node, "CREATE TYPE IF NOT EXISTS ks.other (name text)")
-    stale_node.wait_until_frozen()
+    stale_node.wait_until_frozen("keyspace ks in etcd has diverged")
