@@ -2,22 +2,30 @@
 
 import argparse
 import json
+import shutil
 import tarfile
 import tempfile
 from pathlib import Path
 
-from cassandra.cluster import Cluster, Session
+from cassandra.cluster import Session
 
+from tools.format_fixture.features import FeatureWriter
 from tools.format_fixture.rows import KEYSPACE, RowWriter
-from tools.local_cluster import LocalCluster
+from tools.local_cluster import LocalCluster, open_driver_session, wait_until
 
 # Stands for the cluster's directory in the archive's cluster.json.
 DIRECTORY_PLACEHOLDER = "$DIRECTORY"
+SCHEDULED_TABLE = f"{KEYSPACE}.cargo"
 
 
 def write_contents(cluster: LocalCluster, session: Session, directory: Path) -> None:
     """Leaves compacted and flushed files, a merged tablet, an unfinished split, and rows only in the log."""
     writer = RowWriter(session)
+    features = FeatureWriter(cluster, session)
+
+    def save_rows(name: str) -> None:
+        (directory / name).write_text(json.dumps(writer.get_rows() | features.rows))
+
     writer.write_round()
     session.execute("UPDATE cargo SET dropped = 1 WHERE k = 0 AND c = 1")
     cluster.run("flush")
@@ -26,12 +34,32 @@ def write_contents(cluster: LocalCluster, session: Session, directory: Path) -> 
     cluster.run("tablet", "merge", f"{KEYSPACE}.cargo", "2-0")
     cluster.run("wait")
     cluster.run("compaction", "pause")
+    features.write_rows()
     writer.write_round()
-    cluster.run("backup", "create", directory / "backup")
-    (directory / "backup-rows.json").write_text(writer.dump_rows())
+    with features.repeat_logged_batch():
+        cluster.run("backup", "create", directory / "backup")
+    save_rows("backup-rows.json")
+    set_backup_schedule(cluster, directory / "scheduled-backup")
+    features.move_tablet()
     cluster.run("tablet", "split", f"{KEYSPACE}.positions", "1-0")
     writer.write_round()
-    (directory / "cluster-rows.json").write_text(writer.dump_rows())
+    features.kill_nodes_during_logged_batch()
+    save_rows("cluster-rows.json")
+
+
+def set_backup_schedule(cluster: LocalCluster, location: Path) -> None:
+    """Takes one backup of SCHEDULED_TABLE. The next is due after the longest interval."""
+    location.mkdir()
+    options = ("--every", "3650d", "--keep", 2, "--table", SCHEDULED_TABLE)
+    cluster.run("backup", "schedule", "set", location, *options)
+    wait_until(
+        lambda: cluster.run("backup", "schedule", "show")["schedule"]["last_complete_backup"],
+        "the scheduled backup is complete",
+    )
+    wait_until(
+        lambda: [job["state"] for job in cluster.run("backup", "status")["deletions"]] == ["complete"],
+        "the retention has ended",
+    )
 
 
 def make_relocatable(cluster_directory: Path) -> None:
@@ -42,6 +70,7 @@ def make_relocatable(cluster_directory: Path) -> None:
     path.write_text(json.dumps(description))
     for log_file in cluster_directory.glob("*.log"):
         log_file.unlink()
+    shutil.rmtree(cluster_directory / "secrets")  # Certificates expire, so the test generates new ones.
 
 
 def main() -> None:
@@ -54,10 +83,9 @@ def main() -> None:
         directory = Path(name)
         (directory / "backup").mkdir()
         with LocalCluster(directory / "cluster") as cluster:
-            node = cluster.start(disk_capacity="256MiB").get_nodes()[0]
-            with Cluster([node.host], port=node.cql_port) as driver:
-                write_contents(cluster, driver.connect(), directory)
-            cluster.kill_nodes()
+            cluster.start(disk_capacity="256MiB", is_secure=True)
+            with open_driver_session(cluster.get_nodes(), **cluster.get_driver_options()) as session:
+                write_contents(cluster, session, directory)
         make_relocatable(cluster.directory)
         with tarfile.open(archive_path, "x:xz", preset=9) as archive:
             archive.add(directory, ".")

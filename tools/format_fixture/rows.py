@@ -90,8 +90,8 @@ class RowWriter:
             }
             self._insert_row("positions", position)
 
-    def dump_rows(self) -> str:
-        return json.dumps({table: list(rows.values()) for table, rows in self._rows.items()})
+    def get_rows(self) -> dict[str, list[Row]]:
+        return {table: list(rows.values()) for table, rows in self._rows.items()}
 
     def _insert_row(self, table: str, row: Row) -> None:
         ttl_seconds = MAX_TTL_SECONDS * (row["k"] % 2)
