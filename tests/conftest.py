@@ -5,6 +5,8 @@ import re
 
 import pytest
 
+from tests.verdicts import format_verdict
+
 # No process of a test may ask a real instance metadata service for credentials.
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
@@ -28,6 +30,8 @@ def base_directory(tmp_path_factory):
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_makereport(item, call):
     report = yield
+    if report.failed and call.excinfo:
+        report.longrepr = format_verdict(call.excinfo.value, report.longreprtext)
     if report.failed and (directory := (item.funcargs or {}).get("base_directory")):
         errors = "\n".join(list_last_node_errors(directory, call.start))
         report.sections.insert(0, ("Last errors of the nodes", errors))

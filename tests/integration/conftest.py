@@ -6,6 +6,7 @@ import uuid
 
 import pytest
 
+from tests.verdicts import NestedTestError, read_failures
 from tools.faults.isolation import is_isolated, run_isolated
 from tools.faults.network import enable_loopback
 from tools.local_cluster import BINARY, LocalCluster, open_driver_session
@@ -28,7 +29,12 @@ def rerun_isolated(request, tmp_path):
         enable_loopback()
         return False
     arguments = ["-qs", "--show-capture=no", "-p", "no:cacheprovider", f"--basetemp={tmp_path}/isolated"]
-    assert run_isolated("pytest", [*arguments, f"{request.path}::{request.node.name}"]) == 0
+    report_file = tmp_path / "isolated.xml"
+    arguments += ["-rN", f"--junitxml={report_file}", f"{request.path}::{request.node.name}"]
+    if exit_code := run_isolated("pytest", arguments):
+        raise NestedTestError(
+            read_failures(report_file) or f"the isolated run ended with exit code {exit_code}"
+        )
     return True
 
 

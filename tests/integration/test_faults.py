@@ -1,17 +1,13 @@
 """A short black-box fault run; see docs/testing/fault-testing.md."""
 
-import subprocess
-import sys
-
+from tests.verdicts import check_harness_passes
 from tools.faults.isolation import run_isolated
-from tools.local_cluster import REPOSITORY
 
 
 def test_promises_hold_under_faults(tmp_path):
     options = ["--duration=90", "--min-fault-interval=6", "--max-fault-interval=9", "--disk-mebibytes=64"]
-    command = [sys.executable, "-m", "tools.faults", *options, "--clients=2", "--rate=400"]
-    process = subprocess.run([*command, f"--output-directory={tmp_path}"], cwd=REPOSITORY, timeout=1500)
-    assert process.returncode == 0
+    options += ["--clients=2", "--rate=400", f"--output-directory={tmp_path}"]
+    check_harness_passes("tools.faults", options, timeout_seconds=1500)
     assert "rows restored" in (tmp_path / "verdict.txt").read_text()
 
 
