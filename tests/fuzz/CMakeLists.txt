@@ -1,4 +1,4 @@
-# Every preset compiles the targets, so that they follow the code. Only the preset "fuzz" links libFuzzer.
+# The release build compiles the targets, so that they follow the code. Only the preset "fuzz" links libFuzzer.
 function(add_fuzzer name)
   cmake_parse_arguments(fuzzer "" "" "SOURCES;LIBRARIES" ${ARGN})
   set(sources ${name}_fuzzer.cc fuzz_main.cc ${fuzzer_SOURCES})
