@@ -259,7 +259,9 @@ def test_proxy_variables_do_not_apply_to_etcd_or_commands(start_cluster, start_s
 @pytest.mark.parametrize(
     ("files", "shard_count", "memory_mebibytes"),
     [
-        ({"cpu.max": "max 100000", "memory.max": "max"}, len(os.sched_getaffinity(0)), 512),
+        pytest.param(
+            {"cpu.max": "max 100000", "memory.max": "max"}, len(os.sched_getaffinity(0)), 512, id="unlimited"
+        ),
         ({"cpu.max": "150000 100000"}, 1, 512),
         ({"memory.max": 600 << 20}, 1, 300),
         (
