@@ -2,6 +2,7 @@
 # Make looks up a simple command in its original PATH unless a non-default shell runs it.
 SHELL := /usr/bin/env bash
 PRESET ?= release
+SUITES ?= $(PRESET)
 JOBS ?= $(shell nproc)
 
 export PATH := $(CURDIR)/.toolchain/bin:$(PATH)
@@ -10,10 +11,10 @@ export CCACHE_NOHASHDIR := 1
 export TABLETDB_BINARY := $(CURDIR)/build/$(PRESET)/bin/tabletdb
 
 CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
-# An integration test runs a cluster of several processes.
-CLUSTER_JOBS = $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+RUN_SUITES = @python -m tools.ci --jobs $(JOBS) $(if $(value ONLY),--only '$(value ONLY)')
 
-.PHONY: bench binary build configure demo differential driver-applications drivers format fuzz lint models monitoring mutants package test toolchain
+.PHONY: bench binary build configure costs demo differential driver-applications drivers format fuzz lint models
+.PHONY: monitoring mutants package soak soak-faults soak-simulator soak-tsan test toolchain
 
 build: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) $(if $(TARGET),--target $(TARGET))
@@ -36,43 +37,44 @@ demo: binary
 differential: binary
 	python -m tools.differential $(ARGUMENTS)
 
-# Needs Go, Cargo, Java 17, Maven, Node.js and npm.
-drivers: binary driver-applications
-	pytest --quiet --numprocesses $(CLUSTER_JOBS) tests/drivers
+fuzz: toolchain
+	$(MAKE) --no-print-directory build PRESET=fuzz TARGET=fuzzers
+	python -m tools.run_fuzzers $(ARGUMENTS)
+
+# PRESET=asan and PRESET=tsan run the same tests under the sanitizers. SUITES adds other checks to the same
+# schedule, and ONLY is a regular expression that selects tests. See docs/testing/ci.md.
+test: toolchain
+	$(RUN_SUITES) $(SUITES)
+
+# drivers:    needs Go, Cargo, Java 17, Maven, Node.js and npm.
+# lint:       clang-format, clang-tidy, ruff and mypy.
+# models:     needs spin and gcc.
+# monitoring: tests the dashboard and the alert rules. Needs Chromium, chromedriver and promtool.
+# mutants:    removes one rule at a time, and checks that its test fails.
+drivers lint models monitoring mutants: toolchain
+	$(RUN_SUITES) $@
 
 driver-applications: toolchain
 	$(MAKE) --no-print-directory --directory tests/drivers --jobs $(JOBS)
 
-# Tests the dashboard and the alert rules. Needs Chromium, chromedriver and promtool.
-monitoring: binary
-	pytest --quiet --numprocesses 3 tests/monitoring
+# Updates tools/ci/costs.tsv from the record RECORD, or from the latest runs on this machine.
+costs: toolchain
+	python -m tools.ci.costs $(RECORD)
 
-fuzz: toolchain
-	python -m tools.run_fuzzers $(ARGUMENTS)
+# The campaigns that are too long for CI. They run in sequence, and each runs even if an earlier one fails.
+soak:
+	$(MAKE) --no-print-directory --keep-going --jobs 1 soak-simulator soak-faults soak-tsan
 
-# PRESET=asan and PRESET=tsan run the same tests under the sanitizers.
-# Without the sync, the writeback of a fresh build would delay the fsync calls of the tests' etcd servers.
-test: build
-	sync --file-system build
-	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --progress --no-tests=error
-	pytest --quiet --numprocesses $(CLUSTER_JOBS)
+soak-simulator: toolchain
+	$(MAKE) --no-print-directory build PRESET=release TARGET=cluster_simulator
+	build/release/bin/cluster_simulator --seeds 1-2000 --jobs $(JOBS)
 
-# Removes one rule at a time from a copy of the tree, and checks that its test fails.
-mutants: toolchain
-	python -m tools.run_mutants --jobs $(JOBS)
+soak-faults: binary
+	python -m tools.faults --duration 3600
 
-# Needs spin and gcc.
-models: toolchain
-	python -m tools.check_models --jobs $(JOBS)
-
-lint: toolchain
-	@cmake --preset lint >/dev/null
-	@clang-format --dry-run --Werror $(CXX_FILES)
-	@python -m tools.check_co_await $(CXX_FILES)
-	ruff format --check .
-	ruff check .
-	mypy tools
-	JOBS=$(JOBS) tools/run_clang_tidy.sh
+soak-tsan: toolchain
+	$(MAKE) --no-print-directory binary PRESET=tsan
+	TABLETDB_BINARY=$(CURDIR)/build/tsan/bin/tabletdb python -m tools.faults --duration 120
 
 format: toolchain
 	clang-format -i $(CXX_FILES)

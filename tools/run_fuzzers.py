@@ -1,4 +1,4 @@
-"""Builds the libFuzzer targets of tests/fuzz with ASan and UBSan, and runs them side by side.
+"""Runs the libFuzzer targets of tests/fuzz side by side. `make fuzz` first builds them with ASan and UBSan.
 
 Corpora, logs and failing inputs stay in build/fuzz/runs. A target that gets such an input as its argument
 replays it.
@@ -53,8 +53,6 @@ def main() -> int:
         parser.error(
             f"--duration is {arguments.duration} and --jobs is {arguments.jobs}; both must be positive"
         )
-    build = ["make", "--silent", "build", "PRESET=fuzz", "TARGET=fuzzers", f"JOBS={arguments.jobs}"]
-    subprocess.run(build, cwd=REPOSITORY, check=True)
     with ThreadPoolExecutor(arguments.jobs) as pool:
         results = list(
             pool.map(lambda target: run_fuzzer(target, arguments.duration, arguments.seed), arguments.targets)
