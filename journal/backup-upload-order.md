@@ -61,3 +61,14 @@ into a large file, so overwrites fill the disk like new rows. The test then used
 A cleaned-up file of a spare capture waited for the answer to its first offer, to save an upload that the new replica would not need. On 24 machines
 3 of 3,043 cleaned-up files then had 15 to 18 other uploads end ahead of them, against P6's limit of 4. By reading, the cause is an offer that fails
 slowly. The exception is gone; that run has not been repeated.
+
+## Adopted files
+
+An adopted file had its own rank, between `cleaned_up` and `compacted`, because its sender had held it. But most adopted files are live at the
+destination of a move, and their upload frees nothing. On a new node, 43 of them uploaded before the last file that only the backup held. The
+pause of 2 s after an adoption, which avoids a second upload of a file that the sender is just committing, also applied to held files.
+
+The rank now depends only on the file's present state, and the pause applies only to live files. A held file can therefore be uploaded twice,
+if it is copied while its sender commits it. The log keeps the word `adopted`, because the demo uses it to tell a returned copy from a held file.
+
+Both `UploadOrder.HeldFilesUploadBeforeLiveOnesAfterAnAdoption` and `AFileThatIsDroppedJustAfterItsAdoptionUploadsFirst` failed before.

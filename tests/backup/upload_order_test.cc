@@ -119,6 +119,40 @@ TEST_F(UploadOrder, CleanedUpThenCompactedThenMovingThenLive) {
   expect_next_uploads(tablets[4]);
 }
 
+// P6 on a new node.
+TEST_F(UploadOrder, HeldFilesUploadBeforeLiveOnesAfterAnAdoption) {
+  cluster.release_everywhere("backup.handover.files_present");
+  for (const topology::TabletRecord& tablet : tablets) {
+    migrate_tablet(tablet);
+  }
+  cluster.get_simulation().run_for(5s);
+  ASSERT_EQ(cluster.get_shard(1).storage->get_file_registry().list_backup_pins().size(), pins.size());
+  cluster.compact_replica(cluster.list_tablets(schema.id).at(3), 0);
+  cluster.get_simulation().run_for(100ms);
+  cluster.set_upload_rate(5 * slow_rate);
+  expect_next_uploads(tablets[3]);
+}
+
+TEST_F(UploadOrder, AFileThatIsDroppedJustAfterItsAdoptionUploadsFirst) {
+  cluster.release_everywhere("backup.handover.files_present");
+  migrate_tablet(tablets[1]);
+  cluster.get_simulation().run_for(5s);
+  cluster.begin_move(schema.id, tablets[3].range, 0, 1);
+  cluster.run_until([&] { return cluster.count_hits("backup.handover.released") == 2; },
+                    "the pins have moved");
+  cluster.compact_replica(cluster.list_tablets(schema.id).at(3), 0);
+  cluster.get_simulation().run_for(100ms);
+  cluster.set_upload_rate(20 * slow_rate);
+  std::vector<FileId> files;
+  while (files.size() < files_for_each_tablet) {
+    const storage::FileInfo file = run_until_next_upload();
+    if (tablets[1].range.contains(file.first_token) || tablets[3].range.contains(file.first_token)) {
+      files.push_back(file.id);
+    }
+  }
+  EXPECT_THAT(files, UnorderedElementsAreArray(list_files_of(tablets[3])));
+}
+
 TEST_F(UploadOrder, CleanupPreemptsAnUploadInProgress) {
   cluster.set_upload_rate(slow_rate / 4);
   const storage::FileInfo first_file = run_until_next_upload();

@@ -21,7 +21,7 @@ class PinReceiver {
   [[nodiscard]] bool try_lock_file(FileId file) { return locked_files_.insert(file).second; }
   void unlock_file(FileId file) { locked_files_.erase(file); }
 
-  // Not durable: after a restart an adopted file uploads in the order of its local state.
+  // Not durable: after a restart an adopted pin counts as one of this shard's own captures.
   [[nodiscard]] bool is_adopted(FileId file) const { return adopted_files_.contains(file); }
   [[nodiscard]] std::vector<NodeId> list_earlier_holders(FileId file) const {
     return is_adopted(file) ? adopted_files_.at(file).earlier_holders : std::vector<NodeId>();

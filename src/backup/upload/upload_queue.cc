@@ -30,8 +30,11 @@ constexpr std::size_t max_read_error_count = 4096;
 // Unless a capture is slow, the backup's driver has released the stored files by then.
 constexpr Duration stored_file_check_delay = 400ms;
 
-constexpr std::array<std::string_view, 6> rank_names = {"cleaned_up", "adopted", "compacted",
-                                                        "moving",     "live",    "spare"};
+std::string_view get_state_name(const PendingFile& file) {
+  constexpr std::array<std::string_view, 5> names = {"cleaned_up", "compacted", "moving", "live", "spare"};
+  return file.is_adopted && file.rank != UploadRank::cleaned_up ? "adopted"
+                                                                : names[std::to_underlying(file.rank)];
+}
 
 }  // namespace
 
@@ -372,8 +375,7 @@ Task<Result<>> UploadQueue::finish_upload(const Upload& upload, bool was_uploade
   UploadStatistics& statistics = resources_.statistics;
   if (was_uploaded) {
     context_.runtime.logger.info("uploaded file {} state={} bytes={}", upload.file.info.id,
-                                 rank_names[std::to_underlying(upload.file.rank)],
-                                 upload.file.info.size_bytes);
+                                 get_state_name(upload.file), upload.file.info.size_bytes);
     ++statistics.uploaded_file_count;
     statistics.uploaded_bytes += upload.file.info.size_bytes;
     statistics.uploaded_cleaned_up_file_count += upload.file.rank == UploadRank::cleaned_up ? 1 : 0;

@@ -19,15 +19,16 @@
 
 namespace tabletdb::backup {
 
-// The most urgent first. An `adopted` file was cleaned up on the shard that handed its pin over. A
-// `spare` file is not uploaded now, but is released if the store has it.
-enum class UploadRank : std::uint8_t { cleaned_up, adopted, compacted, moving, live, spare };
+// The most urgent first. Only backups hold the files of the first two ranks. A `spare` file is not uploaded
+// now, but is released if the store has it.
+enum class UploadRank : std::uint8_t { cleaned_up, compacted, moving, live, spare };
 
 struct PendingFile {
   storage::FileInfo info;
   UploadRank rank = UploadRank::live;
   std::vector<BackupId> backups;  // Those of this location that pin the file.
   WallTime start_time;            // Of the newest of them.
+  bool is_adopted = false;        // Another shard has handed its pin over. Only for the log.
 };
 
 // What the queues of one shard share.

@@ -140,6 +140,7 @@ void Uploader::rank_pins(const std::vector<storage::BackupPin>& pins) {
       file.rank =
           std::min(file.backups.empty() ? UploadRank::spare : file.rank, compute_rank(*topology, pin));
       file.backups.push_back(pin.backup);
+      file.is_adopted = pin_receiver_.is_adopted(pin.file.id);
       file.start_time = std::max(file.start_time, job.start_time);
       if (pin.state != storage::FileState::live) {
         held_pins.push_back({pin, job.location});
@@ -161,17 +162,11 @@ UploadRank Uploader::compute_rank(const topology::Topology& topology, const stor
   if (pin.state == storage::FileState::cleaned_up) {
     return UploadRank::cleaned_up;
   }
-  if (pin_receiver_.may_sender_be_uploading(pin.file.id)) {
-    return UploadRank::spare;
-  }
   if (pin.state == storage::FileState::compacted) {
-    return pin_receiver_.is_adopted(pin.file.id) ? UploadRank::adopted : UploadRank::compacted;
+    return UploadRank::compacted;
   }
-  if (context_.is_spare(pin)) {
+  if (context_.is_spare(pin) || pin_receiver_.may_sender_be_uploading(pin.file.id)) {
     return UploadRank::spare;
-  }
-  if (pin_receiver_.is_adopted(pin.file.id)) {
-    return UploadRank::adopted;
   }
   const topology::TabletPointer tablet = topology.find_tablet(pin.table, pin.file.first_token);
   if (!tablet) {
