@@ -10,4 +10,13 @@
 
 **Cost.** In a cluster that has ever logged a batch, a backup fails if a node is removed and a tablet has no spare capture left.
 
-**Still open.** A node that joins after the captures, coordinates every batch and is removed before the second capture. Records have no time of removal, and counting all removed nodes would refuse every later second capture. `DISABLED_DoesNotCaptureAgainAfterALoggedBatchOfAnAddedAndRemovedNode` shows it.
+## A node that joins and leaves during the backup
+
+That fix compared the removed nodes with the members at the captures, and so missed a node that joined later. Records have no time of removal,
+and counting every removed node would refuse each later second capture.
+
+Removed nodes keep their records, so their number never decreases. The job now records that number at its start, and any increase counts as a
+logged batch. A set of ids would say the same in more bytes, in a record that is rewritten four times a second. A job of an earlier release
+has the count 0, which can only refuse more.
+
+`BackupTopology.DoesNotCaptureAgainAfterALoggedBatchOfAnAddedAndRemovedNode` failed before, and `CapturesAgainAlthoughANodeWasRemovedBeforeTheBackup` covers the other side.

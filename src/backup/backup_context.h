@@ -49,6 +49,11 @@ struct BackupContext {
     const topology::NodeRecord* record = get_topology()->find_node(node);
     return record != nullptr && record->is_removed();
   }
+  // Never decreases, because a removed node keeps its record.
+  [[nodiscard]] std::uint64_t count_removed_nodes() const {
+    return std::ranges::count_if(get_topology()->get_nodes() | std::views::values,
+                                 &topology::NodeRecord::is_removed);
+  }
   // Without the removed ones.
   [[nodiscard]] std::vector<topology::NodeRecord> list_nodes() const {
     return list_member_nodes(*get_topology());

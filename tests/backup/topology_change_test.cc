@@ -112,9 +112,19 @@ TEST_F(BackupTopology, DoesNotCaptureAgainAfterALoggedBatchOfARemovedNode) {
   expect_failure_after_batch_of_removed_node(start_stalled_backup(), 3);
 }
 
-TEST_F(BackupTopology, DISABLED_DoesNotCaptureAgainAfterALoggedBatchOfAnAddedAndRemovedNode) {
+TEST_F(BackupTopology, DoesNotCaptureAgainAfterALoggedBatchOfAnAddedAndRemovedNode) {
   const BackupId backup = start_stalled_backup();
   expect_failure_after_batch_of_removed_node(backup, cluster.add_node());
+}
+
+TEST_F(BackupTopology, CapturesAgainAlthoughANodeWasRemovedBeforeTheBackup) {
+  cluster.write_logged_batch(schema, rows);
+  remove_node(cluster.add_node());
+  cluster.get_simulation().run_for(10s);
+  const BackupId backup = start_stalled_backup();
+  cluster.release_all_pins();
+  cluster.set_upload_rate(0);
+  EXPECT_THAT(cluster.expect_complete(backup).message, HasSubstr("captured again"));
 }
 
 TEST_F(BackupTopology, ReplacesTheCapturesOfARemovedNodeAtOnce) {

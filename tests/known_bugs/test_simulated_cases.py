@@ -55,11 +55,6 @@ def test_read_finds_a_refreshed_row_after_two_pauses():
     run_disabled_test("cql_test", "DelayedRead.DISABLED_*", "the refreshed row is missing")
 
 
-@pytest.mark.known_bug("removed-coordinator-tears-batches")
-def test_backup_notices_the_batches_of_a_node_that_joins_and_leaves():
-    run_disabled_test("backup_test", "BackupTopology.DISABLED_DoesNot*", "has ignored a logged batch")
-
-
 @pytest.mark.known_bug("node-execute-returns-partial-rows")
 def test_first_page_for_node_js_has_all_of_fifty_large_rows():
     run_disabled_test("cql_test", "DriverKinds.DISABLED_*", "the first page lacks rows")

@@ -180,19 +180,15 @@ Task<Result<Partition>> BatchRecorder::read_replica(const topology::TabletRecord
   co_return merged;
 }
 
-Task<bool> is_batch_log_idle(BackupContext& context, const BackupManifest& manifest, Duration duration,
+Task<bool> is_batch_log_idle(BackupContext& context, const JobRecord& job, Duration duration,
                              std::stop_token stop) {
   if (!context.get_topology()->find_batch_log()) {
     co_return true;
   }
-  const RetainBatchesRequest request{manifest.id};
+  const RetainBatchesRequest request{job.status.id};
   const BatchActivity activity = co_await request_retention(context, request, std::move(stop));
-  const auto is_removed_member = [&](const topology::NodeRecord& node) {
-    return node.is_removed() && manifest.racks.contains(node.id);
-  };
-  co_return activity.idle_duration >
-      duration&& std::ranges::none_of(context.get_topology()->get_nodes() | std::views::values,
-                                      is_removed_member);
+  const bool has_lost_coordinator = context.count_removed_nodes() != job.removed_node_count;
+  co_return !has_lost_coordinator && activity.idle_duration > duration;
 }
 
 Task<Result<BatchActivity>> retain_batches(BackupContext& context, RetainBatchesRequest request,

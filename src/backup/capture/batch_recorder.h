@@ -45,9 +45,9 @@ class BatchRecorder {
   TaskGroup tasks_;
 };
 
-// True if every shard confirms that it has not coordinated a logged batch for `duration`. A node of
-// `manifest` that has been removed cannot.
-Task<bool> is_batch_log_idle(BackupContext& context, const BackupManifest& manifest, Duration duration,
+// True if every shard confirms that it has not coordinated a logged batch for `duration`. A node that has
+// been removed since the start of `job` cannot, whenever it had joined.
+Task<bool> is_batch_log_idle(BackupContext& context, const JobRecord& job, Duration duration,
                              std::stop_token stop);
 
 Task<Result<BatchActivity>> retain_batches(BackupContext& context, RetainBatchesRequest request,

@@ -131,7 +131,7 @@ Task<Result<>> CaptureCollector::capture_missing_ranges() {
   CO_RETURN_IF_ERROR(co_await run_rounds(/*batches=*/nullptr));
   CO_RETURN_IF_ERROR(co_await wait_for_clock());
   const Duration age = context_.runtime.cluster_clock.get_upper_bound() - manifest_.start_time;
-  if (!co_await is_batch_log_idle(context_, manifest_, age, job_.get_stop_token())) {
+  if (!co_await is_batch_log_idle(context_, job_.get_record(), age, job_.get_stop_token())) {
     co_return make_changed_data_error(get_qualified_name(table->schema),
                                       "it may have a part of a later logged batch");
   }

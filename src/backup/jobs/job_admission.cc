@@ -222,6 +222,7 @@ Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, Star
   CO_ASSIGN_OR_RETURN(const auto topology,
                       co_await refresh_selected_tables(context, job.selection, call.stop));
   CO_RETURN_IF_ERROR(select_tables(*topology, job));
+  job.removed_node_count = context.count_removed_nodes();
 
   const StopScope check_scope(context.runtime.executor, call.stop,
                               std::min(get_check_deadline(call), context.get_time() + probe_timeout));

@@ -62,7 +62,10 @@ struct JobRecord {
       expired_backups;   // Of a deletion that applies retention: those that it has begun to delete.
   RebuildId rebuild_id;  // Of the last rebuild of the metadata before the job's creation, or the default.
 
-  static constexpr std::array earlier_field_counts{13};
+  // Of a backup: BackupContext::count_removed_nodes() at its start.
+  std::uint64_t removed_node_count = 0;
+
+  static constexpr std::array earlier_field_counts{13, 18};
 
   [[nodiscard]] bool is_finished() const { return status.is_finished(); }
 };
