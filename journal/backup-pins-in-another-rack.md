@@ -8,4 +8,4 @@
 
 **Fix.** If each replica is in its own rack, only the one in the sender's rack gets the offer.
 
-**Test.** `backup_test PinHandoverWithRacks.GivesNoPinToAnotherRackThatHasTheSameFile`.
+**Test.** `backup_test PinHandoverWithRacks.GivesNoPinToAnotherReplicaThatHasTheSameFile`.

@@ -39,6 +39,8 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
   rpc.register_handler<UploadProgressRequest>(std::bind_front(&Uploader::get_progress, &parts_->uploader));
   rpc.register_handler<ReleasePinsRequest>(std::bind_front(&Uploader::release_pins, &parts_->uploader));
   rpc.register_handler<AdoptPinsRequest>(std::bind_front(&PinReceiver::adopt_pins, &parts_->pin_receiver));
+  rpc.register_handler<FindOverlapsRequest>(
+      std::bind_front(&PinReceiver::find_overlaps, &parts_->pin_receiver));
   rpc.register_handler<ImportRequest>(std::bind_front(&Importer::start_import, &parts_->importer));
   rpc.register_handler<ImportProgressRequest>(std::bind_front(&Importer::get_progress, &parts_->importer));
   rpc.register_handler<VerifyFileRequest>(

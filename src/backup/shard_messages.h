@@ -124,6 +124,18 @@ struct AdoptPinsRequest {
   bool is_sender_denied = false;                          // The store refuses it access.
 };
 
+struct OverlappingFiles {
+  std::vector<FileId> files;
+};
+
+// Finds the files of `offer` that share a token with a pin which the shard has of another capture.
+struct FindOverlapsRequest {
+  static constexpr std::string_view verb = "backup.find_overlaps";
+  using Response = OverlappingFiles;
+
+  AdoptPinsRequest offer;
+};
+
 struct FileVerification {
   std::string damage;               // Empty: the object is intact.
   std::optional<Error> read_error;  // The object could not be read, although the manifest then could.

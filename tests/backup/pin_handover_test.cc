@@ -166,8 +166,13 @@ INSTANTIATE_TEST_SUITE_P(Steps, PinHandoverCrash,
                                                           "confirmed", "released"),
                                           testing::Values(0, 1), testing::Bool()));
 
-TEST(PinHandoverWithRacks, GivesNoPinToAnotherRackThatHasTheSameFile) {
-  BackupCluster cluster({.shard_count = 1, .rack_count = 3});
+// The parameter is the number of racks.
+class PinHandoverWithRacks : public testing::TestWithParam<std::size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Counts, PinHandoverWithRacks, testing::Values(1, 3));
+
+TEST_P(PinHandoverWithRacks, GivesNoPinToAnotherReplicaThatHasTheSameFile) {
+  BackupCluster cluster({.shard_count = 1, .rack_count = GetParam()});
   const TableSchema schema = cluster.create_table("events", 3, 8, make_unsplit_options());
   cluster.write_rows(schema, generate_rows(0, 200, 1000));
   cluster.flush_all_replicas();

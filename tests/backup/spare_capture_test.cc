@@ -50,6 +50,34 @@ TEST_F(SpareCapture, IsTakenOnANodeThatRestartsDuringTheCaptures) {
   expect_survives_pin_loss(backup, 1);
 }
 
+TEST_F(SpareCapture, IsAwaitedAfterSlowFirstCaptures) {
+  cluster.crash_node(2);
+  cluster.hold_everywhere("backup.capture_flushed");
+  const BackupId backup = cluster.start_backup();
+  cluster.get_simulation().run_for(35s);
+  cluster.release_everywhere("backup.capture_flushed");
+  cluster.get_simulation().run_for(5s);
+  cluster.restart_node(2);
+  expect_survives_pin_loss(backup, 1);
+}
+
+// Node 0 still holds the compacted files of its own capture when it receives another replica.
+TEST_F(SpareCapture, DoesNotShareANodeWithAnotherCapture) {
+  const std::size_t new_node_index = cluster.add_node();
+  const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
+  cluster.get_simulation().run_for(2s);
+  const topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
+  const std::size_t node_index = cluster.get_node_index(tablet.replicas[0].node);
+  cluster.write_to_slots(schema.id, make_partition_deletion(1000, cluster.get_wall_time()), {0});
+  cluster.flush_all_replicas();
+  cluster.compact_replica(tablet, 0);
+  for (const auto& [slot, destination] : {std::pair(0, new_node_index), std::pair(1, node_index)}) {
+    cluster.begin_move(schema.id, tablet.range, slot, destination);
+    ASSERT_TRUE(cluster.run_until_settled());
+  }
+  expect_survives_pin_loss(backup, node_index);
+}
+
 TEST_F(SpareCapture, IsNotAwaitedWhileLargeBatchesAreLogged) {
   cluster.write_logged_batch(schema, rows);
   cluster.crash_node(2);

@@ -17,7 +17,10 @@ namespace {
 constexpr Duration unreachable_shard_timeout = 60s;
 constexpr Duration min_listing_interval = 5s;
 constexpr int listing_pause_factor = 20;
-constexpr Duration pending_manifest_timeout = 2s;
+// A backup that is `transferring` cannot repeat its first captures under a new leader. So it waits this long
+// for a store that fails, or that does not answer, to take their list.
+constexpr Duration failed_pending_manifest_timeout = 2s;
+constexpr Duration slow_pending_manifest_timeout = 10s;
 
 class BackupDriver {
  public:
@@ -49,7 +52,7 @@ class BackupDriver {
   Task<Result<>> replace_lost_captures();
   // Returns false if a capture is lost: no reachable shard pins one of its files, and the store lacks it.
   Task<Result<bool>> upload_files(Duration unreachable_timeout);
-  Task<> save_pending_manifest(std::stop_token stop);
+  Task<Result<>> save_pending_manifest(std::stop_token stop);
   Task<> watch_stored_files(std::stop_token stop);
   Task<Result<>> review_pins();
   Task<Result<>> list_stored_files(std::stop_token stop);
@@ -219,7 +222,7 @@ Task<Result<>> BackupDriver::replace_lost_captures() {
 // The first driver needs no request to the store, so an outage does not delay the captures.
 Task<Result<BackupManifest>> BackupDriver::load_pending_manifest() {
   const JobRecord record = job_.get_record();
-  if (record.has_pending_manifest || record.outcome == JobOutcome::commit) {
+  if (record.has_pending_manifest || record.snapshot_time || record.outcome == JobOutcome::commit) {
     const auto size_bytes =
         co_await store_->get_object_size(get_manifest_key(id_, record.status.start_time), stop_);
     has_final_manifest_ = size_bytes.has_value();
@@ -227,7 +230,7 @@ Task<Result<BackupManifest>> BackupDriver::load_pending_manifest() {
       co_return std::unexpected(size_bytes.error());
     }
     auto manifest = co_await read_manifest(*store_, get_pending_manifest_key(id_), &spool_, stop_);
-    if (manifest || !is_permanent_error(manifest.error())) {
+    if (manifest ? !manifest->tables.empty() : !is_permanent_error(manifest.error())) {
       co_return manifest;
     }
   }
@@ -255,14 +258,26 @@ Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
   CO_RETURN_IF_ERROR(co_await uploads_.estimate_remaining_bytes(collector_.get_manifest()));
   CO_RETURN_IF_ERROR(co_await review_pins());
   TaskGroup store_tasks(co_await get_task_context());
-  Condition saved;
+  bool is_saved = false;
+  bool has_save_failed = false;
+  Condition save_ended;
   store_tasks.spawn([&]() -> Task<> {
-    co_await save_pending_manifest(store_tasks.get_stop_token());
-    saved.notify_all();
-    co_await watch_stored_files(store_tasks.get_stop_token());
+    const std::stop_token stop = store_tasks.get_stop_token();
+    while (!is_saved && !stop.stop_requested()) {
+      const Result<> result = co_await save_pending_manifest(stop);
+      (result ? is_saved : has_save_failed) = true;
+      save_ended.notify_all();
+      if (!result) {
+        co_await sleep_for(RunningJob::retry_delay, stop);
+      }
+    }
+    co_await watch_stored_files(stop);
   });
-  // Unless the store is down, a backup that shows `transferring` keeps its captures under a new leader.
-  co_await saved.wait(stop_, context_.get_time() + pending_manifest_timeout);
+  const TimePoint start_time = context_.get_time();
+  co_await save_ended.wait_until([&] { return is_saved; }, stop_,
+                                 start_time + failed_pending_manifest_timeout);
+  co_await save_ended.wait_until([&] { return is_saved || has_save_failed; }, stop_,
+                                 start_time + slow_pending_manifest_timeout);
   job_.set_transferring();
   // An unreachable shard may have no pins, so the store is checked before any wait for one.
   const Result<> result = co_await uploads_.wait_for_uploads(total_bytes, Duration());
@@ -294,17 +309,12 @@ Task<Result<std::uint64_t>> BackupDriver::compute_manifest_bytes() const {
   co_return total_bytes;
 }
 
-Task<> BackupDriver::save_pending_manifest(std::stop_token stop) {
-  do {
-    Result<> result =
-        co_await write_manifest(*store_, get_pending_manifest_key(id_), collector_.get_manifest(), stop);
-    if (result) {
-      result = co_await job_.update_record([](JobRecord& record) { record.has_pending_manifest = true; });
-    }
-    if (result) {
-      co_return;
-    }
-  } while (co_await sleep_for(RunningJob::retry_delay, stop));
+Task<Result<>> BackupDriver::save_pending_manifest(std::stop_token stop) {
+  co_await context_.runtime.sync_points.reach("backup.before_pending_manifest", stop);
+  CO_RETURN_IF_ERROR(
+      co_await write_manifest(*store_, get_pending_manifest_key(id_), collector_.get_manifest(), stop));
+  co_await context_.runtime.sync_points.reach("backup.pending_manifest_written", stop);
+  co_return co_await job_.update_record([](JobRecord& record) { record.has_pending_manifest = true; });
 }
 
 // Lets the shards release the files of earlier backups, and the spare captures of ranges that are stored.

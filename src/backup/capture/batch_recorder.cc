@@ -8,10 +8,11 @@ namespace tabletdb::backup {
 
 namespace {
 
-constexpr Duration retention_lease_duration = 4s;
+// Outlasts a short pause or partition, after which all captures would have to be repeated.
+constexpr Duration retention_lease_duration = 15s;
 constexpr Duration retention_renewal_interval = 1s;
 // Retention also delays the replay of a batch whose coordinator has failed.
-constexpr Duration max_retention_duration = 30s;
+constexpr Duration max_retention_duration = 35s;
 constexpr Duration retention_call_timeout = 1s;
 constexpr Duration log_read_timeout = 5s;
 constexpr std::size_t retention_call_concurrency = 256;
@@ -71,12 +72,13 @@ Task<Result<>> BatchRecorder::start() {
 
 Task<> BatchRecorder::renew_retention() {
   const std::stop_token stop = tasks_.get_stop_token();
-  const RetainBatchesRequest request{backup_, retention_lease_duration};
   for (const TimePoint end_time = context_.get_time() + max_retention_duration;
        context_.get_time() < end_time;) {
     if (!co_await sleep_for(retention_renewal_interval, stop)) {
       co_return;
     }
+    const RetainBatchesRequest request{backup_,
+                                       std::min(retention_lease_duration, end_time - context_.get_time())};
     const BatchActivity activity = co_await request_retention(context_, request, stop);
     retained_bytes_ = std::max(retained_bytes_, activity.retained_bytes);
   }

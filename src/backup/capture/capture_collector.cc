@@ -28,6 +28,8 @@ constexpr std::size_t max_captures_in_flight_for_each_shard = 64;
 constexpr std::size_t max_capture_task_count = 6 * max_captures_in_flight;
 // A missing spare capture is requested again for this long, so a short outage of its node does not cost it.
 constexpr Duration spare_capture_timeout = 15s;
+// That wait ends this long before the latest snapshot time.
+constexpr Duration spare_capture_margin = 5s;
 // The logged batches of that time go into the leader's memory and the manifest, so more than this ends the
 // wait.
 constexpr std::uint64_t max_spare_wait_batch_bytes = 2 * mebibyte;
@@ -172,9 +174,10 @@ Task<Result<bool>> CaptureCollector::try_capture_with_batches(BatchRecorder& bat
 }
 
 Task<Result<bool>> CaptureCollector::complete_spare_captures(BatchRecorder& batches) {
-  // The wait must leave time to repeat all captures before the snapshot time.
-  const Duration max_delay =
-      snapshot_time_ - (max_snapshot_delay / 2) - context_.runtime.cluster_clock.get_upper_bound();
+  const auto get_remaining_time = [this]() -> Duration {
+    return snapshot_time_ - context_.runtime.cluster_clock.get_upper_bound();
+  };
+  const Duration max_delay = get_remaining_time() - spare_capture_margin;
   if (max_delay <= Duration() || batches.get_retained_bytes() > max_spare_wait_batch_bytes) {
     co_return true;
   }
@@ -195,10 +198,13 @@ Task<Result<bool>> CaptureCollector::complete_spare_captures(BatchRecorder& batc
   const auto is_unchanged = [this](std::size_t index) {
     return check_table(*context_.get_topology(), index).has_value();
   };
-  if (is_captured && std::ranges::all_of(std::views::iota(0UZ, table_ids_.size()), is_unchanged)) {
+  // After a missed batch all captures are repeated, which needs time.
+  const Duration required_time = is_captured.value_or(true) ? Duration() : max_snapshot_delay / 2;
+  if (is_captured && get_remaining_time() > required_time &&
+      std::ranges::all_of(std::views::iota(0UZ, table_ids_.size()), is_unchanged)) {
     co_return is_captured;
   }
-  // A TRUNCATE or DROP during the wait costs only the missing spare captures.
+  // Whatever has happened during the wait costs only the missing spare captures.
   failures_.clear();
   job_.set_wait_cause("");
   co_await load_manifest(std::move(first_manifest));

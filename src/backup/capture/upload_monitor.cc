@@ -123,8 +123,7 @@ Task<Result<>> UploadMonitor::poll_shard(ShardKey shard, ShardUploads& uploads) 
                            ? ""
                            : fmt::format("node {} cannot upload: {}", node_name, progress->store_error);
   if (progress->has_dropped_pins) {
-    job_.set_note(NoteKind::dropped_pins,
-                  fmt::format("node {} dropped pins because its disk was nearly full", node_name));
+    job_.set_note(NoteKind::dropped_pins, describe_dropped_pins(node_name));
   }
   if (!progress->read_error.empty()) {
     read_error_ = fmt::format("node {} reported: {}", node_name, progress->read_error);

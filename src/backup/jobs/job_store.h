@@ -27,6 +27,10 @@ enum class NoteKind : std::uint8_t {
   summary
 };
 
+[[nodiscard]] inline std::string describe_dropped_pins(std::string_view node_name) {
+  return fmt::format("node {} dropped pins because its disk was nearly full", node_name);
+}
+
 // Decided once, so that one driver cannot drop the tables that another lets serve, and so that a cancelled
 // backup gets no manifest.
 enum class JobOutcome : std::uint8_t { undecided, commit, abort, cancel };

@@ -1,6 +1,7 @@
 #include "backup/upload/pin_receiver.h"
 
 #include "runtime/stop_scope.h"
+#include "storage/files/file_stream.h"
 
 namespace tabletdb::backup {
 
@@ -11,6 +12,21 @@ constexpr double min_used_fraction_difference = 0.02;
 constexpr std::size_t file_copy_concurrency = 8;
 constexpr Duration store_check_timeout = 200ms;
 constexpr Duration sender_upload_timeout = 2s;
+
+// Then the sender offers the file only within the rack of its capture, which has no other.
+bool has_one_replica_in_each_rack(const topology::Topology& topology, TableId table, Token token) {
+  const topology::TabletPointer tablet = topology.find_tablet(table, token);
+  if (!tablet) {
+    return false;
+  }
+  std::set<std::string> racks;
+  for (const topology::ReplicaLocation& replica : tablet->replicas) {
+    if (const topology::NodeRecord* node = topology.find_node(replica.node)) {
+      racks.insert(node->rack);
+    }
+  }
+  return racks.size() == tablet->replicas.size();
+}
 
 }  // namespace
 
@@ -25,6 +41,7 @@ double get_used_fraction(const storage::DiskBudget& budget) {
 
 Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc::CallContext call) {
   CO_RETURN_IF_ERROR(co_await check_store_access(request, call.stop));
+  CO_RETURN_IF_ERROR(co_await remove_overlapping_files(request, call));
   const StopScope scope(context_.runtime.executor, call.stop, call.deadline);
   std::vector<storage::FilePin> files = co_await obtain_files(request, scope.get_token());
   if (files.empty()) {
@@ -70,6 +87,52 @@ Task<Result<>> PinReceiver::check_store_access(const AdoptPinsRequest& request, 
   }
   checked_backup_ = request.backup;
   co_return {};
+}
+
+Task<Result<>> PinReceiver::remove_overlapping_files(AdoptPinsRequest& request, rpc::CallContext call) {
+  const auto topology = context_.get_topology();
+  const topology::NodeRecord* node = topology->find_node(context_.rpc.get_local_address().node);
+  if (node == nullptr || std::ranges::all_of(request.files, [&](const storage::FileInfo& file) {
+        return has_one_replica_in_each_rack(*topology, request.table, file.first_token);
+      })) {
+    co_return {};
+  }
+  const FindOverlapsRequest query{request};
+  const rpc::CallOptions options{.timeout = call.deadline - context_.get_time(), .stop = call.stop};
+  const std::vector<ShardIndex> shards(std::from_range, std::views::iota(ShardIndex(), node->shard_count));
+  const auto query_shard = [&](ShardIndex shard) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const auto overlaps, co_await context_.call_shard(node->id, shard, query, options));
+    std::erase_if(request.files, [&](const storage::FileInfo& file) {
+      return std::ranges::contains(overlaps.files, file.id);
+    });
+    co_return {};
+  };
+  co_return co_await for_each_concurrently(shards, shards.size(), query_shard);
+}
+
+// The first holder of a pin stands for its capture. If a restart has lost that, this refuses more files.
+Task<Result<OverlappingFiles>> PinReceiver::find_overlaps(FindOverlapsRequest request,
+                                                          rpc::CallContext /*call*/) {
+  const auto get_first_holder = [this](const std::vector<NodeId>& earlier_holders) {
+    return earlier_holders.empty() ? context_.rpc.get_local_address().node : earlier_holders.front();
+  };
+  AdoptPinsRequest& offer = request.offer;
+  std::vector<storage::BackupPin> pins = context_.storage.get_file_registry().list_backup_pins();
+  std::erase_if(pins, [&](const storage::BackupPin& pin) {
+    return pin.backup != offer.backup || pin.table != offer.table;
+  });
+  OverlappingFiles overlaps;
+  for (const storage::FileInfo& file : offer.files) {
+    const NodeId first_holder = get_first_holder(offer.earlier_holders[file.id]);
+    if (std::ranges::any_of(pins, [&](const storage::BackupPin& pin) {
+          return storage::overlaps(pin.file, file.first_token, file.last_token) &&
+                 get_first_holder(list_earlier_holders(pin.file.id)) != first_holder;
+        })) {
+      overlaps.files.push_back(file.id);
+    }
+    co_await maybe_yield();
+  }
+  co_return overlaps;
 }
 
 bool PinReceiver::has_space_for_copies(const AdoptPinsRequest& request) const {

@@ -14,6 +14,7 @@ class PinReceiver {
       : context_(context), adoption_number_(context.runtime.random()) {}
 
   Task<Result<AdoptedPins>> adopt_pins(AdoptPinsRequest request, rpc::CallContext call);
+  Task<Result<OverlappingFiles>> find_overlaps(FindOverlapsRequest request, rpc::CallContext call);
 
   // This shard adopts no file from the start of its own offer until the release that follows. Otherwise two
   // shards could each count on the other's pin, and both release theirs. Returns false if the file is already
@@ -38,6 +39,9 @@ class PinReceiver {
   };
 
   Task<Result<>> check_store_access(const AdoptPinsRequest& request, std::stop_token stop);
+  // The loss of a node may cost a tablet only one capture, so this removes from `request` the files that
+  // overlap another capture on any shard of this node.
+  Task<Result<>> remove_overlapping_files(AdoptPinsRequest& request, rpc::CallContext call);
   [[nodiscard]] bool has_space_for_copies(const AdoptPinsRequest& request) const;
   Task<Result<storage::FilePin>> copy_file(ShardAddress source, storage::FileInfo file, std::stop_token stop);
   Task<std::vector<storage::FilePin>> obtain_files(const AdoptPinsRequest& request, std::stop_token stop);

@@ -188,7 +188,7 @@ Task<> Uploader::run_job_checks() {
     const auto job = std::ranges::min_element(jobs_, {}, get_check_time);
     if (job == jobs_.end() || job->second.check_time > context_.get_time()) {
       co_await pins_ranked_.wait(stop, job == jobs_.end() ? no_deadline : job->second.check_time);
-    } else if (!job->second.has_pins) {
+    } else if (!job->second.has_pins && (job->second.is_released || !job->second.has_dropped_pins)) {
       context_.spare_files.erase(job->first);
       jobs_.erase(job);
     } else {
@@ -215,6 +215,14 @@ Task<Result<>> Uploader::check_job(BackupId backup) {
   jobs_[backup].location = record->status.location;
   jobs_[backup].start_time = record->status.start_time;
   request_ranking();
+  // The driver does not poll during the captures, and a restart would lose the cause of the backup's failure.
+  if (jobs_[backup].has_dropped_pins && !record->notes.contains(NoteKind::dropped_pins)) {
+    const auto add_note = [this](JobRecord& stored) {
+      stored.notes[NoteKind::dropped_pins] =
+          describe_dropped_pins(context_.get_node_name(context_.rpc.get_local_address().node));
+    };
+    CO_RETURN_IF_ERROR(co_await context_.jobs.update_job(backup, add_note, tasks_.get_stop_token()));
+  }
   co_return {};
 }
 
@@ -268,7 +276,9 @@ Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
     dropped_bytes += files.insert(pin.file.id).second ? pin.file.size_bytes : 0;
     files_by_backup[pin.backup].push_back(pin.file.id);
     jobs_[pin.backup].progress.abandoned_bytes += context_.is_spare(pin) ? 0 : pin.file.size_bytes;
-    jobs_[pin.backup].progress.has_dropped_pins = true;
+    if (!std::exchange(jobs_[pin.backup].has_dropped_pins, true)) {
+      jobs_[pin.backup].check_time = context_.get_time();
+    }
   }
   for (auto& [backup, backup_files] : files_by_backup) {
     context_.runtime.sync_points.mark("backup.pins_dropped");
@@ -288,6 +298,7 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
   if (const auto entry = jobs_.find(request.backup); entry != jobs_.end()) {
     PinningJob& job = entry->second;
     progress = std::exchange(job.progress, {});
+    progress.has_dropped_pins = job.has_dropped_pins;
     if (const auto location = queues_.find(job.location); location != queues_.end()) {
       queue = &location->second;
       progress.is_uploading = queue->is_uploading(request.backup);

@@ -28,6 +28,7 @@ class Uploader {
     WallTime start_time;
     TimePoint check_time;  // When to read the record, unless the job's driver calls before.
     bool has_pins = false;
+    bool has_dropped_pins = false;
     bool is_released = false;  // It has finished, so any pin is from a late capture.
     UploadProgress progress;   // Only the fields on abandoned pins.
   };
