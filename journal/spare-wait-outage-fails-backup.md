@@ -1,4 +1,4 @@
-# Open: a loss of the quorum during the wait for spare captures fails the backup
+# A loss of the quorum during the wait for spare captures fails the backup
 
 **Found by** an independent test of [that wait](missing-spare-capture.md), under logged batches, with a second node down for 62 s. Without the wait, that backup completed.
 
@@ -9,3 +9,5 @@
 **Decision.** The wait stays: this bug needs two nodes down, and the earlier one a short outage and a later loss of pins.
 
 **Test.** `SpareCapture.DISABLED_IsNotAwaitedAfterALongOutageOfTheBatchLog`, an expected failure.
+
+**Since fixed:** the first captures [no longer have a time limit](backup-single-faults.md#the-first-minute), so they are simply repeated.

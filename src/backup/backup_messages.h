@@ -95,7 +95,7 @@ struct StoredBackup {
   std::vector<std::string> tables;
   std::uint64_t file_count = 0;
   std::uint64_t total_bytes = 0;  // Including the files that it shares with other backups.
-  std::string message;            // Why the manifest is unreadable.
+  std::string message;            // Why the manifest is unreadable, or that the captures were late.
 };
 
 struct StoredBackupList {

@@ -164,7 +164,8 @@ TEST(Backup, CapturesEveryReplicaOfATableWithFloorOne) {
   cluster.get_simulation().run_for(2min);
   EXPECT_THAT(cluster.get_job(backup).message, HasSubstr("waiting: a capture on node"));
   cluster.restart_node(2);
-  EXPECT_EQ(cluster.expect_complete(backup).message, "");
+  EXPECT_THAT(cluster.expect_complete(backup).message,
+              testing::MatchesRegex("it can have [^;]* after its start"));
   cluster.expect_complete(cluster.start_restore("second"));
   EXPECT_EQ(cluster.read_table("second", "events"), rows);
 }

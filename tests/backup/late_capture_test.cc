@@ -249,7 +249,7 @@ TEST_F(LateCaptureWithoutGrace, FailsAfterAPurgeThatLeftNoFile) {
   expect_failure_after_lost_pins("may have purged later deletions");
 }
 
-TEST(FirstCapture, IsLateIfItHadToWaitForAQuorum) {
+TEST(FirstCapture, ThatHasWaitedForAQuorumSetsAndReportsTheSnapshotTime) {
   BackupCluster cluster;
   const TableSchema schema = cluster.create_table("events", 3, 1, make_unsplit_options());
   cluster.write_rows(schema, generate_rows(0, 10, 100));
@@ -258,9 +258,54 @@ TEST(FirstCapture, IsLateIfItHadToWaitForAQuorum) {
   cluster.get_simulation().run_for(2min);
   cluster.write_rows(schema, {{{7, 0}, "later"}});
   cluster.flush_all_replicas();
+  cluster.set_upload_rate(stalled_rate);
   cluster.release_everywhere("backup.capture_flushed");
-  EXPECT_THAT(cluster.run_until_finished(backup).message, HasSubstr("were overwritten or deleted"));
-  EXPECT_THAT(cluster.list_backups(), testing::IsEmpty());
+  cluster.run_until_transferring(backup);
+  cluster.write_rows(schema, {{{7, 0}, "after the captures"}});
+  cluster.set_upload_rate(0);
+  const std::string message = cluster.expect_complete(backup).message;
+  EXPECT_THAT(message, testing::ContainsRegex("deletions from up to 12[0-9] s after its start"));
+  EXPECT_EQ(require(cluster.call_operator(ListBackupsRequest{test_location})).backups.at(0).message, message);
+  EXPECT_EQ(cluster.restore_rows("events").at({7, 0}), "later");
+}
+
+TEST(FirstCapture, IsRepeatedAfterAPowerLossOfAllNodesLateInTheFirstMinute) {
+  BackupCluster cluster;
+  const TableSchema schema = cluster.create_table("events", 3, 1, make_unsplit_options());
+  cluster.write_rows(schema, {{{0, 0}, "first version"}});
+  cluster.hold_everywhere("backup.tables_captured");
+  const BackupId backup = cluster.start_backup();
+  cluster.get_simulation().run_for(50s);
+  const RowMap rows{{{0, 0}, "second version"}};
+  cluster.write_rows(schema, rows);
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
+    cluster.crash_node(index);
+  }
+  cluster.get_simulation().run_for(15s);
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
+    cluster.restart_node(index);
+  }
+  cluster.expect_complete(backup);
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
+TEST(FirstCapture, CompletesUnderLoggedBatchesIfEachAttemptTakesFiftySeconds) {
+  BackupCluster cluster({.node_count = 1, .shard_count = 1});
+  const TableSchema schema = cluster.create_table("events", 1, 1, make_unsplit_options());
+  cluster.write_logged_batch(schema, generate_rows(0, 2, 10));
+  cluster.hold_everywhere("backup.tables_captured");
+  const BackupId backup = cluster.start_backup();
+  for (std::int64_t attempt = 1; attempt <= 2; ++attempt) {
+    cluster.run_until_held("backup.tables_captured");
+    cluster.write_logged_batch(schema, generate_rows(2 * attempt, 2, 10));
+    cluster.get_simulation().run_for(50s);
+    cluster.release_everywhere("backup.tables_captured");
+    cluster.hold_everywhere("backup.tables_captured");
+    cluster.get_simulation().run_for(100ms);
+  }
+  cluster.expect_complete(backup);
+  EXPECT_EQ(cluster.count_hits("backup.batch_missed"), 1);
+  EXPECT_EQ(cluster.restore_rows("events").size(), 6);
 }
 
 // Node 0 is captured before a batch, and the other nodes after it.

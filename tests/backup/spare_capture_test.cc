@@ -108,7 +108,7 @@ TEST_F(SpareCapture, IsNotAwaitedAfterATruncation) {
   EXPECT_EQ(cluster.restore_rows("events"), rows);
 }
 
-TEST_F(SpareCapture, DISABLED_IsNotAwaitedAfterALongOutageOfTheBatchLog) {
+TEST_F(SpareCapture, IsRepeatedAfterALongOutageOfTheBatchLog) {
   cluster.write_logged_batch(schema, rows);
   cluster.hold_everywhere("backup.tables_captured");
   cluster.crash_node(2);
@@ -116,7 +116,8 @@ TEST_F(SpareCapture, DISABLED_IsNotAwaitedAfterALongOutageOfTheBatchLog) {
   const std::size_t follower_index = 1 - cluster.run_until_held("backup.tables_captured");
   cluster.release_everywhere("backup.tables_captured");
   cluster.get_simulation().run_for(3s);
-  cluster.write_logged_batch(schema, generate_rows(0, 40, 20));
+  rows = generate_rows(0, 40, 20);
+  cluster.write_logged_batch(schema, rows);
   cluster.crash_node(follower_index);
   cluster.get_simulation().run_for(62s);
   cluster.restart_node(follower_index);

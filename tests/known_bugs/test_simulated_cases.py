@@ -40,11 +40,6 @@ def test_restore_ends_if_an_object_stays_unreadable():
     run_disabled_test("backup_test", "*.DISABLED_EndsARestore*", "waits for the unreadable object")
 
 
-@pytest.mark.known_bug("spare-wait-outage-fails-backup")
-def test_backup_survives_an_outage_during_its_wait_for_spare_captures():
-    run_disabled_test("backup_test", "SpareCapture.DISABLED_*", "later logged batches write to it")
-
-
 @pytest.mark.known_bug("new-table-fails-backup")
 def test_backup_ignores_a_batch_that_writes_only_to_a_new_table():
     run_disabled_test("backup_test", "FirstCapture.DISABLED_IgnoresABatch*", "or is new")

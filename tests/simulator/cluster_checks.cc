@@ -289,7 +289,7 @@ WallTime read_snapshot_time(RunState& state, BackupId id) {
         backup::JobStore jobs(shard.runtime, shard.catalog->get_store());
         co_return co_await jobs.find_job(id, {});
       }));
-  return std::min(job.value().snapshot_time.value(), job->status.start_time + 60s) + max_clock_offset;
+  return job.value().snapshot_time.value() + max_clock_offset;
 }
 
 }  // namespace

@@ -11,8 +11,6 @@ namespace {
 // Outlasts a short pause or partition, after which all captures would have to be repeated.
 constexpr Duration retention_lease_duration = 15s;
 constexpr Duration retention_renewal_interval = 1s;
-// Retention also delays the replay of a batch whose coordinator has failed.
-constexpr Duration max_retention_duration = 35s;
 constexpr Duration retention_call_timeout = 1s;
 constexpr Duration log_read_timeout = 5s;
 constexpr std::size_t retention_call_concurrency = 256;
@@ -52,8 +50,13 @@ bool has_new_deletion(const Partition& initial, const Partition& current) {
 
 }  // namespace
 
-BatchRecorder::BatchRecorder(BackupContext& context, BackupId backup, std::stop_token stop)
-    : context_(context), backup_(backup), stop_(std::move(stop)), tasks_(context.runtime.executor) {}
+BatchRecorder::BatchRecorder(BackupContext& context, BackupId backup, Duration max_duration,
+                             std::stop_token stop)
+    : context_(context),
+      backup_(backup),
+      max_duration_(max_duration),
+      stop_(std::move(stop)),
+      tasks_(context.runtime.executor) {}
 
 Task<Result<>> BatchRecorder::start() {
   start_time_ = context_.runtime.cluster_clock.get_lower_bound_seconds();
@@ -72,8 +75,7 @@ Task<Result<>> BatchRecorder::start() {
 
 Task<> BatchRecorder::renew_retention() {
   const std::stop_token stop = tasks_.get_stop_token();
-  for (const TimePoint end_time = context_.get_time() + max_retention_duration;
-       context_.get_time() < end_time;) {
+  for (const TimePoint end_time = context_.get_time() + max_duration_; context_.get_time() < end_time;) {
     if (!co_await sleep_for(retention_renewal_interval, stop)) {
       co_return;
     }

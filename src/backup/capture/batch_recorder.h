@@ -14,7 +14,8 @@ namespace tabletdb::backup {
 // REQUIRES: close() has completed before destruction.
 class BatchRecorder {
  public:
-  BatchRecorder(BackupContext& context, BackupId backup, std::stop_token stop);
+  // Entries are kept for at most `max_duration`.
+  BatchRecorder(BackupContext& context, BackupId backup, Duration max_duration, std::stop_token stop);
 
   // Call before the first capture.
   Task<Result<>> start();
@@ -37,6 +38,7 @@ class BatchRecorder {
 
   BackupContext& context_;
   BackupId backup_;
+  Duration max_duration_;
   std::stop_token stop_;
   LogContents initial_contents_;
   WallSeconds start_time_;

@@ -28,19 +28,17 @@ constexpr std::size_t max_captures_in_flight_for_each_shard = 64;
 constexpr std::size_t max_capture_task_count = 6 * max_captures_in_flight;
 // A missing spare capture is requested again for this long, so a short outage of its node does not cost it.
 constexpr Duration spare_capture_timeout = 15s;
-// That wait ends this long before the latest snapshot time.
-constexpr Duration spare_capture_margin = 5s;
 // The logged batches of that time go into the leader's memory and the manifest, so more than this ends the
 // wait.
 constexpr std::uint64_t max_spare_wait_batch_bytes = 2 * mebibyte;
 // After that timeout, only the first rounds request spare captures, and only from shards without a failure.
 constexpr std::size_t max_spare_round_count = 3;
 constexpr Duration capture_timeout = 10s;
+// Retention of the batch log delays replays, so it lasts longer only if an attempt has shown the need.
+constexpr Duration min_batch_retention_duration = 35s;
+constexpr Duration max_batch_retention_duration = 10min;
 constexpr Duration min_round_delay = 10ms;
 constexpr Duration max_round_delay = 500ms;
-// The first captures are not simultaneous, so they can include deletions and overwrites from after the start.
-// This bounds how much later, also if the backup has to wait for a quorum or a leader.
-constexpr std::chrono::seconds max_snapshot_delay(60);
 
 bool is_dropped(const topology::Topology& topology, TableId id) {
   const topology::TablePointer table = topology.find_table(id);
@@ -97,8 +95,7 @@ CaptureCollector::CaptureCollector(BackupContext& context, RunningJob& job, Spoo
       job_(job),
       spool_(spool),
       table_ids_(job.get_record().tables),
-      snapshot_time_(
-          job.get_record().snapshot_time.value_or(job.get_record().status.start_time + max_snapshot_delay)) {}
+      snapshot_time_(job.get_record().snapshot_time.value_or(WallTime::max())) {}
 
 Task<> CaptureCollector::load_manifest(BackupManifest manifest) {
   co_await clear_captures(manifest_);
@@ -143,8 +140,9 @@ Task<Result<>> CaptureCollector::capture_missing_ranges() {
 Task<Result<>> CaptureCollector::take_first_captures() {
   CO_RETURN_IF_ERROR(co_await wait_for_clock());
   const BackupManifest empty_manifest = manifest_;
-  while (true) {
-    BatchRecorder batches(context_, manifest_.id, job_.get_stop_token());
+  for (Duration retention_duration = min_batch_retention_duration;;) {
+    const TimePoint start_time = context_.get_time();
+    BatchRecorder batches(context_, manifest_.id, retention_duration, job_.get_stop_token());
     const Result<bool> is_captured = co_await try_capture_with_batches(batches);
     co_await batches.close();
     initial_topology_.reset();
@@ -153,9 +151,16 @@ Task<Result<>> CaptureCollector::take_first_captures() {
       CO_RETURN_IF_ERROR(co_await wait_for_clock());
       snapshot_time_ = std::min(snapshot_time_, context_.runtime.cluster_clock.get_upper_bound());
       job_.set_snapshot_time(snapshot_time_);
+      manifest_.snapshot_time = snapshot_time_;
+      if (std::string note = describe_late_snapshot(manifest_); !note.empty()) {
+        job_.set_note(NoteKind::late_snapshot, std::move(note));
+      }
       co_return {};
     }
     context_.runtime.sync_points.mark("backup.batch_missed");
+    job_.set_wait_cause("the captures are repeated, because they may have a part of a logged batch");
+    retention_duration =
+        std::clamp(2 * (context_.get_time() - start_time), retention_duration, max_batch_retention_duration);
     co_await load_manifest(empty_manifest);
     co_await sleep_for(RunningJob::retry_delay, job_.get_stop_token());
   }
@@ -174,11 +179,8 @@ Task<Result<bool>> CaptureCollector::try_capture_with_batches(BatchRecorder& bat
 }
 
 Task<Result<bool>> CaptureCollector::complete_spare_captures(BatchRecorder& batches) {
-  const auto get_remaining_time = [this]() -> Duration {
-    return snapshot_time_ - context_.runtime.cluster_clock.get_upper_bound();
-  };
-  const Duration max_delay = get_remaining_time() - spare_capture_margin;
-  if (max_delay <= Duration() || batches.get_retained_bytes() > max_spare_wait_batch_bytes) {
+  if (get_guaranteed_upper_bound(context_.runtime) > snapshot_time_ ||
+      batches.get_retained_bytes() > max_spare_wait_batch_bytes) {
     co_return true;
   }
   co_await remove_incompatible_captures();
@@ -191,20 +193,17 @@ Task<Result<bool>> CaptureCollector::complete_spare_captures(BatchRecorder& batc
     table.ranges.clear();
   }
   job_.set_wait_cause("spare captures are missing");
-  spare_deadline_ = context_.get_time() + std::min(spare_capture_timeout, max_delay);
+  spare_deadline_ = context_.get_time() + spare_capture_timeout;
   const Result<bool> is_captured = co_await capture_tables_and_batches(batches);
   spare_deadline_ = TimePoint::min();
   CO_RETURN_IF_ERROR(check_stop(job_.get_stop_token()));
   const auto is_unchanged = [this](std::size_t index) {
     return check_table(*context_.get_topology(), index).has_value();
   };
-  // After a missed batch all captures are repeated, which needs time.
-  const Duration required_time = is_captured.value_or(true) ? Duration() : max_snapshot_delay / 2;
-  if (is_captured && get_remaining_time() > required_time &&
-      std::ranges::all_of(std::views::iota(0UZ, table_ids_.size()), is_unchanged)) {
+  if (is_captured && std::ranges::all_of(std::views::iota(0UZ, table_ids_.size()), is_unchanged)) {
     co_return is_captured;
   }
-  // Whatever has happened during the wait costs only the missing spare captures.
+  // A TRUNCATE or DROP during the wait costs only the missing spare captures.
   failures_.clear();
   job_.set_wait_cause("");
   co_await load_manifest(std::move(first_manifest));

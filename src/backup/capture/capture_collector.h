@@ -101,7 +101,7 @@ class CaptureCollector {
   std::vector<std::pair<std::size_t, Capture>> unchecked_late_captures_;  // With the index of the table.
   std::set<storage::RangeKey> replicas_without_history_;  // See CaptureResponse::is_history_missing.
   const std::vector<TableId> table_ids_;
-  WallTime snapshot_time_;  // Until the first captures are complete, the latest that it may be.
+  WallTime snapshot_time_;                    // The end of the first captures, and until then the maximum.
   std::map<ShardKey, std::size_t> failures_;  // Since the shard's last round without one.
 };
 

@@ -24,7 +24,8 @@ enum class NoteKind : std::uint8_t {
   dropped_pins,
   repeated_captures,
   dropped_tables,
-  summary
+  summary,
+  late_snapshot
 };
 
 [[nodiscard]] inline std::string describe_dropped_pins(std::string_view node_name) {

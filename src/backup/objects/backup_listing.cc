@@ -26,7 +26,8 @@ Task<Result<StoredBackup>> summarize_backup(ObjectStore& store, std::string key,
                       .start_time = manifest.start_time,
                       .is_scheduled = manifest.series.has_value(),
                       .file_count = files.get_file_count(),
-                      .total_bytes = files.get_total_bytes()};
+                      .total_bytes = files.get_total_bytes(),
+                      .message = describe_late_snapshot(manifest)};
   backup.tables = list_table_names(manifest);
   co_await files.clear();
   co_await clear_captures(manifest);

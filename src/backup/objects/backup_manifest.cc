@@ -75,7 +75,7 @@ Task<Result<Bytes>> encode_piece(ManifestPiece piece) {
 // is added.
 std::generator<ManifestPiece> generate_pieces(const BackupManifest& manifest) {
   const auto& [id, start_time, series, keyspaces, tables, roles, has_role_definitions, racks,
-               has_only_named_tables] = manifest;
+               has_only_named_tables, snapshot_time] = manifest;
   co_yield encode_values(newest_format_version, id, start_time, series, keyspaces, tables.size());
   for (const auto& [schema, ranges, captures, batch_partitions, replica_shards, spare_captures,
                     lifetime_bound] : tables) {
@@ -96,7 +96,7 @@ std::generator<ManifestPiece> generate_pieces(const BackupManifest& manifest) {
       co_yield encode(partition);
     }
   }
-  co_yield encode_values(roles, has_role_definitions, racks, has_only_named_tables);
+  co_yield encode_values(roles, has_role_definitions, racks, has_only_named_tables, snapshot_time);
 }
 
 // Decodes the object while it is downloaded.
@@ -187,6 +187,9 @@ class ManifestReader {
       CO_RETURN_IF_ERROR(co_await read_values(manifest.roles, manifest.has_role_definitions, manifest.racks,
                                               manifest.has_only_named_tables));
     }
+    if (format_version_ > 2) {
+      CO_RETURN_IF_ERROR(co_await read_values(manifest.snapshot_time));
+    }
     if (position_ != buffer_.size()) {
       co_return make_error(ErrorCode::corruption, "it has bytes after its end");
     }
@@ -251,6 +254,14 @@ Task<Result<BackupManifest>> download_manifest(ObjectStore& store, std::string k
 }
 
 }  // namespace
+
+std::string describe_late_snapshot(const BackupManifest& manifest) {
+  const auto delay = std::chrono::ceil<std::chrono::seconds>(
+      manifest.snapshot_time.value_or(manifest.start_time) - manifest.start_time);
+  return delay <= 1min
+             ? ""
+             : fmt::format("it can have writes and deletions from up to {} s after its start", delay.count());
+}
 
 std::string get_qualified_name(const TableSchema& schema) {
   return fmt::format("{}.{}", schema.keyspace, schema.name);

@@ -87,12 +87,18 @@ struct BackupManifest {
   bool has_role_definitions = false;  // Otherwise the roles have only grants.
   std::map<NodeId, std::string> racks;
   bool has_only_named_tables = false;  // The operator has selected single tables.
+  // The end of the first captures. No later deletion or overwrite is in the backup. Absent before format
+  // version 3.
+  std::optional<WallTime> snapshot_time;
 };
 
 using CaptureVisitor = std::function<void(const Capture&, std::span<const storage::FileInfo> files)>;
 
 // Skips the spare captures. REQUIRES: `manifest` does not change until the task ends.
 Task<Result<>> visit_captures(const BackupManifest& manifest, CaptureVisitor visit);
+
+// For the operator. Empty unless the first captures have ended over a minute after the start.
+[[nodiscard]] std::string describe_late_snapshot(const BackupManifest& manifest);
 
 // "keyspace.table"
 [[nodiscard]] std::string get_qualified_name(const TableSchema& schema);
