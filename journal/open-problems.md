@@ -47,7 +47,6 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. A running node commits changes while its fetches of the peers' records time out. No test | Hold changes during the comparison |
 | node-execute-returns-partial-rows | A result above 1 MiB, or slower than 8 s | [node-execute-returns-partial-rows](node-execute-returns-partial-rows.md) |
 | delayed-read-expires-refreshed-row | Two delays in a row, one under a second, or one in a snapshot | [delayed-read-expires-refreshed-row](delayed-read-expires-refreshed-row.md) |
-| removed-coordinator-tears-batches | A node that joins and leaves during one backup | [removed-coordinator-tears-batches](removed-coordinator-tears-batches.md) |
 | restart-forgets-raised-bound, new-node-permits-purge | After a restore of etcd, most nodes purge by a lifetime bound that had been raised | Store the greatest lifetime with the files |
 | restart-deletes-unsaved-source, unsaved-merge-loses-rows | A restore of etcd after a move or merge that no node could save, in a cluster of several nodes. No test: a move between nodes | [unsaved-commit-deletes-source](unsaved-commit-deletes-source.md), [unsaved-merge](unsaved-merge.md) |
 | paused-node-sends-empty-first-page | `one()` without `LIMIT 1`, on a scan that finds no row for 5 s | [paused-node-sends-empty-first-page](paused-node-sends-empty-first-page.md) |
