@@ -2,6 +2,7 @@
 // Only post() may be called from another thread.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <coroutine>
 #include <cstdint>
@@ -14,6 +15,14 @@ namespace tabletdb {
 // When the core is saturated, each class that has runnable tasks gets a weighted share of it.
 enum class SchedulingClass : std::uint8_t { foreground, flush, streaming, compaction, backup, catch_up };
 inline constexpr std::size_t scheduling_class_count = 6;
+
+// Totals since the start of an executor.
+struct CpuUsage {
+  std::array<Duration, scheduling_class_count> busy_times{};  // Indexed by SchedulingClass.
+  // Samples of the time for which a foreground task waits for the core, in the kernel and in its run queue.
+  Duration total_delay{};
+  std::int64_t delay_sample_count = 0;
+};
 
 struct TimerId {
   TimePoint deadline;
@@ -35,6 +44,7 @@ class Executor : public Clock {
   virtual void cancel_timer(TimerId timer) = 0;
   // True when the running task has used up its time slice.
   [[nodiscard]] virtual bool should_yield() = 0;
+  [[nodiscard]] virtual const CpuUsage& get_cpu_usage() const = 0;
 };
 
 }  // namespace tabletdb

@@ -26,6 +26,9 @@ WallTime Scheduler::get_wall_time() const {
 }
 
 bool Scheduler::run_step(TimePoint deadline) {
+  if (step_duration_ > Duration() && time_ > deadline) {
+    return false;
+  }
   while (true) {
     if (candidates_.empty()) {
       if (timers_.empty() || timers_.begin()->first.deadline > deadline) {
@@ -40,6 +43,9 @@ bool Scheduler::run_step(TimePoint deadline) {
     if (executor.is_runnable()) {
       ++step_count_;
       executor.run_step();
+      if (step_duration_ > Duration()) {
+        advance_time(time_ + step_duration_);
+      }
       return true;
     }
     executor.is_candidate_ = false;
@@ -75,7 +81,7 @@ void SimulatedExecutor::post(Callback callback) {
 TimerId SimulatedExecutor::add_timer(TimePoint deadline, Callback callback) {
   const TimerId timer{deadline, scheduler_.next_timer_sequence_++};
   (deadline <= get_time() ? expired_timers_ : scheduler_.timers_)
-      .emplace(timer, Scheduler::Timer{this, std::move(callback)});
+      .emplace(timer, Scheduler::Timer{this, std::move(callback), std::max(deadline, get_time())});
   set_queue_empty(timer_queue_index, expired_timers_.empty());
   return timer;
 }
@@ -124,6 +130,10 @@ void SimulatedExecutor::run_step() {
   if (queue_index == timer_queue_index) {
     const auto timer = expired_timers_.extract(expired_timers_.begin());
     set_queue_empty(queue_index, expired_timers_.empty());
+    if (scheduler_.step_duration_ > Duration()) {
+      cpu_usage_.total_delay += get_time() - timer.mapped().due_time;
+      ++cpu_usage_.delay_sample_count;
+    }
     timer.mapped().callback();
   } else if (queue_index == posted_queue_index) {
     Callback callback = take_front(posted_callbacks_);
@@ -132,6 +142,7 @@ void SimulatedExecutor::run_step() {
   } else {
     const std::coroutine_handle<> coroutine = take_front(tasks_[queue_index]);
     set_queue_empty(queue_index, tasks_[queue_index].empty());
+    cpu_usage_.busy_times[queue_index] += scheduler_.step_duration_;
     coroutine.resume();
   }
 }

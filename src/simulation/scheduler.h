@@ -1,5 +1,6 @@
 // The clock and the run queues of a simulation. Each step runs one task, posted callback or timer of a
-// randomly chosen executor. Time advances only when no executor is runnable. Single thread.
+// randomly chosen executor. Time advances when no executor is runnable, and by the step duration.
+// Single thread.
 #pragma once
 
 #include <array>
@@ -26,6 +27,9 @@ class Scheduler : public Clock {
   [[nodiscard]] std::uint64_t get_instant_step_count() const { return step_count_ - last_advance_step_; }
   [[nodiscard]] bool has_timers() const { return !timers_.empty(); }
 
+  // With a positive duration, all executors share one core, which each step occupies for that long.
+  void set_step_duration(Duration duration) { step_duration_ = duration; }
+
   // Runs one step. If there is none at or before `deadline`, advances to `deadline` and returns false.
   bool run_step(TimePoint deadline);
 
@@ -34,6 +38,7 @@ class Scheduler : public Clock {
   struct Timer {
     SimulatedExecutor* executor;
     Executor::Callback callback;
+    TimePoint due_time;  // The deadline, but no earlier than the creation.
   };
   using TimerMap = std::map<TimerId, Timer>;
 
@@ -43,6 +48,7 @@ class Scheduler : public Clock {
 
   Random random_;
   TimePoint time_ = start_time;
+  Duration step_duration_{};
   std::uint64_t step_count_ = 0;
   std::uint64_t last_advance_step_ = 0;
   std::uint64_t next_timer_sequence_ = 1;
@@ -61,6 +67,7 @@ class SimulatedExecutor final : public Executor {
   TimerId add_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override;
   [[nodiscard]] bool should_yield() override;
+  [[nodiscard]] const CpuUsage& get_cpu_usage() const override { return cpu_usage_; }
 
   void set_paused(bool is_paused);
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
@@ -85,6 +92,7 @@ class SimulatedExecutor final : public Executor {
   bool is_candidate_ = false;
   bool is_paused_ = false;
   Duration wall_clock_offset_{};
+  CpuUsage cpu_usage_;
 };
 
 }  // namespace tabletdb::simulation

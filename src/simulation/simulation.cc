@@ -96,6 +96,8 @@ void Simulation::reset_connections(const std::string& host) {
   }
 }
 
+void Simulation::set_step_duration(Duration duration) { world_->scheduler.set_step_duration(duration); }
+
 Executor& Simulation::get_executor() { return world_->executor; }
 
 Random& Simulation::get_random() { return world_->test_random; }

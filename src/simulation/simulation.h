@@ -1,5 +1,5 @@
 // A single-threaded, seeded world of machines with simulated clocks, disks and network, on which the
-// production code runs unchanged. Time advances only when no task is runnable. One seed gives one history.
+// production code runs unchanged. By default tasks take no time. One seed gives one history.
 #pragma once
 
 #include <functional>
@@ -38,6 +38,10 @@ class Simulation {
   [[nodiscard]] Duration get_link_queue_delay(const std::string& host);
   [[nodiscard]] std::uint64_t get_sent_bytes(const std::string& source_host, const std::string& target_host);
   void reset_connections(const std::string& host);
+
+  // With a positive duration, all machines share one core, which each task, callback and timer occupies for
+  // that long.
+  void set_step_duration(Duration duration);
 
   // The executor of the test itself, which belongs to no machine.
   [[nodiscard]] Executor& get_executor();

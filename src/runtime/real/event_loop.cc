@@ -114,8 +114,11 @@ void EventLoop::wait_for_events() {
 void EventLoop::run_expired_timers() {
   // A timer that a callback adds waits for the next iteration, even if it has expired.
   const std::uint64_t end_sequence = next_timer_sequence_;
+  const TimePoint previous_time = std::exchange(timer_check_time_, get_time());
   while (!timers_.empty() && timers_.begin()->first.deadline <= get_time() &&
          timers_.begin()->first.sequence < end_sequence) {
+    // A timer can be added with a deadline that has long passed.
+    run_queues_.record_timer(get_time() - std::max(timers_.begin()->first.deadline, previous_time));
     timers_.extract(timers_.begin()).mapped()();
   }
 }

@@ -33,6 +33,7 @@ class EventLoop final : public Executor {
   TimerId add_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override { timers_.erase(timer); }
   [[nodiscard]] bool should_yield() override;
+  [[nodiscard]] const CpuUsage& get_cpu_usage() const override { return run_queues_.get_usage(); }
 
  private:
   TimePoint update_time();
@@ -47,6 +48,7 @@ class EventLoop final : public Executor {
   std::map<TimerId, Callback> timers_;
   std::uint64_t next_timer_sequence_ = 1;
   std::atomic<TimePoint> time_;
+  TimePoint timer_check_time_;
   TimePoint slice_start_time_;
   SchedulingClass running_class_ = SchedulingClass::foreground;
   bool is_stop_requested_ = false;

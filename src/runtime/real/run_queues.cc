@@ -43,14 +43,20 @@ void RunQueues::charge_time(SchedulingClass scheduling_class, Duration cpu_time)
   constexpr Duration max_foreground_burst = 5ms;
   constexpr int backlogged_catch_up_cost = 5;
   cpu_time = std::min(cpu_time, max_charged_time);
+  const std::size_t index = std::to_underlying(scheduling_class);
+  usage_.busy_times[index] += cpu_time;
   if (scheduling_class == SchedulingClass::foreground) {
     foreground_backlog_time_ = has_tasks(scheduling_class) ? foreground_backlog_time_ + cpu_time : Duration();
   } else if (scheduling_class == SchedulingClass::catch_up &&
              foreground_backlog_time_ > max_foreground_burst) {
     cpu_time *= backlogged_catch_up_cost;
   }
-  const std::size_t index = std::to_underlying(scheduling_class);
   queues_[index].virtual_time += cpu_time.count() / scheduling_weights[index];
+}
+
+void RunQueues::record_timer(Duration lateness) {
+  usage_.total_delay += lateness + foreground_backlog_time_;
+  ++usage_.delay_sample_count;
 }
 
 }  // namespace tabletdb::real

@@ -28,6 +28,9 @@ class RunQueues {
   // REQUIRES: has_tasks().
   [[nodiscard]] SchedulingClass choose_class();
   void charge_time(SchedulingClass scheduling_class, Duration cpu_time);
+  // Samples the delay of a foreground task that a timer wakes, which has fired `lateness` after its deadline.
+  void record_timer(Duration lateness);
+  [[nodiscard]] const CpuUsage& get_usage() const { return usage_; }
 
  private:
   struct Queue {
@@ -38,6 +41,7 @@ class RunQueues {
 
   std::array<Queue, scheduling_class_count> queues_;
   Duration foreground_backlog_time_{};  // Foreground CPU time since that queue was last empty.
+  CpuUsage usage_;
 };
 
 }  // namespace tabletdb::real
