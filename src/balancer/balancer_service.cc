@@ -182,7 +182,9 @@ class BalancerService::Term {
     if (!committed) {
       co_await sleep_for(commit_retry_delay, stop);
     }
-    co_await sleep_until(start_time + (planning_duration * planning_duty_divisor), stop);
+    co_await sleep_until(start_time + std::max(planning_duration * planning_duty_divisor,
+                                               runtime_.background_throttle.get_job_interval()),
+                         stop);
   }
 
   Task<Result<>> remove_drained_node(NodeId node, std::stop_token stop) {

@@ -94,7 +94,8 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
       status.failure_time = status.report || was_responsive ? now : now - assumed_election_duration;
     }
     if (demand_time_ <= request_time) {
-      co_await poll_demanded_.wait(stop, now + (status.failure_time ? backoff.take_delay() : get_interval()));
+      const Duration interval = std::max(get_interval(), runtime_.background_throttle.get_job_interval());
+      co_await poll_demanded_.wait(stop, now + (status.failure_time ? backoff.take_delay() : interval));
     }
   }
 }

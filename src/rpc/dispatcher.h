@@ -7,6 +7,7 @@
 
 #include "rpc/frame.h"
 #include "runtime/gate.h"
+#include "runtime/runtime.h"
 
 namespace tabletdb::rpc {
 
@@ -28,6 +29,7 @@ struct IncomingCall {
   VerbId verb;
   NodeId caller;
   TimePoint deadline;
+  bool has_caller_late_requests;
   Result<Bytes> message;  // The request, and later the result.
   ShardIndex shard = 0;
   DurablePosition position;  // Of that shard, when the handler returned.
@@ -36,7 +38,8 @@ struct IncomingCall {
 class Dispatcher {
  public:
   // `stop` is passed to the handlers. Once it is requested, calls are refused.
-  Dispatcher(Executor& executor, std::stop_token stop) : executor_(executor), stop_(std::move(stop)) {}
+  Dispatcher(Runtime& runtime, std::stop_token stop)
+      : executor_(runtime.executor), throttle_(runtime.background_throttle), stop_(std::move(stop)) {}
 
   void register_handler(std::string_view verb, RawHandler handler, SchedulingClass scheduling_class);
   void limit_running_requests(std::string_view verb, std::size_t max_bytes) {
@@ -62,6 +65,7 @@ class Dispatcher {
   void return_result(std::unique_ptr<IncomingCall> call);
 
   Executor& executor_;
+  BackgroundThrottle& throttle_;
   std::stop_token stop_;
   PositionSource get_position_ = [] { return DurablePosition{}; };
   boost::unordered_flat_map<VerbId, std::unique_ptr<Verb>> verbs_;

@@ -13,6 +13,7 @@ struct WireHeader {
   CallId call_id;
   Duration::rep timeout_ns;
   FrameType type;
+  std::uint8_t has_late_requests;
   ShardIndex shard;
   std::uint32_t payload_bytes;
   std::uint32_t payload_checksum;
@@ -38,6 +39,7 @@ void append_frame(Bytes& output, const FrameHeader& header, BytesView payload) {
                   header.call_id,
                   header.timeout.count(),
                   header.type,
+                  static_cast<std::uint8_t>(header.has_late_requests),
                   header.shard,
                   static_cast<std::uint32_t>(payload.size()),
                   compute_payload_checksum(payload)};
@@ -69,9 +71,10 @@ Result<DecodedFrame> decode_frame(BytesView input, std::size_t max_payload_bytes
   if (wire.payload_checksum != compute_payload_checksum(payload)) {
     return make_error(ErrorCode::corruption, "RPC frame payload checksum mismatch");
   }
-  return DecodedFrame{
-      Frame{{wire.type, wire.shard, wire.call_id, wire.verb, Duration(wire.timeout_ns)}, payload},
-      size_bytes};
+  return DecodedFrame{Frame{{wire.type, wire.shard, wire.call_id, wire.verb, Duration(wire.timeout_ns),
+                             wire.has_late_requests != 0},
+                            payload},
+                      size_bytes};
 }
 
 Result<Bytes> decode_call_result(const Frame& frame) {

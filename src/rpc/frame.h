@@ -18,7 +18,7 @@ inline constexpr std::size_t max_handshake_bytes = 4 * kibibyte;
 inline constexpr Duration handshake_timeout = 10s;
 
 // A position frame carries the DurablePosition of a shard, and precedes the results that depend on it.
-enum class FrameType : std::uint16_t { handshake, request, response, error, ping, pong, position };
+enum class FrameType : std::uint8_t { handshake, request, response, error, ping, pong, position };
 
 // The hash of a verb's name.
 using VerbId = std::uint64_t;
@@ -27,10 +27,11 @@ using CallId = std::uint64_t;
 
 struct FrameHeader {
   FrameType type = FrameType::handshake;
-  ShardIndex shard = 0;  // Request, position.
-  CallId call_id = 0;    // Request, response, error.
-  VerbId verb = 0;       // Request.
-  Duration timeout{};    // Request.
+  ShardIndex shard = 0;            // Request, position.
+  CallId call_id = 0;              // Request, response, error.
+  VerbId verb = 0;                 // Request.
+  Duration timeout{};              // Request.
+  bool has_late_requests = false;  // Request. Of the caller's BackgroundThrottle.
 
   friend bool operator==(const FrameHeader&, const FrameHeader&) = default;
 };

@@ -85,10 +85,10 @@ Result<> InboundConnection::handle_frame(const Frame& frame) {
     runtime_.sync_points.mark("rpc.hop");
   }
   ResultSink& sink = *this;
-  dispatchers_.submit(header.shard,
-                      std::make_unique<IncomingCall>(
-                          runtime_.executor, sink, *running_calls_.try_enter(), header.call_id, header.verb,
-                          caller_, runtime_.executor.get_deadline(header.timeout), Bytes(frame.payload)));
+  dispatchers_.submit(header.shard, std::make_unique<IncomingCall>(
+                                        runtime_.executor, sink, *running_calls_.try_enter(), header.call_id,
+                                        header.verb, caller_, runtime_.executor.get_deadline(header.timeout),
+                                        header.has_late_requests, Bytes(frame.payload)));
   return {};
 }
 

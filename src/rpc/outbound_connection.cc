@@ -78,7 +78,7 @@ void OutboundConnection::send_queued_calls() {
     PendingCall& call = unsent_calls_.pop_call();
     const Bytes request = std::move(call.request);
     stream_.send_frame({FrameType::request, call.shard, sent_calls_.add_call(call), call.verb,
-                        call.deadline - executor_.get_time()},
+                        call.deadline - executor_.get_time(), call.has_late_requests},
                        request);
     unanswered_bytes_ += request.size();
   }

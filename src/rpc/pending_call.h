@@ -24,6 +24,7 @@ class PendingCall : public boost::intrusive::list_base_hook<> {
   VerbId verb;
   Bytes request;  // Unchanged while the call is in a CallQueue.
   TimePoint deadline;
+  bool has_late_requests = false;  // Of the caller's BackgroundThrottle.
   std::optional<Result<Bytes>> result;
   Condition completed;
 

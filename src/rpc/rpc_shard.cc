@@ -20,7 +20,7 @@ RpcShard::RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
       address_{identity_.node, identity_.endpoint, index},
       tasks_(runtime.executor),
       stop_(tasks_.get_stop_token()),
-      dispatcher_(runtime.executor, stop_),
+      dispatcher_(runtime, stop_),
       dispatchers_(dispatchers),
       siblings_(siblings) {
   dispatchers->add_dispatcher(dispatcher_);
@@ -80,6 +80,7 @@ Task<> RpcShard::serve_connection(std::unique_ptr<Connection> connection, Handsh
 }
 
 void RpcShard::start_call(const ShardAddress& target, Channel channel, PendingCall& call) {
+  call.has_late_requests = runtime_.background_throttle.has_late_requests();
   if (running_local_calls_.is_closed()) {
     call.complete(make_error(ErrorCode::unavailable, "the local RPC node is closed"));
   } else if (target.node == identity_.node) {
@@ -121,10 +122,10 @@ Task<> RpcShard::run_direct_channel(DirectRoute& route) {
 
 void RpcShard::start_local_call(PendingCall& call) {
   ResultSink& sink = *this;
-  dispatchers_->submit(
-      call.shard, std::make_unique<IncomingCall>(runtime_.executor, sink, *running_local_calls_.try_enter(),
-                                                 local_calls_.add_call(call), call.verb, identity_.node,
-                                                 call.deadline, std::move(call.request)));
+  dispatchers_->submit(call.shard, std::make_unique<IncomingCall>(
+                                       runtime_.executor, sink, *running_local_calls_.try_enter(),
+                                       local_calls_.add_call(call), call.verb, identity_.node, call.deadline,
+                                       call.has_late_requests, std::move(call.request)));
 }
 
 void RpcShard::deliver_result(IncomingCall& call) {

@@ -2,6 +2,7 @@
 // network and randomness only from here, so that it also runs in the seeded simulator.
 #pragma once
 
+#include "runtime/background_throttle.h"
 #include "runtime/cluster_clock.h"
 #include "runtime/executor.h"
 #include "runtime/file_system.h"
@@ -22,6 +23,7 @@ struct Runtime {
   SyncPoints sync_points;
   ClusterClock cluster_clock{executor};
   SendPacer send_pacer{executor};
+  BackgroundThrottle background_throttle{executor};
 };
 
 }  // namespace tabletdb

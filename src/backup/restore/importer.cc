@@ -13,6 +13,24 @@ constexpr std::uint64_t shard_memory_bytes_for_each_merge = 128 * mebibyte;
 constexpr std::uint64_t max_merge_count = 8;
 constexpr Duration max_response_delay = 500ms;
 
+class ThrottledSource final : public storage::ByteSource {
+ public:
+  ThrottledSource(std::shared_ptr<storage::ByteSource> source, BackgroundThrottle& throttle,
+                  std::stop_token stop)
+      : source_(std::move(source)), throttle_(throttle), stop_(std::move(stop)) {}
+
+  Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) override {
+    CO_RETURN_IF_ERROR(co_await throttle_.wait_for_cpu(stop_));
+    co_return co_await source_->read(offset, size);
+  }
+  void report_corruption(const Error& error) override { source_->report_corruption(error); }
+
+ private:
+  std::shared_ptr<storage::ByteSource> source_;
+  BackgroundThrottle& throttle_;
+  std::stop_token stop_;
+};
+
 std::vector<ReadCommand> plan_import_reads(const ImportRequest& request) {
   const RowSelection& rows = request.rows;
   std::vector<ReadCommand> commands;
@@ -125,6 +143,7 @@ Task<Result<>> Importer::fill_replica(const ImportRequest& request, Import& impo
   const std::stop_token stop = import.stop_source.get_token();
   CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
   CO_ASSIGN_OR_RETURN(const auto slot, co_await merge_slots_.acquire(1, stop));
+  CO_RETURN_IF_ERROR(co_await context_.runtime.background_throttle.wait_for_job(BackgroundJob::import, stop));
   co_await context_.runtime.sync_points.reach("backup.import_started", stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
   ObjectReader objects(*store, co_await get_task_context(), stop);
@@ -159,7 +178,12 @@ Task<Result<>> Importer::merge_objects(const ImportRequest& request, ObjectReade
       std::erase_if(files, [&](const storage::FileInfo& file) {
         return !storage::overlaps(file, command.first_token, command.last_token);
       });
-      storage::add_file_streams(reader_, objects.open_files(files), command, storage::CachePolicy::bypass,
+      std::vector<storage::SourceFile> sources = objects.open_files(files);
+      for (storage::SourceFile& source : sources) {
+        source.contents = std::make_shared<ThrottledSource>(std::move(source.contents),
+                                                            context_.runtime.background_throttle, stop);
+      }
+      storage::add_file_streams(reader_, std::move(sources), command, storage::CachePolicy::bypass,
                                 inputs.streams);
       if (index + 1 == merges.size()) {
         inputs.streams.push_back(batch_rows->create_stream(command));

@@ -11,6 +11,9 @@ namespace {
 using topology::ReplicaLocation;
 
 constexpr Duration move_progress_interval = 200ms;
+constexpr Duration throttled_progress_interval = 2s;
+// The source does not compact, so each flush slows its reads. After this many, waiting harms requests.
+constexpr std::uint64_t max_throttled_flush_count = 4;
 // A move is aborted when its attempts have failed for this long without receiving a new byte.
 constexpr Duration move_retry_timeout = 60s;
 constexpr std::size_t forward_concurrency = 4;
@@ -84,7 +87,17 @@ Task<Result<>> IncomingMove::run_attempt() {
   if (base_ != Base::other_voter) {
     CO_RETURN_IF_ERROR(co_await run_in_class(SchedulingClass::streaming, [this] { return fetch_base(); }));
   }
+  co_await wait_for_last_round();
+  CO_RETURN_IF_ERROR(check_stop(stop_));
   co_return co_await run_last_round();
+}
+
+// The last round, the commit and the cleanup are most of the cost of a small move. The balancer replaces only
+// moves that have ended, so this paces their starts too.
+Task<> IncomingMove::wait_for_last_round() {
+  const std::stop_token stop = throttle_wait_.emplace(stop_).get_token();
+  std::ignore = co_await shard_.runtime.background_throttle.wait_for_job(BackgroundJob::move, stop);
+  throttle_wait_.reset();
 }
 
 Task<Result<>> IncomingMove::fetch_base() {
@@ -232,8 +245,8 @@ Task<Result<SnapshotInfo>> IncomingMove::begin_round(std::optional<SnapshotScope
   co_return co_await shard_.rpc.call(address, request, options);
 }
 
-Task<Result<std::uint64_t>> IncomingMove::update_source(MoveAction action, std::stop_token stop,
-                                                        Error abort_reason) {
+Task<Result<SourceProgress>> IncomingMove::update_source(MoveAction action, std::stop_token stop,
+                                                         Error abort_reason) {
   CO_ASSIGN_OR_RETURN(const ShardAddress address, shard_.get_address(source_));
   const UpdateMoveRequest request{
       key_.destination,       round_, action, transfer_.get_total_bytes(), transfer_.get_received_bytes(),
@@ -244,10 +257,15 @@ Task<Result<std::uint64_t>> IncomingMove::update_source(MoveAction action, std::
 
 Task<> IncomingMove::report_progress() {
   std::uint64_t previous_bytes = 0;
-  while (co_await sleep_for(move_progress_interval, stop_)) {
-    if (const auto written_bytes = co_await update_source(MoveAction::keep_alive, stop_)) {
-      transfer_.require_progress(min_catch_up_factor *
-                                 (*written_bytes - std::exchange(previous_bytes, *written_bytes)));
+  while (co_await sleep_for(throttle_wait_ ? throttled_progress_interval : move_progress_interval, stop_)) {
+    if (const auto source = co_await update_source(MoveAction::keep_alive, stop_)) {
+      transfer_.require_progress(
+          min_catch_up_factor *
+          (source->written_bytes - std::exchange(previous_bytes, source->written_bytes)));
+      if (throttle_wait_ && source->flush_count >= max_throttled_flush_count) {
+        shard_.runtime.sync_points.mark("replica.incoming.left_throttle");
+        throttle_wait_->request_stop();
+      }
     }
   }
 }

@@ -9,6 +9,7 @@
 #include "replica/reconciler.h"
 #include "replica/tablet_records.h"
 #include "replica/transfer/incoming_transfer.h"
+#include "runtime/stop_scope.h"
 
 namespace tabletdb::replica {
 
@@ -32,6 +33,7 @@ class IncomingMove {
   Task<Result<>> run_attempt();
   Task<Result<>> fetch_base();
   Task<Result<>> adopt_other_voter(topology::ReplicaLocation voter);
+  Task<> wait_for_last_round();
   Task<Result<>> run_last_round();
   Task<Result<>> complete_base(std::optional<RemoteSnapshot> snapshot, std::stop_token stop);
   Task<Result<>> apply_forwards(std::stop_token stop);
@@ -40,7 +42,8 @@ class IncomingMove {
 
   Task<Result<RemoteSnapshot>> open_snapshot(topology::ReplicaLocation voter, SnapshotScope scope);
   Task<Result<SnapshotInfo>> begin_round(std::optional<SnapshotScope> scope, ForwardRound round);
-  Task<Result<std::uint64_t>> update_source(MoveAction action, std::stop_token stop, Error abort_reason = {});
+  Task<Result<SourceProgress>> update_source(MoveAction action, std::stop_token stop,
+                                             Error abort_reason = {});
   Task<> report_progress();
 
   ReplicaContext shard_;
@@ -56,6 +59,7 @@ class IncomingMove {
   Base base_ = Base::none;
   ForwardRound round_ = 0;
   bool can_use_other_voters_ = true;
+  std::optional<StopScope> throttle_wait_;  // Set during wait_for_last_round().
 };
 
 }  // namespace tabletdb::replica

@@ -47,9 +47,14 @@ enum class MoveAction : std::uint8_t {
   abort,
 };
 
+struct SourceProgress {
+  std::uint64_t written_bytes = 0;  // That clients have written to the source during the move.
+  std::uint64_t flush_count = 0;    // Of the source, since the move paused its compaction.
+};
+
 struct UpdateMoveRequest {
   static constexpr std::string_view verb = "replica.update_move";
-  using Response = std::uint64_t;  // The bytes that clients have written to the source during the move.
+  using Response = SourceProgress;
 
   IncarnationId destination;
   ForwardRound round = 0;

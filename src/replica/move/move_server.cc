@@ -106,8 +106,8 @@ Task<Result<ForwardBatch>> MoveServer::handle_read_forwards(ReadForwardsRequest 
   co_return batch;
 }
 
-Task<Result<std::uint64_t>> MoveServer::handle_update(UpdateMoveRequest request,
-                                                      rpc::CallContext /*context*/) {
+Task<Result<SourceProgress>> MoveServer::handle_update(UpdateMoveRequest request,
+                                                       rpc::CallContext /*context*/) {
   const bool needs_round =
       request.action == MoveAction::request_handoff || request.action == MoveAction::confirm_handoff;
   CO_ASSIGN_OR_RETURN(
@@ -127,7 +127,9 @@ Task<Result<std::uint64_t>> MoveServer::handle_update(UpdateMoveRequest request,
     session->fail(std::move(request.abort_reason));
   }
   session->changed.notify_all();
-  co_return session->forwards.get_pushed_bytes();
+  const std::uint64_t flush_count = session->replica->get_activity().started_flush_count;
+  co_return SourceProgress{session->forwards.get_pushed_bytes(),
+                           flush_count - std::min(flush_count, session->initial_flush_count)};
 }
 
 }  // namespace tabletdb::replica

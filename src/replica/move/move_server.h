@@ -16,6 +16,7 @@ struct MoveSession {
   TimePoint last_forward_time;
   ForwardQueue forwards;
   ForwardRound round = 0;
+  std::uint64_t initial_flush_count = 0;
   bool is_confirmed = false;
   bool has_sent_major_compaction = false;
   std::optional<Error> failure;
@@ -41,7 +42,7 @@ class MoveServer {
  private:
   Task<Result<SnapshotInfo>> handle_begin_round(BeginRoundRequest request, rpc::CallContext context);
   Task<Result<ForwardBatch>> handle_read_forwards(ReadForwardsRequest request, rpc::CallContext context);
-  Task<Result<std::uint64_t>> handle_update(UpdateMoveRequest request, rpc::CallContext context);
+  Task<Result<SourceProgress>> handle_update(UpdateMoveRequest request, rpc::CallContext context);
 
   // Also restarts the idle timeout. Fails unless `round`, if it is given, is running.
   Result<std::shared_ptr<MoveSession>> find_session(IncarnationId destination,

@@ -42,6 +42,7 @@ Task<Result<>> OutgoingMove::run(std::stop_token stop) {
   report_.overlapped_backup_pin = activity.is_pinned_by_backup;
 
   replica_->set_compaction_paused(true);
+  session_->initial_flush_count = activity.started_flush_count;
 
   const std::stop_callback on_stop(
       stop, [this] { session_->fail({ErrorCode::cancelled, "the node is stopping"}); });

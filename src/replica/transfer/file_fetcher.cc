@@ -71,6 +71,7 @@ Task<Result<std::optional<ReceiveScheduler::Grant>>> FileFetcher::acquire_grant(
     overdue_bytes_ -= max_bytes;
     co_return std::nullopt;
   }
+  CO_RETURN_IF_ERROR(co_await receiver_.shard.runtime.background_throttle.wait_for_cpu(stop));
   co_return co_await receiver_.scheduler.acquire(source, priority, max_bytes, stop);
 }
 

@@ -114,6 +114,7 @@ SnapshotInfo SnapshotServer::add_snapshot(ReplicaPointer replica, storage::Repli
 Task<Result<FileExtent>> SnapshotServer::handle_read_file(ReadFileRequest request, rpc::CallContext context) {
   const TimePoint start_time = shard_.get_time();
   co_await shard_.runtime.sync_points.reach("replica.transfer.source.before_read_file", context.stop);
+  CO_RETURN_IF_ERROR(co_await shard_.runtime.background_throttle.wait_for_cpu(context.stop));
   CO_ASSIGN_OR_RETURN(
       const std::uint64_t size_bytes,
       co_await stream_limiter_.acquire(request.kind, std::min(request.size_bytes, max_transfer_read_bytes),

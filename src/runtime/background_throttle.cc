@@ -1,0 +1,159 @@
+#include "runtime/background_throttle.h"
+
+#include <algorithm>
+
+namespace tabletdb {
+
+namespace {
+
+constexpr Duration control_period = 250ms;
+// Requests are late if a quarter of those of a period take this long, which no healthy disk or link causes.
+constexpr Duration late_request_latency = 50ms;
+constexpr std::uint64_t late_fraction_divisor = 4;
+constexpr std::uint64_t min_late_request_count = 2;
+// Bridges a period without samples.
+constexpr Duration lateness_validity = 2 * control_period;
+// A request waits for a core tens of times. A shard that has a core to itself, and time to spare, stays far
+// below this mean.
+constexpr Duration max_mean_cpu_delay = 1ms;
+// The floor is reached in under a second, and left in three.
+constexpr int level_increment = 2;
+constexpr Duration level_decrement_interval = 500ms;
+
+constexpr Duration max_job_interval = 1s;
+// Rebuilds start this many times as often, because they restore redundancy.
+constexpr int rebuild_rate_factor = 4;
+// At max_level, a class may use the CPU time of requests and flushes divided by this. A share of that time,
+// unlike one of the wall time, also holds for a shard that gets a fraction of a core. Moves and
+// compactions have the highest floors, because they free space. 0 is for the classes that are never
+// throttled.
+constexpr std::array<int, scheduling_class_count> floor_divisors{0, 0, 4, 8, 16, 16};
+// A shard with few requests is credited as if they took the wall time divided by this.
+constexpr int min_load_divisor = 10;
+constexpr Duration max_cpu_credit = 5ms;
+constexpr Duration max_cpu_debt = 50ms;
+constexpr Duration credit_check_interval = 20ms;
+// Far below the timeouts of the calls that wait.
+constexpr Duration max_cpu_wait = 1s;
+
+}  // namespace
+
+BackgroundThrottle::BackgroundThrottle(Executor& executor)
+    : executor_(executor),
+      level_change_time_(executor.get_time()),
+      period_start_time_(level_change_time_),
+      credit_time_(level_change_time_) {}
+
+void BackgroundThrottle::record_request(Duration latency) {
+  ++requests_.total_count;
+  requests_.late_count += latency >= late_request_latency ? 1 : 0;
+  update_level();
+}
+
+void BackgroundThrottle::record_call(bool has_caller_late_requests) {
+  ++calls_.total_count;
+  calls_.late_count += has_caller_late_requests ? 1 : 0;
+  update_level();
+}
+
+int BackgroundThrottle::get_level() {
+  update_level();
+  return level_;
+}
+
+Duration BackgroundThrottle::get_job_interval() {
+  return get_level() == 0 ? Duration() : max_job_interval / (1 << (max_level - level_));
+}
+
+void BackgroundThrottle::update_level() {
+  const TimePoint now = executor_.get_time();
+  if (now < period_start_time_ + control_period) {
+    return;
+  }
+  const auto take_lateness = [](SampleCounts& counts, std::uint64_t min_late_count) {
+    const auto [total_count, late_count] = std::exchange(counts, {});
+    return late_count >= std::max(min_late_count, total_count / late_fraction_divisor);
+  };
+  if (take_lateness(requests_, min_late_request_count)) {
+    late_requests_end_time_ = now + lateness_validity;
+  }
+  if (take_lateness(calls_, 1)) {
+    late_callers_end_time_ = now + lateness_validity;
+  }
+  const CpuUsage& usage = executor_.get_cpu_usage();
+  const bool is_short_of_cpu =
+      usage.total_delay - period_start_usage_.total_delay >
+      max_mean_cpu_delay * (usage.delay_sample_count - period_start_usage_.delay_sample_count);
+  period_start_time_ = now;
+  period_start_usage_ = usage;
+
+  update_credits();
+  if (is_short_of_cpu && now < std::max(late_requests_end_time_, late_callers_end_time_)) {
+    level_ = std::min(level_ + level_increment, max_level);
+    level_change_time_ = now;
+  } else if (const auto step_count = (now - level_change_time_) / level_decrement_interval; step_count > 0) {
+    level_ -= static_cast<int>(std::min<std::int64_t>(step_count, level_));
+    level_change_time_ = now;
+  }
+}
+
+void BackgroundThrottle::update_credits() {
+  const CpuUsage& usage = executor_.get_cpu_usage();
+  const auto get_used_time = [&](std::size_t index) {
+    return usage.busy_times[index] - credited_usage_.busy_times[index];
+  };
+  const TimePoint now = executor_.get_time();
+  const Duration load_time = std::max(get_used_time(std::to_underlying(SchedulingClass::foreground)) +
+                                          get_used_time(std::to_underlying(SchedulingClass::flush)),
+                                      (now - credit_time_) / min_load_divisor);
+  for (std::size_t index = 0; index < scheduling_class_count; ++index) {
+    Duration& credit = accounts_[index].credit;
+    if (level_ == 0 || floor_divisors[index] == 0) {
+      credit = max_cpu_credit;
+    } else {
+      const Duration earned_time = load_time * (1 << (max_level - level_)) / floor_divisors[index];
+      credit = std::clamp(credit + earned_time - get_used_time(index), -max_cpu_debt, max_cpu_credit);
+    }
+  }
+  credit_time_ = now;
+  credited_usage_ = usage;
+}
+
+Task<Result<>> BackgroundThrottle::wait_for_cpu(std::stop_token stop) {
+  if (get_level() == 0) {
+    co_return check_stop(stop);
+  }
+  const TaskContext context = co_await get_task_context();
+  CpuAccount& account = accounts_[std::to_underlying(context.scheduling_class)];
+  const TimePoint deadline = executor_.get_deadline(max_cpu_wait);
+  const auto permit = co_await account.head.acquire(1, stop, deadline);
+  while (permit && executor_.get_time() < deadline && !stop.stop_requested()) {
+    update_level();
+    update_credits();
+    if (account.credit > Duration()) {
+      break;
+    }
+    co_await sleep_until(std::min(executor_.get_deadline(credit_check_interval), deadline), stop);
+  }
+  co_return check_stop(stop);
+}
+
+Task<Result<>> BackgroundThrottle::wait_for_job(BackgroundJob job, std::stop_token stop) {
+  JobQueue& queue = job_queues_[std::to_underlying(job)];
+  if (get_level() == 0) {
+    co_return check_stop(stop);
+  }
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await queue.head.acquire(1, stop));
+  const auto get_due_time = [&] {
+    return queue.start_time +
+           (get_job_interval() / (job == BackgroundJob::rebuild ? rebuild_rate_factor : 1));
+  };
+  while (executor_.get_time() < get_due_time()) {
+    co_await sleep_until(get_due_time(), stop);
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
+  queue.start_time = executor_.get_time();
+  co_return {};
+}
+
+}  // namespace tabletdb

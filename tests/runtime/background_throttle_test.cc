@@ -1,0 +1,145 @@
+#include "runtime/background_throttle.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/run_on.h"
+#include "runtime/task_group.h"
+#include "simulation/simulation.h"
+
+namespace tabletdb {
+namespace {
+
+// One shard, whose simulated core other tasks can saturate.
+class BackgroundThrottleTest : public testing::Test {
+ protected:
+  static constexpr Duration step_duration = 100us;
+
+  BackgroundThrottleTest() { simulation.set_step_duration(step_duration); }
+  ~BackgroundThrottleTest() override {
+    simulation.run(runtime.executor, [this] { return tasks.close(); });
+    simulation.run(simulation.get_executor(), [this] { return neighbor_tasks.close(); });
+  }
+
+  // Each request takes ten steps, and is reported with request_latency.
+  void start_requests() {
+    tasks.spawn([this]() -> Task<> {
+      while (co_await sleep_for(5ms, tasks.get_stop_token())) {
+        for (int step = 1; step < 10; ++step) {
+          co_await yield();
+        }
+        throttle.record_request(request_latency);
+      }
+    });
+  }
+
+  // Other processes then take about 90% of the core.
+  void start_neighbors() {
+    for (Runtime* neighbor : simulation.start_process("127.0.0.2", 10).get_runtimes()) {
+      neighbor_tasks.spawn(run_on(neighbor->executor, [this]() -> Task<> {
+        while (!neighbor_tasks.get_stop_token().stop_requested()) {
+          co_await yield();
+        }
+      }));
+    }
+  }
+
+  Task<> run_background_work() {
+    while (co_await throttle.wait_for_cpu(tasks.get_stop_token())) {
+      co_await yield();
+    }
+  }
+
+  // The fraction of the next 20 s for which the class runs.
+  double measure_cpu_share(SchedulingClass scheduling_class) {
+    const Duration& busy_time =
+        runtime.executor.get_cpu_usage().busy_times[std::to_underlying(scheduling_class)];
+    const Duration initial_busy_time = busy_time;
+    simulation.run_for(20s);
+    return (busy_time - initial_busy_time) / 20.0s;
+  }
+
+  simulation::Simulation simulation{1};
+  Runtime& runtime = simulation.start_process("127.0.0.1").get_runtime();
+  BackgroundThrottle& throttle = runtime.background_throttle;
+  TaskGroup tasks{runtime.executor};
+  TaskGroup neighbor_tasks{simulation.get_executor()};
+  Duration request_latency = 200ms;
+};
+
+TEST_F(BackgroundThrottleTest, IsInactiveWhileLateRequestsDoNotWaitForTheCpu) {
+  start_requests();
+  simulation.run_for(5s);
+  EXPECT_TRUE(throttle.has_late_requests());
+  EXPECT_EQ(throttle.get_level(), 0);
+}
+
+TEST_F(BackgroundThrottleTest, IsInactiveWhileRequestsAreOnTimeOnABusyCore) {
+  request_latency = 20ms;
+  start_requests();
+  start_neighbors();
+  simulation.run_for(5s);
+  EXPECT_FALSE(throttle.has_late_requests());
+  EXPECT_EQ(throttle.get_level(), 0);
+}
+
+TEST_F(BackgroundThrottleTest, ReachesTheFloorAndRecovers) {
+  start_requests();
+  start_neighbors();
+  simulation.run_for(2s);
+  EXPECT_EQ(throttle.get_level(), BackgroundThrottle::max_level);
+  request_latency = 1ms;
+  simulation.run_for(5s);
+  EXPECT_EQ(throttle.get_level(), 0);
+}
+
+TEST_F(BackgroundThrottleTest, FollowsItsCallersWithoutReportingTheirLatenessAsItsOwn) {
+  start_neighbors();
+  tasks.spawn([this]() -> Task<> {
+    while (co_await sleep_for(5ms, tasks.get_stop_token())) {
+      throttle.record_call(true);
+    }
+  });
+  simulation.run_for(2s);
+  EXPECT_EQ(throttle.get_level(), BackgroundThrottle::max_level);
+  EXPECT_FALSE(throttle.has_late_requests());
+}
+
+TEST_F(BackgroundThrottleTest, KeepsTheFloorOfEachClass) {
+  start_requests();
+  start_neighbors();
+  tasks.spawn(run_background_work(), SchedulingClass::streaming);
+  // Work that does not wait, like an urgent compaction, must not use up the share of moves.
+  const auto run_urgent_work = [this]() -> Task<> {
+    while (!tasks.get_stop_token().stop_requested()) {
+      co_await yield();
+    }
+  };
+  tasks.spawn(run_urgent_work(), SchedulingClass::compaction);
+  simulation.run_for(2s);
+  // A quarter of the minimum load, which is a tenth of the time.
+  EXPECT_NEAR(measure_cpu_share(SchedulingClass::streaming), 0.025, 0.003);
+  EXPECT_GT(measure_cpu_share(SchedulingClass::compaction), 0.02);
+}
+
+TEST_F(BackgroundThrottleTest, StartsOneMoveAndFourRebuildsPerSecondAtTheFloor) {
+  start_requests();
+  start_neighbors();
+  simulation.run_for(2s);
+  std::map<BackgroundJob, int> started_counts;
+  for (int index = 0; index < 50; ++index) {
+    tasks.spawn([&, job = index < 20 ? BackgroundJob::move : BackgroundJob::rebuild]() -> Task<> {
+      if (co_await throttle.wait_for_job(job, tasks.get_stop_token())) {
+        ++started_counts[job];
+      }
+    });
+  }
+  simulation.run_for(4900ms);
+  EXPECT_EQ(started_counts[BackgroundJob::move], 5);
+  EXPECT_EQ(started_counts[BackgroundJob::rebuild], 20);
+  // The waiting jobs are cancelled at once.
+  simulation.run(runtime.executor, [this] { return tasks.close(); }, 500ms);
+  EXPECT_EQ(started_counts[BackgroundJob::move], 5);
+}
+
+}  // namespace
+}  // namespace tabletdb
