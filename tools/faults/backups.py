@@ -14,6 +14,7 @@ from tools.local_cluster import LocalCluster, open_driver_session
 RESTORE_NODE_COUNT = 4
 # The later backups of a location are incremental. Then it is deleted, which bounds the store's size.
 BACKUPS_PER_LOCATION = 2
+RETRY_DELAY_SECONDS = 1
 END_STATES = ("complete", "failed", "cancelled")
 
 
@@ -33,9 +34,19 @@ class BackupChecker:
         self._environment = environment
         self._bulk_data = bulk_data
         self._backup_count = 0
+        self._stop_requested = threading.Event()
         self.backup_lock = threading.Lock()
 
     def check_next_backup(self) -> None:
+        """A fault can fail the command or the job. The attempt is then repeated until request_stop()."""
+        while not self._try_check_backup() and not self._stop_requested.wait(RETRY_DELAY_SECONDS):
+            pass
+
+    def request_stop(self) -> None:
+        self._stop_requested.set()
+
+    def _try_check_backup(self) -> bool:
+        """Returns true if the backup has completed, and so was restored."""
         environment = self._environment
         prefix = f"location{self._backup_count // BACKUPS_PER_LOCATION}"
         location = environment.store.get_location(prefix)
@@ -46,7 +57,7 @@ class BackupChecker:
             # A command that failed can have started a job too.
             jobs = self._wait_for_jobs()
         if created is None:
-            return
+            return False
         job = next(job for job in jobs if job["id"] == created["id"])
         environment.print_event(f"backup {job['id']} is {job['state']} {job['message']}")
         if job["state"] == "complete":
@@ -56,6 +67,7 @@ class BackupChecker:
         self._backup_count += 1
         if self._backup_count % BACKUPS_PER_LOCATION == 0:
             shutil.rmtree(environment.store.bucket_directory / prefix, ignore_errors=True)
+        return bool(job["state"] == "complete")
 
     def _wait_for_jobs(self) -> list[dict[str, Any]]:
         jobs: list[dict[str, Any]] = []

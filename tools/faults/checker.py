@@ -59,13 +59,15 @@ def check_history(directory: Path) -> Verdict:
 
 
 def format_verdict(verdict: Verdict) -> str:
-    lines = [f"{count:>12,} {name}" for name, count in sorted(verdict.counts.items())]
+    """Returns PASS or FAIL, the first violations of each kind, and after an empty line the counts."""
+    lines = []
     kind_counts: Counter[str] = Counter()
     for violation in sorted(verdict.violations, key=lambda violation: violation.start_time):
         kind_counts[violation.kind] += 1
         if kind_counts[violation.kind] <= PRINTED_VIOLATIONS_PER_KIND:
             lines.append(f"{violation.start_time:.3f} {violation.kind}: {violation.message}")
-    return "\n".join([*lines, f"FAIL: {dict(kind_counts)}" if kind_counts else "PASS"])
+    count_lines = [f"{count:>12,} {name}" for name, count in sorted(verdict.counts.items())]
+    return "\n".join([f"FAIL: {dict(kind_counts)}" if kind_counts else "PASS", *lines, "", *count_lines])
 
 
 def report_verdict(output_directory: Path) -> int:

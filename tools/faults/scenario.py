@@ -90,6 +90,7 @@ class Scenario:
                 for thread in (watcher, *threads):
                     thread.raise_if_failed()
             environment.print_event("the faults have ended")
+            backup_checker.request_stop()
             for thread in threads:
                 thread.request_stop()
             self._set_throttles(is_enabled=False)
