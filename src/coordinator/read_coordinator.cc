@@ -315,7 +315,9 @@ Task<Result<>> ReadCoordinator::collect_all_responses(const std::shared_ptr<Roun
 }
 
 Duration ReadCoordinator::get_hedge_delay() const {
-  return std::clamp(4 * average_latency_, min_hedge_delay, max_hedge_delay);
+  // When the CPU is short, nearly every read would be hedged, which adds half to the load of the replicas.
+  return std::max(std::clamp(4 * average_latency_, min_hedge_delay, max_hedge_delay),
+                  context_.runtime.background_throttle.get_job_interval() / 2);
 }
 
 Task<Result<topology::PackedReadResponse>> ReadCoordinator::send_read(const topology::TabletRecord& tablet,

@@ -44,7 +44,8 @@ std::optional<std::size_t> ReplicaRanking::take_probe_slot(const topology::Table
     const topology::ReplicaLocation& replica = tablet.replicas[slots[index]];
     if (get_latency(replica) > get_latency(tablet.replicas[slots[used_count - 1]]) * 3 / 2 &&
         now >= get_state(replica).next_probe_time && context_.is_responsive(replica)) {
-      get_state(replica).next_probe_time = now + latency_probe_interval;
+      get_state(replica).next_probe_time =
+          now + std::max(latency_probe_interval, context_.runtime.background_throttle.get_job_interval());
       return slots[index];
     }
   }

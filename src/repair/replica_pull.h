@@ -19,7 +19,7 @@ struct PullPageRequest {
   DirtyRange range;
   std::optional<ReadPosition> resume_after;
   topology::WriteOrigin origin = topology::WriteOrigin::repair;
-  SchedulingClass scheduling_class = SchedulingClass::streaming;
+  SchedulingClass scheduling_class = SchedulingClass::catch_up;
   std::vector<FileId> copied_files;  // See replica::PullOptions.
 };
 

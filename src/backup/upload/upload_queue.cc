@@ -340,6 +340,10 @@ Task<Result<Bytes>> UploadQueue::read_chunk(Upload& upload) {
                rate == 0 ? max_chunk_bytes
                          : std::clamp(rate / throttled_chunks_per_second, min_chunk_bytes, max_chunk_bytes));
   activity_time_ = context_.get_time();
+  if (!is_freeing_space()) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.runtime.background_throttle.wait_for_cpu(upload.stop_source.get_token()));
+  }
   CO_RETURN_IF_ERROR(co_await acquire_bandwidth(upload, size));
   (*store_)->set_max_send_rate(resources_.node_bytes_per_second * send_rate_factor);
   if (rate != 0 && !std::exchange(is_accumulating_credit_, true)) {

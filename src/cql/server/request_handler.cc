@@ -24,10 +24,11 @@ constexpr Duration min_logged_query_duration = 1s;
 // An error that the statement itself causes is not a failure.
 void record_request(const ShardContext& shard, LatencyHistogram& histogram, TimePoint start_time,
                     const CqlResult<Response>& response) {
-  histogram.record_request(shard.services.runtime.executor.get_time() - start_time,
-                           !response && response.error().code < CqlErrorCode::syntax &&
-                               response.error().code != CqlErrorCode::protocol &&
-                               response.error().code != CqlErrorCode::function_failure);
+  const Duration latency = shard.services.runtime.executor.get_time() - start_time;
+  shard.services.runtime.background_throttle.record_request(latency);
+  histogram.record_request(latency, !response && response.error().code < CqlErrorCode::syntax &&
+                                        response.error().code != CqlErrorCode::protocol &&
+                                        response.error().code != CqlErrorCode::function_failure);
 }
 
 QueryOptions* find_options(Request& request) {

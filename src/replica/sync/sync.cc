@@ -117,7 +117,7 @@ Task<Result<FetchedItems>> fetch_page_items(rpc::RpcService& rpc, const PullOpti
 
 Task<Result<>> pull_page(Runtime& runtime, rpc::RpcService& rpc, const PullOptions& options,
                          const PullDestination& destination, PullProgress& progress) {
-  CO_RETURN_IF_ERROR(check_stop(options.stop));
+  CO_RETURN_IF_ERROR(co_await runtime.background_throttle.wait_for_cpu(options.stop));
   SummarizePageRequest request{
       .target = options.target,
       .command = {.table = options.table,

@@ -15,6 +15,7 @@ constexpr std::uint64_t shard_memory_bytes_per_page = 64 * mebibyte;
 SyncSource::SyncSource(Runtime& runtime, rpc::RpcService& rpc, ReplicaService& replicas,
                        std::uint64_t shard_memory_bytes)
     : clock_(runtime.executor),
+      throttle_(runtime.background_throttle),
       replicas_(replicas),
       page_permits_(std::max<std::uint64_t>(shard_memory_bytes / shard_memory_bytes_per_page, 2)),
       last_page_id_(runtime.random() / 2) {
@@ -41,6 +42,7 @@ Task<Result<Semaphore::Permit>> SyncSource::acquire_permit(const rpc::CallContex
 }
 
 Task<Result<PageSummary>> SyncSource::summarize_page(SummarizePageRequest request, rpc::CallContext context) {
+  CO_RETURN_IF_ERROR(co_await throttle_.wait_for_cpu(context.stop));
   CO_ASSIGN_OR_RETURN(Semaphore::Permit permit, co_await acquire_permit(context));
   CO_ASSIGN_OR_RETURN(const auto read_permit,
                       co_await read_mutex_.acquire(1, context.stop, context.deadline));

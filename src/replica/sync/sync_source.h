@@ -27,6 +27,7 @@ class SyncSource {
   Task<Result<Semaphore::Permit>> acquire_permit(const rpc::CallContext& context);
 
   const Clock& clock_;
+  BackgroundThrottle& throttle_;
   ReplicaService& replicas_;
   // While it reads, a page holds a block of every file, which can be many times its own size.
   Semaphore read_mutex_{1};

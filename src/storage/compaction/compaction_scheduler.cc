@@ -210,6 +210,10 @@ Task<> CompactionScheduler::obey_revocations() {
 
 Task<Result<>> CompactionScheduler::throttle(const CompactionPlan& plan, std::uint64_t byte_count,
                                              std::stop_token stop) {
+  // A move can wait for a split, and a write for the space that an urgent job frees.
+  if (!plan.is_urgent && plan.kind != CompactionKind::split) {
+    CO_RETURN_IF_ERROR(co_await shard_.runtime.background_throttle.wait_for_cpu(stop));
+  }
   for (std::uint64_t offset = 0; offset < byte_count; offset += throttle_quantum_bytes) {
     if (plan.is_urgent) {
       shard_.budget.record_recovery_progress(shard_.runtime.executor.get_time());

@@ -1,0 +1,158 @@
+// A scale-out with hundreds of small moves, on nodes that share one core with each other.
+#include <gtest/gtest.h>
+
+#include "tests/support/cql_frames.h"
+#include "tests/support/simulated_cluster.h"
+
+namespace tabletdb::replica {
+namespace {
+
+// Writes at a fixed rate over one CQL connection, and measures latency from the intended send time.
+class FixedRateWriter {
+ public:
+  explicit FixedRateWriter(Runtime& runtime) : runtime_(runtime) {}
+
+  Task<> run(Endpoint endpoint, Duration interval, std::stop_token stop) {
+    const auto socket = test::require(co_await runtime_.transport.connect(endpoint, no_deadline, {}));
+    test::require(co_await socket->write(
+        cql::encode_request_frame(0, cql::Opcode::startup, cql::encode_startup_body())));
+    TaskGroup reader(runtime_.executor);
+    reader.spawn(read_responses(*socket));
+    TimePoint send_time = runtime_.executor.get_time();
+    for (cql::StreamId stream = 1; co_await sleep_until(send_time += interval, stop); ++stream) {
+      const Bytes body =
+          cql::encode_long_string(
+              fmt::format("INSERT INTO test_rf3.rows (key, position, value) VALUES ({}, 1, 0x00)", stream)) +
+          cql::encode_parameters();
+      send_times_[stream] = send_time;
+      test::require(co_await socket->write(cql::encode_request_frame(stream, cql::Opcode::query, body)));
+    }
+    while (!send_times_.empty()) {
+      co_await sleep_for(10ms);
+    }
+    socket->shut_down();
+    co_await reader.join();
+  }
+
+  std::vector<Duration> latencies;
+  std::size_t failure_count = 0;
+
+ private:
+  Task<> read_responses(Connection& socket) {
+    Bytes input;
+    Bytes buffer(4 * kibibyte, '\0');
+    while (const auto size = co_await socket.read_some(buffer)) {
+      input.append(buffer, 0, *size);
+      for (auto header = cql::decode_frame_header(input);
+           header && input.size() >= cql::frame_header_bytes + header->body_bytes;
+           header = cql::decode_frame_header(input)) {
+        failure_count += header->opcode == cql::Opcode::error ? 1 : 0;
+        if (const auto sent = send_times_.extract(header->stream)) {
+          latencies.push_back(runtime_.executor.get_time() - sent.mapped());
+        }
+        input.erase(0, cql::frame_header_bytes + header->body_bytes);
+      }
+    }
+  }
+
+  Runtime& runtime_;
+  std::map<cql::StreamId, TimePoint> send_times_;
+};
+
+// Without the throttle, the 90th percentile is about a second.
+TEST(CpuShortage, ScaleOutYieldsToLateWritesAndMakesProgress) {
+  constexpr std::size_t initial_node_count = 3;
+  test::SimulatedCluster cluster({.node_count = initial_node_count});
+  simulation::Simulation& simulation = cluster.get_simulation();
+  const TableSchema schema = cluster.create_table("rows", 3, 256);
+  test::RowMap rows;
+  for (std::int64_t key = 0; key < 2000; ++key) {
+    rows[{key, 0}] = Bytes(4000, 'v');
+  }
+  cluster.write_rows(schema, rows);
+  cluster.add_node();
+  cluster.add_node();
+
+  simulation.set_step_duration(50us);
+  Runtime& client = simulation.start_process("127.2.0.1").get_runtime();
+  TaskGroup tasks(client.executor);
+  std::vector<FixedRateWriter> writers(initial_node_count, FixedRateWriter(client));
+  for (std::size_t index = 0; index < writers.size(); ++index) {
+    const Endpoint endpoint{test::SimulatedCluster::get_host(index), server::NodeOptions().cql_port};
+    tasks.spawn(writers[index].run(endpoint, 40ms, tasks.get_stop_token()));
+  }
+  simulation.run_for(2s);
+  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_balancer_paused = false; });
+  simulation.run_for(20s);
+  simulation.run(client.executor, [&] { return tasks.close(); });
+  simulation.set_step_duration({});
+
+  std::vector<Duration> latencies;
+  for (const FixedRateWriter& writer : writers) {
+    latencies.append_range(writer.latencies);
+    EXPECT_EQ(writer.failure_count, 0);
+  }
+  std::ranges::sort(latencies);
+  ASSERT_GT(latencies.size(), 1500);
+  EXPECT_LT(latencies[latencies.size() * 9 / 10] / 1ms, 500);
+  std::size_t moved_count = 0;
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(schema.id)) {
+    moved_count += std::ranges::count_if(tablet.replicas, [&](const topology::ReplicaLocation& replica) {
+      return cluster.get_node_index(replica.node) >= initial_node_count;
+    });
+  }
+  EXPECT_GE(moved_count, 60);  // The floor is one move per second for each of four shards.
+  EXPECT_TRUE(cluster.run_until_settled());
+}
+
+// Keeps a shard's throttle at its floor, given a step duration at which its timers are late.
+Task<> report_late_requests(Runtime& runtime, std::stop_token stop) {
+  while (co_await sleep_for(50ms, stop)) {
+    runtime.background_throttle.record_request(1s);
+  }
+}
+
+TEST(CpuShortage, MoveLeavesTheQueueWhenItsSourceAccumulatesFiles) {
+  test::SimulatedCluster cluster({.node_count = 2, .shard_count = 1});
+  simulation::Simulation& simulation = cluster.get_simulation();
+  const TableSchema schema = cluster.create_table("rows", 1, 1);
+  const topology::TabletRecord tablet = cluster.list_tablets(schema.id).front();
+  server::Shard& source = cluster.get_shard(tablet.replicas[0]);
+  const std::size_t destination_index = 1 - cluster.get_node_index(tablet.replicas[0].node);
+  Runtime& destination = cluster.get_shard(destination_index).runtime;
+  BackgroundThrottle& throttle = destination.background_throttle;
+
+  simulation.set_step_duration(500us);
+  TaskGroup tasks(destination.executor);
+  tasks.spawn(report_late_requests(destination, tasks.get_stop_token()));
+  // Takes the rest of the core.
+  tasks.spawn([&]() -> Task<> {
+    while (!tasks.get_stop_token().stop_requested()) {
+      co_await yield();
+    }
+  });
+  ASSERT_TRUE(simulation.run_until([&] { return throttle.get_level() == BackgroundThrottle::max_level; }));
+  for (int index = 0; index < 300; ++index) {
+    tasks.spawn([&]() -> Task<> {
+      std::ignore = co_await throttle.wait_for_job(BackgroundJob::move, tasks.get_stop_token());
+    });
+  }
+  cluster.begin_move(schema.id, tablet.range, 0, destination_index);
+  simulation.run_for(10s);
+  EXPECT_TRUE(cluster.list_tablets(schema.id).front().move);
+
+  const auto replica =
+      source.storage->find_replica(tablet.replicas[0].incarnation, tablet.range.get_first_token());
+  for (std::int64_t key = 0; key < 4; ++key) {
+    cluster.write_rows(schema, {{{key, 0}, "value"}});
+    test::require(cluster.run_on_shard(source, [&](server::Shard&) { return replica->flush({}); }));
+  }
+  simulation.run_for(10s);
+  EXPECT_EQ(cluster.get_node_index(cluster.list_tablets(schema.id).front().replicas[0].node),
+            destination_index);
+  simulation.run(destination.executor, [&] { return tasks.close(); });
+  simulation.set_step_duration({});
+}
+
+}  // namespace
+}  // namespace tabletdb::replica
