@@ -1,0 +1,63 @@
+# Background work backs off when requests are late
+
+**Problem.** CI refused a submission because the short fault run failed under ASan with 347 `failed_request`. On four cores, which it saturates, f53864a failed 16 of 40 runs.
+On the slower Xeon VM of this work, 5dcc646 failed 9 of 9 on four cores: six in the fill ("no flush freed space"), and the others with `backup_failed`, one of them also with `failed_request`.
+
+## Diagnosis
+
+A temporary patch logged each shard's CPU time by scheduling class every second, and `perf` sampled the whole run. Figures are CPU milliseconds per second, summed over all shards.
+
+| Phase | Cores | Foreground | Flush | Streaming | Compaction | Backup | Catch-up | Seen |
+|---|---|---|---|---|---|---|---|---|
+| Fill | 4 | 1,650 | 770 | 55 | 550-850 | | | Writes wait 5 s for log space; handoffs take 1 to 2 s |
+| First moves | 6 | 2,000 | 250 | 450 | 20 | 600 | 200 | 170 moves in flight, 13 to 30 commits/s, p99 of 2 to 4 s |
+| Restore in the second cluster | 6 | 2,050 | 85 | 400 | 80 | | | No idle time, p99 of 10 to 14 s, 311 violations |
+
+There was no stall: the longest iteration of an event loop took 0.2 s. Three causes remained.
+
+1. **Weights divide only the time that a shard has.** A shard whose requests wait for other shards gives the rest to background work, and so takes the core from those shards. In the fill,
+   compaction had 35 to 50% of the foreground's time, although its weight is 20%.
+2. **Most of a small move's cost is foreground work, much of it on other nodes:** the watch, the saved records, keep-alive calls, the next plan. No weight limits that.
+3. **Speculative reads amplify the overload.** In the restore phase there were almost no moves. The failed reads waited at the replicas of the hottest partitions, which had 30% of a core and
+   no idle time. The hedge delay is at most 50 ms, so then every read goes to three replicas, and every coordinator also probes the slowest one ten times a second. This is read from the code; its share was not measured alone.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Signal | Request latency alone | Rejected, not built: large scans or a long path would keep a scale-out at the floor for good |
+| | The wait for the CPU alone | Rejected, not built: it would slow the demo on a busy machine whose requests are on time |
+| | Both | Chosen |
+| The wait for the CPU | `/proc/thread-self/schedstat` | Misses a hypervisor's steal time and `SIGSTOP` |
+| | Timer lateness plus the foreground backlog | Chosen. Heartbeats supply the samples, so it needs no timer or system call, and changes no simulated history |
+| Shards without clients | A flag in each request frame | Chosen. A shard counts the fraction of flagged calls, so one late coordinator among 1,000 slows nobody. The flag is not passed on |
+| Where work waits | In the run queue, by class | Rejected: handoffs use the bulk channel, whose tasks are in the streaming class, so held requests would wait for the throttle |
+| | Where the operator's limits already wait | Chosen. Those points can be cancelled and hold up no request |
+| The floor | A share of the wall time | Rejected: a tenth for each of 16 shards is 40% of four cores |
+| | A share of the foreground's time, for each class | Chosen. One account for all classes would let urgent compactions starve moves |
+
+A move waits before its last round, not before its start, because the balancer starts 48 small moves for each shard before any request is late. But the source cannot compact
+meanwhile, and a hot tablet flushes every second. So a move leaves the queue after four flushes.
+
+## A wrong first version
+
+It gave streaming 1/8, started one rebuild per second, and left repair in the streaming class. Both of its runs passed, but rebuilding 187 replicas took 256 and 290 s, against the harness's limit of 300.
+Repair of the hot tablets kept the streaming class in debt, so each step of a rebuild waited for the full second. With repair in the `catch_up` class, 1/4 for streaming (its weight, so a saturated
+core of its own loses nothing) and four rebuilds per second, it took 69 s. The three changes were not measured separately.
+
+## Simulator
+
+`CpuShortage.ScaleOutYieldsToLateWritesAndMakesProgress`: three nodes grow to five, on one simulated core with 50 µs for each step, at 75 writes/s. Seeds 1 to 4, with the first version:
+
+| | Write p90, ms | Moves in 20 s |
+|---|---|---|
+| Throttle disabled | 1,138-1,212 | 302-306 (all) |
+| Enabled | 188-285 | 185-205 |
+
+With 70 µs and 200 writes/s, 36 writes failed without the throttle and none with it. At 100 µs writes fail even with it, probably because timers and writes alone saturate the core.
+
+## Not done
+
+- A slow disk or link does not raise the level. Their schedulers can add their own wait as a second kind of shortage.
+- A cluster without late requests does not yield to another one on the same machine, such as the fault run's restored cluster.
+- The level is in no metric or status output.
