@@ -149,7 +149,9 @@ def main() -> int:
     try:
         cluster = LocalCluster(directory / "cluster").start(NODE_COUNT, shard_count=1, is_secure=True)
         run_changes(cluster, arguments.fault_count, arguments.seed)
-    except Exception:
+    except Exception as error:
+        frame = traceback.extract_tb(error.__traceback__)[-1]
+        print(f"FAIL: {error!r}\n{frame.filename}:{frame.lineno}: {frame.line}", flush=True)
         traceback.print_exc()
         os._exit(1)  # Does not wait for the clients' threads. The kernel ends every other process.
     return 0

@@ -1,6 +1,7 @@
 """Checks a recorded history: python -m tools.faults.checker OUTPUT_DIRECTORY."""
 
 import argparse
+import math
 import sys
 from collections import Counter
 from dataclasses import dataclass, field
@@ -62,7 +63,8 @@ def format_verdict(verdict: Verdict) -> str:
     """Returns PASS or FAIL, the first violations of each kind, and after an empty line the counts."""
     lines = []
     kind_counts: Counter[str] = Counter()
-    for violation in sorted(verdict.violations, key=lambda violation: violation.start_time):
+    # A violation without a time follows from an earlier one.
+    for violation in sorted(verdict.violations, key=lambda violation: violation.start_time or math.inf):
         kind_counts[violation.kind] += 1
         if kind_counts[violation.kind] <= PRINTED_VIOLATIONS_PER_KIND:
             lines.append(f"{violation.start_time:.3f} {violation.kind}: {violation.message}")
