@@ -9,6 +9,12 @@
 namespace tabletdb {
 namespace {
 
+Task<> run_urgent_work(std::stop_token stop) {
+  while (!stop.stop_requested()) {
+    co_await yield();
+  }
+}
+
 // One shard, whose simulated core other tasks can saturate.
 class BackgroundThrottleTest : public testing::Test {
  protected:
@@ -109,12 +115,7 @@ TEST_F(BackgroundThrottleTest, KeepsTheFloorOfEachClass) {
   start_neighbors();
   tasks.spawn(run_background_work(), SchedulingClass::streaming);
   // Work that does not wait, like an urgent compaction, must not use up the share of moves.
-  const auto run_urgent_work = [this]() -> Task<> {
-    while (!tasks.get_stop_token().stop_requested()) {
-      co_await yield();
-    }
-  };
-  tasks.spawn(run_urgent_work(), SchedulingClass::compaction);
+  tasks.spawn(run_urgent_work(tasks.get_stop_token()), SchedulingClass::compaction);
   simulation.run_for(2s);
   // A quarter of the minimum load, which is a tenth of the time.
   EXPECT_NEAR(measure_cpu_share(SchedulingClass::streaming), 0.025, 0.003);
