@@ -7,7 +7,7 @@ from tests.integration.test_stored_formats import assert_contents, directory  # 
 from tools.local_cluster import LocalCluster, wait_until
 
 
-@pytest.mark.parametrize("directory", [1], indirect=True)
+@pytest.mark.parametrize("format_version", [1])
 def test_files_of_version_1_are_rewritten_without_a_command(directory):  # noqa: F811
     stored_files = list((directory / "cluster").rglob("*.sst"))
     assert stored_files
