@@ -17,6 +17,7 @@ struct BackupService::Parts {
   BackupContext context;
   PinReceiver pin_receiver{context};
   Uploader uploader{context, pin_receiver};
+  MemtableUploader memtable_uploader{context, uploader};
   ObjectVerifier object_verifier{context, uploader};
   Importer importer{context};
   std::optional<JobScheduler> scheduler;
@@ -33,7 +34,8 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
                                                  std::move(stores), JobStore(runtime, catalog.get_store())});
   const auto context = std::ref(parts_->context);
   // In the foreground class of a saturated shard, each step would wait behind all queued requests.
-  rpc.register_handler<CaptureRequest>(std::bind_front(capture_replica, context), SchedulingClass::flush);
+  rpc.register_handler<CaptureRequest>(
+      std::bind_front(capture_replica, context, std::ref(parts_->memtable_uploader)), SchedulingClass::flush);
   rpc.register_handler<RetainBatchesRequest>(std::bind_front(retain_batches, context));
   rpc.register_handler<OverwriteScanRequest>(std::bind_front(scan_for_overwrites, context));
   rpc.register_handler<UploadProgressRequest>(std::bind_front(&Uploader::get_progress, &parts_->uploader));

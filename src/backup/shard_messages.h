@@ -26,6 +26,8 @@ struct CaptureResponse {
   std::optional<topology::TabletRecord> tablet;  // Without a capture, the receiver's record.
   // Without a capture: the replica's history_start_time is after CaptureRequest::max_history_start_time.
   bool is_history_missing = false;
+  // Without a capture: the error of a flush that has found no free block. See CaptureRequest::location.
+  std::optional<Error> space_error;
 };
 
 // Flushes the replica that covers the first token of `tablet`, and pins its files durably. Around a split
@@ -39,6 +41,7 @@ struct CaptureRequest {
   std::uint8_t slot = 0;
   bool is_spare = false;  // Its files are uploaded only if they are dropped.
   WallTime max_history_start_time = WallTime::max();
+  std::string location;  // If set, the memtables are uploaded to it instead of being flushed.
 };
 
 struct BatchActivity {

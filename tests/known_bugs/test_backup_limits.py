@@ -6,14 +6,12 @@ import shutil
 
 import pytest
 
-from tests.integration.conftest import run_checked_cluster
 from tests.integration.test_backup import list_backups, wait_until_state
 from tests.integration.test_backup_deletion import mount_ext4_location
 from tests.integration.test_commands import create_rows
 from tests.integration.test_full_disks import fill_file_system
 from tests.integration.test_recovery import replace_directory
 from tests.known_bugs.promise import check_promise
-from tools.faults.disks import Disk, mount_tmpfs
 from tools.faults.isolation import run_privileged
 from tools.local_cluster import CommandError, wait_until
 
@@ -25,20 +23,6 @@ def check_completion(cluster, location, job):
     with contextlib.suppress(TimeoutError):
         wait_until(is_complete, "the backup is complete", 15)
     check_promise(is_complete(), "the backup is not complete after 15 s")
-
-
-@pytest.mark.known_bug("N51")
-def test_a_backup_completes_on_a_file_system_without_a_free_block(tmp_path, connect):
-    capacity_bytes = 64 * 2**20
-    mount_tmpfs(tmp_path / "disks")
-    disk = Disk(tmp_path / "disks" / "node1", capacity_bytes)
-    (tmp_path / "cluster").mkdir()
-    (tmp_path / "cluster" / "node1").symlink_to(disk.data_directory)
-    with run_checked_cluster(tmp_path / "cluster", node_count=1, disk_capacity=capacity_bytes) as cluster:
-        create_rows(connect(cluster), replication_factor=1)
-        fill_file_system(disk.data_directory.parent / "filler")
-        location = tmp_path / "backups"
-        check_completion(cluster, location, cluster.run("backup", "create", location, "--detach"))
 
 
 @pytest.mark.known_bug("K101")

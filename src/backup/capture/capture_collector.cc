@@ -37,6 +37,8 @@ constexpr Duration capture_timeout = 10s;
 // Retention of the batch log delays replays, so it lasts longer only if an attempt has shown the need.
 constexpr Duration min_batch_retention_duration = 35s;
 constexpr Duration max_batch_retention_duration = 10min;
+// For a capture that must upload its memtables, and that no other replica can replace.
+constexpr Duration memtable_upload_timeout = 10min;
 constexpr Duration min_round_delay = 10ms;
 constexpr Duration max_round_delay = 500ms;
 
@@ -571,13 +573,32 @@ Task<Result<>> CaptureCollector::run_round(const Round& round) {
   co_return outcome;
 }
 
+Task<Result<CaptureResponse>> CaptureCollector::send_capture_request(ShardKey shard, CaptureRequest request) {
+  rpc::CallOptions options{.timeout = capture_timeout, .stop = job_.get_stop_token()};
+  CO_ASSIGN_OR_RETURN(CaptureResponse response,
+                      co_await context_.call_shard(shard.first, shard.second, request, options));
+  if (!response.space_error) {
+    co_return response;
+  }
+  // After its first failure the planner prefers the other replicas, so the round need not wait for the store.
+  if (context_.get_topology()->get_cluster().is_upload_paused || !failures_.contains(shard)) {
+    co_return std::unexpected(*response.space_error);
+  }
+  context_.runtime.sync_points.mark("backup.memtable_upload_requested");
+  job_.set_wait_cause(fmt::format("node {} uploads memtables, because it cannot flush them: {}",
+                                  context_.get_node_name(shard.first), *response.space_error));
+  request.location = job_.get_record().status.location;
+  if (!request.is_spare && context_.get_time() >= spare_deadline_) {
+    options.timeout = memtable_upload_timeout;
+  }
+  co_return co_await context_.call_shard(shard.first, shard.second, request, options);
+}
+
 Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCapture& planned) {
   const bool needs_history = !has_only_expired_data(planned.table_index, planned.tablet->range);
   const CaptureRequest request{manifest_.id, *planned.tablet, planned.slot, planned.is_spare,
                                needs_history ? snapshot_time_ : WallTime::max()};
-  const rpc::CallOptions options{.timeout = capture_timeout, .stop = job_.get_stop_token()};
-  CO_ASSIGN_OR_RETURN(CaptureResponse response,
-                      co_await context_.call_shard(shard.first, shard.second, request, options));
+  CO_ASSIGN_OR_RETURN(CaptureResponse response, co_await send_capture_request(shard, request));
   if (response.capture) {
     CO_RETURN_IF_ERROR(co_await wait_for_clock());
     response.capture->files = response.capture->files.copy_to_spool(spool_);

@@ -76,6 +76,8 @@ class CaptureCollector {
   [[nodiscard]] std::size_t get_failure_count(const topology::ReplicaLocation& replica) const;
   void add_failure(ShardKey shard);
   Task<Result<>> run_round(const Round& round);
+  // Repeats the request with an upload of the memtables if the shard cannot flush them.
+  Task<Result<CaptureResponse>> send_capture_request(ShardKey shard, CaptureRequest request);
   Task<Result<>> request_capture(ShardKey shard, const PlannedCapture& planned);
   Task<Result<>> wait_for_clock();
   [[nodiscard]] bool is_after_snapshot_time() const;

@@ -19,8 +19,8 @@ std::optional<CaptureBasis> find_basis(const BackupContext& context, TableId tab
   return basis;
 }
 
-Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, const CaptureRequest& request,
-                                                const rpc::CallContext& call) {
+Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, MemtableUploader& uploader,
+                                                const CaptureRequest& request, const rpc::CallContext& call) {
   const topology::TabletRecord& tablet = request.tablet;
   const topology::ReplicaLocation& location = tablet.replicas[request.slot];
   CO_ASSIGN_OR_RETURN(const auto replica, co_await context.replicas.find_serving_replica(
@@ -39,7 +39,14 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, const Ca
   // those that compaction can have purged.
   const auto basis = find_basis(context, tablet.table, range);
   const StopScope scope(context.runtime.executor, call.stop, call.deadline);
-  CO_RETURN_IF_ERROR(co_await replica->flush(scope.get_token()));
+  const bool should_flush = request.location.empty();
+  if (should_flush) {
+    const Result<> flushed = co_await replica->flush(scope.get_token());
+    if (!flushed && flushed.error().code == ErrorCode::disk_full) {
+      co_return CaptureResponse{.space_error = flushed.error()};
+    }
+    CO_RETURN_IF_ERROR(flushed);
+  }
   co_await context.runtime.sync_points.reach("backup.capture_flushed", scope.get_token());
   CO_RETURN_IF_ERROR(check_stop(scope.get_token()));
   if (!basis || basis != find_basis(context, tablet.table, range) ||
@@ -48,7 +55,9 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, const Ca
                          range);
   }
   CO_ASSIGN_OR_RETURN(auto snapshot, replica->take_snapshot(storage::FileHolder::backup));
-  snapshot.unflushed.reset();
+  if (should_flush) {
+    snapshot.unflushed.reset();
+  }
   for (const storage::FilePin& file : snapshot.files) {
     CO_RETURN_IF_ERROR(file.check_damage());
   }
@@ -68,22 +77,29 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, const Ca
   }
   CO_RETURN_IF_ERROR(co_await context.storage.get_file_registry().add_backup_pins(
       request.backup, tablet.table, snapshot.files));
-  FileList files({std::from_range, snapshot.files | std::views::transform(&storage::FilePin::get_info)});
+  std::vector<storage::FileInfo> files(std::from_range,
+                                       snapshot.files | std::views::transform(&storage::FilePin::get_info));
+  snapshot.files.clear();
+  if (!should_flush) {
+    CO_ASSIGN_OR_RETURN(const auto uploaded_files,
+                        co_await uploader.upload_memtables(request, *snapshot.unflushed, scope.get_token()));
+    files.append_range(uploaded_files);
+  }
   co_return CaptureResponse{
-      .capture = Capture{range, request.slot, location.node, location.shard, *basis, std::move(files)}};
+      .capture = Capture{range, request.slot, location.node, location.shard, *basis, FileList(files)}};
 }
 
 }  // namespace
 
-Task<Result<CaptureResponse>> capture_replica(BackupContext& context, CaptureRequest request,
-                                              rpc::CallContext call) {
+Task<Result<CaptureResponse>> capture_replica(BackupContext& context, MemtableUploader& uploader,
+                                              CaptureRequest request, rpc::CallContext call) {
   if (request.slot >= request.tablet.replicas.size()) {
     co_return make_error(ErrorCode::invalid_argument, "slot is {}, but the tablet has {} replicas",
                          request.slot, request.tablet.replicas.size());
   }
   // Files that a move brought here were purged under a horizon that this shard may not know yet.
   context.catalog.get_view().apply(request.tablet);
-  if (auto response = co_await pin_replica_files(context, request, call);
+  if (auto response = co_await pin_replica_files(context, uploader, request, call);
       response || response.error().code != ErrorCode::closed) {
     co_return response;
   }

@@ -1,12 +1,11 @@
 // The shard's side of a capture. Single shard.
 #pragma once
 
-#include "backup/backup_context.h"
-#include "backup/shard_messages.h"
+#include "backup/capture/memtable_upload.h"
 
 namespace tabletdb::backup {
 
-Task<Result<CaptureResponse>> capture_replica(BackupContext& context, CaptureRequest request,
-                                              rpc::CallContext call);
+Task<Result<CaptureResponse>> capture_replica(BackupContext& context, MemtableUploader& uploader,
+                                              CaptureRequest request, rpc::CallContext call);
 
 }  // namespace tabletdb::backup

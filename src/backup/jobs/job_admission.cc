@@ -25,6 +25,8 @@ constexpr Duration slow_store_check_timeout = 12s;
 constexpr Duration reconnection_timeout = 1s;
 constexpr Duration reconnection_retry_delay = 50ms;
 constexpr Duration probe_timeout = 20s;
+// Every node measures its free space within this time.
+constexpr Duration space_measurement_delay = 1500ms;
 // The checks of a location end this long before the call's deadline, so that their error reaches the caller.
 constexpr Duration response_margin = 500ms;
 
@@ -160,6 +162,17 @@ Result<> check_restored_tables(const topology::Topology& topology, const BackupM
   return {};
 }
 
+// The operator may have freed space since the nodes last measured their file systems.
+Task<Result<>> check_restore_fits(BackupContext& context, const BackupManifest& manifest, RowSelection rows,
+                                  std::stop_token stop) {
+  auto placement = co_await place_restored_tablets(context, manifest, rows, stop);
+  if (!placement && placement.error().code == ErrorCode::disk_full) {
+    co_await sleep_for(space_measurement_delay, stop);
+    placement = co_await place_restored_tablets(context, manifest, rows, stop);
+  }
+  co_return placement.transform([](const RestorePlacement&) {});
+}
+
 // Ends before the call does, so that an error of the store reaches the caller.
 TimePoint get_check_deadline(const rpc::CallContext& call) { return call.deadline - response_margin; }
 
@@ -276,7 +289,7 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
     job.status.message = job.notes[NoteKind::summary] = fmt::format(
         "the grants of {} roles are in the backup, but are not restored without --roles", role_count);
   }
-  CO_RETURN_IF_ERROR(co_await place_restored_tablets(context, manifest, job.selection.rows, stop));
+  CO_RETURN_IF_ERROR(co_await check_restore_fits(context, manifest, job.selection.rows, stop));
   co_await clear_captures(manifest);
   const CheckLocationRequest probe{request.location, job.manifest_key};
   CO_RETURN_IF_ERROR(co_await check_location_on_all_nodes(context, probe, stop));

@@ -18,6 +18,10 @@ class Uploader {
 
   Task<Result<UploadProgress>> get_progress(UploadProgressRequest request, rpc::CallContext call);
   Task<Result<ReleasedPins>> release_pins(ReleasePinsRequest request, rpc::CallContext call);
+  // For an upload of data that has no pin. It shares the limit with the queues.
+  Task<Result<>> acquire_bandwidth(std::uint64_t byte_count, std::stop_token stop) {
+    return resources_.limiter.acquire(byte_count, std::move(stop));
+  }
   // Waits until no upload needs the limit, and then takes up to `max_bytes` from it. Returns their number.
   Task<Result<std::uint64_t>> acquire_spare_bandwidth(std::uint64_t max_bytes, std::stop_token stop);
   [[nodiscard]] UploadStatistics get_statistics() const;
