@@ -10,12 +10,19 @@
 
 **Test.** `tests/integration/test_restore_key_encodings.py`.
 
-**Not covered.** The keys are in the job's record, so their number is bounded. A `varint` with redundant bytes has no bounded set of encodings.
+## Keys with too many encodings (restore-misses-padded-varint)
 
-## Still open (restore-misses-padded-varint)
+The keys are in the job's record, so their number is bounded, and a `varint` with redundant bytes has no bounded set of encodings. That fix also missed a `boolean`
+stored as `0x02`, and silently cut its list at the bound.
 
-`tests/known_bugs/test_restore_key_limits.py` shows the miss for a padded `varint`, and for a `boolean` that is stored as `0x02`. The restore selects the partition that the same literal selects in a `WHERE` clause.
+| Option | Verdict |
+|---|---|
+| More encodings | Covers only bounded padding |
+| Refuse such key types | Ends `--partition` for the ordinary keys of those tables |
+| An error for a key that matched nothing | Fails valid selections of absent partitions, and misses a key that is stored in both forms |
+| Always read the whole table | Exact, but makes the quick undo of a deletion as slow as a full download |
+| List the encodings if all fit, and otherwise read the whole table and compare the keys as JSON | Chosen |
 
-No small change fixes it, and none was built. More encodings would cover only bounded padding, add reads for each ordinary key, and displace the encodings of a key's other columns.
-An exact fix reads the whole table and compares the keys as values. A refusal by key type would end `--partition` for the ordinary keys of such tables.
-An error for a key that matched nothing would fail valid selections of absent partitions, and miss a key that is stored in both forms.
+**Cost.** With a `varint` or `decimal` in the partition key, `--partition` downloads the whole table. It still needs disk space only for the selected rows.
+
+**Test.** `backup_test Types/RestoredKey.*`; the two expected failures that it replaces showed the bug.

@@ -2,9 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <set>
 #include <vector>
 
 #include "model/partition.h"
+#include "model/schema.h"
 
 namespace tabletdb::backup {
 
@@ -12,7 +15,14 @@ struct RowSelection {
   Token first_token = min_token;  // Inclusive.
   Token last_token = max_token;
   std::vector<PartitionKey> partitions;  // Sorted and unique. If there are any, the tokens do not count.
+  // Replace `partitions` if the keys have too many encodings. The whole table is then read, and the
+  // partitions whose key columns have one of these JSON values are restored.
+  std::vector<Column> key_columns;
+  std::set<std::vector<std::string>> key_values;
 
+  static constexpr std::array earlier_field_counts{3, 3};
+
+  [[nodiscard]] bool has_partitions() const { return !partitions.empty() || !key_values.empty(); }
   // `first` and `last` are inclusive.
   [[nodiscard]] bool overlaps(Token first, Token last) const {
     if (partitions.empty()) {
@@ -38,7 +48,7 @@ struct Selection {
 
   // True if the keyspace is selected as a whole, and not only some of its tables.
   [[nodiscard]] bool includes_keyspace(const std::string& name) const {
-    return tables.empty() && target_table.empty() && rows.partitions.empty() &&
+    return tables.empty() && target_table.empty() && !rows.has_partitions() &&
            (keyspace.empty() ? !includes_roles : name == keyspace);
   }
   [[nodiscard]] bool includes_table(const std::string& qualified_name) const {

@@ -1,6 +1,7 @@
 #include "backup/restore/importer.h"
 
 #include "backup/restore/restore_plan.h"
+#include "backup/restore/restore_selection.h"
 #include "storage/table/memtable.h"
 #include "storage/tablet/replica_importer.h"
 
@@ -189,6 +190,7 @@ Task<Result<>> Importer::merge_objects(const ImportRequest& request, ObjectReade
         inputs.streams.push_back(batch_rows->create_stream(command));
       }
     }
+    apply_key_filter(request.rows, inputs.streams);
     for (storage::FileInfo& extent : inputs.files) {
       extent.size_bytes /= std::max(request.slot_count, 1U);
     }

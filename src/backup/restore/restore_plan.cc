@@ -12,7 +12,7 @@ namespace {
 double count_selected_tokens(TabletRange range, const RowSelection& rows) {
   const Token first_token = std::max(range.get_first_token(), rows.first_token);
   const Token last_token = std::min(range.get_last_token(), rows.last_token);
-  return first_token > last_token || !rows.partitions.empty()
+  return first_token > last_token || rows.has_partitions()
              ? 0
              : static_cast<double>(static_cast<std::uint64_t>(last_token) -
                                    static_cast<std::uint64_t>(first_token)) +

@@ -10,6 +10,7 @@
 #include "cql/values/composite.h"
 #include "cql/values/json.h"
 #include "model/key_encoding.h"
+#include "storage/read/filter_stream.h"
 
 namespace tabletdb::backup {
 
@@ -78,8 +79,8 @@ void append_value_encodings(ValueCombinations& combinations, const DataType& typ
   }
 }
 
-// Encodings with the same JSON have different tokens: trailing null fields can be omitted, and an IPv4
-// address can be mapped to IPv6. The first one is `value`.
+// Encodings with the same JSON have different tokens: trailing null fields can be omitted, an IPv4
+// address can be mapped to IPv6, and any byte but 0 is true. The first one is `value`.
 std::vector<Bytes> list_value_encodings(const DataType& type, BytesView value, std::size_t max_count) {
   constexpr BytesView mapped_prefix("\0\0\0\0\0\0\0\0\0\0\xFF\xFF", 12);
   if (type.kind == TypeKind::inet && value.size() == 4) {
@@ -87,6 +88,11 @@ std::vector<Bytes> list_value_encodings(const DataType& type, BytesView value, s
   }
   if (type.kind == TypeKind::inet && value.starts_with(mapped_prefix)) {
     return {Bytes(value), Bytes(value.substr(mapped_prefix.size()))};
+  }
+  if (type.kind == TypeKind::boolean && value == "\1") {
+    return {std::from_range, std::views::iota(1, 256) | std::views::transform([](int byte) {
+                               return Bytes(1, static_cast<char>(byte));
+                             })};
   }
   if (value.empty() || type.parameters.empty()) {
     return {Bytes(value)};
@@ -109,6 +115,31 @@ std::vector<Bytes> list_value_encodings(const DataType& type, BytesView value, s
     }
   }
   return encodings;
+}
+
+// A number can have any count of redundant bytes. The two forms of an address sort differently.
+bool can_list_encodings(const DataType& type, bool is_sorted = false) {
+  is_sorted |= type.kind == TypeKind::set || type.kind == TypeKind::map;
+  return type.kind != TypeKind::varint && type.kind != TypeKind::decimal &&
+         !(is_sorted && type.kind == TypeKind::inet) &&
+         std::ranges::all_of(type.parameters, [&](const DataType& parameter) {
+           return can_list_encodings(parameter, is_sorted);
+         });
+}
+
+// Returns nothing for a key that has no JSON form, and so cannot have been selected.
+std::vector<std::string> format_key_values(const TableSchema& schema, const PartitionKey& key) {
+  const std::vector<Bytes> values = decode_partition_key(schema, key.bytes).value_or(std::vector<Bytes>());
+  std::vector<std::string> texts;
+  try {
+    for (const auto& [column, value] :
+         std::views::zip(schema.get_columns(ColumnKind::partition_key), values)) {
+      texts.push_back(cql::format_json(column.type, cql::ValueView(value)));
+    }
+  } catch (const cql::CqlException&) {
+    texts.clear();
+  }
+  return texts;
 }
 
 // Returns up to `max_count` keys that have this JSON. The first one is that of INSERT JSON.
@@ -166,11 +197,16 @@ Result<RowSelection> parse_partitions(const TableSchema& schema, const std::vect
       std::min(max_key_encoding_limit,
                min_key_encoding_limit * std::min(max_selected_partition_count / keys.size(),
                                                  max_selected_key_bytes / std::max(key_bytes, 1UZ)));
+  RowSelection by_value{.key_columns = {std::from_range, schema.get_columns(ColumnKind::partition_key)}};
+  bool has_all_encodings = std::ranges::all_of(
+      by_value.key_columns, [](const Column& column) { return can_list_encodings(column.type); });
   for (const std::string& text : partitions) {
-    ASSIGN_OR_RETURN(const auto encodings, parse_partition_key(schema, text, max_encoding_count));
+    ASSIGN_OR_RETURN(const auto encodings, parse_partition_key(schema, text, max_encoding_count + 1));
+    has_all_encodings &= encodings.size() <= max_encoding_count;
     keys.insert_range(encodings);
+    by_value.key_values.insert(format_key_values(schema, encodings.front()));
   }
-  return RowSelection{.partitions = {std::from_range, keys}};
+  return has_all_encodings ? RowSelection{.partitions = {std::from_range, keys}} : by_value;
 }
 
 void rename_type_keyspace(DataType& type, const std::string& keyspace) {
@@ -275,6 +311,22 @@ Result<Selection> parse_selection(const StartRestoreRequest& request, const Back
     ASSIGN_OR_RETURN(selection.rows, parse_partitions(tables.front().schema, request.partitions));
   }
   return selection;
+}
+
+void apply_key_filter(const RowSelection& rows,
+                      std::vector<std::unique_ptr<storage::PartitionStream>>& streams) {
+  if (rows.key_values.empty()) {
+    return;
+  }
+  const auto clear_unselected = [&rows,
+                                 schema = TableSchema{.columns = rows.key_columns}](Partition& partition) {
+    if (!rows.key_values.contains(format_key_values(schema, partition.key))) {
+      partition = {.key = std::move(partition.key)};
+    }
+  };
+  for (std::unique_ptr<storage::PartitionStream>& stream : streams) {
+    stream = storage::filter_stream(std::move(stream), clear_unselected);
+  }
 }
 
 Result<> apply_selection(BackupManifest& manifest, const Selection& selection,

@@ -4,6 +4,7 @@
 #include "backup/backup_messages.h"
 #include "backup/objects/backup_manifest.h"
 #include "backup/selection.h"
+#include "storage/read/partition_stream.h"
 
 namespace tabletdb::backup {
 
@@ -13,6 +14,11 @@ namespace tabletdb::backup {
 
 [[nodiscard]] Result<Selection> parse_selection(const StartRestoreRequest& request,
                                                 const BackupManifest& manifest);
+
+// Makes `streams` skip the partitions that RowSelection::key_values does not select, if that is set.
+// REQUIRES: `rows` outlives them.
+void apply_key_filter(const RowSelection& rows,
+                      std::vector<std::unique_ptr<storage::PartitionStream>>& streams);
 
 // Of the roles it leaves all, or for selected tables only the grants on those. It joins the ranges
 // that have no selected row. An empty `target_keyspace` keeps the names.
