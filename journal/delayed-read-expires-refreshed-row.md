@@ -13,3 +13,5 @@
 **Cost.** Such a round is read twice, which can double the time of a scan that is already slow. A list edit repeats its read within the same timeout.
 
 **Still open.** The repetition is not checked, nor is a round of under a second, nor one in a snapshot of a large partition after its first round or its loss. An independent check showed the second case with a TTL of 2 s and a pause of 0.85 s. `DelayedRead.DISABLED_FindsARefreshedRowAfterTwoPauses` shows the first case.
+
+**Later.** [read-period.md](read-period.md) replaces this.

@@ -1,6 +1,5 @@
 #include "coordinator/coordinator.h"
 
-#include "coordinator/read_time.h"
 #include "model/dropped_columns.h"
 #include "model/reconcile.h"
 #include "runtime/cluster_clock_wait.h"
@@ -29,21 +28,14 @@ Task<RequestResult<ReconciledRead>> Coordinator::read_packed(const TableSchema& 
       record != context_.view.get_snapshot()->get_tables().end() && record->second->is_floor_repair_due) {
     consistency = Consistency::all;  // An acknowledged write can still be on one replica only.
   }
-  return reads_.read(schema, command, consistency, deadline, snapshot);
+  return reads_.read_with_time(schema, command, consistency, deadline, snapshot);
 }
 
 Task<RequestResult<ReadResult>> Coordinator::read(const TableSchema& schema, const ReadCommand& command,
                                                   Consistency consistency, TimePoint deadline) {
-  const Clock& clock = context_.runtime.executor;
-  const TimePoint start_time = clock.get_time();
   CO_ASSIGN_OR_RETURN(ReconciledRead read, co_await read_packed(schema, command, consistency, deadline));
-  Result<WallSeconds> now = co_await wait_for_read_time(context_.runtime, read.result);
-  if (now && has_expired_during_read(read.result, *now, clock.get_time() - start_time)) {
-    CO_ASSIGN_OR_RETURN(read, co_await read_packed(schema, command, consistency, deadline));
-    now = co_await wait_for_read_time(context_.runtime, read.result);
-  }
-  if (!now) {
-    co_return std::unexpected(RequestError{now.error(), consistency});
+  if (!read.time) {
+    co_return std::unexpected(RequestError{read.time.error(), consistency});
   }
   Result<ReadResult> result = unpack_result(std::move(read.result));
   if (!result) {
@@ -52,7 +44,7 @@ Task<RequestResult<ReadResult>> Coordinator::read(const TableSchema& schema, con
   const topology::TablePointer& table = context_.view.get_snapshot()->get_tables().at(schema.id);
   for (Partition& partition : result->partitions) {
     remove_dropped_cells(partition, table->schema.dropped_column_ids);
-    remove_dead_data(partition, *now);
+    remove_dead_data(partition, *read.time);
   }
   std::erase_if(result->partitions, [](const Partition& partition) { return partition.is_empty(); });
   co_return *std::move(result);

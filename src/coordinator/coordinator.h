@@ -31,7 +31,7 @@ class Coordinator {
   // absent.
   Task<RequestResult<ReadResult>> read(const TableSchema& schema, const ReadCommand& command,
                                        Consistency consistency, TimePoint deadline);
-  // The same, but undecoded and with dead data. For `snapshot`, see ReadCoordinator::read().
+  // The same, but undecoded and with dead data. For `snapshot`, see ReadCoordinator::read_with_time().
   Task<RequestResult<ReconciledRead>> read_packed(const TableSchema& schema, const ReadCommand& command,
                                                   Consistency consistency, TimePoint deadline,
                                                   QuorumSnapshot* snapshot = nullptr);

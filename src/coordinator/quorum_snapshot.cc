@@ -23,12 +23,14 @@ topology::ReadSnapshotReference QuorumSnapshot::begin_round(const topology::Tabl
   return {.id = id_, .is_new = !is_open()};
 }
 
-void QuorumSnapshot::complete_round(std::span<const std::size_t> slots) {
+ReadPeriod QuorumSnapshot::complete_round(std::span<const std::size_t> slots, ReadPeriod period) {
   if (!is_open()) {
+    period_ = period;
     for (const std::size_t slot : slots) {
       holders_.push_back(tablet_->replicas[slot].incarnation);
     }
   }
+  return period_;
 }
 
 void QuorumSnapshot::record_loss() {

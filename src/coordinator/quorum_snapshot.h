@@ -3,6 +3,7 @@
 // writes. Single shard.
 #pragma once
 
+#include "coordinator/read_time.h"
 #include "coordinator/replica_ranking.h"
 #include "runtime/task_group.h"
 
@@ -18,8 +19,8 @@ class QuorumSnapshot {
 
   // Returns the reference for the requests of a round on `tablet`. It names a new snapshot unless is_open().
   [[nodiscard]] topology::ReadSnapshotReference begin_round(const topology::TabletPointer& tablet);
-  // Records which replicas gave the result of the round.
-  void complete_round(std::span<const std::size_t> slots);
+  // Records which replicas gave the result of the round. Returns the `period` of the first round.
+  [[nodiscard]] ReadPeriod complete_round(std::span<const std::size_t> slots, ReadPeriod period);
   // The results so far are void, and the next round opens another snapshot.
   void record_loss();
   // The rounds from now on ask every responsive voter, because one could not store a read repair.
@@ -43,6 +44,7 @@ class QuorumSnapshot {
   topology::TabletPointer tablet_;  // Of the first round. Any of its voters may have opened the snapshot.
   std::uint64_t id_ = 0;
   std::vector<IncarnationId> holders_;
+  ReadPeriod period_;
   int loss_count_ = 0;
   bool needs_all_replicas_ = false;
 };

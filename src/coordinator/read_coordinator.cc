@@ -8,6 +8,8 @@
 #include "coordinator/replica_writes.h"
 #include "model/dropped_columns.h"
 #include "model/partition_split.h"
+#include "model/dead_data.h"
+#include "runtime/cluster_clock_wait.h"
 
 namespace tabletdb::coordinator {
 
@@ -57,6 +59,7 @@ struct ReadCoordinator::Round {
   QuorumSnapshot* snapshot = nullptr;  // Valid only until run_round() returns.
   bool has_lost_snapshot = false;
   bool is_snapshot_stale = false;  // Its data must not be written.
+  ReadPeriod period;
   Slots pending_slots;
   // Cancels the reads that lost, which would otherwise keep the round in memory while a replica is paused.
   std::stop_source collection_stop;
@@ -120,9 +123,8 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
       continue;
     }
     if (read) {
-      if (round->snapshot != nullptr) {
-        round->snapshot->complete_round(round->responding_slots);
-      }
+      read->period = snapshot != nullptr ? snapshot->complete_round(round->responding_slots, round->period)
+                                         : round->period;
       set_continuation(read->result, round->request.command.last_token, command.last_token);
       co_return *std::move(read);
     }
@@ -146,12 +148,60 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
   }
 }
 
+Task<RequestResult<ReconciledRead>> ReadCoordinator::read_with_time(const TableSchema& schema,
+                                                                    const ReadCommand& command,
+                                                                    Consistency consistency,
+                                                                    TimePoint deadline,
+                                                                    QuorumSnapshot* snapshot) {
+  Runtime& runtime = context_.runtime;
+  std::optional<ReconciledRead> previous;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(ReconciledRead current,
+                        co_await read(schema, command, consistency, deadline, snapshot));
+    ReadPeriod& period = current.period;
+    Result<> waited;
+    if (period.last == last_expiry_time && has_expiry_within(current.result, period)) {
+      waited = co_await wait_for_synchronization(runtime);
+      period.last = waited ? runtime.cluster_clock.get_upper_bound_seconds() : period.last;
+    }
+    if (!has_expiry_within(current.result, period)) {
+      current.time =
+          std::min(std::max(period.first, runtime.cluster_clock.get_lower_bound_seconds()), period.last);
+      co_return current;
+    }
+    if (previous && confirms_expiry(current.result, previous->result, previous->period)) {
+      previous->time = previous->period.last;
+      co_return *std::move(previous);
+    }
+    if (waited) {
+      waited = co_await wait_for_cluster_time(runtime, period.last);
+    }
+    if (!waited) {
+      current.time = std::unexpected(std::move(waited).error());
+      co_return current;
+    }
+    runtime.sync_points.mark("coordinator.read.repeated_after_expiry");
+    if (snapshot != nullptr) {
+      snapshot->record_loss();
+    }
+    if (snapshot != nullptr || runtime.executor.get_time() >= deadline) {
+      co_return std::unexpected(RequestError{
+          {ErrorCode::timeout, "data expired during each attempt of the read, and may have been renewed"},
+          consistency,
+          1});
+    }
+    previous = std::move(current);
+  }
+}
+
 Task<Result<ReconciledRead>> ReadCoordinator::run_round(std::shared_ptr<Round> round) {
   const bool has_open_snapshot = round->snapshot != nullptr && round->snapshot->is_open();
   Task<Result<>> collection = has_open_snapshot          ? collect_snapshot_responses(round)
                               : round->asks_all_replicas ? collect_all_responses(round)
                                                          : collect_responses(round);
+  round->period.first = context_.runtime.cluster_clock.get_lower_bound_seconds();
   const Result<> collected = co_await collection;
+  round->period.last = get_last_possible_second(context_.runtime);
   round->collection_stop.request_stop();
   CO_RETURN_IF_ERROR(collected);
   if (const auto& largest = *std::ranges::max_element(round->responses, {}, &PackedResult::refused_bytes);

@@ -11,6 +11,10 @@ namespace tabletdb::coordinator {
 struct ReconciledRead {
   PackedResult result;             // With tombstones.
   bool is_repair_complete = true;  // False if too many replicas could not store their repairs.
+  ReadPeriod period;
+  // From read_with_time(): when to evaluate the expiry of `result`. An error if that needs the cluster time,
+  // and the node does not know it.
+  Result<WallSeconds> time;
 };
 
 class ReadCoordinator {
@@ -25,6 +29,10 @@ class ReadCoordinator {
   Task<RequestResult<ReconciledRead>> read(const TableSchema& schema, const ReadCommand& command,
                                            Consistency consistency, TimePoint deadline,
                                            QuorumSnapshot* snapshot = nullptr);
+  // Also sets ReconciledRead::time. Reads again, or loses `snapshot`, if data has expired during the read.
+  Task<RequestResult<ReconciledRead>> read_with_time(const TableSchema& schema, const ReadCommand& command,
+                                                     Consistency consistency, TimePoint deadline,
+                                                     QuorumSnapshot* snapshot);
   [[nodiscard]] std::unique_ptr<QuorumSnapshot> create_snapshot() {
     return std::make_unique<QuorumSnapshot>(context_, senders_);
   }

@@ -1,52 +1,49 @@
 #include "coordinator/read_time.h"
 
 #include "model/dead_data.h"
-#include "runtime/cluster_clock_wait.h"
 
 namespace tabletdb::coordinator {
 
 namespace {
 
-Result<bool> expires_between(const PackedResult& result, WallSeconds start, WallSeconds end) {
-  ASSIGN_OR_RETURN(ReadResult unpacked, unpack_result(result));
-  return std::ranges::any_of(unpacked.partitions, [&](Partition& partition) {
-    remove_dead_data(partition, start);
-    return has_dead_data(partition, end);
-  });
+// Also counts a value that a compaction has dropped, since that replica may have missed its renewal.
+bool has_expiry_within(const PackedPartition& partition, bool is_reversed, ReadPeriod period) {
+  const auto is_within = [&](WallSeconds time) { return period.first < time && time <= period.last; };
+  const auto expires = [&](const Cell& cell) {
+    return !cell.is_tombstone() && is_within(cell.get_end_time());
+  };
+  Row row;
+  for (PackedRowReader reader(partition, is_reversed);
+       reader.get_remaining_count() > 0 && reader.read_row(row);) {
+    if (is_within(row.marker.get_end_time()) || std::ranges::any_of(row.cells, expires)) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(partition.header.static_cells, expires);
 }
 
 }  // namespace
 
-std::optional<WallSeconds> try_get_read_time(const Runtime& runtime) {
+WallSeconds get_last_possible_second(const Runtime& runtime) {
   const ClockBounds bounds = runtime.cluster_clock.get_bounds();
-  const auto time = std::chrono::floor<std::chrono::seconds>(bounds.upper);
-  return bounds.is_synchronized && time <= bounds.lower ? std::optional(time) : std::nullopt;
+  return bounds.is_synchronized ? std::chrono::floor<std::chrono::seconds>(bounds.upper) : last_expiry_time;
 }
 
-Task<Result<WallSeconds>> wait_for_read_time(const Runtime& runtime, const PackedResult& result) {
-  if (const std::optional<WallSeconds> time = try_get_read_time(runtime)) {
-    co_return *time;
-  }
-  const ClockBounds bounds = runtime.cluster_clock.get_bounds();
-  const auto start = std::chrono::floor<std::chrono::seconds>(bounds.lower);
-  const WallSeconds end =
-      bounds.is_synchronized ? std::chrono::floor<std::chrono::seconds>(bounds.upper) : last_expiry_time;
-  CO_ASSIGN_OR_RETURN(const bool may_have_expired, expires_between(result, start, end));
-  if (!may_have_expired) {
-    co_return start;
-  }
-  CO_RETURN_IF_ERROR(co_await wait_for_synchronization(runtime));
-  const WallSeconds time = runtime.cluster_clock.get_upper_bound_seconds();
-  CO_RETURN_IF_ERROR(co_await wait_for_cluster_time(runtime, time));
-  co_return time;
+bool has_expiry_within(const PackedResult& result, ReadPeriod period) {
+  return period.first < period.last && std::ranges::any_of(
+                                           result.partitions,
+                                           [&](const PackedPartition& partition) {
+                                             return has_expiry_within(partition, result.is_reversed, period);
+                                           });
 }
 
-bool has_expired_during_read(const PackedResult& result, WallSeconds read_time, Duration read_duration) {
-  if (read_duration < 1s) {
-    return false;
-  }
-  const WallSeconds start = read_time - std::chrono::ceil<std::chrono::seconds>(read_duration);
-  return expires_between(result, start, read_time).value_or(false);
+bool confirms_expiry(const PackedResult& repetition, const PackedResult& result, ReadPeriod period) {
+  const auto get_key = [](const PackedPartition& partition) -> auto& { return partition.header.key; };
+  return std::ranges::all_of(result.partitions, [&](const PackedPartition& partition) {
+    const auto repeated = std::ranges::lower_bound(repetition.partitions, get_key(partition), {}, get_key);
+    return (repeated != repetition.partitions.end() && *repeated == partition) ||
+           !has_expiry_within(partition, result.is_reversed, period);
+  });
 }
 
 }  // namespace tabletdb::coordinator

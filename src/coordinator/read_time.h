@@ -1,5 +1,6 @@
-// The second as of which a read decides what has expired. It has begun in cluster time, and no earlier read
-// through any coordinator has seen data expire after it, so no data expires early or returns.
+// The time as of which a read decides what has expired. The replicas take their state at unknown instants of
+// a round, and a write can renew a value right afterwards. So a result is valid only if it means the same in
+// every second of its round. Then no data expires early, returns, or is missed although it was renewed.
 #pragma once
 
 #include "model/packed_result.h"
@@ -7,15 +8,21 @@
 
 namespace tabletdb::coordinator {
 
-// The fast path: returns nothing unless both bounds of the cluster time are in one second.
-[[nodiscard]] std::optional<WallSeconds> try_get_read_time(const Runtime& runtime);
-// Waits only if `result` has data that may or may not have expired, and then fails with `unavailable` if the
-// node does not know the cluster time. REQUIRES: the arguments outlive the task.
-Task<Result<WallSeconds>> wait_for_read_time(const Runtime& runtime, const PackedResult& result);
-// True if a read took at least a second, and its `result` has data that expired meanwhile. A write may have
-// replaced that data before it expired, so the caller reads again, but only once, since every read may be
-// slow.
-[[nodiscard]] bool has_expired_during_read(const PackedResult& result, WallSeconds read_time,
-                                           Duration read_duration);
+// The seconds of cluster time in which replicas may have taken the state of a result. Inclusive.
+struct ReadPeriod {
+  WallSeconds first;
+  WallSeconds last;
+};
+
+// An upper bound of the current second, which is last_expiry_time while the clock is not synchronized.
+[[nodiscard]] WallSeconds get_last_possible_second(const Runtime& runtime);
+
+// True if data of `result` is live in the first second of `period`, and has expired in its last.
+[[nodiscard]] bool has_expiry_within(const PackedResult& result, ReadPeriod period);
+
+// True if `repetition` has unchanged each partition of `result` with such data. If it was read after
+// `period`, then no write has renewed that data, and `result` is valid in the last second.
+[[nodiscard]] bool confirms_expiry(const PackedResult& repetition, const PackedResult& result,
+                                   ReadPeriod period);
 
 }  // namespace tabletdb::coordinator

@@ -45,11 +45,6 @@ def test_backup_ignores_a_batch_that_writes_only_to_a_new_table():
     run_disabled_test("backup_test", "FirstCapture.DISABLED_IgnoresABatch*", "or is new")
 
 
-@pytest.mark.known_bug("delayed-read-expires-refreshed-row")
-def test_read_finds_a_refreshed_row_after_two_pauses():
-    run_disabled_test("cql_test", "DelayedRead.DISABLED_*", "the refreshed row is missing")
-
-
 @pytest.mark.known_bug("node-execute-returns-partial-rows")
 def test_first_page_for_node_js_has_all_of_fifty_large_rows():
     run_disabled_test("cql_test", "DriverKinds.DISABLED_*", "the first page lacks rows")

@@ -1,4 +1,3 @@
-#include "coordinator/read_time.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/page_builder.h"
 #include "cql/execution/result_memory.h"
@@ -27,12 +26,6 @@ constexpr std::size_t reservation_factor = 4;
 constexpr int max_snapshot_loss_count = 6;
 
 using ReadOutcome = coordinator::RequestResult<coordinator::ReconciledRead>;
-
-// The state that the rounds share while PageBuilder::needs_snapshot().
-struct SelectSnapshot {
-  std::unique_ptr<coordinator::QuorumSnapshot> replicas;
-  std::optional<WallSeconds> read_time;
-};
 
 Duration get_page_time_limit(const ExecutionContext& context) {
   return context.options.accepts_short_pages ? page_time_limit : full_page_time_limit;
@@ -103,15 +96,13 @@ class SelectStatement final : public Statement {
     CO_RETURN_IF_ERROR(catch_cql_error([&] { builder.emplace(plan_, context.evaluation, context.options); }));
     const Clock& clock = context.services.runtime.executor;
     const TimePoint start_time = clock.get_time();
-    SelectSnapshot snapshot;
+    std::unique_ptr<coordinator::QuorumSnapshot> snapshot;
     const bool accepts_empty_pages = context.options.accepts_empty_pages && builder->get_row_limit() > 1;
     Duration elapsed{};
     Duration longest_round{};  // It may hold a pause of a node, which must not cause an empty page.
-    bool is_repetition = false;
     for (bool is_first_round = true; !builder->is_complete(); is_first_round = false) {
-      CO_ASSIGN_OR_RETURN(is_repetition,
-                          co_await read_round(context, *builder, snapshot, read_bytes, start_time,
-                                              clock.get_deadline(timeout), is_first_round, is_repetition));
+      CO_RETURN_IF_ERROR(co_await read_round(context, *builder, snapshot, read_bytes, start_time,
+                                             clock.get_deadline(timeout), is_first_round));
       const Duration previous_elapsed = std::exchange(elapsed, clock.get_time() - start_time);
       longest_round = std::max(longest_round, elapsed - previous_elapsed);
       const bool is_page_due = builder->has_rows()
@@ -158,29 +149,24 @@ class SelectStatement final : public Statement {
     co_return coordinator::ReconciledRead{pack_result(std::move(result), command.is_reversed)};
   }
 
-  // Returns true if it has discarded a result because of has_expired_during_read().
-  Task<CqlResult<bool>> read_round(const ExecutionContext& context, PageBuilder& builder,
-                                   SelectSnapshot& snapshot, std::size_t read_bytes, TimePoint start_time,
-                                   TimePoint deadline, bool is_first_round, bool is_repetition) const {
+  // The rounds share `snapshot` while builder.needs_snapshot().
+  Task<CqlResult<>> read_round(const ExecutionContext& context, PageBuilder& builder,
+                               std::unique_ptr<coordinator::QuorumSnapshot>& snapshot, std::size_t read_bytes,
+                               TimePoint start_time, TimePoint deadline, bool is_first_round) const {
     const ShardServices& services = context.services;
-    const Clock& clock = services.runtime.executor;
-    const TimePoint round_start_time = clock.get_time();
     if (!builder.needs_snapshot()) {
-      snapshot = {};
-    } else if (!snapshot.replicas) {
-      snapshot.replicas = services.coordinator.get_read_coordinator().create_snapshot();
+      snapshot.reset();
+    } else if (!snapshot) {
+      snapshot = services.coordinator.get_read_coordinator().create_snapshot();
     }
-    const bool had_open_snapshot = snapshot.replicas && snapshot.replicas->is_open();
-    // A snapshot is replaced only after its first read, since a new one would reset the loss count.
-    const bool can_repeat = !is_repetition && !had_open_snapshot &&
-                            (!snapshot.replicas || snapshot.replicas->get_loss_count() == 0);
+    const int loss_count = snapshot ? snapshot->get_loss_count() : 0;
     const KeyList<ReadCommand> commands = builder.plan_reads(read_bytes);
     std::vector<Task<ReadOutcome>> reads;
     for (const ReadCommand& command : commands) {
       reads.push_back(is_system_table_ ? read_system_table(services, command)
                                        : services.coordinator.read_packed(plan_.table->schema, command,
                                                                           context.options.consistency,
-                                                                          deadline, snapshot.replicas.get()));
+                                                                          deadline, snapshot.get()));
     }
     std::vector<ReadOutcome> outcomes;
     if (reads.size() == 1) {
@@ -190,46 +176,27 @@ class SelectStatement final : public Statement {
     }
     for (const ReadOutcome& outcome : outcomes) {
       if (!outcome) {
-        const bool has_lost_snapshot = had_open_snapshot && !snapshot.replicas->is_open();
-        if (has_lost_snapshot && snapshot.replicas->get_loss_count() < max_snapshot_loss_count) {
-          snapshot.read_time.reset();
+        if (snapshot && snapshot->get_loss_count() > loss_count &&
+            snapshot->get_loss_count() < max_snapshot_loss_count) {
           builder.restart_snapshot();
           break;
         }
         co_return std::unexpected(map_read_error(outcome.error()));
       }
-      std::optional<WallSeconds> now =
-          snapshot.read_time ? snapshot.read_time : coordinator::try_get_read_time(services.runtime);
-      if (snapshot.replicas) {
-        snapshot.read_time = now;
-      }
-      if (!now) {
-        const auto time = co_await coordinator::wait_for_read_time(services.runtime, outcome->result);
-        if (!time) {
-          co_return make_cql_error(CqlErrorCode::is_bootstrapping, "Cannot tell which data has expired: {}",
-                                   time.error());
-        }
-        now = *time;
+      if (!outcome->time) {
+        co_return make_cql_error(CqlErrorCode::is_bootstrapping, "Cannot tell which data has expired: {}",
+                                 outcome->time.error());
       }
       if (!is_system_table_ && is_plan_outdated(services, is_first_round)) {
         co_return std::unexpected(CqlError{.has_newer_schema = true});
       }
-      if (can_repeat &&
-          coordinator::has_expired_during_read(outcome->result, *now, clock.get_time() - round_start_time)) {
-        services.runtime.sync_points.mark("cql.select_repeated_round");
-        if (builder.needs_snapshot()) {
-          snapshot = {};
-          builder.restart_snapshot();
-        }
-        co_return true;
-      }
-      CO_ASSIGN_OR_RETURN(const bool needs_next,
-                          co_await evaluate_result(context, builder, outcome->result, *now, start_time));
+      CO_ASSIGN_OR_RETURN(const bool needs_next, co_await evaluate_result(context, builder, outcome->result,
+                                                                          *outcome->time, start_time));
       if (!needs_next) {
         break;
       }
     }
-    co_return false;
+    co_return {};
   }
 
   SelectPlan plan_;
