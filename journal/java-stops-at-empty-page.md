@@ -12,3 +12,5 @@ after an empty page.
 **Cost.** Such a scan needs a request timeout that covers its longest gap between rows. Like an aggregate, it runs on after the driver's timeout, until its connection closes.
 
 **Test.** `DriverKinds.JavaGetsNoEmptyPageBeforeTheLast`.
+
+**Later.** [full-pages.md](full-pages.md) replaces this.

@@ -11,3 +11,5 @@
 **Cost.** A slow scan times out if the client's `readTimeout` is below 8 s; the default is 12 s. A read that waits for memory until its timeout gets `Overloaded` instead of a short page. An independent check measured that for clients that do page (node-long-pages-fail-reads): 5,233 of 7,335 reads of 200 KB failed with 2,000 in flight, and none with 500; before, none failed. In rolling restarts, 21 of 59 scans longer than 1 s failed, and 6 of 47 before. That is kept, because a short page in either case would be a wrong answer again. It has no test.
 
 **Still open.** A page still ends at 1 MiB, which bounds the memory of a read, and after 8 s. Without those limits, clients that do page could not read large rows or sparse results. `DISABLED_NodeJsGetsNoShortPageOfLargeRows` shows the first. Callbacks of other drivers that see one page were not examined.
+
+**Later.** [full-pages.md](full-pages.md) replaces this.

@@ -5,3 +5,5 @@
 **Cause, fix and cost** are those of [the Java driver](java-stops-at-empty-page.md).
 
 **Test.** `DriverKinds.NodeJsGetsNoEmptyPageBeforeTheLast`.
+
+**Later.** [full-pages.md](full-pages.md) replaces this.

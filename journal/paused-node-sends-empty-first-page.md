@@ -12,3 +12,5 @@
 
 **Still open.** `one()` of a scan without `LIMIT 1` that finds no row for 5 s.
 `tests/known_bugs/test_empty_first_page.py` shows that, and the timeout.
+
+**Later.** [full-pages.md](full-pages.md) replaces this.

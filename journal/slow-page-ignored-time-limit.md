@@ -7,3 +7,5 @@
 **Fix.** After 1 s, a page with rows stops at the end of the current partition, which tears no batch. The rows of one partition are still evaluated to the end of the round.
 
 **Test.** `test_page_with_slow_selectors_ends_before_its_last_partition`.
+
+**Later.** [full-pages.md](full-pages.md) replaces this.

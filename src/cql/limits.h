@@ -13,7 +13,8 @@ inline constexpr std::size_t max_frame_body_bytes = 16 * mebibyte;
 inline constexpr std::size_t max_value_bytes = 8 * mebibyte;
 inline constexpr std::size_t max_key_value_bytes = 65535;
 inline constexpr std::size_t max_expanded_request_bytes = 32 * mebibyte;  // After IN lists are multiplied.
-inline constexpr std::size_t max_result_bytes = 64 * mebibyte;
+inline constexpr std::size_t max_result_bytes = 64 * mebibyte;            // Without paging.
+inline constexpr std::size_t max_page_bytes = 128 * mebibyte;
 inline constexpr std::size_t max_prepared_text_bytes = mebibyte;
 inline constexpr std::size_t max_identifier_bytes = 255;
 inline constexpr std::size_t max_number_literal_bytes = 4096;
@@ -33,9 +34,11 @@ inline constexpr std::size_t max_connection_output_bytes = 4 * mebibyte;
 inline constexpr std::size_t request_overhead_bytes = 4 * kibibyte;  // Charged in addition to the body.
 
 inline constexpr std::size_t prepared_cache_bytes = 64 * mebibyte;
-inline constexpr std::size_t target_page_bytes = mebibyte;
+inline constexpr std::size_t max_round_bytes = mebibyte;  // Of the concurrent reads of one statement.
 
 inline constexpr Duration default_request_timeout = 5s;  // For a write, and for each round of a read.
+// Ends a page whose client has given up. The longest default timeout of a client is Spark's.
+inline constexpr Duration default_page_timeout = 2min;
 inline constexpr Duration max_request_timeout = 1h;
 
 }  // namespace tabletdb::cql

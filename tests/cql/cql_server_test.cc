@@ -388,24 +388,6 @@ TEST_F(Server, ALeavingNodeClosesItsConnectionsBeforeItIsRemoved) {
   EXPECT_EQ(count_connections(), 0);
 }
 
-TEST_F(Server, LongScanEndsWithAShortPage) {
-  run_statement("CREATE TABLE k.u (p int PRIMARY KEY) WITH tablets = {'initial_count': 64}");
-  run_statement(
-      "BEGIN UNLOGGED BATCH INSERT INTO k.u (p) VALUES (1) INSERT INTO k.u (p) VALUES (3) APPLY BATCH");
-  // At ALL, node 1 is needed for every tablet, and it runs for only 0.2 ms in every 100 ms.
-  client.send_frames(Opcode::query, encode_long_string("SELECT * FROM k.u WHERE token(p) >= token(1)") +
-                                        "\x00\x05\x04"s + serialize_integer(100));
-  for (int step = 0; step < 15; ++step) {
-    cluster.get_process(1).set_paused(true);
-    simulation.run_for(100ms);
-    cluster.get_process(1).set_paused(false);
-    simulation.run_for(200us);
-  }
-  const auto page = client.receive_response();
-  ASSERT_THAT(page, SucceedsWithSuffix(serialize_integer(1) + encode_long_string(serialize_integer(1))));
-  EXPECT_EQ(page->substr(4, 4), serialize_integer(0x03));  // The flags, with Has_more_pages.
-}
-
 TEST_F(Server, AnnouncesNodesWhenTheyServe) {
   simulation.run_for(1s);  // The first nodes have announced each other.
   client.send_frames(Opcode::register_events, "\x00\x02"s + encode_short_string("TOPOLOGY_CHANGE") +

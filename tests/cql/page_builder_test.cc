@@ -268,9 +268,6 @@ class Paging : public SchemaFixture {
           break;
         }
       }
-      if (builder.can_end_early() && draw_number(4) == 0) {
-        break;
-      }
     }
     return builder.finish_page();
   }
@@ -281,6 +278,7 @@ class Paging : public SchemaFixture {
     do {
       page = read_page(plan, {.page_size = page_size, .paging_state = page.paging_state});
       EXPECT_LE(page.row_count, page_size.value_or(page.row_count));
+      EXPECT_TRUE(!page.paging_state || page.row_count == page_size);
       ByteReader reader(page.rows);
       for (std::uint32_t index = 0; index < page.row_count; ++index) {
         for (int& number : rows.emplace_back(plan.result_columns.size())) {

@@ -222,12 +222,12 @@ def test_batches(session):
 
 
 @pytest.mark.usefixtures("table")
-def test_large_values_give_short_pages(session):
+def test_large_values_give_full_pages(session):
     insert = session.prepare("INSERT INTO t (p, c, w) VALUES (1, ?, ?)")
     expected = [(c, chr(ord("a") + c) * 600_000) for c in range(6)]
     execute_concurrent_with_args(session, insert, expected)
-    result = session.execute("SELECT c, w FROM t WHERE p = 1")
-    assert len(result.current_rows) == 2
+    result = session.execute(SimpleStatement("SELECT c, w FROM t WHERE p = 1", fetch_size=4))
+    assert len(result.current_rows) == 4
     assert list(result) == expected
 
 

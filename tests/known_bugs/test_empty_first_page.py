@@ -1,4 +1,4 @@
-"""Open bugs of scans that find no row for seconds."""
+"""An open bug of scans that find no row for seconds."""
 
 import time
 
@@ -34,9 +34,3 @@ def test_scan_for_one_row_may_outlast_the_request_timeout(start_cluster, connect
         assert len(list(future.result())) == 1
     except OperationTimedOut as error:
         check_promise(False, str(error))
-
-
-@pytest.mark.known_bug("paused-node-sends-empty-first-page", is_race=True)
-def test_slow_scan_returns_its_first_row_in_its_first_page(start_cluster, connect):
-    future = start_slow_scan(start_cluster, connect, row_limit=2, timeout_seconds=60)
-    check_promise(future.result().one(), "one() reports the only row as absent")

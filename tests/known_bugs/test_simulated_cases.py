@@ -45,11 +45,6 @@ def test_backup_ignores_a_batch_that_writes_only_to_a_new_table():
     run_disabled_test("backup_test", "FirstCapture.DISABLED_IgnoresABatch*", "or is new")
 
 
-@pytest.mark.known_bug("node-execute-returns-partial-rows")
-def test_first_page_for_node_js_has_all_of_fifty_large_rows():
-    run_disabled_test("cql_test", "DriverKinds.DISABLED_*", "the first page lacks rows")
-
-
 @pytest.mark.known_bug("cut-link-fails-backup")
 def test_backup_needs_no_link_from_the_leader_to_a_coordinator_of_batches():
     run_disabled_test("backup_test", "FirstCapture.DISABLED_NeedsNoLink*", "is not complete after 50 s")

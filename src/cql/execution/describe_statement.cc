@@ -17,7 +17,7 @@ class DescribeStatement final : public Statement {
     // The response is counted as soon as it is built, so this only waits for the earlier ones to be read.
     ResultBudget::Reservation memory(context.output);
     CO_RETURN_IF_ERROR(
-        co_await reserve_result_memory(context, memory, target_page_bytes, default_request_timeout));
+        co_await reserve_result_memory(context, memory, max_round_bytes, default_request_timeout));
     co_return catch_cql_error([&] {
       const Page page =
           describe_schema(syntax_, *context.services.catalog.get_view().get_snapshot(),

@@ -13,8 +13,8 @@ namespace {
 
 constexpr std::uint64_t read_row_count_limit = 5000;
 constexpr std::uint64_t read_row_count_growth = 8;
-// More rows than fit target_page_bytes.
-constexpr std::uint64_t max_reread_row_count = target_page_bytes / 8;
+// More rows than fit max_round_bytes.
+constexpr std::uint64_t max_reread_row_count = max_round_bytes / 8;
 // Read repair cannot copy omitted values, so only a result far above every byte limit goes without them.
 constexpr std::size_t min_omitting_result_bytes = 32 * mebibyte;
 constexpr std::size_t max_read_concurrency = 16;
@@ -67,7 +67,7 @@ PageBuilder::PageBuilder(const SelectPlan& plan, const EvaluationContext& contex
       page_size_(plan.is_single_group() ? std::nullopt : options.page_size),
       row_limit_(evaluate_limit(plan.limit, context, "LIMIT")),
       partition_row_limit_(evaluate_limit(plan.partition_limit, context, "PER PARTITION LIMIT")),
-      rows_(plan),
+      rows_(plan, page_size_),
       max_read_row_count_(read_row_count_limit) {
   if (plan.sorts_across_partitions()) {
     if (options.page_size && (cursor_.get_command_count() > 0 || plan.grouping || plan.is_single_group())) {
@@ -114,8 +114,7 @@ bool PageBuilder::has_reached_limit() const {
 }
 
 bool PageBuilder::is_full() const {
-  return has_reached_limit() || (page_size_ && (rows_.get_row_count() >= *page_size_ ||
-                                                rows_.get_size_bytes() >= target_page_bytes));
+  return has_reached_limit() || (page_size_ && rows_.get_row_count() >= *page_size_);
 }
 
 std::size_t PageBuilder::get_memory_bytes() const {
@@ -160,7 +159,6 @@ KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
     read_limits_ = {command.row_limit, command.byte_limit};
   }
   read_concurrency_ = std::min(read_concurrency_ * 2, max_read_concurrency);
-  is_pause_requested_ = false;
   pause_bytes_ = rows_.get_size_bytes() + (2 * read_bytes);
   return commands;
 }
@@ -189,7 +187,6 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now,
     position = {snapshot_start_->key.token, std::move(snapshot_start_->key.bytes)};
     snapshot_start_.reset();
   }
-  has_progress_ = true;
   omits_unused_values_ = false;
   // Reads grow while they stop at their limit, as on dead or filtered rows. They shrink to twice their useful
   // part when they end in rows that a limit on the partition discards.
@@ -203,7 +200,7 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now,
     read_concurrency_ = 1;
     return false;
   }
-  return !must_pause_after_partition() && cursor_.get_command_count() > 0;
+  return !must_pause() && cursor_.get_command_count() > 0;
 }
 
 PageBuilder::PartitionStart PageBuilder::get_partition_start(std::size_t index) const {
@@ -231,7 +228,7 @@ void PageBuilder::plan_reread(const PackedResult& result, PartitionKey key) {
   // If `result` has the end of the partition, then its rows have reached pause_bytes_.
   if (limits == read_limits_ || !ends_within(result.stopped_at, key)) {
     snapshot_start_.emplace(std::move(key), cursor_.build_command(0).resume_after, get_partition_start(0),
-                            group_, has_progress_);
+                            group_);
   }
 }
 
@@ -241,7 +238,6 @@ void PageBuilder::restart_snapshot() {
   if (snapshot_start_->group) {
     group_.emplace(*snapshot_start_->group);
   }
-  has_progress_ = snapshot_start_->has_progress;
 }
 
 PageBuilder::ReadLimits PageBuilder::grow_read_limits(const PackedResult& result) const {
@@ -250,8 +246,8 @@ PageBuilder::ReadLimits PageBuilder::grow_read_limits(const PackedResult& result
     row_count = count_read_rows(result) * read_row_count_growth;
   } else if (result.estimated_bytes < byte_count && row_count < max_reread_row_count) {
     row_count = max_reread_row_count;  // A replica has counted rows that are not in the result.
-  } else if (byte_count < target_page_bytes) {
-    byte_count = std::min<std::size_t>(byte_count * read_row_count_growth, target_page_bytes);
+  } else if (byte_count < max_round_bytes) {
+    byte_count = std::min<std::size_t>(byte_count * read_row_count_growth, max_round_bytes);
   }
   return {std::min(row_count, max_reread_row_count), byte_count};
 }
@@ -275,7 +271,7 @@ std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& resu
     // The rest of the previous partition had no live data.
     if (partition_key_ && *partition_key_ != partition.header.key) {
       previous_end = finish_partition();
-      if (must_pause_after_partition()) {
+      if (must_pause()) {
         return previous_end;
       }
     }
@@ -301,7 +297,7 @@ std::optional<ReadPosition> PageBuilder::add_partitions(const PackedResult& resu
     }
     if (stop_position || !is_continued) {
       previous_end = finish_partition();
-      if (is_continued || (must_pause_after_partition() && &partition != &result.partitions.back())) {
+      if (is_continued || (must_pause() && &partition != &result.partitions.back())) {
         return previous_end;
       }
     }
@@ -404,10 +400,6 @@ std::optional<ReadPosition> PageBuilder::add_rows(const PackedPartition& packed,
 void PageBuilder::add_matching_row(const EvaluationContext& context) {
   if (plan_.grouping && !group_) {
     group_.emplace(plan_);
-    if (const Row* row = context.row->row) {
-      group_start_bound_ =
-          *get_position_before_row({}, row->clustering_key, plan_.is_reversed).clustering_bound;
-    }
   }
   if (group_) {
     group_->add_row(context);
@@ -442,11 +434,7 @@ Page PageBuilder::finish_page() {
   }
   std::optional<Bytes> paging_state;
   if (cursor_.get_command_count() > 0 && !has_reached_limit()) {
-    // The next page reads an unfinished group again.
-    ReadPosition position =
-        group_ ? ReadPosition{partition_key_->token, partition_key_->bytes, group_start_bound_}
-               : cursor_.get_position();
-    paging_state = encode_paging_state({plan_.table->schema.id, plan_.is_reversed, std::move(position),
+    paging_state = encode_paging_state({plan_.table->schema.id, plan_.is_reversed, cursor_.get_position(),
                                         partition_, earlier_row_count_ + rows_.get_row_count()});
   }
   Page page = rows_.take_page(row_limit_);

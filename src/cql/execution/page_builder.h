@@ -1,6 +1,7 @@
 // Builds one page of a SELECT from a sequence of reads: filters, groups and limits the rows, and decides
-// what to read next. A page holds only whole groups, so its paging state needs no partial aggregate. It does
-// no I/O; the functions throw CqlException.
+// what to read next. Every page but the last has exactly the requested number of rows, because some calls of
+// drivers take a shorter page for the whole result. A page holds only whole groups, so its paging state needs
+// no partial aggregate. It does no I/O; the functions throw CqlException.
 #pragma once
 
 #include "cql/execution/paging_state.h"
@@ -19,9 +20,8 @@ class PageBuilder {
   PageBuilder(const SelectPlan& plan, const EvaluationContext& context, const QueryOptions& options);
 
   [[nodiscard]] bool is_complete() const { return is_full() || cursor_.get_command_count() == 0; }
-  // True if the page may be returned before it is complete.
-  [[nodiscard]] bool can_end_early() const { return page_size_ && has_progress_ && (!group_ || has_rows()); }
-  [[nodiscard]] bool has_rows() const { return rows_.get_row_count() > 0; }
+  // False if the whole result is one response.
+  [[nodiscard]] bool is_paged() const { return page_size_.has_value(); }
   // What the builder holds between reads.
   [[nodiscard]] std::size_t get_memory_bytes() const;
   // The least `read_bytes` with which plan_reads() makes progress.
@@ -37,13 +37,10 @@ class PageBuilder {
   // repeats the call with the same `result`, and only the last return value counts.
   bool add_result(const PackedResult& result, WallSeconds now, std::function<bool()> should_yield = {});
   [[nodiscard]] bool is_suspended() const { return suspended_reader_.has_value(); }
-  // Makes add_result() stop at the end of a partition, until the next plan_reads().
-  void request_pause() { is_pause_requested_ = true; }
+  // REQUIRES: is_complete().
   [[nodiscard]] Page finish_page();
-  [[nodiscard]] std::uint64_t get_row_limit() const { return row_limit_; }
 
-  // True while the reads are for one partition that takes several. They must all see one state of it, and
-  // their results must be added with the same `now`.
+  // True while the reads are for one partition that takes several. They must all see one state of it.
   [[nodiscard]] bool needs_snapshot() const { return snapshot_start_.has_value(); }
   // Discards what those reads have added. REQUIRES: needs_snapshot().
   void restart_snapshot();
@@ -70,7 +67,6 @@ class PageBuilder {
     std::optional<ReadPosition> cursor_position;
     PartitionStart partition;
     std::optional<RowGroup> group;
-    bool has_progress = false;
   };
 
   [[nodiscard]] PartitionStart get_partition_start(std::size_t index) const;
@@ -81,7 +77,6 @@ class PageBuilder {
   [[nodiscard]] bool has_reached_limit() const;
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool must_pause() const { return is_full() || rows_.get_size_bytes() >= pause_bytes_; }
-  [[nodiscard]] bool must_pause_after_partition() const { return must_pause() || is_pause_requested_; }
   [[nodiscard]] std::uint64_t count_needed_rows() const;
 
   void restore_state(BytesView encoded_state);
@@ -110,8 +105,6 @@ class PageBuilder {
   std::optional<PartitionKey> partition_key_;  // Of the partition that has been read in part.
   PartitionProgress partition_;
   std::optional<RowGroup> group_;
-  Bytes group_start_bound_;  // The clustering bound before the first row of group_.
-  bool has_progress_ = false;
   std::optional<PartitionKey>
       reread_key_;  // Set if add_partitions() has taken nothing of the current result.
   std::optional<SnapshotStart> snapshot_start_;
@@ -130,7 +123,6 @@ class PageBuilder {
   std::size_t read_concurrency_ = 1;
   bool omits_unused_values_ = false;
   std::size_t pause_bytes_ = 0;
-  bool is_pause_requested_ = false;
 };
 
 }  // namespace tabletdb::cql

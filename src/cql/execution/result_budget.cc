@@ -30,6 +30,13 @@ void ResultBudget::grant_waiters() {
   waiting_outputs_.swap(blocked_outputs);
 }
 
+ResultBudget::Output::~Output() {
+  if (budget_.overdrawn_output_ == this) {
+    budget_.overdrawn_output_ = nullptr;
+  }
+  set_bytes(0);
+}
+
 void ResultBudget::Output::set_bytes(std::size_t bytes) {
   budget_.output_bytes_ = budget_.output_bytes_ - std::exchange(bytes_, bytes) + bytes;
   budget_.grant_waiters();
@@ -72,20 +79,26 @@ bool ResultBudget::Reservation::can_grow(std::size_t added_bytes) const {
   if (output_.is_congested()) {
     return false;
   }
-  if (!budget_.is_exhausted()) {
+  if (!budget_.is_exhausted() || is_within_allowance(added_bytes)) {
     return true;
   }
   const std::size_t excess_bytes = budget_.get_used_bytes() - budget_.capacity_bytes_;
-  if (output_.bytes_ + output_.reserved_bytes_ + added_bytes <= budget_.allowance_bytes_ &&
-      excess_bytes < 2 * budget_.capacity_bytes_ &&
-      std::ranges::next(output_.holders_.begin(), max_allowance_holder_count, output_.holders_.end()) ==
-          output_.holders_.end()) {
-    return true;
-  }
   // Each overdraft can add to the unread responses, which must leave memory for the allowances.
   return bytes_ > 0 && budget_.overdrawing_ == nullptr &&
          (!budget_.is_held_by_output() ||
           (output_.bytes_ == 0 && excess_bytes < budget_.capacity_bytes_ / 2));
+}
+
+bool ResultBudget::Reservation::is_within_allowance(std::size_t added_bytes) const {
+  const Output* overdrawn = budget_.overdrawn_output_;
+  const std::size_t overdraft_bytes = budget_.overdrawing_ != nullptr ? budget_.overdrawing_->bytes_ : 0;
+  const std::size_t exempt_bytes = overdraft_bytes + (overdrawn != nullptr ? overdrawn->bytes_ : 0);
+  const std::size_t connection_bytes =
+      output_.bytes_ + output_.reserved_bytes_ - (overdrawn == &output_ ? overdraft_bytes : 0);
+  return connection_bytes + added_bytes <= budget_.allowance_bytes_ &&
+         budget_.get_used_bytes() - exempt_bytes < 3 * budget_.capacity_bytes_ &&
+         std::ranges::next(output_.holders_.begin(), max_allowance_holder_count, output_.holders_.end()) ==
+             output_.holders_.end();
 }
 
 bool ResultBudget::Reservation::try_add_bytes(std::size_t added_bytes) {
@@ -96,6 +109,7 @@ bool ResultBudget::Reservation::try_add_bytes(std::size_t added_bytes) {
   if (budget_.is_exhausted() && budget_.overdrawing_ == nullptr &&
       output_.bytes_ + output_.reserved_bytes_ > budget_.allowance_bytes_) {
     budget_.overdrawing_ = this;
+    budget_.overdrawn_output_ = &output_;
   }
   return true;
 }

@@ -4,7 +4,8 @@
 // its own client leaves responses unread. Connections are served in round-robin order. Two rules let a
 // statement exceed the budget:
 // - Statements that each hold a part of their result could wait for each other, so one at a time overdraws.
-// - Clients that do not read can hold the whole budget, so each connection has a small allowance.
+// - Clients that do not read can hold the whole budget, so each connection has a small allowance. One large
+//   page, whether it is being built or sent, takes nothing from the allowances.
 // Single shard.
 #pragma once
 
@@ -36,7 +37,7 @@ class ResultBudget {
     explicit Output(ResultBudget& budget) : budget_(budget) {}
     Output(const Output&) = delete;
     Output& operator=(const Output&) = delete;
-    ~Output() { set_bytes(0); }
+    ~Output();
 
     void set_bytes(std::size_t bytes);
     [[nodiscard]] ResultBudget& get_budget() const { return budget_; }
@@ -74,6 +75,7 @@ class ResultBudget {
    private:
     friend Output;
     [[nodiscard]] bool can_grow(std::size_t added_bytes) const;
+    [[nodiscard]] bool is_within_allowance(std::size_t added_bytes) const;
     bool try_add_bytes(std::size_t added_bytes);
 
     ResultBudget& budget_;
@@ -99,6 +101,7 @@ class ResultBudget {
   std::size_t reserved_bytes_ = 0;
   std::size_t output_bytes_ = 0;
   const Reservation* overdrawing_ = nullptr;
+  const Output* overdrawn_output_ = nullptr;  // Of the latest overdraft.
   List<Output> waiting_outputs_;
 };
 

@@ -10,8 +10,28 @@
 namespace tabletdb::cql {
 
 void ResultRows::check_size(std::size_t added_bytes) const {
-  if (get_size_bytes() + added_bytes > max_result_bytes) {
-    throw_invalid("The result exceeds the limit of {} bytes for one response; use paging", max_result_bytes);
+  if (get_size_bytes() + added_bytes <= (page_size_ ? max_page_bytes : max_result_bytes)) {
+    return;
+  }
+  if (page_size_) {
+    throw_invalid(
+        "The limit for one response is {} bytes, in which only {} of the {} rows of a page fit; lower the "
+        "page size (fetch size) of the statement, or select fewer columns",
+        max_page_bytes, page_.row_count, *page_size_);
+  }
+  throw_invalid("The result exceeds the limit of {} bytes for one response; use paging", max_result_bytes);
+}
+
+// Doubling would copy a large page several times, and leave the smaller buffers with the allocator. The part
+// of the reservation that stays unused is never touched.
+void ResultRows::reserve_remaining_rows() {
+  const std::size_t size_bytes = page_.rows.size();
+  if (!page_size_ || size_bytes < max_round_bytes) {
+    return;
+  }
+  const std::size_t row_bytes = size_bytes / page_.row_count;
+  if (size_bytes + (2 * row_bytes) > page_.rows.capacity()) {
+    page_.rows.reserve(std::min(2 * row_bytes * *page_size_, max_page_bytes + max_round_bytes));
   }
 }
 
@@ -45,6 +65,7 @@ void ResultRows::add_row(const EvaluationContext& context) {
     write_value(writer, ValueView(text));
   }
   ++page_.row_count;
+  reserve_remaining_rows();
   if (plan_.sorts_across_partitions()) {
     const std::span<const Bytes> values =
         context.row->clustering_values | std::views::take(plan_.sort_column_count);

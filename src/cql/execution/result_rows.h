@@ -13,8 +13,9 @@ class ResultRows {
     std::size_t sort_entry_bytes = 0;
   };
 
-  // `plan` must outlive this object.
-  explicit ResultRows(const SelectPlan& plan) : plan_(plan) {}
+  // `plan` must outlive this object. `page_size` selects the size limit.
+  ResultRows(const SelectPlan& plan, std::optional<std::uint32_t> page_size)
+      : plan_(plan), page_size_(page_size) {}
 
   // Evaluates the selectors. REQUIRES: context.row is set.
   void add_row(const EvaluationContext& context);
@@ -38,8 +39,10 @@ class ResultRows {
   };
 
   void check_size(std::size_t added_bytes) const;
+  void reserve_remaining_rows();
 
   const SelectPlan& plan_;
+  std::optional<std::uint32_t> page_size_;
   Page page_;
   std::vector<SortEntry> sort_entries_;
   std::size_t sort_entry_bytes_ = 0;

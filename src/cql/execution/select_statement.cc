@@ -9,12 +9,8 @@ namespace tabletdb::cql {
 
 namespace {
 
-// A page with rows ends before the shortest default timeout of a driver, 2 s. An empty page ends later,
-// because an application that asks only for the first row takes it for an empty result.
-constexpr Duration page_time_limit = 1s;
-constexpr Duration empty_page_time_limit = 5s;
-// Without accepts_short_pages, a page ends only before the default timeout of the Node.js driver, 12 s.
-constexpr Duration full_page_time_limit = 8s;
+// A shorter statement is answered although its connection is closing.
+constexpr Duration min_interrupted_scan_duration = 1s;
 
 // Longer than the executor's time slice, because the builder copies the static cells whenever it resumes.
 constexpr Duration evaluation_slice = 10ms;
@@ -27,13 +23,11 @@ constexpr int max_snapshot_loss_count = 6;
 
 using ReadOutcome = coordinator::RequestResult<coordinator::ReconciledRead>;
 
-Duration get_page_time_limit(const ExecutionContext& context) {
-  return context.options.accepts_short_pages ? page_time_limit : full_page_time_limit;
-}
-
-std::size_t choose_read_bytes(const ExecutionContext& context, std::size_t min_bytes) {
-  const std::size_t share_bytes = context.output.get_budget().get_share_bytes() / reservation_factor;
-  return std::max(std::min(share_bytes, target_page_bytes), min_bytes);
+// The rounds of a large page stay large, so that it frees its memory soon.
+std::size_t choose_read_bytes(const ExecutionContext& context, std::size_t min_bytes,
+                              std::size_t held_bytes) {
+  const std::size_t share_bytes = std::max(context.output.get_budget().get_share_bytes(), held_bytes);
+  return std::max(std::min(share_bytes / reservation_factor, max_round_bytes), min_bytes);
 }
 
 Task<CqlResult<>> wait_for_memory(const ExecutionContext& context, ResultBudget::Reservation& memory,
@@ -43,10 +37,18 @@ Task<CqlResult<>> wait_for_memory(const ExecutionContext& context, ResultBudget:
 }
 
 CqlResult<> check_scan_stop(const ExecutionContext& context, Duration elapsed) {
-  if (elapsed >= page_time_limit && context.stop.stop_requested()) {
+  if (elapsed >= min_interrupted_scan_duration && context.stop.stop_requested()) {
     return make_cql_error(CqlErrorCode::overloaded, "The scan ended because the connection is closing");
   }
   return {};
+}
+
+CqlError make_page_timeout_error(const ExecutionContext& context, Duration page_timeout) {
+  const std::string message = fmt::format(
+      "The scan has not found the {} rows of a page in {} s; lower the page size (fetch size) of the "
+      "statement, or allow more time with USING TIMEOUT",
+      context.options.page_size.value_or(0), page_timeout / 1s);
+  return map_read_error({{ErrorCode::timeout, message}, context.options.consistency, 1});
 }
 
 // PageBuilder::add_result(), for rows whose selectors can take any time.
@@ -54,10 +56,6 @@ Task<CqlResult<bool>> evaluate_result(const ExecutionContext& context, PageBuild
                                       const PackedResult& result, WallSeconds now, TimePoint start_time) {
   Executor& executor = context.services.runtime.executor;
   while (true) {
-    if (context.options.page_size && builder.has_rows() &&
-        executor.get_time() - start_time >= get_page_time_limit(context)) {
-      builder.request_pause();
-    }
     const TimePoint yield_time = executor.get_deadline(evaluation_slice);
     const auto should_yield = [&] { return executor.should_yield() && executor.get_time() >= yield_time; };
     CO_ASSIGN_OR_RETURN(const bool needs_next,
@@ -88,7 +86,7 @@ class SelectStatement final : public Statement {
         }));
     // The builder is created only once there is memory, because it expands the IN lists.
     ResultBudget::Reservation memory(context.output);
-    std::size_t read_bytes = choose_read_bytes(context, PageBuilder::initial_min_read_bytes);
+    std::size_t read_bytes = choose_read_bytes(context, PageBuilder::initial_min_read_bytes, 0);
     if (!memory.try_grow(read_bytes * reservation_factor)) {
       CO_RETURN_IF_ERROR(co_await wait_for_memory(context, memory, read_bytes, timeout));
     }
@@ -96,29 +94,24 @@ class SelectStatement final : public Statement {
     CO_RETURN_IF_ERROR(catch_cql_error([&] { builder.emplace(plan_, context.evaluation, context.options); }));
     const Clock& clock = context.services.runtime.executor;
     const TimePoint start_time = clock.get_time();
+    const Duration page_timeout = std::max(timeout, default_page_timeout);
     std::unique_ptr<coordinator::QuorumSnapshot> snapshot;
-    const bool accepts_empty_pages = context.options.accepts_empty_pages && builder->get_row_limit() > 1;
-    Duration elapsed{};
-    Duration longest_round{};  // It may hold a pause of a node, which must not cause an empty page.
     for (bool is_first_round = true; !builder->is_complete(); is_first_round = false) {
       CO_RETURN_IF_ERROR(co_await read_round(context, *builder, snapshot, read_bytes, start_time,
                                              clock.get_deadline(timeout), is_first_round));
-      const Duration previous_elapsed = std::exchange(elapsed, clock.get_time() - start_time);
-      longest_round = std::max(longest_round, elapsed - previous_elapsed);
-      const bool is_page_due = builder->has_rows()
-                                   ? elapsed >= get_page_time_limit(context)
-                                   : accepts_empty_pages && elapsed - longest_round >= empty_page_time_limit;
-      if (builder->is_complete() || (builder->can_end_early() && is_page_due)) {
+      if (builder->is_complete()) {
         break;
       }
+      const Duration elapsed = clock.get_time() - start_time;
       CO_RETURN_IF_ERROR(check_scan_stop(context, elapsed));
+      if (builder->is_paged() && elapsed >= page_timeout) {
+        co_return std::unexpected(make_page_timeout_error(context, page_timeout));
+      }
       memory.set_bytes(builder->get_memory_bytes());
-      read_bytes = choose_read_bytes(context, builder->get_min_read_bytes());
+      read_bytes = choose_read_bytes(context, builder->get_min_read_bytes(), builder->get_memory_bytes());
+      // Overload is shed before the first round. A statement that has begun waits for its turn.
       if (!memory.try_grow(read_bytes * reservation_factor)) {
-        if (context.options.accepts_short_pages && builder->has_rows() && builder->can_end_early()) {
-          break;
-        }
-        CO_RETURN_IF_ERROR(co_await wait_for_memory(context, memory, read_bytes, timeout));
+        CO_RETURN_IF_ERROR(co_await wait_for_memory(context, memory, read_bytes, page_timeout));
       }
       co_await maybe_yield();
     }

@@ -90,9 +90,14 @@ void ResponseWriter::seal_buffer(Bytes buffer) {
 }
 
 void ResponseWriter::send_response(StreamId stream, Response&& response) {
-  if (is_compression_enabled_ || response.body.size() < write_chunk_bytes) {
+  if (response.body.size() < write_chunk_bytes) {
     send_response(stream, std::as_const(response));
     return;
+  }
+  if (std::optional<Bytes> compressed =
+          is_compression_enabled_ ? compress_body(response.body) : std::nullopt) {
+    response.body = *std::move(compressed);
+    response.flags |= compression_flag;
   }
   append_response_header(queued_, stream, response.opcode, response.body.size(), response.flags);
   seal_buffer(std::exchange(queued_, {}));

@@ -196,7 +196,7 @@ void add_row(Page& page, const std::vector<std::string>& row) {
   }
   ++page.row_count;
   if (page.rows.size() > max_result_bytes) {
-    throw_invalid("The result exceeds the limit of {} bytes; set a page size", max_result_bytes);
+    throw_invalid("The result exceeds the limit of {} bytes; set a lower page size", max_result_bytes);
   }
 }
 
@@ -243,8 +243,7 @@ Page describe_schema(const ast::Describe& statement, const topology::Topology& t
   ElementSelector selector(topology, system_tables, session_keyspace);
   const std::vector<Element> elements = selector.select_elements(statement);
   for (std::uint64_t index = get_first_row_index(topology, options); index < elements.size(); ++index) {
-    if (options.page_size &&
-        (page.row_count == *options.page_size || page.rows.size() >= target_page_bytes)) {
+    if (page.row_count == options.page_size) {
       page.paging_state =
           encode_versioned(paging_format_version, DescriptionPosition{topology.get_schema_version(), index});
       break;
