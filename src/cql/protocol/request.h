@@ -27,8 +27,6 @@ struct QueryOptions {
   std::optional<std::uint32_t> page_size;  // Positive.
   std::optional<BytesView> paging_state;
   std::optional<Timestamp> default_timestamp;
-  bool accepts_empty_pages = true;  // Before the last page. Follows from the driver, not from the frame.
-  bool accepts_short_pages = true;  // Likewise.
 };
 
 struct BoundValues {

@@ -19,14 +19,6 @@ enum class DriverKind : std::uint8_t {
 // True if, after UNPREPARED, the driver takes the new id and serializes its values for the new types.
 [[nodiscard]] inline bool can_rebind_values(DriverKind kind) { return kind == DriverKind::gocql; }
 
-// The iterators of the Java and Node.js drivers end at an empty page, even if that has a paging state.
-[[nodiscard]] inline bool can_skip_empty_pages(DriverKind kind) {
-  return kind != DriverKind::java && kind != DriverKind::node_js;
-}
-
-// execute() of the Node.js driver returns one page, and applications take a short one for the whole result.
-[[nodiscard]] inline bool can_continue_short_pages(DriverKind kind) { return kind != DriverKind::node_js; }
-
 // True if the other nodes delay their responses to the driver while a node closes its connections.
 [[nodiscard]] inline bool needs_paused_peers(DriverKind kind) {
   return kind == DriverKind::gocql || kind == DriverKind::node_js;

@@ -253,8 +253,6 @@ Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& re
       shard_.statements.resolve_statement(request.call, keyspace, can_rebind_values(driver_kind_)));
   const StatementPointer& statement = resolved.statement;
   CO_RETURN_IF_ERROR(authorize_and_bind(*statement, request));
-  request.options.accepts_empty_pages = can_skip_empty_pages(driver_kind_);
-  request.options.accepts_short_pages = can_continue_short_pages(driver_kind_);
   const EvaluationContext evaluation{
       .variables = request.call.bound.values, .now = generator.get_seconds(), .generator = &generator};
   const ExecutionContext context{shard_.services, request.options,      evaluation,    keyspace_,
