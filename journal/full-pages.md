@@ -29,6 +29,8 @@ One large page does not count against the allowances of other statements. Otherw
 | A small read beside those scans: p99 | 7 ms | 27 ms |
 | Peak RSS | 183 MiB | 390 MiB |
 
+That peak came from doubling the buffer of a page of 82 MB. A page now reserves its expected size after its first MiB. A later run, on a less busy machine, then had a peak of 261 MiB and a p99 of 10 ms.
+
 The earlier figure of 71% failures with 2,000 reads in flight did not appear with either binary.
 
 **Cost.** A scan with default settings fails if 5,000 of its rows exceed 128 MiB, or if finding them outlasts the driver's timeout; both worked before with most drivers. A page of over 1 MiB of one partition
