@@ -9,9 +9,17 @@ also cost the older rows of all its tokens in other files.
 The filter for lost tombstones covers only the tokens from the last intact block before a gap to the first after it.
 If only the footer is damaged, the root is found by trying each size up to 128 KiB against its checksum. The same search for every block would hash about 500 MB for each 32 KiB.
 
-**Still open.** A file with a damaged root, or of format version 1, is lost whole, and a damaged leaf loses its up to 128 blocks. Blocks have no length field, so they cannot be found without the
-index. The damaged file is still deleted, and not set aside.
+**A damaged root or leaf** first lost all its blocks, because blocks have no length field. I had assumed that a search by checksum is quadratic, which is true only backwards: from a known start the seed is fixed, so
+one streaming hash with a digest after each byte finds the end of a section in linear time. `search_section` does that from the start of the file, or from the previous leaf. Parsing a block to find its length would be faster,
+but runs the decoder on unverified bytes, whose row count can allocate gigabytes.
+
+**What is still lost.** With a damaged index *and* a damaged block before it, the search ends at that block: the next start is unknown, and trying every pair of start and end is quadratic. One bad sector cannot cause that,
+except where a block meets its leaf, and then no block of that leaf follows. The damaged file is deleted, and not set aside.
+
+**Format version 1 has no fix.** Take two runs with a file F whose bytes in one sector are destroyed. In run A, block B of F is its own. In run B, F had other values there, and a misdirected write has put B, a block of another file
+with the same offset, size and keys, in their place. The disks are equal but for the whole-file checksum in the manifest, and that matches neither: the destroyed bytes are unknown, and some value of them gives any 64-bit checksum. Run A
+requires keeping B, and run B forbids it. A wrong value is worse than a loss that the operator has accepted, so the file is discarded. Such files exist only until their rewrite after the upgrade.
 
 **Cost.** The damaged file is read twice, a block at a time, while its replica serves no reads.
 
-**Tests.** `tests/integration/test_block_salvage.py`. `PartialRebuild.ARowWhosePurgedTombstoneWasInTheLostBlockStaysDeleted` checks that the narrower filter revives nothing.
+**Tests.** `BlockSalvageTest`, `tests/integration/test_block_salvage.py`. `PartialRebuild.ARowWhosePurgedTombstoneWasInTheLostBlockStaysDeleted` checks that the narrower filter revives nothing.

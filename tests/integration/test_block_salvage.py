@@ -38,6 +38,7 @@ def test_accepted_loss_keeps_the_intact_blocks(start_cluster, connect, partition
     assert 0 < lost_count <= 2 * MAX_BLOCK_ROW_COUNT
 
 
-def test_accepted_loss_of_a_footer_keeps_the_blocks(start_cluster, connect):
+@pytest.mark.parametrize("damage_offset", [-10, -40], ids=["footer", "root"])
+def test_accepted_loss_of_the_index_keeps_the_blocks(start_cluster, connect, damage_offset):
     cluster = start_cluster(node_count=1, shard_count=1)
-    assert count_lost_rows(cluster, connect(cluster), partition_count=1, damage_offset=-10) == 0
+    assert count_lost_rows(cluster, connect(cluster), partition_count=1, damage_offset=damage_offset) == 0

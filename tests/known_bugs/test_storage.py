@@ -6,7 +6,6 @@ import time
 import pytest
 from cassandra import ReadFailure
 
-from tests.integration.test_block_salvage import count_lost_rows
 from tests.integration.test_huge_row import write_huge_row
 from tests.integration.test_memory_bounds import create_table
 from tests.integration.test_partial_read_repair import list_torn_reads
@@ -41,13 +40,6 @@ def test_keys_of_a_table_with_a_huge_set_are_readable(start_cluster, connect):
         session.execute("SELECT p FROM k.t USING TIMEOUT 2m")
     except ReadFailure as error:
         check_promise(False, str(error))
-
-
-@pytest.mark.known_bug("K24")
-def test_accepted_loss_of_a_root_keeps_the_blocks(start_cluster, connect):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    lost_count = count_lost_rows(cluster, connect(cluster), partition_count=1, damage_offset=-40)
-    check_promise(lost_count == 0, f"{lost_count} rows of intact blocks were discarded")
 
 
 @pytest.mark.known_bug("K23")

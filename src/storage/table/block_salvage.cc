@@ -6,11 +6,11 @@
 namespace tabletdb::storage {
 namespace {
 
-// Returns null for a damaged section.
+// Returns null or nothing for a damaged section.
 template <typename T>
-Result<std::shared_ptr<const T>> ignore_damage(Result<std::shared_ptr<const T>> section) {
+Result<T> ignore_damage(Result<T> section) {
   if (!section && (section.error().code == ErrorCode::corruption || section.error().code == ErrorCode::io)) {
-    return nullptr;
+    return T();
   }
   return section;
 }
@@ -22,13 +22,17 @@ class SalvageStream final : public PartitionStream {
 
   // Returns the lost parts. Call it once, before read_chunk().
   Task<Result<std::vector<FileInfo>>> find_intact_blocks(std::stop_token stop) {
+    if (!file_.summary) {
+      co_return std::vector(1, file_);
+    }
     SectionLoader loader = create_loader();
     CO_ASSIGN_OR_RETURN(auto root, ignore_damage(co_await loader.load_root()));
-    if (!root && file_.summary) {
+    if (!root) {
       CO_ASSIGN_OR_RETURN(root, ignore_damage(co_await loader.search_root()));
     }
-    if (!root || !file_.summary) {
-      co_return std::vector(1, file_);
+    if (!root) {
+      CO_RETURN_IF_ERROR(co_await search_blocks(0, file_.size_bytes - footer_bytes, stop));
+      co_return lost_parts_;
     }
     for (std::size_t index = 0; index < (root->is_leaf() ? 1 : root->get_entry_count()); ++index) {
       std::shared_ptr<const IndexNode> leaf = root;
@@ -38,7 +42,8 @@ class SalvageStream final : public PartitionStream {
       if (leaf) {
         CO_RETURN_IF_ERROR(co_await check_blocks(*leaf, stop));
       } else {
-        begin_lost_part();
+        const std::uint64_t offset = index == 0 ? 0 : root->get_child(index - 1).get_end();
+        CO_RETURN_IF_ERROR(co_await search_blocks(offset, root->get_child(index).offset, stop));
       }
     }
     co_return lost_parts_;
@@ -88,22 +93,49 @@ class SalvageStream final : public PartitionStream {
       CO_RETURN_IF_ERROR(check_stop(stop));
       SectionLoader loader = create_loader();
       CO_ASSIGN_OR_RETURN(const auto block, ignore_damage(co_await loader.load_block(leaf.get_child(index))));
-      if (!block) {
-        begin_lost_part();
-        continue;
-      }
-      if (std::exchange(is_in_lost_part_, false)) {
-        lost_parts_.back().last_token = block->get_token(0);
-      }
-      if (!blocks_.empty()) {
-        blocks_.back().is_continued =
-            block->get_token(0) == last_key_.token && block->get_partition_key(0) == last_key_.bytes;
-      }
-      blocks_.push_back({leaf.get_child(index)});
-      const std::size_t last_piece = block->get_piece_count() - 1;
-      last_key_ = {block->get_token(last_piece), Bytes(block->get_partition_key(last_piece))};
+      add_block(leaf.get_child(index), block.get());
     }
     co_return {};
+  }
+
+  // Without an index, each section is found from the end of the one before, so damage ends the search.
+  Task<Result<>> search_blocks(std::uint64_t offset, std::uint64_t end_offset, std::stop_token stop) {
+    while (offset < end_offset) {
+      SectionLoader loader = create_loader();
+      CO_ASSIGN_OR_RETURN(const auto location,
+                          ignore_damage(co_await loader.search_section(offset, end_offset, stop)));
+      if (!location) {
+        begin_lost_part();
+        break;
+      }
+      offset = location->get_end();
+      CO_ASSIGN_OR_RETURN(const auto block, ignore_damage(co_await loader.load_block(*location)));
+      std::shared_ptr<const IndexNode> leaf;
+      if (!block) {
+        CO_ASSIGN_OR_RETURN(leaf, ignore_damage(co_await loader.load_leaf(*location)));
+      }
+      if (!leaf) {
+        add_block(*location, block.get());
+      }
+    }
+    co_return {};
+  }
+
+  // A null `block` is damaged.
+  void add_block(SectionLocation location, const DataBlock* block) {
+    if (block == nullptr) {
+      return begin_lost_part();
+    }
+    if (std::exchange(is_in_lost_part_, false)) {
+      lost_parts_.back().last_token = block->get_token(0);
+    }
+    if (!blocks_.empty()) {
+      blocks_.back().is_continued =
+          block->get_token(0) == last_key_.token && block->get_partition_key(0) == last_key_.bytes;
+    }
+    blocks_.push_back({location});
+    const std::size_t last_piece = block->get_piece_count() - 1;
+    last_key_ = {block->get_token(last_piece), Bytes(block->get_partition_key(last_piece))};
   }
 
   std::shared_ptr<ByteSource> source_;

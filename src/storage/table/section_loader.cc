@@ -105,6 +105,38 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::search_root() {
   co_return nullptr;
 }
 
+Task<Result<std::optional<SectionLocation>>> SectionLoader::search_section(std::uint64_t offset,
+                                                                           std::uint64_t end_offset,
+                                                                           std::stop_token stop) {
+  constexpr std::uint64_t sector_bytes = 4 * kibibyte;  // A bad sector after the section must not fail it.
+  constexpr std::size_t checksum_bytes = sizeof(std::uint64_t);
+  const std::unique_ptr<XXH3_state_t, XXH_errorcode (*)(XXH3_state_t*)> state(XXH3_createState(),
+                                                                              XXH3_freeState);
+  XXH3_64bits_reset_withSeed(state.get(), offset + compute_checksum_salt(file_id_));
+  Bytes unhashed;
+  for (std::uint64_t read_offset = offset; read_offset < end_offset;) {
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    const std::uint64_t size =
+        std::min(end_offset - read_offset, sector_bytes - (read_offset % sector_bytes));
+    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await source_->read(read_offset, size));
+    if (bytes.size() != size) {
+      break;
+    }
+    read_offset += size;
+    unhashed += bytes;
+    BytesView rest = unhashed;
+    for (; rest.size() >= checksum_bytes; rest.remove_prefix(1)) {
+      if (ByteReader(rest).read_little_endian<std::uint64_t>() == XXH3_64bits_digest(state.get())) {
+        co_return SectionLocation{offset, read_offset - rest.size() + checksum_bytes - offset};
+      }
+      XXH3_64bits_update(state.get(), rest.data(), 1);
+    }
+    unhashed.erase(0, unhashed.size() - rest.size());
+    co_await maybe_yield();
+  }
+  co_return std::nullopt;
+}
+
 Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_leaf(SectionLocation location) {
   return load_section<IndexNode>(location, location.offset);
 }

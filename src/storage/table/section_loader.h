@@ -26,6 +26,10 @@ class SectionLoader {
   Task<Result<std::shared_ptr<const IndexNode>>> load_root();
   // Finds the root without the footer, by its checksum. Returns null if there is none.
   Task<Result<std::shared_ptr<const IndexNode>>> search_root();
+  // Finds the section that starts at `offset` without the index, by its checksum. Returns nothing unless an
+  // intact one ends by `end_offset`. REQUIRES: the file is not of format version 1.
+  Task<Result<std::optional<SectionLocation>>> search_section(std::uint64_t offset, std::uint64_t end_offset,
+                                                              std::stop_token stop);
   Task<Result<std::shared_ptr<const IndexNode>>> load_leaf(SectionLocation location);
   Task<Result<std::shared_ptr<const DataBlock>>> load_block(SectionLocation location);
 
