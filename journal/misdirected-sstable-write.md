@@ -11,8 +11,11 @@ footer could be misdirected too. A file of format version 1 of up to 1 MiB is co
 compaction first verifies the whole checksum of such an input. After an upgrade that reads the data twice and writes it once, and the next backup uploads it again
 (`test_files_of_version_1_are_rewritten_without_a_command`).
 
-**Still open.** Reads of such a file before its rewrite, which waits while the disk is short of space. Verifying 256 MiB before a first read would time out reads after every restart.
+**Reads before the rewrite** now verify the file first, once for each start of the process; concurrent reads share that pass, and it goes on when they time out. This was first rejected because it can time out reads after an upgrade. That
+cost is real, but ends with the rewrite, and the alternative is a wrong answer. Comparing a block with its index entry and the file's timestamps would be free, but passes a block with the same keys.
 
-**Cost.** The first read of a small file of version 1 reads all of it.
+**Limit.** Sections of version 2 never pass for those of version 1. So after the verification, only the copy of another file of version 1, by a move or a rebuild, can be misdirected into this one unnoticed, until the next start or the rewrite.
 
-**Test.** `MisdirectedWriteTest` in `tests/sstable`.
+**Cost.** The first read of a file of version 1 reads all of it, up to 256 MiB. That was not timed on a large node.
+
+**Tests.** `MisdirectedWriteTest` in `tests/sstable`, and `Version1File`.

@@ -39,6 +39,7 @@ struct RegistryEntry {
   DiskBudget::Charge charge;
   std::optional<FileId> partial_of;  // The file that is being received into this one.
   bool is_complete = false;          // Synced, and present at boot.
+  bool is_verified = false;          // Has matched its checksum in this process.
   bool is_being_replaced = false;
   bool is_being_deleted = false;
   std::weak_ptr<SpaceReservation> space_recipient;
@@ -61,6 +62,10 @@ class FilePin {
   Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) const;
   // Reads the whole file. Fails with `corruption`, and marks the file as damaged, unless it is intact.
   Task<Result<>> verify(std::stop_token stop) const;
+  // Only the checksum of the whole file detects a block of another file in format version 1.
+  [[nodiscard]] bool needs_verification() const { return !entry_->info.summary && !entry_->is_verified; }
+  // Waits until needs_verification() is false. All callers share one pass over the file.
+  Task<Result<>> wait_for_verification() const;
   // Makes the replica that has the file corrupt. For a caller that has itself found a wrong checksum.
   void mark_damaged(const Error& cause) const;
   [[nodiscard]] bool is_damaged() const;
@@ -209,6 +214,8 @@ class FileRegistry {
   bool is_deletion_enabled_ = false;
   std::map<FileId, Error> damaged_files_;  // With the error of FilePin::check_damage().
   std::set<FileId> probed_files_;
+  std::set<FileId> verifying_files_;
+  Condition verification_ended_;
   Condition damage_found_;
   TaskGroup tasks_;  // Deletions and probes.
   GroupCommitter<std::monostate> directory_syncs_;

@@ -39,7 +39,23 @@ Task<Result<>> FilePin::verify(std::stop_token stop) const {
   if (const Result<> result = checksum.verify(info); !result) {
     co_return entry_->registry.mark_damaged(info.id, result.error());
   }
+  entry_->is_verified = true;
   co_return {};
+}
+
+Task<Result<>> FilePin::wait_for_verification() const {
+  FileRegistry& registry = entry_->registry;
+  const FileId id = get_info().id;
+  co_await registry.verification_ended_.wait_until([&] { return !registry.verifying_files_.contains(id); });
+  if (!needs_verification()) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(check_damage());
+  registry.verifying_files_.insert(id);
+  const Result<> result = co_await verify(registry.tasks_.get_stop_token());
+  registry.verifying_files_.erase(id);
+  registry.verification_ended_.notify_all();
+  co_return result;
 }
 
 std::unexpected<Error> FileRegistry::mark_damaged(FileId file, const Error& cause) {

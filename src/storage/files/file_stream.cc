@@ -12,11 +12,20 @@ class PinnedSource final : public ByteSource {
       : file_(std::move(file)), on_read_(options.on_read) {}
 
   Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) override {
-    return on_read_ ? read_and_report(offset, size) : file_.read(offset, size);
+    return file_.needs_verification() ? verify_and_read(offset, size) : read_verified(offset, size);
   }
   void report_corruption(const Error& error) override { file_.mark_damaged(error); }
 
  private:
+  Task<Result<Bytes>> read_verified(std::uint64_t offset, std::size_t size) {
+    return on_read_ ? read_and_report(offset, size) : file_.read(offset, size);
+  }
+
+  Task<Result<Bytes>> verify_and_read(std::uint64_t offset, std::size_t size) {
+    CO_RETURN_IF_ERROR(co_await file_.wait_for_verification());
+    co_return co_await read_verified(offset, size);
+  }
+
   Task<Result<Bytes>> read_and_report(std::uint64_t offset, std::size_t size) {
     CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file_.read(offset, size));
     // The reader reads the end of a file twice.
