@@ -8,7 +8,7 @@
 
 **Cost.** Two manifest edits for each replica. A restart begins the compaction anew.
 
-**Still open.** The destination of a move takes over the request only in memory, and so does a node whose manifest cannot grow on a full disk.
-The latter has no test: the manifest's slots are allocated ahead, so the checkpoint must also outgrow them by exactly this edit.
+**On a full disk** the command ignored a failed manifest edit, because the compaction may be what frees the space. It now waits until the request is stored or the compaction has ended. After 30 s it fails, and says that the compaction runs but
+would be forgotten. A replica also repeats a failed edit at each periodic check, which covers the destination of a move; a crash of that node before its manifest takes any edit still forgets the request.
 
-**Test.** `test_detached_compaction_survives_a_restart`.
+**Tests.** `test_detached_compaction_survives_a_restart`, and `CompactionRequest` with injected failures.

@@ -184,12 +184,10 @@ Task<Result<std::uint64_t>> ShardService::run_maintenance(MaintenanceRequest req
       break;
     case Maintenance::request_major_compaction: {
       start_major_compaction(request.compaction_id, selected);
-      const Result<> stored =
-          co_await run_on_selected(std::mem_fn(&storage::TabletReplica::store_compaction_request));
-      // The compaction may be what frees the space.
-      if (!stored && stored.error().code != ErrorCode::disk_full) {
-        co_return std::unexpected(stored.error());
-      }
+      const auto save_request = [&](storage::TabletReplica& replica) {
+        return replica.wait_for_stored_compaction_request(stop);
+      };
+      CO_RETURN_IF_ERROR(co_await run_on_selected(save_request));
       break;
     }
     case Maintenance::count_pending_major_compactions:

@@ -40,7 +40,7 @@ Task<> check_groups_periodically(ShardEngine& shard) {
   while (co_await sleep_for(group_check_interval, shard.tasks.get_stop_token())) {
     shard.compactions.check_groups(list_open_groups(shard));
     for (const auto& replica : shard.replicas.list_open()) {
-      replica->clear_finished_compaction_request();
+      replica->update_stored_compaction_request();
     }
   }
 }

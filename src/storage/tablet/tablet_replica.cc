@@ -15,6 +15,7 @@ namespace {
 
 // Far longer than a log sync, so that a fence refuses only writes that their caller is holding.
 constexpr Duration fence_drain_timeout = 100ms;
+constexpr Duration compaction_request_timeout = 30s;
 
 }  // namespace
 
@@ -448,12 +449,36 @@ Task<Result<>> TabletReplica::store_compaction_request() {
   CO_RETURN_IF_ERROR(check_open());
   CO_ASSIGN_OR_RETURN(const auto shard_operation, shard_.begin_operation());
   descriptor_.has_compaction_request = is_major_compaction_pending();
-  co_return co_await store_descriptor();
+  is_compaction_request_unsaved_ = false;
+  const Result<> result = co_await store_descriptor();
+  is_compaction_request_unsaved_ |= !result && descriptor_.has_compaction_request;
+  co_return result;
 }
 
-void TabletReplica::clear_finished_compaction_request() {
-  if (descriptor_.has_compaction_request && !is_major_compaction_pending()) {
-    // After a failure, a restart repeats the compaction.
+Task<Result<>> TabletReplica::wait_for_stored_compaction_request(std::stop_token stop) {
+  const auto self = shared_from_this();
+  const TimePoint deadline = shard_.runtime.executor.get_deadline(compaction_request_timeout);
+  while (true) {
+    const Result<> result = co_await store_compaction_request();
+    if (result || result.error().code != ErrorCode::disk_full) {
+      co_return result;
+    }
+    if (!is_major_compaction_pending()) {
+      co_return {};
+    }
+    if (shard_.runtime.executor.get_time() >= deadline) {
+      co_return make_error(ErrorCode::disk_full,
+                           "the compaction has started, but a restart would forget it: {}", result.error());
+    }
+    co_await sleep_for(1s, stop);
+    CO_RETURN_IF_ERROR(check_stop(stop));
+  }
+}
+
+void TabletReplica::update_stored_compaction_request() {
+  if (is_compaction_request_unsaved_ ||
+      (descriptor_.has_compaction_request && !is_major_compaction_pending())) {
+    // After a failure to remove the request, a restart repeats the compaction.
     shard_.tasks.spawn(
         [self = shared_from_this()]() -> Task<> { std::ignore = co_await self->store_compaction_request(); });
   }

@@ -150,6 +150,8 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   void request_major_compaction();
   // Records in the manifest whether one is pending, so that a restart resumes it.
   Task<Result<>> store_compaction_request();
+  // The same, but on a full disk it waits for the compaction to free space or to end.
+  Task<Result<>> wait_for_stored_compaction_request(std::stop_token stop);
   [[nodiscard]] bool is_major_compaction_pending() const;
 
   // The rest is internal to storage.
@@ -179,8 +181,9 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   // Until the result is destroyed, the snapshots of transfers also have `files`.
   [[nodiscard]] std::shared_ptr<void> announce_files(const std::vector<FilePin>& files);
   void schedule_compactions();
-  // Removes a durable request for a major compaction from the manifest, if that compaction has ended.
-  void clear_finished_compaction_request();
+  // Removes the request for a major compaction that has ended from the manifest, and repeats a
+  // store_compaction_request() that has failed.
+  void update_stored_compaction_request();
   [[nodiscard]] const std::vector<GroupHolder>& list_groups() const { return groups_; }
 
  private:
@@ -231,6 +234,7 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   Semaphore descriptor_lock_{1};  // Orders the manifest edits that store the descriptor or add groups.
   Semaphore removal_lock_{1};
   std::uint64_t refused_bytes_ = 0;
+  bool is_compaction_request_unsaved_ = false;
   bool is_removal_durable_ = false;
   bool is_retrying_removal_ = false;
 };
