@@ -7,7 +7,4 @@
 **Fix.** A cell tombstone gets [a copy that no value replaces](null-value-raises-lifetime-bound.md). The first fix raised the table's lifetime bound instead.
 Row, range, partition and collection tombstones are stored beside later values, and never had the bug.
 
-**Still open.** A value that was only overwritten can return if it arrives again later than the bound. Once the marker is gone, that write cannot be told from a first, backdated one, so the only fixes
-are to refuse backdated writes or to give up the early purge. A later raise of `gc_grace_seconds` does not extend earlier deletions.
-
-**Test.** `LifetimeBound.ACellDeletionOutlivesALaterExpiredValue`.
+**Replaced** by [backdated-writes](backdated-writes.md), which also covers a value that was only overwritten. Retained deletions are still read, but no longer written.

@@ -1,6 +1,6 @@
 # A restart or an ALTER ends the protection of a lost raise of the lifetime bound
 
-**Found by** an independent test of the [fix for a restored bound](lifetime-bound-after-restore.md). Partly fixed.
+**Found by** an independent test of the [fix for a restored bound](lifetime-bound-after-restore.md). This was the first, partial fix.
 
 **Symptom.** Two nodes without etcd stored values that had raised the bound. The others crashed, etcd was restored to before the raise, and the values were overwritten.
 After a restart of the two or an `ALTER TABLE`, they purged the markers of the expired overwrites. The first values returned with the crashed node, and repair spread them.
@@ -14,6 +14,4 @@ on the wrong assumption that the cluster time implies it: a starting node takes 
 
 **Cost.** Until most nodes have answered, a node drops expired values but keeps their markers, as it does without etcd.
 
-**What remains.** A restart if more than half of the nodes missed the raise, and the `ALTER TABLE`: `test_marker_outlives_a_value_whose_raise_of_the_bound_was_lost`.
-The complete fix stores the greatest lifetime of a replica's values with its files, which changes a stored format, and was not tried.
-A wait for all nodes would not cover the `ALTER TABLE`, and would stop this purging after each restart while any node is down.
+**The rest,** a restart if more than half of the nodes missed the raise and the `ALTER TABLE`, is fixed by [voter-lifetimes](voter-lifetimes.md).

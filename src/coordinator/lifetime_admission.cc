@@ -1,6 +1,5 @@
 #include "coordinator/lifetime_admission.h"
 
-#include "model/retained_deletions.h"
 #include "runtime/stop_scope.h"
 
 namespace tabletdb::coordinator {
@@ -11,15 +10,6 @@ bool is_within_lifetime_bound(topology::Catalog& catalog, const Mutation& mutati
   const auto table = tables.find(mutation.table->id);
   return table == tables.end() || table->second->lifetime_bound == unbounded_lifetime ||
          get_max_lifetime(mutation.partition) <= table->second->lifetime_bound;
-}
-
-void retain_cell_deletions(topology::Catalog& catalog, Mutation& mutation) {
-  const auto& tables = catalog.get_view().get_snapshot()->get_tables();
-  if (const auto table = tables.find(mutation.table->id);
-      table != tables.end() && table->second->lifetime_bound != unbounded_lifetime) {
-    add_retained_deletions(mutation.partition,
-                           table->second->lifetime_bound - mutation.table->options.gc_grace);
-  }
 }
 
 Task<Result<>> raise_lifetime_bound(topology::Catalog& catalog, const Mutation& mutation,

@@ -9,10 +9,6 @@ namespace tabletdb::coordinator {
 
 [[nodiscard]] bool is_within_lifetime_bound(topology::Catalog& catalog, const Mutation& mutation);
 
-// Adds a retained deletion (model/retained_deletions.h) for each cell tombstone whose grace period ends after
-// the bound has passed its timestamp.
-void retain_cell_deletions(topology::Catalog& catalog, Mutation& mutation);
-
 // Fails with `unavailable` if etcd does not answer by `deadline`. REQUIRES: the arguments outlive the task.
 Task<Result<>> raise_lifetime_bound(topology::Catalog& catalog, const Mutation& mutation, TimePoint deadline);
 

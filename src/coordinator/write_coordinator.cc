@@ -106,6 +106,13 @@ bool may_be_written(const WriteRoundPointer& round) {
   return round->may_be_written || round->pending_slots.any();
 }
 
+// The other responses tell whether any replica has the write.
+Task<> wait_for_remaining_refusals(const WriteRoundPointer& round) {
+  const TimePoint deadline = (co_await get_task_context()).executor->get_deadline(remaining_refusal_timeout);
+  co_await round->decided.wait_until([&] { return round->may_be_written || round->pending_slots.none(); }, {},
+                                     deadline);
+}
+
 }  // namespace
 
 RequestResult<> check_columns(const RequestContext& context, const TableSchema& schema,
@@ -208,7 +215,8 @@ StartedWrite WriteCoordinator::start_write(const TableSchema& schema, const Part
       quorum && check_columns(context_, schema, partition) && context_.runtime.executor.get_time() < deadline;
   StartedWrite write(create_round(can_send ? *std::move(quorum) : Quorum(), partition,
                                   topology::WriteOrigin::client, deadline));
-  if (can_send && check_write_size(context_, write.round_->quorum, write.round_->request.partition.size())) {
+  if (can_send && check_write_size(context_, write.round_->quorum, write.round_->request.partition.size()) &&
+      !backdated_writes_.needs_check(*write.round_->quorum.tablet, write.round_->timestamps)) {
     sender_.start_round(write.round_);
   } else {
     write.round_->quorum = {};
@@ -274,6 +282,9 @@ Task<RequestResult<>> WriteCoordinator::run_attempts(const TableSchema& schema, 
       context_.runtime.sync_points.mark("coordinator.write.retried");
     }
     if (auto sent = co_await send_again(schema, consistency, round, replaced_rounds); !sent) {
+      if (sent.error().error.code == ErrorCode::invalid_argument) {
+        co_await wait_for_remaining_refusals(round);
+      }
       co_return replaced_rounds.report_failure(round, std::move(sent).error());
     }
   }
@@ -297,6 +308,10 @@ Task<RequestResult<>> WriteCoordinator::send_again(const TableSchema& schema, Co
   }
   CO_RETURN_IF_ERROR(check_write_size(context_, quorum, round->request.partition.size()));
   const Partition partition = *decode<Partition>(round->request.partition);
+  if (backdated_writes_.needs_check(*quorum.tablet, round->timestamps)) {
+    CO_ASSIGN_OR_RETURN(quorum,
+                        co_await backdated_writes_.check_write(schema, partition, consistency, deadline));
+  }
   if (auto checked = check_columns(context_, schema, partition); !checked) {
     co_return quorum.make_failure(std::move(checked).error().error, 0);
   }
@@ -325,10 +340,8 @@ Task<> WriteCoordinator::wait_for_attempt(const WriteRoundPointer& round) {
   while (!round->is_decided()) {
     co_await round->decided.wait();
   }
-  // The other responses tell whether any replica has the write.
   if (!round->has_quorum() && !round->is_redirected && is_rejection(round->error->code)) {
-    co_await round->decided.wait_until([&] { return round->may_be_written || round->pending_slots.none(); },
-                                       {}, clock.get_deadline(remaining_refusal_timeout));
+    co_await wait_for_remaining_refusals(round);
   }
 }
 

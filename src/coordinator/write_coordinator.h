@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "coordinator/backdated_writes.h"
 #include "coordinator/write_sender.h"
 
 namespace tabletdb::coordinator {
@@ -62,6 +63,7 @@ class WriteCoordinator {
                                    topology::WriteOrigin origin, TimePoint deadline);
 
   [[nodiscard]] MissedWrites& get_missed_writes() { return missed_writes_; }
+  [[nodiscard]] BackdatedWriteChecker& get_backdated_write_checker() { return backdated_writes_; }
 
  private:
   class ReplacedRounds;
@@ -77,6 +79,7 @@ class WriteCoordinator {
 
   const RequestContext& context_;
   std::multiset<TimePoint> space_waiter_deadlines_;  // Of the writes that full disks keep refusing.
+  BackdatedWriteChecker backdated_writes_{context_};
   MissedWrites missed_writes_;
   WriteSender sender_{context_, missed_writes_};
 };

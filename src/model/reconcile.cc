@@ -189,19 +189,26 @@ Row subtract_row(const Row& merged, const Row& replica, WallSeconds now) {
 struct Purger {
   const PurgeLimits& limits;
   Timestamp max_purged_timestamp = no_timestamp;
+  Timestamp max_write_time = no_timestamp;  // Also of what the lifetime horizon covers.
 
   // Returns true if the caller is to remove the element.
   bool try_purge(Timestamp timestamp, WallSeconds end_time, bool is_tombstone) {
     const LifetimeHorizon& horizon = limits.lifetime_horizon;
     if (is_tombstone ? horizon.covers_tombstone(timestamp, end_time)
                      : horizon.covers_expired(timestamp, end_time)) {
+      max_write_time = std::max(max_write_time, timestamp);
       return true;
     }
     if (end_time >= limits.purge_horizon || end_time > limits.now ||
         timestamp >= limits.min_overlapping_timestamp) {
       return false;
     }
+    const Timestamp write_time = get_write_time(timestamp);
+    if (write_time < limits.write_times.min || write_time > limits.write_times.max) {
+      return false;
+    }
     max_purged_timestamp = std::max(max_purged_timestamp, timestamp);
+    max_write_time = std::max(max_write_time, write_time);
     return true;
   }
 
@@ -309,7 +316,7 @@ void remove_dead_data(Partition& partition, WallSeconds now) {
   partition.range_tombstones.clear();
 }
 
-Timestamp compact_partition(Partition& partition, const PurgeLimits& limits) {
+Timestamp compact_partition(Partition& partition, const PurgeLimits& limits, PurgeHistory* history) {
   Purger purger{limits};
   purger.compact_tombstone(partition.deletion);
   purger.compact_cells(partition.static_cells);
@@ -324,6 +331,9 @@ Timestamp compact_partition(Partition& partition, const PurgeLimits& limits) {
     purger.compact_cells(row.cells);
   }
   remove_empty_rows(partition);
+  if (history != nullptr && purger.max_write_time != no_timestamp) {
+    history->add_mark({partition.key.token, partition.key.token, purger.max_write_time});
+  }
   return purger.max_purged_timestamp;
 }
 

@@ -3,6 +3,7 @@
 
 #include "model/lifetime.h"
 #include "model/partition.h"
+#include "model/purge_history.h"
 
 namespace tabletdb {
 
@@ -39,14 +40,16 @@ struct PurgeLimits {
   // The least timestamp of any data outside the compaction that may belong to the same partition.
   Timestamp min_overlapping_timestamp = std::numeric_limits<Timestamp>::max();
   LifetimeHorizon lifetime_horizon;
+  TimestampRange write_times{no_timestamp, max_timestamp};  // `purge_horizon` applies only within these.
 };
 
 // For compaction. Turns the cells that are expired at `now` into CellKind::expired, without a value. Removes
 // the tombstones and expired data whose deletion or expiry time is before `purge_horizon` and whose timestamp
 // is below `min_overlapping_timestamp`. The result can be empty. REQUIRES: `partition` is normalized.
 // Returns the greatest timestamp of what it removed, or no_timestamp. What `lifetime_horizon` covers hides
-// nothing, so it is removed unconditionally and does not count for that.
-Timestamp compact_partition(Partition& partition, const PurgeLimits& limits);
+// nothing, so it is removed unconditionally and does not count for that. `history`, unless it is null, gets a
+// mark for everything that was removed.
+Timestamp compact_partition(Partition& partition, const PurgeLimits& limits, PurgeHistory* history = nullptr);
 
 // Keeps the partition tombstone, the static cells, and the rows and range tombstone parts within `range`.
 void clip_partition(Partition& partition, const ClusteringRange& range);

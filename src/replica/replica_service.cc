@@ -3,6 +3,7 @@
 #include "base/backoff.h"
 #include "replica/lifetime_tracker.h"
 #include "replica/move/incoming_moves.h"
+#include "replica/purge_service.h"
 #include "replica/reconciler.h"
 #include "replica/request_handler.h"
 #include "replica/sync/file_sync.h"
@@ -80,6 +81,7 @@ struct ReplicaService::Components {
   IncomingMoves incoming_moves{receiver, reconciler};
   BandwidthProbe bandwidth_probe{receiver};
   FileSync file_sync{receiver, admission};
+  PurgeService purge_service{shard, admission};
 };
 
 ReplicaService::ReplicaService(Runtime& runtime, storage::ShardStorage& storage, topology::Catalog& catalog,
@@ -107,8 +109,7 @@ Task<Result<>> ReplicaService::start(std::stop_token stop) {
 }
 
 void ReplicaService::start_lifetime_tracking() {
-  components_->tasks.spawn(track_lifetime_horizons(components_->shard, components_->admission,
-                                                   components_->tasks.get_stop_token()));
+  components_->tasks.spawn(track_lifetime_horizons(components_->shard, components_->tasks.get_stop_token()));
 }
 
 void ReplicaService::set_cleanup_hook(CleanupHook hook) {

@@ -44,6 +44,8 @@ struct NodeOptions {
   bool accept_new_rack = false;     // Joins without new_rack_delay.
   // How long a node waits for enough other replicas, or for an address check, before it refuses to start.
   Duration check_timeout = 30s;
+  // See storage::StorageOptions. All nodes must agree, so only tests whose timestamps are counters change it.
+  std::optional<std::int64_t> min_purged_write_time;
 
   [[nodiscard]] Endpoint get_listen_endpoint(std::uint16_t port) const {
     return {listen_address.empty() ? host : listen_address, port};

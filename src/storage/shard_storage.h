@@ -20,10 +20,11 @@ namespace tabletdb::storage {
 struct StorageOptions {
   std::string directory;  // Of this shard.
   std::size_t shard_count = 1;
-  std::uint64_t memory_bytes = 512 * mebibyte;  // Of this shard; memtables and the cache use a third.
-  std::size_t max_open_file_count = 256;        // The SSTable descriptors that stay open between reads.
-  bool must_exist = false;                      // A directory without a manifest is damaged, not new.
-  bool accepts_damage = false;                  // Keeps the readable part of a damaged log or manifest.
+  std::uint64_t memory_bytes = 512 * mebibyte;       // Of this shard; memtables and the cache use a third.
+  std::size_t max_open_file_count = 256;             // The SSTable descriptors that stay open between reads.
+  bool must_exist = false;                           // A directory without a manifest is damaged, not new.
+  bool accepts_damage = false;                       // Keeps the readable part of a damaged log or manifest.
+  Timestamp min_purged_write_time = min_write_time;  // Dead data with a lower one is kept.
 };
 
 // Counters are since the start of the process.

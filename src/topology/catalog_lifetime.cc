@@ -29,6 +29,7 @@ Task<Result<>> Catalog::raise_lifetime_bound(TableId id, Lifetime lifetime, std:
     if (table.lifetime_bound >= lifetime) {
       return make_error(ErrorCode::already_exists, "another coordinator has raised the lifetime bound");
     }
+    table.min_lifetime_bound = std::min(table.min_lifetime_bound, table.lifetime_bound);
     table.lifetime_bound = choose_lifetime_bound(lifetime, table.schema.options.default_ttl);
     return {};
   };

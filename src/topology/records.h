@@ -159,6 +159,9 @@ struct TableRecord {
   // No value that was ever written to the table has a longer lifetime. It only rises.
   Lifetime lifetime_bound = unbounded_lifetime;
   RecordHistory history;
+  Lifetime min_lifetime_bound = unbounded_lifetime;  // The least bound that was ever raised.
+  // The greatest write time (model/purge_history.h) that was purged before the backup that filled the table.
+  Timestamp restored_purge_time = no_timestamp;
 
   // The level at which every acknowledged write is stored. With `one`, any voter can have the only copy.
   [[nodiscard]] Consistency get_stored_floor() const {

@@ -157,17 +157,58 @@ TEST_P(ForkedSchema, HalfOfTheNodesPurgeNothingAfterARestart) {
   expect_marker_after_compaction();
 }
 
-TEST_P(ForkedSchema, DISABLED_MostNodesPurgeNothingAfterARestart) {
+TEST_P(ForkedSchema, MostNodesPurgeNothingAfterARestart) {
   lose_raise_of_lifetime_bound(3);
   cluster.crash_node(1);
   cluster.restart_node(1);
   expect_marker_after_compaction();
 }
 
-TEST_P(ForkedSchema, DISABLED_MostNodesPurgeNothingAfterAnAlter) {
+TEST_P(ForkedSchema, MostNodesPurgeNothingAfterAnAlter) {
   lose_raise_of_lifetime_bound(3);
   run_statement(1, "ALTER TABLE k.t WITH comment = 'later'");
   expect_marker_after_compaction();
+}
+
+TEST_P(ForkedSchema, NodesPurgeNothingAfterANewOneHasJoined) {
+  lose_raise_of_lifetime_bound(4);
+  cluster.crash_node(1);
+  cluster.restart_node(1);
+  cluster.add_node();
+  expect_marker_after_compaction();
+}
+
+// Of the replicas that run, only node 1 has had the value with the long TTL.
+TEST_P(ForkedSchema, ReplicaThatMissedTheOverwrittenValuePurgesNothing) {
+  const std::size_t third_index = cluster.add_node();
+  run_statement(0,
+                "CREATE KEYSPACE k3 WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
+  run_statement(0,
+                "CREATE TABLE k3.t (p int PRIMARY KEY, v text) WITH default_time_to_live = 10 AND tablets = "
+                "{'initial_count': 1}");
+  simulation.run_for(1s);
+  snapshot = cluster.get_metadata_server().create_snapshot();
+  cluster.set_metadata_reachable(1, false);
+  cluster.crash_node(third_index);
+  run_statement(0, "INSERT INTO k3.t (p, v) VALUES (1, 'value') USING TTL 1000");
+  run_statement(0, "INSERT INTO k3.t (p, v) VALUES (1, 'new')");
+  cluster.crash_node(0);
+  cluster.get_metadata_server().restore_snapshot(snapshot);
+  cluster.restart_node(third_index);
+  simulation.run_for(2s);
+  run_statement(third_index, "INSERT INTO k3.t (p, v) VALUES (1, 'newer')");
+  simulation.run_for(120s);
+  std::size_t file_count = 0;
+  for (const std::size_t shard_index : {0, 1}) {
+    server::Shard& shard = cluster.get_shard(third_index, shard_index);
+    for (const auto& replica : shard.storage->list_replicas()) {
+      test::require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
+      replica->request_major_compaction();
+      simulation.run_for(1s);
+      file_count += replica->get_file_count();
+    }
+  }
+  EXPECT_EQ(file_count, 1) << "the marker was purged";
 }
 
 TEST_P(ForkedSchema, NodeThatKnowsALostColumnConfirmsNoOtherOne) {

@@ -52,7 +52,7 @@ TEST_F(LifetimeBound, ExpiredRowsLeaveNothingWhileANodeIsDown) {
   EXPECT_EQ(count_hits(0, "topology.lifetime_bound_raised"), 0);
 }
 
-TEST_F(LifetimeBound, ACellDeletionOutlivesALaterExpiredValue) {
+TEST_F(LifetimeBound, ADeletedCellStaysDeletedAfterALaterValueHasExpired) {
   const std::string late_write = fmt::format("UPDATE k.e USING TIMESTAMP {} SET v = 'old' WHERE p = 1",
                                              cluster.get_shard(0).coordinator->generate_timestamp());
   for (const char* text : {"DELETE v FROM k.e WHERE p = 1", "UPDATE k.e SET v = 'new' WHERE p = 1"}) {
@@ -61,9 +61,9 @@ TEST_F(LifetimeBound, ACellDeletionOutlivesALaterExpiredValue) {
   }
   simulation.run_for(30s);
   for (const std::size_t node_index : {0, 1, 2}) {
-    EXPECT_EQ(count_files_after_compaction(node_index), 1);
+    EXPECT_EQ(count_files_after_compaction(node_index), 0);
   }
-  run_statement(late_write);
+  EXPECT_THAT(client.run_query(late_write), FailsWithCql(CqlErrorCode::invalid, "could bring back"));
   const CqlResult<Bytes> rows = client.run_query("SELECT v FROM k.e");
   ASSERT_THAT(rows, SucceedsWithSuffix(""));
   EXPECT_FALSE(rows->ends_with("old"));

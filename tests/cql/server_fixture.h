@@ -73,8 +73,10 @@ MATCHER_P(SucceedsWithSuffix, suffix, "") {
 class Server : public testing::Test {
  protected:
   explicit Server(std::uint64_t shard_memory_bytes = 32 * mebibyte)
-      : cluster(
-            {.shard_count = 1, .disk_capacity_bytes = gibibyte, .shard_memory_bytes = shard_memory_bytes}) {
+      : cluster({.shard_count = 1,
+                 .disk_capacity_bytes = gibibyte,
+                 .shard_memory_bytes = shard_memory_bytes,
+                 .min_purged_write_time = std::nullopt}) {
     run_statement(
         "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
     run_statement("CREATE TABLE k.t (p int PRIMARY KEY, v blob) WITH tablets = {'initial_count': 2}");

@@ -1,7 +1,6 @@
 """Open bugs of storage and of the read path."""
 
 import os
-import time
 
 import pytest
 from cassandra import ReadFailure
@@ -61,19 +60,3 @@ def test_small_log_survives_the_destruction_of_the_next_sector_to_write(start_cl
         check_promise("damaged" not in str(error), str(error))
         raise
     check_promise(connect(cluster).execute("SELECT v FROM k.t").all(), "the acknowledged row is lost")
-
-
-@pytest.mark.known_bug("K25")
-def test_late_write_stays_hidden_by_a_later_expired_value(start_cluster, connect):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    session = connect(cluster)
-    create_table(session, 1, "v int")
-    session.execute("CREATE TABLE k.expiring (p int PRIMARY KEY, v int) WITH default_time_to_live = 5")
-    first_write = f"UPDATE k.expiring USING TIMESTAMP {time.time_ns() // 1000} SET v = 1 WHERE p = 0"
-    session.execute(first_write)
-    session.execute("UPDATE k.expiring SET v = 2 WHERE p = 0")
-    time.sleep(15)  # The TTL and the lifetime bound pass.
-    cluster.run("flush")
-    cluster.run("compact")
-    session.execute(first_write)
-    check_promise(not session.execute("SELECT v FROM k.expiring").all(), "the overwritten value has returned")

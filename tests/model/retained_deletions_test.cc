@@ -16,10 +16,15 @@ Partition make_cell_write(CellKind kind, Timestamp timestamp, const Bytes& path,
   return {.static_cells = {cell}, .rows = {{.cells = {cell}}}};
 }
 
+// As format version 2 stored it beside the tombstone of a cell in column 0.
+Partition make_retained_deletion(Timestamp timestamp, const Bytes& path) {
+  return make_cell_write(CellKind::deleted, timestamp, Bytes(4, '\0') + path, retained_deletion_column);
+}
+
 TEST(RetainedDeletions, HideOnlyOlderVersionsOfTheirCellAfterALaterValueIsPurged) {
   for (const Bytes& path : {Bytes(), Bytes("element")}) {
     Partition stored = make_cell_write(CellKind::deleted, 5, path);
-    add_retained_deletions(stored, 0s);
+    merge_partition(stored, make_retained_deletion(5, path));
     merge_partition(stored, make_cell_write(CellKind::value, 9, path));
     const WallSeconds now = retained_deletion_time + 20s;
     compact_partition(stored, {.now = now, .lifetime_horizon = make_lifetime_horizon(10s, now, 1h)});
@@ -37,21 +42,10 @@ TEST(RetainedDeletions, HideOnlyOlderVersionsOfTheirCellAfterALaterValueIsPurged
   }
 }
 
-TEST(RetainedDeletions, AreAddedOnceAndOnlyAboveTheDelay) {
-  Partition partition = make_cell_write(CellKind::deleted, 5, "");
-  add_retained_deletions(partition, 100s);
-  EXPECT_EQ(partition.static_cells.size(), 1);
-  add_retained_deletions(partition, 99s);
-  add_retained_deletions(partition, 99s);
-  EXPECT_EQ(partition.static_cells.size(), 2);
-}
-
 TEST(RetainedDeletions, MergeInAnyOrder) {
-  std::vector<Partition> writes{
-      make_cell_write(CellKind::deleted, 5, ""), make_cell_write(CellKind::deleted, 3, ""),
-      make_cell_write(CellKind::value, 4, ""), make_cell_write(CellKind::value, 5, "")};
-  add_retained_deletions(writes[0], 0s);
-  writes[0].static_cells.erase(writes[0].static_cells.begin());  // Only the copy is left.
+  std::vector<Partition> writes{make_retained_deletion(5, ""), make_cell_write(CellKind::deleted, 3, ""),
+                                make_cell_write(CellKind::value, 4, ""),
+                                make_cell_write(CellKind::value, 5, "")};
   std::array order{0, 1, 2, 3};
   do {
     Partition merged;

@@ -262,6 +262,10 @@ TEST_F(SyncTest, TheSnapshotOfAMoveHasTheFilesThatAreBeingAttached) {
   flush_replica(0);
   const topology::TabletRecord tablet = get_tablet();
   const auto replica = get_replica(1);
+  // Otherwise an edit for the source's lifetime would precede that of the files.
+  require(cluster.run_on_shard(get_shard(1), [&](server::Shard&) {
+    return replica->add_purge_history({.max_lifetime = unbounded_lifetime});
+  }));
   const std::size_t file_count =
       cluster.run_on_shard(get_shard(1), [&](server::Shard& shard) -> Task<std::size_t> {
         TaskGroup tasks(shard.runtime.executor);

@@ -142,11 +142,9 @@ std::optional<std::string> TableHistory::check_value(const ReadRecord& read, con
                                                      const CellMap::value_type& cell,
                                                      const std::string& visibility_promise) const {
   const WriteRecord* source = nullptr;
-  WallTime last_send_time = WallTime::min();
   for (const WriteRecord* write : writes) {
     if (write->timestamp == cell.second.timestamp && write->outcome != WriteOutcome::rejected) {
       source = write;
-      last_send_time = std::max(last_send_time, std::min(write->end_time, read.end_time));
     }
   }
   if (source == nullptr || source->is_deletion ||
@@ -158,13 +156,6 @@ std::optional<std::string> TableHistory::check_value(const ReadRecord& read, con
   }
   const WriteRecord* durable = find_newest_durable(read, cell.first, writes);
   if (durable == nullptr || durable->timestamp <= source->timestamp) {
-    return std::nullopt;
-  }
-  // A deletion hides only the older writes that are sent within gc_grace of it.
-  const WallSeconds max_horizon = to_seconds(last_send_time) + max_clock_offset - gc_grace_;
-  if (std::ranges::any_of(writes, [&](const WriteRecord* write) {
-        return write->timestamp >= durable->timestamp && write->dead_time < max_horizon;
-      })) {
     return std::nullopt;
   }
   return durable->dead_time == WallSeconds::max() ? visibility_promise : "deleted data never returns";

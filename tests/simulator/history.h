@@ -85,8 +85,6 @@ struct ReadRecord {
 
 class TableHistory {
  public:
-  explicit TableHistory(std::chrono::seconds gc_grace) : gc_grace_(gc_grace) {}
-
   // The reference stays valid.
   WriteRecord& add_write(const WriteRecord& write) { return writes_.emplace(write.key, write)->second; }
   // A result that lacks a durable write violates `visibility_promise`.
@@ -114,7 +112,6 @@ class TableHistory {
   [[nodiscard]] static const WriteRecord* find_oldest_removal(const ReadRecord& read, const WriteList& writes,
                                                               const WriteRecord& durable);
 
-  std::chrono::seconds gc_grace_;
   // Copies of writes that a read has shown for one cell before they were durable, with that read's sequence.
   std::multimap<CellId, WriteRecord> observations_;
   std::multimap<std::int64_t, WriteRecord> writes_;

@@ -44,7 +44,7 @@ class History : public testing::Test {
   }
   std::string check_read(const WriteRecord* returned) { return check_read(make_read(returned)); }
 
-  TableHistory history{10s};
+  TableHistory history;
 };
 
 TEST_F(History, RequiresTheNewestWriteAcknowledgedBeforeTheRead) {
@@ -85,7 +85,7 @@ TEST_F(History, RefusesRejectedChangedAndUnrequestedValues) {
   EXPECT_EQ(check_read(read), "only written values");
 }
 
-TEST_F(History, DeletionHidesOlderWritesThatWereSentWithinGcGrace) {
+TEST_F(History, DeletionHidesOlderWritesHoweverLateTheyWereSent) {
   WriteRecord& write = add_write(1);
   add_deletion(2, WriteOutcome::rejected);
   EXPECT_EQ(check_read(nullptr), "P2");
@@ -93,8 +93,8 @@ TEST_F(History, DeletionHidesOlderWritesThatWereSentWithinGcGrace) {
   EXPECT_EQ(check_read(nullptr), "");
   write.end_time = start_time + 8s;
   EXPECT_EQ(check_read(&write), "deleted data never returns");
-  write.end_time = start_time + 9s;
-  EXPECT_EQ(check_read(&write), "");
+  write.end_time = start_time + 59s;
+  EXPECT_EQ(check_read(&write), "deleted data never returns");
 }
 
 TEST_F(History, ExpiryIsExactUpToTheClockOffset) {

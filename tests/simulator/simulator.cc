@@ -38,6 +38,7 @@ Configuration draw_configuration(std::uint64_t seed, const std::set<std::string>
                            .shard_memory_bytes = draw({1, 32}) * mebibyte,
                            .rack_count = draw({1, 1, 2, 3}),
                            .is_balancer_paused = random() % 3 == 0};
+  configuration.cluster.min_purged_write_time.reset();
   for (const Action& operation : list_operations()) {
     if (random() % 3 != 0 || operation.name == "move") {
       configuration.actions.emplace(operation.name);

@@ -120,7 +120,8 @@ void send_write(RunState& state, Table& table, server::Shard& shard, const Write
       co_return;
     }
     const Error& error = result.error().error;
-    if (error.code == ErrorCode::unavailable || error.code == ErrorCode::overloaded) {
+    if (error.code == ErrorCode::unavailable || error.code == ErrorCode::overloaded ||
+        (error.code == ErrorCode::invalid_argument && !result.error().may_be_written)) {
       record.outcome = WriteOutcome::rejected;
     }
     record_failure(state, table, error, "write");
@@ -308,9 +309,8 @@ TableSchema draw_schema(RunState& state, std::string_view keyspace, std::string 
 }
 
 Table& add_table(RunState& state, TableSchema schema, std::size_t key_count, std::size_t max_value_bytes) {
-  const TableHistory history(schema.options.gc_grace);
   auto keys = std::views::iota(0UZ, key_count) | std::views::transform(test::make_partition_key);
-  return state.tables.emplace_back(std::move(schema), history, std::vector(std::from_range, keys),
+  return state.tables.emplace_back(std::move(schema), TableHistory(), std::vector(std::from_range, keys),
                                    max_value_bytes, state.advance_sequence());
 }
 

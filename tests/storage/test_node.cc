@@ -43,8 +43,9 @@ Result<> TestNode::start() {
   budget_ = std::make_unique<DiskBudget>(options_.capacity_bytes);
   tasks_ = std::make_unique<TaskGroup>(get_runtime().executor);
   for (std::size_t index = 0; index < options_.shard_count; ++index) {
-    const StorageOptions options{fmt::format("/node/shard-{}", index), options_.shard_count,
-                                 options_.memory_bytes, options_.max_open_file_count};
+    StorageOptions options{fmt::format("/node/shard-{}", index), options_.shard_count, options_.memory_bytes,
+                           options_.max_open_file_count};
+    options.min_purged_write_time = options_.min_purged_write_time;
     ASSIGN_OR_RETURN(auto shard, run(ShardStorage::open(get_runtime(), *budget_, options)));
     shards_.push_back(std::move(shard));
   }

@@ -47,6 +47,7 @@ struct NodeOptions {
   std::size_t shard_count = 1;
   std::uint64_t memory_bytes = 64 * mebibyte;
   std::size_t max_open_file_count = 64;
+  Timestamp min_purged_write_time = no_timestamp;  // The timestamps of these tests are a counter.
 };
 
 // The value of a background task, once it has ended.

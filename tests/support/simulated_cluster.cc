@@ -192,7 +192,8 @@ void SimulatedCluster::start_process(Machine& machine, const std::string& host, 
                                    .host = host,
                                    .data_directory = std::string(data_directory),
                                    .disk_capacity_bytes = options_.disk_capacity_bytes,
-                                   .shard_memory_bytes = options_.shard_memory_bytes};
+                                   .shard_memory_bytes = options_.shard_memory_bytes,
+                                   .min_purged_write_time = options_.min_purged_write_time};
   if (machine.configure) {
     machine.configure(node_options);
   }

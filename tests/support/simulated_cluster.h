@@ -25,6 +25,9 @@ struct ClusterOptions {
   // If set, each connection to the simulated etcd is replaced by the result.
   std::function<std::unique_ptr<topology::MetadataStore>(Runtime&, std::unique_ptr<topology::MetadataStore>)>
       wrap_metadata_store;
+  // Most tests use counters as timestamps, and expect their tombstones to be purged. Absent: as in
+  // production.
+  std::optional<Timestamp> min_purged_write_time = no_timestamp;
 };
 
 class SimulatedCluster {

@@ -85,8 +85,12 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
                         co_await uploader.upload_memtables(request, *snapshot.unflushed, scope.get_token()));
     files.append_range(uploaded_files);
   }
-  co_return CaptureResponse{
-      .capture = Capture{range, request.slot, location.node, location.shard, *basis, FileList(files)}};
+  Capture capture{range, request.slot, location.node, location.shard, *basis, FileList(files)};
+  const topology::TablePointer table = context.get_topology()->find_table(tablet.table);
+  capture.purged_write_time = std::max(snapshot.purge_history.get_max_write_time(),
+                                       table ? table->restored_purge_time : no_timestamp);
+  capture.max_lifetime = snapshot.purge_history.max_lifetime;
+  co_return CaptureResponse{.capture = std::move(capture)};
 }
 
 }  // namespace

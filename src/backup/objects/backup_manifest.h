@@ -44,8 +44,11 @@ struct Capture {
   // The indexes of the `files` that no capture from before the backup's snapshot time had; see
   // late_capture_check.h. Sorted.
   std::vector<std::uint32_t> late_file_indexes;
+  // From the replica's PurgeHistory.
+  Timestamp purged_write_time = no_timestamp;
+  Lifetime max_lifetime{};
 
-  static constexpr std::array earlier_field_counts{6};
+  static constexpr std::array earlier_field_counts{6, 7};
 
   [[nodiscard]] bool is_late_file(std::size_t index) const {
     return std::ranges::binary_search(late_file_indexes, index);

@@ -68,7 +68,7 @@ class RestoreDriver {
   Task<Result<>> complete_keyspace(const topology::KeyspaceRecord& keyspace);
   Task<Result<TableId>> create_table(const BackupManifest& manifest, const TableBackup& table,
                                      const RestorePlacement::value_type& placement);
-  Task<Result<>> set_lifetime_bound(TableId table, Lifetime bound);
+  Task<Result<>> set_purge_limits(TableId table, const TableBackup& backup);
   Task<Result<>> refresh_tables();
   Task<Result<>> plan_imports();
   Task<Result<>> plan_tablet(std::size_t table_index, const topology::TabletRecord& tablet);
@@ -232,8 +232,7 @@ Task<Result<>> RestoreDriver::create_tables(const BackupManifest& manifest) {
       co_return co_await create_table(manifest, manifest.tables[index], placement[index]);
     };
     CO_ASSIGN_OR_RETURN(const TableId table, co_await job_.retry(place_and_create));
-    CO_RETURN_IF_ERROR(co_await job_.retry(
-        [&] { return set_lifetime_bound(table, manifest.tables[index].lifetime_bound); }));
+    CO_RETURN_IF_ERROR(co_await job_.retry([&] { return set_purge_limits(table, manifest.tables[index]); }));
     co_await context_.runtime.sync_points.reach("backup.table_created", stop_);
     CO_RETURN_IF_ERROR(co_await job_.update_record([&](JobRecord& record) {
       if (record.tables.size() == index) {
@@ -291,14 +290,21 @@ Task<Result<TableId>> RestoreDriver::create_table(const BackupManifest& manifest
 }
 
 // A restoring table is created without a bound, and takes no writes that could raise one.
-Task<Result<>> RestoreDriver::set_lifetime_bound(TableId table, Lifetime bound) {
-  const auto set_bound = [bound](topology::TableRecord& record) -> Result<> {
+Task<Result<>> RestoreDriver::set_purge_limits(TableId table, const TableBackup& backup) {
+  Lifetime bound = backup.lifetime_bound;
+  Timestamp purged_write_time = no_timestamp;
+  for (const Capture& capture : backup.captures) {
+    bound = std::max(bound, capture.max_lifetime);
+    purged_write_time = std::max(purged_write_time, capture.purged_write_time);
+  }
+  const auto set_bound = [bound, purged_write_time](topology::TableRecord& record) -> Result<> {
     if (record.state == topology::TableState::restoring) {
       record.lifetime_bound = bound;
+      record.restored_purge_time = purged_write_time;
     }
     return {};
   };
-  if (bound == unbounded_lifetime) {
+  if (bound == unbounded_lifetime && purged_write_time == no_timestamp) {
     co_return {};
   }
   co_return co_await context_.catalog.update_table(table, set_bound, stop_);

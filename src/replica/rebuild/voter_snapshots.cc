@@ -130,6 +130,7 @@ Task<Result<>> merge_snapshots(Receiver& receiver, const std::vector<RemoteSnaps
       replica.unflushed = std::make_unique<RemoteMemtables>(fetcher, snapshot, stop);
     }
     replica.damage = snapshot.get_info().damage;
+    replica.purge_history = snapshot.get_info().purge_history;
   }
   Result<> result =
       co_await run_in_class(SchedulingClass::streaming, [&] { return merge(std::move(replicas)); });

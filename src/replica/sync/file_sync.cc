@@ -79,7 +79,8 @@ struct MissedFileCopy {
         get_max_purge_horizon(*tablet),
         copied_files.empty() && missed.row_count >= min_flushing_row_count};
     const rpc::CallOptions options{.timeout = open_snapshot_timeout, .stop = stop};
-    CO_ASSIGN_OR_RETURN(auto files, co_await shard.rpc.call(address, request, options));
+    CO_ASSIGN_OR_RETURN(CopyableFiles listing, co_await shard.rpc.call(address, request, options));
+    std::vector<storage::FileInfo>& files = listing.files;
     CO_ASSIGN_OR_RETURN(const ReplicaPointer replica, admit_destination());
     ReplicaFiles replica_files{.source = files};
     CO_ASSIGN_OR_RETURN(replica_files.destination, list_live_files(*replica));
@@ -87,6 +88,10 @@ struct MissedFileCopy {
     const std::uint64_t missed_row_count = select_files(files, replica_files);
     if (files.empty()) {
       co_return false;
+    }
+    if (listing.max_lifetime > replica->get_purge_history().max_lifetime) {
+      const PurgeHistory history{.max_lifetime = listing.max_lifetime};
+      CO_RETURN_IF_ERROR(co_await replica->add_purge_history(history));
     }
     std::vector<std::unique_ptr<storage::StagedFile>> staged_files;
     for (const storage::FileInfo& file : files) {
@@ -218,8 +223,8 @@ Task<std::vector<FileId>> FileSync::copy_missed_files(topology::TabletPointer ta
   co_return std::move(copy.copied_files);
 }
 
-Task<Result<std::vector<storage::FileInfo>>> FileSync::list_copyable_files(ListCopyableFilesRequest request,
-                                                                           rpc::CallContext context) {
+Task<Result<CopyableFiles>> FileSync::list_copyable_files(ListCopyableFilesRequest request,
+                                                          rpc::CallContext context) {
   if (!request.range.is_valid()) {
     co_return make_error(ErrorCode::invalid_argument, "tablet range {} is invalid", request.range);
   }
@@ -232,7 +237,8 @@ Task<Result<std::vector<storage::FileInfo>>> FileSync::list_copyable_files(ListC
     std::ignore = co_await flushed.replica->flush(scope.get_token());
   }
   CO_ASSIGN_OR_RETURN(const ServingReplica serving, co_await admission_.admit(query, std::move(context)));
-  co_return serving.replica->list_copyable_files(request.purge_horizon);
+  co_return CopyableFiles{serving.replica->list_copyable_files(request.purge_horizon),
+                          serving.replica->get_purge_history().max_lifetime};
 }
 
 }  // namespace tabletdb::replica

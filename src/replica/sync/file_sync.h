@@ -12,10 +12,15 @@
 
 namespace tabletdb::replica {
 
+struct CopyableFiles {
+  std::vector<storage::FileInfo> files;
+  Lifetime max_lifetime{};  // See PurgeHistory.
+};
+
 // The source pins nothing, so a compaction can delete a listed file before it is read.
 struct ListCopyableFilesRequest {
   static constexpr std::string_view verb = "sync.list_copyable_files";
-  using Response = std::vector<storage::FileInfo>;
+  using Response = CopyableFiles;
 
   TableId table;
   topology::ReplicaTarget target;
@@ -35,8 +40,7 @@ class FileSync {
                                               std::stop_token stop);
 
  private:
-  Task<Result<std::vector<storage::FileInfo>>> list_copyable_files(ListCopyableFilesRequest request,
-                                                                   rpc::CallContext context);
+  Task<Result<CopyableFiles>> list_copyable_files(ListCopyableFilesRequest request, rpc::CallContext context);
 
   Receiver& receiver_;
   Admission& admission_;

@@ -1,6 +1,7 @@
 #include "replica/transfer/incoming_transfer.h"
 
 #include "base/backoff.h"
+#include "replica/purge_service.h"
 #include "replica/sync/sync.h"
 #include "replica/tablet_records.h"
 #include "replica/transfer/snapshot_io.h"
@@ -243,6 +244,7 @@ Task<Result<>> IncomingTransfer::adopt_snapshot(const RemoteSnapshot& snapshot,
   co_await shard_.runtime.sync_points.reach("replica.transfer.before_attach", stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
   CO_RETURN_IF_ERROR(co_await adopt_fence(replica, snapshot.get_info().fence));
+  CO_RETURN_IF_ERROR(co_await replica.add_purge_history(snapshot.get_info().purge_history));
   std::vector<std::unique_ptr<storage::StagedFile>> new_files;
   CO_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> live_files, list_live_files(replica));
   const std::set<FileId> live_ids = storage::collect_ids(live_files);
@@ -277,6 +279,7 @@ Task<Result<>> IncomingTransfer::pull_missing_rows(const topology::TabletRecord&
             return write_mutations(shard_, *replica, mutations, shard_.get_time() + transfer_call_timeout);
           }};
   PullProgress progress;
+  bool has_rows = false;
   TimePoint deadline = no_deadline;
   for (Backoff backoff(10ms, 1s);; co_await sleep_for(backoff.take_delay(), stop)) {
     CO_RETURN_IF_ERROR(check_stop(stop));
@@ -296,7 +299,14 @@ Task<Result<>> IncomingTransfer::pull_missing_rows(const topology::TabletRecord&
                               .stop = stop,
                               .scheduler = &fetcher_.get_receiver().scheduler};
     const std::optional<ReadPosition> start_position = progress.position;
-    Result<> result = co_await pull_differences(shard_.runtime, shard_.rpc, options, destination, progress);
+    Result<> result;
+    if (!has_rows) {
+      result = co_await pull_differences(shard_.runtime, shard_.rpc, options, destination, progress);
+      has_rows = result.has_value();
+    }
+    if (has_rows) {
+      result = co_await copy_purge_history(shard_, address, options.target, replica, stop);
+    }
     if (deadline == no_deadline || progress.position != start_position) {
       deadline = shard_.get_time() + failing_voter_timeout;
     }

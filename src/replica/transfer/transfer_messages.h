@@ -35,6 +35,7 @@ struct SnapshotInfo {
   std::uint64_t fence = 0;
   std::uint32_t disk_used_permille = 0;  // Of the voter's node.
   WallTime history_start_time;
+  PurgeHistory purge_history;
 };
 
 // Pins the voter's data for `tokens`. For a rebuild it first raises its fence to tablet.version, durably.

@@ -41,7 +41,11 @@ class CompactionJob {
       co_return co_await publish(group_->pin_files(inputs_, FileHolder::compaction), inputs_);
     }
     // A write may have arrived since the files were chosen.
-    co_return co_await publish({}, pick_expired_files(create_purge_view(shard_, *group_), inputs_));
+    std::vector<FileInfo> files = pick_expired_files(create_purge_view(shard_, *group_), inputs_);
+    for (const FileInfo& file : files) {
+      group_->purge_history.add_mark(create_purge_mark(file));
+    }
+    co_return co_await publish({}, std::move(files));
   }
 
  private:
@@ -152,6 +156,7 @@ class CompactionJob {
                            backup_bytes);
     }
     const std::uint64_t kept_bytes = claim_input_space(finished_inputs);
+    group_->purge_history.merge(writer.get_purge_history());
     CO_RETURN_IF_ERROR(co_await publish(std::exchange(unpublished_files_, {}), finished_inputs));
     space_->forfeit(kept_bytes);
     co_await shard_.registry.wait_for_deletions();
@@ -174,6 +179,7 @@ class CompactionJob {
     const auto step_inputs = std::ranges::to<std::vector>(std::views::filter(
         inputs_, [&](const FileInfo& file) { return overlaps(file, first_token, last_token); }));
     limits.purge_horizon = view.horizon;
+    limits.write_times = view.write_times;
     limits.min_overlapping_timestamp =
         std::min(view.get_min_timestamp_outside(claim_.files, first_token, last_token),
                  get_min_outliving_timestamp(step_inputs, step_ends_, view.horizon));

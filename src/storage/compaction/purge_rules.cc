@@ -46,6 +46,18 @@ Timestamp PurgeView::get_min_timestamp_outside(const std::set<FileId>& inputs, T
   return timestamp;
 }
 
+TimestampRange get_purgeable_write_times(const ShardCore& shard, WallSeconds horizon) {
+  return {shard.options.min_purged_write_time, convert_to_timestamp(horizon) - 1};
+}
+
+TimestampRange get_file_write_times(const FileInfo& file) {
+  return get_write_times({file.min_timestamp, file.max_timestamp});
+}
+
+PurgeMark create_purge_mark(const FileInfo& file) {
+  return {file.first_token, file.last_token, get_file_write_times(file).max};
+}
+
 PurgeView create_purge_view(const ShardCore& shard, const GroupContents& group) {
   const WallSeconds now = shard.runtime.cluster_clock.get_lower_bound_seconds();
   // Format version 1 could store a horizon from a fast clock.
@@ -58,6 +70,7 @@ PurgeView create_purge_view(const ShardCore& shard, const GroupContents& group) 
       .min_unflushed_timestamp = std::min(group.memtables.get_min_timestamp(),
                                           shard.pending_writes.get_min_pending_timestamp(group.key)),
   };
+  view.write_times = get_purgeable_write_times(shard, view.horizon);
   // A parent that cannot be entered is empty, or closes in the same step as this group.
   if (const std::optional<GroupHolder> parent = try_enter(group.parent)) {
     view.files.append_range((*parent)->list_files());
@@ -85,8 +98,11 @@ std::vector<FileInfo> pick_expired_files(const PurgeView& view, const std::vecto
     if (is_behind_horizon(file, view.lifetime_horizon)) {
       return true;
     }
-    return is_expired(file) && file.max_timestamp < view.get_min_timestamp_outside(
-                                                        expired_ids, file.first_token, file.last_token);
+    const TimestampRange write_times = get_file_write_times(file);
+    return is_expired(file) && write_times.min >= view.write_times.min &&
+           write_times.max <= view.write_times.max &&
+           file.max_timestamp <
+               view.get_min_timestamp_outside(expired_ids, file.first_token, file.last_token);
   }));
 }
 
@@ -102,6 +118,12 @@ PurgePick pick_purge_inputs(const PurgeView& view, const std::vector<Run>& runs,
       continue;
     }
     std::vector<Run> inputs = limit_inputs(select_runs_hidden_by(file, runs), sizes);
+    // Dead data that is kept still frees what it hides in other runs.
+    if (const TimestampRange write_times = get_file_write_times(file);
+        inputs.size() == 1 &&
+        (write_times.max < view.write_times.min || write_times.min > view.write_times.max)) {
+      continue;
+    }
     if (file.max_timestamp <
         view.get_min_timestamp_outside(collect_ids(list_files(inputs)), file.first_token, file.last_token)) {
       return {std::move(inputs)};

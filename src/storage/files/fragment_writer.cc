@@ -84,7 +84,8 @@ Task<Result<>> FragmentWriter::write_fragment(Token last_token, const PurgeLimit
     } else {
       chunk.expand_row_slices();
       remove_dropped_cells(chunk.partition, options_.dropped_column_ids);
-      max_purged_timestamp_ = std::max(max_purged_timestamp_, compact_partition(chunk.partition, limits));
+      max_purged_timestamp_ =
+          std::max(max_purged_timestamp_, compact_partition(chunk.partition, limits, &purge_history_));
       for (const auto& [run, piece] : cut_by_window(std::move(chunk))) {
         CO_RETURN_IF_ERROR(co_await add_chunk(*run, piece));
       }

@@ -49,6 +49,8 @@ class FragmentWriter {
                                                      PurgeLimits limits);
   // The greatest timestamp that the last call purged, or no_timestamp.
   [[nodiscard]] Timestamp get_max_purged_timestamp() const { return max_purged_timestamp_; }
+  // Has marks for what all calls so far have purged.
+  [[nodiscard]] const PurgeHistory& get_purge_history() const { return purge_history_; }
 
  private:
   struct OpenFile {
@@ -76,6 +78,7 @@ class FragmentWriter {
   std::map<std::optional<std::int64_t>, OutputRun> runs_;  // By window; the shared run has none.
   std::vector<FilePin> finished_files_;
   Timestamp max_purged_timestamp_ = no_timestamp;
+  PurgeHistory purge_history_;
 };
 
 }  // namespace tabletdb::storage

@@ -30,6 +30,9 @@ void ManifestState::apply(const ManifestEdit& edit) {
   for (const GroupEdit& group_edit : edit.groups) {
     GroupRecord& group = groups[group_edit.key];
     group.flushed_position = std::max(group.flushed_position, group_edit.flushed_position);
+    if (group_edit.purge_history) {
+      group.purge_history = group_edit.purge_history;
+    }
     for (const FileInfo& file : group_edit.added_files) {
       group.files[file.id] = file;
     }
@@ -87,8 +90,11 @@ LogPosition ManifestState::get_max_log_position() const {
 ManifestEdit ManifestState::create_checkpoint() const {
   ManifestEdit edit{.stored_replicas = std::ranges::to<std::vector>(std::views::values(replicas))};
   for (const auto& [key, group] : groups) {
-    edit.groups.push_back(
-        {key, group.flushed_position, std::ranges::to<std::vector>(std::views::values(group.files))});
+    edit.groups.push_back({key,
+                           group.flushed_position,
+                           std::ranges::to<std::vector>(std::views::values(group.files)),
+                           {},
+                           group.purge_history});
   }
   for (const auto& [key, pin] : backup_pins) {
     edit.backup_pins.push_back({key.first, pin.table, {pin.file}});

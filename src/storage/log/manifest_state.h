@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "model/purge_history.h"
 #include "storage/files/file_info.h"
 #include "storage/log/log_position.h"
 #include "storage/tablet/replica_descriptor.h"
@@ -13,10 +14,13 @@ namespace tabletdb::storage {
 
 // Creates the group if it is missing.
 struct GroupEdit {
+  static constexpr std::array earlier_field_counts{4, 4};
+
   RangeKey key;
   LogPosition flushed_position;  // Has no effect unless it is greater than the group's.
   std::vector<FileInfo> added_files;
   std::vector<FileId> removed_files;
+  std::optional<PurgeHistory> purge_history;  // Replaces the group's.
 };
 
 struct BackupPinEdit {
@@ -41,6 +45,7 @@ struct ManifestEdit {
 struct GroupRecord {
   LogPosition flushed_position;  // Replay skips the records before it.
   std::map<FileId, FileInfo> files;
+  std::optional<PurgeHistory> purge_history;
 };
 
 struct BackupPinRecord {

@@ -113,6 +113,13 @@ std::optional<GroupHolder> try_enter(const std::weak_ptr<CompactionGroup>& group
   return owner ? owner->try_enter() : std::nullopt;
 }
 
+bool is_purge_history_stored(const ShardCore& shard, const GroupContents& group) {
+  const auto& records = shard.manifest.get_state().groups;
+  const auto record = records.find(group.key);
+  return record != records.end() &&
+         record->second.purge_history.value_or(PurgeHistory()) == group.purge_history;
+}
+
 Task<Result<>> publish_changes(ShardCore& shard, std::vector<GroupChange> changes, std::stop_token stop,
                                std::move_only_function<void()> on_durable) {
   const Result<std::vector<GroupHolder>> holders = enter_groups(changes, stop);
@@ -123,6 +130,9 @@ Task<Result<>> publish_changes(ShardCore& shard, std::vector<GroupChange> change
   ManifestEdit edit;
   for (const auto& [holder, change] : std::views::zip(*holders, changes)) {
     edit.groups.push_back(create_group_edit(holder->key, change));
+    if (!is_purge_history_stored(shard, *holder)) {
+      edit.groups.back().purge_history = holder->purge_history;
+    }
     ++holder->pending_edit_count;
   }
   const Result<> result = co_await shard.manifest.commit(std::move(edit), [&] {

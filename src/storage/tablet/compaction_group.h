@@ -9,7 +9,7 @@
 #include <memory>
 #include <set>
 
-#include "model/lifetime.h"
+#include "model/purge_history.h"
 #include "model/schema.h"
 #include "runtime/gate.h"
 #include "storage/files/file_registry.h"
@@ -106,6 +106,9 @@ struct FlushState {
 struct GroupContents {
   const RangeKey key;
   MemtableList memtables;
+  // Grows before the data that it describes leaves. Each edit of the group stores it, so it is durable by
+  // then. That of a splitting replica is the merge of its three groups'.
+  PurgeHistory purge_history;
   std::vector<FilePin> files;  // The live set.
   std::size_t pending_edit_count = 0;
   // The live set is being handed to a merged replica. Writes go on; flushes and compactions do not publish.
@@ -174,6 +177,9 @@ struct GroupChange {
   std::vector<FileInfo> removed_files;
   LogPosition flushed_position;
 };
+
+// True if the manifest has the group's current purge history.
+[[nodiscard]] bool is_purge_history_stored(const ShardCore& shard, const GroupContents& group);
 
 // Commits the changes as one manifest edit and applies them, if every group is open, none is merging and
 // `stop` is not triggered in the first step. Otherwise fails with `closed` or `cancelled`, and drops the

@@ -89,6 +89,10 @@ Task<Result<>> FileReplacer::replace_files(FileReplacement plan, std::vector<Sou
                                            SpaceReservation space, std::stop_token stop) {
   CO_RETURN_IF_ERROR(replica_->check_open());
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
+  for (const SourceReplica& source : replicas) {
+    CO_RETURN_IF_ERROR(co_await replica_->add_purge_history(source.purge_history));
+  }
+  CO_RETURN_IF_ERROR(replica_->check_open());
   const ReadCommand command{.first_token = plan.tokens.first, .last_token = plan.tokens.last};
   MergeInputs inputs = open_replicas(shard_.reader, std::move(replicas), command);
   // Unflushed and local data can have any token.

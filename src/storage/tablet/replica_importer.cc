@@ -129,6 +129,9 @@ Task<Result<>> ReplicaImporter::import_merges(std::size_t merge_count,
 
 Task<Result<>> ReplicaImporter::import_replicas(std::vector<SourceReplica> replicas, SpaceReservation space,
                                                 std::stop_token stop) {
+  for (const SourceReplica& source : replicas) {
+    CO_RETURN_IF_ERROR(co_await replica_->add_purge_history(source.purge_history));
+  }
   const auto open_merge = [&](std::size_t /*index*/) {
     return open_replicas(shard_.reader, std::move(replicas),
                          create_scan_command(replica_->get_descriptor().range));

@@ -13,6 +13,7 @@ struct SourceReplica {
   std::vector<SourceFile> files;
   std::unique_ptr<PartitionStream> unflushed;  // May be null.
   Damage damage;
+  PurgeHistory purge_history;
 };
 
 struct MergeInputs {

@@ -271,14 +271,18 @@ Result<ReplicaSnapshot> TabletReplica::take_snapshot(FileHolder holder, TokenInt
                       .last_token = std::min(tokens.last, descriptor_.range.get_last_token())};
   // The receiver may log each chunk as one write.
   command.byte_limit = std::min(64 * kibibyte, shard_.log.get_max_payload_bytes() / 16);
-  ReplicaSnapshot snapshot;
+  ReplicaSnapshot snapshot{.purge_history = get_purge_history()};
   std::vector<std::unique_ptr<PartitionStream>> sources;
   for (const GroupContents& group : get_groups()) {
     group.memtables.add_streams(command, sources);
     for (const FilePin& file : group.files) {
-      if (overlaps(file.get_info(), tokens.first, tokens.last) &&
-          (file.is_damaged() || !is_behind_horizon(file.get_info(), group.policy.lifetime_horizon))) {
+      if (!overlaps(file.get_info(), tokens.first, tokens.last)) {
+        continue;
+      }
+      if (file.is_damaged() || !is_behind_horizon(file.get_info(), group.policy.lifetime_horizon)) {
         snapshot.files.push_back(file.clone(holder));
+      } else {
+        snapshot.purge_history.add_mark(create_purge_mark(file.get_info()));
       }
     }
   }
@@ -337,8 +341,12 @@ void TabletReplica::remove_expired_files(ReplicaSnapshot& snapshot) const {
   for (const GroupContents& group : get_groups()) {
     // The view of a parent does not have the data of its children.
     if (group.children.empty()) {
-      const std::set<FileId> ids =
-          collect_ids(pick_expired_files(create_purge_view(shard_, group), group.list_files()));
+      const std::vector<FileInfo> files =
+          pick_expired_files(create_purge_view(shard_, group), group.list_files());
+      for (const FileInfo& file : files) {
+        snapshot.purge_history.add_mark(create_purge_mark(file));
+      }
+      const std::set<FileId> ids = collect_ids(files);
       std::erase_if(snapshot.files, [&](const FilePin& file) { return ids.contains(file.get_info().id); });
     }
   }

@@ -8,7 +8,7 @@
 #include <ranges>
 #include <vector>
 
-#include "model/lifetime.h"
+#include "model/purge_history.h"
 #include "model/schema.h"
 #include "storage/files/file_registry.h"
 #include "storage/files/file_stream.h"
@@ -60,6 +60,7 @@ struct ReplicaSnapshot {
   std::vector<FilePin> files;
   std::unique_ptr<PartitionStream> unflushed;  // The memtables; may also yield later writes.
   Damage damage;                               // The files that take_intact_snapshot() has left out.
+  PurgeHistory purge_history;                  // Also covers the expired files that were left out.
 };
 
 // A job counts as running from when it has chosen its inputs, not while it is queued.
@@ -117,6 +118,14 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   // The live files whose data is all newer than this replica's dead data from before `purge_horizon`. Another
   // replica can add any of them alone, although it may have purged that data. Empty if is_corrupt().
   [[nodiscard]] std::vector<FileInfo> list_copyable_files(WallSeconds purge_horizon) const;
+
+  [[nodiscard]] PurgeHistory get_purge_history() const;
+  // For a replica that takes data of another. On success the merged history is durable.
+  Task<Result<>> add_purge_history(PurgeHistory history);
+  // The write times of the dead data that any replica may purge behind `purge_horizon`.
+  [[nodiscard]] TimestampRange get_purgeable_write_times(WallSeconds purge_horizon) const;
+  // An upper bound of the write times of such data in this replica; no_timestamp if there is none.
+  [[nodiscard]] Timestamp get_max_purgeable_write_time(WallSeconds purge_horizon) const;
 
   // A note for the load report: the disk space that a rebuild or restore of this replica waits for, or 0.
   void set_refused_bytes(std::uint64_t byte_count) { refused_bytes_ = byte_count; }

@@ -59,6 +59,7 @@ void TabletReplica::recover(const std::map<FileId, FilePin>& files) {
     const GroupRecord& record = records.at(group.key);
     group.compaction.requested_major_count =
         descriptor_.has_compaction_request && group.children.empty() ? 1 : 0;
+    group.purge_history = record.purge_history.value_or(PurgeHistory());
     group.memtables.complete_flush({}, record.flushed_position);
     for (const auto& [id, info] : record.files) {
       group.files.push_back(files.at(id).clone(FileHolder::live_set));
@@ -102,6 +103,7 @@ void TabletReplica::add_child_groups() {
     GroupContents& contents = *groups_.emplace_back(*child->try_enter());
     contents.parent = groups_.front().get_group();
     contents.policy = parent.policy;
+    contents.purge_history.merge(parent.purge_history, contents.key.range);
     contents.compaction.requested_major_count = parent.compaction.is_major_pending() ? 1 : 0;
     parent.children.push_back(child);
   }
@@ -126,7 +128,11 @@ Task<Result<>> TabletReplica::finish_split(std::uint64_t record_version) {
   ManifestEdit edit{.removed_keys = {get_key()}};
   for (const std::size_t side : sides) {
     edit.stored_replicas.push_back(describe_child(descriptor_, side, record_version));
-    edit.groups.push_back({get_key().get_child(side), get_main_group().memtables.get_flushed_position()});
+    GroupContents& child = *groups_[side + 1];
+    child.purge_history.merge(get_main_group().purge_history, child.key.range);
+    edit.groups.push_back({.key = child.key,
+                           .flushed_position = get_main_group().memtables.get_flushed_position(),
+                           .purge_history = child.purge_history});
   }
   // Cancelled work of the parent is not waited for: it can publish nothing.
   groups_.front().get_group()->begin_close();

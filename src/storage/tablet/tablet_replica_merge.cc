@@ -83,6 +83,7 @@ Task<Result<std::shared_ptr<TabletReplica>>> TabletReplica::commit_merge(TabletR
   ManifestEdit edit{.groups = {{{descriptor.incarnation, descriptor.range}, next_position}}};
   add_to_merge_edit(edit, descriptor.replay.routes);
   upper.add_to_merge_edit(edit, descriptor.replay.routes);
+  edit.groups.front().purge_history.emplace(get_purge_history()).merge(upper.get_purge_history());
   edit.stored_replicas = {descriptor};
   CO_RETURN_IF_ERROR(shard_.replicas.check_disjoint(descriptor, std::array{this, &upper}));
 
@@ -151,6 +152,7 @@ void TabletReplica::transfer_groups(GroupContents& merged) {
     shard_.runtime.sync_points.mark("storage.merge.revoked_split");
   }
   merged.compaction.requested_major_count += is_major_compaction_pending() ? 1 : 0;
+  merged.purge_history.merge(get_purge_history());
   close_groups();
   for (GroupContents& group : get_groups()) {
     merged.memtables.take_from(group.memtables);

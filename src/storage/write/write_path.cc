@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/codec.h"
 #include "base/prefetch.h"
 #include "storage/shard_core.h"
 
@@ -74,6 +75,7 @@ void prefetch_for_apply(const ReplicaMap& replicas, std::span<const PendingWrite
     const TabletReplica* replica = replicas.find(write->incarnation, token);
     if (const auto group = replica != nullptr ? replica->try_enter_write_group(token) : std::nullopt) {
       prefetch_object((*group)->memtables);
+      prefetch_object((*group)->purge_history.max_lifetime);
       prefetch_object((*group)->flush);
       memtable_lists.push_back(&(*group)->memtables);
     }
@@ -81,6 +83,20 @@ void prefetch_for_apply(const ReplicaMap& replicas, std::span<const PendingWrite
   for (const MemtableList* memtables : memtable_lists) {
     memtables->prefetch_write_state();
   }
+}
+
+// Decodes only a write whose time bounds do not show that it is within the known lifetime.
+void record_lifetime(PurgeHistory& history, const EncodedPartition& parsed, BytesView encoded) {
+  const TimeBounds& bounds = parsed.row_time_bounds;
+  const auto are_rows_covered = [&] {
+    return bounds.max_end_time == WallSeconds::min() ||
+           (bounds.max_end_time != WallSeconds::max() &&
+            bounds.max_end_time <= convert_to_wall_seconds(bounds.min_timestamp) + history.max_lifetime);
+  };
+  if (history.max_lifetime == unbounded_lifetime || (parsed.header.empty() && are_rows_covered())) {
+    return;
+  }
+  history.max_lifetime = std::max(history.max_lifetime, get_max_lifetime(*decode<Partition>(encoded)));
 }
 
 }  // namespace
@@ -211,6 +227,7 @@ void WritePath::apply(PendingWrite& write, const GroupHolder& group) {
     std::ignore =
         SpaceReservation(shard_.budget, SpacePriority::committed).take_from(write.flush_space, block_bytes);
   }
+  record_lifetime(group->purge_history, write.partition, write.encoded_partition);
   group->memtables.apply(shard_, write.partition, *std::move(write.location), std::move(write.flush_space));
   flusher_.update_group(group);
 }
@@ -227,6 +244,7 @@ Result<> WritePath::replay(CommitLog::Location location, IncarnationId incarnati
   if (group && location.position >= (*group)->memtables.get_flushed_position()) {
     SpaceReservation flush_space(shard_.budget, SpacePriority::committed);
     RETURN_IF_ERROR(flush_space.grow(estimate_flush_bytes(partition)));
+    record_lifetime((*group)->purge_history, parsed, partition);
     (*group)->memtables.apply(shard_, parsed, std::move(location), std::move(flush_space));
     flusher_.update_group(*group);
   }

@@ -1,0 +1,22 @@
+# A purge must not rest on etcd's lifetime bound alone
+
+**Problem.** A restore of etcd can lower a table's [lifetime bound](lifetime-purge.md). Replicas then purged markers that still hid long-lived values ([restart](restart-forgets-raised-bound.md), [new node](new-node-permits-purge.md)).
+The earlier fixes looked for the lost *record*, which few nodes need have seen.
+
+**Options.** The evidence that always exists is the value itself, on a quorum.
+
+| Option | Verdict |
+|---|---|
+| The greatest lifetime in each file, as planned | The value and its overwrite can merge in the memtable, so no file ever shows it |
+| The greatest lifetime that the replica has ever applied | The value can be on A and B, and the overwrite on B and C. C purges, and a read of A and C returns the value |
+| The same, and a replica asks enough voters before it adopts a horizon | Chosen |
+
+A shard sends one request to each shard with which it shares tablets of the table, each time that it reads the bound: once a minute for a TTL above 9 hours. A tablet needs as many answers as a rebuild. If one has a lifetime above the bound,
+the shard raises the bound instead of purging, so the record is right again without an operator.
+
+**Cost.** Markers stay while a tablet has no quorum, or with `consistency_floor = 'ONE'` while any replica is down. Values are dropped all the same.
+
+**No fix exists** if the long-lived write timed out, and only nodes that are down have it or know of its raise. In one run it was sent, and in another it was not. etcd and every running node have the same state in both. The first run forbids the purge,
+and the second requires it, since expiry must go on while a node is down. In the first, the unacknowledged value can appear once its overwrite has expired.
+
+**Tests.** `ForkedSchema.*PurgeNothing*` and `ReplicaThatMissedTheOverwrittenValuePurgesNothing`.

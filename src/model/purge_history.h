@@ -1,0 +1,50 @@
+// What a replica remembers of the data that it no longer has. Plain values and pure functions.
+//
+// A purged tombstone or expired value no longer hides older writes, so such a write must be refused. The
+// replica keeps no keys for that, only the greatest timestamp that it has purged in each of a few token
+// intervals. That refuses few unrelated writes if timestamps are times, and could refuse any if they are
+// version numbers. So dead data is purged only if its timestamp is a time in the past.
+#pragma once
+
+#include "model/lifetime.h"
+#include "model/timestamp_range.h"
+
+namespace tabletdb {
+
+// A lower timestamp is taken for a version number. The present is above this in any unit from seconds down.
+inline constexpr Timestamp min_write_time = 1'000'000'000;
+
+// The write time of a timestamp is the timestamp itself, unless that is so great that it must be nanoseconds.
+[[nodiscard]] Timestamp get_write_time(Timestamp timestamp);
+// Bounds the write times of all timestamps in the range.
+[[nodiscard]] TimestampRange get_write_times(TimestampRange timestamps);
+// Of the values and row markers that are live at `now`; max_timestamp if there is none.
+[[nodiscard]] Timestamp get_min_live_write_time(const Partition& partition, WallSeconds now);
+[[nodiscard]] Timestamp convert_to_timestamp(WallSeconds time);
+
+struct PurgeMark {
+  Token first_token = min_token;  // Inclusive.
+  Token last_token = max_token;
+  Timestamp write_time = no_timestamp;  // The greatest of the dead data that was purged there.
+
+  friend bool operator==(const PurgeMark&, const PurgeMark&) = default;
+};
+
+// It only grows, and merging is how it follows a replica's data.
+struct PurgeHistory {
+  static constexpr std::size_t max_mark_count = 16;
+
+  std::vector<PurgeMark> marks;  // Ascending and disjoint.
+  Lifetime max_lifetime{};       // Of any value that was ever applied.
+
+  // Joins overlapping marks, and the two closest ones if there are too many.
+  void add_mark(PurgeMark mark);
+  // Skips the marks outside `range`.
+  void merge(const PurgeHistory& other, TabletRange range = {});
+  // no_timestamp if nothing was purged between the tokens.
+  [[nodiscard]] Timestamp get_max_write_time(Token first_token = min_token,
+                                             Token last_token = max_token) const;
+  friend bool operator==(const PurgeHistory&, const PurgeHistory&) = default;
+};
+
+}  // namespace tabletdb

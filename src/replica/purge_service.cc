@@ -1,0 +1,164 @@
+#include "replica/purge_service.h"
+
+#include "base/request_memory_limits.h"
+#include "model/overwrites.h"
+#include "model/reconcile.h"
+
+namespace tabletdb::replica {
+
+namespace {
+
+using topology::CheckWriteRequest;
+using topology::CheckWriteResponse;
+
+constexpr Duration history_copy_timeout = 5s;
+
+// Selects what can hide a part of the write.
+ReadCommand create_check_read(const CheckWriteRequest& request) {
+  const Partition& write = request.partition;
+  ReadCommand command{.table = request.table,
+                      .first_token = write.key.token,
+                      .last_token = write.key.token,
+                      .partition_key = write.key.bytes,
+                      .min_timestamp = get_timestamp_range(write).min};
+  command.clustering_ranges.clear();
+  for (const Row& row : write.rows) {
+    command.clustering_ranges.push_back({row.clustering_key, row.clustering_key + '\0'});
+  }
+  if (write.rows.empty()) {
+    command.clustering_ranges.push_back({Bytes(), Bytes(1, '\0')});  // Every result has the static cells.
+  }
+  return command;
+}
+
+Partition compute_live_data(Partition stored, const Partition& write, WallSeconds now) {
+  merge_partition(stored, write);
+  remove_dead_data(stored, now);
+  return stored;
+}
+
+// Returns the greatest write time of the purgeable data in `stored` if its purge would reveal a part of
+// `write`.
+std::optional<Timestamp> find_purge_conflict(const Partition& stored, const Partition& write,
+                                             const PurgeLimits& limits) {
+  Partition purged = stored;
+  PurgeHistory history;
+  compact_partition(purged, limits, &history);
+  if (history.marks.empty() || compute_live_data(stored, write, limits.now) ==
+                                   compute_live_data(std::move(purged), write, limits.now)) {
+    return std::nullopt;
+  }
+  return history.get_max_write_time();
+}
+
+}  // namespace
+
+PurgeService::PurgeService(ReplicaContext shard, Admission& admission)
+    : shard_(shard), admission_(admission) {
+  shard.register_handler(this, &PurgeService::handle_check);
+  shard.register_handler(this, &PurgeService::handle_read_histories);
+  shard.rpc.limit_running_requests(
+      CheckWriteRequest::verb,
+      RequestMemoryLimits{shard.storage.get_memory_limit_bytes()}.replica_request_bytes / 4);
+}
+
+Task<Result<CheckWriteResponse>> PurgeService::handle_check(CheckWriteRequest request,
+                                                            rpc::CallContext context) {
+  if (!request.range.is_valid()) {
+    co_return make_error(ErrorCode::invalid_argument, "tablet range {} is invalid", request.range);
+  }
+  const ReplicaQuery query{.table = request.table,
+                           .target = request.target,
+                           .token = request.partition.key.token,
+                           .table_version = request.table_version};
+  Result<CheckWriteResponse> response;
+  if (auto serving = co_await admission_.admit(query, context)) {
+    response = co_await check_write(request, serving->replica, context);
+  } else {
+    response = std::unexpected(std::move(serving).error());
+  }
+  if (!response && response.error().code == ErrorCode::closed) {
+    co_return CheckWriteResponse{.redirect = admission_.make_redirect(query)};
+  }
+  co_return response;
+}
+
+// A mark is added before its data leaves, so the marks are read after the data.
+Task<Result<CheckWriteResponse>> PurgeService::check_write(const CheckWriteRequest& request,
+                                                           ReplicaPointer replica, rpc::CallContext context) {
+  const Partition& write = request.partition;
+  const ClusterClock& clock = shard_.runtime.cluster_clock;
+  const Timestamp write_time = get_min_live_write_time(write, clock.get_lower_bound_seconds());
+  const Timestamp purgeable_write_time = replica->get_max_purgeable_write_time(request.purge_horizon);
+  CheckWriteResponse response;
+  if (request.lifetime_horizon || write_time <= purgeable_write_time) {
+    CO_ASSIGN_OR_RETURN(const auto slot, co_await read_slots_.acquire(1, context.stop, context.deadline));
+    ReadCommand command = create_check_read(request);
+    do {
+      CO_ASSIGN_OR_RETURN(const ReadResult page, co_await replica->read(command));
+      const PurgeLimits limits{.now = clock.get_upper_bound_seconds(),
+                               .purge_horizon = request.purge_horizon,
+                               .lifetime_horizon = request.lifetime_horizon.value_or(LifetimeHorizon()),
+                               .write_times = replica->get_purgeable_write_times(request.purge_horizon)};
+      for (const Partition& stored : page.partitions) {
+        response.conflicting_write_time = find_purge_conflict(stored, write, limits);
+        response.is_overwritten |=
+            request.lifetime_horizon && has_overwritten_values(std::array{stored, write});
+      }
+      command.resume_after = page.stopped_at;
+    } while (command.resume_after && command.resume_after->clustering_bound &&
+             !response.conflicting_write_time);
+  }
+  CO_RETURN_IF_ERROR(replica->check_open());
+  const PurgeHistory history = replica->get_purge_history();
+  if (const Timestamp purged_write_time = history.get_max_write_time(write.key.token, write.key.token);
+      write_time <= purged_write_time) {
+    response.conflicting_write_time = purged_write_time;
+  }
+  if (replica->get_descriptor().range.contains(request.range)) {
+    response.max_purgeable_write_time = std::max(purgeable_write_time, history.get_max_write_time());
+  }
+  co_return response;
+}
+
+Task<Result<topology::ReadPurgeHistoriesRequest::Response>> PurgeService::handle_read_histories(
+    topology::ReadPurgeHistoriesRequest request, rpc::CallContext /*context*/) {
+  topology::ReadPurgeHistoriesRequest::Response histories;
+  for (const topology::PurgeHistoryQuery& query : request.queries) {
+    histories.push_back(query.range.is_valid() ? find_history(request.table, query) : std::nullopt);
+  }
+  co_return histories;
+}
+
+// Several replicas cover the range if this shard is ahead in a split or behind in a merge.
+std::optional<PurgeHistory> PurgeService::find_history(TableId table,
+                                                       const topology::PurgeHistoryQuery& query) const {
+  PurgeHistory history;
+  for (Token token = query.range.get_first_token();; ++token) {
+    const std::optional<ServingReplica> serving = admission_.try_admit({table, query.target, token});
+    if (!serving) {
+      return std::nullopt;
+    }
+    history.merge(serving->replica->get_purge_history(), query.range);
+    token = serving->replica->get_descriptor().range.get_last_token();
+    if (token >= query.range.get_last_token()) {
+      return history;
+    }
+  }
+}
+
+Task<Result<>> copy_purge_history(const ReplicaContext& shard, ShardAddress address,
+                                  topology::ReplicaTarget source, ReplicaPointer replica,
+                                  std::stop_token stop) {
+  topology::ReadPurgeHistoriesRequest request{replica->get_descriptor().table};
+  request.queries.push_back({source, replica->get_descriptor().range});
+  const rpc::CallOptions options{.timeout = history_copy_timeout, .stop = std::move(stop)};
+  CO_ASSIGN_OR_RETURN(const auto histories, co_await shard.rpc.call(address, request, options));
+  if (histories.empty() || !histories.front()) {
+    co_return make_error(ErrorCode::unavailable, "replica {} does not serve record version {}",
+                         source.incarnation, source.version);
+  }
+  co_return co_await replica->add_purge_history(*histories.front());
+}
+
+}  // namespace tabletdb::replica

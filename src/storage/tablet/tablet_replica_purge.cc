@@ -1,0 +1,53 @@
+// What a replica has purged, and what it may still purge.
+#include "storage/compaction/purge_rules.h"
+#include "storage/shard_engine.h"
+#include "storage/tablet/tablet_replica.h"
+
+namespace tabletdb::storage {
+
+PurgeHistory TabletReplica::get_purge_history() const {
+  PurgeHistory history;
+  for (const GroupContents& group : get_groups()) {
+    history.merge(group.purge_history);
+  }
+  return history;
+}
+
+Task<Result<>> TabletReplica::add_purge_history(PurgeHistory history) {
+  const auto self = shared_from_this();
+  CO_RETURN_IF_ERROR(check_open());
+  CO_ASSIGN_OR_RETURN(const auto shard_operation, shard_.begin_operation());
+  std::vector<GroupChange> changes;
+  // The parent of a split may already be closing.
+  for (const GroupHolder& group : std::views::drop(groups_, is_splitting() ? 1 : 0)) {
+    group->purge_history.merge(history, group->key.range);
+    if (!is_purge_history_stored(shard_, *group)) {
+      changes.emplace_back(group.get_group());
+    }
+  }
+  if (changes.empty()) {
+    co_return {};
+  }
+  co_return co_await publish_changes(shard_, std::move(changes), {});
+}
+
+TimestampRange TabletReplica::get_purgeable_write_times(WallSeconds purge_horizon) const {
+  return storage::get_purgeable_write_times(shard_, purge_horizon);
+}
+
+Timestamp TabletReplica::get_max_purgeable_write_time(WallSeconds purge_horizon) const {
+  Timestamp write_time = no_timestamp;
+  for (const GroupContents& group : get_groups()) {
+    const Timestamp unflushed_timestamp = group.memtables.get_max_purgeable_timestamp(purge_horizon);
+    write_time = std::max(write_time, get_write_times({no_timestamp, unflushed_timestamp}).max);
+    for (const FilePin& file : group.files) {
+      if (file.get_info().min_expiry_time < purge_horizon) {
+        write_time = std::max(write_time, get_file_write_times(file.get_info()).max);
+      }
+    }
+  }
+  const TimestampRange purgeable = get_purgeable_write_times(purge_horizon);
+  return write_time < purgeable.min ? no_timestamp : std::min(write_time, purgeable.max);
+}
+
+}  // namespace tabletdb::storage

@@ -1,0 +1,49 @@
+// The calls with which a shard learns what the replicas of a tablet have purged (model/purge_history.h).
+#pragma once
+
+#include "model/purge_history.h"
+#include "topology/replica_messages.h"
+
+namespace tabletdb::topology {
+
+struct CheckWriteResponse {
+  std::optional<Redirect> redirect;
+  // If set, dead data of up to this write time, which this or another replica has purged or may purge, could
+  // hide a value of the write.
+  std::optional<Timestamp> conflicting_write_time;
+  // Only with a lifetime horizon: a value that this replica has replaces one of the write, and may have
+  // replaced such dead data too.
+  bool is_overwritten = false;
+  // Bounds the write times of what the replica has purged in the tablet, or can purge behind `purge_horizon`.
+  Timestamp max_purgeable_write_time = max_timestamp;
+};
+
+// Writes nothing. No replica has used later horizons than these.
+struct CheckWriteRequest {
+  static constexpr std::string_view verb = "replica.check_write";
+  using Response = CheckWriteResponse;
+
+  TableId table;
+  ReplicaTarget target;
+  RecordVersion table_version = 0;
+  TabletRange range;
+  Partition partition;
+  WallSeconds purge_horizon;
+  std::optional<LifetimeHorizon> lifetime_horizon;  // Absent if it covers nothing as new as the write.
+};
+
+struct PurgeHistoryQuery {
+  ReplicaTarget target;
+  TabletRange range;
+};
+
+// The response has an element for each query, which is absent unless that voter serves its whole range.
+struct ReadPurgeHistoriesRequest {
+  static constexpr std::string_view verb = "replica.read_purge_histories";
+  using Response = std::vector<std::optional<PurgeHistory>>;
+
+  TableId table;
+  std::vector<PurgeHistoryQuery> queries;
+};
+
+}  // namespace tabletdb::topology

@@ -1,0 +1,291 @@
+// Writes that are older than purged tombstones or expired values, through CQL.
+#include "repair/range_repair.h"
+#include "tests/cql/server_fixture.h"
+
+namespace tabletdb::cql {
+namespace {
+
+class BackdatedWrite : public Server {
+ protected:
+  void create_table(std::string_view options, std::size_t tablet_count = 1) {
+    run_statement(fmt::format(
+        "CREATE TABLE k.b (p int, c int, s text STATIC, v text, PRIMARY KEY (p, c)) WITH {} AND tablets = "
+        "{{'initial_count': {}}}",
+        options, tablet_count));
+    simulation.run_for(1s);
+    table = cluster.get_shard(0).view.get_snapshot()->find_table("k", "b")->schema.id;
+    old_timestamp = cluster.get_shard(0).coordinator->generate_timestamp();
+    simulation.run_for(1s);
+  }
+
+  static std::string format_write(int key, Timestamp timestamp, std::string_view column = "v") {
+    return fmt::format("UPDATE k.b USING TIMESTAMP {} SET {} = 'old' WHERE p = {}{}", timestamp, column, key,
+                       column == "v" ? " AND c = 0" : "");
+  }
+
+  bool has_old_value(int key, std::string_view column = "v") {
+    const CqlResult<Bytes> rows =
+        client.run_query(fmt::format("SELECT {} FROM k.b WHERE p = {}", column, key));
+    EXPECT_THAT(rows, SucceedsWithSuffix(""));
+    return rows && rows->ends_with("old");
+  }
+
+  void repair_table() {
+    simulation.run_for(2s);
+    test::require(cluster.run([&](server::Shard& shard) {
+      return repair::repair_range(*shard.coordinator, *shard.catalog, table, {}, {});
+    }));
+    simulation.run_for(1s);
+  }
+
+  // Returns the number of files that are left.
+  std::size_t compact_node(std::size_t node_index) {
+    server::Shard& shard = cluster.get_shard(node_index);
+    std::size_t file_count = 0;
+    for (const auto& replica : shard.storage->list_replicas()) {
+      if (replica->get_descriptor().table == table) {
+        test::require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
+        replica->request_major_compaction();
+        simulation.run_for(1s);
+        file_count += replica->get_file_count();
+      }
+    }
+    return file_count;
+  }
+
+  std::size_t purge_table() {
+    repair_table();
+    return compact_node(0) + compact_node(1) + compact_node(2);
+  }
+
+  void delete_and_purge() {
+    run_statement("DELETE FROM k.b WHERE p = 1");
+    ASSERT_EQ(purge_table(), 0);
+  }
+
+  void expect_refusal(const std::string& statement) {
+    EXPECT_THAT(client.run_query(statement), FailsWithCql(CqlErrorCode::invalid, "could bring back"))
+        << statement;
+  }
+
+  void expect_old_write_is_refused() {
+    expect_refusal(format_write(1, old_timestamp));
+    EXPECT_FALSE(has_old_value(1));
+  }
+
+  TableId table;
+  Timestamp old_timestamp = 0;
+};
+
+TEST_F(BackdatedWrite, IsRefusedAfterThePurgeOfItsDeletionAndAfterARestart) {
+  create_table("gc_grace_seconds = 0");
+  delete_and_purge();
+  expect_old_write_is_refused();
+  expect_refusal(format_write(1, old_timestamp, "s"));
+  for (const std::size_t node_index : {1, 2}) {
+    cluster.restart_node(node_index);
+  }
+  cluster.crash_node(0);
+  simulation.run_for(5s);
+  EXPECT_THAT(SimulatedClient(cluster, 1).run_query(format_write(1, old_timestamp)),
+              FailsWithCql(CqlErrorCode::invalid, "could bring back"));
+}
+
+TEST_F(BackdatedWrite, PassesUnlessSomethingNewerWasPurgedAtItsToken) {
+  create_table("gc_grace_seconds = 0");
+  delete_and_purge();
+  run_statement(format_write(2, old_timestamp));
+  EXPECT_TRUE(has_old_value(2));
+  run_statement(fmt::format("DELETE FROM k.b USING TIMESTAMP {} WHERE p = 1", old_timestamp));
+  run_statement(format_write(1, old_timestamp + 1'500'000));
+  EXPECT_TRUE(has_old_value(1));
+}
+
+TEST_F(BackdatedWrite, AnImportIsCheckedOnceForEachRecordVersion) {
+  create_table("gc_grace_seconds = 0");
+  repair_table();
+  for (int key = 0; key < 10; ++key) {
+    run_statement(format_write(key, (old_timestamp / 2) - key));
+    EXPECT_TRUE(has_old_value(key));
+  }
+  run_statement("UPDATE k.b SET v = 'new' WHERE p = 0 AND c = 0");
+  EXPECT_EQ(count_hits(0, "coordinator.backdated_write.checked"), 1);
+}
+
+TEST_F(BackdatedWrite, IsRefusedByReplicasThatCouldPurgeItsDeletion) {
+  create_table("gc_grace_seconds = 0");
+  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_compaction_paused = true; });
+  run_statement("DELETE FROM k.b WHERE p = 1 AND c >= 0 AND c < 5");
+  run_statement("DELETE s FROM k.b WHERE p = 1");
+  repair_table();
+  expect_old_write_is_refused();
+  expect_refusal(format_write(1, old_timestamp, "s"));
+  run_statement(
+      fmt::format("UPDATE k.b USING TIMESTAMP {} SET v = 'old' WHERE p = 1 AND c = 5", old_timestamp));
+  EXPECT_TRUE(has_old_value(1));
+}
+
+TEST_F(BackdatedWrite, IsHiddenWithinTheGracePeriod) {
+  create_table("gc_grace_seconds = 3600");
+  run_statement("DELETE FROM k.b WHERE p = 1");
+  ASSERT_EQ(purge_table(), 3);
+  run_statement(format_write(1, old_timestamp / 2));
+  EXPECT_FALSE(has_old_value(1));
+}
+
+TEST_F(BackdatedWrite, ABatchWithARefusedPartWritesNothing) {
+  create_table("gc_grace_seconds = 0");
+  run_statement("BEGIN BATCH INSERT INTO k.t (p) VALUES (1); INSERT INTO k.t (p) VALUES (2); APPLY BATCH");
+  delete_and_purge();
+  for (const char* type : {"", "UNLOGGED"}) {
+    expect_refusal(fmt::format("BEGIN {} BATCH {}; {}; APPLY BATCH", type, format_write(2, old_timestamp),
+                               format_write(1, old_timestamp)));
+  }
+  simulation.run_for(30s);  // Includes a replay of the batch log.
+  EXPECT_FALSE(has_old_value(1));
+  EXPECT_FALSE(has_old_value(2));
+}
+
+TEST_F(BackdatedWrite, IsRefusedThroughANodeThatHasMissedTheRepair) {
+  create_table("gc_grace_seconds = 0");
+  run_statement("BEGIN BATCH INSERT INTO k.t (p) VALUES (1); INSERT INTO k.t (p) VALUES (2); APPLY BATCH");
+  const std::array<std::size_t, 2> stale_nodes{cluster.add_node(), cluster.add_node()};
+  simulation.run_for(1s);
+  for (const std::size_t node_index : stale_nodes) {
+    cluster.set_metadata_reachable(node_index, false);
+  }
+  delete_and_purge();
+  const std::array statements{format_write(1, old_timestamp),
+                              fmt::format("BEGIN BATCH INSERT INTO k.t (p) VALUES (3); {}; APPLY BATCH",
+                                          format_write(1, old_timestamp))};
+  for (const auto& [node_index, statement] : std::views::zip(stale_nodes, statements)) {
+    EXPECT_THAT(SimulatedClient(cluster, node_index).run_query(statement),
+                FailsWithCql(CqlErrorCode::invalid, "could bring back"));
+  }
+  simulation.run_for(30s);
+  EXPECT_FALSE(has_old_value(1));
+}
+
+TEST_F(BackdatedWrite, VersionNumbersKeepTheirTombstones) {
+  create_table("gc_grace_seconds = 0");
+  for (int key = 0; key < 100; ++key) {
+    run_statement(fmt::format("DELETE FROM k.b USING TIMESTAMP 7 WHERE p = {}", key));
+  }
+  ASSERT_EQ(purge_table(), 3);
+  for (int key = 90; key < 110; ++key) {
+    run_statement(format_write(key, 1));
+    EXPECT_EQ(has_old_value(key), key >= 100) << key;
+  }
+}
+
+TEST_F(BackdatedWrite, NanosecondTimestampsArePurgedAndChecked) {
+  create_table("gc_grace_seconds = 0");
+  run_statement(fmt::format("DELETE FROM k.b USING TIMESTAMP {} WHERE p = 1", (old_timestamp + 1) * 1000));
+  ASSERT_EQ(purge_table(), 0);
+  expect_refusal(format_write(1, old_timestamp * 1000));
+  run_statement(format_write(1, (old_timestamp + 2) * 1000));
+  EXPECT_TRUE(has_old_value(1));
+}
+
+TEST_F(BackdatedWrite, ADeletionDatedInTheFutureIsKept) {
+  create_table("gc_grace_seconds = 0");
+  run_statement(fmt::format("DELETE FROM k.b USING TIMESTAMP {} WHERE p = 1", 2 * old_timestamp));
+  ASSERT_EQ(purge_table(), 3);
+  run_statement("UPDATE k.b SET v = 'old' WHERE p = 1 AND c = 0");
+  EXPECT_FALSE(has_old_value(1));
+}
+
+TEST_F(BackdatedWrite, IsRefusedAfterThePurgeOfAnExpiredOverwrite) {
+  create_table("default_time_to_live = 10");
+  cluster.crash_node(2);
+  run_statement("UPDATE k.b SET v = 'new' WHERE p = 1 AND c = 0");
+  simulation.run_for(20s);
+  ASSERT_EQ(compact_node(0) + compact_node(1), 0);
+  cluster.restart_node(2);
+  cluster.crash_node(1);
+  simulation.run_for(5s);
+  expect_old_write_is_refused();
+  EXPECT_EQ(count_hits(0, "topology.lifetime_bound_raised"), 0);
+
+  // Late data of another key raises the bound, which must not end the check.
+  run_statement(format_write(2, old_timestamp / 10 * 9));
+  EXPECT_TRUE(has_old_value(2));
+  expect_old_write_is_refused();
+}
+
+TEST_F(BackdatedWrite, LateDataWithinTheTtlIsNotChecked) {
+  create_table("default_time_to_live = 10");
+  run_statement("UPDATE k.b SET v = 'new' WHERE p = 1 AND c = 0");
+  simulation.run_for(20s);
+  ASSERT_EQ(compact_node(0), 0);
+  run_statement(format_write(1, cluster.get_shard(0).coordinator->generate_timestamp() - 8'000'000));
+  EXPECT_TRUE(has_old_value(1));
+  EXPECT_EQ(count_hits(0, "coordinator.backdated_write.checked"), 0);
+}
+
+// The replica that is down may be the only one that knows of a purge.
+TEST_F(BackdatedWrite, AnOverwrittenWriteOlderThanTheTtlNeedsEveryReplica) {
+  create_table("default_time_to_live = 10");
+  simulation.run_for(20s);
+  run_statement("UPDATE k.b SET v = 'new' WHERE p = 1 AND c = 0");
+  run_statement(format_write(1, old_timestamp));
+  cluster.crash_node(2);
+  simulation.run_for(3s);
+  EXPECT_THAT(client.run_query(format_write(1, old_timestamp)),
+              FailsWithCql(CqlErrorCode::unavailable, "must be checked by 3 replicas"));
+}
+
+TEST_F(BackdatedWrite, IsRefusedAfterEveryReplicaHasSplitMergedAndMoved) {
+  create_table("gc_grace_seconds = 0");
+  delete_and_purge();
+  cluster.begin_split(table, {});
+  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_EQ(cluster.list_tablets(table).size(), 2);
+  expect_old_write_is_refused();
+
+  const topology::TabletRecord lower = cluster.list_tablets(table).front();
+  topology::TabletRecord requested = lower;
+  requested.is_merge_requested = true;
+  test::require(cluster.run(
+      [&](server::Shard& shard) { return shard.catalog->change_tablets({{lower, {requested}}}, {}); }));
+  simulation.run_for(10s);
+  ASSERT_EQ(cluster.list_tablets(table).size(), 1);
+  expect_old_write_is_refused();
+
+  for (std::size_t slot = 0; slot < 3; ++slot) {
+    cluster.begin_move(table, {}, slot, cluster.add_node());
+    ASSERT_TRUE(cluster.run_until_settled());
+  }
+  for (const std::size_t node_index : {3, 4, 5}) {
+    cluster.restart_node(node_index);
+  }
+  simulation.run_for(5s);
+  expect_old_write_is_refused();
+}
+
+// Node 2 has no mark, so a rebuild that copies its files must take the marks of the other source.
+TEST_F(BackdatedWrite, IsRefusedAfterEveryReplicaWasRebuilt) {
+  create_table("default_time_to_live = 10", 8);
+  cluster.crash_node(2);
+  for (int key = 0; key < 16; ++key) {
+    run_statement(fmt::format("UPDATE k.b SET v = 'new' WHERE p = {} AND c = 0", key));
+  }
+  simulation.run_for(20s);
+  ASSERT_EQ(compact_node(0) + compact_node(1), 0);
+  cluster.restart_node(2);
+  simulation.run_for(5s);
+  for (const std::size_t node_index : {0, 1}) {
+    cluster.replace_disk(node_index);
+    cluster.restart_node(node_index);
+    simulation.run_for(30s);
+    ASSERT_TRUE(std::ranges::all_of(cluster.list_tablets(table), &topology::TabletRecord::has_only_voters));
+  }
+  SimulatedClient new_client(cluster, 2);
+  for (int key = 0; key < 16; ++key) {
+    EXPECT_THAT(new_client.run_query(format_write(key, old_timestamp)),
+                FailsWithCql(CqlErrorCode::invalid, "could bring back"));
+  }
+}
+
+}  // namespace
+}  // namespace tabletdb::cql

@@ -1,0 +1,80 @@
+// What a replica remembers of purged data and of lifetimes.
+#include "tests/storage/test_node.h"
+
+namespace tabletdb::storage {
+namespace {
+
+class PurgeHistoryTest : public testing::Test {
+ protected:
+  Timestamp get_timestamp() { return convert_to_timestamp(node.get_wall_seconds()); }
+  void write_value(Token token, std::uint32_t ttl_seconds) {
+    const Liveness liveness{get_timestamp(), ttl_seconds, node.get_wall_seconds() + (ttl_seconds * 1s)};
+    node.write(replica, create_insert(token, "", "value", liveness));
+  }
+  void restart() {
+    node.crash_and_restart();
+    replica = node.find_successor(replica);
+  }
+
+  TestNode node{{.min_purged_write_time = min_write_time}};
+  ReplicaPointer replica = node.create_replica();
+};
+
+TEST_F(PurgeHistoryTest, ARewriteMarksOnlyThePurgedTokens) {
+  const Timestamp timestamp = get_timestamp();
+  node.write(replica, create_partition_deletion(10, {timestamp, node.get_wall_seconds()}));
+  node.write(replica, create_partition_deletion(30, {5, node.get_wall_seconds()}));
+  write_value(20, 0);
+  node.flush(replica);
+  node.run_for(2s);
+  replica->set_purge_horizon(node.get_wall_seconds());
+  node.run_major_compaction(replica);
+  restart();
+  EXPECT_THAT(replica->get_purge_history().marks, testing::ElementsAre(PurgeMark{10, 10, timestamp}));
+  EXPECT_EQ(node.read_stored_data(replica).size(), 2);
+}
+
+TEST_F(PurgeHistoryTest, ARunOfKeptTombstonesIsNotRewritten) {
+  node.write(replica, create_partition_deletion(30, {5, node.get_wall_seconds()}));
+  node.flush(replica);
+  node.run_for(2s);
+  replica->set_purge_horizon(node.get_wall_seconds());
+  replica->set_compaction_paused(false);
+  node.run_for(10s);
+  EXPECT_EQ(replica->get_file_count(), 1);
+  EXPECT_EQ(node.get_storage().get_statistics().compaction_count, 0);
+}
+
+TEST_F(PurgeHistoryTest, ASnapshotMarksTheFilesThatItLeavesOut) {
+  const Timestamp timestamp = get_timestamp();
+  write_value(10, 5);
+  node.flush(replica);
+  node.run_for(10s);
+  replica->set_purge_horizon(node.get_wall_seconds());
+  ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::stream));
+  replica->remove_expired_files(snapshot);
+  EXPECT_TRUE(snapshot.files.empty());
+  EXPECT_EQ(snapshot.purge_history.get_max_write_time(10, 10), timestamp);
+
+  replica->set_lifetime_horizon(make_lifetime_horizon(6s, node.get_wall_seconds(), 1h));
+  snapshot = get_value(replica->take_snapshot(FileHolder::backup));
+  EXPECT_TRUE(snapshot.files.empty());
+  EXPECT_EQ(snapshot.purge_history.get_max_write_time(10, 10), timestamp);
+}
+
+TEST_F(PurgeHistoryTest, TheLifetimeOfAnOverwrittenValueSurvivesReplayFlushAndSplit) {
+  write_value(10, 1000);
+  node.run_for(1s);
+  write_value(10, 5);
+  restart();
+  EXPECT_EQ(replica->get_purge_history().max_lifetime, 1000s);
+  node.flush(replica);
+  restart();
+  EXPECT_EQ(replica->get_purge_history().max_lifetime, 1000s);
+  node.complete_split(replica);
+  restart();
+  EXPECT_EQ(replica->get_purge_history().max_lifetime, 1000s);
+}
+
+}  // namespace
+}  // namespace tabletdb::storage
