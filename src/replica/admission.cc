@@ -102,10 +102,6 @@ Admission::Decision Admission::evaluate(const ReplicaQuery& query, ServingReplic
     if (has_older_table(query, *found->second)) {
       return Decision::redirected;
     }
-    if (query.table_version > found->second->version) {
-      topology::RecordVersion& version = requested_table_versions_[query.table];
-      version = std::max(version, query.table_version);
-    }
   }
   serving.replica = find_confirmed_replica(query);
   if (const Decision decision = serving.replica ? Decision::serving : evaluate_record(query, serving);
@@ -204,11 +200,6 @@ topology::Redirect Admission::make_redirect(const ReplicaQuery& query) const {
     redirect.tables = {*table};
   }
   return redirect;
-}
-
-bool Admission::has_seen_newer_version(const topology::TableRecord& table) const {
-  const auto found = requested_table_versions_.find(table.schema.id);
-  return found != requested_table_versions_.end() && found->second > table.version;
 }
 
 std::uint64_t Admission::get_request_count(const storage::TabletReplica& replica) const {

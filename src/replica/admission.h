@@ -67,9 +67,6 @@ class Admission {
   // Call once `replica` has been removed or replaced.
   void erase_request_count(const storage::TabletReplica& replica) { request_counts_.erase(&replica); }
 
-  // True if the sender of a request had a newer record than `table`.
-  [[nodiscard]] bool has_seen_newer_version(const topology::TableRecord& table) const;
-
   [[nodiscard]] ActivityRecorder& get_activity() { return activity_; }
 
   // Call after a replica was created, split or merged.
@@ -111,8 +108,6 @@ class Admission {
   boost::unordered_flat_map<const storage::TabletReplica*, std::uint64_t> request_counts_;
   std::vector<const storage::TabletReplica*> suspended_replicas_;
   boost::unordered_flat_map<IncarnationId, Decision> unwritable_incarnations_;  // Never iterated.
-  mutable std::map<TableId, topology::RecordVersion>
-      requested_table_versions_;  // Only those that were ahead of the view.
   ActivityRecorder activity_;
   std::size_t waiter_count_ = 0;
   Condition changed_;
