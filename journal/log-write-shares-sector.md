@@ -12,3 +12,7 @@ flushed more often, into smaller files.
 **Still open.** Smaller files are not padded, because a log of 2 MiB would fill in 500 syncs. Boot still rewrites each header and last frame in place, which it must after a failed sync, and the reuse of a segment rewrites its header.
 
 **Test.** `DestroyedSectorTest` in `tests/storage`.
+
+**Designs for the rest, none built.** Padding every file makes small disks flush after a few hundred syncs, and a second copy of each tail block doubles their writes; both would cost the scale-out of small nodes. The cheapest keeps the incomplete
+last block of a file alternately in two spare blocks, and writes a block in place only once it is full. That takes 8 KiB of each of 18 files, and a second write when a frame crosses a block. It does not cover the headers, which need two copies, or the
+rewrites at boot, which need a direct read to tell whether the page cache differs from the disk.
