@@ -24,7 +24,7 @@ whose mark would block its whole token interval until then. Nanosecond timestamp
 - Replays of the batch log are not fenced or checked, because a batch must be applied whole. So a logged batch takes its horizon from the clock, and never uses the cache; a stale view then gets a redirect. Once it is logged, no horizon advances.
 
 **What remains.** A logged batch can pass its check, and be logged after a whole repair and a purge. That needs both within the batch's timeout, and a timestamp that becomes older than the grace period just then. Moving the horizon of
-the check ahead by the timeout would close it, but would refuse concurrent batches in tables with `gc_grace_seconds = 0`. Purges from before this format left no marks. If the late write has a default timestamp and the purged deletion
+the check ahead by the timeout would close it, but would refuse concurrent batches in tables with `gc_grace_seconds = 0`. Purges from before this format left no marks. Rows that a node returns after an accepted loss or a fork of etcd are not checked: they were acknowledged, and a refusal would lose them. If the late write has a default timestamp and the purged deletion
 had one in nanoseconds, they are compared as times.
 
 **Costs.** An ordinary write has one more lookup of its table, and two comparisons at each replica for the lifetime; it no longer looks for tombstones to copy ([retained deletions](null-value-raises-lifetime-bound.md), which the marks replace).

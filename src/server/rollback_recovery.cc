@@ -159,9 +159,15 @@ Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan, std::ui
   const auto write_mutation = [&](const Bytes& mutation) -> Task<Result<>> {
     CO_RETURN_IF_ERROR(check_stop(stop));
     CO_ASSIGN_OR_RETURN(const Partition partition, decode<Partition>(mutation));
+    const topology::TabletPointer tablet =
+        shard.view.get_snapshot()->find_tablet(descriptor.table, partition.key.token);
+    if (!tablet) {
+      co_return make_error(ErrorCode::not_found, "table {} has been dropped", descriptor.table);
+    }
+    // These rows were acknowledged, so they must not be refused like a client's backdated write.
     const auto written =
-        co_await shard.coordinator->write(table->schema, partition, Consistency::quorum,
-                                          shard.runtime.executor.get_deadline(orphan_write_timeout));
+        co_await shard.coordinator->write_once(tablet, partition, topology::WriteOrigin::repair,
+                                               shard.runtime.executor.get_deadline(orphan_write_timeout));
     if (!written) {
       co_return make_error(written.error().error.code,
                            "cannot return the rows from before the rollback to the table: {}",

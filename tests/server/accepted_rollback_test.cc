@@ -183,6 +183,24 @@ TEST_P(AcceptedRollbackTest, RowsOfTabletsThatHaveMergedSinceAreKept) {
   });
 }
 
+TEST_P(AcceptedRollbackTest, KeptRowsAreNotRefusedAsBackdatedWrites) {
+  create_cluster(3, 1);
+  require(cluster_->run([&](server::Shard& shard) {
+    const auto set_purge_time =
+        [time = shard.coordinator->generate_timestamp()](topology::TableRecord& table) -> Result<> {
+      table.restored_purge_time = time;
+      return {};
+    };
+    return shard.catalog->update_table(table_.id, set_purge_time, {});
+  }));
+  expect_rows_after_rollback_of([&] {
+    for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
+      cluster_->begin_move(table_.id, tablet.range, 0,
+                           (cluster_->get_node_index(tablet.replicas[0].node) + 1) % 3);
+    }
+  });
+}
+
 TEST_P(AcceptedRollbackTest, ARepairFromBeforeTheRollbackDoesNotCount) {
   for (const std::uint32_t replication_factor : {2, 3}) {
     create_cluster(replication_factor, replication_factor);
