@@ -28,3 +28,5 @@ time since another client's change is refused once; its repetition there succeed
 one. Statements that count as [concurrent](concurrent-conditional-statements.md).
 
 **Test.** `cql_test AbandonedStatement.*`, and `test_delayed_grant_does_not_undo_a_later_revocation`.
+
+**Replaced** by [order-of-schema-statements](order-of-schema-statements.md), which also has what remains.

@@ -27,3 +27,5 @@ Refusing in both is safe, but fails that suite on each connection. Asking the cl
 do not help, since a retransmission gets a new one and a proxy replaces them. Dating a frame by its first byte helps only if the delay falls inside its 40 bytes.
 So this stays open, and one of its tests in `tests/known_bugs` delays the whole frame. Untried, and only a heuristic: treating a time in which the node
 reached no peer like a pause.
+
+**Replaced** by [order-of-schema-statements](order-of-schema-statements.md), which also has what remains.

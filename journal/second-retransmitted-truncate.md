@@ -14,3 +14,5 @@ A refused lag is a clock sample only if it is about zero, or if its timestamp is
 **Cost.** A client whose clock has stepped back can be refused once after each change by another client, until it reconnects.
 
 **Not covered.** A connection whose only successful requests were all delayed by as much as the statement.
+
+**Replaced** by [order-of-schema-statements](order-of-schema-statements.md), which also has what remains.

@@ -5,3 +5,5 @@
 **Cause.** `ClientClock` takes no sample from a refused request, and dates the next one only to that refusal.
 
 **Open.** No fix was tried: a sample from a refused request could let a delayed statement pass. `tests/known_bugs/test_refused_statements.py` shows it.
+
+**Replaced** by [order-of-schema-statements](order-of-schema-statements.md), which also has what remains.

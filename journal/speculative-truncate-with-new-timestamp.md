@@ -15,3 +15,5 @@ first has fenced the old table only waits for that fence, because the new table 
 
 **Still open.** An execution that arrives after the fence, and less than 1 s late. It equals the `TRUNCATE` of a second client that has just written a row, so it cannot be
 skipped, and refusing it would fail [concurrent clients](concurrent-conditional-statements.md).
+
+**Replaced** by [order-of-schema-statements](order-of-schema-statements.md), which also has what remains.

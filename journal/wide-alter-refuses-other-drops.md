@@ -5,3 +5,5 @@
 **Cause.** A wide statement writes the record of the whole table, and a drop never counts as concurrent with a later statement.
 
 **Open.** No fix was tried; the old bug lost data. `tests/known_bugs/test_refused_statements.py` shows it.
+
+**Replaced** by [order-of-schema-statements](order-of-schema-statements.md), which also has what remains.

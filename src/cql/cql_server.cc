@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "cql/execution/challenge_registry.h"
 #include "cql/execution/schema_completion.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "cql/server/client_connection.h"
@@ -43,6 +44,7 @@ struct CqlServer::State {
 
   SystemTables system_tables;
   std::shared_ptr<SchemaSynchronizer> schema_synchronizer;
+  ChallengeRegistry challenges;  // All shards use that of the first.
   StatementCache statements;
   ResultBudget result_budget;
   ShardContext shard;
@@ -71,6 +73,7 @@ void CqlServer::start(const ListenOptions& options, std::vector<CqlServer*> shar
   state_->shard.supported = encode_supported(
       get_routing_options({state_->shard.address.shard, shard_servers.size(), options.shard_aware_port}));
   state_->shard.services.password_hasher = options.password_hasher;
+  state_->shard.services.challenges = &shard_servers.front()->state_->challenges;
   state_->listen_options = options;
   state_->shard_servers = std::move(shard_servers);
   state_->events.start();
@@ -170,7 +173,6 @@ Task<> CqlServer::serve_connection(std::unique_ptr<Connection> socket) {
     socket->shut_down();
     co_return;
   }
-  state_->schema_synchronizer->get_pause_detector().start_once(state_->tasks);
   const auto connection = connections.emplace(connections.end(), state_->shard, std::move(socket));
   ++state_->shard.statistics.connection_count;
   co_await connection->run(state_->drain.get_stop_token());

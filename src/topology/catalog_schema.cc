@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "runtime/cluster_clock_wait.h"
 #include "topology/catalog.h"
 #include "topology/garbage_collector.h"
 #include "topology/placement.h"
@@ -120,12 +121,16 @@ Result<std::size_t> write_changed_tables(TransactionBuilder& transaction, const 
   return count;
 }
 
-// A DROP or TRUNCATE that was sent before `now` then fails.
-void write_restore_records(TransactionBuilder& transaction, const TableSchema& table, WallTime now) {
-  const StatementRecord record{std::numeric_limits<std::int64_t>::max(), now};
+// A DROP or TRUNCATE must then show that it was sent after now.
+void write_restore_records(TransactionBuilder& transaction, const TableSchema& table,
+                           const Runtime& runtime) {
+  const std::int64_t timestamp = runtime.cluster_clock.get_lower_bound().time_since_epoch().count();
+  const StatementChange change{.request = {.sequence = timestamp},
+                               .max_send_time = get_guaranteed_upper_bound(runtime),
+                               .client_timestamp = timestamp};
   for (const std::string& name : {table.name, std::string()}) {
-    transaction.write(
-        encode_entry(format_key(statement_prefix, format_restore_name(table.keyspace, name)), record));
+    transaction.write(encode_entry(format_statement_key(format_restore_name(table.keyspace, name)),
+                                   StatementRecord{.changes = {change}}));
   }
 }
 
@@ -401,7 +406,7 @@ Task<Result<>> Catalog::update_table(TableId table, std::function<Result<>(Table
       record.is_floor_repair_due = stored.schema.options.consistency_floor == Consistency::one;
     }
     if (record.state != stored.state) {
-      write_restore_records(transaction, record.schema, runtime_.cluster_clock.get_lower_bound());
+      write_restore_records(transaction, record.schema, runtime_);
     }
     transaction.write(encode_entry(format_key(table_prefix, table), record));
     co_return {};

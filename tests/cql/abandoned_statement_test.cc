@@ -1,27 +1,11 @@
 // Schema statements that reach their commit after the client has stopped waiting for them.
-#include "tests/cql/server_fixture.h"
+#include "tests/cql/statement_order_fixture.h"
 
 namespace tabletdb::cql {
 namespace {
 
-class AbandonedStatement : public Server {
+class AbandonedStatement : public StatementOrderTest {
  protected:
-  WallTime get_time() { return cluster.get_shard(0).runtime.cluster_clock.get_upper_bound(); }
-
-  static void send_with_timestamp(SimulatedClient& sender, std::string_view text, WallTime time) {
-    sender.send_frames(Opcode::query, encode_long_string(text) + Bytes("\x00\x01\x20", 3) +
-                                          serialize_integer<std::int64_t>(time.time_since_epoch().count()));
-  }
-
-  static CqlResult<Bytes> run_with_timestamp(SimulatedClient& sender, std::string_view text, WallTime time) {
-    send_with_timestamp(sender, text, time);
-    return sender.receive_response();
-  }
-
-  void expect_row() {
-    EXPECT_THAT(client.run_query("SELECT v FROM k.t"), SucceedsWithSuffix(encode_long_string("*")));
-  }
-
   // The client sends `delayed` first, but it arrives last.
   void expect_refusal_after(std::string_view delayed, const std::vector<std::string_view>& statements,
                             std::chrono::seconds clock_offset = 0s) {
@@ -39,18 +23,6 @@ class AbandonedStatement : public Server {
                 FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
     expect_row();
   }
-
-  SyncPoints& hold_truncate(SimulatedClient& sender) {
-    run_statement(insert);
-    SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
-    points.hold("topology.tablets_written");
-    sender.send_query("TRUNCATE k.t");
-    EXPECT_TRUE(simulation.run_until([&] { return points.get_held_count("topology.tablets_written") > 0; }));
-    return points;
-  }
-
-  static constexpr std::string_view insert = "INSERT INTO k.t (p, v) VALUES (1, 0x2a)";
-  static constexpr std::string_view creation = "CREATE TABLE k.t (p int PRIMARY KEY, v blob)";
 };
 
 TEST_F(AbandonedStatement, DoesNotTruncateAgainWhateverTheClientClock) {
@@ -70,8 +42,7 @@ TEST_F(AbandonedStatement, IsRefusedAsTheFirstOfAConnectionWithAFastClock) {
       ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time() + clock_offset));
       run_statement(insert);
       simulation.run_for(3s);
-      ASSERT_THAT(run_with_timestamp(delayed_client, statement, send_time),
-                  FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+      ASSERT_THAT(deliver_abandoned(delayed_client, statement, send_time), IsNotRun());
       expect_row();
     }
   }
@@ -83,13 +54,14 @@ TEST_F(AbandonedStatement, IsNotAssumedAfterAChangeByAClientWithAFastClock) {
   const auto truncate_after_fast_client = [&](SimulatedClient& sender) {
     simulation.run_for(10s);
     EXPECT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time() + 15s));
+    run_statement(insert);
     simulation.run_for(1s);
     return run_with_timestamp(sender, "TRUNCATE k.t", get_time());
   };
+  ASSERT_TRUE(run_with_timestamp(recent, "SELECT v FROM k.t", get_time()));
   EXPECT_THAT(truncate_after_fast_client(recent), SucceedsWithSuffix(""));
-  // The fast client can have sent this timestamp on such a connection.
-  EXPECT_THAT(truncate_after_fast_client(idle), FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
   EXPECT_THAT(truncate_after_fast_client(idle), SucceedsWithSuffix(""));
+  expect_no_row();
 }
 
 TEST_F(AbandonedStatement, DoesNotDropATableThatIsRestoredAfterARepetitionWithoutEffect) {
@@ -105,8 +77,7 @@ TEST_F(AbandonedStatement, DoesNotDropATableThatIsRestoredAfterARepetitionWithou
   ASSERT_TRUE(simulation.run(shard.runtime.executor, [&] {
     return shard.catalog->create_table(schema, topology::TableState::serving, {}, {});
   }));
-  EXPECT_THAT(run_with_timestamp(delayed_client, drop, send_time),
-              FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+  EXPECT_THAT(deliver_abandoned(delayed_client, drop, send_time), IsNotRun());
   run_statement("SELECT v FROM k.restored");
   EXPECT_THAT(run_with_timestamp(client, drop, get_time()), SucceedsWithSuffix("restored"));
 }
@@ -122,8 +93,7 @@ TEST_F(AbandonedStatement, IsRefusedEachTimeOnOneConnection) {
     ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time()));
     run_statement(insert);
     cluster.get_process(2).set_paused(false);
-    ASSERT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
-                FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+    ASSERT_THAT(deliver_abandoned(delayed_client, "TRUNCATE k.t", send_time), IsNotRun());
     expect_row();
   }
 }
@@ -136,8 +106,7 @@ TEST_F(AbandonedStatement, IsRefusedAfterEqualDelaysWithAPromptRequestBetweenThe
     simulation.run_for(3s);
     ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time()));
     run_statement(insert);
-    ASSERT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
-                FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+    ASSERT_THAT(deliver_abandoned(delayed_client, "TRUNCATE k.t", send_time), IsNotRun());
     expect_row();
   }
 }
@@ -147,6 +116,7 @@ TEST_F(AbandonedStatement, CopiesWithEqualDelaysAreRefused) {
   for (int round = 0; round < 2; ++round) {
     const WallTime send_time = get_time();
     ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", send_time));
+    run_statement(insert);
     simulation.run_for(1s);
     EXPECT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
                 FailsWithCql(CqlErrorCode::unavailable, "a copy of it"));
@@ -154,12 +124,17 @@ TEST_F(AbandonedStatement, CopiesWithEqualDelaysAreRefused) {
 }
 
 TEST_F(AbandonedStatement, IsAssumedOnceAfterTheClientClockHasSteppedBack) {
-  ASSERT_TRUE(run_with_timestamp(client, "TRUNCATE k.t", get_time()));
-  simulation.run_for(2s);
-  EXPECT_THAT(run_with_timestamp(client, "TRUNCATE k.t", get_time() - 60s),
-              FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
-  simulation.run_for(10s);
-  EXPECT_THAT(run_with_timestamp(client, "TRUNCATE k.t", get_time() - 60s), SucceedsWithSuffix(""));
+  SimulatedClient other(cluster, 1);
+  ASSERT_TRUE(run_with_timestamp(client, "SELECT v FROM k.t", get_time()));
+  const auto truncate_after_other_client = [&] {
+    EXPECT_TRUE(run_with_timestamp(other, "TRUNCATE k.t", get_time()));
+    run_statement(insert);
+    simulation.run_for(2s);
+    return run_with_timestamp(client, "TRUNCATE k.t", get_time() - 60s);
+  };
+  EXPECT_THAT(truncate_after_other_client(), FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+  EXPECT_THAT(truncate_after_other_client(), SucceedsWithSuffix(""));
+  expect_no_row();
 }
 
 TEST_F(AbandonedStatement, DelayedCopyWithANewTimestampDoesNotTruncateAgain) {
@@ -172,8 +147,7 @@ TEST_F(AbandonedStatement, DelayedCopyWithANewTimestampDoesNotTruncateAgain) {
   ASSERT_TRUE(client.receive_response());
   run_statement(insert);
   simulation.run_for(1s);
-  EXPECT_THAT(run_with_timestamp(delayed_client, "TRUNCATE k.t", send_time),
-              FailsWithCql(CqlErrorCode::unavailable, "a copy of it"));
+  EXPECT_THAT(deliver_abandoned(delayed_client, "TRUNCATE k.t", send_time), IsNotRun());
   expect_row();
 }
 
@@ -200,7 +174,7 @@ TEST_F(AbandonedStatement, WithoutATimestampDoesNotTruncateAgainAfterAPause) {
   run_statement("TRUNCATE k.t");
   run_statement(insert);
   cluster.get_process(2).set_paused(false);
-  EXPECT_THAT(delayed_client.receive_response(), FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
+  EXPECT_THAT(delayed_client.receive_without_retry(), IsNotRun());
   expect_row();
   simulation.run_for(2s);
   EXPECT_THAT(delayed_client.run_query("TRUNCATE k.t"), SucceedsWithSuffix(""));
@@ -335,6 +309,7 @@ TEST_F(AbandonedStatement, IsNotAssumedOfAClientWithASlowClock) {
     simulation.run_for(1s);
     SimulatedClient earlier(cluster, 0);
     EXPECT_TRUE(run_with_timestamp(earlier, "TRUNCATE k.t", get_time() + earlier_clock_offset));
+    run_statement(insert);
     return run_with_timestamp(sender, "TRUNCATE k.t", get_time() - 600s);
   };
   EXPECT_THAT(truncate_after(600s, used), SucceedsWithSuffix(""));

@@ -1,44 +1,36 @@
 // A late TRUNCATE or DROP after a change that no later statement has committed.
-#include "tests/cql/server_fixture.h"
+#include "tests/cql/statement_order_fixture.h"
 
 namespace tabletdb::cql {
 namespace {
 
-class LateRemoval : public Server {
- protected:
-  WallTime get_time() { return cluster.get_shard(0).runtime.cluster_clock.get_upper_bound(); }
-
-  static void send_statement(SimulatedClient& sender, std::string_view text, WallTime send_time) {
-    const Bytes options =
-        Bytes("\x00\x01\x20", 3) + serialize_integer<std::int64_t>(send_time.time_since_epoch() / 1us);
-    sender.send_frames(Opcode::query, encode_long_string(text) + options);
-  }
-};
+using LateRemoval = StatementOrderTest;
 
 TEST_F(LateRemoval, StalledTruncateDoesNotCommitAfterARepetitionThatSharedATruncation) {
-  SimulatedClient stalled_client(cluster, 1);
+  SimulatedClient stalled_client(cluster, 1, encode_driver_startup("DataStax Python Driver"));
   SimulatedClient first_client(cluster, 2);
   const WallTime first_send_time = get_time();
   simulation.run_for(4s);
   SyncPoints& last_points = cluster.get_shard(0).runtime.sync_points;
   last_points.hold("topology.tablets_written");
   const WallTime last_send_time = get_time();
-  send_statement(client, "TRUNCATE k.t", last_send_time);
+  send_with_timestamp(client, "TRUNCATE k.t", last_send_time);
   ASSERT_TRUE(
       simulation.run_until([&] { return last_points.get_held_count("topology.tablets_written") > 0; }));
-  send_statement(first_client, "TRUNCATE k.t", first_send_time);
+  send_with_timestamp(first_client, "TRUNCATE k.t", first_send_time);
   ASSERT_TRUE(first_client.receive_response());
   SyncPoints& stalled_points = cluster.get_shard(1).runtime.sync_points;
   stalled_points.hold("topology.tablets_written");
-  send_statement(stalled_client, "TRUNCATE k.t", first_send_time + 2s);
+  send_with_timestamp(stalled_client, "TRUNCATE k.t", first_send_time + 2s);
   ASSERT_TRUE(
       simulation.run_until([&] { return stalled_points.get_held_count("topology.tablets_written") > 0; }));
   last_points.release("topology.tablets_written");
   ASSERT_THAT(client.receive_response(), SucceedsWithSuffix(""));
   run_statement("INSERT INTO k.t (p, v) VALUES (1, 0x2a)");
   stalled_points.release("topology.tablets_written");
-  EXPECT_THAT(stalled_client.receive_response(), FailsWithCql(CqlErrorCode::unavailable, "was sent later"));
-  send_statement(stalled_client, "TRUNCATE k.t", last_send_time);
+  EXPECT_THAT(stalled_client.receive_without_retry(), IsNotRun());
+  expect_row();
+  send_with_timestamp(stalled_client, "TRUNCATE k.t", last_send_time);
   EXPECT_THAT(stalled_client.receive_response(), FailsWithCql(CqlErrorCode::unavailable, "a copy of it"));
   EXPECT_THAT(client.run_query("SELECT v FROM k.t"), SucceedsWithSuffix(encode_long_string("*")));
 }
@@ -63,10 +55,10 @@ TEST_F(LateRemoval, RemovesNoDataThatIsRestoredAfterItWasSent) {
     }));
     ASSERT_TRUE(simulation.run(shard.runtime.executor,
                                [&] { return shard.catalog->update_table(table, serve_table, {}); }));
-    send_statement(delayed_client, statement, send_time);
-    EXPECT_THAT(delayed_client.receive_response(),
-                FailsWithCql(CqlErrorCode::unavailable, "the restored data of k"));
-    send_statement(delayed_client, statement, get_time());
+    run_statement(insert);
+    EXPECT_THAT(deliver_abandoned(delayed_client, statement, send_time), IsNotRun());
+    expect_row();
+    send_with_timestamp(delayed_client, statement, get_time());
     EXPECT_THAT(delayed_client.receive_response(), SucceedsWithSuffix(""));
   }
 }

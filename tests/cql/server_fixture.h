@@ -9,6 +9,11 @@ namespace tabletdb::cql {
 
 using namespace std::string_literals;
 
+// See cql/execution/challenge_registry.h.
+inline bool is_challenge(const CqlResult<Bytes>& response) {
+  return !response && response.error().message.contains("can be a delayed one");
+}
+
 // Its methods run the simulation.
 class SimulatedClient {
  public:
@@ -36,6 +41,7 @@ class SimulatedClient {
       frames += encode_request_frame(stream, opcode, body);
     }
     send_bytes(frames);
+    repeatable_frame_ = count == 1 ? frames : Bytes();
   }
 
   void send_bytes(const Bytes& bytes) {
@@ -46,7 +52,17 @@ class SimulatedClient {
     send_frames(Opcode::query, encode_long_string(text) + encode_parameters(values), count);
   }
 
+  // Answers one challenge, as the default retry policy of a driver does.
   CqlResult<Bytes> receive_response() {
+    CqlResult<Bytes> response = receive_without_retry();
+    if (!is_challenge(response) || repeatable_frame_.empty()) {
+      return response;
+    }
+    send_bytes(repeatable_frame_);
+    return receive_without_retry();
+  }
+
+  CqlResult<Bytes> receive_without_retry() {
     return simulation_.run(runtime_.executor, [&] { return read_response(*socket_, input_); }, 60s);
   }
 
@@ -62,6 +78,7 @@ class SimulatedClient {
   std::unique_ptr<Connection> socket_;
   TaskGroup writes_;
   Bytes input_;
+  Bytes repeatable_frame_;
 };
 
 // NOLINTNEXTLINE(readability-identifier-naming): matchers follow GoogleTest's convention.

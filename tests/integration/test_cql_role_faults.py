@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cassandra import Unavailable, WriteTimeout
+from cassandra import ReadTimeout, Unavailable, WriteTimeout
 from cassandra.policies import FallthroughRetryPolicy
 from cassandra.query import SimpleStatement
 
@@ -57,7 +57,7 @@ def test_delayed_grant_does_not_undo_a_later_revocation(cluster, admin):
         time.sleep(2)  # The Java driver's timeout.
         with contextlib.suppress(WriteTimeout):
             admin.execute(REVOKE, host=hosts[0])
-    with pytest.raises(Unavailable, match="was sent later"):
+    with pytest.raises((ReadTimeout, Unavailable), match="The statement was not run"):
         grant.result()
     assert not list_grants(admin, "ALL OF fleet")
 

@@ -131,7 +131,11 @@ class RoleStatement final : public Statement {
       authorize_role_edit(cluster.roles, *context.principal, edit);
       apply_role_edit(cluster, edit);
     };
-    CO_RETURN_IF_ERROR(co_await commit_role_edit(guard.get_services(), apply));
+    const CqlResult<> committed = co_await commit_role_edit(guard.get_services(), apply);
+    if (!committed && guard.is_rejected()) {
+      co_return std::unexpected(guard.reject_statement());
+    }
+    CO_RETURN_IF_ERROR(committed);
     CO_RETURN_IF_ERROR(co_await publish_role_edit(context.services.schema_synchronizer, edit.syntax.kind));
     co_return encode_void_result();
   }

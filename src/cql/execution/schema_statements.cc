@@ -10,6 +10,7 @@
 #include "cql/analysis/table_options.h"
 #include "cql/execution/commit_guard.h"
 #include "cql/execution/error_mapping.h"
+#include "cql/execution/redundant_truncation.h"
 #include "cql/execution/replication_space.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "cql/execution/statement.h"
@@ -38,34 +39,6 @@ class UseStatement final : public Statement {
  private:
   std::string keyspace_;
 };
-
-// A TRUNCATE that shares the commit of an earlier one passes no CommitGuard, but must stop those that were
-// sent between the two. One of them can commit until then, so the view is refreshed for the fence.
-Task<Result<>> record_truncation(const ExecutionContext& context, const SchemaChange& change,
-                                 WallTime start_time) {
-  const std::string key =
-      topology::format_key(topology::statement_prefix, format_resource({change.keyspace, *change.table}));
-  const Timestamp timestamp = *context.options.default_timestamp;
-  bool is_recorded = false;
-  const auto write_record = [&](topology::TransactionBuilder& transaction) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(const auto last, co_await transaction.read<topology::StatementRecord>(key));
-    topology::StatementRecord record = last.value_or(topology::StatementRecord());
-    is_recorded = std::ranges::contains(record.committed_timestamps, timestamp);
-    if (!is_recorded) {
-      add_committed_timestamp(record, timestamp);
-      record.client_timestamp = std::max(record.client_timestamp, timestamp);
-      record.start_time = std::max(record.start_time, start_time);
-      transaction.write(topology::encode_entry(key, record));
-    }
-    co_return {};
-  };
-  topology::MetadataClient client(context.services.runtime, context.services.catalog.get_store());
-  CO_RETURN_IF_ERROR(co_await client.run_transaction(write_record, {}));
-  if (!is_recorded) {
-    CO_RETURN_IF_ERROR(co_await context.services.catalog.refresh_schema({}));
-  }
-  co_return {};
-}
 
 // Resolves its names only when it runs, against the stored schema: a conditional statement must not
 // succeed as a no-op because the shard's view is behind.
@@ -96,13 +69,8 @@ class SchemaStatement final : public Statement {
       may_change_roles |= changes_roles;
       co_return {};
     };
-    const WallTime start_time = context.services.runtime.cluster_clock.get_lower_bound();
-    CommitGuard guard(context, build_commit_scope(), reset_permissions);
-    if (removal_ == Removal::rows) {
-      if (const Result<> checked = co_await guard.check_completion_order(); !checked) {
-        co_return std::unexpected(map_error(checked.error()));
-      }
-    }
+    const CommitScope scope = build_commit_scope();
+    CommitGuard guard(context, scope, reset_permissions);
     topology::Catalog& catalog = context.services.catalog;
     if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
       co_return std::unexpected(map_error({ErrorCode::unavailable, refreshed.error().message}));
@@ -112,39 +80,47 @@ class SchemaStatement final : public Statement {
     const auto has_schema_changed = [&] {
       return catalog.get_view().get_snapshot()->get_schema_version() != previous->get_schema_version();
     };
-    Result<> result = co_await action_(guard.get_services());
+    Result<> result;
+    if (removal_ == Removal::rows) {
+      result = co_await guard.check_order();  // Before the new tablets are written.
+    }
+    if (result) {
+      result = co_await action_(guard.get_services());
+    }
+    if (guard.is_rejected()) {
+      if (!co_await is_redundant(context.services, guard, scope, *previous)) {
+        co_return std::unexpected(guard.reject_statement());
+      }
+      result = {};
+    }
+    SchemaSynchronizer& synchronizer = context.services.schema_synchronizer;
+    const auto registration =
+        scope.is_removal ? synchronizer.register_removal(scope.objects.back()) : nullptr;
     // Drivers resend after Unavailable, which must mean that no transaction of the statement has committed.
     if (!result && result.error().code == ErrorCode::unavailable && has_schema_changed()) {
       result.error().code = ErrorCode::timeout;
     }
     const ErrorCode no_op_code =
         change_.kind == SchemaChangeKind::created ? ErrorCode::already_exists : ErrorCode::not_found;
-    if (!result && !(is_conditional_ && result.error().code == no_op_code)) {
-      co_return std::unexpected(map_error(result.error()));
-    }
-    if (!result && change_.kind == SchemaChangeKind::dropped) {
-      // It fails if a later drop has recorded the same, or if etcd takes no writes, which a no-op must
-      // survive.
-      std::ignore = co_await guard.record_absence();
-    }
-    if (removal_ == Removal::rows) {
-      if (const Result<> recorded = co_await record_truncation(context, change_, start_time); !recorded) {
+    if (!guard.has_committed() && (result || result.error().code == no_op_code)) {
+      if (const Result<> recorded = co_await record_without_effect(guard, catalog); !recorded && result) {
         co_return std::unexpected(map_error({ErrorCode::timeout, recorded.error().message}));
       }
+    }
+    if (!result && !(is_conditional_ && result.error().code == no_op_code)) {
+      co_return std::unexpected(map_error(result.error()));
     }
     if (may_change_roles) {
       if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
         co_return std::unexpected(map_error({ErrorCode::timeout, refreshed.error().message}));
       }
-      co_await context.services.schema_synchronizer.publish_roles();
+      co_await synchronizer.publish_roles();
     }
     // Also after a no-op, which can be the retry of a statement that ended before it got here.
     if (const Result<> published = co_await publish_change(context.services); !published) {
       co_return std::unexpected(map_error(published.error()));
     }
-    if (removal_ == Removal::rows) {
-      std::ignore = co_await guard.record_completion();  // The table is truncated in any case.
-    }
+    co_await context.services.runtime.sync_points.reach("cql.schema_change_published", context.stop);
     const bool is_reported = removal_ != Removal::rows && result && has_schema_changed();
     Response response = is_reported ? encode_schema_change_result(change_) : encode_void_result();
     if (!options_without_effect_.empty()) {
@@ -155,26 +131,65 @@ class SchemaStatement final : public Statement {
   }
 
  private:
+  // The enclosing keyspace is not in the scope: after its drop, the object must be created again.
   [[nodiscard]] CommitScope build_commit_scope() const {
-    CommitScope scope{list_scope_objects({change_.keyspace, change_.table.value_or("")}),
-                      altered_properties_};
+    CommitScope scope{.objects = {format_resource({change_.keyspace, change_.table.value_or("")})},
+                      .properties = altered_properties_,
+                      .is_removal = change_.kind == SchemaChangeKind::dropped || removal_ != Removal::none};
     if (change_.user_type) {
-      scope.objects.push_back(fmt::format("<type {}.{}>", change_.keyspace, *change_.user_type));
+      scope.objects = {fmt::format("<type {}.{}>", change_.keyspace, *change_.user_type)};
       if (change_.kind == SchemaChangeKind::updated) {
         scope.properties = {"the fields"};
       }
-    } else if (!change_.table) {
+      return scope;
+    }
+    if (!change_.table) {
       scope.commit_prefix = topology::keyspace_prefix;
     }
-    if (change_.kind == SchemaChangeKind::created) {
-      scope.objects = {scope.objects.back()};  // It undoes nothing in a newer keyspace.
-    }
-    scope.is_drop = change_.kind == SchemaChangeKind::dropped || removal_ == Removal::columns;
-    if ((scope.is_drop || removal_ == Removal::rows) && !change_.user_type) {
+    if (scope.is_removal) {
       scope.objects.insert(scope.objects.begin(),
                            topology::format_restore_name(change_.keyspace, change_.table.value_or("")));
     }
     return scope;
+  }
+
+  // For a statement that `guard` has rejected. `initial` is the view after the statement's first refresh.
+  Task<bool> is_redundant(const ShardServices& services, const CommitGuard& guard, const CommitScope& scope,
+                          const topology::Topology& initial) const {
+    const topology::TablePointer table =
+        removal_ == Removal::rows ? initial.find_table(change_.keyspace, *change_.table) : nullptr;
+    if (table && has_shared_truncation(initial, *table)) {
+      co_return true;
+    }
+    if (table) {
+      if (co_await is_table_empty(services, table)) {
+        co_return true;
+      }
+    }
+    // A client answers the challenge of one execution unless it already has the response to another.
+    if (scope.is_removal && guard.needs_challenge()) {
+      co_await services.schema_synchronizer.await_removals(scope.objects.back());
+    }
+    if (!table) {
+      co_return false;
+    }
+    std::ignore = co_await services.catalog.refresh_schema({});
+    co_return has_shared_truncation(*services.catalog.get_view().get_snapshot(), *table);
+  }
+
+  // Fails only for a TRUNCATE. Any other statement without effect must succeed while etcd takes no writes,
+  // and its delayed copy can do harm only after another recorded change.
+  Task<Result<>> record_without_effect(CommitGuard& guard, topology::Catalog& catalog) const {
+    if (change_.kind == SchemaChangeKind::created) {
+      co_return {};  // Many clients run it at once, and a copy removes nothing.
+    }
+    const Result<> recorded = co_await guard.record_without_effect();
+    if (removal_ != Removal::rows) {
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(recorded);
+    // A delayed TRUNCATE can have committed until now, and must be fenced before this one returns.
+    co_return co_await catalog.refresh_schema({});
   }
 
   // A new table cannot be used until its predecessors are fenced, so its statement does that too.
@@ -364,9 +379,7 @@ Task<Result<>> run_confirmed_alteration(const ShardServices& services, TableId t
 // If another statement replaces the table meanwhile, this one takes effect just before that.
 Task<Result<>> run_truncation(const ShardServices& services, const SchemaChange& change) {
   CO_ASSIGN_OR_RETURN(const auto initial, co_await resolve_changed_table(services, change));
-  // A new table takes no write until its predecessor is fenced. A restored one has a higher version.
-  if (initial->version == 1 &&
-      services.catalog.get_view().get_snapshot()->has_unfenced_drop(change.keyspace, *change.table)) {
+  if (has_shared_truncation(*services.catalog.get_view().get_snapshot(), *initial)) {
     co_return {};
   }
   const TableId id = initial->schema.id;
@@ -642,7 +655,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Trunc
                             syntax.table.name};
   return std::make_unique<SchemaStatement>(
       change, false, [change](const ShardServices& services) { return run_truncation(services, change); },
-      std::vector<std::string>(), std::vector<std::string>(), SchemaStatement::Removal::rows);
+      std::vector<std::string>(), std::vector{std::string(rows_property)}, SchemaStatement::Removal::rows);
 }
 
 }  // namespace tabletdb::cql

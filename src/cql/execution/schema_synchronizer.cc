@@ -46,6 +46,13 @@ struct ApplyClusterRequest {
   topology::ClusterRecord cluster;
 };
 
+struct AwaitRemovalsRequest {
+  static constexpr std::string_view verb = "cql.await_removals";
+  using Response = Acknowledgement;
+
+  std::string object;
+};
+
 // Calls every shard of the nodes that are not removed, and returns the nodes of which a shard did not answer.
 template <typename Request>
 Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Topology& topology,
@@ -128,6 +135,10 @@ std::shared_ptr<SchemaSynchronizer> SchemaSynchronizer::create(Runtime& runtime,
       [synchronizer](ApplyClusterRequest request, const rpc::CallContext&) {
         return synchronizer->apply_cluster(std::move(request.cluster));
       });
+  rpc.register_handler<AwaitRemovalsRequest>(
+      [synchronizer](AwaitRemovalsRequest request, const rpc::CallContext&) {
+        return synchronizer->await_local_removals(std::move(request.object));
+      });
   return synchronizer;
 }
 
@@ -203,6 +214,35 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::apply_cluster(topology::Cluste
     co_return make_error(ErrorCode::closed, "the node is shutting down");
   }
   catalog_.get_view().apply(topology::TopologyUpdate{.cluster = std::move(cluster)});
+  co_return Acknowledgement{};
+}
+
+std::shared_ptr<void> SchemaSynchronizer::register_removal(std::string object) {
+  const std::uint64_t number = removal_count_++;
+  removed_objects_.emplace(number, std::move(object));
+  return {this, [number](SchemaSynchronizer* synchronizer) {
+            synchronizer->removed_objects_.erase(number);
+            synchronizer->removal_ended_.notify_all();
+          }};
+}
+
+Task<> SchemaSynchronizer::await_removals(std::string object) {
+  const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
+  const AwaitRemovalsRequest request{std::move(object)};
+  co_await call_all_shards(rpc_, *current, request, {.timeout = publish_timeout});
+}
+
+Task<Result<Acknowledgement>> SchemaSynchronizer::await_local_removals(std::string object) {
+  const auto holder = handler_gate_.try_enter();
+  if (!holder) {
+    co_return make_error(ErrorCode::closed, "the node is shutting down");
+  }
+  const auto is_awaited = [&object, end_number = removal_count_](const auto& removal) {
+    return removal.first < end_number && removal.second == object;
+  };
+  co_await removal_ended_.wait_until([&] { return std::ranges::none_of(removed_objects_, is_awaited); },
+                                     tasks_.get_stop_token(),
+                                     runtime_.executor.get_deadline(publish_timeout));
   co_return Acknowledgement{};
 }
 

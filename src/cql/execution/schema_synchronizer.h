@@ -3,9 +3,9 @@
 // that names something unknown first reads the stored schema. Single shard.
 #pragma once
 
+#include <map>
 #include <memory>
 
-#include "cql/execution/pause_detector.h"
 #include "rpc/rpc_service.h"
 #include "runtime/task_group.h"
 #include "topology/catalog.h"
@@ -43,7 +43,10 @@ class SchemaSynchronizer {
     return is_superuser ? superuser_role_lock_ : role_lock_;
   }
 
-  [[nodiscard]] PauseDetector& get_pause_detector() { return pause_detector_; }
+  // A removal of `object` that has taken effect holds the result until its response is sent.
+  [[nodiscard]] std::shared_ptr<void> register_removal(std::string object);
+  // Waits, for a bounded time, until those that are registered on any responsive shard now have ended.
+  Task<> await_removals(std::string object);
 
   // For work that ends with close().
   [[nodiscard]] TaskGroup& get_tasks() { return tasks_; }
@@ -51,13 +54,16 @@ class SchemaSynchronizer {
  private:
   Task<Result<Acknowledgement>> apply_table(topology::TablePointer table);
   Task<Result<Acknowledgement>> apply_cluster(topology::ClusterRecord cluster);
+  Task<Result<Acknowledgement>> await_local_removals(std::string object);
   Task<> run_refreshes();
   Task<Result<Acknowledgement>> await_schema(Bytes schema_version);
 
   Runtime& runtime_;
   topology::Catalog& catalog_;
   rpc::RpcService& rpc_;
-  PauseDetector pause_detector_{runtime_.executor};
+  std::map<std::uint64_t, std::string> removed_objects_;  // By the number of their registration.
+  std::uint64_t removal_count_ = 0;
+  Condition removal_ended_;
   Semaphore role_lock_{1};
   Semaphore superuser_role_lock_{1};
   Gate handler_gate_;

@@ -7,13 +7,14 @@
 #include "coordinator/coordinator.h"
 #include "cql/access/permissions.h"
 #include "cql/analysis/expression.h"
-#include "cql/execution/client_clock.h"
+#include "cql/execution/client_session.h"
 #include "cql/execution/result_budget.h"
 #include "runtime/password_hasher.h"
 #include "topology/catalog.h"
 
 namespace tabletdb::cql {
 
+class ChallengeRegistry;
 class SchemaSynchronizer;
 
 // What a statement can reach on its shard.
@@ -24,6 +25,7 @@ struct ShardServices {
   SchemaSynchronizer& schema_synchronizer;
   const SystemTables& system_tables;
   PasswordHasher* password_hasher = nullptr;  // Null without authentication.
+  ChallengeRegistry* challenges = nullptr;    // Of the node. Set before the first connection.
 
   // Valid until the next suspension.
   [[nodiscard]] const RoleMap& get_roles() const {
@@ -38,7 +40,8 @@ struct ExecutionContext {
   std::string& session_keyspace;
   const std::stop_token& stop;           // Requested when the connection closes; does not end a write.
   ResultBudget::Output& output;          // Of the connection.
-  ClientClock& client_clock;             // Of the connection.
+  ClientSession& client_session;         // Of the connection.
+  BytesView text_or_id;                  // Of the statement, as the request has it.
   const Principal* principal = nullptr;  // Null without authentication.
 };
 

@@ -39,6 +39,15 @@ QueryOptions* find_options(Request& request) {
   return batch != nullptr ? &batch->options : nullptr;
 }
 
+CopyBehavior identify_copy_behavior(std::string_view driver_name) {
+  const auto has_name = [&](std::string_view name) { return boost::algorithm::icontains(driver_name, name); };
+  if (has_name("python driver") || has_name("node.js driver")) {
+    return CopyBehavior::shared_timestamp;
+  }
+  return has_name("java driver") || has_name("gocql") || has_name("rust driver") ? CopyBehavior::new_timestamp
+                                                                                 : CopyBehavior::unknown;
+}
+
 }  // namespace
 
 struct RequestHandler::PreparedWrite {
@@ -102,8 +111,11 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore:
       duration >= SlowQueryLog::min_duration && find_options(*request) != nullptr) {
     record_slow_request(*request, duration, response);
   }
-  if (const QueryOptions* options = find_options(*request)) {
-    client_clock_.add_sample(*options->default_timestamp, generator.get_default_timestamp());
+  if (const QueryOptions* options = find_options(*request);
+      options != nullptr && options->default_timestamp != generator.get_default_timestamp()) {
+    const Timestamp lag =
+        generator.get_default_timestamp() - clamp_client_timestamp(*options->default_timestamp);
+    session_.min_lag = std::min(session_.min_lag.value_or(lag), lag);
   }
   if (!response) {
     response = encode_error(response.error());
@@ -206,6 +218,12 @@ CqlResult<Response> RequestHandler::start_session(const StartupRequest& request)
                           compression_algorithm);
   }
   driver_kind_ = identify_driver(get_option("DRIVER_NAME"));
+  Runtime& runtime = shard_.services.runtime;
+  session_ = {.connection_id = runtime.random() | 1,
+              .host = client_.host,
+              .copy_behavior = identify_copy_behavior(get_option("DRIVER_NAME")),
+              .repeats_only_unprepared = driver_kind_ == DriverKind::gocql,
+              .min_send_time = runtime.cluster_clock.get_lower_bound()};
   is_tablet_aware_ = request.options.contains(tablet_routing_option);
   const auto join_options = [&](std::string_view name_key, std::string_view version_key) {
     return make_display_text(
@@ -255,8 +273,9 @@ Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& re
   CO_RETURN_IF_ERROR(authorize_and_bind(*statement, request));
   const EvaluationContext evaluation{
       .variables = request.call.bound.values, .now = generator.get_seconds(), .generator = &generator};
-  const ExecutionContext context{shard_.services, request.options,      evaluation,    keyspace_,
-                                 stop_,           writer_.get_memory(), client_clock_, principal_.get()};
+  const ExecutionContext context{shard_.services, request.options,      evaluation, keyspace_,
+                                 stop_,           writer_.get_memory(), session_,   request.call.text_or_id,
+                                 principal_.get()};
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
   CqlResult<Response> response = co_await statement->execute(context);
   if (statement->find_modification() != nullptr) {

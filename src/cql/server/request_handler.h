@@ -91,7 +91,7 @@ class RequestHandler {
   ResponseWriter& writer_;
   std::stop_token stop_;
   ClientIdentity client_;
-  ClientClock client_clock_{shard_.services.runtime.cluster_clock.get_upper_bound()};
+  ClientSession session_;
   std::uint64_t total_request_count_ = 0;
   RecentWindow<std::uint64_t> recent_request_count_;
   State state_ = State::initial;
