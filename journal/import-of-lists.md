@@ -28,3 +28,5 @@ Copying that list whole undid a concurrent replacement, as a second check showed
 - A write of an interrupted *earlier run* that takes effect during the next run still doubles a list, because each run counts its attempts from 1. Untried: counting runs in the state file.
 - import-keeps-emptied-rows: every copied row gets a row marker, so a row that only `UPDATE` wrote stays after its last value is deleted. CQL does not reveal the marker, and leaving it out
   would instead lose rows that `INSERT` wrote. No automatic fix is possible; only the user knows how a table is written.
+
+**Replaced** by [idempotent-list-import](idempotent-list-import.md), which also has what remains.

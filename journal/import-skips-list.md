@@ -21,3 +21,5 @@ Rejected: giving the copy the source's own timestamp (`ffcd166`, reverted). It t
 It then doubles that append, as a first run does with any append in flight (import-races-whole-lists). No read can tell this state from an append of 1 that both clusters have.
 
 **Still open.** With version numbers as timestamps, an append that only the target has still passes for a copy if it repeats a value that the target lacks.
+
+**Replaced** by [idempotent-list-import](idempotent-list-import.md), which also has what remains.

@@ -6,14 +6,15 @@ Needs only `pip install cassandra-driver`. See docs/guide/from-cassandra.md.
 
 import argparse
 import functools
+import heapq
 import multiprocessing
 import os
 import ssl
 import sys
 import time
-from collections import Counter, defaultdict
+from collections import Counter, deque
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, Executor, Future, ProcessPoolExecutor, wait
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
@@ -26,14 +27,14 @@ from cassandra.cqltypes import BytesType
 from cassandra.metadata import protect_name
 from cassandra.policies import FallthroughRetryPolicy
 from cassandra.protocol import ProtocolHandler, ResultMessage
-from cassandra.query import tuple_factory
+from cassandra.query import BatchStatement, BatchType, tuple_factory
 
 # CQL does not reveal the timestamp of a row without values. With the oldest, every deletion still wins.
 UNKNOWN_TIMESTAMP = 0
 MAX_TTL_SECONDS = 20 * 365 * 86400
 WRITE_ATTEMPT_COUNT = 8
-# The longest time between an application's write to one cluster and the same write to the other.
-WRITE_DELAY_MICROSECONDS = 20_000_000
+LIST_ATTEMPT_COUNT = 3
+MAX_BATCH_STATEMENT_COUNT = 10_000
 USING = "USING TIMESTAMP ? AND TTL ?"
 
 
@@ -53,6 +54,7 @@ class Liveness(NamedTuple):
 class ListElement(NamedTuple):
     timestamp: int
     value: bytes
+    ttl: int = 0
 
 
 class Cell(NamedTuple):
@@ -60,15 +62,35 @@ class Cell(NamedTuple):
     assignment: str
     value: bytes
     liveness: Liveness
-    element_timestamps: bytes | None = None  # Of a list, if the source reveals them.
 
 
 class ListCopy(NamedTuple):
-    """A non-frozen list. Its elements have no keys, so the write depends on what the target has."""
+    """A non-frozen list. Its elements have no keys, so only those that no application sends may be copied.
 
-    cell: Cell
+    The source is read, then the target, and if that has elements, the source again. --write-delay passes
+    between two reads, so each sees every write that the previous one saw, unless only the source gets it.
+    """
+
+    column: str
     condition: str
     key: list[bytes]
+    source: list[ListElement]
+    assumed_liveness: Liveness | None  # If the source does not reveal that of the elements.
+    read_time: float  # Of the last read, by time.monotonic().
+    target: list[ListElement] | None = None
+    attempt_count: int = 1
+
+
+class ListWrite(NamedTuple):
+    """It is idempotent, so a delayed one, also of an earlier run, doubles no element."""
+
+    elements: dict[bytes, ListElement]  # By position.
+    deletion_timestamp: int | None = None
+
+
+class RangeProgress(NamedTuple):
+    row_count: int
+    lists: list[ListCopy]  # They wait for their next read.
 
 
 def encode_integer(value: int, size: int = 4) -> bytes:
@@ -93,60 +115,102 @@ def serialize_collection(parts: list[bytes], element_count: int) -> bytes:
     return encode_integer(element_count) + b"".join(encode_integer(len(part)) + part for part in parts)
 
 
-def split_list(value: bytes | None, timestamps: bytes | None) -> list[ListElement]:
-    pairs = zip(split_values((timestamps or b"")[4:]), split_values((value or b"")[4:]), strict=True)
-    return [ListElement(decode_integer(timestamp), element) for timestamp, element in pairs]
+def split_list(value: bytes | None, timestamps: bytes | None, ttls: bytes | None) -> list[ListElement]:
+    fields = zip(*(split_values((field or b"")[4:]) for field in (timestamps, value, ttls)), strict=True)
+    return [
+        ListElement(decode_integer(timestamp), item, decode_integer(ttl)) for timestamp, item, ttl in fields
+    ]
 
 
-def is_recent(element: ListElement, time_seconds: float) -> bool:
-    return abs(time_seconds * 1e6 - element.timestamp) < WRITE_DELAY_MICROSECONDS
+def count_elements(elements: list[ListElement]) -> Counter[tuple[int, bytes]]:
+    return Counter((element.timestamp, element.value) for element in elements)
 
 
-def has_earlier_copy(elements: list[ListElement], timestamp: int) -> bool:
-    """An application's append can have the same timestamp as a copy, so callers also compare the values."""
-    return any(0 < element.timestamp - timestamp <= WRITE_ATTEMPT_COUNT for element in elements)
+def assign_positions(elements: list[ListElement]) -> dict[bytes, ListElement]:
+    """The positions ascend. An element keeps its position if others are appended, or older ones expire."""
+    positions = {}
+    newest_timestamp, index = -(2**63), 0
+    for element in elements:
+        index = 0 if element.timestamp > newest_timestamp else index + 1
+        newest_timestamp = max(newest_timestamp, element.timestamp)
+        positions[(newest_timestamp + 2**63).to_bytes(8, "big") + encode_integer(index)] = element
+    return positions
 
 
-def select_timed_elements(
-    cell: Cell, target: list[ListElement], read_time: float
-) -> list[ListElement] | None:
-    """Returns the elements to copy, or None while an application may still be writing one to the target."""
-    source = split_list(cell.value, cell.element_timestamps)
-    missing = Counter(source) - Counter(target)
-    if not missing:
-        return []
-    if any(is_recent(element, time.time()) for element in missing):
+def plan_timed_write(
+    source: list[ListElement], target: list[ListElement], later_source: list[ListElement]
+) -> ListWrite | None:
+    """Returns None if an element of `target` can be a later one that equals one of `source`."""
+    source_counts, target_counts, later_counts = map(count_elements, (source, target, later_source))
+    if (later_counts - source_counts) & source_counts & target_counts:
         return None
-    last_index = max(index for index, element in enumerate(source) if element in missing)
-    timestamp = max(element.timestamp for element in source[: last_index + 1])
-    surplus = list((Counter(target) - Counter(source)).elements())
-    missing_values = {element.value for element in missing}
-    if has_earlier_copy([element for element in surplus if element.value in missing_values], timestamp):
-        return []
-    # A recent element may have reached the source after its read.
-    elements = source + [element for element in surplus if is_recent(element, read_time)]
-    return [element for element in elements if element.timestamp <= timestamp]
+    missing_counts = source_counts - target_counts
+    elements = assign_positions(later_source)
+    missing: dict[bytes, ListElement] = {}
+    present_timestamps: set[int] = set()
+    preceding_timestamps: set[int] = set()
+    for position, element in elements.items():
+        if missing_counts[element.timestamp, element.value] > 0:
+            missing_counts[element.timestamp, element.value] -= 1
+            missing[position] = element
+            preceding_timestamps |= {
+                timestamp for timestamp in present_timestamps if timestamp < element.timestamp
+            }
+            present_timestamps -= preceding_timestamps
+        else:
+            present_timestamps.add(element.timestamp)
+    if not preceding_timestamps:
+        return ListWrite(missing)
+    # A copied element precedes all appended ones, so those that it must follow are replaced by copies. Their
+    # new timestamp is at most its own, so a later replacement of the list deletes them.
+    deletion_timestamp = max(preceding_timestamps)
+    for position, element in elements.items():
+        if element.timestamp <= deletion_timestamp:
+            missing[position] = element._replace(timestamp=deletion_timestamp + 1)
+    return ListWrite(missing, deletion_timestamp)
 
 
-def select_untimed_elements(copy: ListCopy, target: list[ListElement]) -> list[ListElement]:
-    """Leaves out the last elements if applications have written them to both clusters."""
-    timestamp = copy.cell.liveness.timestamp
-    values = split_values(copy.cell.value[4:])
-    appended_values = Counter(element.value for element in target if element.timestamp > timestamp)
-    copied_count = max(len(values) - appended_values.total(), 0)
-    is_suffix = Counter(values[copied_count:]) == appended_values
-    if has_earlier_copy(target, timestamp) and Counter(values[: len(target)]) <= appended_values:
-        # Two appends can arrive in either order, but the elements of one write keep theirs.
-        first_write = [element.value for element in target if element.timestamp == target[0].timestamp]
-        slices = (values[index : index + len(first_write)] for index in range(copied_count, len(values)))
-        if not is_suffix or first_write not in slices:
-            return []
-    if not is_suffix:
-        raise ValueError(
-            f"column {copy.cell.column} of the row with the key {[part.hex() for part in copy.key]} ends "
-            "differently in the two clusters; stop the writes to lists, and write that list to both clusters"
-        )
-    return [ListElement(timestamp, value) for value in values[:copied_count]]
+def plan_untimed_write(
+    source: list[ListElement], target: list[ListElement], later_source: list[ListElement]
+) -> ListWrite | None:
+    """Copies the start of the list that no application has sent. Returns None unless only one length fits."""
+    if later_source[: len(source)] != source:
+        return None
+    target_counts = Counter(element.value for element in target)
+    # For a start of `length` elements: how often each value is in the rest of the two reads.
+    rest_counts: Counter[bytes] = Counter()
+    later_rest_counts = Counter(element.value for element in later_source[len(source) :])
+    unexplained_count = (target_counts - later_rest_counts).total()
+    lengths = []
+    for length in range(len(source), -1, -1):
+        if unexplained_count == 0:
+            lengths.append(length)
+        value = source[length - 1].value
+        rest_counts[value] += 1
+        if rest_counts[value] > target_counts[value]:
+            break
+        later_rest_counts[value] += 1
+        unexplained_count -= later_rest_counts[value] <= target_counts[value]
+    if len(lengths) != 1:
+        return None
+    return ListWrite({encode_integer(index): source[index] for index in range(lengths[0])})
+
+
+def plan_list_write(copy: ListCopy, later_source: list[ListElement]) -> ListWrite | None:
+    plan_write = plan_timed_write if copy.assumed_liveness is None else plan_untimed_write
+    return plan_write(copy.source, copy.target or [], later_source) if copy.source else ListWrite({})
+
+
+def split_untimed_list(value: bytes | None, liveness: Liveness) -> list[ListElement]:
+    return [ListElement(liveness.timestamp, item, liveness.ttl) for item in split_values((value or b"")[4:])]
+
+
+def format_key(key: list[bytes]) -> str:
+    return f"the row with the key {[part.hex() for part in key]}"
+
+
+def is_list(column: Any) -> bool:
+    return bool(column.cql_type.startswith("list<"))
 
 
 def merge_liveness(entries: list[Liveness]) -> Liveness:
@@ -157,13 +221,7 @@ def merge_liveness(entries: list[Liveness]) -> Liveness:
 
 def create_whole_cell(column: Any, value: bytes, liveness: Liveness) -> Cell:
     name = protect_name(column.name)
-    # A list precedes the elements that were appended on the target since it was read.
-    return Cell(
-        name,
-        f"{name} = ? + {name}" if column.cql_type.startswith("list<") else f"{name} = ?",
-        value,
-        liveness,
-    )
+    return Cell(name, f"{name} = ?", value, liveness)
 
 
 class SerializedResult(ResultMessage):  # type: ignore[misc]
@@ -219,6 +277,34 @@ def get_table(session: Any, name: str, side: str) -> Any:
         raise ValueError(f"the {side} has no table {name}") from None
 
 
+def build_request(session: Any, writes: list[Write]) -> tuple[Any, list[bytes] | None]:
+    """Several writes of one partition take effect together."""
+    if len(writes) == 1:
+        return prepare_statement(session, writes[0].text), writes[0].values
+    batch = BatchStatement(BatchType.UNLOGGED)
+    for text, values in writes:
+        batch.add(prepare_statement(session, text), values)
+    return batch, None
+
+
+def execute_idempotent(session: Any, requests: list[list[Write]]) -> list[Any]:
+    """Returns the rows of each request. The last attempt raises the first error."""
+    rows: dict[int, Any] = {}
+    for attempt_count in range(1, WRITE_ATTEMPT_COUNT + 1):
+        pending = [index for index in range(len(requests)) if index not in rows]
+        if not pending:
+            break
+        if attempt_count > 1:
+            time.sleep(0.025 * 2**attempt_count)
+        results = execute_concurrent(
+            session,
+            [build_request(session, requests[index]) for index in pending],
+            raise_on_first_error=attempt_count == WRITE_ATTEMPT_COUNT,
+        )
+        rows |= {index: result[1] for index, result in zip(pending, results, strict=True) if result.success}
+    return [rows[index] for index in range(len(requests))]
+
+
 class TableCopier:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
@@ -264,10 +350,7 @@ class TableCopier:
             )
             if timestamp is not None
         }
-        if column.cql_type.startswith("list<"):
-            cell = create_whole_cell(column, value, merge_liveness(list(entries.values())))
-            yield cell._replace(element_timestamps=timestamps)
-        elif user_type := self.user_types.get(column.cql_type.strip('"')):
+        if user_type := self.user_types.get(column.cql_type.strip('"')):
             fields = split_values(value)
             for index, liveness in entries.items():
                 yield Cell(
@@ -279,172 +362,212 @@ class TableCopier:
                 element = serialize_collection(parts[index * width : (index + 1) * width], 1)
                 yield Cell(name, f"{name} = {name} + ?", element, liveness)
 
-    def list_cells(self, fields: tuple[Any, ...], is_static: bool) -> list[Cell]:
-        """`fields` has the values of the columns, and then the WRITETIME and TTL of the timed ones."""
+    def split_columns(self, fields: tuple[Any, ...], is_static: bool) -> tuple[list[Cell], list[ListCopy]]:
+        """`fields` has the values of the columns, and then the WRITETIME and TTL of the timed ones.
+
+        The lists lack their row.
+        """
         metadata = iter(fields[len(self.columns) :])
         times = {column.name: (next(metadata), next(metadata)) for column in self.timed_columns}
         cells: list[Cell] = []
+        lists: list[ListCopy] = []
+
+        def add_list(column: Any, elements: list[ListElement], liveness: Liveness | None) -> None:
+            lists.append(ListCopy(protect_name(column.name), "", [], elements, liveness, time.monotonic()))
+
         untimed_values = []
         for column, value in zip(self.columns, fields, strict=False):
             if value is None or column.is_static != is_static:
                 continue
             if column.name not in times:
                 untimed_values.append((column, value))
+            elif is_list(column):
+                add_list(column, split_list(value, *times[column.name]), None)
             elif self.has_elements(column):
                 cells += self.split_elements(column, value, *times[column.name])
             else:
                 cells.append(
                     create_whole_cell(column, value, Liveness(*map(decode_integer, times[column.name])))
                 )
-        if not untimed_values:
-            return cells
-        liveness = merge_liveness([cell.liveness for cell in cells] or [self.get_assumed_liveness()])
-        return cells + [create_whole_cell(column, value, liveness) for column, value in untimed_values]
+        if untimed_values:
+            liveness = merge_liveness([cell.liveness for cell in cells] or [self.get_assumed_liveness()])
+            for column, value in untimed_values:
+                if is_list(column):
+                    add_list(column, split_untimed_list(value, liveness), liveness)
+                else:
+                    cells.append(create_whole_cell(column, value, liveness))
+        return cells, lists
+
+    def has_row_marker(self, key: list[bytes]) -> bool:
+        """For a row with values. CQL does not reveal the marker, which keeps a row without values alive."""
+        if self.arguments.written_by is None:
+            raise ValueError(
+                f"{format_key(key)} of {self.name} stays after the deletion of its last value only if INSERT "
+                "wrote it, which CQL does not reveal; give --written-by insert or --written-by update"
+            )
+        return bool(self.arguments.written_by == "insert")
 
     def build_writes(self, row: tuple[Any, ...], is_static: bool) -> Iterator[Write | ListCopy]:
         names = self.partition_key if is_static else self.primary_key
         key = list(row[: len(names)])
         if None in key:  # A partition with only static columns.
             return
-        cells = self.list_cells(row[len(self.primary_key) :], is_static)
-        groups: dict[Liveness, list[Cell]] = defaultdict(list)
-        for cell in cells:
-            groups[cell.liveness].append(cell)
-        if not is_static:
+        cells, lists = self.split_columns(row[len(self.primary_key) :], is_static)
+        if not is_static and (not (cells or lists) or self.has_row_marker(key)):
             # The row itself lives as long as its longest-lived cell.
+            entries = [cell.liveness for cell in cells]
+            entries += [Liveness(item.timestamp, item.ttl) for copy in lists for item in copy.source]
             row_liveness = max(
-                groups or [self.get_assumed_liveness()],
+                entries or [self.get_assumed_liveness()],
                 key=lambda entry: (entry.ttl or sys.maxsize, -entry.timestamp),
             )
-            inserted = [cell for cell in groups[row_liveness] if cell.assignment == f"{cell.column} = ?"]
-            groups[row_liveness] = [cell for cell in groups[row_liveness] if cell not in inserted]
+            inserted = [
+                cell
+                for cell in cells
+                if cell.liveness == row_liveness and cell.assignment == f"{cell.column} = ?"
+            ]
+            cells = [cell for cell in cells if cell not in inserted]
             columns = names + [cell.column for cell in inserted]
             text = f"INSERT INTO {self.name} ({', '.join(columns)}) VALUES ({', '.join('?' * len(columns))})"
             yield Write(
                 f"{text} {USING}", [*key, *(cell.value for cell in inserted), *row_liveness.serialize()]
             )
         condition = " AND ".join(f"{name} = ?" for name in names)
-        for liveness, group in groups.items():
-            for cell in group:
-                text = f"UPDATE {self.name} {USING} SET {cell.assignment} WHERE {condition}"
-                if cell.assignment != f"{cell.column} = ? + {cell.column}":
-                    yield Write(text, [*liveness.serialize(), cell.value, *key])
-                else:
-                    yield ListCopy(cell, condition, key)
+        for cell in cells:
+            text = f"UPDATE {self.name} {USING} SET {cell.assignment} WHERE {condition}"
+            yield Write(text, [*cell.liveness.serialize(), cell.value, *key])
+        for copy in lists:
+            yield copy._replace(condition=condition, key=key)
 
-    def build_list_write(
-        self, copy: ListCopy, elements: list[ListElement], target: list[ListElement], attempt_count: int
-    ) -> Write:
-        """Each attempt is 1 microsecond newer and deletes the earlier ones, which can still take effect."""
-        column, timestamp = copy.cell.column, max(elements).timestamp + attempt_count
-        # The deletion also covers the appends in `target` that have the timestamp of an earlier attempt.
-        elements = elements + [entry for entry in target if 0 < timestamp - entry.timestamp < attempt_count]
-        text = (
-            "BEGIN UNLOGGED BATCH "
-            f"DELETE {column} FROM {self.name} USING TIMESTAMP ? WHERE {copy.condition}; "
-            f"UPDATE {self.name} {USING} SET {copy.cell.assignment} WHERE {copy.condition}; APPLY BATCH"
-        )
-        value = serialize_collection([element.value for element in elements], len(elements))
-        liveness = Liveness(timestamp, copy.cell.liveness.ttl).serialize()
-        return Write(text, [encode_integer(timestamp - 1, 8), *copy.key, *liveness, value, *copy.key])
-
-    def execute_attempt(self, statements: list[Write], attempt_count: int) -> list[Any]:
-        """Returns the driver's result of each statement. The last attempt raises the first error."""
-        if attempt_count > 1 and statements:
-            time.sleep(0.025 * 2**attempt_count)
-        prepared = [(prepare_statement(self.target, text), values) for text, values in statements]
-        is_last = attempt_count == WRITE_ATTEMPT_COUNT
-        return list(execute_concurrent(self.target, prepared, raise_on_first_error=is_last))
-
-    def execute_idempotent(self, statements: list[Write]) -> list[Any]:
-        """Returns the rows of each statement."""
-        rows: dict[int, Any] = {}
-        for attempt_count in range(1, WRITE_ATTEMPT_COUNT + 1):
-            pending = [index for index in range(len(statements)) if index not in rows]
-            results = self.execute_attempt([statements[index] for index in pending], attempt_count)
-            rows |= {
-                index: result[1] for index, result in zip(pending, results, strict=True) if result.success
-            }
-        return [rows[index] for index in range(len(statements))]
-
-    def build_list_query(self, copy: ListCopy) -> Write:
-        column = copy.cell.column
-        return Write(
-            f"SELECT {column}, WRITETIME({column}) FROM {self.name} WHERE {copy.condition}", copy.key
-        )
-
-    def remove_replaced_elements(self, copy: ListCopy) -> ListCopy:
-        """Keeps the elements that the source still has."""
-        query = prepare_statement(self.source, self.build_list_query(copy).text)
-        current = set(split_list(*(self.source.execute(query, copy.key).one() or (None, None))))
-        kept = [
-            entry for entry in split_list(copy.cell.value, copy.cell.element_timestamps) if entry in current
+    def read_lists(self, session: Any, copies: list[ListCopy]) -> list[list[ListElement]]:
+        queries = []
+        for copy in copies:
+            selectors = "{0}" if copy.assumed_liveness else "{0}, WRITETIME({0}), TTL({0})"
+            text = f"SELECT {selectors.format(copy.column)} FROM {self.name} WHERE {copy.condition} LIMIT 1"
+            queries.append([Write(text, copy.key)])
+        rows = [result.one() or (None, None, None) for result in execute_idempotent(session, queries)]
+        return [
+            split_untimed_list(row[0], copy.assumed_liveness) if copy.assumed_liveness else split_list(*row)
+            for copy, row in zip(copies, rows, strict=True)
         ]
-        value = serialize_collection([entry.value for entry in kept], len(kept))
-        timestamps = serialize_collection([encode_integer(entry.timestamp, 8) for entry in kept], len(kept))
-        return copy._replace(cell=copy.cell._replace(value=value, element_timestamps=timestamps))
 
-    def select_elements(
-        self, copies: list[ListCopy], read_time: float
-    ) -> Iterator[tuple[ListCopy, list[ListElement], list[ListElement]]]:
-        """Yields each list that needs a write, the elements to copy, and the target's elements."""
-        while copies:
-            queries = list(map(self.build_list_query, copies))
-            delayed_copies = []
-            for copy, rows in zip(copies, self.execute_idempotent(queries), strict=True):
-                target = split_list(*(rows.one() or (None, None)))
-                elements = (
-                    select_untimed_elements(copy, target)
-                    if copy.cell.element_timestamps is None
-                    else select_timed_elements(copy.cell, target, read_time)
+    def build_list_writes(self, copy: ListCopy, write: ListWrite, elapsed_seconds: int) -> list[Write]:
+        """`elapsed_seconds` have passed since the TTLs of `write` were read."""
+        writes = []
+        if write.deletion_timestamp is not None:
+            text = f"DELETE {copy.column} FROM {self.name} USING TIMESTAMP ? WHERE {copy.condition}"
+            writes.append(Write(text, [encode_integer(write.deletion_timestamp, 8), *copy.key]))
+        text = f"UPDATE {self.name} {USING} SET {copy.column}[list_position(?)] = ? WHERE {copy.condition}"
+        for position, element in write.elements.items():
+            if not 0 < element.ttl <= elapsed_seconds:
+                liveness = Liveness(element.timestamp, element.ttl and element.ttl - elapsed_seconds)
+                writes.append(Write(text, [*liveness.serialize(), position, element.value, *copy.key]))
+        if write.deletion_timestamp is not None and len(writes) > MAX_BATCH_STATEMENT_COUNT:
+            raise ValueError(
+                f"column {copy.column} of {format_key(copy.key)} needs {len(writes)} changes at once, "
+                f"but the limit is {MAX_BATCH_STATEMENT_COUNT}; write that list to both clusters"
+            )
+        return writes
+
+    def write_lists(self, requests: list[list[Write]]) -> None:
+        """The end of a long list is first, so after an interruption the target lacks only its start."""
+        while requests := [writes for writes in requests if writes]:
+            execute_idempotent(self.target, [writes[-MAX_BATCH_STATEMENT_COUNT:] for writes in requests])
+            requests = [writes[:-MAX_BATCH_STATEMENT_COUNT] for writes in requests]
+
+    def advance_lists(self, copies: list[ListCopy]) -> list[ListCopy]:
+        """Does the next read of each list, and returns those that need another one."""
+        remaining = []
+        requests = []
+        unread = [copy for copy in copies if copy.target is None]
+        for copy, target in zip(unread, self.read_lists(self.target, unread), strict=True):
+            if target:
+                remaining.append(copy._replace(target=target, read_time=time.monotonic()))
+            elif write := plan_list_write(copy, copy.source):
+                requests.append(self.build_list_writes(copy, write, int(time.monotonic() - copy.read_time)))
+        compared = [copy for copy in copies if copy.target is not None]
+        for copy, source in zip(compared, self.read_lists(self.source, compared), strict=True):
+            if write := plan_list_write(copy, source):
+                requests.append(self.build_list_writes(copy, write, 0))
+            elif copy.attempt_count < LIST_ATTEMPT_COUNT:
+                restarted = copy._replace(source=source, target=None, read_time=time.monotonic())
+                remaining.append(restarted._replace(attempt_count=copy.attempt_count + 1))
+            else:
+                raise ValueError(
+                    f"column {copy.column} of {format_key(copy.key)} ends differently in the two clusters, "
+                    "or keeps changing; stop the writes to lists, and write that list to both clusters"
                 )
-                if elements is None:
-                    delayed_copies.append(self.remove_replaced_elements(copy))
-                elif elements:
-                    yield copy, elements, target
-            if copies := delayed_copies:
-                time.sleep(0.1)
+        self.write_lists(requests)
+        return remaining
 
-    def copy_lists(self, copies: list[ListCopy], read_time: float) -> None:
-        pending = list(self.select_elements(copies, read_time))
-        for attempt_count in range(1, WRITE_ATTEMPT_COUNT + 1):
-            writes = [self.build_list_write(*entry, attempt_count) for entry in pending]
-            results = self.execute_attempt(writes, attempt_count)
-            pending = [entry for entry, result in zip(pending, results, strict=True) if not result.success]
+    def advance_due_lists(self, copies: list[ListCopy]) -> list[ListCopy]:
+        """Returns the lists that are not copied yet."""
+        due_time = time.monotonic() - self.arguments.write_delay
+        waiting = [copy for copy in copies if copy.read_time > due_time]
+        return waiting + self.advance_lists([copy for copy in copies if copy.read_time <= due_time])
 
-    def copy_range(self, index: int) -> int:
-        """Returns the number of rows."""
+    def copy_range(self, index: int) -> RangeProgress:
         selectors = self.primary_key + [protect_name(column.name) for column in self.columns]
         for column in self.timed_columns:
             selectors += [f"{function}({protect_name(column.name)})" for function in ("WRITETIME", "TTL")]
         token = f"token({', '.join(self.partition_key)})"
         text = f"SELECT {', '.join(selectors)} FROM {self.name} WHERE {token} >= ? AND {token} <= ?"
         start, end = (number * 2**64 // self.arguments.ranges - 2**63 for number in (index, index + 1))
-        read_time = time.time()
         result = self.source.execute(
             prepare_statement(self.source, text), [encode_integer(start, 8), encode_integer(end - 1, 8)]
         )
         row_count, partition = 0, None
+        lists: list[ListCopy] = []
         while True:
             writes: list[Write | ListCopy] = []
             for row in result.current_rows:
                 if partition != (partition := row[: len(self.partition_key)]):
                     writes += self.build_writes(row, is_static=True)
                 writes += self.build_writes(row, is_static=False)
-            self.execute_idempotent([write for write in writes if isinstance(write, Write)])
-            self.copy_lists([write for write in writes if isinstance(write, ListCopy)], read_time)
+            execute_idempotent(self.target, [[write] for write in writes if isinstance(write, Write)])
+            lists = self.advance_due_lists(lists + [write for write in writes if isinstance(write, ListCopy)])
             row_count += len(result.current_rows)
             if not result.has_more_pages:
-                return row_count
-            read_time = time.time()
+                return RangeProgress(row_count, lists)
             result.fetch_next_page()
 
 
-def run_worker(arguments: argparse.Namespace, index: int) -> int:
+def run_worker(arguments: argparse.Namespace, index: int, progress: RangeProgress | None) -> RangeProgress:
     try:
-        return TableCopier(arguments).copy_range(index)
+        copier = TableCopier(arguments)
+        if progress is None:
+            return copier.copy_range(index)
+        return progress._replace(lists=copier.advance_lists(progress.lists))
     except Exception as error:  # Not all errors of the driver can be sent to the parent process.
         raise RuntimeError(f"range {index} failed: {error}") from None
+
+
+def copy_ranges(
+    pool: Executor, arguments: argparse.Namespace, indexes: list[int]
+) -> Iterator[tuple[int, int]]:
+    """Yields the index and row count of each copied range. Others are scanned while its last lists wait."""
+    unscanned = deque(indexes)
+    waiting: list[tuple[float, int, RangeProgress]] = []  # A heap, by the time of the next read.
+    running: dict[Future[RangeProgress], int] = {}
+    while unscanned or waiting or running:
+        has_idle_worker = len(running) < arguments.jobs
+        delay = waiting[0][0] - time.monotonic() if waiting and has_idle_worker else None
+        if delay is not None and delay <= 0:
+            _, index, progress = heapq.heappop(waiting)
+            running[pool.submit(run_worker, arguments, index, progress)] = index
+        elif unscanned and has_idle_worker:
+            index = unscanned.popleft()
+            running[pool.submit(run_worker, arguments, index, None)] = index
+        elif not running:
+            time.sleep(delay or 0)
+        else:
+            for future in wait(running, delay, FIRST_COMPLETED).done:
+                index, progress = running.pop(future), future.result()
+                if progress.lists:
+                    due_time = max(copy.read_time for copy in progress.lists) + arguments.write_delay
+                    heapq.heappush(waiting, (due_time, index, progress))
+                else:
+                    yield index, progress.row_count
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -471,7 +594,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--row-ttl", type=int, metavar="SECONDS", help="for rows without values; 0: they never expire"
     )
+    parser.add_argument(
+        "--written-by",
+        choices=("insert", "update"),
+        help="how the rows were created; only a row of INSERT stays after the deletion of its last value",
+    )
+    parser.add_argument(
+        "--write-delay",
+        type=float,
+        default=20,
+        metavar="SECONDS",
+        help="the longest time between an application's writes to the two clusters (default: 20)",
+    )
     arguments = parser.parse_args()
+    if not 0 <= arguments.write_delay <= 86400:
+        parser.error(f"--write-delay must be from 0 to 86400, got {arguments.write_delay}")
     if not 0 <= (arguments.row_ttl or 0) <= MAX_TTL_SECONDS:
         parser.error(f"--row-ttl must be from 0 to {MAX_TTL_SECONDS}, got {arguments.row_ttl}")
     if not 1 <= arguments.part[0] <= arguments.part[1] <= arguments.ranges or arguments.jobs < 1:
@@ -492,11 +629,10 @@ def main() -> None:
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(arguments.jobs, context) as pool, arguments.state.open("a") as state:
         try:
-            row_counts = pool.map(functools.partial(run_worker, arguments), names)
-            for name, row_count in zip(names.values(), row_counts, strict=True):
+            for index, row_count in copy_ranges(pool, arguments, list(names)):
                 total_count += row_count
-                print(name, file=state, flush=True)
-                print(f"{name}: {total_count} rows so far", file=sys.stderr)
+                print(names[index], file=state, flush=True)
+                print(f"{names[index]}: {total_count} rows so far", file=sys.stderr)
         except RuntimeError as error:
             sys.exit(f"{error}\nRun the command again to continue.")
     print(f"Copied {total_count} rows.")

@@ -51,7 +51,6 @@ def read_cells(session):
     session.client_protocol_handler = _ProtocolHandler  # The compiled one fails on a null in a list of TTLs.
     values = ", ".join(COLUMNS).replace("seen", "toUnixTimestamp(seen)")
     timestamps, ttls = (", ".join(f"{name}({column})" for column in COLUMNS) for name in ("WRITETIME", "TTL"))
-    timestamps = timestamps.replace("WRITETIME(stops)", "MAXWRITETIME(stops) / 2")  # A list is 1 µs newer.
     rows = session.execute(
         f'SELECT vehicle, time, intAsBlob("Speed"), {values}, {timestamps} FROM fleet.positions'
     )
@@ -92,6 +91,7 @@ def test_guide_keeps_values_timestamps_and_ttls(cluster, tmp_path):
         run_script("".join(blocks[:-1]))
         for statement in LATER_STATEMENTS:
             target.execute(statement)
+        blocks[-1] = f"{blocks[-1].strip()} --write-delay 0"
         assert "--row-ttl SECONDS" in run_script(f"! ({blocks[-1].strip()} --ranges 2) 2>&1")
         blocks[-1] = f"{blocks[-1].strip()} --row-ttl 50000"
         assert run_script(blocks[-1]) == f"Copied {LARGE_PARTITION_ROW_COUNT + 206} rows.\n"

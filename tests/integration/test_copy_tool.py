@@ -1,6 +1,9 @@
 """copy_from_cassandra.py with lists that applications write to both clusters. The source is tabletdb too."""
 
 import argparse
+import itertools
+import subprocess
+import sys
 import time
 
 import pytest
@@ -25,7 +28,8 @@ class Migration:
         self.source.execute(*arguments)
         self.target.execute(*arguments)
 
-    def copy_table(self, whole_collections=False):
+    def copy_table(self, whole_collections=False, during_delays=(), written_by="insert"):
+        """Calls one function of `during_delays` in place of each wait of --write-delay."""
         arguments = argparse.Namespace(
             table="fleet.trucks",
             source=self.hosts[0],
@@ -35,10 +39,20 @@ class Migration:
             ranges=1,
             row_ttl=0,
             whole_collections=whole_collections,
+            written_by=written_by,
+            write_delay=3600,
         )
         copier = copy_from_cassandra.TableCopier(arguments)
         self.tool_sessions |= {copier.source, copier.target}
-        copier.copy_range(0)
+        lists = copier.copy_range(0).lists
+        actions = iter(during_delays)
+        while lists:
+            next(actions, lambda: None)()
+            lists = copier.advance_lists(lists)
+
+    def append(self, session, timestamp, value):
+        """Returns a function for `during_delays`."""
+        return lambda: session.execute(APPEND, (timestamp, value))
 
     def read_copied_list(self):
         return self.target.execute("SELECT stops FROM fleet.trucks").one().stops
@@ -62,22 +76,27 @@ def test_copy_keeps_an_append_that_has_not_reached_the_source(migration):
         assert migration.read_copied_list() == [1, 2, 3, 4]
 
 
-def test_copy_waits_for_an_append_that_has_not_reached_the_target(migration, monkeypatch):
-    timestamp = time.time_ns() // 1000
-    migration.source.execute(APPEND, (timestamp, 3))
-    delayed_appends = [(timestamp, 3)]
-    execute_concurrent = copy_from_cassandra.execute_concurrent
+@pytest.mark.parametrize("whole_collections", [False, True])
+@pytest.mark.parametrize("value", [2, 3])
+@pytest.mark.parametrize("is_source_first", [False, True])
+def test_append_in_flight_is_copied_once(migration, whole_collections, value, is_source_first):
+    first, second = [migration.source, migration.target][:: 1 if is_source_first else -1]
+    first.execute(APPEND, (1001, value))
+    migration.copy_table(whole_collections, [migration.append(second, 1001, value)])
+    assert migration.read_copied_list() == [1, 2, value]
 
-    def append_after_the_first_read(session, statements, **options):
-        results = execute_concurrent(session, statements, **options)
-        if delayed_appends and any(query.query_string.startswith("SELECT") for query, _ in statements):
-            migration.target.execute(APPEND, delayed_appends.pop())
-        return results
 
-    monkeypatch.setattr(copy_from_cassandra, "execute_concurrent", append_after_the_first_read)
+def test_copy_keeps_the_timestamp_and_ttl_of_each_element(migration):
+    migration.source.execute(
+        "UPDATE fleet.trucks USING TIMESTAMP 1007 AND TTL 5000 SET stops += [3] WHERE id = 1"
+    )
     migration.copy_table()
-    timestamps = migration.target.execute("SELECT WRITETIME(stops) FROM fleet.trucks").one()[0]
-    assert (migration.read_copied_list(), timestamps) == ([1, 2, 3], [1001, 1001, timestamp])
+    migration.target.client_protocol_handler = copy_from_cassandra.SerializedResultHandler
+    row = migration.target.execute("SELECT stops, WRITETIME(stops), TTL(stops) FROM fleet.trucks").one()
+    timestamps, _, ttls = zip(*copy_from_cassandra.split_list(*row), strict=True)
+    assert timestamps == (1000, 1000, 1007)
+    assert ttls[:2] == (0, 0)
+    assert 4000 < ttls[2] <= 5000
 
 
 def test_copy_of_whole_collections_does_not_repeat_an_append(migration):
@@ -87,25 +106,46 @@ def test_copy_of_whole_collections_does_not_repeat_an_append(migration):
         assert migration.read_copied_list() == [1, 2, 2]
 
 
-def test_copy_does_not_wait_for_elements_that_were_replaced(migration, monkeypatch):
-    replacement = "UPDATE fleet.trucks USING TIMESTAMP %s SET stops = [4] WHERE id = 1"
-    timestamp = time.time_ns() // 1000
-    migration.execute_on_both(APPEND, (timestamp, 3))
-    migration.target.execute(replacement, [timestamp + 100])
-    read_count = 0
-    execute_concurrent = copy_from_cassandra.execute_concurrent
+@pytest.mark.parametrize("whole_collections", [False, True])
+@pytest.mark.parametrize("delay_index", [0, 1])
+def test_list_is_replaced_during_its_copy(migration, whole_collections, delay_index):
+    replacement = "UPDATE fleet.trucks USING TIMESTAMP 3000 SET stops = [1] WHERE id = 1"
+    migration.execute_on_both(APPEND, (2000, 3))
+    actions = [lambda: None] * delay_index + [lambda: migration.execute_on_both(replacement)]
+    migration.copy_table(whole_collections, actions)
+    assert migration.read_copied_list() == [1]
 
-    def replace_after_the_first_read(session, statements, **options):
-        nonlocal read_count
-        if any(query.query_string.startswith("SELECT") for query, _ in statements):
-            if read_count == 0:
-                migration.source.execute(replacement, [timestamp + 100])
-            read_count += 1
-        return execute_concurrent(session, statements, **options)
 
-    monkeypatch.setattr(copy_from_cassandra, "execute_concurrent", replace_after_the_first_read)
+def test_next_version_replaces_a_copied_list(migration):
     migration.copy_table()
-    assert (migration.read_copied_list(), read_count) == ([4], 2)
+    migration.execute_on_both("UPDATE fleet.trucks USING TIMESTAMP 1001 SET stops = [3] WHERE id = 1")
+    assert migration.read_copied_list() == [3]
+
+
+def test_appends_to_only_the_source_keep_their_order(migration):
+    migration.execute_on_both(APPEND, (1001, 3))
+    migration.source.execute(APPEND, (1002, 4))
+    migration.execute_on_both(APPEND, (1003, 5))
+    for _ in range(2):
+        migration.copy_table()
+        assert migration.read_copied_list() == [1, 2, 3, 4, 5]
+    migration.execute_on_both("DELETE stops FROM fleet.trucks USING TIMESTAMP 1002 WHERE id = 1")
+    assert migration.read_copied_list() == [5]
+
+
+def test_list_that_is_longer_than_a_batch(migration):
+    values = list(range(copy_from_cassandra.MAX_BATCH_STATEMENT_COUNT + 5))
+    migration.source.execute("UPDATE fleet.trucks SET stops = %s WHERE id = 1", [values])
+    migration.copy_table()
+    assert migration.read_copied_list() == values
+
+
+def test_list_that_keeps_getting_one_value_stops_the_copy(migration):
+    migration.execute_on_both(APPEND, (2000, 2))
+    actions = itertools.repeat(lambda: migration.execute_on_both(APPEND, (2000, 2)))
+    for whole_collections in (False, True):
+        with pytest.raises(ValueError, match=r"00000001.*keeps changing"):
+            migration.copy_table(whole_collections, actions)
 
 
 def test_copy_of_whole_collections_does_not_undo_a_replacement(migration):
@@ -131,7 +171,8 @@ def delayed_calls(monkeypatch):
     execute_concurrent = copy_from_cassandra.execute_concurrent
 
     def delay_the_first_list_write(session, statements, **options):
-        if delayed_calls or not any("+ stops" in write.query_string for write, _ in statements):
+        texts = [getattr(statement, "query_string", "list_position") for statement, _ in statements]
+        if delayed_calls or not any("list_position" in text for text in texts):
             return execute_concurrent(session, statements, **options)
         delayed_calls.append((session, statements))
         return [ExecutionResult(False, TimeoutError()) for _ in statements]
@@ -144,6 +185,16 @@ def test_failed_write_that_takes_effect_later_does_not_double_a_list(migration, 
     migration.copy_table()
     copy_from_cassandra.execute_concurrent(*delayed_calls[0])
     assert migration.read_copied_list() == [1, 2]
+
+
+@pytest.mark.parametrize("whole_collections", [False, True])
+def test_write_of_an_interrupted_run_does_not_double_a_list(migration, delayed_calls, whole_collections):
+    migration.copy_table(whole_collections)
+    migration.target.execute("TRUNCATE fleet.trucks")  # As if no write of that run had taken effect yet.
+    migration.execute_on_both(APPEND, (2000, 3))
+    migration.copy_table(whole_collections)
+    copy_from_cassandra.execute_concurrent(*delayed_calls[0])
+    assert migration.read_copied_list() == [1, 2, 3]
 
 
 @pytest.mark.parametrize("whole_collections", [False, True])
@@ -168,10 +219,10 @@ def test_append_just_after_another_cell_is_not_taken_for_a_copy(migration):
 
 
 def test_append_to_only_the_target_is_not_taken_for_a_copy(migration):
-    migration.target.execute(APPEND, (1001, 3))
+    migration.target.execute(APPEND, (1001, 2))
     for _ in range(2):
         migration.copy_table()
-        assert migration.read_copied_list() == [1, 2, 3]
+        assert migration.read_copied_list() == [1, 2, 2]
 
 
 def test_second_copy_of_whole_collections_accepts_appends_in_flight(migration):
@@ -179,14 +230,50 @@ def test_second_copy_of_whole_collections_accepts_appends_in_flight(migration):
     sessions = [migration.source, migration.target]
     for value, (first, second) in ((3, sessions), (4, sessions[::-1])):
         first.execute(APPEND, (1000 * value, value))
-        migration.copy_table(whole_collections=True)
-        second.execute(APPEND, (1000 * value, value))
+        migration.copy_table(True, [migration.append(second, 1000 * value, value)])
     assert migration.read_copied_list() == [1, 2, 3, 4]
 
 
 def test_earlier_copy_is_not_taken_for_appends_of_its_values_in_another_order(migration):
     migration.copy_table(whole_collections=True)
     migration.source.execute(APPEND, (2000, 1))
-    migration.copy_table(whole_collections=True)
-    migration.target.execute(APPEND, (2000, 1))
+    migration.copy_table(True, [migration.append(migration.target, 2000, 1)])
     assert migration.read_copied_list() == [1, 2, 1]
+
+
+@pytest.mark.parametrize(("written_by", "expected_count"), [("insert", 1), ("update", 0)])
+def test_row_outlives_its_last_value_only_if_insert_wrote_it(migration, written_by, expected_count):
+    if written_by == "insert":
+        migration.source.execute("INSERT INTO fleet.trucks (id) VALUES (1)")
+    with pytest.raises(ValueError, match=r"00000001.*--written-by"):
+        migration.copy_table(written_by=None)
+    migration.copy_table(written_by=written_by)
+    migration.execute_on_both("DELETE stops FROM fleet.trucks WHERE id = 1")
+    for session in (migration.source, migration.target):
+        assert len(list(session.execute("SELECT * FROM fleet.trucks"))) == expected_count
+
+
+def test_command_finishes_the_lists_of_every_range(migration, tmp_path):
+    for key in range(2, 50):
+        migration.source.execute("INSERT INTO fleet.trucks (id, stops) VALUES (%s, [1, 2])", [key])
+        migration.execute_on_both("UPDATE fleet.trucks SET stops += [3] WHERE id = %s", [key])
+    migration.execute_on_both(APPEND, (2000, 3))
+    command = [sys.executable, copy_from_cassandra.__file__, "fleet.trucks", "--state", tmp_path / "state"]
+    command += ["--source", migration.hosts[0], "--target", migration.hosts[1], "--whole-collections"]
+    command += [
+        "--jobs",
+        "2",
+        "--ranges",
+        "8",
+        "--row-ttl",
+        "0",
+        "--written-by",
+        "insert",
+        "--write-delay",
+        "0.5",
+    ]
+    assert subprocess.check_output(command, text=True) == "Copied 49 rows.\n"
+    assert [row.stops for row in migration.target.execute("SELECT stops FROM fleet.trucks")] == [
+        [1, 2, 3]
+    ] * 49
+    assert subprocess.check_output(command, text=True) == "Copied 0 rows.\n"

@@ -129,6 +129,22 @@ def test_list_edit_sees_the_earlier_operations_of_its_statement(session):
     assert read_row(session, "l") == ([5, 3],)
 
 
+def test_write_to_a_list_position_is_idempotent(session):
+    create_table(session)
+    session.execute("UPDATE t SET l = [1] + l, l = l + [5] WHERE k = 0 AND c = 0")
+    update = session.prepare("UPDATE t SET l[list_position(?)] = ? WHERE k = 0 AND c = 0")
+    for position, value in [(b"\xff" * 64, 4), (b"\x00", 2), (b"\x00\x01", 3)] * 2:
+        session.execute(update, [position, value])
+    assert read_row(session, "l") == ([1, 2, 3, 4, 5],)
+    session.execute("DELETE l[list_position(0x0001)], l[1] FROM t WHERE k = 0 AND c = 0")
+    assert read_row(session, "l") == ([1, 4, 5],)
+    for position in (None, b"", b"\x00" * 65):
+        with pytest.raises(InvalidRequest, match="column l"):
+            session.execute(update, [position, 1])
+    with pytest.raises(InvalidRequest, match="takes 1 argument"):
+        session.execute("UPDATE t SET l[list_position()] = 1 WHERE k = 0 AND c = 0")
+
+
 def test_empty_in_list_writes_no_static_cells(session):
     create_table(session)
     session.execute("UPDATE t SET sl = [1], l = [1] WHERE k = 0 AND c IN ()")

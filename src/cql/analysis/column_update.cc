@@ -15,6 +15,8 @@ namespace {
 
 using ast::AssignmentKind;
 
+constexpr std::size_t max_list_position_bytes = 64;
+
 // A tombstone if `value` is null.
 Cell make_cell(ColumnId column, Bytes path, ValueView value, const Liveness& liveness, WallSeconds now) {
   if (value.is_present()) {
@@ -118,11 +120,21 @@ ColumnUpdate::ColumnUpdate(Analyzer& analyzer, const TableSchema& table, const C
     : column_(&column),
       kind_(syntax.kind),
       is_multi_cell_(column.type.is_multi_cell()),
-      is_deletion_(!syntax.value) {
+      is_deletion_(!syntax.value),
+      has_list_position_(kind_ == AssignmentKind::set_element && column.type.kind == TypeKind::list &&
+                         syntax.selector.kind == ast::TermKind::function_call &&
+                         syntax.selector.text == "list_position") {
   check_operation(column, syntax);
   const DataType& type = column.type;
   Receiver receiver{column.name, type};
-  if (kind_ == AssignmentKind::set_element) {
+  if (has_list_position_) {
+    if (syntax.selector.children.size() != 1) {
+      throw_invalid("list_position takes 1 argument, but has {}", syntax.selector.children.size());
+    }
+    key_ = analyze_value(analyzer, table, syntax.selector.children.front(),
+                         {fmt::format("position({})", column.name), {TypeKind::blob}});
+    receiver = {fmt::format("value({})", column.name), type.parameters.back()};
+  } else if (kind_ == AssignmentKind::set_element) {
     const Receiver key =
         type.kind == TypeKind::list
             ? Receiver{fmt::format("idx({})", column.name), {TypeKind::int32}}
@@ -217,6 +229,13 @@ void ColumnUpdate::set_element(ValueView value, const EvaluationContext& context
   }
   if (!key.is_present() || (type.kind == TypeKind::list && key.bytes.empty())) {
     throw_invalid("Invalid {} key or index for column {}", key.is_unset() ? "unset" : "null", column_->name);
+  }
+  if (has_list_position_) {
+    if (key.bytes.size() > max_list_position_bytes) {
+      throw_invalid("The list_position of column {} has {} bytes, but the limit is {}", column_->name,
+                    key.bytes.size(), max_list_position_bytes);
+    }
+    return add_cell(encode_list_position(key.bytes), value, context, sink);
   }
   if (type.kind == TypeKind::list) {
     sink.add_list_edit({column_, sink.liveness, context.now, deserialize_integer(key.bytes),

@@ -53,6 +53,7 @@ class ColumnUpdate {
   ast::AssignmentKind kind_;
   bool is_multi_cell_;
   bool is_deletion_;
+  bool has_list_position_;  // l[list_position(key)], which reads nothing and is idempotent.
   Expression value_;
   Expression key_;               // The key or index of `set_element`.
   std::size_t field_index_ = 0;  // Of `set_field`.

@@ -55,6 +55,9 @@ Bytes ValueGenerator::generate_random_uuid() {
 
 // 15 bytes, which Bytes holds without an allocation: the time, 32 bits of the request id, and a 24-bit
 // counter. max_expanded_request_bytes keeps the counter in range.
+// The time of a generated path is positive.
+Bytes encode_list_position(BytesView position) { return serialize_integer(sign_bit) + Bytes(position); }
+
 Bytes ValueGenerator::generate_list_path(bool is_prepended) {
   const std::uint64_t mask = is_prepended ? ~std::uint64_t{0} : 0;
   const std::uint64_t suffix = (get_request_id() << 24) | list_path_count_++;

@@ -51,6 +51,9 @@ class ValueGenerator {
   bool is_used_ = false;
 };
 
+// A cell path after those of all prepended elements, and before those of all others.
+[[nodiscard]] Bytes encode_list_position(BytesView position);
+
 inline constexpr std::int64_t uuid_ticks_per_millisecond = 10'000;
 // The time of a version 1 UUID at the Unix epoch.
 inline constexpr std::int64_t uuid_epoch_ticks = 0x01B21DD213814000;

@@ -1,0 +1,37 @@
+# Importing lists with idempotent writes
+
+## Problem
+
+After [two](import-of-lists.md) [rounds](import-skips-list.md) of fixes, `copy_from_cassandra.py` still doubled a list after a restart, doubled or lost appends with `--whole-collections`, and let elements outlive their
+replacement if timestamps were version numbers. All had one of two causes. A list write is not idempotent, so the tool changed timestamps to delete its own attempts. And it took an element for in flight only if its timestamp was near the clock.
+
+## Design
+
+**The server has an idempotent list write.** `l[list_position(key)] = v` sets the element at a position that the client chooses, between all prepended and all appended elements. Each element keeps its own timestamp and TTL.
+A retry, or a late write of an earlier run, writes the same cells. A replacement deletes them as it does on the source.
+
+**Waiting replaces the clock.** The tool reads the source, waits `--write-delay`, and reads the target. Whatever the target then lacks will never arrive. If the target has elements, it waits again and reads the source once more.
+
+- With element timestamps, it copies the missing elements. If an equal element with the same timestamp was appended meanwhile, it starts again.
+- Without them, it needs the length k of the start that no application has sent. The rest of the first read is in the target, and the target is in the rest of the second read. The true k satisfies both, so a k that alone does is right.
+  With none or several it starts again, and after three attempts it names the row.
+- If only Cassandra got an append after one that both got, the earlier elements are deleted and written again 1 µs later, in one batch. That is still no later than the append, so no replacement misses them.
+
+Waiting lists stay in a queue while the scan goes on, also across ranges, so a whole run takes about two delays longer. A range is recorded only when its lists are done.
+
+| Option that lost | Why |
+|---|---|
+| Count runs in the state file | Timestamps drift further from the source's, and the file can be lost |
+| Copy at once, and remove doubles in a second pass | It reads the table twice, and cannot tell a double from a second equal append |
+| Wait only for recent timestamps | Event times and version numbers look old |
+
+## The row marker
+
+`INSERT INTO t (k, v)` and `UPDATE t SET v` with one timestamp and TTL leave sources that answer every CQL read alike: `WRITETIME` and `TTL` refuse key columns. After `DELETE v` the first has a row and the second has none.
+So no tool that only reads can copy both. It used to assume `INSERT`. It now stops at the first row with values, names it, and asks for `--written-by`. A table that has both kinds needs that choice too.
+
+**Cost.** Commands of the last release need the new option. A list takes one statement for each element, in one batch.
+
+**Not covered.** Prepends and edits of single elements during the copy, as before. A late write of an earlier run can still double elements if a list's timestamps do not ascend and its newest leading element has expired between the runs.
+
+**Tests.** `tests/integration/test_copy_tool.py`.
