@@ -76,6 +76,7 @@ void CqlServer::start(const ListenOptions& options, std::vector<CqlServer*> shar
   state_->shard.services.challenges = &shard_servers.front()->state_->challenges;
   state_->listen_options = options;
   state_->shard_servers = std::move(shard_servers);
+  state_->system_tables.track_truncations(state_->shard.services.catalog.get_view());
   state_->events.start();
 }
 

@@ -87,7 +87,7 @@ TEST_F(SchemaAlteration, ExponentialTypesEndAtTheSizeLimit) {
 }
 
 TEST_F(SchemaAlteration, EverySystemTableIsRecreatedFromItsDescription) {
-  for (const topology::TablePointer& table : system_tables.get_tables()) {
+  for (const topology::TablePointer& table : system_tables.list_additional_tables()) {
     const std::string text = format_create_table(table->schema, false);
     const TableSchema copy = build_table_schema(table->schema.keyspace, parse_as<ast::CreateTable>(text));
     EXPECT_EQ(copy.columns, table->schema.columns);

@@ -1,4 +1,6 @@
+#include "cql/execution/error_mapping.h"
 #include "cql/execution/result_memory.h"
+#include "cql/execution/system_table_read.h"
 #include "cql/limits.h"
 #include "cql/system/schema_description.h"
 
@@ -18,6 +20,9 @@ class DescribeStatement final : public Statement {
     ResultBudget::Reservation memory(context.output);
     CO_RETURN_IF_ERROR(
         co_await reserve_result_memory(context, memory, max_round_bytes, default_request_timeout));
+    if (const auto completed = co_await complete_schema_listing(context.services); !completed) {
+      co_return std::unexpected(map_read_error(completed.error()));
+    }
     co_return catch_cql_error([&] {
       const Page page =
           describe_schema(syntax_, *context.services.catalog.get_view().get_snapshot(),

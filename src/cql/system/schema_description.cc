@@ -42,7 +42,7 @@ class ElementSelector {
   ElementSelector(const topology::Topology& topology, const SystemTables& system_tables,
                   const std::string& session_keyspace)
       : keyspaces_(list_visible_keyspaces(topology)),
-        tables_(list_visible_tables(topology, system_tables.get_tables())),
+        tables_(list_visible_tables(topology, system_tables.list_additional_tables())),
         session_keyspace_(session_keyspace) {}
 
   std::vector<Element> select_elements(const ast::Describe& statement) {

@@ -24,10 +24,10 @@ std::vector<topology::KeyspaceRecord> list_visible_keyspaces(const topology::Top
   return keyspaces;
 }
 
-std::vector<const TableSchema*> list_visible_tables(const topology::Topology& topology,
-                                                    std::span<const topology::TablePointer> system_tables) {
+std::vector<const TableSchema*> list_visible_tables(
+    const topology::Topology& topology, std::span<const topology::TablePointer> additional_tables) {
   std::vector<const TableSchema*> tables;
-  for (const topology::TablePointer& table : system_tables) {
+  for (const topology::TablePointer& table : additional_tables) {
     tables.push_back(&table->schema);
   }
   for (const topology::TablePointer& table : topology.get_tables() | std::views::values) {

@@ -15,6 +15,6 @@ namespace tabletdb::cql {
     const topology::Topology& topology);
 // Sorted by keyspace and name. The result points into the arguments.
 [[nodiscard]] std::vector<const TableSchema*> list_visible_tables(
-    const topology::Topology& topology, std::span<const topology::TablePointer> system_tables);
+    const topology::Topology& topology, std::span<const topology::TablePointer> additional_tables);
 
 }  // namespace tabletdb::cql

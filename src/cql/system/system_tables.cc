@@ -56,9 +56,39 @@ bool selects_row(const ReadCommand& command, const PartitionKey& key, const Row&
 
 bool is_system_keyspace(std::string_view name) { return std::ranges::contains(system_keyspaces, name); }
 
+ReadResult select_system_rows(const TableSchema& table, std::vector<SystemRow> rows,
+                              const ReadCommand& command) {
+  std::map<PartitionKey, std::vector<Row>> partitions;
+  for (SystemRow& values : rows) {
+    const auto key = encode_partition_key(get_key_values(table, values, ColumnKind::partition_key));
+    if (Row row = build_row(table, values); key && selects_row(command, *key, row)) {
+      partitions[*key].push_back(std::move(row));
+    }
+  }
+  ReadResult result;
+  for (auto& [key, selected_rows] : partitions) {
+    normalize_partition(
+        result.partitions.emplace_back(Partition{.key = key, .rows = std::move(selected_rows)}));
+  }
+  return result;
+}
+
 SystemTables::SystemTables(NodeId local_node)
     : local_node_(local_node), definitions_(list_system_table_definitions()) {
   std::ranges::transform(definitions_, std::back_inserter(tables_), build_table);
+}
+
+void SystemTables::track_truncations(topology::TopologyView& view) {
+  truncated_tables_.apply_update({}, view.get_snapshot());
+  subscription_ = view.subscribe([this, &view](const topology::TopologyUpdate& update) {
+    truncated_tables_.apply_update(update, view.get_snapshot());
+  });
+}
+
+std::vector<topology::TablePointer> SystemTables::list_additional_tables() const {
+  std::vector<topology::TablePointer> tables = truncated_tables_.list_definitions();
+  tables.append_range(tables_);
+  return tables;
 }
 
 topology::TablePointer SystemTables::find_table(std::string_view keyspace, std::string_view name) const {
@@ -77,18 +107,8 @@ ReadResult SystemTables::read_table(const topology::Topology& topology, const Ta
   if (compute_rows == nullptr) {
     return {};
   }
-  std::map<PartitionKey, std::vector<Row>> partitions;
-  for (SystemRow& values : compute_rows({topology, local_node_, tables_, table, is_needed})) {
-    const auto key = encode_partition_key(get_key_values(table, values, ColumnKind::partition_key));
-    if (Row row = build_row(table, values); key && selects_row(command, *key, row)) {
-      partitions[*key].push_back(std::move(row));
-    }
-  }
-  ReadResult result;
-  for (auto& [key, rows] : partitions) {
-    normalize_partition(result.partitions.emplace_back(Partition{.key = key, .rows = std::move(rows)}));
-  }
-  return result;
+  const std::vector<topology::TablePointer> tables = list_additional_tables();
+  return select_system_rows(table, compute_rows({topology, local_node_, tables, table, is_needed}), command);
 }
 
 }  // namespace tabletdb::cql

@@ -1,11 +1,12 @@
 // The read-only tables from which drivers learn the nodes and the schema. Their rows are computed from a
-// topology snapshot for each read, and go through the normal SELECT path. Immutable.
+// topology snapshot for each read, and go through the normal SELECT path. Single shard.
 #pragma once
 
 #include <array>
 #include <functional>
 
 #include "cql/system/table_definitions.h"
+#include "cql/system/truncated_tables.h"
 #include "model/read_command.h"
 #include "topology/topology.h"
 
@@ -18,11 +19,19 @@ inline constexpr std::array<std::string_view, 4> system_keyspaces{"system", "sys
 
 [[nodiscard]] bool is_system_keyspace(std::string_view name);
 
+// The part of `rows` that `command` selects, whatever its limits.
+[[nodiscard]] ReadResult select_system_rows(const TableSchema& table, std::vector<SystemRow> rows,
+                                            const ReadCommand& command);
+
 class SystemTables {
  public:
   explicit SystemTables(NodeId local_node);
 
-  [[nodiscard]] std::span<const topology::TablePointer> get_tables() const { return tables_; }
+  // REQUIRES: this object is not moved afterwards.
+  void track_truncations(topology::TopologyView& view);
+  [[nodiscard]] const TruncatedTables& get_truncated_tables() const { return truncated_tables_; }
+  // The tables that a listing has besides those of the topology. They live until the view changes.
+  [[nodiscard]] std::vector<topology::TablePointer> list_additional_tables() const;
   // Null if there is no such table.
   [[nodiscard]] topology::TablePointer find_table(std::string_view keyspace, std::string_view name) const;
 
@@ -36,6 +45,8 @@ class SystemTables {
   NodeId local_node_;
   std::vector<SystemTableDefinition> definitions_;
   std::vector<topology::TablePointer> tables_;  // One for each definition.
+  TruncatedTables truncated_tables_;
+  topology::TopologyView::Subscription subscription_;
 };
 
 }  // namespace tabletdb::cql

@@ -117,7 +117,7 @@ std::vector<SystemRow> compute_type_rows(const RowSource& source) {
 }
 
 std::vector<const TableSchema*> list_described_tables(const RowSource& source) {
-  std::vector<const TableSchema*> tables = list_visible_tables(source.topology, source.system_tables);
+  std::vector<const TableSchema*> tables = list_visible_tables(source.topology, source.additional_tables);
   std::erase_if(tables,
                 [&](const TableSchema* table) { return !describes_keyspace(source, table->keyspace); });
   return tables;
@@ -228,22 +228,28 @@ std::vector<SystemTableDefinition> list_schema_tables() {
   };
 }
 
-// Drivers and tools query these, but this database has nothing to list in them.
-std::vector<SystemTableDefinition> list_empty_tables() {
+// cql/execution/size_estimates.h computes their rows.
+std::vector<SystemTableDefinition> list_estimate_tables() {
   const std::string estimate_columns =
       "keyspace_name text, table_name text, range_start text, range_end text, mean_partition_size bigint, "
       "partitions_count bigint, ";
+  return {
+      {"system.size_estimates",
+       estimate_columns + "PRIMARY KEY (keyspace_name, table_name, range_start, range_end)"},
+      {"system.table_estimates",
+       estimate_columns +
+           "range_type text, PRIMARY KEY (keyspace_name, table_name, range_type, range_start, range_end)"},
+  };
+}
+
+// Drivers and tools query these, but this database has nothing to list in them.
+std::vector<SystemTableDefinition> list_empty_tables() {
   return {
       {"system_schema.column_masks",
        "keyspace_name text, table_name text, column_name text, "
        "function_argument_nulls frozen<list<boolean>>, "
        "function_argument_types frozen<list<text>>, function_argument_values frozen<list<text>>, "
        "function_keyspace text, function_name text, PRIMARY KEY (keyspace_name, table_name, column_name)"},
-      {"system.size_estimates",
-       estimate_columns + "PRIMARY KEY (keyspace_name, table_name, range_start, range_end)"},
-      {"system.table_estimates",
-       estimate_columns +
-           "range_type text, PRIMARY KEY (keyspace_name, table_name, range_type, range_start, range_end)"},
       {"system_schema.views",
        "keyspace_name text, view_name text, base_table_id uuid, base_table_name text, where_clause text, "
        "include_all_columns boolean, PRIMARY KEY (keyspace_name, view_name)" +
@@ -270,6 +276,7 @@ std::vector<SystemTableDefinition> list_empty_tables() {
 std::vector<SystemTableDefinition> list_system_table_definitions() {
   std::vector<SystemTableDefinition> definitions = list_node_tables();
   definitions.append_range(list_schema_tables());
+  definitions.append_range(list_estimate_tables());
   definitions.append_range(list_empty_tables());
   return definitions;
 }

@@ -14,7 +14,7 @@ using SystemRow = std::map<std::string, Bytes>;
 struct RowSource {
   const topology::Topology& topology;
   NodeId local_node;
-  std::span<const topology::TablePointer> system_tables;
+  std::span<const topology::TablePointer> additional_tables;
   const TableSchema& table;
   const std::function<bool(ColumnId)>& is_needed;
 };
@@ -22,7 +22,7 @@ struct RowSource {
 struct SystemTableDefinition {
   std::string name;                                                    // With the keyspace.
   std::string columns;                                                 // As in CREATE TABLE.
-  std::vector<SystemRow> (*compute_rows)(const RowSource&) = nullptr;  // Null: the table is empty.
+  std::vector<SystemRow> (*compute_rows)(const RowSource&) = nullptr;  // Null: the topology gives it no rows.
 };
 
 [[nodiscard]] std::vector<SystemTableDefinition> list_system_table_definitions();
