@@ -340,7 +340,7 @@ Task<Result<TopologyUpdate>> Catalog::commit_new_table(const TableRecord& table,
         co_return make_error(ErrorCode::conflict, "table {}.{} was altered during its truncation",
                              schema.keyspace, schema.name);
       }
-      write_table_drop(transaction, *view_.get_snapshot(), std::move(stored));
+      write_table_drop(transaction, *view_.get_snapshot(), std::move(stored), schema.id);
     } else if (owner) {
       co_return make_existing_table_error(schema);
     } else {

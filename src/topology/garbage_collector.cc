@@ -5,11 +5,13 @@
 
 #include "topology/fence_tolerance.h"
 #include "topology/statement_record.h"
+#include "topology/truncation_marker.h"
 #include "topology/value_signatures.h"
 
 namespace tabletdb::topology {
 
-void write_table_drop(TransactionBuilder& transaction, const Topology& topology, TableRecord table) {
+void write_table_drop(TransactionBuilder& transaction, const Topology& topology, TableRecord table,
+                      std::optional<TableId> successor) {
   if (table.state == TableState::serving) {
     table.fence_tolerance = compute_fence_tolerance(topology, table);
   }
@@ -17,6 +19,9 @@ void write_table_drop(TransactionBuilder& transaction, const Topology& topology,
   table.state = TableState::dropped;
   // The marker is never deleted, so it omits the parts of the definition that can be large.
   table.schema.options.cql_options = build_marker_options(table.schema);
+  if (successor) {
+    set_successor(table, *successor);
+  }
   table.schema.columns.clear();
   table.schema.dropped_columns.clear();
   table.schema.options.comment.clear();

@@ -9,7 +9,8 @@
 namespace tabletdb::topology {
 
 // Adds the writes that drop `table`: the drop marker, the release of its name, and its tablets as garbage.
-void write_table_drop(TransactionBuilder& transaction, const Topology& topology, TableRecord table);
+void write_table_drop(TransactionBuilder& transaction, const Topology& topology, TableRecord table,
+                      std::optional<TableId> successor = std::nullopt);
 
 // Drops the remaining tables of `keyspace`, for as long as that is its current record.
 // REQUIRES: keyspace.is_dropped.

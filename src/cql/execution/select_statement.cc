@@ -1,6 +1,7 @@
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/page_builder.h"
 #include "cql/execution/result_memory.h"
+#include "cql/execution/system_table_read.h"
 #include "cql/limits.h"
 #include "cql/system/system_tables.h"
 #include "runtime/task_group.h"
@@ -136,10 +137,8 @@ class SelectStatement final : public Statement {
   }
 
   Task<ReadOutcome> read_system_table(const ShardServices& services, const ReadCommand& command) const {
-    ReadResult result = services.system_tables.read_table(
-        *services.catalog.get_view().get_snapshot(), plan_.table->schema, command,
-        [this](ColumnId column) { return may_select_column(plan_, column); });
-    co_return coordinator::ReconciledRead{pack_result(std::move(result), command.is_reversed)};
+    return cql::read_system_table(services, plan_.table->schema, command,
+                                  [this](ColumnId column) { return may_select_column(plan_, column); });
   }
 
   // The rounds share `snapshot` while builder.needs_snapshot().

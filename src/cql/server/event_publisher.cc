@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cql/system/truncated_tables.h"
 #include "topology/batch_log_table.h"
 
 namespace tabletdb::cql {
@@ -93,8 +94,11 @@ void EventPublisher::handle_update(const topology::TopologyUpdate& update) {
         known && known->state == topology::TableState::dropped) {
       continue;
     }
-    publish_schema_change(previous_->find_table(schema.keyspace, schema.name) != nullptr,
-                          current.find_table(schema.keyspace, schema.name) != nullptr,
+    const auto has_table = [&](const topology::Topology& topology) {
+      return topology.find_table(schema.keyspace, schema.name) != nullptr ||
+             is_awaiting_successor(topology, schema.keyspace, schema.name);
+    };
+    publish_schema_change(has_table(*previous_), has_table(current),
                           {.keyspace = schema.keyspace, .table = schema.name});
   }
   previous_ = view_.get_snapshot();
