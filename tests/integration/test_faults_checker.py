@@ -14,6 +14,7 @@ UNAVAILABLE = Attempt("host1", "Unavailable")
 WRITE_TIMEOUT = Attempt("host1", "WriteTimeout")
 CLIENT_TIMEOUT = Attempt("host1", "OperationTimedOut")
 CONNECTION_LOST = Attempt("host1", "ConnectionShutdown")
+BACKDATED_WRITE = Attempt("host1", "BackdatedWrite")
 OTHER_HOST_TIMEOUT = Attempt("host2", "WriteTimeout")
 
 
@@ -169,9 +170,33 @@ CASES = {
     ),
     "write that the server timed out outlives a tombstone": (
         "deleted_data",
-        [OUTAGE, make_deletion(2), make_read(50, ROW_0)],
-        [make_insert(1, failures=[WRITE_TIMEOUT])],
-        [make_insert(1, failures=[CLIENT_TIMEOUT])],
+        [OUTAGE, make_insert(1, failures=[WRITE_TIMEOUT]), make_deletion(2)],
+        [make_read(50, ROW_0)],
+        [make_read(50)],
+    ),
+    "write without a reply outlives a tombstone": (
+        "deleted_data",
+        [OUTAGE, make_insert(1, failures=[CLIENT_TIMEOUT]), make_deletion(2)],
+        [make_read(50, ROW_0)],
+        [make_read(50)],
+    ),
+    "marker of a write without a reply outlives a tombstone": (
+        "deleted_data",
+        [OUTAGE, make_insert(1, failures=[CLIENT_TIMEOUT]), make_deletion(2)],
+        [make_read(50, NULL_ROW)],
+        [make_read(50)],
+    ),
+    "refusal of a write within the grace period": (
+        "failed_request",
+        [],
+        [make_insert(1, failures=[BACKDATED_WRITE], end_time=7.5)],
+        [make_insert(1, failures=[BACKDATED_WRITE], end_time=8.5)],
+    ),
+    "refused as backdated although written": (
+        "refused_write_applied",
+        [make_insert(1, failures=[BACKDATED_WRITE], end_time=10)],
+        [make_read(11, ROW_0)],
+        [make_read(11)],
     ),
     "expired overwrite uncovers the old value": (
         "deleted_data",

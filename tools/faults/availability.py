@@ -2,11 +2,22 @@
 
 from collections.abc import Iterator, Sequence
 
-from tools.faults.history import CONNECTION_REPLACED, Fault, Request, Violation
+from tools.faults.consistency import ROUNDING_SECONDS
+from tools.faults.history import BACKDATED_WRITE, CONNECTION_REPLACED, Fault, Request, Violation, Write
+from tools.faults.schema import GC_GRACE_SECONDS
 
 # A node counts as down for this long after its fault has ended.
 RECOVERY_SECONDS = 3
 MAX_SERVICE_GAP_SECONDS = 60
+
+
+def may_be_backdated(request: Request) -> bool:
+    """True if `request` is a write of a value whose timestamp had become older than gc_grace_seconds."""
+    return (
+        isinstance(request, Write)
+        and not request.is_deletion
+        and request.end_time - request.timestamp / 1e6 > GC_GRACE_SECONDS - ROUNDING_SECONDS
+    )
 
 
 def check_failures(request: Request, faults: Sequence[Fault]) -> Iterator[Violation]:
@@ -28,6 +39,8 @@ def check_failures(request: Request, faults: Sequence[Fault]) -> Iterator[Violat
     was_sent_to_down_host = any(attempt.host in down_hosts for attempt in request.failed_attempts)
     for attempt in request.failed_attempts:
         if attempt.error == CONNECTION_REPLACED:
+            continue
+        if attempt.error == BACKDATED_WRITE and may_be_backdated(request):
             continue
         # The driver's timeout covers all attempts, so an earlier one can have used it up.
         if attempt.host not in down_hosts and not (

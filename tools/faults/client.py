@@ -10,10 +10,11 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any
 
+from cassandra import InvalidRequest
 from cassandra.cluster import Cluster, NoHostAvailable
 from cassandra.connection import ConnectionShutdown
 
-from tools.faults.history import CONNECTION_REPLACED, Attempt, HistoryWriter, Read, Violation
+from tools.faults.history import BACKDATED_WRITE, CONNECTION_REPLACED, Attempt, HistoryWriter, Read, Violation
 from tools.faults.settings import Settings
 from tools.faults.workload import Query, Workload, make_full_scans
 from tools.local_cluster import wait_until
@@ -109,6 +110,8 @@ def _get_error_name(session: Any, host: Any, error: Exception) -> str:
     """The driver has one connection to a node, and reconnects no sooner than 0.85 s after it is lost."""
     if isinstance(error, ConnectionShutdown) and session.get_pool_state().get(host, {}).get("open_count"):
         return CONNECTION_REPLACED
+    if isinstance(error, InvalidRequest) and "could bring back" in str(error):
+        return BACKDATED_WRITE
     return type(error).__name__
 
 

@@ -48,18 +48,11 @@ def may_be_renewed(write: Write, read: Read) -> bool:
     return attempt_count > 1 and may_be_dead(write, read) and read.start_time < get_latest_arrival_time(write)
 
 
-def may_arrive_after_purge(write: Write, deletion_time: float) -> bool:
-    """A tombstone need not hide an older write that arrives more than gc_grace_seconds after it."""
-    return get_latest_arrival_time(write) > deletion_time + schema.GC_GRACE_SECONDS - ROUNDING_SECONDS
-
-
 @dataclass(slots=True)
 class Cell:
     floor: Write | None = None
     # The writes with a higher timestamp than the floor.
     newer_writes: list[Write] = field(default_factory=list)
-    # The values that may have arrived after a tombstone with a higher timestamp was purged.
-    delayed_writes: list[Write] = field(default_factory=list)
     # When the first read ended that returned null although the floor is a value.
     floor_hidden_time: float = math.inf
 
@@ -103,12 +96,9 @@ class ConsistencyChecker:
             write = self._unsent_writes.popleft()
             if write.is_refused():
                 continue
-            is_delayed = not write.is_deletion and may_arrive_after_purge(write, write.timestamp / 1e6)
             for cell in self._list_cells(write, write.columns):
                 if cell.floor is None or write.timestamp > cell.floor.timestamp:
                     cell.newer_writes.append(write)
-                if is_delayed:
-                    cell.delayed_writes.append(write)
             if write.error is None:
                 heapq.heappush(self._obligations, (write.end_time, write.timestamp, ""))
         while self._obligations and self._obligations[0][0] < read.start_time:
@@ -169,27 +159,15 @@ class ConsistencyChecker:
             return "expired_data", f"returned {write}"
         cell = self._cells[key][column]
         if write is cell.floor:
-            if cell.floor_hidden_time < read.start_time and not _is_delayed(cell, write):
+            if cell.floor_hidden_time < read.start_time:
                 return "deleted_data", f"returned {write}, which was null at {cell.floor_hidden_time:.3f}"
         elif cell.floor is None or write.timestamp > cell.floor.timestamp:
             if read.restored_interval is None:
                 heapq.heappush(self._obligations, (read.end_time, write.timestamp, column))
-        elif not _may_outlive(write, cell, read):
+        else:
             kind = "deleted_data" if may_be_dead(cell.floor, read) else "stale_read"
             return kind, f"returned {write} instead of {cell.floor}"
         return None
-
-
-def _is_delayed(cell: Cell, write: Write) -> bool:
-    return any(write is other for other in cell.delayed_writes)
-
-
-def _may_outlive(write: Write, cell: Cell, read: Read) -> bool:
-    """True if the floor, or a newer tombstone that covers it, may have been purged before `write` arrived."""
-    return any(
-        may_be_dead(other, read) and may_arrive_after_purge(write, other.start_time)
-        for other in cell.list_candidates(read)
-    )
 
 
 def _check_null(read: Read, cell: Cell) -> tuple[str, str] | None:
@@ -203,11 +181,6 @@ def _check_null(read: Read, cell: Cell) -> tuple[str, str] | None:
 
 
 def _check_marker(read: Read, cell: Cell) -> tuple[str, str] | None:
-    survivors = [
-        write
-        for write in cell.delayed_writes
-        if write.start_time <= read.end_time and _may_outlive(write, cell, read)
-    ]
-    if all(must_be_dead(write, read) for write in cell.list_candidates(read) + survivors):
+    if all(must_be_dead(write, read) for write in cell.list_candidates(read)):
         return "deleted_data", f"returned a row without values; the last write of its marker is {cell.floor}"
     return None

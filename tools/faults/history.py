@@ -10,8 +10,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+# The InvalidRequest for a write that is older than a purged tombstone.
+BACKDATED_WRITE = "BackdatedWrite"
 # The errors with which a server states that nothing was written.
-REFUSAL_ERRORS = frozenset({"Unavailable", "IsBootstrappingErrorMessage", "OverloadedErrorMessage"})
+REFUSAL_ERRORS = frozenset(
+    {"Unavailable", "IsBootstrappingErrorMessage", "OverloadedErrorMessage", BACKDATED_WRITE}
+)
 # The errors that are a server's reply. After any other, the request may still be in a socket buffer.
 SERVER_ERRORS = REFUSAL_ERRORS | {"WriteTimeout", "WriteFailure"}
 # The driver has closed a connection after opening another to the same node, as it can when a node joins.
