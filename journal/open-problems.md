@@ -13,6 +13,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 | Fixed by `ad0f51c` according to its entries or its code, and not run again | K30, K48, K49, K64, K94, K95, K98, K102-K105, K108, K109 |
 | Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
 | Limits, not bugs | K45, K55-K58, K86, K91 |
+| Fixed by the [catalog](backup-catalog.md) and other work on backups | K16, K134, N51, removed-coordinator-tears-batches, restore-misses-padded-varint, deletion-waits-for-foreign-backup, spare-wait-outage-fails-backup, cancelled-backup-blocks-full-volume |
 
 Later finds that are fixed: repair-skips-replica, wait-misses-backlog, truncate-during-factor-increase, write-fails-truncate, removal-during-floor-raise,
 deletion-fails-backup, moved-pins-share-one-node, roles-restore-does-nothing, three of the [import of lists](import-of-lists.md), speculative-truncate-runs-late,
@@ -59,44 +60,41 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | N17 | Reads of a file of format 1 above 1 MiB before its rewrite. No test: the fixtures cannot write one | Verify such a file before its first read |
 | K23 | Shards under 4 GiB, and the rewrites at boot | [log-write-shares-sector](log-write-shares-sector.md) |
 | K24 | A damaged root, and files of format 1 | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
-| K16 | Another cluster deletes a backup with an expired lease, and its leader crashes between writing the manifest and checking. A store reports a DELETE as failed in an S3 error document, and applies it later | [paused-deletion](paused-deletion.md) |
 | K17 | A reader that may not write a lease | [backup-leases](backup-leases.md) |
 | import-races-whole-lists, import-keeps-emptied-rows | See [import-of-lists](import-of-lists.md). No test: a late write of an earlier run, and version numbers as timestamps | There |
 | K51 | A node with a full disk keeps the request only in memory. No test | [detached-compaction-forgotten](detached-compaction-forgotten.md) |
-| restore-misses-padded-varint | `restore --partition` finds no `varint` key with redundant bytes, and no `boolean` key stored as `0x02` | Scan the table, and compare keys as values |
 
 ### Open outages
 
 | Id | What remains |
 |---|---|
 | K54 | A node that reaches neither etcd nor an informed peer honours the old right; the revocation fails and names it |
-| N33, N38, N51 | The work limit omits literals and decimals in composite keys (no test); statements that use a huge column, and all scans past a huge set; a capture needs a flush |
+| N33, N38 | The work limit omits literals and decimals in composite keys (no test); statements that use a huge column, and all scans past a huge set |
 | K83, K84, K85, L19, K101 | [Not tried](open-start-and-space-bugs.md), except that K84 now holds only the moving replica |
-| K134 | A crashed deletion delays backups until its marker expires |
 | ttl-table-write-needs-etcd, paused-survivor-loses-cluster-time, alter-type-add-breaks-prepared | Costs of fixes for losses and wrong values. The last now needs a restart too |
-| K75, K76, K96, K131's first write, deletion-waits-for-foreign-backup | Reproduced; no fix was built |
+| K75, K76, K96, K131's first write | Reproduced; no fix was built |
 | U5, U7, K87 | Partly fixed. The tail of a long stall is shed; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
 | rollback-damaged-parent-stuck | [One attempt failed](damaged-parent-after-rollback.md). No test: damage that is found while RF 2 is being lowered also stalls |
-| same-name-replacement-skips-space-check, large-static-row-blocks-repair, pause-in-comparison-skips-changes, cancelled-backup-blocks-full-volume, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
+| same-name-replacement-skips-space-check, large-static-row-blocks-repair, pause-in-comparison-skips-changes, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
 | unsaved-merge-keeps-expired-files, unsaved-merge-blocks-backup | Regressions on a single node without a free block, kept because the old bugs lost rows |
 | refused-backup-stays-incomplete, verify-stalls-on-silent-link | The first now needs a restart or an outage of the store too. In the second, a node without a response from the store makes a verification wait over 300 s for an unreadable object. No test |
 | space-wait-starves-writes, the rest | On a node that is very short of CPU, a write can still wait for space until its timeout. No test |
 | kept-source-doubles-live-bytes | `space` counts the kept source of an unsaved move twice. No test |
 | stalled-disk-collects-batches | The leader holds [all batches of the first captures](batch-backup-cannot-be-restored.md) in memory. No test |
 | node-long-pages-fail-reads | A [cost of a fix](node-execute-returns-partial-rows.md) for wrong answers. No test |
-| old-full-location-refuses-deletion, limit-one-scan-times-out, new-table-fails-backup, new-table-discards-spares, spare-wait-outage-fails-backup, rack-stop-fails-idempotent-node-requests, slow-client-refused-repeatedly, wide-alter-refuses-other-drops | Refusals or waits that fixes have caused. They are kept because the old bugs were worse. A fix of the first [was undone](old-full-location-refuses-deletion.md) |
+| old-full-location-refuses-deletion, limit-one-scan-times-out, new-table-fails-backup, new-table-discards-spares, rack-stop-fails-idempotent-node-requests, slow-client-refused-repeatedly, wide-alter-refuses-other-drops | Refusals or waits that fixes have caused. They are kept because the old bugs were worse. A fix of the first [was undone](old-full-location-refuses-deletion.md) |
 | overload-memory-still-exceeds | [Four causes are fixed](overload-memory-margin.md), but the shares are no hard limit. With a reserve of 64 MiB, five runs peaked at 425 to 455 of 512 MiB |
 | unreadable-object-stalls-jobs, restart-fails-node-requests | A restore still waits for an unreadable object. A Node.js client that sends without waiting can still lose a request (no test) |
 | restart-aborts-spark-sql | No test: it needs Spark for a minute or more |
 | K73, K77, K78, K92, K97 | Partly fixed by `ad0f51c`, or not reproduced. No test. In K92, up to three uploads that were already sent can end first; K97 only warns |
 | U4, U6, U8, K50, K59-K63, K80-K82, K93, K110, L10, L13 | Not examined again, and no test. Most need load on idle cores. The sections below have their last state |
 | K113-K117, K119-K131, K133, K135 | Loosened or missing checks. [loosened-tests](loosened-tests.md) lists those that have a strict companion; K127 was not examined. `tools.faults.changes` covers part of K121. The run under ThreadSanitizer is still due |
+| Single faults during a backup, the rest | [Four rare ways](backup-single-faults.md#what-remains) to fail a backup. No test |
 
 ### Leads
 
 None of these was run, or it was seen only once or twice.
 
-- Another cluster's backup that is stuck in `preparing` stalls retention.
 - A suspension that stops the monotonic clock may give stale timestamps, and hide a restore of etcd.
 - After a restore of etcd, a node may purge early if it missed a raise of the lifetime bound and got those rows only by a move or repair. Without etcd, writes that raise it may starve others.
 - K20, K21, K22, N9 and N62 have only simulated tests.
@@ -108,7 +106,7 @@ None of these was run, or it was seen only once or twice.
 - A full node of 16 MiB with one peer down had not stopped 30 s after SIGTERM; see K81. `tablet split` once failed with a concurrent change on overloaded cores.
 - `lower_future_horizons`, or a merge at an even factor, may erase a rollback marker. With `--accept-rollback` during a freeze, a node may serve before the rollback is recorded.
 - A restored table of 0.1.0 may bring K38 back for a column that is added again. Concurrent equal GRANTs once got `Unavailable`.
-- Each change of leader restarts a backup's verification. A late PUT of a pending manifest beside a deletion may remove files.
+- Each change of leader restarts a backup's verification.
 - While a view has a drop without its successor, `ALTER TYPE` and `repair` may skip that table, and drivers may get a false `DROPPED` event.
 - A table that is dropped in the milliseconds after a backup's last capture may lack its grants, or a column that batches have just written.
 - `system.peers` lists a joining node before it listens. On shared cores, gocql once logged a refused connection, which fails `test_fleet_application`; no request failed.
@@ -121,7 +119,7 @@ None of these was run, or it was seen only once or twice.
 - gocql got one `EOF` in a decommission and one in a graceful restart. After a restart of all nodes it used only some of them for at least 17 s, as did scylla-driver and Rust after an address was reused.
 - An import can keep deleted rows after a gradual rollout of dual writes, and miss writes at `ONE` if Cassandra was not repaired. Its state file does not name the target, so a reused one copies nothing.
 - A backup may hold a part of a batch that only a minority of the log's replicas had, or a later overwrite if RF is lowered to 1 before a second capture.
-- The wait after a crashed deletion may also block a decommission. `repair` of all tables failed with "has no tablet" during schema changes. `restore --partition` refuses the JSON form of NaN, infinity and very late timestamps.
+- `repair` of all tables failed with "has no tablet" during schema changes. `restore --partition` refuses the JSON form of NaN, infinity and very late timestamps.
 - Node records have no history, so a check of a restored etcd may miss two changes with one version. After `--skip-unreachable`, a node that never read the freeze marker may freeze once more.
 - Importing rows without values raises the lifetime bound to 57 years. `sstable_fuzzer` no longer covers the checksums of format 1.
 
@@ -132,8 +130,8 @@ None of these was run, or it was seen only once or twice.
   (`FullRestartWithASlowClockDoesNotSetTheTimeBack`). A table created on one or two nodes fixes their time. TLS and S3 signatures use the local
   clock. Faults of the monotonic clock are tested only on the estimator ([cluster-time](cluster-time.md)).
 - A backup now fails where it used to capture later data: after dropped pins, a lost capture list, or the loss of two captures, if rows were
-  overwritten or replicas rebuilt meanwhile. That includes tables without any later write, since a copy cannot prove it. With fewer than three
-  racks, one node can hold files of two captures ([backup-snapshot-time](backup-snapshot-time.md)).
+  overwritten or replicas rebuilt meanwhile. That includes tables without any later write, since a copy cannot prove it. See
+  [backup-snapshot-time](backup-snapshot-time.md).
 - A write with a timestamp older than its table's lifetime bound may not be hidden by a newer version that has expired.
 - If etcd fails between the two commits of a `TRUNCATE`, that table is unavailable until it returns.
 - A node with a damaged directory waits, without an admin port, while its peers verify their files. That is not timed at real sizes, and a
@@ -189,7 +187,7 @@ None of these was run, or it was seen only once or twice.
 
 - From 60 to 80 machines, relief takes 2.5 to 3 times the floor, the worst p99 is 6 times the steady one, and the peak is 1.35 million writes/s. At twice the
   reference load for each core, slow new nodes fall behind and requests fail ([separate-machines](separate-machines.md)).
-- At that size a backup's first captures and their indexing take about 50 s, and the snapshot time is a fixed 60 s. One that overlapped the start of a scale-out
+- At that size a backup's first captures and their indexing take about 50 s. One that overlapped the start of a scale-out
   failed; its likely cause is fixed, but that case was not repeated. The leader's work shares a shard with client requests.
 - No backup of 80 nodes has been restored to the end and read back; two restores were stopped at 98% and 99.9%.
 - Large reads or writes without a rate limit fill capped links, and then time out instead of being refused quickly: 17 reads and up to 22 writes in those runs.
@@ -199,7 +197,7 @@ None of these was run, or it was seen only once or twice.
 - One write with an old timestamp makes the next repair compare everything since then, at 2.3 µs for each row.
 - After a replacement, a backup uploads some shared files twice, and its progress stays at 0 bytes for a while.
 - With 90 time windows, a backup of the reference cluster has about 5.9 million files, and only 2.4 million were measured.
-- A backup's leader still needs 12 bytes for each file, and more for each replica and each object that is marked as damaged. The stall of all shards when a
+- A backup's leader still needs 16 bytes for each file, and more for each replica and each object that is marked as damaged. The stall of all shards when a
   restored table of 32,768 tablets arrives is not measured. `backup list` downloads every manifest, 340 MB each at that size, within its 2-minute call
   ([backup-leader-memory](backup-leader-memory.md)).
 - After a power loss every shard probes every node, and keeps those connections alive for 10 minutes; the run with 1,000 nodes leaves that out. If etcd was
