@@ -14,6 +14,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 | Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
 | Limits, not bugs | K45, K55-K58, K86, K91 |
 | Fixed by the [catalog](backup-catalog.md) and other work on backups | K16, K134, N51, removed-coordinator-tears-batches, restore-misses-padded-varint, deletion-waits-for-foreign-backup, spare-wait-outage-fails-backup, cancelled-backup-blocks-full-volume |
+| Fixed by [full pages](full-pages.md), [whole writes](whole-writes.md) and [read periods](read-period.md) | node-execute-returns-partial-rows, paused-node-sends-empty-first-page, delayed-read-expires-refreshed-row, large-static-row-blocks-repair, catch-up-splits-batch |
 
 Later finds that are fixed: repair-skips-replica, wait-misses-backlog, truncate-during-factor-increase, write-fails-truncate, removal-during-floor-raise,
 deletion-fails-backup, moved-pins-share-one-node, roles-restore-does-nothing, three of the [import of lists](import-of-lists.md), speculative-truncate-runs-late,
@@ -46,15 +47,12 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | K18 | A rollback while every witness is down, which has no fix, and the writes of the last half second | [rollback-without-witness](rollback-without-witness.md) |
 | N7, running-removed-node-misses-restore | etcd is restored from an image of its directory, or while the removed node runs; or a majority missed the removal (no test) | A check after each outage of etcd [was tried and failed](snapshot-restore-detection.md); see also [recovery-without-any-witness](recovery-without-any-witness.md) |
 | Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. A running node commits changes while its fetches of the peers' records time out. No test | Hold changes during the comparison |
-| node-execute-returns-partial-rows | A result above 1 MiB, or slower than 8 s | [node-execute-returns-partial-rows](node-execute-returns-partial-rows.md) |
-| delayed-read-expires-refreshed-row | Two delays in a row, one under a second, or one in a snapshot | [delayed-read-expires-refreshed-row](delayed-read-expires-refreshed-row.md) |
 | restart-forgets-raised-bound, new-node-permits-purge | After a restore of etcd, most nodes purge by a lifetime bound that had been raised | Store the greatest lifetime with the files |
 | restart-deletes-unsaved-source, unsaved-merge-loses-rows | A restore of etcd after a move or merge that no node could save, in a cluster of several nodes. No test: a move between nodes | [unsaved-commit-deletes-source](unsaved-commit-deletes-source.md), [unsaved-merge](unsaved-merge.md) |
-| paused-node-sends-empty-first-page | `one()` without `LIMIT 1`, on a scan that finds no row for 5 s | [paused-node-sends-empty-first-page](paused-node-sends-empty-first-page.md) |
 | truncate-hides-table | Schema listings omit a table whose drop has arrived before its successor | Send the successor with the drop |
 | K21 | A rebuild keeps one of two conflicting changes. A table that one branch dropped stays dropped. No test: two batch logs are not merged | Merge the batch logs |
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
-| K35, catch-up-splits-batch | Batches above 4 MiB, or with distant timestamps; a batch that arrives between two pages of a catch-up; copied files of several time windows. Only the size and distant timestamps have a test | [partial-read-repair](partial-read-repair.md) |
+| K35, the rest | A batch with several timestamps whose only holder missed the coordinator's report, or whose second holder at RF 5 got it by a pull. No test | A coordinator finishes an interval only when every holder has the report; see [whole-writes](whole-writes.md) |
 | K36, K67 | Nothing was built | [open-request-bugs](open-request-bugs.md) has the arguments |
 | K25 | A write later than the grace period, or later than the default TTL after an overwrite | [expiry-drops-deletion](expiry-drops-deletion.md) |
 | N17 | Reads of a file of format 1 above 1 MiB before its rewrite. No test: the fixtures cannot write one | Verify such a file before its first read |
@@ -75,13 +73,13 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | K75, K76, K96, K131's first write | Reproduced; no fix was built |
 | U5, U7, K87 | Partly fixed. The tail of a long stall is shed; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
 | rollback-damaged-parent-stuck | [One attempt failed](damaged-parent-after-rollback.md). No test: damage that is found while RF 2 is being lowered also stalls |
-| same-name-replacement-skips-space-check, large-static-row-blocks-repair, pause-in-comparison-skips-changes, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
+| same-name-replacement-skips-space-check, pause-in-comparison-skips-changes, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
 | unsaved-merge-keeps-expired-files, unsaved-merge-blocks-backup | Regressions on a single node without a free block, kept because the old bugs lost rows |
 | refused-backup-stays-incomplete, verify-stalls-on-silent-link | The first now needs a restart or an outage of the store too. In the second, a node without a response from the store makes a verification wait over 300 s for an unreadable object. No test |
 | space-wait-starves-writes, the rest | On a node that is very short of CPU, a write can still wait for space until its timeout. No test |
 | kept-source-doubles-live-bytes | `space` counts the kept source of an unsaved move twice. No test |
 | stalled-disk-collects-batches | The leader holds [all batches of the first captures](batch-backup-cannot-be-restored.md) in memory. No test |
-| node-long-pages-fail-reads | A [cost of a fix](node-execute-returns-partial-rows.md) for wrong answers. No test |
+| node-long-pages-fail-reads, and other costs of [full pages](full-pages.md) | A graceful stop fails a page that takes over 1 s, and limit-one-scan-times-out now holds for every page. A read times out if its data expires in every round, or if its repair needs files at the source of a move. No test |
 | old-full-location-refuses-deletion, limit-one-scan-times-out, new-table-fails-backup, new-table-discards-spares, rack-stop-fails-idempotent-node-requests, slow-client-refused-repeatedly, wide-alter-refuses-other-drops | Refusals or waits that fixes have caused. They are kept because the old bugs were worse. A fix of the first [was undone](old-full-location-refuses-deletion.md) |
 | overload-memory-still-exceeds | [Four causes are fixed](overload-memory-margin.md), but the shares are no hard limit. With a reserve of 64 MiB, five runs peaked at 425 to 455 of 512 MiB |
 | unreadable-object-stalls-jobs, restart-fails-node-requests | A restore still waits for an unreadable object. A Node.js client that sends without waiting can still lose a request (no test) |
@@ -100,7 +98,7 @@ None of these was run, or it was seen only once or twice.
 - K20, K21, K22, N9 and N62 have only simulated tests.
 - Scans that a Java client has abandoned may pile up. `from_json` opens a fresh work budget. `ALTER TYPE RENAME` once broke former prepared ids.
 - Under ASan on overloaded cores, the unthrottled fills of two tests timed out while they waited for flushes; see K125.
-- A catch-up joins pages of several states, and its joined deletions lose their space priority. A move during `require_full_repairs` may leave the rollback marker behind.
+- The joined deletions of a catch-up lose their space priority. A move during `require_full_repairs` may leave the rollback marker behind.
 - The check of a higher factor skips racks while the factor is below the rack count.
 - A count of a 3.2 MB partition once returned 3 of 100 rows during replacing batches and alterations, before the fix of catch-up-splits-batch.
 - A full node of 16 MiB with one peer down had not stopped 30 s after SIGTERM; see K81. `tablet split` once failed with a concurrent change on overloaded cores.
