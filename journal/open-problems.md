@@ -15,6 +15,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 | Limits, not bugs | K45, K55-K58, K86, K91 |
 | Fixed by the [catalog](backup-catalog.md) and other work on backups | K16, K134, N51, removed-coordinator-tears-batches, restore-misses-padded-varint, deletion-waits-for-foreign-backup, spare-wait-outage-fails-backup, cancelled-backup-blocks-full-volume |
 | Fixed by [full pages](full-pages.md), [whole writes](whole-writes.md) and [read periods](read-period.md) | node-execute-returns-partial-rows, paused-node-sends-empty-first-page, delayed-read-expires-refreshed-row, large-static-row-blocks-repair, catch-up-splits-batch |
+| Fixed by [purge marks](backdated-writes.md), [voter lifetimes](voter-lifetimes.md) and other work on storage | K25, N17, K51, restart-forgets-raised-bound, new-node-permits-purge |
 
 Later finds that are fixed: repair-skips-replica, wait-misses-backlog, truncate-during-factor-increase, write-fails-truncate, removal-during-floor-raise,
 deletion-fails-backup, moved-pins-share-one-node, roles-restore-does-nothing, three of the [import of lists](import-of-lists.md), speculative-truncate-runs-late,
@@ -47,20 +48,17 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | K18 | A rollback while every witness is down, which has no fix, and the writes of the last half second | [rollback-without-witness](rollback-without-witness.md) |
 | N7, running-removed-node-misses-restore | etcd is restored from an image of its directory, or while the removed node runs; or a majority missed the removal (no test) | A check after each outage of etcd [was tried and failed](snapshot-restore-detection.md); see also [recovery-without-any-witness](recovery-without-any-witness.md) |
 | Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. A running node commits changes while its fetches of the peers' records time out. No test | Hold changes during the comparison |
-| restart-forgets-raised-bound, new-node-permits-purge | After a restore of etcd, most nodes purge by a lifetime bound that had been raised | Store the greatest lifetime with the files |
 | restart-deletes-unsaved-source, unsaved-merge-loses-rows | A restore of etcd after a move or merge that no node could save, in a cluster of several nodes. No test: a move between nodes | [unsaved-commit-deletes-source](unsaved-commit-deletes-source.md), [unsaved-merge](unsaved-merge.md) |
 | truncate-hides-table | Schema listings omit a table whose drop has arrived before its successor | Send the successor with the drop |
 | K21 | A rebuild keeps one of two conflicting changes. A table that one branch dropped stays dropped. No test: two batch logs are not merged | Merge the batch logs |
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
 | K35, the rest | A batch with several timestamps whose only holder missed the coordinator's report, or whose second holder at RF 5 got it by a pull. No test | A coordinator finishes an interval only when every holder has the report; see [whole-writes](whole-writes.md) |
 | K36, K67 | Nothing was built | [open-request-bugs](open-request-bugs.md) has the arguments |
-| K25 | A write later than the grace period, or later than the default TTL after an overwrite | [expiry-drops-deletion](expiry-drops-deletion.md) |
-| N17 | Reads of a file of format 1 above 1 MiB before its rewrite. No test: the fixtures cannot write one | Verify such a file before its first read |
+| K25, the rest | A logged batch passes its check, and a whole repair and purge run before it is logged. No test | [backdated-writes](backdated-writes.md) |
 | K23 | Shards under 4 GiB, and the rewrites at boot | [log-write-shares-sector](log-write-shares-sector.md) |
-| K24 | A damaged root, and files of format 1 | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
+| K24 | A damaged index together with a damaged block. Files of format 1 have no fix | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
 | K17 | A reader that may not write a lease | [backup-leases](backup-leases.md) |
 | import-races-whole-lists, import-keeps-emptied-rows | See [import-of-lists](import-of-lists.md). No test: a late write of an earlier run, and version numbers as timestamps | There |
-| K51 | A node with a full disk keeps the request only in memory. No test | [detached-compaction-forgotten](detached-compaction-forgotten.md) |
 
 ### Open outages
 
@@ -94,7 +92,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 None of these was run, or it was seen only once or twice.
 
 - A suspension that stops the monotonic clock may give stale timestamps, and hide a restore of etcd.
-- After a restore of etcd, a node may purge early if it missed a raise of the lifetime bound and got those rows only by a move or repair. Without etcd, writes that raise it may starve others.
+- Without etcd, writes that raise the lifetime bound may starve others.
 - K20, K21, K22, N9 and N62 have only simulated tests.
 - Scans that a Java client has abandoned may pile up. `from_json` opens a fresh work budget. `ALTER TYPE RENAME` once broke former prepared ids.
 - Under ASan on overloaded cores, the unthrottled fills of two tests timed out while they waited for flushes; see K125.
@@ -130,7 +128,6 @@ None of these was run, or it was seen only once or twice.
 - A backup now fails where it used to capture later data: after dropped pins, a lost capture list, or the loss of two captures, if rows were
   overwritten or replicas rebuilt meanwhile. That includes tables without any later write, since a copy cannot prove it. See
   [backup-snapshot-time](backup-snapshot-time.md).
-- A write with a timestamp older than its table's lifetime bound may not be hidden by a newer version that has expired.
 - If etcd fails between the two commits of a `TRUNCATE`, that table is unavailable until it returns.
 - A node with a damaged directory waits, without an admin port, while its peers verify their files. That is not timed at real sizes, and a
   restart repeats it.
