@@ -12,10 +12,11 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 | Fixed by `ad0f51c`: its script or test passes | N1, N16, N24, N37, N41, N42, N47, N56; K1-K12, K15, K26-K29, K31-K34, K39-K42, K52, K53, K65, K66, K68-K72, K74, K79, K88, K90, K99, K106, K118; U2 |
 | Fixed by `ad0f51c` according to its entries or its code, and not run again | K30, K48, K49, K64, K94, K95, K98, K102-K105, K108, K109 |
 | Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
-| Limits, not bugs | K45, K55-K58, K86, K91 |
+| Limits, not bugs | K55-K58, K86, K91 |
 | Fixed by the [catalog](backup-catalog.md) and other work on backups | K16, K134, N51, removed-coordinator-tears-batches, restore-misses-padded-varint, deletion-waits-for-foreign-backup, spare-wait-outage-fails-backup, cancelled-backup-blocks-full-volume |
 | Fixed by [full pages](full-pages.md), [whole writes](whole-writes.md) and [read periods](read-period.md) | node-execute-returns-partial-rows, paused-node-sends-empty-first-page, delayed-read-expires-refreshed-row, large-static-row-blocks-repair, catch-up-splits-batch |
 | Fixed by [purge marks](backdated-writes.md), [voter lifetimes](voter-lifetimes.md) and other work on storage | K25, N17, K51, restart-forgets-raised-bound, new-node-permits-purge |
+| Fixed by the [order of schema statements](order-of-schema-statements.md) and other work on CQL | K45, truncate-hides-table, wide-alter-refuses-other-drops, import-races-whole-lists, import-keeps-emptied-rows (by an error) |
 
 Later finds that are fixed: repair-skips-replica, wait-misses-backlog, truncate-during-factor-increase, write-fails-truncate, removal-during-floor-raise,
 deletion-fails-backup, moved-pins-share-one-node, roles-restore-does-nothing, three of the [import of lists](import-of-lists.md), speculative-truncate-runs-late,
@@ -44,21 +45,20 @@ Every round of independent checks has found new bugs, the last one too. The chec
 
 | Id | What remains | Next step |
 |---|---|---|
-| N59, speculative-truncate-runs-twice | A delayed statement without a client timestamp, or one that is repeated within 100 ms. A speculative copy with a new timestamp committed in 1 of 40 rounds | [delayed-statement-from-fast-clock](delayed-statement-from-fast-clock.md) argues that the first has no fix |
+| N59, speculative-truncate-runs-twice | A challenge that overtakes an acknowledgement beside a second writer. Two abandoned copies without timestamps have no fix | [order-of-schema-statements](order-of-schema-statements.md) |
 | K18 | A rollback while every witness is down, which has no fix, and the writes of the last half second | [rollback-without-witness](rollback-without-witness.md) |
 | N7, running-removed-node-misses-restore | etcd is restored from an image of its directory, or while the removed node runs; or a majority missed the removal (no test) | A check after each outage of etcd [was tried and failed](snapshot-restore-detection.md); see also [recovery-without-any-witness](recovery-without-any-witness.md) |
 | Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. A running node commits changes while its fetches of the peers' records time out. No test | Hold changes during the comparison |
 | restart-deletes-unsaved-source, unsaved-merge-loses-rows | A restore of etcd after a move or merge that no node could save, in a cluster of several nodes. No test: a move between nodes | [unsaved-commit-deletes-source](unsaved-commit-deletes-source.md), [unsaved-merge](unsaved-merge.md) |
-| truncate-hides-table | Schema listings omit a table whose drop has arrived before its successor | Send the successor with the drop |
 | K21 | A rebuild keeps one of two conflicting changes. A table that one branch dropped stays dropped. No test: two batch logs are not merged | Merge the batch logs |
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
 | K35, the rest | A batch with several timestamps whose only holder missed the coordinator's report, or whose second holder at RF 5 got it by a pull. No test | A coordinator finishes an interval only when every holder has the report; see [whole-writes](whole-writes.md) |
-| K36, K67 | Nothing was built | [open-request-bugs](open-request-bugs.md) has the arguments |
+| K36, K67 | Nothing was built | [repeated-append](repeated-append.md) and [open-request-bugs](open-request-bugs.md) have the arguments |
 | K25, the rest | A logged batch passes its check, and a whole repair and purge run before it is logged. No test | [backdated-writes](backdated-writes.md) |
 | K23 | Shards under 4 GiB, and the rewrites at boot | [log-write-shares-sector](log-write-shares-sector.md) |
 | K24 | A damaged index together with a damaged block. Files of format 1 have no fix | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
 | K17 | A reader that may not write a lease | [backup-leases](backup-leases.md) |
-| import-races-whole-lists, import-keeps-emptied-rows | See [import-of-lists](import-of-lists.md). No test: a late write of an earlier run, and version numbers as timestamps | There |
+| Restart of an import | A pending write of the first run can double the elements of a list that has lost a prepended element with a TTL. No test | [idempotent-list-import](idempotent-list-import.md) |
 
 ### Open outages
 
@@ -78,7 +78,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | kept-source-doubles-live-bytes | `space` counts the kept source of an unsaved move twice. No test |
 | stalled-disk-collects-batches | The leader holds [all batches of the first captures](batch-backup-cannot-be-restored.md) in memory. No test |
 | node-long-pages-fail-reads, and other costs of [full pages](full-pages.md) | A graceful stop fails a page that takes over 1 s, and limit-one-scan-times-out now holds for every page. A read times out if its data expires in every round, or if its repair needs files at the source of a move. No test |
-| old-full-location-refuses-deletion, limit-one-scan-times-out, new-table-fails-backup, new-table-discards-spares, rack-stop-fails-idempotent-node-requests, slow-client-refused-repeatedly, wide-alter-refuses-other-drops | Refusals or waits that fixes have caused. They are kept because the old bugs were worse. A fix of the first [was undone](old-full-location-refuses-deletion.md) |
+| old-full-location-refuses-deletion, limit-one-scan-times-out, new-table-fails-backup, new-table-discards-spares, rack-stop-fails-idempotent-node-requests, slow-client-refused-repeatedly (only Java and Go) | Refusals or waits that fixes have caused. They are kept because the old bugs were worse. A fix of the first [was undone](old-full-location-refuses-deletion.md) |
 | overload-memory-still-exceeds | [Four causes are fixed](overload-memory-margin.md), but the shares are no hard limit. With a reserve of 64 MiB, five runs peaked at 425 to 455 of 512 MiB |
 | unreadable-object-stalls-jobs, restart-fails-node-requests | A restore still waits for an unreadable object. A Node.js client that sends without waiting can still lose a request (no test) |
 | restart-aborts-spark-sql | No test: it needs Spark for a minute or more |
@@ -103,7 +103,7 @@ None of these was run, or it was seen only once or twice.
 - `lower_future_horizons`, or a merge at an even factor, may erase a rollback marker. With `--accept-rollback` during a freeze, a node may serve before the rollback is recorded.
 - A restored table of 0.1.0 may bring K38 back for a column that is added again. Concurrent equal GRANTs once got `Unavailable`.
 - Each change of leader restarts a backup's verification.
-- While a view has a drop without its successor, `ALTER TYPE` and `repair` may skip that table, and drivers may get a false `DROPPED` event.
+- While a view has a drop without its successor, `ALTER TYPE` and `repair` may skip that table.
 - A table that is dropped in the milliseconds after a backup's last capture may lack its grants, or a column that batches have just written.
 - `system.peers` lists a joining node before it listens. On shared cores, gocql once logged a refused connection, which fails `test_fleet_application`; no request failed.
 - The smallest accepted replacement once ended 96.7% full. A replica that cannot save the commit of its move also refuses deletions.
@@ -203,7 +203,7 @@ None of these was run, or it was seen only once or twice.
 
 - `backup_age_seconds` knows only this cluster's last 100 jobs. As in 0.1.0, a restore takes the newest backup also if that has one keyspace.
 - A slow query appears only once it has ended.
-- The copy tool writes lists whole, and is tested only against Cassandra 5.0. CI covers etcd 3.6 only with scripted replies.
+- The copy tool is tested only against Cassandra 5.0. CI covers etcd 3.6 only with scripted replies.
 - gocql clients that send without waiting can lose a request when a node stops.
 - Grafana and the systemd units have never run. The package has etcd's licence, but not those of the Go modules in it.
 
