@@ -9,10 +9,12 @@ TEST_F(Server, SchemaChangesApplyEverywhereBeforeTheyAreAcknowledged) {
   SimulatedClient other(cluster, 1);
   run_statement("DROP TABLE k.t");
   run_statement("CREATE TABLE k.t (p int PRIMARY KEY, v blob) WITH tablets = {'initial_count': 2}");
-  run_statement("ALTER TABLE k.t WITH default_time_to_live = 1");
+  run_statement("ALTER TABLE k.t WITH default_time_to_live = 1000");
   EXPECT_THAT(other.run_query("INSERT INTO k.t (p, v) VALUES (1, 0x01)"), SucceedsWithSuffix(""));
+  // A second can end between the write and the read.
   EXPECT_THAT(client.run_query("SELECT ttl(v) FROM k.t WHERE p = 1"),
-              SucceedsWithSuffix(encode_long_string(serialize_integer(1))));
+              testing::AnyOf(SucceedsWithSuffix(encode_long_string(serialize_integer(1000))),
+                             SucceedsWithSuffix(encode_long_string(serialize_integer(999)))));
 }
 
 // A node without replicas misses schema changes, and learns of them only from the replicas that redirect its
