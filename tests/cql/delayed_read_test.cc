@@ -97,8 +97,11 @@ TEST_F(DelayedRead, EndsAlthoughRowsExpireDuringEveryAttempt) {
     simulation.set_link_delay(cluster.get_host(node_index), cluster.get_host(0), 1100ms);
   }
   simulation.run_for(20s);
-  EXPECT_THAT(client.run_query("SELECT max(c) FROM k.u WHERE p = 1 USING TIMEOUT 20s"),
-              SucceedsWithSuffix(serialize_integer(59)));
+  // The delays are random, so a single read can end within its first second.
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_THAT(client.run_query("SELECT max(c) FROM k.u WHERE p = 1 USING TIMEOUT 20s"),
+                SucceedsWithSuffix(serialize_integer(59)));
+  }
   EXPECT_GT(count_hits(0, "coordinator.read.repeated_after_expiry"), 0);
 }
 
