@@ -266,7 +266,8 @@ TEST(FirstCapture, ThatHasWaitedForAQuorumSetsAndReportsTheSnapshotTime) {
   const std::string message = cluster.expect_complete(backup).message;
   EXPECT_THAT(message, testing::ContainsRegex("deletions from up to 12[0-9] s after its start"));
   EXPECT_EQ(require(cluster.call_operator(ListBackupsRequest{test_location})).backups.at(0).message, message);
-  EXPECT_EQ(cluster.restore_rows("events").at({7, 0}), "later");
+  EXPECT_THAT(cluster.expect_complete(cluster.start_restore()).message, HasSubstr(message));
+  EXPECT_EQ(cluster.read_table("restored", "events").at({7, 0}), "later");
 }
 
 TEST(FirstCapture, IsRepeatedAfterAPowerLossOfAllNodesLateInTheFirstMinute) {

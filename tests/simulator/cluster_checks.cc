@@ -289,7 +289,9 @@ WallTime read_snapshot_time(RunState& state, BackupId id) {
         backup::JobStore jobs(shard.runtime, shard.catalog->get_store());
         co_return co_await jobs.find_job(id, {});
       }));
-  return job.value().snapshot_time.value() + max_clock_offset;
+  const bool is_reported_late = job.value().status.message.contains("after its start");
+  const WallTime max_time = is_reported_late ? WallTime::max() : job->status.start_time + 60s;
+  return std::min(job->snapshot_time.value(), max_time) + max_clock_offset;
 }
 
 }  // namespace

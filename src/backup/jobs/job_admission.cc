@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/ranges.h>
+
 #include "backup/objects/backup_lease.h"
 #include "backup/objects/backup_listing.h"
 #include "backup/objects/deletion_marker.h"
@@ -286,9 +288,13 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
   CO_RETURN_IF_ERROR(check_restored_tables(*topology, manifest));
   if (const std::size_t role_count = count_roles_with_missing_grants(topology->get_cluster(), manifest);
       role_count > 0 && !request.includes_roles) {
-    job.status.message = job.notes[NoteKind::summary] = fmt::format(
+    job.notes[NoteKind::summary] = fmt::format(
         "the grants of {} roles are in the backup, but are not restored without --roles", role_count);
   }
+  if (const std::string note = describe_late_snapshot(manifest); !note.empty()) {
+    job.notes[NoteKind::late_snapshot] = fmt::format("backup {} was captured late: {}", manifest.id, note);
+  }
+  job.status.message = fmt::to_string(fmt::join(job.notes | std::views::values, "; "));
   CO_RETURN_IF_ERROR(co_await check_restore_fits(context, manifest, job.selection.rows, stop));
   co_await clear_captures(manifest);
   const CheckLocationRequest probe{request.location, job.manifest_key};
