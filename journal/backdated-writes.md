@@ -30,4 +30,8 @@ had one in nanoseconds, they are compared as times.
 **Costs.** An ordinary write has one more lookup of its table, and two comparisons at each replica for the lifetime; it no longer looks for tombstones to copy ([retained deletions](null-value-raises-lifetime-bound.md), which the marks replace).
 A history is up to about 450 bytes of the manifest. An import pays one round trip for each tablet and record version, and one with a read for each write that is older than a lifetime bound or meets purgeable data.
 
+**Found in review.** A timestamp in seconds or milliseconds, or a version number, is older than any lifetime bound. So in a table with a default TTL every such write paid a round trip and a read, for good.
+The first such write ends the bound, after which nothing newly written is purged by it. A quorum's greatest timestamp then bounds all that
+the bound can have purged, and is cached like the other confirmation.
+
 **Tests.** `BackdatedWrite` in `tests/cql`, `PurgedDeletion` in `tests/backup`, and `PurgeHistoryTest`. The checker of the cluster simulator no longer excuses late writes.

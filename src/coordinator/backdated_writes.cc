@@ -26,6 +26,10 @@ struct BackdatedWriteChecker::Horizons {
   Timestamp restored_purge_time = no_timestamp;
   // The lifetime purge waits for no repair, so a single replica can have had the only copy of what it purged.
   bool needs_all_voters = false;
+  // The sum of the versions of the tablet's and the table's records, which rises with either.
+  topology::RecordVersion version = 0;
+  // The greatest write time that only a check with `lifetime_horizon` can confirm, if this one has none.
+  Timestamp max_unchecked_write_time = no_timestamp;
 };
 
 struct BackdatedWriteChecker::Answers {
@@ -53,7 +57,8 @@ std::optional<BackdatedWriteChecker::Horizons> BackdatedWriteChecker::find_horiz
   const ClusterClock& clock = context_.runtime.cluster_clock;
   const std::chrono::seconds gc_grace = table.schema.options.gc_grace;
   Horizons horizons{.purge_horizon = std::max(tablet.purge_horizon, tablet.next_purge_horizon),
-                    .restored_purge_time = table.restored_purge_time};
+                    .restored_purge_time = table.restored_purge_time,
+                    .version = tablet.version + table.version};
   if (delivery == Delivery::logged) {
     horizons.purge_horizon = std::max(horizons.purge_horizon, clock.get_lower_bound_seconds() - gc_grace);
   }
@@ -63,17 +68,21 @@ std::optional<BackdatedWriteChecker::Horizons> BackdatedWriteChecker::find_horiz
     if (write_time < horizon.timestamp) {
       horizons.lifetime_horizon = horizon;
       horizons.needs_all_voters = table.get_stored_floor() == Consistency::one;
+    } else {
+      horizons.max_unchecked_write_time = horizon.timestamp - 1;
     }
   }
-  if (horizons.lifetime_horizon || write_time <= horizons.restored_purge_time) {
+  // While the table has a bound, data that is written after a confirmation can be purged by that bound too.
+  if ((horizons.lifetime_horizon && table.lifetime_bound != unbounded_lifetime) ||
+      write_time <= horizons.restored_purge_time) {
     return horizons;
   }
-  if (write_time >= convert_to_timestamp(horizons.purge_horizon)) {
+  if (!horizons.lifetime_horizon && write_time >= convert_to_timestamp(horizons.purge_horizon)) {
     return std::nullopt;
   }
   const auto confirmed = confirmations_.find({tablet.table, tablet.range});
   const bool is_confirmed = delivery == Delivery::direct && confirmed != confirmations_.end() &&
-                            confirmed->second.version == tablet.version &&
+                            confirmed->second.version == horizons.version &&
                             confirmed->second.write_time < write_time;
   return is_confirmed ? std::nullopt : std::optional(horizons);
 }
@@ -111,7 +120,13 @@ Task<RequestResult<Quorum>> BackdatedWriteChecker::check_write(const TableSchema
       if (confirmations_.size() >= max_confirmation_count) {
         confirmations_.clear();
       }
-      confirmations_[{tablet.table, tablet.range}] = {tablet.version, answers.max_purgeable_write_time};
+      Confirmation& confirmation = confirmations_[{tablet.table, tablet.range}];
+      if (confirmation.version != horizons->version) {
+        confirmation = {.version = horizons->version};
+      }
+      confirmation.write_time =
+          std::min(confirmation.write_time,
+                   std::max(answers.max_purgeable_write_time, horizons->max_unchecked_write_time));
       co_return quorum;
     }
     bool is_retryable = answers.is_redirected || (answers.error && is_transient(answers.error->code));

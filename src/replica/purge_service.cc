@@ -51,6 +51,19 @@ std::optional<Timestamp> find_purge_conflict(const Partition& stored, const Part
   return history.get_max_write_time();
 }
 
+// Bounds the timestamps of the data in `replica` that `horizon` covers. Live values count too, because one
+// can have replaced a marker that another replica has purged.
+Timestamp get_max_covered_timestamp(const storage::TabletReplica& replica, const LifetimeHorizon& horizon) {
+  Timestamp timestamp = replica.get_max_purgeable_write_time(WallSeconds::max());
+  for (const storage::GroupHolder& group : replica.list_groups()) {
+    for (const storage::FilePin& file : group->files) {
+      timestamp = std::max(timestamp, file.get_info().max_timestamp);
+    }
+  }
+  const bool is_version_number = timestamp < replica.get_purgeable_write_times(WallSeconds::max()).min;
+  return is_version_number ? no_timestamp : std::min(timestamp, horizon.timestamp - 1);
+}
+
 }  // namespace
 
 PurgeService::PurgeService(ReplicaContext shard, Admission& admission)
@@ -117,6 +130,10 @@ Task<Result<CheckWriteResponse>> PurgeService::check_write(const CheckWriteReque
   }
   if (replica->get_descriptor().range.contains(request.range)) {
     response.max_purgeable_write_time = std::max(purgeable_write_time, history.get_max_write_time());
+    if (request.lifetime_horizon) {
+      const Timestamp covered_timestamp = get_max_covered_timestamp(*replica, *request.lifetime_horizon);
+      response.max_purgeable_write_time = std::max(response.max_purgeable_write_time, covered_timestamp);
+    }
   }
   co_return response;
 }

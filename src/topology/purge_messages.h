@@ -14,7 +14,7 @@ struct CheckWriteResponse {
   // Only with a lifetime horizon: a value that this replica has replaces one of the write, and may have
   // replaced such dead data too.
   bool is_overwritten = false;
-  // Bounds the write times of what the replica has purged in the tablet, or can purge behind `purge_horizon`.
+  // Bounds the write times of what the replica has purged in the tablet, or can purge behind the horizons.
   Timestamp max_purgeable_write_time = max_timestamp;
 };
 

@@ -223,6 +223,37 @@ TEST_F(BackdatedWrite, LateDataWithinTheTtlIsNotChecked) {
   EXPECT_EQ(count_hits(0, "coordinator.backdated_write.checked"), 0);
 }
 
+// The first such timestamp ends the lifetime bound, and all of them are older than the first bound.
+TEST_F(BackdatedWrite, SecondsMillisecondsAndVersionNumbersAreCheckedOnceInATableWithADefaultTtl) {
+  for (const Timestamp divisor : {Timestamp{1'000}, Timestamp{1'000'000}, Timestamp{1'000'000'000'000}}) {
+    create_table("default_time_to_live = 10");
+    run_statement(format_write(0, old_timestamp / divisor));
+    const std::size_t check_count = count_hits(0, "coordinator.backdated_write.checked");
+    for (int key = 1; key < 10; ++key) {
+      run_statement(format_write(key, (old_timestamp / divisor) + 10 - key));
+      EXPECT_TRUE(has_old_value(key));
+    }
+    EXPECT_EQ(count_hits(0, "coordinator.backdated_write.checked"), check_count) << divisor;
+    run_statement("DROP TABLE k.b");
+  }
+}
+
+// Node 1 has purged the marker, and node 0 still has it.
+TEST_F(BackdatedWrite, IsRefusedAfterTheLifetimeBoundHasEnded) {
+  create_table("default_time_to_live = 10");
+  cluster.crash_node(2);
+  run_statement("UPDATE k.b SET v = 'new' WHERE p = 1 AND c = 0");
+  simulation.run_for(20s);
+  ASSERT_EQ(compact_node(1), 0);
+  cluster.restart_node(2);
+  simulation.run_for(5s);
+  cluster.crash_node(1);
+  simulation.run_for(3s);
+  run_statement(format_write(2, old_timestamp / 1000));
+  ASSERT_EQ(cluster.get_shard(0).view.get_snapshot()->find_table(table)->lifetime_bound, unbounded_lifetime);
+  expect_old_write_is_refused();
+}
+
 // The replica that is down may be the only one that knows of a purge.
 TEST_F(BackdatedWrite, AnOverwrittenWriteOlderThanTheTtlNeedsEveryReplica) {
   create_table("default_time_to_live = 10");
