@@ -32,6 +32,6 @@ A history is up to about 450 bytes of the manifest. An import pays one round tri
 
 **Found in review.** A timestamp in seconds or milliseconds, or a version number, is older than any lifetime bound. So in a table with a default TTL every such write paid a round trip and a read, for good.
 The first such write ends the bound, after which nothing newly written is purged by it. A quorum's greatest timestamp then bounds all that
-the bound can have purged, and is cached like the other confirmation.
+the bound can have purged, and is cached like the other confirmation. Also, lowering the replication factor could drop every replica that had a mark, because a repair spread only rows. It now spreads the marks of a shrinking tablet.
 
 **Tests.** `BackdatedWrite` in `tests/cql`, `PurgedDeletion` in `tests/backup`, and `PurgeHistoryTest`. The checker of the cluster simulator no longer excuses late writes.

@@ -2,6 +2,7 @@
 
 #include "coordinator/replica_writes.h"
 #include "repair/mutation_join.h"
+#include "replica/purge_service.h"
 
 namespace tabletdb::repair {
 
@@ -18,6 +19,20 @@ std::uint64_t sum_token_bytes(std::span<const Bytes> mutations, Token token) {
     byte_count += ByteReader(mutation).read_little_endian<Token>() == token ? mutation.size() : 0;
   }
   return byte_count;
+}
+
+// Several replicas cover `range` if this shard is ahead in a split or behind in a merge.
+Task<Result<>> copy_purge_histories(rpc::RpcService& rpc, const replica::PullOptions& options,
+                                    const replica::PullDestination& destination, TabletRange range) {
+  for (Token token = range.get_first_token();; ++token) {
+    CO_ASSIGN_OR_RETURN(const replica::ReplicaPointer replica, co_await destination.find_replica(token));
+    token = replica->get_descriptor().range.get_last_token();
+    CO_RETURN_IF_ERROR(
+        co_await replica::copy_purge_history(rpc, options.source, options.target, replica, options.stop));
+    if (token >= range.get_last_token()) {
+      co_return {};
+    }
+  }
 }
 
 }  // namespace
@@ -74,6 +89,11 @@ Task<Result<replica::PullProgress>> pull_replica_page(const coordinator::Request
   // The ordinary write path checks the fence, and forwards to the destination of a move.
   CO_RETURN_IF_ERROR(co_await coordinator::write_to_replica(
       context, tablet, request.destination_slot, mutations, request.origin, call.deadline, call.stop));
+  // The replicas that remain must also know what only a dropped one has purged.
+  if (tablet.is_shrinking && request.origin == topology::WriteOrigin::repair &&
+      progress.has_finished(request.range)) {
+    CO_RETURN_IF_ERROR(co_await copy_purge_histories(context.rpc, options, destination, tablet.range));
+  }
   co_return progress;
 }
 

@@ -51,7 +51,9 @@ Task<Result<>> TabletSync::run(const coordinator::RequestContext& context,
     // Since an earlier comparison, the first voter may have received old data by a catch-up or read repair.
     const std::vector whole_range{make_dirty_range(range_)};
     for (const std::size_t slot : other_slots) {
-      for (const DirtyRange& range : slot == slots.back() ? differing->ranges : whole_range) {
+      // In a shrinking tablet a pull also copies the purge history, which can differ although no row does.
+      const bool needs_whole_range = slot != slots.back() || tablet.is_shrinking;
+      for (const DirtyRange& range : needs_whole_range ? whole_range : differing->ranges) {
         pulls_.push_back({slot, slots.front(), range});
       }
     }

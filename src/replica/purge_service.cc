@@ -164,13 +164,12 @@ std::optional<PurgeHistory> PurgeService::find_history(TableId table,
   }
 }
 
-Task<Result<>> copy_purge_history(const ReplicaContext& shard, ShardAddress address,
-                                  topology::ReplicaTarget source, ReplicaPointer replica,
-                                  std::stop_token stop) {
+Task<Result<>> copy_purge_history(rpc::RpcService& rpc, ShardAddress address, topology::ReplicaTarget source,
+                                  ReplicaPointer replica, std::stop_token stop) {
   topology::ReadPurgeHistoriesRequest request{replica->get_descriptor().table};
   request.queries.push_back({source, replica->get_descriptor().range});
   const rpc::CallOptions options{.timeout = history_copy_timeout, .stop = std::move(stop)};
-  CO_ASSIGN_OR_RETURN(const auto histories, co_await shard.rpc.call(address, request, options));
+  CO_ASSIGN_OR_RETURN(const auto histories, co_await rpc.call(address, request, options));
   if (histories.empty() || !histories.front()) {
     co_return make_error(ErrorCode::unavailable, "replica {} does not serve record version {}",
                          source.incarnation, source.version);

@@ -29,8 +29,7 @@ class PurgeService {
 };
 
 // Durably adds the history of the voter `source` on the shard at `address` to that of `replica`.
-Task<Result<>> copy_purge_history(const ReplicaContext& shard, ShardAddress address,
-                                  topology::ReplicaTarget source, ReplicaPointer replica,
-                                  std::stop_token stop);
+Task<Result<>> copy_purge_history(rpc::RpcService& rpc, ShardAddress address, topology::ReplicaTarget source,
+                                  ReplicaPointer replica, std::stop_token stop);
 
 }  // namespace tabletdb::replica

@@ -318,5 +318,29 @@ TEST_F(BackdatedWrite, IsRefusedAfterEveryReplicaWasRebuilt) {
   }
 }
 
+// Node 2 has no mark, and keeps the only replica of some tablets.
+TEST_F(BackdatedWrite, IsRefusedAfterTheReplicationFactorWasLowered) {
+  create_table("default_time_to_live = 10", 8);
+  cluster.crash_node(2);
+  for (int key = 0; key < 32; ++key) {
+    run_statement(fmt::format("UPDATE k.b SET v = 'new' WHERE p = {} AND c = 0", key));
+  }
+  simulation.run_for(20s);
+  ASSERT_EQ(compact_node(0) + compact_node(1), 0);
+  cluster.restart_node(2);
+  simulation.run_for(5s);
+  run_statement("ALTER KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+  simulation.run_for(60s);
+  std::set<std::size_t> node_indexes;
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(table)) {
+    ASSERT_EQ(tablet.replicas.size(), 1);
+    node_indexes.insert(cluster.get_node_index(tablet.replicas.front().node));
+  }
+  ASSERT_TRUE(node_indexes.contains(2));
+  for (int key = 0; key < 32; ++key) {
+    expect_refusal(format_write(key, old_timestamp));
+  }
+}
+
 }  // namespace
 }  // namespace tabletdb::cql

@@ -305,7 +305,7 @@ Task<Result<>> IncomingTransfer::pull_missing_rows(const topology::TabletRecord&
       has_rows = result.has_value();
     }
     if (has_rows) {
-      result = co_await copy_purge_history(shard_, address, options.target, replica, stop);
+      result = co_await copy_purge_history(shard_.rpc, address, options.target, replica, stop);
     }
     if (deadline == no_deadline || progress.position != start_position) {
       deadline = shard_.get_time() + failing_voter_timeout;
