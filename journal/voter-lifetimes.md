@@ -14,7 +14,11 @@ The earlier fixes looked for the lost *record*, which few nodes need have seen.
 A shard sends one request to each shard with which it shares tablets of the table, each time that it reads the bound: once a minute for a TTL above 9 hours. A tablet needs as many answers as a rebuild. If one has a lifetime above the bound,
 the shard raises the bound instead of purging, so the record is right again without an operator.
 
-**Cost.** Markers stay while a tablet has no quorum, or with `consistency_floor = 'ONE'` while any replica is down. Values are dropped all the same.
+**Cost.** Markers stay while a tablet has no quorum. Values are dropped all the same.
+
+**With `consistency_floor = 'ONE'`** the first version waited for every replica, so one dead node kept the keys of all expired rows on the others. It now asks those that respond. If etcd is restored to before a raise, and only a node that is down
+has the long-lived value, that value can return after its overwrite has expired. The running nodes cannot tell this from a run without the value, which requires the purge. Nor can the node that returns: its peers have the same marks whether the
+value's key or a neighbouring one was overwritten, and the acknowledged value must vanish in one case and stay in the other.
 
 **No fix exists** if the long-lived write timed out, and only nodes that are down have it or know of its raise. In one run it was sent, and in another it was not. etcd and every running node have the same state in both. The first run forbids the purge,
 and the second requires it, since expiry must go on while a node is down. In the first, the unacknowledged value can appear once its overwrite has expired.

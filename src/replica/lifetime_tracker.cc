@@ -36,15 +36,20 @@ class VoterLifetimes {
     const TabletRange range = replica.get_descriptor().range;
     for (const topology::TabletPointer& tablet :
          shard_.get_topology().list_tablets(table_.schema.id, range)) {
-      const std::size_t required_count = table_.get_stored_floor() == Consistency::one
-                                             ? tablet->get_counted_slot_count()
-                                             : tablet->get_required_source_count();
+      const auto is_responsive_voter = [&](const topology::ReplicaLocation& voter) {
+        return voter.is_voter() && shard_.rpc.is_responsive(voter.node);
+      };
+      std::size_t required_count = tablet->get_required_source_count();
+      // Any voter can have the only copy of a write, but one that is down must not stop expiry.
+      if (table_.get_stored_floor() == Consistency::one) {
+        required_count = std::max<std::size_t>(required_count,
+                                               std::ranges::count_if(tablet->replicas, is_responsive_voter));
+      }
       if (!missing_counts_.try_emplace(tablet->range, required_count).second) {
         continue;
       }
       for (const topology::ReplicaLocation& voter : tablet->replicas) {
-        if (const auto address = shard_.get_address(voter);
-            address && voter.is_voter() && shard_.rpc.is_responsive(voter.node)) {
+        if (const auto address = shard_.get_address(voter); address && is_responsive_voter(voter)) {
           Call& call = calls_[{voter.node, voter.shard}];
           call.address = *address;
           call.request.table = tablet->table;

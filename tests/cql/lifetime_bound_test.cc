@@ -52,6 +52,14 @@ TEST_F(LifetimeBound, ExpiredRowsLeaveNothingWhileANodeIsDown) {
   EXPECT_EQ(count_hits(0, "topology.lifetime_bound_raised"), 0);
 }
 
+TEST_F(LifetimeBound, ExpiredRowsLeaveNothingWhileANodeIsDownWithAFloorOfOne) {
+  run_statement("ALTER TABLE k.e WITH consistency_floor = 'ONE'");
+  cluster.crash_node(2);
+  run_statement("INSERT INTO k.e (p, v) VALUES (1, 'value')");
+  simulation.run_for(14s);
+  EXPECT_EQ(count_files_after_compaction(0), 0);
+}
+
 TEST_F(LifetimeBound, ADeletedCellStaysDeletedAfterALaterValueHasExpired) {
   const std::string late_write = fmt::format("UPDATE k.e USING TIMESTAMP {} SET v = 'old' WHERE p = 1",
                                              cluster.get_shard(0).coordinator->generate_timestamp());
