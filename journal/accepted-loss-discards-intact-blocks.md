@@ -16,9 +16,12 @@ but runs the decoder on unverified bytes, whose row count can allocate gigabytes
 **What is still lost.** With a damaged index *and* a damaged block before it, the search ends at that block: the next start is unknown, and trying every pair of start and end is quadratic. One bad sector cannot cause that,
 except where a block meets its leaf, and then no block of that leaf follows. The damaged file is deleted, and not set aside.
 
-**Format version 1 has no fix.** Take two runs with a file F whose bytes in one sector are destroyed. In run A, block B of F is its own. In run B, F had other values there, and a misdirected write has put B, a block of another file
+**Format version 1 has no fix if a data block is destroyed.** Take two runs with a file F whose bytes in one sector are destroyed. In run A, block B of F is its own. In run B, F had other values there, and a misdirected write has put B, a block of another file
 with the same offset, size and keys, in their place. The disks are equal but for the whole-file checksum in the manifest, and that matches neither: the destroyed bytes are unknown, and some value of them gives any 64-bit checksum. Run A
 requires keeping B, and run B forbids it. A wrong value is worse than a loss that the operator has accepted, so the file is discarded. Such files exist only until their rewrite after the upgrade.
+
+An independent review found no way around that argument: the index and the file's timestamps are equal in both runs, and a backup or another replica is not always there. But it needs unknown bytes. The footer and the index follow from the blocks, so
+if only they are damaged, they could be computed again, and the whole-file checksum would prove every block. That needs the index writer of version 1, and was not built.
 
 **Cost.** The damaged file is read twice, a block at a time, while its replica serves no reads.
 

@@ -20,7 +20,10 @@ the shard raises the bound instead of purging, so the record is right again with
 has the long-lived value, that value can return after its overwrite has expired. The running nodes cannot tell this from a run without the value, which requires the purge. Nor can the node that returns: its peers have the same marks whether the
 value's key or a neighbouring one was overwritten, and the acknowledged value must vanish in one case and stay in the other.
 
-**No fix exists** if the long-lived write timed out, and only nodes that are down have it or know of its raise. In one run it was sent, and in another it was not. etcd and every running node have the same state in both. The first run forbids the purge,
+**No purge rule helps** if the long-lived write timed out, and only nodes that are down have it or know of its raise. In one run it was sent, and in another it was not. etcd and every running node have the same state in both. The first run forbids the purge,
 and the second requires it, since expiry must go on while a node is down. In the first, the unacknowledged value can appear once its overwrite has expired.
+
+An independent review refuted the conclusion that no fix exists. The first run forbids only that the value becomes visible, and the node that returns can tell the runs apart. If each mark also stored the bound under which it was made, a value at or below a
+peer's mark with a lifetime above that bound would be known never to have reached a quorum. It was then neither acknowledged nor read, and the node could discard it before it serves. That needs a comparison at each start and a filtered rewrite, and was not built.
 
 **Tests.** `ForkedSchema.*PurgeNothing*` and `ReplicaThatMissedTheOverwrittenValuePurgesNothing`.
