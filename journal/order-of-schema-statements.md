@@ -78,6 +78,16 @@ response that reaches the driver after a challenge that was sent later. The wait
 A restore has no client, so a removal's timestamp is compared with the cluster time; a client with a fast clock passes that check unless it has repeated the statement.
 A creation that finds its object is not recorded, so Python's speculative copy of it can create an empty object again after a drop.
 
+## Independent review
+
+| Attempt | Outcome |
+|---|---|
+| A `TRUNCATE` that succeeds without truncating | **Found.** The check for an empty table read a quorum, so a failed write on the third replica stayed, and appeared later. It now reads all replicas. If one does not respond, a quorum still decides: a challenge instead would put acknowledged rows at risk to remove an unacknowledged one |
+| Dead rows, static cells and a split during that check | The read returns tombstones, and continues across tablet boundaries |
+| A change that `replaces` or `merge_change` removes, with several clocks at one address | Each statement that is ordered after the remaining change was also ordered after the removed one |
+| A commit whose outcome is unknown, and whose second attempt finds its own change | The receipt reports it as committed |
+| A delayed statement on a table, after its keyspace was dropped and created again | The table's own creation is recorded, and conflicts |
+
 ## Result
 
 gocql ran a `TRUNCATE` with two speculative executions, 1 to 25 ms apart, on three nodes, and then inserted a row. Each figure is from one run.

@@ -190,6 +190,38 @@ TEST_P(DriverCopy, TruncateRemovesADeletionOfAnOtherwiseEmptyTable) {
   expect_row();
 }
 
+TEST_P(DriverCopy, TruncateRemovesAFailedWriteThatOneReplicaHas) {
+  run_statement("CREATE TABLE k.rows (key bigint, position bigint, value blob, PRIMARY KEY (key, position))");
+  server::Shard& shard = cluster.get_shard(0);
+  for (const std::size_t slot : {0, 1, 2}) {
+    run_statement("TRUNCATE k.rows");
+    const TableSchema schema = shard.view.get_snapshot()->find_table("k", "rows")->schema;
+    const Partition partition = test::make_row_write(schema, 1, 1, "value", 1);
+    const topology::TabletPointer tablet =
+        shard.view.get_snapshot()->find_tablet(schema.id, partition.key.token);
+    topology::WriteRequest request{
+        .table = schema.id, .token = partition.key.token, .partition = encode(partition)};
+    test::require(cluster.run_on_shard(shard, [&](server::Shard&) {
+      return shard.coordinator->get_context().call_replica(*tablet, slot, request,
+                                                           shard.runtime.executor.get_deadline(5s));
+    }));
+    run_request(start_request(1, "TRUNCATE k.rows"));
+    const Bytes consistency_all("\x00\x05\x00", 3);
+    client.send_frames(Opcode::query, encode_long_string("SELECT count(*) FROM k.rows") + consistency_all);
+    EXPECT_THAT(client.receive_response(), SucceedsWithSuffix(serialize_integer<std::int64_t>(0))) << slot;
+  }
+}
+
+TEST_P(DriverCopy, CopyDoesNotTruncateAnEmptyTableWhileAReplicaIsPaused) {
+  run_statement(insert);
+  const Execution first = start_request(0, "TRUNCATE k.t");
+  run_request(first);
+  cluster.get_process(2).set_paused(true);
+  EXPECT_THAT(deliver_and_receive(start_copy(first, pool[1])), SucceedsWithSuffix(""));
+  EXPECT_EQ(count_hits(1, "topology.tablets_written"), 0);
+  cluster.get_process(2).set_paused(false);
+}
+
 TEST_P(DriverCopy, CopyIsNotChallengedBeforeTheFirstExecutionHasResponded) {
   SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
   points.hold("cql.schema_change_published");

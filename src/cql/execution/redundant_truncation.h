@@ -11,7 +11,8 @@ namespace tabletdb::cql {
 [[nodiscard]] bool has_shared_truncation(const topology::Topology& topology,
                                          const topology::TableRecord& table);
 
-// True if no acknowledged write or deletion was in `table` at the time of the call. False after any error.
+// True if `table` had no acknowledged write or deletion at the time of the call, nor a failed one in a tablet
+// whose replicas all respond. False after any error.
 Task<bool> is_table_empty(const ShardServices& services, topology::TablePointer table);
 
 }  // namespace tabletdb::cql
