@@ -83,6 +83,7 @@ A creation that finds its object is not recorded, so Python's speculative copy o
 | Attempt | Outcome |
 |---|---|
 | A `TRUNCATE` that succeeds without truncating | **Found.** The check for an empty table read a quorum, so a failed write on the third replica stayed, and appeared later. It now reads all replicas. If one does not respond, a quorum still decides: a challenge instead would put acknowledged rows at risk to remove an unacknowledged one |
+| An execution that finds the table empty and stalls, while another is challenged | **Found.** A removal was registered only after it had taken effect, so the challenge did not wait for it, and the answer passed its record as one without effect. It is now registered from its start. The wait still omits a statement that is itself waiting, which belongs to the second case above |
 | Dead rows, static cells and a split during that check | The read returns tombstones, and continues across tablet boundaries |
 | A change that `replaces` or `merge_change` removes, with several clocks at one address | Each statement that is ordered after the remaining change was also ordered after the removed one |
 | A commit whose outcome is unknown, and whose second attempt finds its own change | The receipt reports it as committed |

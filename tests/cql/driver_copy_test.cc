@@ -238,6 +238,30 @@ TEST_P(DriverCopy, CopyIsNotChallengedBeforeTheFirstExecutionHasResponded) {
   expect_row();
 }
 
+// Another client writes between the two executions. The driver answers a challenge that precedes the
+// response.
+TEST_P(DriverCopy, CopyWaitsForAnExecutionThatHasFoundTheTableEmpty) {
+  run_statement("TRUNCATE k.t");
+  SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
+  points.hold("cql.table_found_empty");
+  const Execution first = start_request(0, "TRUNCATE k.t");
+  deliver(first);
+  ASSERT_TRUE(simulation.run_until([&] { return points.get_held_count("cql.table_found_empty") > 0; }));
+  run_statement(insert);
+  deliver(start_copy(first, pool[1]));
+  simulation.run_for(500ms);
+  const bool is_answered = count_hits(1, "cql.statement_challenged") > 0;
+  const Execution answer = start_copy(first, pool[1]);
+  points.release("cql.table_found_empty");
+  EXPECT_TRUE(pool[0].receive_without_retry());
+  EXPECT_THAT(pool[1].receive_without_retry(), IsNotRun());
+  run_statement(insert);
+  if (is_answered) {
+    EXPECT_THAT(deliver_and_receive(answer), IsNotRun());
+  }
+  expect_row();
+}
+
 // The second is no answer to the challenge of the first. Without timestamps, it equals one.
 TEST_P(DriverCopy, SecondDelayedRequestAtOneNodeKeepsLaterRows) {
   std::vector<Execution> copies;

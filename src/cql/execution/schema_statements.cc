@@ -71,6 +71,9 @@ class SchemaStatement final : public Statement {
     };
     const CommitScope scope = build_commit_scope();
     CommitGuard guard(context, scope, reset_permissions);
+    SchemaSynchronizer& synchronizer = context.services.schema_synchronizer;
+    std::shared_ptr<void> registration =
+        scope.is_removal ? synchronizer.register_removal(scope.objects.back()) : nullptr;
     topology::Catalog& catalog = context.services.catalog;
     if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
       co_return std::unexpected(map_error({ErrorCode::unavailable, refreshed.error().message}));
@@ -88,14 +91,11 @@ class SchemaStatement final : public Statement {
       result = co_await action_(guard.get_services());
     }
     if (guard.is_rejected()) {
-      if (!co_await is_redundant(context.services, guard, scope, *previous)) {
+      if (!co_await is_redundant(context.services, guard, scope, *previous, registration)) {
         co_return std::unexpected(guard.reject_statement());
       }
       result = {};
     }
-    SchemaSynchronizer& synchronizer = context.services.schema_synchronizer;
-    const auto registration =
-        scope.is_removal ? synchronizer.register_removal(scope.objects.back()) : nullptr;
     // Drivers resend after Unavailable, which must mean that no transaction of the statement has committed.
     if (!result && result.error().code == ErrorCode::unavailable && has_schema_changed()) {
       result.error().code = ErrorCode::timeout;
@@ -155,7 +155,7 @@ class SchemaStatement final : public Statement {
 
   // For a statement that `guard` has rejected. `initial` is the view after the statement's first refresh.
   Task<bool> is_redundant(const ShardServices& services, const CommitGuard& guard, const CommitScope& scope,
-                          const topology::Topology& initial) const {
+                          const topology::Topology& initial, std::shared_ptr<void>& registration) const {
     const topology::TablePointer table =
         removal_ == Removal::rows ? initial.find_table(change_.keyspace, *change_.table) : nullptr;
     if (table && has_shared_truncation(initial, *table)) {
@@ -163,12 +163,15 @@ class SchemaStatement final : public Statement {
     }
     if (table) {
       if (co_await is_table_empty(services, table)) {
+        co_await services.runtime.sync_points.reach("cql.table_found_empty", {});
         co_return true;
       }
     }
     // A client answers the challenge of one execution unless it already has the response to another.
     if (scope.is_removal && guard.needs_challenge()) {
+      registration.reset();  // Statements that wait here must not wait for each other.
       co_await services.schema_synchronizer.await_removals(scope.objects.back());
+      registration = services.schema_synchronizer.register_removal(scope.objects.back());
     }
     if (!table) {
       co_return false;

@@ -43,7 +43,7 @@ class SchemaSynchronizer {
     return is_superuser ? superuser_role_lock_ : role_lock_;
   }
 
-  // A removal of `object` that has taken effect holds the result until its response is sent.
+  // A removal of `object` holds the result from its start to its response, except in await_removals().
   [[nodiscard]] std::shared_ptr<void> register_removal(std::string object);
   // Waits, for a bounded time, until those that are registered on any responsive shard now have ended.
   Task<> await_removals(std::string object);
