@@ -68,8 +68,8 @@ The network delivers the first frame after that row, and the second after N's ch
 An answer has no bytes that the server chose, so all nodes receive the same frames at the same times; other requests on that connection can make the stream ids equal too. Run 1 must keep the row, and run 2 is plain use, which must delete it.
 More challenges do not help: k + 1 abandoned copies answer k, and drivers answer only one.
 
-With timestamps the two runs differ, if one address has one clock: an answer's timestamp must be after the challenge. The cost is the mirror image. A Java or Go client that is behind another clock
-*of the same address* equals run 1, and is refused until its clock has passed the other's timestamp, or it reconnects.
+With timestamps the two runs differ, if one address has one clock: an answer's timestamp must be after the challenge. The [review](#independent-review) found where that is only half enforced. The cost is the mirror image. A Java or Go client that is behind another clock
+*of the same address* equals run 1, and is refused for twice the difference of the clocks, or until it reconnects.
 
 **A challenge that overtakes an acknowledgement (not impossible).** It needs speculative executions of Java, Go or Rust, a write of a second client between the commit of one execution and the arrival of the other, and a
 response that reaches the driver after a challenge that was sent later. The wait for that response also ends after 1.5 s. Only the lost option above would close it.
@@ -84,6 +84,7 @@ A creation that finds its object is not recorded, so Python's speculative copy o
 |---|---|
 | A `TRUNCATE` that succeeds without truncating | **Found.** The check for an empty table read a quorum, so a failed write on the third replica stayed, and appeared later. It now reads all replicas. If one does not respond, a quorum still decides: a challenge instead would put acknowledged rows at risk to remove an unacknowledged one |
 | An execution that finds the table empty and stalls, while another is challenged | **Found.** A removal was registered only after it had taken effect, so the challenge did not wait for it, and the answer passed its record as one without effect. It is now registered from its start. The wait still omits a statement that is itself waiting, which belongs to the second case above |
+| Two speculative copies with higher timestamps than every recorded change, from two clients of one address | **Found.** The second counted as the answer to the first one's challenge, at any delay. An answer's timestamp must now exceed the change's by half of that change's age. The full age would close it, but a slower clock behind the same NAT sends the same bytes, and would be refused for an hour. What remains needs a network delay below the speculation delay |
 | Dead rows, static cells and a split during that check | The read returns tombstones, and continues across tablet boundaries |
 | A change that `replaces` or `merge_change` removes, with several clocks at one address | Each statement that is ordered after the remaining change was also ordered after the removed one |
 | A commit whose outcome is unknown, and whose second attempt finds its own change | The receipt reports it as committed |

@@ -280,6 +280,39 @@ TEST_P(DriverCopy, SecondDelayedRequestAtOneNodeKeepsLaterRows) {
   expect_row();
 }
 
+// Both copies have higher timestamps than every recorded change.
+TEST_P(DriverCopy, CopiesOfTwoClientsAtOneNodeKeepLaterRows) {
+  run_statement(insert);
+  const Execution first = start_request(0, "TRUNCATE k.t");
+  simulation.run_for(1ms);
+  const Execution second = start_request(2, "TRUNCATE k.t");
+  simulation.run_for(1ms);
+  const Execution first_copy = start_copy(first, pool[1]);
+  simulation.run_for(1ms);
+  const Execution second_copy = start_copy(second, pool[4]);
+  run_request(first);
+  run_request(second);
+  run_statement(insert);
+  simulation.run_for(100ms);
+  deliver(first_copy);
+  simulation.run_for(GetParam().timestamps == DriverTimestamps::none ? 0ms : 300ms);
+  EXPECT_THAT(deliver_and_receive(second_copy), IsNotRun());
+  EXPECT_THAT(first_copy.connection.receive_without_retry(), IsNotRun());
+  expect_row();
+}
+
+TEST_P(DriverCopy, SlowerClockOfTheSameAddressAnswersAfterTwiceItsLag) {
+  run_request(start_request(0, "TRUNCATE k.t"));
+  run_statement(insert);
+  simulation.run_for(2100ms);
+  const auto start_slow_request = [&] { return Execution{pool[1], "TRUNCATE k.t", get_time() - 1s}; };
+  const Execution execution = start_slow_request();
+  if (is_challenge(deliver_and_receive(execution))) {
+    EXPECT_THAT(deliver_and_receive(start_slow_request()), SucceedsWithSuffix(""));
+  }
+  expect_no_row();
+}
+
 INSTANTIATE_TEST_SUITE_P(Drivers, DriverCopy, testing::ValuesIn(driver_models),
                          [](const auto& parameter) { return parameter.param.label; });
 

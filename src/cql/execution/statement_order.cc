@@ -123,7 +123,7 @@ void StatementOrder::add_to_record(topology::StatementRecord& record, bool has_e
   }
 }
 
-// If the statement's timestamp shows it to be earlier than a change, more delayed requests can follow it. An
+// If the statement is earlier than a change, or can be a copy of it, more delayed requests can follow it. An
 // answer is sent after the challenge, which is a time that the timestamp of that change relates to its clock.
 Challenge StatementOrder::build_challenge(Bytes key, const OrderCheck& check, WallTime now) const {
   Challenge challenge{.key = std::move(key),
@@ -132,11 +132,15 @@ Challenge StatementOrder::build_challenge(Bytes key, const OrderCheck& check, Wa
                       .min_send_time = now};
   for (const StatementChange& other : check.conflicting_changes) {
     challenge.earlier_requests.push_back(other.request);
+    const bool is_earlier = other.client_timestamp >= change_.client_timestamp;
     if (!was_sent_after(other) && has_same_clock(other) &&
-        other.client_timestamp >= change_.client_timestamp) {
+        (is_earlier || may_be_unrecognized_copy_of(other))) {
       const Timestamp age = (now - std::min(now, other.max_send_time)).count();
-      challenge.min_answer_timestamp =
-          std::max(challenge.min_answer_timestamp, clamp_client_timestamp(*other.client_timestamp) + age);
+      // Every repeated removal is a possible copy. With the full age, a slower clock at the same address
+      // could not answer until the record expires.
+      const Timestamp min_elapsed = is_earlier ? age : age / 2;
+      challenge.min_answer_timestamp = std::max(
+          challenge.min_answer_timestamp, clamp_client_timestamp(*other.client_timestamp) + min_elapsed);
     }
   }
   return challenge;
