@@ -89,6 +89,9 @@ A creation that finds its object is not recorded, so Python's speculative copy o
 | A change that `replaces` or `merge_change` removes, with several clocks at one address | Each statement that is ordered after the remaining change was also ordered after the removed one |
 | A commit whose outcome is unknown, and whose second attempt finds its own change | The receipt reports it as committed |
 | A delayed statement on a table, after its keyspace was dropped and created again | The table's own creation is recorded, and conflicts |
+| A driver that sends no name | **Found.** gocql before June 2023 got the read timeout, which it does not retry, for each repeated `TRUNCATE`. It is now recognized by `OPTIONS` and `CQL_VERSION` 3.0.0. Other unknown drivers without a retry policy still get that error |
+| A client that repeats a timestamp, as a test with a frozen clock does | **Open.** It is refused as a copy until the record expires, also on a new connection, where a late retry of the Python driver can arrive too |
+| A proxy that shares a connection between clients | Proofs 1 and 2 then say nothing about a delay before the proxy. Its address is that of all clients |
 
 ## Result
 

@@ -13,6 +13,7 @@ struct DriverModel {
   std::string_view name;
   DriverTimestamps timestamps;
   CqlErrorCode challenge_code = CqlErrorCode::read_timeout;
+  bool requests_options = false;
 };
 
 constexpr std::array driver_models{
@@ -21,6 +22,7 @@ constexpr std::array driver_models{
     DriverModel{"Java", "Apache Cassandra Java Driver", DriverTimestamps::per_execution},
     DriverModel{"Go", "github.com/apache/cassandra-gocql-driver", DriverTimestamps::per_execution,
                 CqlErrorCode::unprepared},
+    DriverModel{"UnnamedGo", "", DriverTimestamps::per_execution, CqlErrorCode::unprepared, true},
     DriverModel{"Rust", "ScyllaDB Rust Driver", DriverTimestamps::none},
     DriverModel{"UnknownWithTimestamps", "", DriverTimestamps::per_execution},
     DriverModel{"UnknownWithoutTimestamps", "", DriverTimestamps::none}};
@@ -35,7 +37,8 @@ class DriverCopy : public StatementOrderTest, public testing::WithParamInterface
 
   DriverCopy() {
     for (std::size_t index = 0; index < 6; ++index) {
-      pool.emplace_back(cluster, index % 3, encode_driver_startup(GetParam().name));
+      pool.emplace_back(cluster, index % 3, encode_driver_startup(GetParam().name),
+                        GetParam().requests_options);
     }
   }
 

@@ -18,13 +18,17 @@ inline bool is_challenge(const CqlResult<Bytes>& response) {
 class SimulatedClient {
  public:
   SimulatedClient(test::SimulatedCluster& cluster, std::size_t node_index,
-                  const Bytes& startup_body = encode_startup_body())
+                  const Bytes& startup_body = encode_startup_body(), bool requests_options = false)
       : simulation_(cluster.get_simulation()),
         runtime_(simulation_.start_process("10.99.0.1").get_runtime()),
         endpoint_{test::SimulatedCluster::get_host(node_index), server::NodeOptions().cql_port},
         socket_(test::require(simulation_.run(
             runtime_.executor, [&] { return runtime_.transport.connect(endpoint_, no_deadline, {}); }))),
         writes_(runtime_.executor) {
+    if (requests_options) {
+      send_frames(Opcode::options, {});
+      EXPECT_TRUE(receive_response());
+    }
     send_frames(Opcode::startup, startup_body);
     EXPECT_TRUE(receive_response());
   }

@@ -171,6 +171,7 @@ Task<CqlResult<Response>> RequestHandler::dispatch_request(Request& request, std
 Task<CqlResult<Response>> RequestHandler::answer_immediately(const Request& request,
                                                              std::string_view keyspace) {
   if (std::holds_alternative<OptionsRequest>(request)) {
+    has_requested_options_ = true;
     co_return shard_.supported;
   }
   if (const auto* startup = std::get_if<StartupRequest>(&request)) {
@@ -218,11 +219,15 @@ CqlResult<Response> RequestHandler::start_session(const StartupRequest& request)
                           compression_algorithm);
   }
   driver_kind_ = identify_driver(get_option("DRIVER_NAME"));
+  // gocql has sent its name only since June 2023. Other drivers send no OPTIONS, or choose the offered
+  // version.
+  const bool is_unnamed_gocql =
+      get_option("DRIVER_NAME").empty() && has_requested_options_ && version == "3.0.0";
   Runtime& runtime = shard_.services.runtime;
   session_ = {.connection_id = runtime.random() | 1,
               .host = client_.host,
               .copy_behavior = identify_copy_behavior(get_option("DRIVER_NAME")),
-              .repeats_only_unprepared = driver_kind_ == DriverKind::gocql,
+              .repeats_only_unprepared = driver_kind_ == DriverKind::gocql || is_unnamed_gocql,
               .min_send_time = runtime.cluster_clock.get_lower_bound()};
   is_tablet_aware_ = request.options.contains(tablet_routing_option);
   const auto join_options = [&](std::string_view name_key, std::string_view version_key) {

@@ -97,6 +97,7 @@ class RequestHandler {
   State state_ = State::initial;
   std::unique_ptr<Principal> principal_;
   DriverKind driver_kind_ = DriverKind::other;
+  bool has_requested_options_ = false;
   bool is_tablet_aware_ = false;
   std::string keyspace_;
   EventTypeSet event_types_;
