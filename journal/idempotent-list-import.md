@@ -28,9 +28,12 @@ Waiting lists stay in a queue while the scan goes on, also across ranges, so a w
 ## The row marker
 
 `INSERT INTO t (k, v)` and `UPDATE t SET v` with one timestamp and TTL leave sources that answer every CQL read alike: `WRITETIME` and `TTL` refuse key columns. After `DELETE v` the first has a row and the second has none.
-So no tool that only reads can copy both. It used to assume `INSERT`. It now stops at the first row with values, names it, and asks for `--written-by`. A table that has both kinds needs that choice too.
+So no tool that only reads can copy both. It assumes `INSERT`, which never loses a row, unless `--written-by update` is given.
 
-**Cost.** Commands of the last release need the new option. A list takes one statement for each element, in one batch.
+The option was mandatory at first. That broke the last release's documented command, and made no table with both kinds of rows correct, so the review gave it a default.
+The review found no bad input that `list_position` accepts: null, empty, unset and long keys, other types and other argument counts get `Invalid`, and no reader of a list assumes the length of a cell's path.
+
+**Cost.** A list takes one statement for each element, in one batch.
 
 **Not covered.** Prepends and edits of single elements during the copy, as before. A late write of an earlier run can still double elements if a list's timestamps do not ascend and its newest leading element has expired between the runs.
 

@@ -398,22 +398,13 @@ class TableCopier:
                     cells.append(create_whole_cell(column, value, liveness))
         return cells, lists
 
-    def has_row_marker(self, key: list[bytes]) -> bool:
-        """For a row with values. CQL does not reveal the marker, which keeps a row without values alive."""
-        if self.arguments.written_by is None:
-            raise ValueError(
-                f"{format_key(key)} of {self.name} stays after the deletion of its last value only if INSERT "
-                "wrote it, which CQL does not reveal; give --written-by insert or --written-by update"
-            )
-        return bool(self.arguments.written_by == "insert")
-
     def build_writes(self, row: tuple[Any, ...], is_static: bool) -> Iterator[Write | ListCopy]:
         names = self.partition_key if is_static else self.primary_key
         key = list(row[: len(names)])
         if None in key:  # A partition with only static columns.
             return
         cells, lists = self.split_columns(row[len(self.primary_key) :], is_static)
-        if not is_static and (not (cells or lists) or self.has_row_marker(key)):
+        if not is_static and (not (cells or lists) or self.arguments.written_by == "insert"):
             # The row itself lives as long as its longest-lived cell.
             entries = [cell.liveness for cell in cells]
             entries += [Liveness(item.timestamp, item.ttl) for copy in lists for item in copy.source]
@@ -597,7 +588,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--written-by",
         choices=("insert", "update"),
-        help="how the rows were created; only a row of INSERT stays after the deletion of its last value",
+        default="insert",
+        help="how the rows were created (default: insert); only a row of INSERT outlives its last value",
     )
     parser.add_argument(
         "--write-delay",

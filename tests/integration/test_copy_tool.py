@@ -245,8 +245,6 @@ def test_earlier_copy_is_not_taken_for_appends_of_its_values_in_another_order(mi
 def test_row_outlives_its_last_value_only_if_insert_wrote_it(migration, written_by, expected_count):
     if written_by == "insert":
         migration.source.execute("INSERT INTO fleet.trucks (id) VALUES (1)")
-    with pytest.raises(ValueError, match=r"00000001.*--written-by"):
-        migration.copy_table(written_by=None)
     migration.copy_table(written_by=written_by)
     migration.execute_on_both("DELETE stops FROM fleet.trucks WHERE id = 1")
     for session in (migration.source, migration.target):
@@ -260,18 +258,7 @@ def test_command_finishes_the_lists_of_every_range(migration, tmp_path):
     migration.execute_on_both(APPEND, (2000, 3))
     command = [sys.executable, copy_from_cassandra.__file__, "fleet.trucks", "--state", tmp_path / "state"]
     command += ["--source", migration.hosts[0], "--target", migration.hosts[1], "--whole-collections"]
-    command += [
-        "--jobs",
-        "2",
-        "--ranges",
-        "8",
-        "--row-ttl",
-        "0",
-        "--written-by",
-        "insert",
-        "--write-delay",
-        "0.5",
-    ]
+    command += ["--jobs", "2", "--ranges", "8", "--row-ttl", "0", "--write-delay", "0.5"]
     assert subprocess.check_output(command, text=True) == "Copied 49 rows.\n"
     assert [row.stops for row in migration.target.execute("SELECT stops FROM fleet.trucks")] == [
         [1, 2, 3]
