@@ -45,7 +45,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 
 | Id | What remains | Next step |
 |---|---|---|
-| N59, speculative-truncate-runs-twice | A challenge that overtakes an acknowledgement beside a second writer. Two abandoned copies without timestamps have no fix | [order-of-schema-statements](order-of-schema-statements.md) |
+| N59, speculative-truncate-runs-twice | A challenge that overtakes an acknowledgement beside a second writer; copies of two clients with a short delay; a repeated timestamp is refused. Two abandoned copies without timestamps have no fix | [order-of-schema-statements](order-of-schema-statements.md) |
 | K18 | A rollback while every witness is down, which has no fix, and the writes of the last half second | [rollback-without-witness](rollback-without-witness.md) |
 | N7, running-removed-node-misses-restore | etcd is restored from an image of its directory, or while the removed node runs; or a majority missed the removal (no test) | A check after each outage of etcd [was tried and failed](snapshot-restore-detection.md); see also [recovery-without-any-witness](recovery-without-any-witness.md) |
 | Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. A running node commits changes while its fetches of the peers' records time out. No test | Hold changes during the comparison |

@@ -26,6 +26,11 @@ for every such write of a Python client, and the 47 equal frames would fail with
 | A client id in the prepared id | It covers no simple statement |
 | Refuse an append whose timestamp precedes a node's failure | A connection can be lost without one, and the retry can arrive before the failure is known |
 
+## Independent review
+
+The two runs hold: no byte or time at any node differs. They exclude only a *successful* response that is right in both. "At most once, or an error" remains possible, as the last section says,
+so this is a decision about cost and not an impossibility. The review looked for a client identity in `STARTUP`, the source port and the stream id; none of them links connections to two nodes.
+
 ## The fault model
 
 A node applies each request that it receives at most once. A driver that sends a request twice has made two requests, as with Cassandra. `FallthroughRetryPolicy` prevents that, and
