@@ -56,6 +56,35 @@ core of its own loses nothing) and four rebuilds per second, it took 69 s. The t
 
 With 70 µs and 200 writes/s, 36 writes failed without the throttle and none with it. At 100 µs writes fail even with it, probably because timers and writes alone saturate the core.
 
+## Runs under ASan
+
+All were on a busy 32-core Xeon VM, each on cores of its own, and not alternately. "Instrumented" has the temporary patch above.
+
+| Code | Cores | Result |
+|---|---|---|
+| 5dcc646 | 4 | 9 of 9 failed. One more, under `perf`, failed in the fill |
+| 5dcc646, instrumented | 3; 4; 6 (under `perf`) | Failed in the fill; failed in the fill; 311 `failed_request` |
+| First version, instrumented | 4 | 2 of 2 passed, one under `perf` |
+| Final rules, instrumented | 4; 6 | Both passed, in 303 and 216 s |
+| Final | 4 | 2 of 2 passed, in 371 and 411 s |
+
+## Open: the throttle slows the demo
+
+`python -m tools.demo` on an idle 32-core EPYC VM, alternately, in seconds. The small scale ran as three copies at once on one disk, with eight cores each. Every run passed.
+
+| Median (range) | 5dcc646 | With the throttle |
+|---|---|---|
+| Full scale, 4 runs: until the new nodes are filled | 2.46 (2.41-2.67) | 3.07 (2.44-3.09) |
+| Its time to relief | 5.2 (4.8-12.5) | 9.1 (6.5-13.3) |
+| Small scale, 12 runs: until the new nodes are filled | 2.9 (2.7-3.1) | 3.8 (3.0-5.9) |
+| Its time to relief | 9.8 (6.5-13.4) | 12.2 (8.1-16.1) |
+
+Relief is noisy, because it waits for throttled uploads of pinned files, but filling is slower. The likely cause, which was not measured: one stall of the disk makes one period late, that verdict
+stays valid for two more, and so the level reaches 6 and takes three seconds to fall.
+
+Tried, and not committed: a period with samples overrides the earlier verdict, and the throttle starts only after several late periods in a row. With five periods of both conditions, it did not start
+in the unit tests, whose CPU delay is near the limit. With four periods of lateness alone, the simulator test's p90 was 566 ms, above its limit of 500. Neither ran the demo or the fault run.
+
 ## Not done
 
 - A slow disk or link does not raise the level. Their schedulers can add their own wait as a second kind of shortage.
