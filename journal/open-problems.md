@@ -13,7 +13,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 | Fixed by `ad0f51c` according to its entries or its code, and not run again | K30, K48, K49, K64, K94, K95, K98, K102-K105, K108, K109 |
 | Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
 | Limits, not bugs | K55-K58, K86, K91 |
-| Fixed by the [catalog](backup-catalog.md) and other work on backups | K16, K134, N51, removed-coordinator-tears-batches, restore-misses-padded-varint, deletion-waits-for-foreign-backup, spare-wait-outage-fails-backup, cancelled-backup-blocks-full-volume |
+| Fixed by work on backups, such as [single faults](backup-single-faults.md) | N51, removed-coordinator-tears-batches, restore-misses-padded-varint, spare-wait-outage-fails-backup |
 | Fixed by [full pages](full-pages.md), [whole writes](whole-writes.md) and [read periods](read-period.md) | node-execute-returns-partial-rows, paused-node-sends-empty-first-page, delayed-read-expires-refreshed-row, large-static-row-blocks-repair, catch-up-splits-batch |
 | Fixed by [purge marks](backdated-writes.md), [voter lifetimes](voter-lifetimes.md) and other work on storage | K25, N17, K51, restart-forgets-raised-bound, new-node-permits-purge |
 | Fixed by the [order of schema statements](order-of-schema-statements.md) and other work on CQL | K45, truncate-hides-table, wide-alter-refuses-other-drops, import-races-whole-lists, import-keeps-emptied-rows (by an error) |
@@ -58,6 +58,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | Timed-out long TTL | After a restore of etcd, a node that returns keeps an unacknowledged value whose overwrite was purged. No test | [voter-lifetimes](voter-lifetimes.md) |
 | K23 | Shards under 4 GiB, and the rewrites at boot | [log-write-shares-sector](log-write-shares-sector.md) |
 | K24 | A damaged index together with a damaged block. Files of format 1 have a fix only for a damaged index, which was not built | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
+| K16 | Another cluster deletes a backup with an expired lease, and its leader crashes between writing the manifest and checking. A store reports a DELETE as failed in an S3 error document, and applies it later | [paused-deletion](paused-deletion.md) |
 | K17 | A reader that may not write a lease | [backup-leases](backup-leases.md) |
 | Restart of an import | A pending write of the first run can double the elements of a list that has lost a prepended element with a TTL. No test | [idempotent-list-import](idempotent-list-import.md) |
 
@@ -69,10 +70,11 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | N33, N38 | The work limit omits literals and decimals in composite keys (no test); statements that use a huge column, and all scans past a huge set |
 | K83, K84, K85, L19, K101 | [Not tried](open-start-and-space-bugs.md), except that K84 now holds only the moving replica |
 | ttl-table-write-needs-etcd, paused-survivor-loses-cluster-time, alter-type-add-breaks-prepared | Costs of fixes for losses and wrong values. The last now needs a restart too |
-| K75, K76, K96, K131's first write | Reproduced; no fix was built |
+| K134 | A crashed deletion delays backups until its marker expires |
+| K75, K76, K96, K131's first write, deletion-waits-for-foreign-backup | Reproduced; no fix was built |
 | U5, U7, K87 | Partly fixed. The tail of a long stall is shed; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
 | rollback-damaged-parent-stuck | [One attempt failed](damaged-parent-after-rollback.md). No test: damage that is found while RF 2 is being lowered also stalls |
-| same-name-replacement-skips-space-check, pause-in-comparison-skips-changes, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
+| same-name-replacement-skips-space-check, pause-in-comparison-skips-changes, cancelled-backup-blocks-full-volume, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
 | unsaved-merge-keeps-expired-files, unsaved-merge-blocks-backup | Regressions on a single node without a free block, kept because the old bugs lost rows |
 | refused-backup-stays-incomplete, verify-stalls-on-silent-link | The first now needs a restart or an outage of the store too. In the second, a node without a response from the store makes a verification wait over 300 s for an unreadable object. No test |
 | space-wait-starves-writes, the rest | On a node that is very short of CPU, a write can still wait for space until its timeout. No test |
@@ -103,7 +105,8 @@ None of these was run, or it was seen only once or twice.
 - A full node of 16 MiB with one peer down had not stopped 30 s after SIGTERM; see K81. `tablet split` once failed with a concurrent change on overloaded cores.
 - `lower_future_horizons`, or a merge at an even factor, may erase a rollback marker. With `--accept-rollback` during a freeze, a node may serve before the rollback is recorded.
 - A restored table of 0.1.0 may bring K38 back for a column that is added again. Concurrent equal GRANTs once got `Unavailable`.
-- Each change of leader restarts a backup's verification.
+- Another cluster's backup that is stuck in `preparing` stalls retention.
+- Each change of leader restarts a backup's verification. A late PUT of a pending manifest beside a deletion may remove files.
 - While a view has a drop without its successor, `ALTER TYPE` and `repair` may skip that table.
 - A table that is dropped in the milliseconds after a backup's last capture may lack its grants, or a column that batches have just written.
 - `system.peers` lists a joining node before it listens. On shared cores, gocql once logged a refused connection, which fails `test_fleet_application`; no request failed.
@@ -116,7 +119,7 @@ None of these was run, or it was seen only once or twice.
 - gocql got one `EOF` in a decommission and one in a graceful restart. After a restart of all nodes it used only some of them for at least 17 s, as did scylla-driver and Rust after an address was reused.
 - An import can keep deleted rows after a gradual rollout of dual writes, and miss writes at `ONE` if Cassandra was not repaired. Its state file does not name the target, so a reused one copies nothing.
 - A backup may hold a part of a batch that only a minority of the log's replicas had, or a later overwrite if RF is lowered to 1 before a second capture.
-- `repair` of all tables failed with "has no tablet" during schema changes. `restore --partition` refuses the JSON form of NaN, infinity and very late timestamps.
+- The wait after a crashed deletion may also block a decommission. `repair` of all tables failed with "has no tablet" during schema changes. `restore --partition` refuses the JSON form of NaN, infinity and very late timestamps.
 - Node records have no history, so a check of a restored etcd may miss two changes with one version. After `--skip-unreachable`, a node that never read the freeze marker may freeze once more.
 - Importing rows without values raises the lifetime bound to 57 years. `sstable_fuzzer` no longer covers the checksums of format 1.
 
@@ -193,7 +196,7 @@ None of these was run, or it was seen only once or twice.
 - One write with an old timestamp makes the next repair compare everything since then, at 2.3 µs for each row.
 - After a replacement, a backup uploads some shared files twice, and its progress stays at 0 bytes for a while.
 - With 90 time windows, a backup of the reference cluster has about 5.9 million files, and only 2.4 million were measured.
-- A backup's leader still needs 16 bytes for each file, and more for each replica and each object that is marked as damaged. The stall of all shards when a
+- A backup's leader still needs 12 bytes for each file, and more for each replica and each object that is marked as damaged. The stall of all shards when a
   restored table of 32,768 tablets arrives is not measured. `backup list` downloads every manifest, 340 MB each at that size, within its 2-minute call
   ([backup-leader-memory](backup-leader-memory.md)).
 - After a power loss every shard probes every node, and keeps those connections alive for 10 minutes; the run with 1,000 nodes leaves that out. If etcd was
