@@ -70,16 +70,15 @@ void BackgroundThrottle::update_level() {
   if (now < period_start_time_ + control_period) {
     return;
   }
-  const auto take_lateness = [](SampleCounts& counts, std::uint64_t min_late_count) {
-    const auto [total_count, late_count] = std::exchange(counts, {});
-    return late_count >= std::max(min_late_count, total_count / late_fraction_divisor);
+  // A period with enough samples replaces the earlier result, so one stall counts only once.
+  const auto update_lateness = [now](SampleCounts& counts, std::uint64_t min_count, TimePoint& end_time) {
+    if (const auto [total_count, late_count] = std::exchange(counts, {}); total_count >= min_count) {
+      const bool is_late = late_count >= std::max(min_count, total_count / late_fraction_divisor);
+      end_time = is_late ? now + lateness_validity : now;
+    }
   };
-  if (take_lateness(requests_, min_late_request_count)) {
-    late_requests_end_time_ = now + lateness_validity;
-  }
-  if (take_lateness(calls_, 1)) {
-    late_callers_end_time_ = now + lateness_validity;
-  }
+  update_lateness(requests_, min_late_request_count, late_requests_end_time_);
+  update_lateness(calls_, 1, late_callers_end_time_);
   const CpuUsage& usage = executor_.get_cpu_usage();
   const bool is_short_of_cpu =
       usage.total_delay - period_start_usage_.total_delay >

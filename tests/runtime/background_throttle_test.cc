@@ -110,6 +110,19 @@ TEST_F(BackgroundThrottleTest, FollowsItsCallersWithoutReportingTheirLatenessAsI
   EXPECT_FALSE(throttle.has_late_requests());
 }
 
+TEST_F(BackgroundThrottleTest, DoesNotReachTheFloorAfterAShortStall) {
+  request_latency = 1ms;
+  start_requests();
+  start_neighbors();
+  for (int stall_index = 0; stall_index < 10; ++stall_index) {
+    request_latency = 200ms;
+    simulation.run_for(240ms);
+    request_latency = 1ms;
+    ASSERT_FALSE(
+        simulation.run_until([&] { return throttle.get_level() == BackgroundThrottle::max_level; }, 3030ms));
+  }
+}
+
 TEST_F(BackgroundThrottleTest, KeepsTheFloorOfEachClass) {
   start_requests();
   start_neighbors();
