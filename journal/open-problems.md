@@ -14,7 +14,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 | Not reproduced | L1 (moves and rebuilds apply chunks to a memtable, so they cannot write N60's file; N61's fix covers RF 3), L8 (no `Invalid` in 32,000 requests beside three `TRUNCATE` loops) |
 | Limits, not bugs | K55-K58, K86, K91 |
 | Fixed by work on backups, such as [single faults](backup-single-faults.md) | N51, removed-coordinator-tears-batches, restore-misses-padded-varint, spare-wait-outage-fails-backup |
-| Fixed by [full pages](full-pages.md), [whole writes](whole-writes.md) and [read periods](read-period.md) | node-execute-returns-partial-rows, paused-node-sends-empty-first-page, delayed-read-expires-refreshed-row, large-static-row-blocks-repair, catch-up-splits-batch |
+| Fixed by [full pages](full-pages.md) and [read periods](read-period.md) | node-execute-returns-partial-rows, paused-node-sends-empty-first-page, delayed-read-expires-refreshed-row |
 | Fixed by [purge marks](backdated-writes.md), [voter lifetimes](voter-lifetimes.md) and other work on storage | K25, N17, K51, restart-forgets-raised-bound, new-node-permits-purge |
 | Fixed by the [order of schema statements](order-of-schema-statements.md) and other work on CQL | K45, truncate-hides-table, wide-alter-refuses-other-drops, import-races-whole-lists, import-keeps-emptied-rows (by an error) |
 
@@ -52,7 +52,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | restart-deletes-unsaved-source, unsaved-merge-loses-rows | A restore of etcd after a move or merge that no node could save, in a cluster of several nodes. No test: a move between nodes | [unsaved-commit-deletes-source](unsaved-commit-deletes-source.md), [unsaved-merge](unsaved-merge.md) |
 | K21 | A rebuild keeps one of two conflicting changes. A table that one branch dropped stays dropped. No test: two batch logs are not merged | Merge the batch logs |
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
-| K35, the rest | A batch with several timestamps whose only holder missed the coordinator's report, or whose second holder at RF 5 got it by a pull. No test | A coordinator finishes an interval only when every holder has the report; see [whole-writes](whole-writes.md) |
+| K35, catch-up-splits-batch | Batches above 4 MiB, or with distant timestamps; a batch that arrives between two pages of a catch-up; copied files of several time windows. Only the size and distant timestamps have a test | [partial-read-repair](partial-read-repair.md) |
 | K36, K67 | Nothing was built | [repeated-append](repeated-append.md) and [open-request-bugs](open-request-bugs.md) have the arguments |
 | K25, the rest | A logged batch passes its check, and a whole repair and purge run before it is logged. A rebuild after an accepted loss copies no marks from a source without files. The lifetime bound also purges tombstones whose timestamps are version numbers. No tests | [backdated-writes](backdated-writes.md) |
 | Timed-out long TTL | After a restore of etcd, a node that returns keeps an unacknowledged value whose overwrite was purged. No test | [voter-lifetimes](voter-lifetimes.md) |
@@ -74,7 +74,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | K75, K76, K96, K131's first write, deletion-waits-for-foreign-backup | Reproduced; no fix was built |
 | U5, U7, K87 | Partly fixed. The tail of a long stall is shed; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
 | rollback-damaged-parent-stuck | [One attempt failed](damaged-parent-after-rollback.md). No test: damage that is found while RF 2 is being lowered also stalls |
-| same-name-replacement-skips-space-check, pause-in-comparison-skips-changes, cancelled-backup-blocks-full-volume, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
+| same-name-replacement-skips-space-check, large-static-row-blocks-repair, pause-in-comparison-skips-changes, cancelled-backup-blocks-full-volume, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
 | unsaved-merge-keeps-expired-files, unsaved-merge-blocks-backup | Regressions on a single node without a free block, kept because the old bugs lost rows |
 | refused-backup-stays-incomplete, verify-stalls-on-silent-link | The first now needs a restart or an outage of the store too. In the second, a node without a response from the store makes a verification wait over 300 s for an unreadable object. No test |
 | space-wait-starves-writes, the rest | On a node that is very short of CPU, a write can still wait for space until its timeout. No test |
