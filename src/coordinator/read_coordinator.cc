@@ -6,9 +6,9 @@
 
 #include "coordinator/reconcile_responses.h"
 #include "coordinator/replica_writes.h"
+#include "model/dead_data.h"
 #include "model/dropped_columns.h"
 #include "model/partition_split.h"
-#include "model/dead_data.h"
 #include "runtime/cluster_clock_wait.h"
 
 namespace tabletdb::coordinator {
