@@ -85,6 +85,8 @@ stays valid for two more, and so the level reaches 6 and takes three seconds to 
 Tried, and not committed: a period with samples overrides the earlier verdict, and the throttle starts only after several late periods in a row. With five periods of both conditions, it did not start
 in the unit tests, whose CPU delay is near the limit. With four periods of lateness alone, the simulator test's p90 was 566 ms, above its limit of 500. Neither ran the demo or the fault run.
 
+Kept: only the first part, so that one stall no longer takes the level to the floor. `DoesNotReachTheFloorAfterAShortStall` checks that. Its effect on the demo was not measured before it was merged.
+
 ## Not done
 
 - A slow disk or link does not raise the level. Their schedulers can add their own wait as a second kind of shortage.

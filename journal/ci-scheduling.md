@@ -53,6 +53,14 @@ the disk as a cause of failures, but no cluster test would then run on a real fi
 **Addresses.** A stopped cluster could [lose its address prefix](local-clusters-share-addresses.md) to another test. Each job now has its own network
 namespace. The driver and monitoring tests, the demo and the differential test do not, since the JVMs and Chromium were not tried without a network interface.
 
+## The first whole run
+
+It took 1,635 s on 32 Xeon cores, against 2,745 to 3,240 s before. It was nearly cold: an edit of `runtime.h` had invalidated most objects and all results of clang-tidy, but ccache had a part of the objects from other builds.
+It found three failures among 7,341 jobs and tests, all bugs of new tests. The jobs reserved 713 core-minutes and used 513, so 22 minutes is the floor for those reservations.
+
+For four minutes only six jobs ran. A compile job of the fuzz preset had no measurement, so it got six times the memory of the release job, and the first job that lacks memory blocks all later ones.
+The table of costs now has that run's measurements.
+
 ## CPU time
 
 | Change | Gain by itself |

@@ -2,6 +2,8 @@
 
 What is known to be missing, slow or left alone. The figures are in the entries named.
 
+Four designs that end further losses are [built, but not merged](unmerged-designs.md).
+
 ## State of every bug
 
 Each fix since `ad0f51c` has its own entry; search this directory for its id. `tests/known_bugs` has an expected failure for each open bug, unless its row says "no test".
@@ -38,6 +40,9 @@ null-value-needs-etcd, null-value-keeps-expired-rows, new-table-unwritable-witho
 old-restore-freezes-later-start, damaged-parent-drops-intact-rows (by a revert), import-stalls-on-replaced-lists, import-undoes-list-replacement, import-never-ends-after-rollout (by an error that names the row and the remedy),
 stale-connections-refuse-backup, verify-waits-for-third-node, unsaved-destination-fails-reads, pause-in-restore-check-skips-changes, restore-accepted-despite-newer-peers, spare-wait-collects-batches,
 spare-wait-truncate-fails-backup, earlier-truncate-fails-backup, batch-backup-cannot-be-restored, fallback-manifest-tears-batches, fallback-manifest-lacks-column and fallback-manifest-lacks-grants.
+
+Reviewers read the purge marks, the full pages and the order of schema statements, and their finds are fixed or listed below. A tester checked 147,247 operations on real processes without a violation,
+but on a build that had the unmerged designs and lacked the reviewers' fixes.
 
 Every round of independent checks has found new bugs, the last one too. The check of `3e00b19` probably never reached its changed branch, and `12c0c1d` was only read.
 
@@ -139,6 +144,7 @@ None of these was run, or it was seen only once or twice.
 
 ## Transfers
 
+- **The background throttle slowed the demo:** its new nodes filled in 3.07 s instead of 2.46 s ([background-backoff](background-backoff.md)). Its level is in no metric.
 - Relief and client latency miss their targets ([scale-model](scale-model.md), [separate-machines](separate-machines.md)).
 - `large-tablets` has one run, without a read-back: 48% of the bytes were free at half of the time, with 15 tablets for each new node. With only 8, of 110 MB, it was 37%.
   That run filled at `ALL`. A fill at `QUORUM` left one of three nodes 375 s behind, and `wait` timed out.
@@ -213,6 +219,10 @@ None of these was run, or it was seen only once or twice.
 
 ## Code and checks
 
+- The short fault run has not had its 40 consecutive runs under ASan. CI misses its targets of 25 and 15 minutes, or was not measured against them ([ci-scheduling](ci-scheduling.md)).
+- `test_write_overload.py` has a thin margin: 432 to 468 of 512 MiB on four cores, and once 514 on three ([unmerged-designs](unmerged-designs.md#the-memory-of-whole-writes)).
+- The simulator backdates writes by at most 1 s, so it barely exercises purge marks, and `lifetime_purge.pml` does not model them.
+- A file that mixes kept and purgeable tombstones can be rewritten up to 16 times after each repair. Read, not run.
 - `server/record_files.cc` stays a second two-slot log ([power-loss-boot](power-loss-boot.md#the-second-two-slot-log)). The backup module uses `cql` to parse `--partition`.
 - Three tests of the transfer rate bound the median of five seeds, because 1 to 3 of 30 seeds miss their limits.
 - No review has read all of `admin`, `cli`, `cql`, `storage` or `balancer`. The comparison with Cassandra is still that of 0.1.0.
