@@ -18,7 +18,7 @@ TEST(PurgeHistory, IsExactForFewTokens) {
 }
 
 TEST(PurgeHistory, StaysSmallAndCoversEveryMarkAcrossASplitAndAMerge) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(1);  // NOLINT(bugprone-random-generator-seed)
   std::vector<PurgeMark> marks;
   PurgeHistory history;
   for (std::size_t index = 0; index < 1000; ++index) {
