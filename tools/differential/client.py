@@ -204,7 +204,7 @@ class Connection:
         outcome.prepared.append(PreparedMetadata(variables, key_indexes, result_columns))
         return encode_string(statement_id)
 
-    def _exchange_frame(self, opcode: int, payload: bytes) -> BodyReader:
+    def _exchange_frame(self, opcode: int, payload: bytes, may_retry: bool = True) -> BodyReader:
         self._socket.sendall(HEADER.pack(4, 0, 1, opcode, len(payload)) + payload)
         header = self._reader.read(HEADER.size)
         if len(header) < HEADER.size:
@@ -215,7 +215,13 @@ class Connection:
             body.read_string()
         if response_opcode == ERROR:
             code = body.read_int()
-            raise RequestError(ERROR_CLASSES.get(code, hex(code)), body.read_string())
+            error = RequestError(ERROR_CLASSES.get(code, hex(code)), body.read_string())
+            if may_retry and error.kind == "ReadTimeout":
+                # The default retry policy of the stock drivers, which also answers a challenge.
+                _, received_count, required_count, has_data = struct.unpack(">Hii?", body.read(11))
+                if received_count >= required_count and not has_data:
+                    return self._exchange_frame(opcode, payload, may_retry=False)
+            raise error
         return body
 
 
