@@ -58,11 +58,11 @@ endfunction()
 enable_testing()
 include(GoogleTest)
 
-file(GLOB modules CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
+file(GLOB modules CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt benchmarks/*/CMakeLists.txt)
 foreach(module ${modules})
   cmake_path(GET module PARENT_PATH directory)
   # No test runs these programs, and the release build checks that they compile.
-  if(TABLETDB_SANITIZERS AND directory MATCHES "/tests/([a-z_]+_benchmark|fuzz)$")
+  if(TABLETDB_SANITIZERS AND directory MATCHES "/(benchmarks/[a-z_]+|tests/fuzz)$")
     add_subdirectory(${directory} EXCLUDE_FROM_ALL)
   else()
     add_subdirectory(${directory})

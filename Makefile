@@ -10,7 +10,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export TABLETDB_BINARY := $(CURDIR)/build/$(PRESET)/bin/tabletdb
 
-CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
+CXX_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
 RUN_SUITES = @python -m tools.ci --jobs $(JOBS) $(if $(value ONLY),--only '$(value ONLY)')
 
 .PHONY: bench binary build configure costs demo differential driver-applications drivers format fuzz lint models
@@ -39,7 +39,7 @@ differential: binary
 
 fuzz: toolchain
 	$(MAKE) --no-print-directory build PRESET=fuzz TARGET=fuzzers
-	python -m tools.run_fuzzers $(ARGUMENTS)
+	python -m tools.ci.run_fuzzers $(ARGUMENTS)
 
 # PRESET=asan and PRESET=tsan run the same tests under the sanitizers. SUITES adds other checks to the same
 # schedule, and ONLY is a regular expression that selects tests. See docs/testing/ci.md.

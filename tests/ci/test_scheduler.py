@@ -14,7 +14,7 @@ import pytest
 from tools.ci.core_pool import CorePool
 from tools.ci.costs import read_costs, update_costs
 from tools.ci.job import SLOTS_PER_CORE, Demand, Usage
-from tools.local_cluster import REPOSITORY, is_process_running, wait_until
+from tools.support.local_cluster import REPOSITORY, is_process_running, wait_until
 
 # The scheduler kills all children of its process, so it cannot run in that of pytest.
 PROGRAM = """

@@ -13,7 +13,7 @@ from tools.ci.report import extract_excerpt
 
 FAILING_TESTS = """
 from tests.integration.conftest import rerun_isolated
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 def test_direct():
     wait_until(lambda: print("noise"), "the row is readable", timeout_seconds=0)

@@ -18,7 +18,7 @@ from tools.differential.relations import (
 from tools.differential.report import find_coverage_gaps
 from tools.differential.runner import Servers, Statistics, reduce_failure, run_case
 from tools.differential.steps import Maintenance, Request, Statement, load_steps, save_steps
-from tools.local_cluster import LocalCluster
+from tools.support.local_cluster import LocalCluster
 
 INT = ColumnType("int")
 ONE, TWO = struct.pack(">i", 1), struct.pack(">i", 2)

@@ -6,7 +6,7 @@ import select
 import subprocess
 from pathlib import Path
 
-from tools.local_cluster import REPOSITORY
+from tools.support.local_cluster import REPOSITORY
 
 SOURCE_DIRECTORY = Path(__file__).parent
 OUTPUT_DIRECTORY = REPOSITORY / "build/drivers"

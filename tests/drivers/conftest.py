@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.integration.conftest import run_checked_cluster
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 SHARD_COUNT = 2
 

@@ -10,8 +10,8 @@ from cassandra.protocol import _ProtocolHandler
 
 from tests.drivers.applications import OUTPUT_DIRECTORY
 from tests.integration.conftest import open_session, run_checked_cluster
-from tools.cassandra_server import OPENED_PACKAGES, CassandraServer
-from tools.local_cluster import REPOSITORY, open_driver_session
+from tools.support.cassandra_server import OPENED_PACKAGES, CassandraServer
+from tools.support.local_cluster import REPOSITORY, open_driver_session
 
 SOURCE_STATEMENTS = """
 CREATE KEYSPACE fleet WITH replication = {'class': 'NetworkTopologyStrategy', 'datacenter1': 1};

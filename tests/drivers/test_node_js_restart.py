@@ -7,7 +7,7 @@ import subprocess
 from tests.drivers.applications import OUTPUT_DIRECTORY
 from tests.integration.conftest import connect, start_cluster  # noqa: F401
 from tests.integration.test_commands import create_rows
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 NODE_MODULES = OUTPUT_DIRECTORY / "node/node_modules"
 NODE_APPLICATION = """

@@ -7,7 +7,7 @@ import json
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.integration.checked_table import CheckedTable
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 # Has no "/", because a node's name is also that of its log file.
 MARKUP = '<img src=x id="injected">\\"} 1\nlevel=error \'&amp;'

@@ -9,7 +9,7 @@ import pytest
 from tests.verdicts import NestedTestError, read_failures
 from tools.faults.isolation import is_isolated, run_isolated
 from tools.faults.network import enable_loopback
-from tools.local_cluster import BINARY, LocalCluster, open_driver_session
+from tools.support.local_cluster import BINARY, LocalCluster, open_driver_session
 
 
 @contextlib.contextmanager

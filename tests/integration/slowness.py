@@ -7,7 +7,7 @@ import time
 from cassandra.concurrent import execute_concurrent_with_args
 
 from tools.demo.processes import PeriodicThread
-from tools.local_cluster import pause_processes
+from tools.support.local_cluster import pause_processes
 
 VALUE_BYTES = 4000
 

@@ -14,8 +14,8 @@ import pytest
 from cassandra.concurrent import execute_concurrent_with_args
 
 from tests.integration.test_commands import create_rows
-from tools.local_cluster import CommandError, wait_until
-from tools.minio_server import HOST, MinioServer
+from tools.support.local_cluster import CommandError, wait_until
+from tools.support.minio_server import HOST, MinioServer
 
 DEVICE_COUNT = 200
 READING_COUNT = 20

@@ -18,8 +18,8 @@ from tests.integration.test_backup import (  # noqa: F401
 from tests.integration.test_commands import create_rows
 from tests.integration.test_full_disks import fill_file_system
 from tools.faults.disks import Disk, has_loop_devices, mount_tmpfs
-from tools.local_cluster import CommandError
-from tools.minio_server import HOST
+from tools.support.local_cluster import CommandError
+from tools.support.minio_server import HOST
 
 
 @pytest.fixture

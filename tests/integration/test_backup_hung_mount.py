@@ -9,7 +9,7 @@ import pytest
 
 from tests.integration.conftest import rerun_isolated
 from tests.integration.test_backup import create_table, read_rows, wait_until_state, write_rows
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 
 @contextlib.contextmanager

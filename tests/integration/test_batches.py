@@ -16,7 +16,7 @@ from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, N
 from cassandra.policies import FallthroughRetryPolicy, WhiteListRoundRobinPolicy
 from cassandra.query import BatchStatement, SimpleStatement
 
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 PART_COUNT = 300  # Above the coordinator's concurrency, so that it sends the parts in several steps.
 REPLICATION = "{'class': 'SimpleStrategy', 'replication_factor': 3}"

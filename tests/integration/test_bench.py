@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from tools.demo.bench_process import BenchProcess
-from tools.local_cluster import CommandError
+from tools.support.local_cluster import CommandError
 
 FAILURE_EXIT_CODE = 1
 WRONG_ANSWER_EXIT_CODE = 3

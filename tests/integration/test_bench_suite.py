@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from tools.bench.report import TARGETS, Report
-from tools.local_cluster import REPOSITORY
+from tools.support.local_cluster import REPOSITORY
 
 FEW_TABLETS = "tablets = {'initial_count': 8}"
 

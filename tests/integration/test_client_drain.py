@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 WRITER_COUNT = 32
 APPENDS_PER_ROW = 20

@@ -4,8 +4,8 @@ import pytest
 from cassandra.cluster import NoHostAvailable
 
 from tests.integration.admin_http import get_overview, sum_metric
-from tools.fake_clock import FakeClock
-from tools.local_cluster import open_driver_session, wait_until
+from tools.support.fake_clock import FakeClock
+from tools.support.local_cluster import open_driver_session, wait_until
 
 DAY_SECONDS = 86400
 

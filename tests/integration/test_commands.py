@@ -16,7 +16,7 @@ from cassandra import ConsistencyLevel
 from tests.integration.admin_http import list_samples, sum_metric
 from tests.integration.conftest import rerun_isolated
 from tools.faults.network import reject_connections
-from tools.local_cluster import (
+from tools.support.local_cluster import (
     BINARY,
     CommandError,
     LocalCluster,

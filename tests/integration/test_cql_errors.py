@@ -6,7 +6,7 @@ from cassandra.policies import FallthroughRetryPolicy
 from cassandra.protocol import ConfigurationException, SyntaxException
 from cassandra.query import UNSET_VALUE, BatchStatement, BatchType, SimpleStatement
 
-from tools.local_cluster import pause_processes
+from tools.support.local_cluster import pause_processes
 
 ROW = "p = 1 AND c = 1 AND d = 1"
 REPLICATION = "CREATE KEYSPACE other WITH replication = "

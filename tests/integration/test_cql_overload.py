@@ -26,7 +26,7 @@ from tests.integration.cql_frames import (
     encode_query,
     encode_startup,
 )
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 MEBIBYTE = 2**20
 MAX_FRAME_BYTES = 16 * MEBIBYTE

@@ -16,7 +16,7 @@ from tests.integration.test_cql_roles import (
     expect_refusal,
     list_grants,
 )
-from tools.local_cluster import pause_processes, wait_until
+from tools.support.local_cluster import pause_processes, wait_until
 
 GRANT = "GRANT SELECT ON KEYSPACE fleet TO fleet"
 REVOKE = "REVOKE SELECT ON KEYSPACE fleet FROM fleet"

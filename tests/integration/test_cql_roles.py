@@ -16,7 +16,7 @@ from cassandra.query import BatchStatement
 from tests.integration import cql_frames as frames
 from tests.integration.conftest import open_session, run_checked_cluster
 from tests.integration.test_recovery import replace_directory
-from tools.local_cluster import kill_processes, wait_until
+from tools.support.local_cluster import kill_processes, wait_until
 
 AUTHENTICATE, AUTH_RESPONSE, AUTH_SUCCESS = 3, 15, 16
 BAD_CREDENTIALS = 0x0100

@@ -4,7 +4,7 @@ import pytest
 from cassandra import AlreadyExists, InvalidRequest
 from cassandra.query import SimpleStatement
 
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 
 def test_driver_discovers_nodes_and_ring(cluster, session, keyspace):

@@ -16,7 +16,7 @@ from cassandra.query import SimpleStatement
 
 from tests.integration import cql_frames as frames
 from tests.integration.test_recovery import replace_directory
-from tools.local_cluster import CommandError, pause_processes, wait_until
+from tools.support.local_cluster import CommandError, pause_processes, wait_until
 
 AWKWARD_SCHEMA = [
     'CREATE TYPE "Z ""z""" ("select" int, "a.b" list<text>, "É" tuple<int, set<int>>)',

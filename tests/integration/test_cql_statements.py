@@ -13,7 +13,7 @@ from cassandra.metadata import Murmur3Token
 from cassandra.query import UNSET_VALUE, BatchStatement, BatchType, SimpleStatement
 from cassandra.util import Date, Duration, Time
 
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 pytestmark = pytest.mark.usefixtures("keyspace")
 

@@ -6,7 +6,7 @@ import pytest
 
 from tests.integration.test_commands import assert_rows, create_rows
 from tests.integration.test_node_commands import list_replica_nodes
-from tools.local_cluster import CommandError
+from tools.support.local_cluster import CommandError
 
 
 def replace_disk_with_acceptance(cluster, expected_refusal):

@@ -15,7 +15,13 @@ from cassandra.policies import DCAwareRoundRobinPolicy
 
 from tests.integration.admin_http import send_request, sum_metric
 from tests.integration.test_recovery import Table, list_running_node_ids
-from tools.local_cluster import BINARY, CommandError, build_server_command, pause_processes, wait_until
+from tools.support.local_cluster import (
+    BINARY,
+    CommandError,
+    build_server_command,
+    pause_processes,
+    wait_until,
+)
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounts a file system")
 

@@ -3,7 +3,7 @@
 import os
 
 from tests.integration.test_memory_bounds import create_table, write_rows
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 
 def test_detached_compaction_survives_a_restart(start_cluster, connect):

@@ -12,7 +12,7 @@ from cassandra.concurrent import execute_concurrent_with_args
 from tests.integration.admin_http import MARKUP, list_samples, send_request, sum_metric
 from tests.integration.cql_frames import READY, STARTUP, connect_raw_client, encode_frame, encode_string
 from tests.integration.slowness import VALUE_BYTES, EventTable, execute_slowly, slow_down_node
-from tools.local_cluster import pause_processes, wait_until
+from tools.support.local_cluster import pause_processes, wait_until
 
 
 def get_text_output(cluster, *arguments):

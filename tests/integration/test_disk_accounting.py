@@ -9,7 +9,7 @@ from tests.integration.conftest import rerun_isolated, run_checked_cluster
 from tools.demo.disk_monitor import measure_directory
 from tools.demo.settings import MEBIBYTE
 from tools.faults.disks import BLOCK_BYTES, Disk, mount_tmpfs
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 CAPACITY_BYTES = 32 * MEBIBYTE
 

@@ -20,7 +20,13 @@ from cassandra.query import SimpleStatement
 from tests.integration.conftest import rerun_isolated
 from tests.integration.test_recovery import build_etcdctl_command
 from tools.faults.network import apply_rules, drop_packets
-from tools.local_cluster import Node, build_server_command, open_driver_session, pause_processes, wait_until
+from tools.support.local_cluster import (
+    Node,
+    build_server_command,
+    open_driver_session,
+    pause_processes,
+    wait_until,
+)
 
 FREEZE_TIMEOUT_SECONDS = 60
 CREATE_KEYSPACE = (

@@ -15,8 +15,8 @@ from tests.integration.conftest import rerun_isolated, run_checked_cluster
 from tools.demo.settings import MEBIBYTE
 from tools.faults.disks import BLOCK_BYTES, Disk, mount_tmpfs
 from tools.faults.space import MAX_USED_FRACTION
-from tools.local_cluster import CommandError, pause_processes, wait_until
-from tools.minio_server import MinioServer
+from tools.support.local_cluster import CommandError, pause_processes, wait_until
+from tools.support.minio_server import MinioServer
 
 CAPACITY_BYTES = 64 * MEBIBYTE
 TABLET_COUNT = 64

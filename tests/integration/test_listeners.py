@@ -9,7 +9,7 @@ import pytest
 
 from tests.integration.admin_http import send_request
 from tests.integration.cql_frames import connect_raw_client, encode_query
-from tools.local_cluster import BINARY, wait_until
+from tools.support.local_cluster import BINARY, wait_until
 
 
 @contextlib.contextmanager

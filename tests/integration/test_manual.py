@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from tools.local_cluster import REPOSITORY
+from tools.support.local_cluster import REPOSITORY
 
 PAGES = sorted([*REPOSITORY.glob("*.md"), *(REPOSITORY / "docs").rglob("*.md")])
 

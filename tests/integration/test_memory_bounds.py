@@ -15,7 +15,7 @@ from cassandra.concurrent import execute_concurrent_with_args
 from cassandra.query import SimpleStatement
 
 from tests.integration.cql_frames import ERROR, READY, RESULT, RawClient, encode_query, encode_startup
-from tools.local_cluster import BINARY, wait_until
+from tools.support.local_cluster import BINARY, wait_until
 
 MEBIBYTE = 2**20
 SHARD_MEMORY_BYTES = 512 * MEBIBYTE  # The default of --shard-memory.

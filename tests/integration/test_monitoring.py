@@ -20,7 +20,7 @@ from tests.integration.admin_http import (
     start_stalled_backup,
     sum_metric,
 )
-from tools.local_cluster import REPOSITORY, wait_until
+from tools.support.local_cluster import REPOSITORY, wait_until
 
 LOG_LINE = re.compile(
     r"time=[-\d]{10}T[:.\d]{12}Z level=\w+ source=[-\w]+ (?:(?P<subject>\w+)=(?P<id>\w+) )?"

@@ -12,7 +12,7 @@ from cassandra.policies import WhiteListRoundRobinPolicy
 
 from tests.integration.checked_table import CheckedTable, run_load
 from tools.demo.disk_monitor import get_sstable_path
-from tools.local_cluster import pause_processes, wait_until
+from tools.support.local_cluster import pause_processes, wait_until
 
 TABLET_COUNT = 64
 ROW_COUNT = 4000

@@ -7,7 +7,7 @@ from cassandra import InvalidRequest
 
 from tests.integration.admin_http import send_request
 from tests.integration.test_commands import ROW_COUNT, assert_rows, create_rows, run_binary
-from tools.local_cluster import CommandError, pause_processes, wait_until
+from tools.support.local_cluster import CommandError, pause_processes, wait_until
 
 
 def list_node_names(cluster):

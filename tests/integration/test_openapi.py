@@ -7,7 +7,7 @@ import jsonschema
 import yaml
 
 from tests.integration.admin_http import create_flushed_table, send_request
-from tools.local_cluster import REPOSITORY, wait_until
+from tools.support.local_cluster import REPOSITORY, wait_until
 
 
 def get_schema(body):

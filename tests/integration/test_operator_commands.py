@@ -11,7 +11,7 @@ import pytest
 from tests.integration.admin_http import get_overview
 from tests.integration.checked_table import CheckedTable, run_load
 from tools.demo.disk_monitor import measure_directory
-from tools.local_cluster import BINARY, CommandError, wait_until
+from tools.support.local_cluster import BINARY, CommandError, wait_until
 
 MEBIBYTE = 2**20
 

@@ -15,7 +15,7 @@ from tests.integration.conftest import run_checked_cluster
 from tools.demo import bench_process
 from tools.demo.bench_process import BenchProcess, count_failed_requests
 from tools.demo.fill import fill_cluster
-from tools.local_cluster import BINARY, REPOSITORY, LocalCluster, run_json_command, wait_until
+from tools.support.local_cluster import BINARY, REPOSITORY, LocalCluster, run_json_command, wait_until
 
 DROP_PRIVILEGES = "setpriv --reuid 65534 --regid 65534 --clear-groups" if os.getuid() == 0 else ""
 

@@ -7,7 +7,7 @@ from cassandra import Unavailable, WriteTimeout
 from tests.integration.conftest import rerun_isolated
 from tests.integration.test_memory_bounds import create_table
 from tools.faults.network import drop_packets
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 
 def list_torn_reads(start_cluster, connect, timestamp_gap, other_row_bytes):

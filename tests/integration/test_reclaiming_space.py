@@ -7,7 +7,7 @@ from cassandra.concurrent import execute_concurrent_with_args
 
 from tests.integration.checked_table import VALUE_BYTES, CheckedTable
 from tools.demo.settings import MEBIBYTE
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 CAPACITY_BYTES = 32 * MEBIBYTE
 DAY_MICROSECONDS = 86400 * 10**6

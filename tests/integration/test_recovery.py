@@ -9,7 +9,7 @@ from cassandra import RequestExecutionException
 from cassandra.cluster import NoHostAvailable
 
 from tests.integration.conftest import open_session
-from tools.local_cluster import BINARY, CommandError, kill_processes, pause_processes, wait_until
+from tools.support.local_cluster import BINARY, CommandError, kill_processes, pause_processes, wait_until
 
 BATCH_ROW_COUNT = 100
 

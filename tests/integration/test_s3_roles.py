@@ -12,8 +12,8 @@ from urllib.parse import parse_qs
 import pytest
 
 from tests.integration.test_security import generate_secrets
-from tools.cassandra_server import generate_loopback_address
-from tools.local_cluster import CommandError, wait_until
+from tools.support.cassandra_server import generate_loopback_address
+from tools.support.local_cluster import CommandError, wait_until
 
 
 class AwsHandler(http.server.BaseHTTPRequestHandler):

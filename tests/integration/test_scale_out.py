@@ -6,7 +6,7 @@ from tools.demo.disk_monitor import measure_directory
 from tools.demo.figures import RELIEF_TOLERANCE_POINTS
 from tools.demo.fill import fill_cluster
 from tools.demo.settings import MEBIBYTE
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 CAPACITY_BYTES = 128 * MEBIBYTE
 SLOW_STREAM_RATE = MEBIBYTE

@@ -13,7 +13,7 @@ from tools.demo.disk_monitor import DiskHistory, DiskSample, get_sstable_path, m
 from tools.demo.figures import OVERLAP_KINDS, compute_figures
 from tools.demo.observations import Observations, Upload
 from tools.demo.verdict import format_checks, list_checks
-from tools.local_cluster import REPOSITORY, wait_until
+from tools.support.local_cluster import REPOSITORY, wait_until
 
 
 def find_processes(directory):

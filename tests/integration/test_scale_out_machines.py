@@ -11,7 +11,7 @@ from tools.demo.machines.plan import Plan
 from tools.demo.machines.records import append_records
 from tools.demo.machines.relief import measure_relief
 from tools.demo.observations import Observations, list_uploads
-from tools.local_cluster import CommandError
+from tools.support.local_cluster import CommandError
 
 
 def test_windows_of_one_second_add_counts_and_keep_the_worst_latency():

@@ -16,7 +16,7 @@ import pytest
 
 from tests.integration.conftest import run_checked_cluster
 from tests.integration.cql_frames import OPTIONS, SUPPORTED, encode_frame
-from tools.local_cluster import BINARY, CommandError, wait_until
+from tools.support.local_cluster import BINARY, CommandError, wait_until
 
 FOREIGN_HOST = "127.0.0.2"
 

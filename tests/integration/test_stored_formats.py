@@ -13,7 +13,7 @@ from tests.integration.conftest import open_session
 from tools.format_fixture.__main__ import DIRECTORY_PLACEHOLDER, SCHEDULED_TABLE
 from tools.format_fixture.features import EMPTY_KEYSPACE, PARTS_TABLE, PASSWORD, SUPERUSER
 from tools.format_fixture.rows import KEYSPACE, MAX_TTL_SECONDS
-from tools.local_cluster import BINARY, REPOSITORY, LocalCluster, run_json_command, wait_until
+from tools.support.local_cluster import BINARY, REPOSITORY, LocalCluster, run_json_command, wait_until
 
 TABLES_BY_FORMAT_VERSION = {
     1: {"cargo", "positions"},

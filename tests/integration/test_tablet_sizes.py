@@ -1,10 +1,10 @@
-"""Runs every step of tools.tablet_sizes on a small cluster."""
+"""Runs every step of tools.bench.tablet_sizes on a small cluster."""
 
 import json
 import subprocess
 import sys
 
-from tools.local_cluster import REPOSITORY
+from tools.support.local_cluster import REPOSITORY
 
 VEHICLE_COUNT = 12
 CHECKED_VEHICLE_COUNT = 4
@@ -24,7 +24,7 @@ def test_every_operation_is_measured_and_its_rows_are_checked(start_cluster, tmp
         *("--rate", 50, "--steady-seconds", 1, "--"),
         *(f"--{name}={settings[name]}" for name in ("etcd", "shards", "disk-capacity", "cluster-name")),
     ]
-    command = [sys.executable, "-m", "tools.tablet_sizes", *map(str, arguments)]
+    command = [sys.executable, "-m", "tools.bench.tablet_sizes", *map(str, arguments)]
     subprocess.run(command, cwd=REPOSITORY, env=cluster.environment, check=True, timeout=900)
 
     figures = json.loads((tmp_path / "figures.json").read_text())

@@ -8,7 +8,7 @@ import pytest
 
 from tests.integration.cql_frames import RawClient, encode_bytes, encode_frame, encode_query, encode_startup
 from tests.integration.test_write_overload import MEBIBYTE, get_peak_resident_bytes
-from tools.local_cluster import BINARY
+from tools.support.local_cluster import BINARY
 
 AUTHENTICATE, AUTH_RESPONSE, AUTH_SUCCESS = 3, 15, 16
 CONNECTION_COUNT = 1000

@@ -10,7 +10,7 @@ from tests.integration.test_commands import ROW_COUNT, create_rows
 from tests.integration.test_full_disks import fill_file_system
 from tests.integration.test_recovery import replace_directory, save_etcd_snapshot
 from tools.faults.disks import Disk, mount_tmpfs
-from tools.local_cluster import CommandError, wait_until
+from tools.support.local_cluster import CommandError, wait_until
 
 
 @contextlib.contextmanager

@@ -4,7 +4,7 @@ import pytest
 
 from tests.integration.conftest import open_session
 from tests.integration.test_stored_formats import assert_contents, directory  # noqa: F401
-from tools.local_cluster import LocalCluster, wait_until
+from tools.support.local_cluster import LocalCluster, wait_until
 
 
 @pytest.mark.parametrize("format_version", [1])

@@ -27,7 +27,7 @@ from tests.integration.cql_frames import (
     encode_startup,
     encode_string,
 )
-from tools.local_cluster import pause_processes
+from tools.support.local_cluster import pause_processes
 
 MEBIBYTE = 1 << 20
 CONNECTIONS_PER_KIND = 6  # To each of two nodes.

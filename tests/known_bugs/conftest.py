@@ -15,7 +15,7 @@ from tests.integration.conftest import connect, rerun_isolated, start_cluster  #
 from tests.known_bugs.promise import BrokenPromiseError
 from tools.faults.isolation import is_isolated
 from tools.faults.network import enable_loopback
-from tools.local_cluster import BINARY
+from tools.support.local_cluster import BINARY
 
 
 def read_resident_bytes(statm_file):

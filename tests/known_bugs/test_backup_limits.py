@@ -13,7 +13,7 @@ from tests.integration.test_full_disks import fill_file_system
 from tests.integration.test_recovery import replace_directory
 from tests.known_bugs.promise import check_promise
 from tools.faults.isolation import run_privileged
-from tools.local_cluster import CommandError, wait_until
+from tools.support.local_cluster import CommandError, wait_until
 
 
 def check_completion(cluster, location, job):

@@ -7,7 +7,7 @@ from cassandra import OperationTimedOut
 
 from tests.integration.test_commands import create_rows
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import pause_processes
+from tools.support.local_cluster import pause_processes
 
 
 def start_slow_scan(start_cluster, connect, row_limit, timeout_seconds):

@@ -12,7 +12,7 @@ from cassandra.query import SimpleStatement
 from tests.integration.checked_table import CheckedTable
 from tests.integration.test_memory_bounds import create_table
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 VALUE_BYTES = 32 * 1024
 

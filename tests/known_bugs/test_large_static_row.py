@@ -6,7 +6,7 @@ import pytest
 
 from tests.integration.test_memory_bounds import create_table
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import CommandError
+from tools.support.local_cluster import CommandError
 
 
 @pytest.mark.known_bug("large-static-row-blocks-repair", is_race=True)

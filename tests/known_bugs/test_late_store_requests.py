@@ -9,8 +9,8 @@ import pytest
 from tests.integration.test_backup import FaultyProxyHandler, list_backups, minio, proxy  # noqa: F401
 from tests.integration.test_commands import create_rows
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import wait_until
-from tools.minio_server import HOST
+from tools.support.local_cluster import wait_until
+from tools.support.minio_server import HOST
 
 
 @pytest.fixture

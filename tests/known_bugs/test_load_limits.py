@@ -7,7 +7,7 @@ from cassandra import Unavailable
 from cassandra.cluster import NoHostAvailable
 
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import kill_processes
+from tools.support.local_cluster import kill_processes
 
 CREATE_KEYSPACE = "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}"
 

@@ -13,7 +13,7 @@ from tests.integration.test_commands import ROW_COUNT, create_rows
 from tests.integration.test_node_commands import list_replica_nodes
 from tests.integration.test_recovery import replace_directory, save_etcd_snapshot
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import (
+from tools.support.local_cluster import (
     CommandError,
     build_server_command,
     kill_processes,

@@ -8,7 +8,7 @@ from tests.integration.test_memory_bounds import create_table
 from tests.integration.test_recovery import replace_directory
 from tests.known_bugs.promise import check_promise
 from tests.known_bugs.test_full_replicas import VALUE_BYTES, insert_rows
-from tools.local_cluster import build_server_command
+from tools.support.local_cluster import build_server_command
 
 
 @pytest.mark.known_bug("same-name-replacement-skips-space-check")

@@ -15,7 +15,7 @@ from cassandra.query import SimpleStatement
 
 from tests.integration.test_cql_schema_changes import create_keyspace, execute_all
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import kill_processes, open_driver_session, pause_processes, wait_until
+from tools.support.local_cluster import kill_processes, open_driver_session, pause_processes, wait_until
 
 ONE_TABLET = "tablets = {'initial_count': 1}"
 

@@ -15,7 +15,7 @@ from tests.integration.test_etcd_restore_checks import (
     start_etcd_copy,
 )
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import Node, pause_processes, wait_until
+from tools.support.local_cluster import Node, pause_processes, wait_until
 
 stack = test_etcd_restore_checks.stack
 

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import BINARY
+from tools.support.local_cluster import BINARY
 
 
 def run_disabled_test(program, test_filter, expected_failure_text):

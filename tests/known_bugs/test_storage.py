@@ -9,7 +9,7 @@ from tests.integration.test_huge_row import write_huge_row
 from tests.integration.test_memory_bounds import create_table
 from tests.integration.test_partial_read_repair import list_torn_reads
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import CommandError
+from tools.support.local_cluster import CommandError
 
 
 @pytest.mark.known_bug("K35", is_race=True)

@@ -16,7 +16,7 @@ from tests.integration.test_unsaved_moves import (
     wait_for_cleanup,
 )
 from tests.known_bugs.promise import check_promise
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 TTL_SECONDS = 40
 

@@ -12,7 +12,7 @@ from tests.integration.admin_http import (
     start_stalled_backup,
 )
 from tests.integration.slowness import EventTable, execute_slowly, slow_down_node
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 
 def get_text(browser, selector):

@@ -9,7 +9,7 @@ import yaml
 
 from tests.integration.admin_http import send_request
 from tools.demo.bench_process import BenchProcess
-from tools.local_cluster import REPOSITORY, wait_until
+from tools.support.local_cluster import REPOSITORY, wait_until
 
 ALERTS = REPOSITORY / "monitoring/alerts.yml"
 RULES = [rule for group in yaml.safe_load(ALERTS.read_text())["groups"] for rule in group["rules"]]

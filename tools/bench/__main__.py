@@ -20,7 +20,7 @@ from tools.bench.system import System
 from tools.bench.tabletdb_system import TabletdbSystem
 from tools.bench.trial import Figures, Settings, Trial, UnsupportedError
 from tools.demo import processes
-from tools.local_cluster import BINARY, REPOSITORY
+from tools.support.local_cluster import BINARY, REPOSITORY
 
 Case = Callable[[Trial], Figures]
 # The selected cases of a group run in this order on one cluster.

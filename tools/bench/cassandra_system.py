@@ -20,8 +20,13 @@ from tools.bench.resources import (
     read_thread_cpu_seconds,
 )
 from tools.bench.system import OPERATION_TIMEOUT_SECONDS, REPLICATION_FACTOR, System
-from tools.cassandra_server import CassandraServer, generate_loopback_address, resolve_libraries, run_nodetool
-from tools.local_cluster import Node, wait_until
+from tools.support.cassandra_server import (
+    CassandraServer,
+    generate_loopback_address,
+    resolve_libraries,
+    run_nodetool,
+)
+from tools.support.local_cluster import Node, wait_until
 
 TOKENS_PER_NODE = 16
 HEAP_SIZE = "4g"

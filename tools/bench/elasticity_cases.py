@@ -16,7 +16,7 @@ from tools.bench.throughput_cases import (
 )
 from tools.bench.trial import Figures, Trial, make_host_options
 from tools.demo.copy_bandwidth import measure_copy_bandwidth
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 RELIEF_NODE_BYTES = 5 * 10**9
 RELIEF_PAYLOAD_BYTES = 16 * 1024

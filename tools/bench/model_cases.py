@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from tools.bench.model.settings import VARIANTS
 from tools.bench.trial import Figures, Trial, UnsupportedError
-from tools.local_cluster import REPOSITORY, CommandError
+from tools.support.local_cluster import REPOSITORY, CommandError
 
 MIN_SHARD_MEBIBYTES = 128
 

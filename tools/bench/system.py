@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tools.bench.resources import CpuLayout, read_cpu_seconds
-from tools.local_cluster import Node
+from tools.support.local_cluster import Node
 
 REPLICATION_FACTOR = 3
 OPERATION_TIMEOUT_SECONDS = 3600

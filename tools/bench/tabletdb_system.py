@@ -17,8 +17,8 @@ from tools.bench.resources import (
 )
 from tools.bench.system import OPERATION_TIMEOUT_SECONDS, System
 from tools.demo.bench_process import Record
-from tools.local_cluster import CommandError, LocalCluster, Node, is_process_running, wait_until
-from tools.minio_server import MinioServer
+from tools.support.local_cluster import CommandError, LocalCluster, Node, is_process_running, wait_until
+from tools.support.minio_server import MinioServer
 
 DISK_CAPACITY = "100GiB"
 IDLE_SECONDS = 0.5

@@ -10,7 +10,7 @@ from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ConsistencyLevel, E
 from tools.bench.system import OPERATION_TIMEOUT_SECONDS, System
 from tools.bench.tabletdb_system import TabletdbSystem
 from tools.demo.bench_process import BenchProcess, Record, count_failed_requests
-from tools.local_cluster import CommandError, Node
+from tools.support.local_cluster import CommandError, Node
 
 Figures = dict[str, float]
 

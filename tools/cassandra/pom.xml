@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The Apache Cassandra release that tools/cassandra_server.py runs. -->
+<!-- The Apache Cassandra release that tools/support/cassandra_server.py runs. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>tabletdb</groupId>

@@ -34,7 +34,9 @@ CLANG_TIDY = (
 
 
 def list_files(pattern: str) -> list[Path]:
-    return sorted(path for root in ("src", "tests") for path in (REPOSITORY / root).rglob(pattern))
+    return sorted(
+        path for root in ("src", "tests", "benchmarks") for path in (REPOSITORY / root).rglob(pattern)
+    )
 
 
 def compute_digest(content: bytes) -> str:
@@ -98,7 +100,7 @@ def create_lint_jobs(selection: re.Pattern[str]) -> list[Job]:
     files = [str(path.relative_to(REPOSITORY)) for path in (*list_files("*.cc"), *list_files("*.h"))]
     commands = {
         "clang-format": ["clang-format", "--dry-run", "--Werror", *files],
-        "co_await": [sys.executable, "-m", "tools.check_co_await", *files],
+        "co_await": [sys.executable, "-m", "tools.ci.check_co_await", *files],
         "ruff format": ["ruff", "format", "--check", "."],
         "ruff check": ["ruff", "check", "--output-format=concise", "."],
         "mypy": ["mypy", "tools"],

@@ -12,8 +12,8 @@ import sys
 from collections.abc import Collection
 from pathlib import Path
 
-from tools.check_model import list_mutants
 from tools.ci.builds import GENERATOR_PRIORITY, create_build_job
+from tools.ci.check_model import list_mutants
 from tools.ci.costs import estimate_exclusive_demand
 from tools.ci.discovery import create_ctest_job, create_pytest_job, get_environment
 from tools.ci.job import REPOSITORY, Job
@@ -36,10 +36,14 @@ def create_tool_job(name: str, arguments: list[str | Path], core_count: int, req
 def create_model_jobs() -> list[Job]:
     jobs = []
     for model in sorted((REPOSITORY / "models").glob("*.pml")):
-        inputs = [str(model), str(REPOSITORY / "tools/check_model.py"), *filter(None, [shutil.which("spin")])]
+        inputs = [
+            str(model),
+            str(REPOSITORY / "tools/ci/check_model.py"),
+            *filter(None, [shutil.which("spin")]),
+        ]
         for mutant in [0, *list_mutants(model)]:
             name = f"models {model.name} mutant {mutant}" if mutant else f"models {model.name}"
-            job = create_tool_job(name, ["tools.check_model", model, f"--mutant={mutant}"], 1, [])
+            job = create_tool_job(name, ["tools.ci.check_model", model, f"--mutant={mutant}"], 1, [])
             job.compute_cache_key = functools.partial(compute_cache_key, name, inputs)
             jobs.append(job)
     return jobs
@@ -48,7 +52,7 @@ def create_model_jobs() -> list[Job]:
 def create_fuzz_jobs(build: Job) -> list[Job]:
     targets = sorted(path.stem for path in (REPOSITORY / "tests/fuzz").glob("*_fuzzer.cc"))
     return [
-        create_tool_job(f"fuzz {target}", ["tools.run_fuzzers", f"--targets={target}"], 1, [build])
+        create_tool_job(f"fuzz {target}", ["tools.ci.run_fuzzers", f"--targets={target}"], 1, [build])
         for target in targets
     ]
 
@@ -63,7 +67,7 @@ def create_download_jobs(suites: Collection[str]) -> list[Job]:
         jobs.append(Job(name, command, demand, after=list(jobs), priority=GENERATOR_PRIORITY))
 
     if "drivers" in suites or "differential" in suites:
-        statement = "from tools.cassandra_server import resolve_libraries; resolve_libraries()"
+        statement = "from tools.support.cassandra_server import resolve_libraries; resolve_libraries()"
         add_job("downloads Cassandra", f"python -c '{statement}'", 1)
     if "drivers" in suites:
         add_job("downloads driver applications", 'make --directory tests/drivers --jobs "$(nproc)"', 8)

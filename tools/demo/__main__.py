@@ -14,7 +14,7 @@ from tools.demo.figures import Figures, compute_figures
 from tools.demo.progress import Progress
 from tools.demo.scenario import Scenario
 from tools.demo.verdict import list_checks, report_checks
-from tools.local_cluster import REPOSITORY, CommandError
+from tools.support.local_cluster import REPOSITORY, CommandError
 
 # The backup, and the restored cluster with its staged files, in units of one node's capacity.
 REQUIRED_SPACE_FACTOR = 14

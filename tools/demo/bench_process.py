@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Protocol, Self
 
-from tools.local_cluster import BINARY, CommandError, LocalCluster, wait_until
+from tools.support.local_cluster import BINARY, CommandError, LocalCluster, wait_until
 
 Record = dict[str, Any]
 

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tools.local_cluster import Node, is_process_running
+from tools.support.local_cluster import Node, is_process_running
 
 STAT_BLOCK_BYTES = 512
 DELETED_SUFFIX = " (deleted)"

@@ -6,7 +6,7 @@ from pathlib import Path
 from tools.demo import settings
 from tools.demo.bench_process import count_failed_requests, run_bench
 from tools.demo.disk_monitor import measure_directory
-from tools.local_cluster import CommandError, LocalCluster, wait_until
+from tools.support.local_cluster import CommandError, LocalCluster, wait_until
 
 PAYLOAD_FRACTION = 0.5
 FILL_MARGIN_PERCENT = 0.5

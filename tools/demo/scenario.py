@@ -16,8 +16,8 @@ from tools.demo.observations import Observations, find_handover_times, list_uplo
 from tools.demo.processes import PeriodicThread
 from tools.demo.progress import Progress
 from tools.demo.settings import MEBIBYTE, Scale
-from tools.local_cluster import CommandError, LocalCluster, wait_until
-from tools.minio_server import MinioServer
+from tools.support.local_cluster import CommandError, LocalCluster, wait_until
+from tools.support.minio_server import MinioServer
 
 DISK_SAMPLE_INTERVAL_SECONDS = 0.2
 STATUS_INTERVAL_SECONDS = 0.5

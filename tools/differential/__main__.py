@@ -12,12 +12,12 @@ from collections.abc import Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
 from pathlib import Path
 
-from tools.cassandra_server import CQL_PORT, CassandraServer
 from tools.differential.case import STATEMENTS_PER_CASE, generate_case
 from tools.differential.report import find_coverage_gaps, format_failure, print_statistics
 from tools.differential.runner import Failure, Servers, Statistics, reduce_failure, run_case
 from tools.differential.steps import format_step, load_steps, save_steps
-from tools.local_cluster import REPOSITORY, LocalCluster
+from tools.support.cassandra_server import CQL_PORT, CassandraServer
+from tools.support.local_cluster import REPOSITORY, LocalCluster
 
 NODE_COUNT = 4
 CASSANDRA_OVERRIDES = {
@@ -42,7 +42,9 @@ def parse_arguments() -> argparse.Namespace:
         "--reductions", type=int, default=4, help="the number of distinct mismatches to reduce"
     )
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "build/differential")
-    parser.add_argument("--cassandra-host", help="the address of a running tools.cassandra_server to use")
+    parser.add_argument(
+        "--cassandra-host", help="the address of a running tools.support.cassandra_server to use"
+    )
     return parser.parse_args()
 
 

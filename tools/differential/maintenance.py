@@ -9,7 +9,7 @@ from random import Random
 from typing import Any
 
 from tools.differential.steps import Maintenance
-from tools.local_cluster import CommandError, LocalCluster, wait_until
+from tools.support.local_cluster import CommandError, LocalCluster, wait_until
 
 type Tablet = dict[str, Any]
 

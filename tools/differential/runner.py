@@ -20,7 +20,7 @@ from tools.differential.known_differences import (
 )
 from tools.differential.maintenance import MaintenanceRunner
 from tools.differential.steps import Maintenance, Request, Sleep, Statement, Step
-from tools.local_cluster import LocalCluster
+from tools.support.local_cluster import LocalCluster
 
 REDUCTION_TIMEOUT_SECONDS = 40
 PROBABLY_INVALID_FEATURES = frozenset(["injected error", "CREATE TABLE, unchecked"])

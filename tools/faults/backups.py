@@ -9,7 +9,7 @@ from tools.faults.bulk import BulkData
 from tools.faults.client import record_full_scans
 from tools.faults.environment import Environment
 from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
-from tools.local_cluster import LocalCluster, open_driver_session
+from tools.support.local_cluster import LocalCluster, open_driver_session
 
 RESTORE_NODE_COUNT = 4
 # The later backups of a location are incremental. Then it is deleted, which bounds the store's size.

@@ -6,7 +6,7 @@ from tools.demo import settings as demo_settings
 from tools.demo.bench_process import BenchProcess, Record, count_failed_requests, run_bench
 from tools.demo.fill import fill_cluster
 from tools.faults.environment import Environment
-from tools.local_cluster import LocalCluster
+from tools.support.local_cluster import LocalCluster
 
 KEYSPACE = demo_settings.KEYSPACE
 # One large step can overshoot on a node before the balancer has evened out the tablets.

@@ -20,7 +20,7 @@ from tools.faults.network import drop_packets, enable_loopback
 from tools.faults.sequential_clients import KEYSPACE, PASSWORD, ROLE, SequentialClient, ViolationError
 from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
 from tools.faults.truncation import REQUEST_ERRORS
-from tools.local_cluster import (
+from tools.support.local_cluster import (
     LocalCluster,
     Node,
     kill_processes,

@@ -17,7 +17,7 @@ from cassandra.connection import ConnectionShutdown
 from tools.faults.history import BACKDATED_WRITE, CONNECTION_REPLACED, Attempt, HistoryWriter, Read, Violation
 from tools.faults.settings import Settings
 from tools.faults.workload import Query, Workload, make_full_scans
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 MAX_QUERIES_IN_FLIGHT = 2000
 # Enough to draw every statement text, so that none is prepared during a fault.

@@ -14,7 +14,7 @@ from typing import Any
 from tools.faults.disks import Disk, copy_directory
 from tools.faults.environment import Environment
 from tools.faults.injection import Injector
-from tools.local_cluster import pause_processes, wait_until
+from tools.support.local_cluster import pause_processes, wait_until
 
 CORRUPT_FILE_COUNT = 6
 IsRebuilt = Callable[[], bool]

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tools.local_cluster import pause_processes
+from tools.support.local_cluster import pause_processes
 
 PAUSED_SECONDS = 0.042
 RUNNING_SECONDS = 0.008

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from tools.faults.isolation import is_machine_root, run_privileged
 from tools.faults.settings import MEBIBYTE
-from tools.local_cluster import wait_until
+from tools.support.local_cluster import wait_until
 
 # The journal, the inode tables, and space to observe a node that exceeds its capacity.
 OVERHEAD_BYTES = 32 * MEBIBYTE

@@ -17,8 +17,8 @@ from tools.faults.settings import (
     SHARD_COUNT,
     Settings,
 )
-from tools.local_cluster import CommandError, LocalCluster, Node, wait_until
-from tools.minio_server import MinioServer
+from tools.support.local_cluster import CommandError, LocalCluster, Node, wait_until
+from tools.support.minio_server import MinioServer
 
 POLL_INTERVAL_SECONDS = 0.3
 COMMAND_RETRY_SECONDS = 30

@@ -9,12 +9,12 @@ from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import urlsplit
 
-from tools.fake_clock import FakeClock
 from tools.faults.degradation import can_throttle_disks, starve_process, throttle_disk
 from tools.faults.disks import copy_directory
 from tools.faults.environment import Environment
 from tools.faults.network import drop_packets
-from tools.local_cluster import Node, build_server_command, kill_processes, pause_processes
+from tools.support.fake_clock import FakeClock
+from tools.support.local_cluster import Node, build_server_command, kill_processes, pause_processes
 
 MIN_HOLD_SECONDS = 1
 MAX_HOLD_SECONDS = 12

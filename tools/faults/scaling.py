@@ -7,7 +7,7 @@ from datetime import datetime
 from tools.faults.environment import Environment
 from tools.faults.history import Fault
 from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
-from tools.local_cluster import CommandError, Node
+from tools.support.local_cluster import CommandError, Node
 
 MAX_IMBALANCE_FRACTION = 0.03
 

@@ -16,7 +16,7 @@ from tools.faults.schedule import FaultSchedule
 from tools.faults.settings import PROGRESS_TIMEOUT_SECONDS
 from tools.faults.space import DiskBoundChecker, check_orphan_files
 from tools.faults.truncation import TruncationChecker
-from tools.local_cluster import open_driver_session
+from tools.support.local_cluster import open_driver_session
 
 DISK_SAMPLE_INTERVAL_SECONDS = 0.05
 COMMAND_INTERVAL_SECONDS = 0.1

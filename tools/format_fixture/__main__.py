@@ -11,7 +11,7 @@ from cassandra.cluster import Session
 
 from tools.format_fixture.features import FeatureWriter
 from tools.format_fixture.rows import KEYSPACE, RowWriter
-from tools.local_cluster import LocalCluster, open_driver_session, wait_until
+from tools.support.local_cluster import LocalCluster, open_driver_session, wait_until
 
 # Stands for the cluster's directory in the archive's cluster.json.
 DIRECTORY_PLACEHOLDER = "$DIRECTORY"

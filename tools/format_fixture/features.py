@@ -8,7 +8,7 @@ from cassandra import WriteTimeout, WriteType
 from cassandra.cluster import Session
 
 from tools.format_fixture.rows import KEYSPACE, MAX_TTL_SECONDS, Row
-from tools.local_cluster import LocalCluster, pause_processes, wait_until
+from tools.support.local_cluster import LocalCluster, pause_processes, wait_until
 
 PASSWORD = "the password of the fixture"
 SUPERUSER = "operator"

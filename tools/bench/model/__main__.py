@@ -18,7 +18,7 @@ from tools.bench.model.writes import WRITE_MEASUREMENTS
 from tools.bench.trial import Figures
 from tools.demo.processes import raise_on_termination_signals
 from tools.faults.isolation import is_isolated, run_isolated
-from tools.local_cluster import BINARY, REPOSITORY
+from tools.support.local_cluster import BINARY, REPOSITORY
 
 # A run counts only if no figure exceeds its limit.
 LIMITS = {"failed": 0, "stalls": 0, "unreachable": 0, "differing": 0, "max_percent": 98}

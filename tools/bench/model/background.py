@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from tools.bench.model.cluster import ModelCluster
 from tools.bench.trial import Figures
 from tools.demo.processes import PeriodicThread
-from tools.local_cluster import CommandError
+from tools.support.local_cluster import CommandError
 
 SAMPLE_INTERVAL_SECONDS = 1
 # The event is divided into this many parts, and each must complete a split and a compaction.

@@ -21,7 +21,7 @@ from tools.demo.bench_process import BenchProcess
 from tools.faults.degradation import can_throttle_disks, starve_process, throttle_disk
 from tools.faults.disks import Disk, has_loop_devices
 from tools.faults.isolation import run_privileged
-from tools.local_cluster import Node, pause_processes
+from tools.support.local_cluster import Node, pause_processes
 
 PEAK_SECONDS = 10
 FAULT_SECONDS = 12

@@ -7,7 +7,7 @@ from tools.bench.model.cluster import RACK_COUNT, ModelCluster, read_received_by
 from tools.bench.model.load import LINK_BYTES_PER_SECOND_PER_CORE
 from tools.bench.trial import Figures
 from tools.demo.disk_monitor import measure_directory
-from tools.local_cluster import Node
+from tools.support.local_cluster import Node
 
 RELIEF_MARGIN = 0.03
 DISK_SAMPLE_INTERVAL_SECONDS = 0.05

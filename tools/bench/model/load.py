@@ -11,7 +11,7 @@ from tools.bench.model.cluster import ModelCluster
 from tools.bench.system import REPLICATION_FACTOR
 from tools.bench.trial import DRIVER_TIMEOUT_SECONDS, check_answers
 from tools.demo.bench_process import BenchProcess, Record, count_failed_requests
-from tools.local_cluster import CommandError
+from tools.support.local_cluster import CommandError
 
 # The ratios of the reference cluster.
 LINK_BYTES_PER_SECOND_PER_CORE = 625e6 / 8

@@ -32,8 +32,8 @@ from tools.bench.model.settings import Variant
 from tools.bench.trial import KEYSPACE, Figures
 from tools.demo.bench_process import BenchProcess, Record
 from tools.demo.fill import format_tablets_option
-from tools.local_cluster import CommandError, pause_processes, wait_until
-from tools.minio_server import MinioServer
+from tools.support.local_cluster import CommandError, pause_processes, wait_until
+from tools.support.minio_server import MinioServer
 
 FILL_FRACTION = 0.88
 READ_FRACTION = 0.05

@@ -17,7 +17,7 @@ from tools.bench.model.settings import Variant
 from tools.bench.resources import read_cpu_seconds
 from tools.bench.throughput_cases import list_p99s
 from tools.bench.trial import Figures, Measurement
-from tools.local_cluster import REPOSITORY, Node
+from tools.support.local_cluster import REPOSITORY, Node
 
 REQUESTS_IN_FLIGHT_PER_CORE = 256
 OVERLOAD_FACTORS = (2, 5)

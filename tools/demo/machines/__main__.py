@@ -13,8 +13,8 @@ from tools.demo.machines.node import run_node
 from tools.demo.machines.plan import Plan
 from tools.demo.machines.records import append_records
 from tools.demo.progress import Progress
-from tools.local_cluster import CommandError
-from tools.minio_server import list_bucket_objects
+from tools.support.local_cluster import CommandError
+from tools.support.minio_server import list_bucket_objects
 
 CLIENT_STEPS = {
     "peak": (Client.offer_peak_load, "write without a rate limit for a short time"),

@@ -17,7 +17,7 @@ from tools.demo.machines.plan import (
     Plan,
 )
 from tools.demo.machines.records import append_records
-from tools.local_cluster import CommandError
+from tools.support.local_cluster import CommandError
 
 VEHICLE_COUNT = 100_000
 ARCHIVE_PAYLOAD_BYTES = 32 * 1024

@@ -22,7 +22,7 @@ from tools.demo.machines.plan import (
 from tools.demo.machines.records import append_records
 from tools.demo.processes import PeriodicThread
 from tools.demo.progress import Progress
-from tools.local_cluster import CommandError, wait_until
+from tools.support.local_cluster import CommandError, wait_until
 
 POLL_INTERVAL_SECONDS = 1
 # Archive tablets that are larger than this multiple of the mean split.

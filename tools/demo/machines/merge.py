@@ -10,7 +10,7 @@ from tools.demo.machines.node import SAMPLE_INTERVAL_SECONDS
 from tools.demo.machines.plan import Plan
 from tools.demo.machines.records import load_records
 from tools.demo.observations import Observations, find_handover_times, list_uploads
-from tools.local_cluster import CommandError, find_crash_reports
+from tools.support.local_cluster import CommandError, find_crash_reports
 
 NodeSamples = dict[str, list[Record]]  # By host, with the initial nodes first.
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from tools.demo.bench_process import Record
 from tools.demo.disk_monitor import list_sstables
 from tools.demo.machines.records import append_records
-from tools.local_cluster import BINARY, CommandError
+from tools.support.local_cluster import BINARY, CommandError
 
 SAMPLE_INTERVAL_SECONDS = 0.5
 

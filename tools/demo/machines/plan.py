@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from tools.demo.settings import MEBIBYTE
-from tools.local_cluster import BINARY, CommandError, run_json_command
+from tools.support.local_cluster import BINARY, CommandError, run_json_command
 
 # The bulk of the data, in large rows.
 ARCHIVE_KEYSPACE = "archive"

@@ -1,0 +1,92 @@
+#include "tests/cluster_simulator/simulator.h"
+
+#include <gtest/gtest.h>
+
+namespace tabletdb::simulator {
+namespace {
+
+// Adds the counters of the seeds to `totals`.
+void run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, Counters& totals) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const SeedReport report = run_seed(seed);
+    ASSERT_FALSE(report.violation) << "seed " << seed << " violates " << report.violation->promise << ": "
+                                   << report.violation->message << "\n"
+                                   << report.configuration;
+    for (const auto& [name, count] : report.counters) {
+      totals[name] += count;
+    }
+  }
+}
+
+class FixedSeeds : public testing::TestWithParam<std::uint64_t> {};
+
+#ifdef TABLETDB_SANITIZED
+
+// The sanitizers make a seed many times slower, so these are few, and none of them fills the disks.
+INSTANTIATE_TEST_SUITE_P(Single, FixedSeeds, testing::Values(1, 2, 6, 7, 8, 10, 11, 12, 14, 15));
+
+TEST_P(FixedSeeds, KeepEveryPromise) {
+  Counters totals;
+  run_seeds(GetParam(), 1, totals);
+}
+
+#else
+
+constexpr std::uint64_t batch_count = 20;
+constexpr std::uint64_t batch_seed_count = 10;
+constexpr std::uint64_t max_extra_seed_count = 40;
+constexpr std::array required_counters = {
+    "backups.restored",
+    "checks.P4",
+    "checks.P5",
+    "checks.P6.release",
+    "committed.splits",
+    "marks.coordinator.read.repaired",
+    "marks.coordinator.write.retried",
+    "marks.repair.caught_up",
+    "marks.repair.scheduled",
+    "marks.replica.incoming.before_forward",
+    "marks.replica.request.held",
+    "marks.replica.request.redirected",
+    "marks.replica.start.before_restart",
+    "marks.replica.write.stopped_after_log",
+    "marks.coordinator.write.deferred",
+    "marks.storage.compaction.purged",
+    "marks.storage.manifest.checkpoint",
+    "marks.storage.output_discarded",
+    "scale_ins.completed",
+};
+
+INSTANTIATE_TEST_SUITE_P(Batches, FixedSeeds, testing::Range<std::uint64_t>(0, batch_count));
+
+TEST_P(FixedSeeds, KeepEveryPromiseAndReachTheRaces) {
+  Counters totals;
+  ASSERT_NO_FATAL_FAILURE(run_seeds(1 + (GetParam() * batch_seed_count), batch_seed_count, totals));
+  EXPECT_GE(totals["committed.moves"], 100 * batch_seed_count);
+  // A quarter of the seeds reach the rarest counter, so about one batch in 20 needs further seeds.
+  std::uint64_t extra_seed = 1000 + (GetParam() * max_extra_seed_count);
+  const std::uint64_t end_seed = extra_seed + max_extra_seed_count;
+  for (const char* name : required_counters) {
+    while (totals[name] == 0 && extra_seed < end_seed) {
+      ASSERT_NO_FATAL_FAILURE(run_seeds(extra_seed++, 1, totals));
+    }
+    EXPECT_GT(totals[name], 0) << name;
+  }
+}
+
+TEST(Replay, SeedGivesOneHistory) {
+  std::set<std::uint64_t> digests;
+  for (const std::uint64_t seed : {1, 2, 5, 6}) {
+    const SeedReport first = run_seed(seed);
+    const SeedReport second = run_seed(seed);
+    EXPECT_EQ(first.digest, second.digest) << "seed " << seed;
+    EXPECT_EQ(first.counters, second.counters) << "seed " << seed;
+    digests.insert(first.digest);
+  }
+  EXPECT_EQ(digests.size(), 4);
+}
+
+#endif
+
+}  // namespace
+}  // namespace tabletdb::simulator

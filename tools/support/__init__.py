@@ -1,0 +1,1 @@
+"""Starts the servers and clusters that tests and benchmarks use."""
