@@ -15,7 +15,7 @@ struct ShardCore {
   ShardCore(Runtime& shard_runtime, DiskBudget& node_budget, StorageOptions storage_options)
       : runtime(shard_runtime), budget(node_budget), options(std::move(storage_options)) {}
 
-  // True if the commit log and the memtables have room for a write.
+  // True if the commit log and the memtables have capacity for a write.
   [[nodiscard]] bool has_write_capacity(std::uint64_t payload_bytes) const {
     return log.has_capacity(payload_bytes) && statistics.memtable_bytes < sizes.memtable_limit_bytes;
   }

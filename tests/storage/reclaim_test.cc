@@ -142,7 +142,7 @@ TEST_F(ReclaimTest, SplitsOnAFullDiskLeaveTheReserveAndApplyDeletions) {
     get_value(node.run(replica->begin_split()));
   }
   node.run_for(30s);
-  EXPECT_TRUE(node.get_budget().has_room(SpacePriority::recovery, 0));
+  EXPECT_TRUE(node.get_budget().can_admit(SpacePriority::recovery, 0));
   for (const ReplicaPointer& replica : std::views::take(replicas, 8)) {
     for (const Token token : {-1, 1}) {
       node.write(replica, create_partition_deletion(token, {30'000'000, node.get_wall_seconds()}));
@@ -172,7 +172,7 @@ TEST_F(ReclaimTest, ACompactionThatCannotFinishLeavesTheReserveFree) {
   replicas[0]->set_compaction_paused(false);
   replicas[0]->request_major_compaction();
   node.run_for(60s);
-  EXPECT_TRUE(node.get_budget().has_room(SpacePriority::recovery, 0));
+  EXPECT_TRUE(node.get_budget().can_admit(SpacePriority::recovery, 0));
   EXPECT_TRUE(node.matches_model(replicas[0]));
 }
 

@@ -35,7 +35,7 @@ OutgoingMove::OutgoingMove(ReplicaContext shard, MoveServer& server, ReplicaPoin
 
 Task<Result<>> OutgoingMove::run(std::stop_token stop) {
   const auto announcement =
-      shard_.storage.get_budget().announce_outgoing_move(replica_->get_live_bytes(), shard_.runtime.executor);
+      shard_.storage.get_budget().register_outgoing_move(replica_->get_live_bytes(), shard_.runtime.executor);
   const storage::ReplicaActivity activity = replica_->get_activity();
   report_.overlapped_split_compaction = activity.is_split_compacting;
   report_.overlapped_major_compaction = activity.is_major_compacting;

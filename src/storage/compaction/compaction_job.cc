@@ -158,7 +158,7 @@ class CompactionJob {
     const std::uint64_t kept_bytes = claim_input_space(finished_inputs);
     group_->purge_history.merge(writer.get_purge_history());
     CO_RETURN_IF_ERROR(co_await publish(std::exchange(unpublished_files_, {}), finished_inputs));
-    space_->forfeit(kept_bytes);
+    space_->shrink_working_space(kept_bytes);
     co_await shard_.registry.wait_for_deletions();
     co_return {};
   }
@@ -204,14 +204,14 @@ class CompactionJob {
   }
 
   // What an edit adds stays on disk if the job then stops, so it cannot come from the reserve. Returns false
-  // if the disk has no room to replace `finished_inputs` by the unpublished files.
+  // if the disk has no space to replace `finished_inputs` by the unpublished files.
   [[nodiscard]] bool try_add_growth(const std::vector<FileInfo>& finished_inputs) {
     std::uint64_t growth_bytes = growth_bytes_;
     for (const FilePin& file : unpublished_files_) {
       growth_bytes += round_up_to_blocks(file.get_info().size_bytes);
     }
     growth_bytes -= std::min(growth_bytes, sum_sizes(group_into_runs(finished_inputs)));
-    if (growth_bytes > growth_bytes_ && !shard_.budget.has_room(SpacePriority::recovery, growth_bytes)) {
+    if (growth_bytes > growth_bytes_ && !shard_.budget.can_admit(SpacePriority::recovery, growth_bytes)) {
       return false;
     }
     growth_bytes_ = growth_bytes;

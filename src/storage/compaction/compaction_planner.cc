@@ -108,14 +108,14 @@ class CompactionPlanner {
   }
 
   void choose_output_layout(CompactionPlan& plan) const {
-    const bool is_short = shard_.budget.get_pressure() != SpacePressure::none;
+    const bool is_space_low = shard_.budget.get_pressure() != SpacePressure::none;
     // An incremental job that is cancelled leaves copies of rows, which would stay in the reserve.
     plan.is_incremental = is_incremental(plan.inputs, shard_.sizes) &&
-                          !(is_short && sum_sizes(plan.inputs) < shard_.sizes.max_working_bytes);
+                          !(is_space_low && sum_sizes(plan.inputs) < shard_.sizes.max_working_bytes);
     plan.fragment_bytes = choose_fragment_bytes(plan.inputs, group_.policy.options, shard_.sizes);
-    if (plan.kind != CompactionKind::major || is_short) {
+    if (plan.kind != CompactionKind::major || is_space_low) {
       plan.windows_per_run = choose_windows_per_run(list_files(plan.inputs), group_.policy.options,
-                                                    is_short ? urgent_cut_run_count : cut_run_count);
+                                                    is_space_low ? urgent_cut_run_count : cut_run_count);
     }
   }
 
@@ -206,8 +206,8 @@ class CompactionPlanner {
     const std::uint64_t headroom_bytes = shard_.budget.get_capacity_bytes() / backup_headroom_divisor;
     if (backup_bytes == 0 || (plan->is_urgent && shard_.budget.get_pressure() == SpacePressure::critical) ||
         (!shard_.budget.should_limit_backup_rewrites(shard_.runtime.executor.get_time()) &&
-         shard_.budget.has_room(SpacePriority::background,
-                                shard_.budget.get_backup_bytes() + backup_bytes + headroom_bytes))) {
+         shard_.budget.can_admit(SpacePriority::background,
+                                 shard_.budget.get_backup_bytes() + backup_bytes + headroom_bytes))) {
       return plan;
     }
     shard_.runtime.sync_points.mark("storage.compaction.avoided_pinned_inputs");
@@ -218,7 +218,7 @@ class CompactionPlanner {
 
   [[nodiscard]] std::optional<CompactionPlan> plan_rewrite(const std::vector<Run>& runs) {
     const ExpiryCriteria criteria = create_expiry_criteria(shard_, group_);
-    const bool is_short = criteria.pressure != SpacePressure::none;
+    const bool is_space_low = criteria.pressure != SpacePressure::none;
     // An estimate can be wrong, so the output of such a rewrite is not considered in the same second.
     const bool is_same_second = state_.last_expiry_time == criteria.now;
     const auto is_candidate = [&](const Run& run) {
@@ -230,24 +230,24 @@ class CompactionPlanner {
     if (auto inputs =
             pick_expired_run(std::ranges::to<std::vector>(std::views::filter(runs, is_candidate)), criteria);
         !inputs.empty()) {
-      return {{.inputs = std::move(inputs), .goal = CompactionGoal::expiry, .is_urgent = is_short}};
+      return {{.inputs = std::move(inputs), .goal = CompactionGoal::expiry, .is_urgent = is_space_low}};
     }
     if (auto inputs = pick_regular_inputs(runs, criteria.options, shard_.sizes); !inputs.empty()) {
       // Merging small files frees their last blocks.
       const bool has_small_files =
           list_files(inputs).size() * block_bytes * overwrite_divisor > 2 * sum_sizes(inputs);
       return {{.inputs = std::move(inputs),
-               .is_urgent = is_short && (has_small_files || !state_.was_reclaim_unproductive)}};
+               .is_urgent = is_space_low && (has_small_files || !state_.was_reclaim_unproductive)}};
     }
     if (auto inputs = pick_purged_runs(runs); !inputs.empty()) {
-      return {{.inputs = std::move(inputs), .goal = CompactionGoal::purge, .is_urgent = is_short}};
+      return {{.inputs = std::move(inputs), .goal = CompactionGoal::purge, .is_urgent = is_space_low}};
     }
     if (auto inputs = pick_overwritten_runs(runs, criteria.pressure); !inputs.empty()) {
       return {{.inputs = std::move(inputs), .goal = CompactionGoal::overwrites, .is_urgent = true}};
     }
     // The checksums of format version 1 do not detect a block of another file.
     for (const Run& run : runs) {
-      if (!is_short &&
+      if (!is_space_low &&
           !std::ranges::all_of(run.files, [](const FileInfo& file) { return file.summary.has_value(); })) {
         return {{.inputs = {run}}};
       }

@@ -10,7 +10,7 @@ namespace tabletdb::storage {
 
 namespace {
 
-constexpr std::size_t slots_per_kind = 4;
+constexpr std::size_t max_jobs_per_kind = 4;
 // Jobs take turns at the rate limiter in pieces of this size.
 constexpr std::uint64_t throttle_quantum_bytes = 16 * kibibyte;
 // A job that has waited this long for the reserve cancels the shard's less urgent users of it.
@@ -51,7 +51,7 @@ SpacePriority get_reserve_priority(const CompactionPlan& plan) {
 
 }  // namespace
 
-void CompactionScheduler::start() { shard_.tasks.spawn(obey_revocations()); }
+void CompactionScheduler::start() { shard_.tasks.spawn(handle_revocations()); }
 
 void CompactionScheduler::schedule(const std::weak_ptr<CompactionGroup>& group) {
   const std::optional<GroupHolder> holder = try_enter(group);
@@ -108,7 +108,7 @@ Task<> CompactionScheduler::dispatch() {
   // Dropping files takes only a manifest edit, and concurrent edits share a sync.
   const auto is_runnable = [this](CompactionKind kind) {
     return !queues_[kind].empty() &&
-           (kind == CompactionKind::expiry || used_slot_counts_[kind] < slots_per_kind);
+           (kind == CompactionKind::expiry || job_counts_[kind] < max_jobs_per_kind);
   };
   for (auto kind = std::ranges::find_if(compaction_kinds, is_runnable); kind != compaction_kinds.end();
        kind = std::ranges::find_if(compaction_kinds, is_runnable)) {
@@ -142,7 +142,7 @@ void CompactionScheduler::try_start(GroupHolder group, CompactionKind kind) {
   const auto claim = std::make_shared<CompactionClaim>(collect_ids(list_files(plan->inputs)),
                                                        collect_ids(group->list_files()));
   group->compaction.claims[kind] = claim;
-  ++used_slot_counts_[kind];
+  ++job_counts_[kind];
   ++shard_.statistics.running_compaction_count;
   shard_.tasks.spawn(run_job(std::move(group), *std::move(plan), claim), SchedulingClass::compaction);
 }
@@ -193,7 +193,7 @@ void CompactionScheduler::cancel_space_users(SpacePriority first, SpacePriority 
   }
 }
 
-Task<> CompactionScheduler::obey_revocations() {
+Task<> CompactionScheduler::handle_revocations() {
   const std::stop_token stop = shard_.tasks.get_stop_token();
   const auto has_borrower = [this] {
     return std::ranges::any_of(space_users_, [](const SpaceUser& user) {
@@ -241,7 +241,7 @@ Task<> CompactionScheduler::run_job(GroupHolder group, CompactionPlan plan,
   const auto user = space_users_.emplace(space_users_.end(), claim);
   const Result<> outcome = co_await execute_plan(group, plan, *user);
   space_users_.erase(user);
-  --used_slot_counts_[plan.kind];
+  --job_counts_[plan.kind];
   --shard_.statistics.running_compaction_count;
   // After a cancellation, another job may have taken over.
   const bool is_current = group->compaction.claims[plan.kind] == claim;

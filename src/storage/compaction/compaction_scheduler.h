@@ -1,4 +1,4 @@
-// Starts the compactions of one shard. Each kind has its own FIFO queue of groups and its own slots, so
+// Starts the compactions of one shard. Each kind has its own FIFO queue of groups and its own job limit, so
 // expiry and splits never wait for a major or regular compaction. Running jobs share the rate limit equally.
 // A job borrows its working space while the disk has some to spare, and is cancelled if that is revoked;
 // otherwise it queues for the reserve. Single shard.
@@ -42,7 +42,7 @@ class CompactionScheduler {
 
   Task<Result<SpaceReservation>> acquire_space(const CompactionPlan& plan, SpaceUser& user);
   void cancel_space_users(SpacePriority first, SpacePriority last);
-  Task<> obey_revocations();
+  Task<> handle_revocations();
 
   Task<Result<>> throttle(const CompactionPlan& plan, std::uint64_t byte_count, std::stop_token stop);
   Task<Result<>> execute_plan(const GroupHolder& group, const CompactionPlan& plan, SpaceUser& user);
@@ -53,7 +53,7 @@ class CompactionScheduler {
   Flusher& flusher_;
   RateLimiter rate_limiter_;
   ByCompactionKind<std::deque<std::weak_ptr<CompactionGroup>>> queues_;
-  ByCompactionKind<std::size_t> used_slot_counts_;
+  ByCompactionKind<std::size_t> job_counts_;
   std::list<SpaceUser> space_users_;
   Condition space_borrowed_;
   bool is_dispatching_ = false;

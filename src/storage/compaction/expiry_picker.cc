@@ -38,7 +38,7 @@ std::uint64_t estimate_dead_row_bytes(const FileInfo& file, WallSeconds now) {
 
 // True if a short wait, relative to the TTL, saves a rewrite: of the rest of a time window that is expiring,
 // or of a file that the lifetime horizon is about to pass.
-bool is_worth_waiting(const FileInfo& file, const ExpiryCriteria& criteria) {
+bool should_defer_rewrite(const FileInfo& file, const ExpiryCriteria& criteria) {
   if (criteria.pressure == SpacePressure::critical || file.max_expiry_time == WallSeconds::max()) {
     return false;
   }
@@ -53,7 +53,7 @@ bool is_worth_waiting(const FileInfo& file, const ExpiryCriteria& criteria) {
 std::uint64_t estimate_run_yield(const Run& run, const ExpiryCriteria& criteria) {
   std::uint64_t freed_bytes = 0;
   for (const FileInfo& file : run.files) {
-    freed_bytes += is_worth_waiting(file, criteria) ? 0 : estimate_freed_bytes(file, criteria);
+    freed_bytes += should_defer_rewrite(file, criteria) ? 0 : estimate_freed_bytes(file, criteria);
   }
   return freed_bytes;
 }
@@ -100,7 +100,7 @@ bool is_expiry_rewrite_due(const Run& run, const ExpiryCriteria& criteria) {
   // As after a catch-up. Once it has been cut, its windows are dropped whole.
   const auto is_expiring_mixed_file = [&](const FileInfo& file) {
     return file.has_mixed_windows() && criteria.now < file.max_expiry_time &&
-           estimate_expired_value_bytes(file, criteria.now) > 0 && !is_worth_waiting(file, criteria);
+           estimate_expired_value_bytes(file, criteria.now) > 0 && !should_defer_rewrite(file, criteria);
   };
   if (std::ranges::any_of(run.files, is_expiring_mixed_file)) {
     return true;

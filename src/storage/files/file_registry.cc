@@ -64,8 +64,8 @@ FileRegistry::FileRegistry(Runtime& runtime, DiskBudget& budget, Manifest& manif
       manifest_(manifest),
       directory_(std::move(directory)),
       max_descriptor_count_(max_descriptor_count),
-      deletion_slots_(deletion_concurrency),
-      write_back_slots_(write_back_concurrency),
+      deletion_permits_(deletion_concurrency),
+      write_back_permits_(write_back_concurrency),
       tasks_(runtime.executor),
       directory_syncs_(runtime.executor,
                        [this](std::monostate&) { return runtime_.file_system.sync_directory(directory_); }) {}
@@ -435,7 +435,7 @@ Task<> FileRegistry::run_deletion(RegistryEntry& entry, std::uint64_t deletion_n
     if (result) {
       entry.charge.reset();
       if (const std::shared_ptr<SpaceReservation> recipient = entry.space_recipient.lock()) {
-        recipient->refill(round_up_to_blocks(entry.info.size_bytes));
+        recipient->refill_working_space(round_up_to_blocks(entry.info.size_bytes));
       }
     }
     set_reclaimable(entry, false);
@@ -458,7 +458,7 @@ Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
   if (const std::shared_ptr<File> descriptor = take_descriptor(entry)) {
     co_await descriptor->close();
   }
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await deletion_slots_.acquire());
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await deletion_permits_.acquire());
   // A failed edit may list the file.
   CO_RETURN_IF_ERROR(co_await manifest_.discard_failed_edits());
   const bool is_gradual = entry.info.size_bytes > min_gradual_deletion_bytes && !budget_.is_nearly_full();

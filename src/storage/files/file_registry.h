@@ -209,8 +209,8 @@ class FileRegistry {
   std::uint64_t backup_bytes_ = 0;  // This shard's part of DiskBudget::get_backup_bytes().
   std::set<std::uint64_t> pending_deletions_;
   std::uint64_t deletion_count_ = 0;
-  Semaphore deletion_slots_;
-  Semaphore write_back_slots_;
+  Semaphore deletion_permits_;
+  Semaphore write_back_permits_;
   bool is_deletion_enabled_ = false;
   std::map<FileId, Error> damaged_files_;  // With the error of FilePin::check_damage().
   std::set<FileId> probed_files_;

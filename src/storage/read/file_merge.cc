@@ -82,7 +82,7 @@ std::unique_ptr<PartitionStream> merge_files(SSTableReader& reader, std::vector<
                                              std::vector<std::unique_ptr<PartitionStream>> sources,
                                              TimePoint deadline) {
   const auto memory =
-      files.size() > 1 ? std::make_shared<MergeMemory>(reader.get_large_merge_slots(), deadline) : nullptr;
+      files.size() > 1 ? std::make_shared<MergeMemory>(reader.get_large_merge_permits(), deadline) : nullptr;
   std::unique_ptr<DeferredFiles> deferred;
   if (command.partition_key && files.size() > 1) {
     deferred = std::make_unique<DeferredFiles>(reader, std::move(files), command, memory);

@@ -15,9 +15,9 @@ class MemoryLimitedStream final : public PartitionStream {
 
   Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
     memory_->large_chunk_bytes -= std::exchange(counted_bytes_, 0);
-    if (memory_->large_chunk_bytes >= min_large_merge_bytes && !memory_->slot) {
-      CO_ASSIGN_OR_RETURN(memory_->slot,
-                          co_await memory_->large_merge_slots.acquire(1, {}, memory_->deadline));
+    if (memory_->large_chunk_bytes >= min_large_merge_bytes && !memory_->permit) {
+      CO_ASSIGN_OR_RETURN(memory_->permit,
+                          co_await memory_->large_merge_permits.acquire(1, {}, memory_->deadline));
     }
     CO_ASSIGN_OR_RETURN(std::optional<PartitionChunk> chunk, co_await source_->read_chunk());
     if (chunk) {

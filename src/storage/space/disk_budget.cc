@@ -63,7 +63,7 @@ SpaceReservation& SpaceReservation::operator=(SpaceReservation&& other) noexcept
 
 Result<> SpaceReservation::grow(std::uint64_t bytes) {
   if (!budget_->try_grow(*this, bytes, budget_->effective_capacity_bytes_)) {
-    return budget_->make_refusal(*this, bytes);
+    return budget_->make_disk_full_error(*this, bytes);
   }
   budget_->notify_waiters();
   return {};
@@ -82,7 +82,7 @@ Result<> SpaceReservation::grow_for_write(std::uint64_t bytes, BytesView partiti
     return result;
   }
   if (!budget_->try_grow(space, bytes, budget_->capacity_bytes_)) {
-    return budget_->make_refusal(space, bytes);
+    return budget_->make_disk_full_error(space, bytes);
   }
   merge(std::move(space));
   return {};
@@ -102,17 +102,17 @@ void SpaceReservation::release() {
     return;
   }
   budget_->used_bytes_ -= std::exchange(bytes_, 0);
-  forfeit(working_bytes_);
+  shrink_working_space(working_bytes_);
 }
 
-void SpaceReservation::refill(std::uint64_t bytes) {
+void SpaceReservation::refill_working_space(std::uint64_t bytes) {
   bytes = std::min(bytes, working_bytes_ - bytes_);
   bytes_ += bytes;
   budget_->used_bytes_ += bytes;
   budget_->notify_waiters();
 }
 
-void SpaceReservation::forfeit(std::uint64_t bytes) {
+void SpaceReservation::shrink_working_space(std::uint64_t bytes) {
   if (is_working_space_) {
     bytes = std::min(bytes, working_bytes_ - bytes_);
     working_bytes_ -= bytes;
@@ -148,7 +148,7 @@ std::uint64_t DiskBudget::get_limit_bytes(SpacePriority priority) const {
              : scale_capacity(priority_limits.at(std::to_underlying(priority)).basis_points);
 }
 
-bool DiskBudget::has_room(SpacePriority priority, std::uint64_t bytes) const {
+bool DiskBudget::can_admit(SpacePriority priority, std::uint64_t bytes) const {
   const std::uint64_t limit_bytes = get_limit_bytes(priority);
   const std::uint64_t retained_bytes = get_retained_bytes();
   return retained_bytes <= limit_bytes && bytes <= limit_bytes - retained_bytes;
@@ -165,7 +165,7 @@ SpacePressure DiskBudget::get_pressure() const {
 
 bool DiskBudget::can_rewrite_backup_files(std::uint64_t bytes) const {
   return bytes == 0 || get_pressure() == SpacePressure::critical ||
-         has_room(SpacePriority::background, backup_bytes_ + bytes);
+         can_admit(SpacePriority::background, backup_bytes_ + bytes);
 }
 
 bool DiskBudget::should_limit_backup_rewrites(TimePoint now) const {
@@ -185,7 +185,7 @@ bool DiskBudget::try_admit_backup_rewrite(std::uint64_t bytes, TimePoint now) {
   return true;
 }
 
-std::shared_ptr<void> DiskBudget::announce_outgoing_move(std::uint64_t bytes, const Clock& clock) {
+std::shared_ptr<void> DiskBudget::register_outgoing_move(std::uint64_t bytes, const Clock& clock) {
   if (std::cmp_less(backup_rewrite_credit_bytes_.load(), scale_capacity(negligible_backup_basis_points))) {
     backup_rewrite_credit_bytes_ += static_cast<std::int64_t>(bytes / moved_bytes_per_rewritten_byte);
   }
@@ -193,8 +193,8 @@ std::shared_ptr<void> DiskBudget::announce_outgoing_move(std::uint64_t bytes, co
     sending_start_time_ = clock.get_time();
   }
   ++outgoing_move_count_;
-  // The limit lasts as long again as the moves did. Otherwise the deferred rewrites would refill the disk at
-  // once.
+  // The limit lasts as long again as the moves did. Otherwise the deferred rewrites would
+  // refill_working_space the disk at once.
   const auto end_move = [&clock](DiskBudget* budget) {
     const TimePoint now = clock.get_time();
     budget->rewrite_limit_end_time_ =
@@ -218,7 +218,8 @@ void DiskBudget::set_available_bytes(std::uint64_t available_bytes) {
   notify_waiters();
 }
 
-std::unexpected<Error> DiskBudget::make_refusal(const SpaceReservation& space, std::uint64_t bytes) const {
+std::unexpected<Error> DiskBudget::make_disk_full_error(const SpaceReservation& space,
+                                                        std::uint64_t bytes) const {
   const PriorityLimit limit = space.is_working_space_
                                   ? PriorityLimit{"compactions", total_basis_points}
                                   : priority_limits.at(std::to_underlying(space.priority_));
@@ -267,12 +268,12 @@ Task<Result<SpaceReservation>> DiskBudget::reserve(SpacePriority priority, std::
                                                    std::stop_token stop, TimePoint deadline) {
   const auto waiter = std::make_shared<Waiter>(std::nullopt, SpaceReservation(*this, priority), bytes);
   // A request that cannot fit must revoke nothing.
-  if (has_room(priority, bytes)) {
+  if (can_admit(priority, bytes)) {
     co_await wait_in_queue(waiter, stop, deadline);
   }
   if (!waiter->is_granted) {
     CO_RETURN_IF_ERROR(check_stop(stop));
-    co_return make_refusal(waiter->space, bytes);
+    co_return make_disk_full_error(waiter->space, bytes);
   }
   co_return std::move(waiter->space);
 }
@@ -281,7 +282,7 @@ Result<SpaceReservation> DiskBudget::borrow_working_space(std::uint64_t bytes) {
   SpaceReservation space(*this, SpacePriority::background);
   space.is_working_space_ = true;
   if (used_bytes_ + queued_bulk_bytes_ + bytes > scale_capacity(borrowing_basis_points)) {
-    return make_error(ErrorCode::disk_full, "the disk has no {} bytes to lend", bytes);
+    return make_error(ErrorCode::disk_full, "the disk has no {} spare bytes of working space", bytes);
   }
   RETURN_IF_ERROR(space.grow(bytes));
   return space;
@@ -397,7 +398,7 @@ void DiskBudget::summarize_waiters() {
 }
 
 bool DiskBudget::try_resolve_bulk_request(Waiter& waiter, bool is_first) {
-  if (!has_room(waiter.space.priority_, waiter.bytes)) {
+  if (!can_admit(waiter.space.priority_, waiter.bytes)) {
     return true;
   }
   const bool needs_revocation = get_excess_bytes(RevocableHolder::compaction, waiter.bytes) > 0 ||

@@ -69,9 +69,9 @@ class SpaceReservation {
   void release();
 
   // For working space. Takes back, up to its full size, the `bytes` of an input that has just been deleted.
-  void refill(std::uint64_t bytes);
+  void refill_working_space(std::uint64_t bytes);
   // For working space. Gives up the `bytes` that have replaced an input which a backup keeps on disk.
-  void forfeit(std::uint64_t bytes);
+  void shrink_working_space(std::uint64_t bytes);
 
  private:
   friend DiskBudget;
@@ -123,7 +123,7 @@ class DiskBudget {
   [[nodiscard]] std::uint64_t get_backup_bytes() const { return backup_bytes_; }
   // The retained bytes up to which `priority` is admitted.
   [[nodiscard]] std::uint64_t get_limit_bytes(SpacePriority priority) const;
-  [[nodiscard]] bool has_room(SpacePriority priority, std::uint64_t bytes) const;
+  [[nodiscard]] bool can_admit(SpacePriority priority, std::uint64_t bytes) const;
   [[nodiscard]] SpacePressure get_pressure() const;
   // True if a compaction may rewrite `bytes` of files that a backup holds, which frees nothing until the
   // backup releases them: the space is spare, or writes are about to be refused.
@@ -137,7 +137,7 @@ class DiskBudget {
   // Declares that a compaction that is expected to free space has made progress.
   void record_recovery_progress(TimePoint now) { last_recovery_time_ = now; }
   // An outgoing move of `bytes` holds the result while it runs.
-  [[nodiscard]] std::shared_ptr<void> announce_outgoing_move(std::uint64_t bytes, const Clock& clock);
+  [[nodiscard]] std::shared_ptr<void> register_outgoing_move(std::uint64_t bytes, const Clock& clock);
   // True if a refused write is worth retrying soon.
   [[nodiscard]] bool expects_space(TimePoint now) const;
   // Takes the measured free space of the file system, which other programs may use too. The limits shrink
@@ -145,12 +145,12 @@ class DiskBudget {
   void set_available_bytes(std::uint64_t available_bytes);
 
   // For bulk data. Queues, by priority and then by arrival, until enough revocable space has been returned.
-  // Fails with `disk_full` as soon as the retained bytes leave no room at `priority`, or at `deadline`.
+  // Fails with `disk_full` as soon as the retained bytes pass the limit of `priority`, or at `deadline`.
   Task<Result<SpaceReservation>> reserve(SpacePriority priority, std::uint64_t bytes, std::stop_token stop,
                                          TimePoint deadline = no_deadline);
 
   // Working space is for output that replaces inputs of at least its size. Borrowing it fails on a nearly
-  // full disk, and the borrower must obey wait_for_revocation().
+  // full disk, and the borrower must react to wait_for_revocation().
   Result<SpaceReservation> borrow_working_space(std::uint64_t bytes);
   // Queues for the reserve, by `priority` and then by arrival. The result has fewer than `bytes` if the whole
   // reserve has. Fails only by `stop`. REQUIRES: `priority` is `write`, `recovery` or `reclaim`.
@@ -175,7 +175,8 @@ class DiskBudget {
 
   [[nodiscard]] std::uint64_t scale_capacity(std::uint64_t basis_points) const;
   [[nodiscard]] std::atomic<std::uint64_t>& get_working_counter(SpacePriority priority);
-  [[nodiscard]] std::unexpected<Error> make_refusal(const SpaceReservation& space, std::uint64_t bytes) const;
+  [[nodiscard]] std::unexpected<Error> make_disk_full_error(const SpaceReservation& space,
+                                                            std::uint64_t bytes) const;
   [[nodiscard]] std::uint64_t get_excess_bytes(RevocableHolder holder, std::uint64_t requested_bytes) const;
   // Notifies no waiter.
   [[nodiscard]] bool try_grow(SpaceReservation& space, std::uint64_t bytes, std::uint64_t capacity_bytes);

@@ -70,7 +70,7 @@ struct StoredPartition {
   }
 };
 
-struct PartitionSlot {
+struct PartitionEntry {
   Token token = 0;
   std::unique_ptr<StoredPartition> partition;
 };
@@ -145,7 +145,7 @@ constexpr std::size_t min_queueing_bytes = 4 * sizeof(WriteQueue);
 
 // Memory outside the arena. A leaf of a SortedSequence and a hash table are two thirds full on average.
 constexpr std::size_t row_overhead_bytes = sizeof(StoredRow) * 3 / 2;
-constexpr std::size_t partition_overhead_bytes = sizeof(StoredPartition) + (sizeof(PartitionSlot) * 3);
+constexpr std::size_t partition_overhead_bytes = sizeof(StoredPartition) + (sizeof(PartitionEntry) * 3);
 constexpr std::size_t range_overhead_bytes = sizeof(RangeTombstone) + sizeof(Bytes) + (4 * sizeof(void*));
 
 void add_range_tombstone(std::shared_ptr<RangeTombstoneMap>& shared, const RangeTombstone& added) {
@@ -242,7 +242,7 @@ std::vector<Row> read_rows(const StoredPartition& stored, const PartitionSnapsho
 struct Memtable::Contents {
   RowArena arena;
   std::unique_ptr<WriteQueue> queue;
-  SortedSequence<PartitionSlot> partitions;
+  SortedSequence<PartitionEntry> partitions;
   // One partition of each token. A binary search takes several times the cache misses. Never iterated.
   boost::unordered_flat_map<Token, StoredPartition*> partitions_by_token;
   // Of the streams that are between two chunks of a partition. The order of the entries has no effect.
@@ -258,8 +258,8 @@ struct Memtable::Contents {
   std::size_t row_comparison_count = 0;
 
   [[nodiscard]] auto find_partition(Token token, BytesView key) const {
-    return partitions.find_partition_point([&](const PartitionSlot& slot) {
-      return slot.token != token ? slot.token < token : slot.partition->get_key() < key;
+    return partitions.find_partition_point([&](const PartitionEntry& entry) {
+      return entry.token != token ? entry.token < token : entry.partition->get_key() < key;
     });
   }
 
@@ -473,7 +473,7 @@ class Memtable::Stream final : public PartitionStream {
 
   // A partition, its array of rows and each row are three dependent cache misses. Each call advances three of
   // the `next` partitions by one of them.
-  [[gnu::always_inline]] static void prefetch_partitions(std::span<const PartitionSlot> next) {
+  [[gnu::always_inline]] static void prefetch_partitions(std::span<const PartitionEntry> next) {
     constexpr std::size_t max_prefetched_row_count = 8;
     if (next.size() > 3) {
       prefetch_object(*next[3].partition);
@@ -542,7 +542,7 @@ class Memtable::Stream final : public PartitionStream {
   std::shared_ptr<const Snapshot> shared_snapshot_;  // If not null, it replaces snapshot_.
   ScanCursor cursor_;
   const StoredPartition* stored_ = nullptr;  // The cursor's partition; its address is stable.
-  SortedSequence<PartitionSlot>::Position
+  SortedSequence<PartitionEntry>::Position
       position_;  // Of stored_, while there are partition_count_ partitions.
   std::size_t partition_count_ = 0;
   PartitionSnapshot snapshot_;  // Of stored_.
@@ -612,11 +612,11 @@ std::shared_ptr<const Memtable::Snapshot> Memtable::take_snapshot(const Partitio
   if (position == contents_->partitions.get_end()) {
     return nullptr;
   }
-  const PartitionSlot& slot = contents_->partitions[position];
-  if (slot.token != key.token || slot.partition->get_key() != key.bytes) {
+  const PartitionEntry& entry = contents_->partitions[position];
+  if (entry.token != key.token || entry.partition->get_key() != key.bytes) {
     return nullptr;
   }
-  return std::make_shared<Snapshot>(shared_from_this(), *slot.partition);
+  return std::make_shared<Snapshot>(shared_from_this(), *entry.partition);
 }
 
 std::size_t Memtable::get_snapshot_bytes(const Snapshot& snapshot) {

@@ -40,7 +40,7 @@ class SectionCache {
   [[nodiscard]] std::size_t get_size_bytes() const { return size_bytes_; }
   // Bounds the large sections that are being read and decoded for the cache.
   [[nodiscard]] Semaphore& get_load_bytes() { return load_bytes_; }
-  [[nodiscard]] Semaphore& get_large_merge_slots() { return large_merge_slots_; }
+  [[nodiscard]] Semaphore& get_large_merge_permits() { return large_merge_permits_; }
   [[nodiscard]] PartitionReadStatistics& get_statistics() { return statistics_; }
 
  private:
@@ -54,7 +54,7 @@ class SectionCache {
 
   std::size_t capacity_bytes_;
   Semaphore load_bytes_;
-  Semaphore large_merge_slots_{1};
+  Semaphore large_merge_permits_{1};
   PartitionReadStatistics statistics_;
   std::size_t size_bytes_ = 0;
   std::list<Entry> entries_;  // The most recently used is first.

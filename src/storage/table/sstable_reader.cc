@@ -226,7 +226,7 @@ std::shared_ptr<const ClusteringRange> SSTableReader::find_clustering_bounds(Fil
                          : std::shared_ptr<const ClusteringRange>(*root, &(*root)->get_clustering_bounds());
 }
 
-Semaphore& SSTableReader::get_large_merge_slots() { return cache_->get_large_merge_slots(); }
+Semaphore& SSTableReader::get_large_merge_permits() { return cache_->get_large_merge_permits(); }
 
 PartitionReadStatistics SSTableReader::get_statistics() const { return cache_->get_statistics(); }
 

@@ -51,7 +51,7 @@ class SSTableReader {
   [[nodiscard]] std::shared_ptr<const ClusteringRange> find_clustering_bounds(FileId file);
 
   // Held by a read whose merge has large rows of many files in memory.
-  [[nodiscard]] Semaphore& get_large_merge_slots();
+  [[nodiscard]] Semaphore& get_large_merge_permits();
 
   [[nodiscard]] PartitionReadStatistics get_statistics() const;
   // The entries of a deleted file need no removal: they age out.

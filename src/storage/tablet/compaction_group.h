@@ -44,7 +44,7 @@ struct CompactionClaim {
   bool is_publishing = false;
 
   // A cancelled compaction publishes nothing more, so its claim ends without waiting for it.
-  [[nodiscard]] bool is_in_force() const { return is_publishing || !stop.stop_requested(); }
+  [[nodiscard]] bool is_active() const { return is_publishing || !stop.stop_requested(); }
 };
 
 struct CompactionPolicy {
@@ -80,7 +80,7 @@ struct CompactionState {
 
   [[nodiscard]] bool is_major_pending() const { return completed_major_count < requested_major_count; }
   [[nodiscard]] bool has_claim(CompactionKind kind) const {
-    return claims[kind] && claims[kind]->is_in_force();
+    return claims[kind] && claims[kind]->is_active();
   }
   [[nodiscard]] bool is_claimed(FileId file) const;
   void cancel_jobs() const;

@@ -58,7 +58,7 @@ struct ReplicaDescriptor {
   std::uint64_t record_version = 0;  // Of a tablet record that listed this incarnation with this range.
   std::uint64_t fence = 0;
   ReplayFilter replay;  // Internal to storage; create_replica() ignores it.
-  // An upper bound of the time at which the replica last took a copy in place of its slot's own data. The
+  // An upper bound of the time at which the replica last took a copy in place of its own data. The
   // copy can lack a value that was overwritten before then, and no FileInfo::overwrite_time need record that.
   // WallTime::max() if no bound is known yet.
   WallTime history_start_time;

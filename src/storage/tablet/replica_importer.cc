@@ -102,7 +102,7 @@ Task<Result<>> ReplicaImporter::attach_files_to_voter(std::vector<std::unique_pt
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   CO_ASSIGN_OR_RETURN(std::vector<FilePin> pins, co_await pin_durable_files(std::move(files)));
   CO_RETURN_IF_ERROR(admit());
-  const auto announcement = replica_->announce_files(pins);
+  const auto registration = replica_->register_pending_files(pins);
   co_return co_await add_files(std::move(pins), {});
 }
 

@@ -286,7 +286,7 @@ Result<ReplicaSnapshot> TabletReplica::take_snapshot(FileHolder holder, TokenInt
       }
     }
   }
-  for (const FilePin& file : std::views::join(announced_files_)) {
+  for (const FilePin& file : std::views::join(pending_files_)) {
     if (holder == FileHolder::stream && overlaps(file.get_info(), tokens.first, tokens.last) &&
         !std::ranges::contains(snapshot.files, file.get_info(), &FilePin::get_info)) {
       snapshot.files.push_back(file.clone(holder));
@@ -296,12 +296,12 @@ Result<ReplicaSnapshot> TabletReplica::take_snapshot(FileHolder holder, TokenInt
   return snapshot;
 }
 
-std::shared_ptr<void> TabletReplica::announce_files(const std::vector<FilePin>& files) {
-  const auto entry = announced_files_.emplace(announced_files_.end());
+std::shared_ptr<void> TabletReplica::register_pending_files(const std::vector<FilePin>& files) {
+  const auto entry = pending_files_.emplace(pending_files_.end());
   for (const FilePin& file : files) {
     entry->push_back(file.clone(FileHolder::stream));
   }
-  return {this, [entry](TabletReplica* replica) { replica->announced_files_.erase(entry); }};
+  return {this, [entry](TabletReplica* replica) { replica->pending_files_.erase(entry); }};
 }
 
 std::vector<FileInfo> TabletReplica::list_copyable_files(WallSeconds purge_horizon) const {

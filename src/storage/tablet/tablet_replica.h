@@ -188,7 +188,7 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   // Notes a log record that will not be applied. REQUIRES: is_open().
   void discard_record(const Partition& partition, LogPosition position);
   // Until the result is destroyed, the snapshots of transfers also have `files`.
-  [[nodiscard]] std::shared_ptr<void> announce_files(const std::vector<FilePin>& files);
+  [[nodiscard]] std::shared_ptr<void> register_pending_files(const std::vector<FilePin>& files);
   void schedule_compactions();
   // Removes the request for a major compaction that has ended from the manifest, and repeats a
   // store_compaction_request() that has failed.
@@ -238,7 +238,7 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   State state_ = State::creating;
   // The main group, followed by its two children while the replica splits. Empty once it is gone.
   std::vector<GroupHolder> groups_;
-  std::list<std::vector<FilePin>> announced_files_;
+  std::list<std::vector<FilePin>> pending_files_;
   Gate operations_;
   Semaphore descriptor_lock_{1};  // Orders the manifest edits that store the descriptor or add groups.
   Semaphore removal_lock_{1};

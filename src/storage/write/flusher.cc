@@ -11,14 +11,14 @@ struct FlushAttempt {
   std::vector<MemtablePart> memtables;
   LogPosition flushed_position;
   std::uint64_t memory_bytes = 0;
-  bool has_slot = true;  // False once it is overdue.
+  bool has_permit = true;  // False once it is stalled.
   TimePoint progress_time;
-  TimerId overdue_timer;
+  TimerId stall_timer;
 };
 
 namespace {
 
-constexpr std::size_t slot_count = 16;
+constexpr std::size_t flush_permit_count = 16;
 constexpr std::size_t max_window_count = 4;
 // Pacing flushes every group once in this many segments. Writes fill the remaining ones while the flushes
 // run.
@@ -27,14 +27,14 @@ constexpr std::uint64_t max_age_segments = pacing_period_segments + 1;
 // Bounds the time for which writes are refused after the file system has space again.
 constexpr Duration max_space_retry_delay = 1s;
 
-Duration get_overdue_delay(const FlushAttempt& attempt) {
+Duration get_stall_timeout(const FlushAttempt& attempt) {
   return 1s + std::chrono::milliseconds(attempt.memory_bytes / (4 * kibibyte));
 }
 
 bool can_start_attempt(const GroupContents& group) {
   const FlushState& state = group.flush;
   return !group.is_merging && !state.is_publishing && !state.is_delayed &&
-         (state.attempts.empty() || (state.attempts.size() == 1 && !state.attempts.front()->has_slot));
+         (state.attempts.empty() || (state.attempts.size() == 1 && !state.attempts.front()->has_permit));
 }
 
 }  // namespace
@@ -103,7 +103,7 @@ bool Flusher::is_oldest_group_due() const {
 }
 
 void Flusher::start_flushes() {
-  while (is_started_ && used_slot_count_ < slot_count) {
+  while (is_started_ && used_permit_count_ < flush_permit_count) {
     if (is_oldest_group_due()) {
       paced_log_bytes_ = shard_.log.get_appended_bytes();
       if (auto group = try_enter(groups_by_age_.extract(groups_by_age_.begin()).mapped())) {
@@ -143,37 +143,37 @@ void Flusher::start_flush(GroupHolder group) {
   state.attempts.push_back(attempt);
   ++state.running_count;
   ++state.started_count;
-  ++used_slot_count_;
+  ++used_permit_count_;
   flushing_memory_bytes_ += attempt->memory_bytes;
   update_queues(group);
   shard_.tasks.spawn(run_flush(std::move(group), attempt), SchedulingClass::flush);
 }
 
-void Flusher::release_slot(FlushAttempt& attempt) {
-  if (std::exchange(attempt.has_slot, false)) {
-    --used_slot_count_;
+void Flusher::release_permit(FlushAttempt& attempt) {
+  if (std::exchange(attempt.has_permit, false)) {
+    --used_permit_count_;
     flushing_memory_bytes_ -= attempt.memory_bytes;
   }
 }
 
 // A flush that is only slow is not raced: a second attempt would slow it further.
-void Flusher::start_overdue_timer(const GroupHolder& group, FlushAttempt& attempt) {
-  attempt.overdue_timer = shard_.runtime.executor.add_timer(
-      attempt.progress_time + get_overdue_delay(attempt), [&, progress_time = attempt.progress_time] {
-        if (attempt.progress_time > progress_time) {
-          return start_overdue_timer(group, attempt);
-        }
-        release_slot(attempt);
-        update_group(group);
-      });
+void Flusher::start_stall_timer(const GroupHolder& group, FlushAttempt& attempt) {
+  attempt.stall_timer = shard_.runtime.executor.add_timer(attempt.progress_time + get_stall_timeout(attempt),
+                                                          [&, progress_time = attempt.progress_time] {
+                                                            if (attempt.progress_time > progress_time) {
+                                                              return start_stall_timer(group, attempt);
+                                                            }
+                                                            release_permit(attempt);
+                                                            update_group(group);
+                                                          });
 }
 
 Task<> Flusher::run_flush(GroupHolder group, std::shared_ptr<FlushAttempt> attempt) {
   attempt->progress_time = shard_.runtime.executor.get_time();
-  start_overdue_timer(group, *attempt);
+  start_stall_timer(group, *attempt);
   const Result<> result = co_await write_and_publish(group, attempt);
-  shard_.runtime.executor.cancel_timer(attempt->overdue_timer);
-  release_slot(*attempt);
+  shard_.runtime.executor.cancel_timer(attempt->stall_timer);
+  release_permit(*attempt);
 
   FlushState& state = group->flush;
   std::erase(state.attempts, attempt);
@@ -220,7 +220,7 @@ Task<Result<>> Flusher::write_and_publish(const GroupHolder& group,
     sources.push_back(part.memtable->create_stream(create_scan_command(part.range)));
   }
   FlushSpace space(shard_.budget);
-  group->memtables.lend_space(space);
+  group->memtables.transfer_flush_space(space);
   FragmentWriter writer(
       shard_, std::move(sources), space.get_reservation(),
       {.compaction = group->policy.options,

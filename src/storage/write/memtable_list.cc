@@ -96,7 +96,7 @@ std::vector<MemtablePart> MemtableList::seal() {
   return std::ranges::to<std::vector>(std::views::transform(memtables_, &Entry::get_part));
 }
 
-void MemtableList::lend_space(FlushSpace& space) const {
+void MemtableList::transfer_flush_space(FlushSpace& space) const {
   for (const auto& [logged, range] : memtables_) {
     if (range == logged->range) {
       space.take_from(logged);

@@ -70,7 +70,7 @@ class MemtableList {
   // Later writes go to a new memtable. Returns all memtables, the oldest first.
   std::vector<MemtablePart> seal();
   // Leaves out the memtables that another group shares.
-  void lend_space(FlushSpace& space) const;
+  void transfer_flush_space(FlushSpace& space) const;
   // Drops `flushed`, once the manifest has their files and says that replay starts at `flushed_position`.
   void complete_flush(const std::vector<MemtablePart>& flushed, LogPosition flushed_position);
   // Returns a list for one half of the range, which shares this one's memtables as sealed.

@@ -39,7 +39,7 @@ Result<> reserve_flush_space(PendingWrite& write, const WriteInput& input, Space
 // Writes that wait for the log force small flushes, whose files take more blocks than were reserved. So a
 // long queue of admitted writes could pass every limit.
 Result<> renew_flush_space(const DiskBudget& budget, std::span<PendingWrite* const> writes) {
-  if (budget.has_room(SpacePriority::write, 0)) {
+  if (budget.can_admit(SpacePriority::write, 0)) {
     return {};
   }
   for (PendingWrite* write : writes) {
