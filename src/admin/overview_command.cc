@@ -144,7 +144,7 @@ Forecast compute_forecast(const topology::NodeRecord& node, const NodeReport& re
   const auto level_bytes =
       static_cast<std::int64_t>((balance.level + level_tolerance) * static_cast<double>(node.capacity_bytes));
   Forecast forecast{.excess_bytes = std::max<std::int64_t>(used_bytes - level_bytes, 0)};
-  const auto backup_bytes = static_cast<std::int64_t>(report.totals.status.space.backup_bytes);
+  const auto backup_bytes = static_cast<std::int64_t>(report.totals.status.space.pinned_bytes);
   forecast.backup_bytes = std::min(forecast.excess_bytes, backup_bytes);
   // Once backups hold more than the tolerance, sent bytes are not freed bytes.
   const std::int64_t release_rate = backup_bytes > level_tolerance * static_cast<double>(node.capacity_bytes)

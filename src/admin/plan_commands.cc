@@ -59,7 +59,7 @@ Task<SpaceOverhead> collect_space_overhead(const Command& command) {
   for (const auto& [node, shards] : co_await call_all_nodes(command, ShardStatusRequest{}, status_timeout)) {
     for (const ShardStatus& shard : shards.value_or(std::vector<ShardStatus>())) {
       overhead.max_log_bytes = std::max(overhead.max_log_bytes, shard.storage.log_bytes * node.shard_count);
-      overhead.backup_bytes[node.id] += shard.space.backup_bytes;
+      overhead.backup_bytes[node.id] += shard.space.pinned_bytes;
     }
   }
   co_return overhead;

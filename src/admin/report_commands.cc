@@ -27,16 +27,36 @@ Counters sum_over_shards(const NodeStatus& node, Counters ShardStatus::* member)
   return total;
 }
 
+json::object describe_capacity(const NodeStatus& node) {
+  return {{"name", node.node.name},
+          {"is_up", node.shards.has_value()},
+          {"capacity_bytes", node.node.capacity_bytes},
+          {"used_bytes", node.shards ? node.shards->front().node_used_bytes : 0}};
+}
+
 template <typename Counters>
 json::object describe_node(const NodeStatus& node, Counters ShardStatus::* member) {
-  json::object object{{"name", node.node.name},
-                      {"is_up", node.shards.has_value()},
-                      {"capacity_bytes", node.node.capacity_bytes},
-                      {"used_bytes", node.shards ? node.shards->front().node_used_bytes : 0}};
+  json::object object = describe_capacity(node);
   for (const auto& field : to_json_object(sum_over_shards(node, member))) {
     object.insert(field);
   }
   return object;
+}
+
+json::array describe_shards(const NodeStatus& node) {
+  json::array shards;
+  for (const ShardStatus& shard : node.shards.value_or(std::vector<ShardStatus>())) {
+    json::object object = to_json_object(shard);
+    // Only backups own durable pins, and the API reports their space under that name.
+    for (const std::string_view member : {"space", "reclaimable"}) {
+      json::object& counters = object.at(member).as_object();
+      const json::value pinned_bytes = counters.at("pinned_bytes");
+      counters["backup_bytes"] = pinned_bytes;
+      counters.erase("pinned_bytes");
+    }
+    shards.emplace_back(std::move(object));
+  }
+  return shards;
 }
 
 std::string get_disk_failure(const NodeStatus& node) {
@@ -101,7 +121,7 @@ Task<std::string> describe_cleanup_work(const Command& command, bool is_regroupi
                             counts.pending_cleanup_count, counts.outgoing_move_count,
                             counts.incoming_move_count);
     }
-    const auto held_bytes = static_cast<double>(sum_over_shards(node, &ShardStatus::space).backup_bytes);
+    const auto held_bytes = static_cast<double>(sum_over_shards(node, &ShardStatus::space).pinned_bytes);
     if (held_bytes > max_settled_backup_fraction * static_cast<double>(node.node.capacity_bytes)) {
       co_return fmt::format("{}: the upload of {:.1f} MiB that only a backup holds", node.node.name,
                             held_bytes / mebibyte);
@@ -144,7 +164,7 @@ CommandResult get_status(const Command& command) {
     object["rack"] = node.node.rack;
     object["disk_failure"] = get_disk_failure(node);
     object["clients"] = to_json(sum_over_shards(node, &ShardStatus::clients));
-    object["shards"] = node.shards ? to_json(*node.shards) : json::array();
+    object["shards"] = describe_shards(node);
     nodes.emplace_back(std::move(object));
   }
   const auto topology = command.get_topology();
@@ -162,7 +182,7 @@ CommandResult get_status(const Command& command) {
 CommandResult get_space(const Command& command) {
   json::array nodes;
   for (const NodeStatus& node : co_await call_all_nodes(command, ShardStatusRequest{}, report_timeout)) {
-    json::object object = describe_node(node, &ShardStatus::space);
+    json::object object = describe_capacity(node);
     const ShardStatus total{.node_used_bytes = object.at("used_bytes").to_number<std::uint64_t>(),
                             .space = sum_over_shards(node, &ShardStatus::space),
                             .reclaimable = sum_over_shards(node, &ShardStatus::reclaimable),

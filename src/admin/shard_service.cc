@@ -45,7 +45,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> list_space_holders(const
   const storage::SpaceUsage& space = status.space;
   std::vector<std::pair<std::string_view, std::uint64_t>> holders{{"live", space.live_bytes},
                                                                   {"log", status.storage.log_bytes},
-                                                                  {"backup", space.backup_bytes},
+                                                                  {"backup", space.pinned_bytes},
                                                                   {"stream", space.stream_bytes},
                                                                   {"compaction", space.compaction_bytes},
                                                                   {"reader", space.reader_bytes},
@@ -59,7 +59,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> list_reclaim_blockers(co
   const storage::ReclaimableSpace& space = status.reclaimable;
   return {{"compaction", space.compaction_bytes}, {"low_yield", space.low_yield_bytes},
           {"repair", space.repair_bytes},         {"overlap", space.overlap_bytes},
-          {"backup", space.backup_bytes},         {"paused", space.paused_bytes}};
+          {"backup", space.pinned_bytes},         {"paused", space.paused_bytes}};
 }
 
 std::uint64_t get_unexpired_bytes(const ShardStatus& status) {
@@ -82,7 +82,7 @@ ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaServi
       [this](ShardStatusRequest, rpc::CallContext) -> Task<Result<ShardStatus>> { co_return get_status(); });
   rpc.register_handler<BackupSpaceRequest>(
       [this](BackupSpaceRequest, rpc::CallContext) -> Task<Result<BackupSpaceRequest::Response>> {
-        co_return storage_.get_file_registry().get_backup_space_usage();
+        co_return storage_.get_file_registry().get_pinned_bytes_by_owner();
       });
   rpc.register_handler<DiskFailureRequest>(
       [this](DiskFailureRequest, rpc::CallContext) -> Task<Result<std::string>> {
@@ -92,7 +92,7 @@ ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaServi
       [this](ShardSampleRequest, rpc::CallContext) -> Task<Result<ShardSample>> {
         co_return ShardSample{storage_.get_budget().get_used_bytes(), requests_,
                               compute_writable_bytes(storage_.get_budget()),
-                              storage_.get_budget().get_backup_bytes()};
+                              storage_.get_budget().get_pinned_bytes()};
       });
   rpc.register_handler<ShardReportRequest>(
       [this](ShardReportRequest request, rpc::CallContext) -> Task<Result<ShardReport>> {
@@ -143,7 +143,7 @@ ShardReport ShardService::create_report(WallTime start_time) const {
   }
   report.node_writable_bytes = compute_writable_bytes(storage_.get_budget());
   report.partition_reads = storage_.get_partition_read_statistics();
-  report.backup_bytes = storage_.get_file_registry().get_backup_space_usage();
+  report.backup_bytes = storage_.get_file_registry().get_pinned_bytes_by_owner();
   const WallTime now = clock_.get_upper_bound();
   for (const replica::MoveReport& move : replica_status.moves) {
     if (is_running(move) || move.end_time >= start_time) {

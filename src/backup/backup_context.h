@@ -33,8 +33,8 @@ struct BackupContext {
   // Called if the admission of a backup has failed, although its record may exist. Can be empty.
   std::function<void(const JobRecord&)> on_unconfirmed_backup;
 
-  [[nodiscard]] bool is_spare(const storage::BackupPin& pin) const {
-    const auto files = spare_files.find(pin.backup);
+  [[nodiscard]] bool is_spare(const storage::DurablePin& pin) const {
+    const auto files = spare_files.find(pin.owner);
     return files != spare_files.end() && files->second.contains(pin.file.id);
   }
   [[nodiscard]] TimePoint get_time() const { return runtime.executor.get_time(); }

@@ -103,7 +103,7 @@ Task<Result<topology::ShardLoad>> RequestHandler::handle_load(topology::LoadRequ
           {descriptor.table, descriptor.range, descriptor.incarnation, replica->get_refused_bytes()});
     }
   }
-  load.node_backup_bytes = budget.get_backup_bytes();
+  load.node_backup_bytes = budget.get_pinned_bytes();
   co_return load;
 }
 

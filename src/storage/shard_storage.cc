@@ -12,14 +12,14 @@ constexpr std::uint64_t min_memory_bytes = mebibyte;
 constexpr int entry_index_bits = 22;
 constexpr Duration group_check_interval = 500ms;
 
-// The manifest does not say why a file that a backup holds left the live set. Its replica is gone unless one
+// The manifest does not say why a file with a durable pin left the live set. Its replica is gone unless one
 // of the same table covers it.
 void restore_dropped_states(const ManifestState& state, const std::map<FileId, FilePin>& files) {
   std::set<std::pair<TableId, TabletRange>> tablets;
   for (const auto& [key, descriptor] : state.replicas) {
     tablets.emplace(descriptor.table, descriptor.range);
   }
-  for (const auto& [key, pin] : state.backup_pins) {
+  for (const auto& [key, pin] : state.durable_pins) {
     const bool has_replica =
         std::ranges::any_of(std::views::iota(0, TabletRange::max_depth + 1), [&](int depth) {
           return tablets.contains({pin.table, TabletRange::from_token(pin.file.first_token, depth)});

@@ -92,7 +92,7 @@ class ShardStorage {
   // `closed` (no replica covers it). REQUIRES: the partitions of `inputs` outlive the result.
   Task<Result<std::vector<Result<LoggedWrite>>>> log_writes(std::span<const WriteInput> inputs,
                                                             TimePoint deadline);
-  // True while backups, compactions or moves are about to free disk space.
+  // True while releases of pins, compactions or moves are about to free disk space.
   [[nodiscard]] bool expects_space() const;
   [[nodiscard]] std::uint64_t get_max_write_bytes() const;
 

@@ -71,7 +71,7 @@ class BackupCluster : public test::SimulatedCluster {
   [[nodiscard]] std::vector<storage::FileInfo> list_newest_files();
 
   [[nodiscard]] std::vector<server::Shard*> list_serving_shards();
-  [[nodiscard]] std::vector<storage::BackupPin> list_pins();
+  [[nodiscard]] std::vector<storage::DurablePin> list_pins();
   [[nodiscard]] std::vector<std::shared_ptr<storage::TabletReplica>> list_replicas(TableId table);
   // Returns an empty string if the node has no such file.
   [[nodiscard]] std::string find_file_path(std::size_t node_index, FileId file);

@@ -152,7 +152,7 @@ class UnreadableOnlyCopy : public BackupFault {
     schema = cluster.create_table("events", 1, 8, make_unsplit_options());
     cluster.write_rows(schema, rows);
     backup = start_stalled_backup();
-    const FileId file = cluster.get_shard(0).storage->get_file_registry().list_backup_pins().at(0).file.id;
+    const FileId file = cluster.get_shard(0).storage->get_file_registry().list_durable_pins().at(0).file.id;
     cluster.get_disk(0).set_fault_hook([this, unreadable_path = cluster.find_file_path(0, file)](
                                            std::string_view operation, const std::string& path) {
       const bool is_failing = operation == "read" && path == unreadable_path && is_unreadable;
@@ -211,14 +211,14 @@ TEST_F(BackupFault, ReleasesThePinsOfEachLateCaptureWithinASecond) {
   for (int capture_index = 0; capture_index < 3; ++capture_index) {
     cluster.run([&](server::Shard& shard) -> Task<> {
       for (const auto& replica : shard.storage->list_replicas()) {
-        const auto snapshot = require(replica->take_snapshot(storage::FileHolder::backup));
+        const auto snapshot = require(replica->take_snapshot(storage::FileHolder::durable_pin));
         if (!snapshot.files.empty()) {
-          require(
-              co_await shard.storage->get_file_registry().add_backup_pins(backup, schema.id, snapshot.files));
+          require(co_await shard.storage->get_file_registry().add_durable_pins(backup, schema.id,
+                                                                               snapshot.files));
           break;
         }
       }
-      EXPECT_FALSE(shard.storage->get_file_registry().list_backup_pins().empty());
+      EXPECT_FALSE(shard.storage->get_file_registry().list_durable_pins().empty());
     });
     cluster.get_simulation().run_for(1s);
     EXPECT_EQ(cluster.list_pins().size(), 0) << "capture_index " << capture_index;
@@ -241,7 +241,7 @@ TEST(BackupDiskSpace, DropsPinsBeforeClientWritesAreRefused) {
     cluster.begin_move(leaving.id, tablet.range, 0, 1);
   }
   ASSERT_TRUE(cluster.run_until_settled());
-  EXPECT_GT(cluster.get_shard(0).storage->get_file_registry().get_space_usage().backup_bytes, 11 * mebibyte);
+  EXPECT_GT(cluster.get_shard(0).storage->get_file_registry().get_space_usage().pinned_bytes, 11 * mebibyte);
 
   for (std::int64_t first_key = 0; first_key < 6000; first_key += 50) {
     // Aborts if a write is refused.

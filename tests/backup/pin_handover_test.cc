@@ -24,7 +24,7 @@ class PinHandover : public testing::Test {
   }
 
   [[nodiscard]] std::uint64_t get_held_bytes(std::size_t node_index) {
-    return cluster.get_shard(node_index).storage->get_file_registry().get_space_usage().backup_bytes;
+    return cluster.get_shard(node_index).storage->get_file_registry().get_space_usage().pinned_bytes;
   }
 
   void expect_complete_without_a_second_capture() {
@@ -86,7 +86,8 @@ TEST_F(PinHandover, ADestinationDoesNotRewriteFilesBeforeTheirOffer) {
   cluster.release_everywhere("backup.handover.before_offer");
   cluster.get_simulation().run_for(500ms);
   EXPECT_EQ(
-      std::ranges::count(cluster.list_pins(), storage::FileState::cleaned_up, &storage::BackupPin::state), 0);
+      std::ranges::count(cluster.list_pins(), storage::FileState::cleaned_up, &storage::DurablePin::state),
+      0);
   expect_complete_without_a_second_capture();
 }
 
@@ -192,7 +193,7 @@ TEST_P(PinHandoverWithRacks, GivesNoPinToAnotherReplicaThatHasTheSameFile) {
   }
   ASSERT_TRUE(cluster.run_until_settled());
   cluster.get_simulation().run_for(1s);
-  EXPECT_THAT(cluster.get_shard(0).storage->get_file_registry().list_backup_pins(), testing::IsEmpty());
+  EXPECT_THAT(cluster.get_shard(0).storage->get_file_registry().list_durable_pins(), testing::IsEmpty());
   EXPECT_EQ(cluster.list_pins().size(), expected_pin_count);
 }
 

@@ -16,7 +16,7 @@ TEST(StoredFiles, AreReleasedWhileACaptureAndTheUploadsAreStalled) {
   cluster.get_simulation().run_for(1s);
   EXPECT_GT(cluster.count_hits("backup.waiting_file_was_stored"), 0);
   ASSERT_FALSE(cluster.list_pins().empty());
-  for (const storage::BackupPin& pin : cluster.list_pins()) {
+  for (const storage::DurablePin& pin : cluster.list_pins()) {
     EXPECT_FALSE(cluster.get_store_disk().has_file(BackupCluster::get_object_path(pin.file.id)));
   }
   cluster.release_everywhere("backup.capture_flushed");

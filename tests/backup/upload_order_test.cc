@@ -29,7 +29,7 @@ class UploadOrder : public testing::Test {
 
   [[nodiscard]] std::vector<FileId> list_files_of(const topology::TabletRecord& tablet) const {
     std::vector<FileId> files;
-    for (const storage::BackupPin& pin : pins) {
+    for (const storage::DurablePin& pin : pins) {
       if (tablet.range.contains(pin.file.first_token)) {
         files.push_back(pin.file.id);
       }
@@ -44,7 +44,7 @@ class UploadOrder : public testing::Test {
 
   // Stops in the step in which the file appears in the store.
   storage::FileInfo run_until_next_upload() {
-    const auto is_new = [&](const storage::BackupPin& pin) {
+    const auto is_new = [&](const storage::DurablePin& pin) {
       return !uploaded_files.contains(pin.file.id) &&
              cluster.get_store_disk().has_file(BackupCluster::get_object_path(pin.file.id));
     };
@@ -68,7 +68,7 @@ class UploadOrder : public testing::Test {
   std::vector<topology::TabletRecord> tablets = cluster.list_tablets(schema.id);
   RowMap rows;
   BackupId backup;
-  std::vector<storage::BackupPin> pins;
+  std::vector<storage::DurablePin> pins;
   std::set<FileId> uploaded_files;
 };
 
@@ -126,7 +126,7 @@ TEST_F(UploadOrder, HeldFilesUploadBeforeLiveOnesAfterAnAdoption) {
     migrate_tablet(tablet);
   }
   cluster.get_simulation().run_for(5s);
-  ASSERT_EQ(cluster.get_shard(1).storage->get_file_registry().list_backup_pins().size(), pins.size());
+  ASSERT_EQ(cluster.get_shard(1).storage->get_file_registry().list_durable_pins().size(), pins.size());
   cluster.compact_replica(cluster.list_tablets(schema.id).at(3), 0);
   cluster.get_simulation().run_for(100ms);
   cluster.set_upload_rate(5 * slow_rate);
@@ -158,7 +158,7 @@ TEST_F(UploadOrder, CleanupPreemptsAnUploadInProgress) {
   const storage::FileInfo first_file = run_until_next_upload();
   cluster.get_simulation().run_for(2s);
   // Files of equal rank upload in descending order of their ids.
-  std::ranges::sort(pins, std::greater(), [](const storage::BackupPin& pin) { return pin.file.id; });
+  std::ranges::sort(pins, std::greater(), [](const storage::DurablePin& pin) { return pin.file.id; });
   const storage::FileInfo uploading_file = pins.at(1).file;
   const auto tablet = std::ranges::find_if(tablets, [&](const topology::TabletRecord& record) {
     return !record.range.contains(first_file.first_token) &&
@@ -174,7 +174,7 @@ TEST_F(UploadOrder, HeldFilesUploadBeforeTheLiveFilesOfAnotherLocation) {
   const BackupId other_backup = cluster.run_until_transferring(cluster.start_backup("/other")).id;
   cluster.set_upload_rate(slow_rate);
   expect_next_uploads(tablets[3]);
-  for (const storage::BackupPin& pin : pins) {
+  for (const storage::DurablePin& pin : pins) {
     EXPECT_TRUE(tablets[3].range.contains(pin.file.first_token) ||
                 !cluster.get_store_disk().has_file("/other/" + get_file_key(pin.file.id)));
   }
@@ -198,7 +198,7 @@ TEST(UploadOrderUnderWrites, HeldFilesUploadFirst) {
   cluster.hold_everywhere("backup.handover.files_present");
   cluster.set_upload_rate(stalled_rate);
   const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
-  const std::vector<storage::BackupPin> pins = cluster.list_pins();
+  const std::vector<storage::DurablePin> pins = cluster.list_pins();
   const TabletRange range = cluster.list_tablets(schema.id).at(5).range;
   cluster.begin_move(schema.id, range, 0, 1);
   ASSERT_TRUE(cluster.run_until_settled());
@@ -208,7 +208,7 @@ TEST(UploadOrderUnderWrites, HeldFilesUploadFirst) {
   const std::uint64_t initial_flush_count = count_flushes();
   std::vector<bool> is_held_by_upload;
   cluster.get_store_disk().set_fault_hook([&](std::string_view operation, const std::string& path) {
-    for (const storage::BackupPin& pin : pins) {
+    for (const storage::DurablePin& pin : pins) {
       if (operation == "rename" && path == BackupCluster::get_object_path(pin.file.id)) {
         is_held_by_upload.push_back(range.contains(pin.file.first_token));
       }

@@ -38,8 +38,8 @@ class ThrottledUploadQueue : public testing::Test {
     cluster.flush_all_replicas();
     cluster.set_upload_rate(stalled_rate);
     cluster.run_until_transferring(cluster.start_backup());
-    for (const storage::BackupPin& pin : cluster.list_pins()) {
-      files[pin.file.id] = {.info = pin.file, .backups = {pin.backup}};
+    for (const storage::DurablePin& pin : cluster.list_pins()) {
+      files[pin.file.id] = {.info = pin.file, .backups = {pin.owner}};
     }
   }
   ~ThrottledUploadQueue() override {

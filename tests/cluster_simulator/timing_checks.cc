@@ -96,7 +96,7 @@ class TimingMonitor {
   void check_pins() {
     PinMap pins;
     for (const auto& [index, shard] : std::views::enumerate(shards_)) {
-      for (const storage::BackupPin& pin : shard->storage->get_file_registry().list_backup_pins()) {
+      for (const storage::DurablePin& pin : shard->storage->get_file_registry().list_durable_pins()) {
         const ShardFile key(index, pin.file.id);
         const auto old = pins_.find(key);
         const bool is_unchanged = old != pins_.end() && old->second.state == pin.state;
@@ -167,7 +167,7 @@ class TimingMonitor {
             {"P5", fmt::format("file {} exists 2 s after its cleanup and release; streams hold {} bytes, "
                                "compactions {}, readers {} and backups {}",
                                key.second, usage.stream_bytes, usage.compaction_bytes, usage.reader_bytes,
-                               usage.backup_bytes)});
+                               usage.pinned_bytes)});
       }
       entry = dropped_files_.erase(entry);
     }

@@ -94,7 +94,7 @@ TEST(ClosingReplica, IsSkippedBySnapshotsSchemaChangesAndADrop) {
   ASSERT_TRUE(scenario.cluster.get_simulation().run_until([&] { return !replica->is_open(); }));
   EXPECT_THAT(source.storage->list_replicas(), IsEmpty());
   ASSERT_EQ(source.replicas->get_status().pending_cleanup_count, 1);
-  EXPECT_EQ(replica->take_snapshot(storage::FileHolder::backup).error().code, ErrorCode::closed);
+  EXPECT_EQ(replica->take_snapshot(storage::FileHolder::durable_pin).error().code, ErrorCode::closed);
 
   set_time_window_strategy(scenario);
   scenario.workload.verify_table();

@@ -155,7 +155,7 @@ TEST(CloseOrder, RemovalIsIdempotentAndLaterOperationsAreRefused) {
   EXPECT_THAT(node.run(replica->begin_split()), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(replica->raise_fence(1)), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(ReplicaImporter(*replica).attach_files({})), FailsWith(ErrorCode::closed));
-  EXPECT_THAT(replica->take_snapshot(FileHolder::backup), FailsWith(ErrorCode::closed));
+  EXPECT_THAT(replica->take_snapshot(FileHolder::durable_pin), FailsWith(ErrorCode::closed));
   expect_nothing_is_left(node);
 }
 

@@ -80,8 +80,8 @@ TEST(DiskBudget, EachShardReleasesItsShareOfTheRevokedBackupSpace) {
     node.add_backup_pins(backup, replica);
     get_value(node.run(node.get_storage(shard).remove_replica(replica)));
   }
-  const auto first = node.run_in_background(node.get_file_registry(0).wait_for_backup_revocation({}));
-  const auto second = node.run_in_background(node.get_file_registry(1).wait_for_backup_revocation({}));
+  const auto first = node.run_in_background(node.get_file_registry(0).wait_for_pin_revocation({}));
+  const auto second = node.run_in_background(node.get_file_registry(1).wait_for_pin_revocation({}));
   const SpaceReservation other_data = occupy_until(node.get_budget(), 960);
   node.run_for(1s);
   EXPECT_FALSE(first->has_value() || second->has_value());
@@ -151,7 +151,7 @@ TEST(DiskSpace, FileSystemThatFillsWithoutTheBudgetsKnowledgeIsSurvived) {
   EXPECT_TRUE(node.matches_model(replica));
   EXPECT_THAT(write(), FailsWith(ErrorCode::disk_full));
   EXPECT_THAT(node.run(replica->verify_files({})), IsOk());
-  EXPECT_THAT(node.run(node.get_file_registry().release_backup_pins(
+  EXPECT_THAT(node.run(node.get_file_registry().release_durable_pins(
                   backup, {node.list_live_files(replica).at(0).id})),
               IsOk());
   get_value(node.run(node.get_storage().remove_replica(node.find_successor(other_replica))));
@@ -173,11 +173,11 @@ TEST(DiskSpace, CompactionAvoidsPinnedInputsWhenSpaceIsShort) {
   replica->request_major_compaction();
   node.run_for(5s);
   EXPECT_EQ(replica->get_file_count(), 8 + 1);
-  EXPECT_EQ(node.get_file_registry().get_space_usage().backup_bytes, 0);
+  EXPECT_EQ(node.get_file_registry().get_space_usage().pinned_bytes, 0);
   EXPECT_TRUE(replica->is_major_compaction_pending());
 
-  for (const BackupPin& pin : node.get_file_registry().list_backup_pins()) {
-    get_value(node.run(node.get_file_registry().release_backup_pins(backup, {pin.file.id})));
+  for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
+    get_value(node.run(node.get_file_registry().release_durable_pins(backup, {pin.file.id})));
   }
   EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s));
   EXPECT_EQ(replica->get_file_count(), 1);
@@ -195,11 +195,11 @@ TEST(DiskSpace, PinsNeitherBlockCompactionNorRefuseWritesOnANearlyFullDisk) {
 
   const SpaceReservation burst = occupy_until(node.get_budget(), 960);
   node.write(replica, node.create_random_insert({}, 100));
-  EXPECT_GT(node.get_budget().get_revoked_bytes(RevocableHolder::backup), 0);
-  for (const BackupPin& pin : node.get_file_registry().list_backup_pins()) {
-    get_value(node.run(node.get_file_registry().release_backup_pins(backup, {pin.file.id})));
+  EXPECT_GT(node.get_budget().get_revoked_bytes(RevocableHolder::durable_pin), 0);
+  for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
+    get_value(node.run(node.get_file_registry().release_durable_pins(backup, {pin.file.id})));
   }
-  EXPECT_EQ(node.get_budget().get_backup_bytes(), 0);
+  EXPECT_EQ(node.get_budget().get_pinned_bytes(), 0);
 }
 
 TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
@@ -302,7 +302,7 @@ TEST(DiskSpace, NewMemtablesStayWithinTheLimitOfADiskThatABackupFills) {
   std::vector<ReplicaPointer> replicas;
   std::generate_n(std::back_inserter(replicas), 64, [&] { return node.create_replica(); });
   const SpaceReservation other_data = occupy_until(budget, 959);
-  budget.add_backup_bytes(mebibyte);
+  budget.add_pinned_bytes(mebibyte);
   const SpaceReservation reserve =
       get_value(node.run(budget.reserve_working_space(SpacePriority::write, gibibyte, {})));
   const auto start_write = [&](const ReplicaPointer& replica) {

@@ -151,9 +151,9 @@ TEST_F(FileTransfer, ReturningFileReusesTheCopyThatABackupHolds) {
   const ReplicaPointer destination = create_destination(0);
   ASSERT_THAT(attach(destination, stage_copy(0)), IsOk());
   EXPECT_EQ(node.get_sync_points().get_hit_count("storage.stage.reused_file"), 1);
-  EXPECT_THAT(node.get_file_registry().list_backup_pins(),
-              ElementsAre(Field(&BackupPin::state, FileState::live)));
-  get_value(node.run(node.get_file_registry().release_backup_pins(pinning_backup, {file->get_info().id})));
+  EXPECT_THAT(node.get_file_registry().list_durable_pins(),
+              ElementsAre(Field(&DurablePin::state, FileState::live)));
+  get_value(node.run(node.get_file_registry().release_durable_pins(pinning_backup, {file->get_info().id})));
   expect_survives_restart(destination);
 }
 
@@ -202,35 +202,35 @@ TEST(BackupPins, OutliveCompactionRemovalAndRestartAndAreReleasedOneByOne) {
     node.write_and_flush(replica, 1);
     node.add_backup_pins(pinning_backup, replica);
     node.add_backup_pins(pinning_backup, replica);
-    EXPECT_TRUE(replica->get_activity().is_pinned_by_backup);
+    EXPECT_TRUE(replica->get_activity().has_durable_pins);
   }
   node.run_major_compaction(replicas[0]);
   const auto notification =
-      node.run_in_background(node.get_file_registry().get_backup_pin_condition().wait_until([&] {
-        return std::ranges::contains(node.get_file_registry().list_backup_pins(), FileState::cleaned_up,
-                                     &BackupPin::state);
+      node.run_in_background(node.get_file_registry().get_durable_pin_condition().wait_until([&] {
+        return std::ranges::contains(node.get_file_registry().list_durable_pins(), FileState::cleaned_up,
+                                     &DurablePin::state);
       }));
   get_value(node.run(node.get_storage().remove_replica(replicas[1])));
   EXPECT_EQ(node.wait_for(notification), WaitStatus::ready);
 
   for (int run = 0; run < 2; ++run) {
-    EXPECT_THAT(node.get_file_registry().list_backup_pins(),
-                testing::UnorderedElementsAre(Field(&BackupPin::state, FileState::compacted),
-                                              Field(&BackupPin::state, FileState::cleaned_up),
-                                              Field(&BackupPin::state, FileState::live)));
-    EXPECT_EQ(node.get_file_registry().get_space_usage().backup_bytes, 2 * block_bytes);
+    EXPECT_THAT(node.get_file_registry().list_durable_pins(),
+                testing::UnorderedElementsAre(Field(&DurablePin::state, FileState::compacted),
+                                              Field(&DurablePin::state, FileState::cleaned_up),
+                                              Field(&DurablePin::state, FileState::live)));
+    EXPECT_EQ(node.get_file_registry().get_space_usage().pinned_bytes, 2 * block_bytes);
     node.crash_and_restart();
   }
-  for (const BackupPin& pin : node.get_file_registry().list_backup_pins()) {
-    get_value(node.run(node.get_file_registry().try_pin(pin.file.id, FileHolder::backup)->read(0, 10)));
+  for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
+    get_value(node.run(node.get_file_registry().try_pin(pin.file.id, FileHolder::durable_pin)->read(0, 10)));
     const std::uint64_t used_bytes = node.get_disk().get_used_bytes();
     ASSERT_THAT(
-        node.run(node.get_file_registry().release_backup_pins(pinning_backup, {pin.file.id, FileId{}})),
+        node.run(node.get_file_registry().release_durable_pins(pinning_backup, {pin.file.id, FileId{}})),
         IsOk());
     EXPECT_EQ(used_bytes - node.get_disk().get_used_bytes(), pin.state == FileState::live ? 0 : block_bytes);
   }
   node.crash_and_restart();
-  EXPECT_THAT(node.get_file_registry().list_backup_pins(), IsEmpty());
+  EXPECT_THAT(node.get_file_registry().list_durable_pins(), IsEmpty());
 }
 
 // R32

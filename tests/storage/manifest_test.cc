@@ -138,7 +138,7 @@ TEST(Manifest, OutputOfALostEditIsKeptWhileItsInputsAreMissing) {
 TEST(Manifest, ImpossibleFileSizeIsCorruption) {
   const FileInfo file{.size_bytes = INT64_MAX};
   for (const ManifestEdit& edit : {ManifestEdit{.groups = {{.added_files = {file}}}},
-                                   ManifestEdit{.backup_pins = {{.added_files = {file}}}}}) {
+                                   ManifestEdit{.durable_pins = {{.added_files = {file}}}}}) {
     ManifestState state;
     state.apply(edit);
     const Result<> result = state.validate();

@@ -57,7 +57,7 @@ TEST_F(PurgeHistoryTest, ASnapshotMarksTheFilesThatItLeavesOut) {
   EXPECT_EQ(snapshot.purge_history.get_max_write_time(10, 10), timestamp);
 
   replica->set_lifetime_horizon(make_lifetime_horizon(6s, node.get_wall_seconds(), 1h));
-  snapshot = get_value(replica->take_snapshot(FileHolder::backup));
+  snapshot = get_value(replica->take_snapshot(FileHolder::durable_pin));
   EXPECT_TRUE(snapshot.files.empty());
   EXPECT_EQ(snapshot.purge_history.get_max_write_time(10, 10), timestamp);
 }

@@ -296,15 +296,15 @@ class RandomHistory {
 
   static Task<Result<>> toggle_backup_pins(FileRegistry& registry, ReplicaPointer replica) {
     std::vector<FileId> pinned_files;
-    for (const BackupPin& pin : registry.list_backup_pins()) {
+    for (const DurablePin& pin : registry.list_durable_pins()) {
       pinned_files.push_back(pin.file.id);
     }
     if (!pinned_files.empty()) {
-      co_return co_await registry.release_backup_pins(history_backup, pinned_files);
+      co_return co_await registry.release_durable_pins(history_backup, pinned_files);
     }
-    CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, replica->take_snapshot(FileHolder::backup));
-    co_return co_await registry.add_backup_pins(history_backup, replica->get_descriptor().table,
-                                                snapshot.files);
+    CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, replica->take_snapshot(FileHolder::durable_pin));
+    co_return co_await registry.add_durable_pins(history_backup, replica->get_descriptor().table,
+                                                 snapshot.files);
   }
 
   // Copies a snapshot as a move does, into the single replica of a new incarnation.

@@ -211,16 +211,16 @@ TEST_F(ReclaimTest, AnIncomingFileMakesBackupsReleaseTheirDroppedFiles) {
   occupy_until(960);
   EXPECT_THAT(node.run(node.get_storage().stage_file({.size_bytes = mebibyte})),
               FailsWith(ErrorCode::disk_full));
-  EXPECT_EQ(node.get_budget().get_revoked_bytes(RevocableHolder::backup), 0);
+  EXPECT_EQ(node.get_budget().get_revoked_bytes(RevocableHolder::durable_pin), 0);
 
   const auto staged = node.run_in_background(node.get_storage().stage_file({.size_bytes = 1}));
   node.run_for(100ms);
-  EXPECT_GT(node.get_budget().get_revoked_bytes(RevocableHolder::backup), 0);
-  for (const BackupPin& pin : node.get_file_registry().list_backup_pins()) {
-    get_value(node.run(node.get_file_registry().release_backup_pins(backup, {pin.file.id})));
+  EXPECT_GT(node.get_budget().get_revoked_bytes(RevocableHolder::durable_pin), 0);
+  for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
+    get_value(node.run(node.get_file_registry().release_durable_pins(backup, {pin.file.id})));
   }
   EXPECT_TRUE(node.wait_for(staged).has_value());
-  EXPECT_EQ(node.get_budget().get_revoked_bytes(RevocableHolder::backup), 0);
+  EXPECT_EQ(node.get_budget().get_revoked_bytes(RevocableHolder::durable_pin), 0);
 }
 
 }  // namespace

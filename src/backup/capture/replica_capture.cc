@@ -54,7 +54,7 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
     co_return make_error(ErrorCode::closed, "the purge horizon or the slots of tablet {} have changed",
                          range);
   }
-  CO_ASSIGN_OR_RETURN(auto snapshot, replica->take_snapshot(storage::FileHolder::backup));
+  CO_ASSIGN_OR_RETURN(auto snapshot, replica->take_snapshot(storage::FileHolder::durable_pin));
   if (should_flush) {
     snapshot.unflushed.reset();
   }
@@ -75,7 +75,7 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
       spare_files.erase(file.get_info().id);
     }
   }
-  CO_RETURN_IF_ERROR(co_await context.storage.get_file_registry().add_backup_pins(
+  CO_RETURN_IF_ERROR(co_await context.storage.get_file_registry().add_durable_pins(
       request.backup, tablet.table, snapshot.files));
   std::vector<storage::FileInfo> files(std::from_range,
                                        snapshot.files | std::views::transform(&storage::FilePin::get_info));

@@ -53,7 +53,7 @@ Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc:
   // If this is stale, the driver corrects it when it sees the new adoption number.
   context_.spare_files[request.backup].insert_range(request.spare_files);
   const Result<> result =
-      co_await context_.storage.get_file_registry().add_backup_pins(request.backup, request.table, files);
+      co_await context_.storage.get_file_registry().add_durable_pins(request.backup, request.table, files);
   ++adoption_number_;
   AdoptedPins adopted;
   for (const storage::FilePin& file : std::exchange(files, {})) {
@@ -64,7 +64,7 @@ Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc:
   for (const FileId file : adopted.files) {
     adopted_files_[file] = {request.earlier_holders[file], context_.get_time()};
   }
-  context_.storage.get_file_registry().get_backup_pin_condition().notify_all();
+  context_.storage.get_file_registry().get_durable_pin_condition().notify_all();
   co_await context_.runtime.sync_points.reach("backup.handover.adopted", scope.get_token());
   co_return adopted;
 }
@@ -117,14 +117,14 @@ Task<Result<OverlappingFiles>> PinReceiver::find_overlaps(FindOverlapsRequest re
     return earlier_holders.empty() ? context_.rpc.get_local_address().node : earlier_holders.front();
   };
   AdoptPinsRequest& offer = request.offer;
-  std::vector<storage::BackupPin> pins = context_.storage.get_file_registry().list_backup_pins();
-  std::erase_if(pins, [&](const storage::BackupPin& pin) {
-    return pin.backup != offer.backup || pin.table != offer.table;
+  std::vector<storage::DurablePin> pins = context_.storage.get_file_registry().list_durable_pins();
+  std::erase_if(pins, [&](const storage::DurablePin& pin) {
+    return pin.owner != offer.backup || pin.table != offer.table;
   });
   OverlappingFiles overlaps;
   for (const storage::FileInfo& file : offer.files) {
     const NodeId first_holder = get_first_holder(offer.earlier_holders[file.id]);
-    if (std::ranges::any_of(pins, [&](const storage::BackupPin& pin) {
+    if (std::ranges::any_of(pins, [&](const storage::DurablePin& pin) {
           return storage::overlaps(pin.file, file.first_token, file.last_token) &&
                  get_first_holder(list_earlier_holders(pin.file.id)) != first_holder;
         })) {
@@ -179,9 +179,9 @@ bool PinReceiver::may_sender_be_uploading(FileId file) const {
   return is_adopted(file) && context_.get_time() < adopted_files_.at(file).time + sender_upload_timeout;
 }
 
-void PinReceiver::forget_unpinned_files(const std::vector<storage::BackupPin>& pins) {
+void PinReceiver::forget_unpinned_files(const std::vector<storage::DurablePin>& pins) {
   decltype(adopted_files_) pinned_files;
-  for (const storage::BackupPin& pin : pins) {
+  for (const storage::DurablePin& pin : pins) {
     pinned_files.insert(adopted_files_.extract(pin.file.id));
   }
   adopted_files_ = std::move(pinned_files);

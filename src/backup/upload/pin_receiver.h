@@ -29,7 +29,7 @@ class PinReceiver {
   }
   // True shortly after the adoption. An upload whose last chunk the sender has sent is not cancelled.
   [[nodiscard]] bool may_sender_be_uploading(FileId file) const;
-  void forget_unpinned_files(const std::vector<storage::BackupPin>& pins);
+  void forget_unpinned_files(const std::vector<storage::DurablePin>& pins);
   [[nodiscard]] std::uint64_t get_adoption_number() const { return adoption_number_; }
 
  private:

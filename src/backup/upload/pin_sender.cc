@@ -43,7 +43,7 @@ std::vector<ShardKey> select_replica_receivers(const topology::Topology& topolog
 void PinSender::offer_pins(const std::vector<HeldPin>& pins) {
   std::map<PinKey, OfferTimes> times;
   for (const auto& [pin, location] : pins) {
-    const PinKey key(pin.backup, pin.file.id);
+    const PinKey key(pin.owner, pin.file.id);
     times.insert(offer_times_.extract(key));
     times.try_emplace(key, TimePoint::min(), context_.get_time() + copy_delay);
   }
@@ -59,12 +59,12 @@ void PinSender::offer_to_replicas(const std::vector<HeldPin>& pins) {
   };
   std::map<std::tuple<BackupId, TableId, TabletRange>, AdoptPinsRequest> requests;
   for (const auto& [pin, location] : pins) {
-    OfferTimes& times = offer_times_.at({pin.backup, pin.file.id});
+    OfferTimes& times = offer_times_.at({pin.owner, pin.file.id});
     const topology::TabletPointer tablet = topology->find_tablet(pin.table, pin.file.first_token);
     if (times.next_offer_time <= context_.get_time() && tablet &&
         std::ranges::none_of(tablet->replicas, is_local)) {
       times.next_offer_time = context_.get_time() + offer_retry_interval;
-      requests.try_emplace({pin.backup, pin.table, tablet->range}, pin.backup, pin.table, location)
+      requests.try_emplace({pin.owner, pin.table, tablet->range}, pin.owner, pin.table, location)
           .first->second.files.push_back(pin.file);
     }
   }
@@ -89,12 +89,12 @@ void PinSender::offer_copies(const std::vector<HeldPin>& pins) {
   std::optional<AdoptPinsRequest> request;
   std::uint64_t byte_count = 0;
   for (const auto& [pin, location] : pins) {
-    if (context_.get_time() < offer_times_.at({pin.backup, pin.file.id}).copy_time) {
+    if (context_.get_time() < offer_times_.at({pin.owner, pin.file.id}).copy_time) {
       continue;
     }
     if (!request) {
-      request = {pin.backup, pin.table, location};
-    } else if (pin.backup != request->backup ||
+      request = {pin.owner, pin.table, location};
+    } else if (pin.owner != request->backup ||
                receiver_.list_earlier_holders(pin.file.id) !=
                    receiver_.list_earlier_holders(request->files.front().id) ||
                pin.table != request->table || byte_count + pin.file.size_bytes > max_bytes) {
@@ -143,7 +143,7 @@ Task<> PinSender::run_copy(AdoptPinsRequest request) {
   std::vector<ShardKey> receivers = select_copy_receivers(request.files.front().id);
   last_copy_receiver_ = co_await run_offer(std::move(request), std::move(receivers));
   next_copy_time_ = context_.get_time() + (last_copy_receiver_ ? Duration() : copy_retry_delay);
-  context_.storage.get_file_registry().get_backup_pin_condition().notify_all();
+  context_.storage.get_file_registry().get_durable_pin_condition().notify_all();
 }
 
 Task<std::optional<ShardKey>> PinSender::run_offer(AdoptPinsRequest request,
@@ -155,7 +155,7 @@ Task<std::optional<ShardKey>> PinSender::run_offer(AdoptPinsRequest request,
   for (const storage::FileInfo& file : request.files) {
     auto& holders = request.earlier_holders[file.id] = receiver_.list_earlier_holders(file.id);
     holders.push_back(context_.rpc.get_local_address().node);
-    if (context_.is_spare({.backup = request.backup, .file = file})) {
+    if (context_.is_spare({.owner = request.backup, .file = file})) {
       request.spare_files.push_back(file.id);
     }
   }
@@ -188,7 +188,7 @@ Task<Result<>> PinSender::hand_over_pins(AdoptPinsRequest& request, ShardKey rec
   }
   co_await context_.runtime.sync_points.reach("backup.handover.confirmed", options.stop);
   storage::FileRegistry& registry = context_.storage.get_file_registry();
-  CO_RETURN_IF_ERROR(co_await registry.release_backup_pins(request.backup, adopted.files));
+  CO_RETURN_IF_ERROR(co_await registry.release_durable_pins(request.backup, adopted.files));
   const std::set<FileId> released_files(std::from_range, adopted.files);
   for (const storage::FileInfo& file : request.files) {
     if (released_files.contains(file.id)) {
@@ -198,7 +198,7 @@ Task<Result<>> PinSender::hand_over_pins(AdoptPinsRequest& request, ShardKey rec
   }
   std::erase_if(request.files,
                 [&](const storage::FileInfo& file) { return released_files.contains(file.id); });
-  registry.get_backup_pin_condition().notify_all();
+  registry.get_durable_pin_condition().notify_all();
   co_await context_.runtime.sync_points.reach("backup.handover.released", options.stop);
   co_return {};
 }

@@ -14,7 +14,7 @@ namespace tabletdb::backup {
 
 // A pin on a file that is not live.
 struct HeldPin {
-  storage::BackupPin pin;
+  storage::DurablePin pin;
   std::string location;
 };
 

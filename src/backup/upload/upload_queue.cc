@@ -47,7 +47,7 @@ UploadQueue::UploadQueue(BackupContext& context, UploadResources& resources, std
       tasks_(context.runtime.executor, SchedulingClass::backup) {}
 
 void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
-  ranked_cleanup_count_ = context_.storage.get_file_registry().get_backup_cleanup_count();
+  ranked_cleanup_count_ = context_.storage.get_file_registry().get_pinned_cleanup_count();
   for (auto& [id, upload] : uploads_) {
     auto file = files.extract(id);
     upload.is_obsolete = file.empty();
@@ -199,7 +199,7 @@ bool UploadQueue::can_start(UploadRank rank) const {
 bool UploadQueue::is_preempted(const Upload& upload) const {
   // The next ranking can be many short uploads away.
   if (upload.file.rank != UploadRank::cleaned_up &&
-      ranked_cleanup_count_ != context_.storage.get_file_registry().get_backup_cleanup_count()) {
+      ranked_cleanup_count_ != context_.storage.get_file_registry().get_pinned_cleanup_count()) {
     return true;
   }
   // The next ranking wakes an upload that waits for another location.
@@ -284,7 +284,7 @@ Task<Result<bool>> UploadQueue::store_file(Upload& upload) {
       upload.read_error = {ErrorCode::corruption,
                            fmt::format("file {} does not match its checksum", info.id)};
       if (const auto pin =
-              context_.storage.get_file_registry().try_pin(info.id, storage::FileHolder::backup)) {
+              context_.storage.get_file_registry().try_pin(info.id, storage::FileHolder::durable_pin)) {
         pin->mark_damaged(*upload.read_error);
       }
       co_return std::unexpected(*upload.read_error);
@@ -351,9 +351,9 @@ Task<Result<Bytes>> UploadQueue::read_chunk(Upload& upload) {
   }
   // The file is pinned only for the read, so that a stalled request cannot keep its space in use.
   const auto pin =
-      context_.storage.get_file_registry().try_pin(upload.file.info.id, storage::FileHolder::backup);
-  if (!pin && std::ranges::contains(context_.storage.get_file_registry().list_backup_pins(), upload.file.info,
-                                    &storage::BackupPin::file)) {
+      context_.storage.get_file_registry().try_pin(upload.file.info.id, storage::FileHolder::durable_pin);
+  if (!pin && std::ranges::contains(context_.storage.get_file_registry().list_durable_pins(),
+                                    upload.file.info, &storage::DurablePin::file)) {
     upload.read_error = {ErrorCode::corruption,
                          fmt::format("file {} was missing when the node started", upload.file.info.id)};
     co_return std::unexpected(*upload.read_error);
@@ -393,7 +393,7 @@ Task<Result<>> UploadQueue::finish_upload(const Upload& upload, bool was_uploade
 Task<Result<>> UploadQueue::release_file(PendingFile file) {
   for (const BackupId backup : file.backups) {
     CO_RETURN_IF_ERROR(
-        co_await context_.storage.get_file_registry().release_backup_pins(backup, {file.info.id}));
+        co_await context_.storage.get_file_registry().release_durable_pins(backup, {file.info.id}));
   }
   co_return {};
 }

@@ -99,7 +99,7 @@ class UploadQueue {
   Result<std::unique_ptr<ObjectStore>> store_;
   std::vector<PendingFile> waiting_files_;  // The most urgent last.
   std::map<FileId, Upload> uploads_;
-  std::uint64_t ranked_cleanup_count_ = 0;  // FileRegistry::get_backup_cleanup_count() at set_files().
+  std::uint64_t ranked_cleanup_count_ = 0;  // FileRegistry::get_pinned_cleanup_count() at set_files().
   boost::unordered_flat_set<FileId> checked_files_;  // By release_stored_files().
   bool is_checking_ = false;
   Condition uploads_changed_;

@@ -99,7 +99,7 @@ Task<Result<std::uint64_t>> Uploader::acquire_spare_bandwidth(std::uint64_t max_
 }
 
 Task<> Uploader::watch_pins() {
-  Condition& pin_condition = context_.storage.get_file_registry().get_backup_pin_condition();
+  Condition& pin_condition = context_.storage.get_file_registry().get_durable_pin_condition();
   while (co_await pin_condition.wait(tasks_.get_stop_token()) == WaitStatus::ready) {
     request_ranking();
   }
@@ -109,7 +109,7 @@ Task<> Uploader::run_ranking() {
   const std::stop_token stop = tasks_.get_stop_token();
   while (!stop.stop_requested()) {
     is_ranking_stale_ = false;
-    const std::vector<storage::BackupPin> pins = context_.storage.get_file_registry().list_backup_pins();
+    const std::vector<storage::DurablePin> pins = context_.storage.get_file_registry().list_durable_pins();
     rank_pins(pins);
     co_await sleep_for(pins.size() * ranking_pause_for_each_pin, stop);
     co_await ranking_requested_.wait_until(
@@ -118,7 +118,7 @@ Task<> Uploader::run_ranking() {
   }
 }
 
-void Uploader::rank_pins(const std::vector<storage::BackupPin>& pins) {
+void Uploader::rank_pins(const std::vector<storage::DurablePin>& pins) {
   const auto topology = context_.get_topology();
   std::map<std::string, std::map<FileId, PendingFile>> files_by_location;
   std::vector<HeldPin> held_pins;
@@ -126,8 +126,8 @@ void Uploader::rank_pins(const std::vector<storage::BackupPin>& pins) {
   for (PinningJob& job : jobs_ | std::views::values) {
     job.has_pins = false;
   }
-  for (const storage::BackupPin& pin : pins) {
-    PinningJob& job = jobs_[pin.backup];
+  for (const storage::DurablePin& pin : pins) {
+    PinningJob& job = jobs_[pin.owner];
     job.has_pins = true;
     if (std::exchange(job.is_released, false)) {
       job.check_time = context_.get_time();
@@ -139,7 +139,7 @@ void Uploader::rank_pins(const std::vector<storage::BackupPin>& pins) {
       file.info = pin.file;
       file.rank =
           std::min(file.backups.empty() ? UploadRank::spare : file.rank, compute_rank(*topology, pin));
-      file.backups.push_back(pin.backup);
+      file.backups.push_back(pin.owner);
       file.is_adopted = pin_receiver_.is_adopted(pin.file.id);
       file.start_time = std::max(file.start_time, job.start_time);
       if (pin.state != storage::FileState::live) {
@@ -158,7 +158,7 @@ void Uploader::rank_pins(const std::vector<storage::BackupPin>& pins) {
   pins_ranked_.notify_all();
 }
 
-UploadRank Uploader::compute_rank(const topology::Topology& topology, const storage::BackupPin& pin) const {
+UploadRank Uploader::compute_rank(const topology::Topology& topology, const storage::DurablePin& pin) const {
   if (pin.state == storage::FileState::cleaned_up) {
     return UploadRank::cleaned_up;
   }
@@ -228,15 +228,15 @@ Task<Result<>> Uploader::check_job(BackupId backup) {
 
 Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rpc::CallContext /*call*/) {
   std::vector<FileId> files;
-  for (const storage::BackupPin& pin : context_.storage.get_file_registry().list_backup_pins()) {
-    if (pin.backup == request.backup &&
+  for (const storage::DurablePin& pin : context_.storage.get_file_registry().list_durable_pins()) {
+    if (pin.owner == request.backup &&
         (!request.files || std::ranges::binary_search(*request.files, pin.file.id))) {
       files.push_back(pin.file.id);
     }
   }
   if (!files.empty()) {
     CO_RETURN_IF_ERROR(
-        co_await context_.storage.get_file_registry().release_backup_pins(request.backup, std::move(files)));
+        co_await context_.storage.get_file_registry().release_durable_pins(request.backup, std::move(files)));
   }
   context_.spare_files.erase(request.backup);
   if (!request.spare_files.empty()) {
@@ -249,7 +249,7 @@ Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rp
 Task<> Uploader::run_space_checks() {
   const std::stop_token stop = tasks_.get_stop_token();
   while (const std::uint64_t revoked_bytes =
-             co_await context_.storage.get_file_registry().wait_for_backup_revocation(stop)) {
+             co_await context_.storage.get_file_registry().wait_for_pin_revocation(stop)) {
     // A failed release is repeated.
     std::ignore = co_await drop_pins(revoked_bytes);
     co_await sleep_for(min_release_interval, stop);
@@ -259,25 +259,25 @@ Task<> Uploader::run_space_checks() {
 // Drops the pins of files that are not live, the spare ones and then the least urgent uploads first, until
 // they add up to `byte_count`.
 Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
-  std::vector<storage::BackupPin> pins = context_.storage.get_file_registry().list_backup_pins();
-  std::erase_if(pins, [](const storage::BackupPin& pin) { return pin.state == storage::FileState::live; });
-  std::ranges::sort(pins, std::greater(), [this](const storage::BackupPin& pin) {
+  std::vector<storage::DurablePin> pins = context_.storage.get_file_registry().list_durable_pins();
+  std::erase_if(pins, [](const storage::DurablePin& pin) { return pin.state == storage::FileState::live; });
+  std::ranges::sort(pins, std::greater(), [this](const storage::DurablePin& pin) {
     // In token order, so that few captures are lost.
     return std::tuple(context_.is_spare(pin), pin.state, pin.table, pin.file.first_token, pin.file.id,
-                      pin.backup);
+                      pin.owner);
   });
   std::map<BackupId, std::vector<FileId>> files_by_backup;
   std::set<FileId> files;
   std::uint64_t dropped_bytes = 0;
-  for (const storage::BackupPin& pin : pins) {
+  for (const storage::DurablePin& pin : pins) {
     if (dropped_bytes >= byte_count && !files.contains(pin.file.id)) {
       break;
     }
     dropped_bytes += files.insert(pin.file.id).second ? pin.file.size_bytes : 0;
-    files_by_backup[pin.backup].push_back(pin.file.id);
-    jobs_[pin.backup].progress.abandoned_bytes += context_.is_spare(pin) ? 0 : pin.file.size_bytes;
-    if (!std::exchange(jobs_[pin.backup].has_dropped_pins, true)) {
-      jobs_[pin.backup].check_time = context_.get_time();
+    files_by_backup[pin.owner].push_back(pin.file.id);
+    jobs_[pin.owner].progress.abandoned_bytes += context_.is_spare(pin) ? 0 : pin.file.size_bytes;
+    if (!std::exchange(jobs_[pin.owner].has_dropped_pins, true)) {
+      jobs_[pin.owner].check_time = context_.get_time();
     }
   }
   for (auto& [backup, backup_files] : files_by_backup) {
@@ -285,7 +285,7 @@ Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
     context_.runtime.logger.warn("the disk is nearly full: backup {} drops {} pins", backup,
                                  backup_files.size());
     CO_RETURN_IF_ERROR(
-        co_await context_.storage.get_file_registry().release_backup_pins(backup, std::move(backup_files)));
+        co_await context_.storage.get_file_registry().release_durable_pins(backup, std::move(backup_files)));
   }
   request_ranking();
   co_return {};
@@ -306,11 +306,11 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
       job.check_time = context_.get_time() + job_check_interval;
     }
   }
-  for (const storage::BackupPin& pin : context_.storage.get_file_registry().list_backup_pins()) {
-    if (pin.backup == request.backup && request.lists_files) {
+  for (const storage::DurablePin& pin : context_.storage.get_file_registry().list_durable_pins()) {
+    if (pin.owner == request.backup && request.lists_files) {
       progress.pinned_files.push_back(pin.file.id);
     }
-    if (pin.backup == request.backup && !context_.is_spare(pin)) {
+    if (pin.owner == request.backup && !context_.is_spare(pin)) {
       ++progress.pinned_file_count;
       progress.remaining_bytes +=
           pin.file.size_bytes - (queue != nullptr ? queue->get_sent_bytes(pin.file.id) : 0);
@@ -323,7 +323,7 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
 UploadStatistics Uploader::get_statistics() const {
   UploadStatistics statistics = resources_.statistics;
   boost::unordered_flat_set<FileId> files;
-  for (const storage::BackupPin& pin : context_.storage.get_file_registry().list_backup_pins()) {
+  for (const storage::DurablePin& pin : context_.storage.get_file_registry().list_durable_pins()) {
     statistics.pending_bytes += files.insert(pin.file.id).second ? pin.file.size_bytes : 0;
   }
   statistics.pending_file_count = files.size();

@@ -42,9 +42,9 @@ class Uploader {
   void apply_rate_limit();
   Task<> watch_pins();
   Task<> run_ranking();
-  void rank_pins(const std::vector<storage::BackupPin>& pins);
+  void rank_pins(const std::vector<storage::DurablePin>& pins);
   [[nodiscard]] UploadRank compute_rank(const topology::Topology& topology,
-                                        const storage::BackupPin& pin) const;
+                                        const storage::DurablePin& pin) const;
   Task<> run_job_checks();
   Task<Result<>> check_job(BackupId backup);
   Task<> run_space_checks();

@@ -98,7 +98,7 @@ Task<Result<ForwardBatch>> MoveServer::handle_read_forwards(ReadForwardsRequest 
   ForwardBatch batch{forwards.take_batch(), session->replica->get_descriptor().fence,
                      session->replica->is_major_compaction_pending()};
   batch.is_last = forwards.is_sealed() && forwards.get_queued_bytes() == 0;
-  batch.has_backup_pins = batch.is_last && session->replica->get_activity().is_pinned_by_backup;
+  batch.has_backup_pins = batch.is_last && session->replica->get_activity().has_durable_pins;
   session->has_sent_major_compaction |= batch.is_last && batch.is_major_compaction_pending;
   session->report->forwarded_write_count += batch.mutations.size();
   session->last_forward_time = shard_.get_time();

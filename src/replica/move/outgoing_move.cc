@@ -39,7 +39,7 @@ Task<Result<>> OutgoingMove::run(std::stop_token stop) {
   const storage::ReplicaActivity activity = replica_->get_activity();
   report_.overlapped_split_compaction = activity.is_split_compacting;
   report_.overlapped_major_compaction = activity.is_major_compacting;
-  report_.overlapped_backup_pin = activity.is_pinned_by_backup;
+  report_.overlapped_backup_pin = activity.has_durable_pins;
 
   replica_->set_compaction_paused(true);
   session_->initial_flush_count = activity.started_flush_count;
@@ -167,8 +167,8 @@ Task<> OutgoingMove::monitor_destination(std::stop_token stop) {
 }
 
 Task<> OutgoingMove::track_backup_pins(std::stop_token stop) {
-  const auto is_pinned = [this] { return replica_->get_activity().is_pinned_by_backup; };
-  if (co_await shard_.storage.get_file_registry().get_backup_pin_condition().wait_until(is_pinned, stop) ==
+  const auto is_pinned = [this] { return replica_->get_activity().has_durable_pins; };
+  if (co_await shard_.storage.get_file_registry().get_durable_pin_condition().wait_until(is_pinned, stop) ==
       WaitStatus::ready) {
     report_.overlapped_backup_pin = true;
   }

@@ -150,10 +150,11 @@ class CompactionJob {
       }
     }
     std::erase_if(inputs_, is_finished);
-    const std::uint64_t backup_bytes = shard_.registry.sum_held_bytes(finished_inputs, FileHolder::backup);
-    if (!shard_.budget.can_rewrite_backup_files(backup_bytes)) {
-      co_return make_error(ErrorCode::disk_full, "the disk has no space for {} bytes that a backup holds",
-                           backup_bytes);
+    const std::uint64_t pinned_bytes =
+        shard_.registry.sum_held_bytes(finished_inputs, FileHolder::durable_pin);
+    if (!shard_.budget.can_rewrite_pinned_files(pinned_bytes)) {
+      co_return make_error(ErrorCode::disk_full, "the disk has no space to rewrite {} bytes of pinned files",
+                           pinned_bytes);
     }
     const std::uint64_t kept_bytes = claim_input_space(finished_inputs);
     group_->purge_history.merge(writer.get_purge_history());
@@ -223,7 +224,7 @@ class CompactionJob {
   std::uint64_t claim_input_space(const std::vector<FileInfo>& finished_inputs) {
     std::uint64_t kept_bytes = 0;
     for (const FilePin& file : group_->pin_files(finished_inputs, FileHolder::compaction)) {
-      if (file.is_held_by(FileHolder::backup) || file.is_held_by(FileHolder::stream)) {
+      if (file.is_held_by(FileHolder::durable_pin) || file.is_held_by(FileHolder::stream)) {
         kept_bytes += round_up_to_blocks(file.get_info().size_bytes);
       } else {
         file.set_space_recipient(space_);

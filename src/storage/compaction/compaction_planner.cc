@@ -19,8 +19,8 @@ constexpr std::uint64_t overwrite_divisor = 32;
 constexpr std::uint64_t urgent_overwrite_divisor = 128;
 constexpr std::uint64_t appending_overwrite_divisor = 2;
 constexpr std::uint64_t min_reclaim_yield_divisor = 4;
-// Regular compactions leave this fraction of the disk to splits and major compactions of a backup's files.
-constexpr std::uint64_t backup_headroom_divisor = 12;
+// Regular compactions leave this fraction of the disk to splits and major compactions of pinned files.
+constexpr std::uint64_t pinned_headroom_divisor = 12;
 
 // Mixed windows are cut in stages, into about this many runs each, which are merged with their like in
 // between. Cutting them at once gives so many small files that their last blocks can fill the disk.
@@ -94,17 +94,17 @@ class CompactionPlanner {
   }
 
  private:
-  [[nodiscard]] std::uint64_t sum_backup_bytes(const std::vector<Run>& runs) const {
-    return shard_.registry.sum_held_bytes(list_files(runs), FileHolder::backup);
+  [[nodiscard]] std::uint64_t sum_pinned_bytes(const std::vector<Run>& runs) const {
+    return shard_.registry.sum_held_bytes(list_files(runs), FileHolder::durable_pin);
   }
 
   // plan_regular() leaves out the pinned inputs instead of waiting.
   [[nodiscard]] bool try_admit_rewrite(const CompactionPlan& plan) const {
-    const std::uint64_t backup_bytes = sum_backup_bytes(plan.inputs);
+    const std::uint64_t pinned_bytes = sum_pinned_bytes(plan.inputs);
     const bool can_wait = plan.kind == CompactionKind::split || plan.kind == CompactionKind::major;
-    return shard_.budget.can_rewrite_backup_files(backup_bytes) &&
+    return shard_.budget.can_rewrite_pinned_files(pinned_bytes) &&
            (!can_wait ||
-            shard_.budget.try_admit_backup_rewrite(backup_bytes, shard_.runtime.executor.get_time()));
+            shard_.budget.try_admit_pinned_rewrite(pinned_bytes, shard_.runtime.executor.get_time()));
   }
 
   void choose_output_layout(CompactionPlan& plan) const {
@@ -202,17 +202,17 @@ class CompactionPlanner {
     }
     std::vector<Run> runs = group_into_runs(std::move(files));
     std::optional<CompactionPlan> plan = plan_rewrite(runs);
-    const std::uint64_t backup_bytes = plan ? sum_backup_bytes(plan->inputs) : 0;
-    const std::uint64_t headroom_bytes = shard_.budget.get_capacity_bytes() / backup_headroom_divisor;
-    if (backup_bytes == 0 || (plan->is_urgent && shard_.budget.get_pressure() == SpacePressure::critical) ||
-        (!shard_.budget.should_limit_backup_rewrites(shard_.runtime.executor.get_time()) &&
+    const std::uint64_t pinned_bytes = plan ? sum_pinned_bytes(plan->inputs) : 0;
+    const std::uint64_t headroom_bytes = shard_.budget.get_capacity_bytes() / pinned_headroom_divisor;
+    if (pinned_bytes == 0 || (plan->is_urgent && shard_.budget.get_pressure() == SpacePressure::critical) ||
+        (!shard_.budget.should_limit_pinned_rewrites(shard_.runtime.executor.get_time()) &&
          shard_.budget.can_admit(SpacePriority::background,
-                                 shard_.budget.get_backup_bytes() + backup_bytes + headroom_bytes))) {
+                                 shard_.budget.get_pinned_bytes() + pinned_bytes + headroom_bytes))) {
       return plan;
     }
     shard_.runtime.sync_points.mark("storage.compaction.avoided_pinned_inputs");
     result_.is_blocked = true;
-    std::erase_if(runs, [&](const Run& run) { return sum_backup_bytes({run}) > 0; });
+    std::erase_if(runs, [&](const Run& run) { return sum_pinned_bytes({run}) > 0; });
     return plan_rewrite(runs);
   }
 

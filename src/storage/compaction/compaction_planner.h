@@ -10,7 +10,7 @@ namespace tabletdb::storage {
 struct PlanningResult {
   std::optional<CompactionPlan> plan;
   bool needs_flush = false;  // Unflushed data keeps a file from being purged.
-  bool is_blocked = false;   // There is work that must wait for a backup or for space.
+  bool is_blocked = false;   // There is work that must wait for the release of pins or for space.
 };
 
 [[nodiscard]] ExpiryCriteria create_expiry_criteria(const ShardCore& shard, const GroupContents& group);

@@ -2,9 +2,13 @@
 
 #include <array>
 
+#include "model/ids.h"
 #include "model/partition.h"
 
 namespace tabletdb::storage {
+
+// Names the holder of durable pins. Storage only compares and stores it.
+using PinOwnerId = BackupId;
 
 struct ExpiryTimes {
   WallSeconds first;
@@ -24,7 +28,7 @@ struct ContentSummary {
   friend bool operator==(const ContentSummary&, const ContentSummary&) = default;
 };
 
-// What the manifest, a move and a backup know of an SSTable without opening it.
+// What the manifest and other nodes know of an SSTable without opening it.
 struct FileInfo {
   static constexpr std::array earlier_field_counts{13};
 

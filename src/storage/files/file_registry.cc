@@ -27,7 +27,7 @@ Result<> ignore_not_found(Result<> result) {
 std::uint64_t& select_counter(SpaceUsage& usage, const RegistryEntry& entry) {
   const std::array<std::pair<FileHolder, std::uint64_t*>, 5> counters = {{
       {FileHolder::live_set, &usage.live_bytes},
-      {FileHolder::backup, &usage.backup_bytes},
+      {FileHolder::durable_pin, &usage.pinned_bytes},
       {FileHolder::stream, &usage.stream_bytes},
       {FileHolder::compaction, &usage.compaction_bytes},
       {FileHolder::reader, &usage.reader_bytes},
@@ -44,7 +44,7 @@ std::uint64_t& select_counter(SpaceUsage& usage, const RegistryEntry& entry) {
 
 FilePin::FilePin(RegistryEntry& entry, FileHolder holder) : entry_(&entry, Release{holder}) {
   if (entry.pin_counts[std::to_underlying(holder)]++ == 0 && holder == FileHolder::live_set) {
-    entry.registry.notify_if_held_by_backup(entry);
+    entry.registry.notify_if_pinned(entry);
   }
   entry.registry.update_reclaimable(entry);
 }
@@ -79,9 +79,9 @@ Task<Result<std::map<FileId, FilePin>>> FileRegistry::load(bool has_manifest) {
       files.emplace(id, FilePin(get_or_add_entry(info), FileHolder::reader));
     }
   }
-  for (const auto& [key, pin] : manifest_.get_state().backup_pins) {
+  for (const auto& [key, pin] : manifest_.get_state().durable_pins) {
     files.emplace(pin.file.id, FilePin(get_or_add_entry(pin.file), FileHolder::reader));
-    backup_pins_.emplace(key, files.at(pin.file.id).clone(FileHolder::backup));
+    durable_pins_.emplace(key, files.at(pin.file.id).clone(FileHolder::durable_pin));
   }
   if (!has_manifest) {
     CO_ASSIGN_OR_RETURN(const auto paths, co_await find_unlisted_files());
@@ -280,9 +280,9 @@ SpaceUsage FileRegistry::get_space_usage() const {
   return usage;
 }
 
-std::map<BackupId, std::uint64_t> FileRegistry::get_backup_space_usage() const {
-  std::map<BackupId, std::uint64_t> usage;
-  for (const auto& [key, pin] : backup_pins_) {
+std::map<PinOwnerId, std::uint64_t> FileRegistry::get_pinned_bytes_by_owner() const {
+  std::map<PinOwnerId, std::uint64_t> usage;
+  for (const auto& [key, pin] : durable_pins_) {
     if (!pin.is_held_by(FileHolder::live_set)) {
       usage[key.first] += round_up_to_blocks(pin.get_info().size_bytes);
     }
@@ -290,33 +290,33 @@ std::map<BackupId, std::uint64_t> FileRegistry::get_backup_space_usage() const {
   return usage;
 }
 
-Task<Result<>> FileRegistry::add_backup_pins(BackupId backup, TableId table,
-                                             const std::vector<FilePin>& files) {
+Task<Result<>> FileRegistry::add_durable_pins(PinOwnerId owner, TableId table,
+                                              const std::vector<FilePin>& files) {
   const auto infos = std::ranges::to<std::vector>(std::views::transform(files, &FilePin::get_info));
-  ManifestEdit edit{.backup_pins = {{backup, table, infos}}};
+  ManifestEdit edit{.durable_pins = {{owner, table, infos}}};
   co_return co_await manifest_.commit(std::move(edit), [&] {
     for (const FilePin& file : files) {
-      backup_pins_.emplace(std::pair(backup, file.get_info().id), file.clone(FileHolder::backup));
+      durable_pins_.emplace(std::pair(owner, file.get_info().id), file.clone(FileHolder::durable_pin));
     }
-    backup_pins_changed_.notify_all();
+    durable_pins_changed_.notify_all();
   });
 }
 
-Task<Result<>> FileRegistry::release_backup_pins(BackupId backup, std::vector<FileId> files) {
-  ManifestEdit edit{.backup_pins = {{.backup = backup, .removed_files = files}}};
+Task<Result<>> FileRegistry::release_durable_pins(PinOwnerId owner, std::vector<FileId> files) {
+  ManifestEdit edit{.durable_pins = {{.owner = owner, .removed_files = files}}};
   CO_RETURN_IF_ERROR(co_await manifest_.commit(std::move(edit), [&] {
     for (const FileId file : files) {
-      backup_pins_.erase({backup, file});
+      durable_pins_.erase({owner, file});
     }
   }));
   co_await wait_for_deletions();
   co_return {};
 }
 
-std::vector<BackupPin> FileRegistry::list_backup_pins() const {
-  std::vector<BackupPin> pins;
-  pins.reserve(backup_pins_.size());
-  for (const auto& [stored, held] : std::views::zip(manifest_.get_state().backup_pins, backup_pins_)) {
+std::vector<DurablePin> FileRegistry::list_durable_pins() const {
+  std::vector<DurablePin> pins;
+  pins.reserve(durable_pins_.size());
+  for (const auto& [stored, held] : std::views::zip(manifest_.get_state().durable_pins, durable_pins_)) {
     const auto& [key, pin] = stored;
     const RegistryEntry& entry = *held.second.entry_;
     const FileState state = entry.is_held_by(FileHolder::live_set) ? FileState::live : entry.dropped_state;
@@ -325,16 +325,16 @@ std::vector<BackupPin> FileRegistry::list_backup_pins() const {
   return pins;
 }
 
-Task<std::uint64_t> FileRegistry::wait_for_backup_revocation(std::stop_token stop) {
-  while (co_await backup_pins_changed_.wait_until([this] { return backup_bytes_ > 0; }, stop) ==
+Task<std::uint64_t> FileRegistry::wait_for_pin_revocation(std::stop_token stop) {
+  while (co_await durable_pins_changed_.wait_until([this] { return pinned_bytes_ > 0; }, stop) ==
          WaitStatus::ready) {
-    if (!co_await budget_.wait_for_revocation(RevocableHolder::backup, stop)) {
+    if (!co_await budget_.wait_for_revocation(RevocableHolder::durable_pin, stop)) {
       break;
     }
     co_await wait_for_deletions();
-    const double share = static_cast<double>(backup_bytes_) /
-                         static_cast<double>(std::max<std::uint64_t>(budget_.get_backup_bytes(), 1));
-    const double bytes = share * static_cast<double>(budget_.get_revoked_bytes(RevocableHolder::backup));
+    const double share = static_cast<double>(pinned_bytes_) /
+                         static_cast<double>(std::max<std::uint64_t>(budget_.get_pinned_bytes(), 1));
+    const double bytes = share * static_cast<double>(budget_.get_revoked_bytes(RevocableHolder::durable_pin));
     if (bytes > 0) {
       co_return static_cast<std::uint64_t>(std::ceil(bytes));
     }
@@ -352,12 +352,12 @@ std::uint64_t FileRegistry::sum_held_bytes(const std::vector<FileInfo>& files, F
   return bytes;
 }
 
-void FileRegistry::notify_if_held_by_backup(const RegistryEntry& entry) {
-  if (entry.is_held_by(FileHolder::backup)) {
+void FileRegistry::notify_if_pinned(const RegistryEntry& entry) {
+  if (entry.is_held_by(FileHolder::durable_pin)) {
     if (!entry.is_held_by(FileHolder::live_set) && entry.dropped_state == FileState::cleaned_up) {
-      ++backup_cleanup_count_;
+      ++cleanup_count_;
     }
-    backup_pins_changed_.notify_all();
+    durable_pins_changed_.notify_all();
   }
 }
 
@@ -396,15 +396,16 @@ std::shared_ptr<File> FileRegistry::take_descriptor(RegistryEntry& entry) {
 void FileRegistry::set_reclaimable(RegistryEntry& entry, bool is_reclaimable) {
   const auto bytes =
       static_cast<std::int64_t>(is_reclaimable ? round_up_to_blocks(entry.info.size_bytes) : 0);
-  if (const std::int64_t change = bytes - std::exchange(entry.backup_bytes, bytes); change != 0) {
-    backup_bytes_ += change;
-    budget_.add_backup_bytes(change);
-    backup_pins_changed_.notify_all();
+  if (const std::int64_t change = bytes - std::exchange(entry.pinned_bytes, bytes); change != 0) {
+    pinned_bytes_ += change;
+    budget_.add_pinned_bytes(change);
+    durable_pins_changed_.notify_all();
   }
 }
 
 void FileRegistry::update_reclaimable(RegistryEntry& entry) {
-  set_reclaimable(entry, entry.is_held_by(FileHolder::backup) && !entry.is_held_by(FileHolder::live_set));
+  set_reclaimable(entry,
+                  entry.is_held_by(FileHolder::durable_pin) && !entry.is_held_by(FileHolder::live_set));
 }
 
 void FileRegistry::release_pin(RegistryEntry& entry, FileHolder holder) {
@@ -415,7 +416,7 @@ void FileRegistry::release_pin(RegistryEntry& entry, FileHolder holder) {
     return update_reclaimable(entry);
   }
   if (holder == FileHolder::live_set) {
-    notify_if_held_by_backup(entry);
+    notify_if_pinned(entry);
   }
   if (std::ranges::max(entry.pin_counts) == 0) {
     entry.is_being_deleted = true;

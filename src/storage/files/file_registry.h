@@ -22,9 +22,9 @@ class FileRegistry;
 class Manifest;
 
 // Only a compaction group holds a file as `live_set`.
-enum class FileHolder : std::uint8_t { reader, compaction, stream, backup, live_set };
+enum class FileHolder : std::uint8_t { reader, compaction, stream, durable_pin, live_set };
 
-// In the order of urgency for an upload.
+// In the order in which the owner of a durable pin should release its files.
 enum class FileState : std::uint8_t {
   cleaned_up,  // Its replica was removed.
   compacted,   // Dropped by a compaction or by expiry.
@@ -43,7 +43,7 @@ struct RegistryEntry {
   bool is_being_replaced = false;
   bool is_being_deleted = false;
   std::weak_ptr<SpaceReservation> space_recipient;
-  std::int64_t backup_bytes = 0;                   // Counted by DiskBudget::add_backup_bytes().
+  std::int64_t pinned_bytes = 0;                   // Counted by DiskBudget::add_pinned_bytes().
   FileState dropped_state = FileState::compacted;  // Applies while no live set holds the file.
   std::array<std::uint32_t, 5> pin_counts{};       // Indexed by FileHolder.
   std::shared_ptr<File> descriptor;
@@ -96,8 +96,8 @@ class FilePin {
   std::unique_ptr<RegistryEntry, Release> entry_;
 };
 
-struct BackupPin {
-  BackupId backup;
+struct DurablePin {
+  PinOwnerId owner;
   TableId table;
   FileInfo file;
   FileState state = FileState::live;
@@ -106,7 +106,7 @@ struct BackupPin {
 // Each file counts once, for the first of these that applies, in allocated bytes.
 struct SpaceUsage {
   std::uint64_t live_bytes = 0;
-  std::uint64_t backup_bytes = 0;
+  std::uint64_t pinned_bytes = 0;
   std::uint64_t stream_bytes = 0;      // Held for outgoing moves, or staged.
   std::uint64_t compaction_bytes = 0;  // Held inputs and unpublished outputs, also of flushes.
   std::uint64_t reader_bytes = 0;
@@ -116,23 +116,23 @@ struct SpaceUsage {
 class FileRegistry {
  public:
   // Durable pins, which survive a restart. Adding an existing pin and releasing a missing one succeed.
-  Task<Result<>> add_backup_pins(BackupId backup, TableId table, const std::vector<FilePin>& files);
+  Task<Result<>> add_durable_pins(PinOwnerId owner, TableId table, const std::vector<FilePin>& files);
   // On return a file without another holder is unlinked and closed.
-  Task<Result<>> release_backup_pins(BackupId backup, std::vector<FileId> files);
-  [[nodiscard]] std::vector<BackupPin> list_backup_pins() const;
-  // Notified when a backup pin is added or the state of a pinned file changes.
-  [[nodiscard]] Condition& get_backup_pin_condition() { return backup_pins_changed_; }
+  Task<Result<>> release_durable_pins(PinOwnerId owner, std::vector<FileId> files);
+  [[nodiscard]] std::vector<DurablePin> list_durable_pins() const;
+  // Notified when a durable pin is added or the state of a pinned file changes.
+  [[nodiscard]] Condition& get_durable_pin_condition() { return durable_pins_changed_; }
   // The number of pinned files that have become `cleaned_up` since the shard started.
-  [[nodiscard]] std::uint64_t get_backup_cleanup_count() const { return backup_cleanup_count_; }
-  // Waits until the disk needs the space of dropped files that backups hold. Returns this shard's share of
-  // the bytes to release, or 0 if `stop` was requested.
-  Task<std::uint64_t> wait_for_backup_revocation(std::stop_token stop);
+  [[nodiscard]] std::uint64_t get_pinned_cleanup_count() const { return cleanup_count_; }
+  // Waits until the disk needs the space of dropped files that have durable pins. Returns this shard's share
+  // of the bytes to release, or 0 if `stop` was requested.
+  Task<std::uint64_t> wait_for_pin_revocation(std::stop_token stop);
 
   // Returns nothing if the file is being deleted or is unknown.
   [[nodiscard]] std::optional<FilePin> try_pin(FileId file, FileHolder holder);
   [[nodiscard]] SpaceUsage get_space_usage() const;
-  // SpaceUsage::backup_bytes by backup. A file that several hold counts for each.
-  [[nodiscard]] std::map<BackupId, std::uint64_t> get_backup_space_usage() const;
+  // SpaceUsage::pinned_bytes by owner. A file that several hold counts for each.
+  [[nodiscard]] std::map<PinOwnerId, std::uint64_t> get_pinned_bytes_by_owner() const;
 
   // The rest is internal to storage.
 
@@ -180,7 +180,7 @@ class FileRegistry {
   [[nodiscard]] bool has_missing_files() const;
   Task<> remove_retained_files(std::map<std::string, DiskBudget::Charge> files);
   Task<Result<>> charge_file(RegistryEntry& entry);
-  void notify_if_held_by_backup(const RegistryEntry& entry);
+  void notify_if_pinned(const RegistryEntry& entry);
 
   Task<Result<Bytes>> read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size);
   std::shared_ptr<File> take_descriptor(RegistryEntry& entry);
@@ -204,9 +204,9 @@ class FileRegistry {
   std::map<FileId, RegistryEntry> entries_;
   std::list<RegistryEntry*> open_entries_;  // The least recently read is first.
   Condition entries_changed_;               // Notified when a deletion or a replacement ends.
-  Condition backup_pins_changed_;
-  std::uint64_t backup_cleanup_count_ = 0;
-  std::uint64_t backup_bytes_ = 0;  // This shard's part of DiskBudget::get_backup_bytes().
+  Condition durable_pins_changed_;
+  std::uint64_t cleanup_count_ = 0;
+  std::uint64_t pinned_bytes_ = 0;  // This shard's part of DiskBudget::get_pinned_bytes().
   std::set<std::uint64_t> pending_deletions_;
   std::uint64_t deletion_count_ = 0;
   Semaphore deletion_permits_;
@@ -219,7 +219,7 @@ class FileRegistry {
   Condition damage_found_;
   TaskGroup tasks_;  // Deletions and probes.
   GroupCommitter<std::monostate> directory_syncs_;
-  std::map<std::pair<BackupId, FileId>, FilePin> backup_pins_;  // The manifest has the same keys.
+  std::map<std::pair<PinOwnerId, FileId>, FilePin> durable_pins_;  // The manifest has the same keys.
 };
 
 }  // namespace tabletdb::storage

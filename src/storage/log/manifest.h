@@ -1,4 +1,4 @@
-// The durable record of a shard's replicas, live files and backup pins. It has two preallocated slots, so it
+// The durable record of a shard's replicas, live files and durable pins. It has two preallocated slots, so it
 // works on a full disk: edits are appended to one slot until it is full, and then the other slot gets a
 // checkpoint. The slots grow and shrink with the checkpoint. Single shard.
 #pragma once

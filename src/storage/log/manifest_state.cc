@@ -40,12 +40,12 @@ void ManifestState::apply(const ManifestEdit& edit) {
       group.files.erase(file);
     }
   }
-  for (const BackupPinEdit& pin_edit : edit.backup_pins) {
+  for (const DurablePinEdit& pin_edit : edit.durable_pins) {
     for (const FileInfo& file : pin_edit.added_files) {
-      backup_pins[{pin_edit.backup, file.id}] = {pin_edit.table, file};
+      durable_pins[{pin_edit.owner, file.id}] = {pin_edit.table, file};
     }
     for (const FileId file : pin_edit.removed_files) {
-      backup_pins.erase({pin_edit.backup, file});
+      durable_pins.erase({pin_edit.owner, file});
     }
   }
 }
@@ -62,14 +62,14 @@ Result<> ManifestState::validate() const {
       RETURN_IF_ERROR(validate_file(file));
     }
   }
-  for (const auto& pin : std::views::values(backup_pins)) {
+  for (const auto& pin : std::views::values(durable_pins)) {
     RETURN_IF_ERROR(validate_file(pin.file));
   }
   return {};
 }
 
 std::size_t ManifestState::count_entries() const {
-  std::size_t entry_count = groups.size() + backup_pins.size();
+  std::size_t entry_count = groups.size() + durable_pins.size();
   for (const auto& [key, group] : groups) {
     entry_count += group.files.size();
   }
@@ -96,8 +96,8 @@ ManifestEdit ManifestState::create_checkpoint() const {
                            {},
                            group.purge_history});
   }
-  for (const auto& [key, pin] : backup_pins) {
-    edit.backup_pins.push_back({key.first, pin.table, {pin.file}});
+  for (const auto& [key, pin] : durable_pins) {
+    edit.durable_pins.push_back({key.first, pin.table, {pin.file}});
   }
   return edit;
 }

@@ -23,8 +23,8 @@ struct GroupEdit {
   std::optional<PurgeHistory> purge_history;  // Replaces the group's.
 };
 
-struct BackupPinEdit {
-  BackupId backup;
+struct DurablePinEdit {
+  PinOwnerId owner;
   TableId table;
   std::vector<FileInfo> added_files;
   std::vector<FileId> removed_files;
@@ -35,10 +35,10 @@ struct ManifestEdit {
   std::vector<RangeKey> removed_keys;  // Removes the replica and the group with each key.
   std::vector<ReplicaDescriptor> stored_replicas;
   std::vector<GroupEdit> groups;
-  std::vector<BackupPinEdit> backup_pins;
+  std::vector<DurablePinEdit> durable_pins;
 
   [[nodiscard]] bool is_empty() const {
-    return removed_keys.empty() && stored_replicas.empty() && groups.empty() && backup_pins.empty();
+    return removed_keys.empty() && stored_replicas.empty() && groups.empty() && durable_pins.empty();
   }
 };
 
@@ -48,7 +48,7 @@ struct GroupRecord {
   std::optional<PurgeHistory> purge_history;
 };
 
-struct BackupPinRecord {
+struct DurablePinRecord {
   TableId table;
   FileInfo file;
 };
@@ -57,12 +57,12 @@ struct ManifestState {
   std::map<RangeKey, ReplicaDescriptor> replicas;
   // Each replica has the group with its own key and, while it splits, those with its children's keys.
   std::map<RangeKey, GroupRecord> groups;
-  std::map<std::pair<BackupId, FileId>, BackupPinRecord> backup_pins;
+  std::map<std::pair<PinOwnerId, FileId>, DurablePinRecord> durable_pins;
 
   void apply(const ManifestEdit& edit);
   // Fails with `corruption` unless each replica has its groups.
   [[nodiscard]] Result<> validate() const;
-  // Groups, files and backup pins.
+  // Groups, files and durable pins.
   [[nodiscard]] std::size_t count_entries() const;
   // Of all positions that the state refers to.
   [[nodiscard]] LogPosition get_max_log_position() const;

@@ -26,7 +26,7 @@ constexpr std::array<PriorityLimit, 5> priority_limits = {{
     {"flushes and metadata", 9795},
 }};
 constexpr std::uint64_t critical_basis_points = 9500;
-constexpr std::uint64_t negligible_backup_basis_points = 50;
+constexpr std::uint64_t negligible_pinned_basis_points = 50;
 constexpr std::uint64_t moved_bytes_per_rewritten_byte = 20;
 // These apply to the used bytes.
 constexpr std::uint64_t borrowing_basis_points = 9400;
@@ -139,7 +139,7 @@ std::atomic<std::uint64_t>& DiskBudget::get_working_counter(SpacePriority priori
 }
 
 std::uint64_t DiskBudget::get_retained_bytes() const {
-  return subtract_saturating(used_bytes_, borrowed_bytes_ + used_reserve_bytes_ + backup_bytes_);
+  return subtract_saturating(used_bytes_, borrowed_bytes_ + used_reserve_bytes_ + pinned_bytes_);
 }
 
 std::uint64_t DiskBudget::get_limit_bytes(SpacePriority priority) const {
@@ -163,31 +163,31 @@ SpacePressure DiskBudget::get_pressure() const {
                                                                      : SpacePressure::none;
 }
 
-bool DiskBudget::can_rewrite_backup_files(std::uint64_t bytes) const {
+bool DiskBudget::can_rewrite_pinned_files(std::uint64_t bytes) const {
   return bytes == 0 || get_pressure() == SpacePressure::critical ||
-         can_admit(SpacePriority::background, backup_bytes_ + bytes);
+         can_admit(SpacePriority::background, pinned_bytes_ + bytes);
 }
 
-bool DiskBudget::should_limit_backup_rewrites(TimePoint now) const {
+bool DiskBudget::should_limit_pinned_rewrites(TimePoint now) const {
   return (outgoing_move_count_ > 0 || now < rewrite_limit_end_time_.load()) &&
-         backup_bytes_ > scale_capacity(negligible_backup_basis_points) &&
+         pinned_bytes_ > scale_capacity(negligible_pinned_basis_points) &&
          get_pressure() != SpacePressure::critical;
 }
 
-bool DiskBudget::try_admit_backup_rewrite(std::uint64_t bytes, TimePoint now) {
-  if (bytes == 0 || !should_limit_backup_rewrites(now)) {
+bool DiskBudget::try_admit_pinned_rewrite(std::uint64_t bytes, TimePoint now) {
+  if (bytes == 0 || !should_limit_pinned_rewrites(now)) {
     return true;
   }
-  if (backup_rewrite_credit_bytes_ <= 0) {
+  if (credit_bytes_ <= 0) {
     return false;
   }
-  backup_rewrite_credit_bytes_ -= static_cast<std::int64_t>(bytes);
+  credit_bytes_ -= static_cast<std::int64_t>(bytes);
   return true;
 }
 
 std::shared_ptr<void> DiskBudget::register_outgoing_move(std::uint64_t bytes, const Clock& clock) {
-  if (std::cmp_less(backup_rewrite_credit_bytes_.load(), scale_capacity(negligible_backup_basis_points))) {
-    backup_rewrite_credit_bytes_ += static_cast<std::int64_t>(bytes / moved_bytes_per_rewritten_byte);
+  if (std::cmp_less(credit_bytes_.load(), scale_capacity(negligible_pinned_basis_points))) {
+    credit_bytes_ += static_cast<std::int64_t>(bytes / moved_bytes_per_rewritten_byte);
   }
   if (outgoing_move_count_ == 0) {
     sending_start_time_ = clock.get_time();
@@ -206,7 +206,7 @@ std::shared_ptr<void> DiskBudget::register_outgoing_move(std::uint64_t bytes, co
 
 bool DiskBudget::expects_space(TimePoint now) const {
   return now - 2s < last_recovery_time_.load() || outgoing_move_count_ > 0 ||
-         borrowed_bytes_ + backup_bytes_ > 0 || used_reserve_bytes_ > scale_capacity(reserve_basis_points);
+         borrowed_bytes_ + pinned_bytes_ > 0 || used_reserve_bytes_ > scale_capacity(reserve_basis_points);
 }
 
 void DiskBudget::set_available_bytes(std::uint64_t available_bytes) {
@@ -243,7 +243,7 @@ bool DiskBudget::try_grow(SpaceReservation& space, std::uint64_t bytes, std::uin
     return space.is_working_space_
                ? total_bytes
                : std::min(total_bytes, scale_bytes(capacity_bytes, basis_points) + borrowed_bytes_ +
-                                           used_reserve_bytes_ + backup_bytes_);
+                                           used_reserve_bytes_ + pinned_bytes_);
   };
   // Counted first, so that no other thread takes working space for retained bytes.
   if (space.is_working_space_) {
@@ -304,11 +304,11 @@ std::uint64_t DiskBudget::get_revoked_bytes(RevocableHolder holder) const {
 }
 
 std::uint64_t DiskBudget::get_excess_bytes(RevocableHolder holder, std::uint64_t requested_bytes) const {
-  const bool is_backup = holder == RevocableHolder::backup;
+  const bool is_durable_pin = holder == RevocableHolder::durable_pin;
   const std::uint64_t allowed_bytes = scale_capacity(revocation_basis_points[std::to_underlying(holder)]) +
-                                      used_reserve_bytes_ + (is_backup ? borrowed_bytes_.load() : 0);
+                                      used_reserve_bytes_ + (is_durable_pin ? borrowed_bytes_.load() : 0);
   return std::min<std::uint64_t>(subtract_saturating(used_bytes_ + requested_bytes, allowed_bytes),
-                                 is_backup ? backup_bytes_ : borrowed_bytes_);
+                                 is_durable_pin ? pinned_bytes_ : borrowed_bytes_);
 }
 
 Task<bool> DiskBudget::wait_for_revocation(RevocableHolder holder, std::stop_token stop) {
@@ -317,8 +317,8 @@ Task<bool> DiskBudget::wait_for_revocation(RevocableHolder holder, std::stop_tok
   co_return !stop.stop_requested();
 }
 
-void DiskBudget::add_backup_bytes(std::int64_t bytes) {
-  backup_bytes_ += bytes;
+void DiskBudget::add_pinned_bytes(std::int64_t bytes) {
+  pinned_bytes_ += bytes;
   notify_waiters();
 }
 
@@ -348,7 +348,7 @@ void DiskBudget::notify_waiters() {
     return is_revocation_awaited_[std::to_underlying(holder)] && get_revoked_bytes(holder) > 0;
   };
   if (queued_bulk_bytes_ > 0 || used_reserve_bytes_ < reserve_grant_threshold_ ||
-      is_revocation_due(RevocableHolder::compaction) || is_revocation_due(RevocableHolder::backup)) {
+      is_revocation_due(RevocableHolder::compaction) || is_revocation_due(RevocableHolder::durable_pin)) {
     const std::scoped_lock lock(queue_mutex_);
     resolve_waiters();
   }
@@ -402,7 +402,7 @@ bool DiskBudget::try_resolve_bulk_request(Waiter& waiter, bool is_first) {
     return true;
   }
   const bool needs_revocation = get_excess_bytes(RevocableHolder::compaction, waiter.bytes) > 0 ||
-                                get_excess_bytes(RevocableHolder::backup, waiter.bytes) > 0;
+                                get_excess_bytes(RevocableHolder::durable_pin, waiter.bytes) > 0;
   waiter.is_granted =
       is_first && !needs_revocation && try_grow(waiter.space, waiter.bytes, effective_capacity_bytes_);
   return waiter.is_granted;
@@ -412,7 +412,7 @@ bool DiskBudget::try_resolve_bulk_request(Waiter& waiter, bool is_first) {
 bool DiskBudget::try_grant_reserve(Waiter& waiter) {
   const std::uint64_t reserve_bytes = scale_capacity(reserve_basis_points);
   std::uint64_t bytes = std::min(waiter.bytes, reserve_bytes);
-  if (used_reserve_bytes_ + borrowed_bytes_ + backup_bytes_ == 0) {
+  if (used_reserve_bytes_ + borrowed_bytes_ + pinned_bytes_ == 0) {
     const std::uint64_t free_bytes = subtract_saturating(scale_capacity(total_basis_points), used_bytes_);
     bytes = std::min(bytes, std::max(free_bytes, block_bytes));
   }

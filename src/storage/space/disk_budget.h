@@ -3,7 +3,7 @@
 //
 // Used space is of three kinds:
 //   retained   Data that stays. Each priority may raise it to its own limit.
-//   revocable  Dropped files that a backup holds, and free space that compactions have borrowed. It counts
+//   revocable  Dropped files with a durable pin, and free space that compactions have borrowed. It counts
 //              against no priority's limit, because its holders return it before the disk is full.
 //   reserve    The working space of compactions that cannot borrow. It lies above every priority's limit, so
 //              a compaction can always run.
@@ -70,7 +70,7 @@ class SpaceReservation {
 
   // For working space. Takes back, up to its full size, the `bytes` of an input that has just been deleted.
   void refill_working_space(std::uint64_t bytes);
-  // For working space. Gives up the `bytes` that have replaced an input which a backup keeps on disk.
+  // For working space. Gives up the `bytes` that have replaced an input which a pin keeps on disk.
   void shrink_working_space(std::uint64_t bytes);
 
  private:
@@ -93,7 +93,7 @@ struct ChargeKey {
 };
 
 // In the order in which they lose their space.
-enum class RevocableHolder : std::uint8_t { compaction, backup };
+enum class RevocableHolder : std::uint8_t { compaction, durable_pin };
 
 enum class SpacePressure : std::uint8_t {
   none,
@@ -120,20 +120,20 @@ class DiskBudget {
   // Written and reserved.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] std::uint64_t get_retained_bytes() const;
-  [[nodiscard]] std::uint64_t get_backup_bytes() const { return backup_bytes_; }
+  [[nodiscard]] std::uint64_t get_pinned_bytes() const { return pinned_bytes_; }
   // The retained bytes up to which `priority` is admitted.
   [[nodiscard]] std::uint64_t get_limit_bytes(SpacePriority priority) const;
   [[nodiscard]] bool can_admit(SpacePriority priority, std::uint64_t bytes) const;
   [[nodiscard]] SpacePressure get_pressure() const;
-  // True if a compaction may rewrite `bytes` of files that a backup holds, which frees nothing until the
-  // backup releases them: the space is spare, or writes are about to be refused.
-  [[nodiscard]] bool can_rewrite_backup_files(std::uint64_t bytes) const;
-  // True if moves are freeing this disk, or have just done so, and dropped files already wait for their
-  // upload. More of those would take the freed space, so that relief would depend on the backup's store.
-  [[nodiscard]] bool should_limit_backup_rewrites(TimePoint now) const;
+  // True if a compaction may rewrite `bytes` of files with durable pins, which frees nothing until those
+  // are released: the space is spare, or writes are about to be refused.
+  [[nodiscard]] bool can_rewrite_pinned_files(std::uint64_t bytes) const;
+  // True if moves are freeing this disk, or have just done so, and dropped files already have durable
+  // pins. More of those would take the freed space, so that relief would depend on the owner of the pins.
+  [[nodiscard]] bool should_limit_pinned_rewrites(TimePoint now) const;
   // Call before a rewrite of such `bytes` that could wait. While rewrites are limited, it admits a small
   // fraction of the moved bytes.
-  [[nodiscard]] bool try_admit_backup_rewrite(std::uint64_t bytes, TimePoint now);
+  [[nodiscard]] bool try_admit_pinned_rewrite(std::uint64_t bytes, TimePoint now);
   // Declares that a compaction that is expected to free space has made progress.
   void record_recovery_progress(TimePoint now) { last_recovery_time_ = now; }
   // An outgoing move of `bytes` holds the result while it runs.
@@ -161,8 +161,8 @@ class DiskBudget {
   [[nodiscard]] std::uint64_t get_revoked_bytes(RevocableHolder holder) const;
   // Returns true once get_revoked_bytes() has been positive, or false if `stop` was requested.
   Task<bool> wait_for_revocation(RevocableHolder holder, std::stop_token stop);
-  // Counts the dropped files that a backup holds, or that it has released and that are being deleted.
-  void add_backup_bytes(std::int64_t bytes);
+  // Counts the dropped files that have durable pins, or that had one and are being deleted.
+  void add_pinned_bytes(std::int64_t bytes);
 
   // Never fails. Charges with equal keys are hard links, and count once.
   [[nodiscard]] Charge add_charge(const ChargeKey& key);
@@ -196,9 +196,9 @@ class DiskBudget {
   std::atomic<std::uint64_t> used_bytes_ = 0;
   std::atomic<std::uint64_t> borrowed_bytes_ = 0;
   std::atomic<std::uint64_t> used_reserve_bytes_ = 0;
-  std::atomic<std::uint64_t> backup_bytes_ = 0;
+  std::atomic<std::uint64_t> pinned_bytes_ = 0;
   std::atomic<std::size_t> outgoing_move_count_ = 0;
-  std::atomic<std::int64_t> backup_rewrite_credit_bytes_ = 0;
+  std::atomic<std::int64_t> credit_bytes_ = 0;
   std::atomic<TimePoint> sending_start_time_{};
   std::atomic<TimePoint> rewrite_limit_end_time_ = TimePoint::min();
   std::atomic<TimePoint> last_recovery_time_ = TimePoint::min();

@@ -24,8 +24,8 @@ void add_reclaimable_space(const ShardEngine& shard, const GroupContents& group,
       const std::uint64_t dead_bytes = estimate_dead_bytes(file, criteria.now);
       if (dead_bytes == 0 || is_paused) {
         space.paused_bytes += dead_bytes;
-      } else if (shard.registry.sum_held_bytes({file}, FileHolder::backup) > 0) {
-        space.backup_bytes += dead_bytes;
+      } else if (shard.registry.sum_held_bytes({file}, FileHolder::durable_pin) > 0) {
+        space.pinned_bytes += dead_bytes;
       } else {
         const std::uint64_t freed_bytes =
             is_near_lifetime_horizon(file, criteria) ? dead_bytes : estimate_freed_bytes(file, criteria);

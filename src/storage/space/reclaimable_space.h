@@ -11,7 +11,7 @@ struct ReclaimableSpace {
   std::uint64_t low_yield_bytes = 0;   // Too little of their file has expired to be worth a rewrite yet.
   std::uint64_t repair_bytes = 0;   // They wait for gc_grace_seconds, and then for a repair of all replicas.
   std::uint64_t overlap_bytes = 0;  // They may hide data in older files.
-  std::uint64_t backup_bytes = 0;   // A backup holds their file.
+  std::uint64_t pinned_bytes = 0;   // Their file has a durable pin.
   std::uint64_t paused_bytes = 0;  // The operator, a move, a rebuild or a damaged file has paused compaction.
 };
 

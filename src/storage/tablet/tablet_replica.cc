@@ -74,8 +74,8 @@ ReplicaActivity TabletReplica::get_activity() const {
     activity.is_flushing |= group.flush.running_count > 0;
     activity.is_split_compacting |= group.compaction.running_counts[CompactionKind::split] > 0;
     activity.is_major_compacting |= group.compaction.running_counts[CompactionKind::major] > 0;
-    activity.is_pinned_by_backup |= std::ranges::any_of(
-        group.files, [](const FilePin& file) { return file.is_held_by(FileHolder::backup); });
+    activity.has_durable_pins |= std::ranges::any_of(
+        group.files, [](const FilePin& file) { return file.is_held_by(FileHolder::durable_pin); });
     activity.started_flush_count += group.flush.started_count;
   }
   return activity;

@@ -68,7 +68,7 @@ struct ReplicaActivity {
   bool is_flushing = false;
   bool is_split_compacting = false;
   bool is_major_compacting = false;
-  bool is_pinned_by_backup = false;
+  bool has_durable_pins = false;
   std::uint64_t started_flush_count = 0;
 };
 

@@ -134,7 +134,7 @@ Task<Result<std::vector<Result<LoggedWrite>>>> WritePath::log_writes(std::span<c
   std::uint64_t log_bytes = 0;
   // The shards of a node contend for the budget, so it is consulted once for the client writes of a batch.
   SpaceReservation client_space = reserve_client_space(shard_.budget, inputs);
-  // Not the pressure, which omits the space that backups and compactions hold.
+  // Not the pressure, which omits the space that pins and compactions hold.
   const bool is_space_critical =
       shard_.budget.get_used_bytes() > shard_.budget.get_limit_bytes(SpacePriority::background);
   std::set<RangeKey> groups;
