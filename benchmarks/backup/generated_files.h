@@ -1,7 +1,7 @@
 // The SSTables of a simulated table, which exist only as numbers. Every process derives the same ones.
 #pragma once
 
-#include "storage/files/file_info.h"
+#include "storage/table/file_info.h"
 #include "topology/records.h"
 
 namespace tabletdb::backup_benchmark {

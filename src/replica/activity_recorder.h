@@ -9,7 +9,7 @@
 #include "base/latency_histogram.h"
 #include "base/recent_window.h"
 #include "model/read_command.h"
-#include "storage/tablet/replica_descriptor.h"
+#include "storage/log/replica_descriptor.h"
 
 namespace tabletdb::replica {
 

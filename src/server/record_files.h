@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "runtime/runtime.h"
-#include "storage/group_committer.h"
+#include "storage/log/group_committer.h"
 #include "storage/space/disk_budget.h"
 #include "topology/metadata_store.h"
 #include "topology/topology_view.h"

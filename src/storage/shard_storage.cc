@@ -1,6 +1,6 @@
 #include "storage/shard_storage.h"
 
-#include "storage/shard_engine.h"
+#include "storage/tablet/shard_engine.h"
 
 namespace tabletdb::storage {
 
@@ -231,7 +231,7 @@ ReclaimableSpace ShardStorage::get_reclaimable_space() const {
   ReclaimableSpace space;
   for (const auto& group : list_open_groups(*shard_)) {
     if (const std::optional<GroupHolder> holder = group->try_enter()) {
-      add_reclaimable_space(*shard_, **holder, space);
+      add_reclaimable_space(*shard_, **holder, shard_->compactions.is_paused(), space);
     }
   }
   return space;

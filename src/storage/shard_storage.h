@@ -7,37 +7,15 @@
 
 #include "model/durable_position.h"
 #include "runtime/runtime.h"
-#include "storage/disk_health.h"
+#include "storage/compaction/reclaimable_space.h"
 #include "storage/files/file_registry.h"
-#include "storage/files/received_files.h"
+#include "storage/log/disk_health.h"
 #include "storage/space/disk_budget.h"
-#include "storage/space/reclaimable_space.h"
+#include "storage/storage_options.h"
 #include "storage/tablet/tablet_replica.h"
+#include "storage/write/received_files.h"
 
 namespace tabletdb::storage {
-
-// Every other size derives from these and from the disk capacity.
-struct StorageOptions {
-  std::string directory;  // Of this shard.
-  std::size_t shard_count = 1;
-  std::uint64_t memory_bytes = 512 * mebibyte;       // Of this shard; memtables and the cache use a third.
-  std::size_t max_open_file_count = 256;             // The SSTable descriptors that stay open between reads.
-  bool must_exist = false;                           // A directory without a manifest is damaged, not new.
-  bool accepts_damage = false;                       // Keeps the readable part of a damaged log or manifest.
-  Timestamp min_purged_write_time = min_write_time;  // Dead data with a lower one is kept.
-};
-
-// Counters are since the start of the process.
-struct StorageStatistics {
-  std::uint64_t log_bytes = 0;  // Segments and manifest.
-  std::uint64_t memtable_bytes = 0;
-  std::uint64_t flush_count = 0;
-  std::uint64_t flushed_bytes = 0;
-  std::uint64_t compaction_count = 0;
-  std::uint64_t compacted_bytes = 0;
-  std::uint64_t cancelled_compaction_count = 0;
-  std::uint64_t running_compaction_count = 0;
-};
 
 class ShardStorage {
  public:

@@ -7,7 +7,7 @@
 
 #include "bench/workload.h"
 #include "model/key_encoding.h"
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

@@ -3,8 +3,8 @@
 
 #include "admin/diagnostics/diagnostics_messages.h"
 #include "cql/cql_server.h"
+#include "storage/read/large_partitions.h"
 #include "storage/shard_storage.h"
-#include "storage/table/large_partitions.h"
 
 namespace tabletdb::admin {
 

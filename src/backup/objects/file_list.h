@@ -8,7 +8,7 @@
 
 #include "backup/objects/spool.h"
 #include "base/codec.h"
-#include "storage/files/file_info.h"
+#include "storage/table/file_info.h"
 
 namespace tabletdb::backup {
 

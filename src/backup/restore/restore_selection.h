@@ -4,7 +4,7 @@
 #include "backup/backup_messages.h"
 #include "backup/objects/backup_manifest.h"
 #include "backup/selection.h"
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::backup {
 

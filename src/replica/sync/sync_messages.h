@@ -1,7 +1,7 @@
 // The calls of replica/sync/sync.h.
 #pragma once
 
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 #include "topology/replica_messages.h"
 
 namespace tabletdb::replica {

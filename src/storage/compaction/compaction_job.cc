@@ -4,9 +4,10 @@
 
 #include "storage/compaction/purge_rules.h"
 #include "storage/compaction/shadow_merge.h"
+#include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
-#include "storage/files/fragment_writer.h"
-#include "storage/shard_core.h"
+#include "storage/table/token_interval.h"
+#include "storage/write/fragment_writer.h"
 
 namespace tabletdb::storage {
 

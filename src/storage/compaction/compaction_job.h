@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "storage/compaction/compaction_picker.h"
-#include "storage/tablet/compaction_group.h"
+#include "storage/core/compaction_group.h"
 
 namespace tabletdb::storage {
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "model/schema.h"
-#include "storage/files/file_info.h"
 #include "storage/space/storage_sizes.h"
+#include "storage/table/file_info.h"
 
 namespace tabletdb::storage {
 

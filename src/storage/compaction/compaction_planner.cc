@@ -5,8 +5,8 @@
 
 #include "model/timestamp_range.h"
 #include "storage/compaction/purge_rules.h"
+#include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
-#include "storage/shard_core.h"
 
 namespace tabletdb::storage {
 

@@ -3,8 +3,8 @@
 #include "runtime/scoped_timer.h"
 #include "storage/backoff.h"
 #include "storage/compaction/compaction_planner.h"
+#include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
-#include "storage/shard_core.h"
 
 namespace tabletdb::storage {
 

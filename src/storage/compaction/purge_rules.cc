@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "model/timestamp_range.h"
+#include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
-#include "storage/shard_core.h"
 
 namespace tabletdb::storage {
 

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "storage/compaction/compaction_picker.h"
-#include "storage/tablet/compaction_group.h"
+#include "storage/core/compaction_group.h"
 
 namespace tabletdb::storage {
 

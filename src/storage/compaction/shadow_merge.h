@@ -2,7 +2,7 @@
 // those. So its working space does not depend on how many runs a group has. Single shard.
 #pragma once
 
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

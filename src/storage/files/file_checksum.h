@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/result.h"
-#include "storage/files/file_info.h"
+#include "storage/table/file_info.h"
 
 struct XXH3_state_s;  // NOLINT(readability-identifier-naming)
 

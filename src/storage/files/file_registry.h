@@ -12,9 +12,9 @@
 
 #include "runtime/runtime.h"
 #include "runtime/semaphore.h"
-#include "storage/files/file_info.h"
-#include "storage/group_committer.h"
+#include "storage/log/group_committer.h"
 #include "storage/space/disk_budget.h"
+#include "storage/table/file_info.h"
 
 namespace tabletdb::storage {
 

@@ -9,10 +9,11 @@
 #include <vector>
 
 #include "runtime/semaphore.h"
-#include "storage/disk_health.h"
-#include "storage/group_committer.h"
+#include "storage/log/disk_health.h"
+#include "storage/log/group_committer.h"
 #include "storage/log/log_position.h"
 #include "storage/log/record_file.h"
+#include "storage/space/storage_sizes.h"
 
 namespace tabletdb::storage {
 
@@ -21,7 +22,7 @@ class Manifest;
 
 class CommitLog {
  public:
-  static constexpr std::size_t segment_count = 16;
+  static constexpr std::size_t segment_count = log_segment_count;
   // Several records fit if has_capacity() holds for their payloads and this much for each but the first.
   static constexpr std::uint64_t max_record_overhead_bytes = 64;
 

@@ -5,8 +5,8 @@
 
 #include <functional>
 
-#include "storage/disk_health.h"
-#include "storage/group_committer.h"
+#include "storage/log/disk_health.h"
+#include "storage/log/group_committer.h"
 #include "storage/log/manifest_state.h"
 #include "storage/log/record_file.h"
 

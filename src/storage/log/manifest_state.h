@@ -6,9 +6,9 @@
 
 #include "base/result.h"
 #include "model/purge_history.h"
-#include "storage/files/file_info.h"
 #include "storage/log/log_position.h"
-#include "storage/tablet/replica_descriptor.h"
+#include "storage/log/replica_descriptor.h"
+#include "storage/table/file_info.h"
 
 namespace tabletdb::storage {
 

@@ -4,8 +4,8 @@
 // would return if it were copied, and cannot be distinguished from live data of the same tokens and age.
 #pragma once
 
-#include "storage/files/file_info.h"
-#include "storage/read/partition_stream.h"
+#include "storage/table/file_info.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

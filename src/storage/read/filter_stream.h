@@ -2,7 +2,7 @@
 #pragma once
 
 #include "model/reconcile.h"
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

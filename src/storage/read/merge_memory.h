@@ -3,7 +3,7 @@
 #pragma once
 
 #include "runtime/semaphore.h"
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

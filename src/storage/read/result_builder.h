@@ -1,7 +1,7 @@
 // Collects one page of a read from a PartitionStream. Single shard.
 #pragma once
 
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

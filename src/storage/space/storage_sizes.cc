@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/log/commit_log.h"
+#include "storage/space/disk_budget.h"
 
 namespace tabletdb::storage {
 
@@ -30,7 +30,7 @@ StorageSizes derive_storage_sizes(std::uint64_t disk_share_bytes, std::uint64_t 
   const std::uint64_t spare_bytes = quarter_bytes - std::min(quarter_bytes, 64 * mebibyte);
   const std::uint64_t buffer_bytes = quarter_bytes - std::min(spare_bytes, copy_reserve_bytes);
   return {
-      .log_segment_bytes = round_down_to_blocks(log_bytes / CommitLog::segment_count),
+      .log_segment_bytes = round_down_to_blocks(log_bytes / log_segment_count),
       .manifest_slot_bytes = round_down_to_blocks(slot_bytes),
       .fragment_bytes = std::clamp(disk_share_bytes / 512, min_fragment_bytes, 256 * mebibyte),
       .max_working_bytes = disk_share_bytes / 70,

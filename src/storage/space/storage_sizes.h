@@ -6,6 +6,8 @@
 
 namespace tabletdb::storage {
 
+inline constexpr std::size_t log_segment_count = 16;
+
 struct StorageSizes {
   std::uint64_t log_segment_bytes = 0;
   std::uint64_t manifest_slot_bytes = 0;

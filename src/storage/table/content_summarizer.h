@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "storage/files/file_info.h"
+#include "storage/table/file_info.h"
 #include "storage/table/row_columns.h"
 
 namespace tabletdb::storage {

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb {
 struct EncodedPartition;

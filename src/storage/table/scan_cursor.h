@@ -2,7 +2,7 @@
 // the cursor decides which are selected, and where each chunk starts and ends. Single shard.
 #pragma once
 
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "runtime/semaphore.h"
-#include "storage/files/file_info.h"
-#include "storage/read/partition_stream.h"
+#include "storage/table/file_info.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "storage/files/file_info.h"
-#include "storage/read/partition_stream.h"
+#include "storage/table/file_info.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::storage {
 

@@ -1,8 +1,8 @@
 #include "storage/tablet/file_replacer.h"
 
-#include "storage/files/fragment_writer.h"
-#include "storage/shard_engine.h"
 #include "storage/table/block_salvage.h"
+#include "storage/tablet/shard_engine.h"
+#include "storage/write/fragment_writer.h"
 
 namespace tabletdb::storage {
 

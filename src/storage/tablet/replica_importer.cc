@@ -2,8 +2,8 @@
 
 #include "model/timestamp_range.h"
 #include "storage/compaction/compaction_picker.h"
-#include "storage/files/fragment_writer.h"
-#include "storage/shard_engine.h"
+#include "storage/tablet/shard_engine.h"
+#include "storage/write/fragment_writer.h"
 
 namespace tabletdb::storage {
 

@@ -11,7 +11,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/result.h"
-#include "storage/tablet/replica_descriptor.h"
+#include "storage/log/replica_descriptor.h"
 
 namespace tabletdb::storage {
 

@@ -7,7 +7,7 @@
 #include "storage/compaction/purge_rules.h"
 #include "storage/read/file_merge.h"
 #include "storage/read/result_builder.h"
-#include "storage/shard_engine.h"
+#include "storage/tablet/shard_engine.h"
 
 namespace tabletdb::storage {
 
@@ -18,11 +18,6 @@ constexpr Duration fence_drain_timeout = 100ms;
 constexpr Duration compaction_request_timeout = 30s;
 
 }  // namespace
-
-LoggedWrite::LoggedWrite(std::unique_ptr<PendingWrite> write) : write_(std::move(write)) {}
-LoggedWrite::LoggedWrite(LoggedWrite&&) noexcept = default;
-LoggedWrite& LoggedWrite::operator=(LoggedWrite&&) noexcept = default;
-LoggedWrite::~LoggedWrite() = default;
 
 GroupContents& TabletReplica::get_main_group() const { return *groups_.front(); }
 
@@ -102,7 +97,7 @@ Task<Result<>> TabletReplica::verify_files(std::stop_token stop) {
 }
 
 Result<> TabletReplica::apply(LoggedWrite write) {
-  PendingWrite& pending = *write.write_;
+  PendingWrite& pending = write.get_pending_write();
   RETURN_IF_ERROR(check_open());
   if (!pending.is_linked()) {
     return make_error(ErrorCode::closed, "the replica was fenced after the write was logged");

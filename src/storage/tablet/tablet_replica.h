@@ -10,49 +10,24 @@
 
 #include "model/purge_history.h"
 #include "model/schema.h"
+#include "storage/core/compaction_group.h"
+#include "storage/core/logged_write.h"
 #include "storage/files/file_registry.h"
 #include "storage/files/file_stream.h"
-#include "storage/files/staged_file.h"
+#include "storage/log/replica_descriptor.h"
 #include "storage/read/damage_filter.h"
-#include "storage/read/partition_stream.h"
 #include "storage/read/read_snapshot.h"
-#include "storage/tablet/compaction_group.h"
-#include "storage/tablet/replica_descriptor.h"
+#include "storage/table/partition_stream.h"
+#include "storage/table/token_interval.h"
+#include "storage/write/staged_file.h"
 
 namespace tabletdb::storage {
 
 struct ManifestEdit;
-struct PendingWrite;
-
-struct WriteInput {
-  IncarnationId incarnation;
-  BytesView partition;  // encode(Partition).
-  SpacePriority priority = SpacePriority::write;
-};
-
-// A durable log record that has not been applied. Move-only; holds its log segment.
-class LoggedWrite {
- public:
-  explicit LoggedWrite(std::unique_ptr<PendingWrite> write);
-  LoggedWrite(LoggedWrite&&) noexcept;
-  LoggedWrite& operator=(LoggedWrite&&) noexcept;
-  ~LoggedWrite();
-
- private:
-  friend class TabletReplica;
-
-  std::unique_ptr<PendingWrite> write_;
-};
 
 struct RemovalReport {
   Duration drain_duration{};    // From the start of the close until all cancelled work had left the groups.
   std::vector<FileInfo> files;  // The live set that was dropped.
-};
-
-// Inclusive.
-struct TokenInterval {
-  Token first = min_token;
-  Token last = max_token;
 };
 
 // All data of a replica at one instant. It does not delay the replica's removal.

@@ -1,6 +1,6 @@
 // The operations that change a replica's groups: creation, recovery, split and removal.
 #include "storage/backoff.h"
-#include "storage/shard_engine.h"
+#include "storage/tablet/shard_engine.h"
 #include "storage/tablet/tablet_replica.h"
 
 namespace tabletdb::storage {

@@ -1,6 +1,6 @@
 // The merge of two sibling replicas. One manifest edit gives all their files to one new group, which also
 // takes over their memtables, so nothing is written and no work is left for later.
-#include "storage/shard_engine.h"
+#include "storage/tablet/shard_engine.h"
 #include "storage/tablet/tablet_replica.h"
 
 namespace tabletdb::storage {

@@ -1,6 +1,6 @@
 // What a replica has purged, and what it may still purge.
 #include "storage/compaction/purge_rules.h"
-#include "storage/shard_engine.h"
+#include "storage/tablet/shard_engine.h"
 #include "storage/tablet/tablet_replica.h"
 
 namespace tabletdb::storage {

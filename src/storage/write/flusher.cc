@@ -1,9 +1,9 @@
 #include "storage/write/flusher.h"
 
 #include "storage/backoff.h"
+#include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
-#include "storage/files/fragment_writer.h"
-#include "storage/shard_core.h"
+#include "storage/write/fragment_writer.h"
 
 namespace tabletdb::storage {
 

@@ -11,7 +11,7 @@
 #include <deque>
 #include <map>
 
-#include "storage/tablet/compaction_group.h"
+#include "storage/core/compaction_group.h"
 
 namespace tabletdb::storage {
 

@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "base/prefetch.h"
-#include "storage/shard_core.h"
+#include "storage/core/shard_core.h"
 
 namespace tabletdb::storage {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "runtime/semaphore.h"
+#include "storage/core/pending_writes.h"
 #include "storage/write/flusher.h"
-#include "storage/write/pending_writes.h"
 
 namespace tabletdb::storage {
 

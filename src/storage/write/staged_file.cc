@@ -1,6 +1,6 @@
-#include "storage/files/staged_file.h"
+#include "storage/write/staged_file.h"
 
-#include "storage/shard_engine.h"
+#include "storage/core/shard_core.h"
 
 namespace tabletdb::storage {
 
@@ -19,10 +19,10 @@ constexpr std::uint64_t min_durable_name_bytes = 256 * kibibyte;
 
 }  // namespace
 
-StagedFile::StagedFile(ShardEngine& shard, const FileInfo& info)
+StagedFile::StagedFile(ShardCore& shard, const FileInfo& info)
     : shard_(shard), info_(info), space_(shard.budget, SpacePriority::background) {}
 
-Task<Result<std::unique_ptr<StagedFile>>> StagedFile::create(ShardEngine& shard, FileInfo info,
+Task<Result<std::unique_ptr<StagedFile>>> StagedFile::create(ShardCore& shard, FileInfo info,
                                                              StagingOptions options) {
   CO_ASSIGN_OR_RETURN(const auto operation, shard.begin_operation());
   if (info.first_token > info.last_token || info.size_bytes > shard.budget.get_capacity_bytes()) {

@@ -1,4 +1,4 @@
-#include "storage/tablet/replica_descriptor.h"
+#include "storage/log/replica_descriptor.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 #include <algorithm>
 #include <forward_list>

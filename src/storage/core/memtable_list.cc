@@ -1,10 +1,10 @@
-#include "storage/write/memtable_list.h"
+#include "storage/core/memtable_list.h"
 
 #include "base/prefetch.h"
 #include "model/timestamp_range.h"
+#include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
 #include "storage/read/read_snapshot.h"
-#include "storage/shard_core.h"
 
 namespace tabletdb::storage {
 

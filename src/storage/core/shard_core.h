@@ -2,12 +2,13 @@
 // to storage. Single shard.
 #pragma once
 
+#include "storage/core/pending_writes.h"
 #include "storage/log/manifest.h"
 #include "storage/shard_storage.h"
 #include "storage/space/storage_sizes.h"
+#include "storage/storage_options.h"
 #include "storage/table/sstable_reader.h"
 #include "storage/tablet/replica_map.h"
-#include "storage/write/pending_writes.h"
 
 namespace tabletdb::storage {
 

@@ -1,10 +1,10 @@
-#include "storage/files/fragment_writer.h"
+#include "storage/write/fragment_writer.h"
 
 #include "model/dropped_columns.h"
 #include "model/timestamp_range.h"
 #include "runtime/cluster_clock_wait.h"
+#include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
-#include "storage/shard_core.h"
 
 namespace tabletdb::storage {
 

@@ -1,12 +1,13 @@
-#include "storage/space/reclaimable_space.h"
+#include "storage/compaction/reclaimable_space.h"
 
 #include "storage/compaction/compaction_planner.h"
 #include "storage/compaction/purge_rules.h"
-#include "storage/shard_engine.h"
+#include "storage/core/shard_core.h"
 
 namespace tabletdb::storage {
 
-void add_reclaimable_space(const ShardEngine& shard, const GroupContents& group, ReclaimableSpace& space) {
+void add_reclaimable_space(const ShardCore& shard, const GroupContents& group, bool is_shard_paused,
+                           ReclaimableSpace& space) {
   const ExpiryCriteria criteria = create_expiry_criteria(shard, group);
   const auto has_dead_data = [&](const FilePin& file) {
     return file.get_info().min_expiry_time <= criteria.now;
@@ -14,7 +15,7 @@ void add_reclaimable_space(const ShardEngine& shard, const GroupContents& group,
   if (std::ranges::none_of(group.files, has_dead_data)) {
     return;
   }
-  const bool is_paused = group.policy.is_paused || shard.compactions.is_paused() || group.has_damaged_file();
+  const bool is_paused = group.policy.is_paused || is_shard_paused || group.has_damaged_file();
   const PurgeView view{.files = group.list_files(),
                        .min_unflushed_timestamp = group.memtables.get_min_timestamp()};
   for (const Run& run : group_into_runs(view.files)) {

@@ -1,4 +1,4 @@
-#include "storage/table/large_partitions.h"
+#include "storage/read/large_partitions.h"
 
 #include <set>
 

@@ -3,7 +3,7 @@
 // its bytes. The files belong to no replica, and are deleted after retention_time. Single shard.
 #pragma once
 
-#include "storage/files/staged_file.h"
+#include "storage/write/staged_file.h"
 
 namespace tabletdb::storage {
 
@@ -11,7 +11,7 @@ class ReceivedFiles {
  public:
   static constexpr Duration retention_time = 30s;
 
-  explicit ReceivedFiles(ShardEngine& shard) : shard_(shard) {}
+  explicit ReceivedFiles(ShardCore& shard) : shard_(shard) {}
 
   // Returns the retained file, or else a new one. Deletes the other retained files if their space is needed.
   Task<Result<std::unique_ptr<StagedFile>>> take_file(FileInfo info, SpacePriority priority);
@@ -37,7 +37,7 @@ class ReceivedFiles {
   void add_entry(FileId file, Entry entry);
   Task<> expire_entries();
 
-  ShardEngine& shard_;
+  ShardCore& shard_;
   std::map<FileId, Entry> entries_;
   bool is_expiring_ = false;
 };

@@ -9,7 +9,7 @@
 #include "base/result.h"
 #include "model/packed_result.h"
 #include "runtime/task.h"
-#include "storage/files/file_info.h"
+#include "storage/table/file_info.h"
 #include "storage/table/row_columns.h"
 
 namespace tabletdb::storage {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "storage/compaction/compaction_scheduler.h"
-#include "storage/shard_core.h"
+#include "storage/core/shard_core.h"
 #include "storage/write/flusher.h"
 #include "storage/write/write_path.h"
 

@@ -1,6 +1,6 @@
-#include "storage/files/received_files.h"
+#include "storage/write/received_files.h"
 
-#include "storage/shard_engine.h"
+#include "storage/core/shard_core.h"
 
 namespace tabletdb::storage {
 

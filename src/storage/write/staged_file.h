@@ -7,7 +7,7 @@
 
 namespace tabletdb::storage {
 
-struct ShardEngine;
+struct ShardCore;
 
 // The file into which a resumable transfer writes.
 struct PartialFile {
@@ -39,9 +39,9 @@ class StagedFile {
 
   // The rest is internal to storage.
 
-  static Task<Result<std::unique_ptr<StagedFile>>> create(ShardEngine& shard, FileInfo info,
+  static Task<Result<std::unique_ptr<StagedFile>>> create(ShardCore& shard, FileInfo info,
                                                           StagingOptions options);
-  StagedFile(ShardEngine& shard, const FileInfo& info);
+  StagedFile(ShardCore& shard, const FileInfo& info);
   // Fails with `invalid_argument` unless the file is finished.
   [[nodiscard]] Result<FilePin> pin_finished_file() const;
 
@@ -50,7 +50,7 @@ class StagedFile {
   Task<Result<>> resume(PartialFile partial);
   Task<Result<>> read_prefix(const FilePin& file, std::uint64_t size_bytes);
 
-  ShardEngine& shard_;
+  ShardCore& shard_;
   FileInfo info_;
   SpaceReservation space_;
   FileChecksum checksum_;

@@ -16,8 +16,9 @@ struct ReclaimableSpace {
 };
 
 struct GroupContents;
-struct ShardEngine;
+struct ShardCore;
 
-void add_reclaimable_space(const ShardEngine& shard, const GroupContents& group, ReclaimableSpace& space);
+void add_reclaimable_space(const ShardCore& shard, const GroupContents& group, bool is_shard_paused,
+                           ReclaimableSpace& space);
 
 }  // namespace tabletdb::storage

@@ -1,9 +1,9 @@
-#include "storage/tablet/compaction_group.h"
+#include "storage/core/compaction_group.h"
 
 #include <ranges>
 
+#include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
-#include "storage/shard_core.h"
 
 namespace tabletdb::storage {
 

@@ -8,7 +8,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "model/partition_codec.h"
-#include "storage/tablet/compaction_group.h"
+#include "storage/core/compaction_group.h"
 #include "storage/tablet/tablet_replica.h"
 
 namespace tabletdb::storage {

@@ -12,9 +12,9 @@
 #include "model/purge_history.h"
 #include "model/schema.h"
 #include "runtime/gate.h"
+#include "storage/core/memtable_list.h"
 #include "storage/files/file_registry.h"
-#include "storage/tablet/replica_descriptor.h"
-#include "storage/write/memtable_list.h"
+#include "storage/log/replica_descriptor.h"
 
 namespace tabletdb::storage {
 

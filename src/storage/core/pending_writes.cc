@@ -1,8 +1,8 @@
-#include "storage/write/pending_writes.h"
+#include "storage/core/pending_writes.h"
 
 #include "base/codec.h"
 #include "model/timestamp_range.h"
-#include "storage/shard_core.h"
+#include "storage/core/shard_core.h"
 
 namespace tabletdb::storage {
 
