@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "storage/space/space_queue.h"
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {
@@ -57,7 +58,7 @@ TEST(DiskBudget, TheReserveIsGrantedByPriorityWhenEveryLimitIsReached) {
   const SpaceReservation other_data = occupy_until(budget, 965);
   EXPECT_THAT(SpaceReservation(budget, SpacePriority::reclaim).grow(1), FailsWith(ErrorCode::disk_full));
   const auto request = [&](SpacePriority priority) {
-    return node.run_in_background(budget.reserve_working_space(priority, gibibyte, {}));
+    return node.run_in_background(budget.get_queue().reserve_working_space(priority, gibibyte, {}));
   };
   SpaceReservation first = get_value(node.wait_for(request(SpacePriority::write)));
   EXPECT_EQ(first.get_bytes(), budget.get_capacity_bytes() / 1000 * 14);
@@ -195,7 +196,7 @@ TEST(DiskSpace, PinsNeitherBlockCompactionNorRefuseWritesOnANearlyFullDisk) {
 
   const SpaceReservation burst = occupy_until(node.get_budget(), 960);
   node.write(replica, node.create_random_insert({}, 100));
-  EXPECT_GT(node.get_budget().get_revoked_bytes(RevocableHolder::durable_pin), 0);
+  EXPECT_GT(node.get_budget().get_queue().get_revoked_bytes(RevocableHolder::durable_pin), 0);
   for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
     get_value(node.run(node.get_file_registry().release_durable_pins(backup, {pin.file.id})));
   }
@@ -217,9 +218,9 @@ TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
   const SpaceReservation other_data = occupy_until(node.get_budget(), 958);
   node.run_for(1s);
   EXPECT_GE(node.get_sync_points().get_hit_count("storage.compaction.yielded_space"), 1);
-  const DiskBudget& budget = node.get_budget();
+  DiskBudget& budget = node.get_budget();
   EXPECT_LT(budget.get_used_bytes(), budget.get_capacity_bytes() / 1000 * 953);
-  EXPECT_EQ(budget.get_revoked_bytes(RevocableHolder::compaction), 0);
+  EXPECT_EQ(budget.get_queue().get_revoked_bytes(RevocableHolder::compaction), 0);
 }
 
 TEST(DiskSpace, CompactionPastTheClientLevelRefusesNoClientWrite) {
@@ -289,7 +290,7 @@ TEST(DiskSpace, AFlushThatExceedsItsReservationWaitsForWorkingSpace) {
   }
   const SpaceReservation other_data = occupy_until(budget, 965);
   SpaceReservation reserve =
-      get_value(node.run(budget.reserve_working_space(SpacePriority::write, gibibyte, {})));
+      get_value(node.run(budget.get_queue().reserve_working_space(SpacePriority::write, gibibyte, {})));
   EXPECT_THAT(node.run(replica->flush({})), FailsWith(ErrorCode::disk_full));
   reserve.release();
   node.flush(replica);
@@ -304,7 +305,7 @@ TEST(DiskSpace, NewMemtablesStayWithinTheLimitOfADiskThatABackupFills) {
   const SpaceReservation other_data = occupy_until(budget, 959);
   budget.add_pinned_bytes(mebibyte);
   const SpaceReservation reserve =
-      get_value(node.run(budget.reserve_working_space(SpacePriority::write, gibibyte, {})));
+      get_value(node.run(budget.get_queue().reserve_working_space(SpacePriority::write, gibibyte, {})));
   const auto start_write = [&](const ReplicaPointer& replica) {
     return node.run_in_background(
         node.write_partition(replica->get_descriptor().incarnation, node.create_random_insert({}, 10)));

@@ -1,4 +1,5 @@
 // R40: reclaiming space on a nearly full disk.
+#include "storage/space/space_queue.h"
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {
@@ -211,16 +212,16 @@ TEST_F(ReclaimTest, AnIncomingFileMakesBackupsReleaseTheirDroppedFiles) {
   occupy_until(960);
   EXPECT_THAT(node.run(node.get_storage().stage_file({.size_bytes = mebibyte})),
               FailsWith(ErrorCode::disk_full));
-  EXPECT_EQ(node.get_budget().get_revoked_bytes(RevocableHolder::durable_pin), 0);
+  EXPECT_EQ(node.get_budget().get_queue().get_revoked_bytes(RevocableHolder::durable_pin), 0);
 
   const auto staged = node.run_in_background(node.get_storage().stage_file({.size_bytes = 1}));
   node.run_for(100ms);
-  EXPECT_GT(node.get_budget().get_revoked_bytes(RevocableHolder::durable_pin), 0);
+  EXPECT_GT(node.get_budget().get_queue().get_revoked_bytes(RevocableHolder::durable_pin), 0);
   for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
     get_value(node.run(node.get_file_registry().release_durable_pins(backup, {pin.file.id})));
   }
   EXPECT_TRUE(node.wait_for(staged).has_value());
-  EXPECT_EQ(node.get_budget().get_revoked_bytes(RevocableHolder::durable_pin), 0);
+  EXPECT_EQ(node.get_budget().get_queue().get_revoked_bytes(RevocableHolder::durable_pin), 0);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "runtime/task_group.h"
+#include "storage/space/rewrite_limiter.h"
 
 namespace tabletdb::replica {
 
@@ -34,8 +35,8 @@ OutgoingMove::OutgoingMove(ReplicaContext shard, MoveServer& server, ReplicaPoin
       session_(std::make_shared<MoveSession>(replica_, report, shard.get_time())) {}
 
 Task<Result<>> OutgoingMove::run(std::stop_token stop) {
-  const auto announcement =
-      shard_.storage.get_budget().register_outgoing_move(replica_->get_live_bytes(), shard_.runtime.executor);
+  const auto announcement = shard_.storage.get_budget().get_rewrite_limiter().register_outgoing_move(
+      replica_->get_live_bytes(), shard_.runtime.executor);
   const storage::ReplicaActivity activity = replica_->get_activity();
   report_.overlapped_split_compaction = activity.is_split_compacting;
   report_.overlapped_major_compaction = activity.is_major_compacting;

@@ -6,6 +6,7 @@
 #include "storage/compaction/shadow_merge.h"
 #include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
+#include "storage/space/rewrite_limiter.h"
 #include "storage/table/token_interval.h"
 #include "storage/write/fragment_writer.h"
 
@@ -153,7 +154,7 @@ class CompactionJob {
     std::erase_if(inputs_, is_finished);
     const std::uint64_t pinned_bytes =
         shard_.registry.sum_held_bytes(finished_inputs, FileHolder::durable_pin);
-    if (!shard_.budget.can_rewrite_pinned_files(pinned_bytes)) {
+    if (!shard_.budget.get_rewrite_limiter().can_rewrite_pinned_files(pinned_bytes)) {
       co_return make_error(ErrorCode::disk_full, "the disk has no space to rewrite {} bytes of pinned files",
                            pinned_bytes);
     }

@@ -7,6 +7,7 @@
 #include "storage/compaction/purge_rules.h"
 #include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
+#include "storage/space/rewrite_limiter.h"
 
 namespace tabletdb::storage {
 
@@ -102,9 +103,9 @@ class CompactionPlanner {
   [[nodiscard]] bool try_admit_rewrite(const CompactionPlan& plan) const {
     const std::uint64_t pinned_bytes = sum_pinned_bytes(plan.inputs);
     const bool can_wait = plan.kind == CompactionKind::split || plan.kind == CompactionKind::major;
-    return shard_.budget.can_rewrite_pinned_files(pinned_bytes) &&
-           (!can_wait ||
-            shard_.budget.try_admit_pinned_rewrite(pinned_bytes, shard_.runtime.executor.get_time()));
+    return shard_.budget.get_rewrite_limiter().can_rewrite_pinned_files(pinned_bytes) &&
+           (!can_wait || shard_.budget.get_rewrite_limiter().try_admit_pinned_rewrite(
+                             pinned_bytes, shard_.runtime.executor.get_time()));
   }
 
   void choose_output_layout(CompactionPlan& plan) const {
@@ -205,7 +206,8 @@ class CompactionPlanner {
     const std::uint64_t pinned_bytes = plan ? sum_pinned_bytes(plan->inputs) : 0;
     const std::uint64_t headroom_bytes = shard_.budget.get_capacity_bytes() / pinned_headroom_divisor;
     if (pinned_bytes == 0 || (plan->is_urgent && shard_.budget.get_pressure() == SpacePressure::critical) ||
-        (!shard_.budget.should_limit_pinned_rewrites(shard_.runtime.executor.get_time()) &&
+        (!shard_.budget.get_rewrite_limiter().should_limit_pinned_rewrites(
+             shard_.runtime.executor.get_time()) &&
          shard_.budget.can_admit(SpacePriority::background,
                                  shard_.budget.get_pinned_bytes() + pinned_bytes + headroom_bytes))) {
       return plan;

@@ -5,6 +5,7 @@
 #include "storage/compaction/compaction_planner.h"
 #include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
+#include "storage/space/space_queue.h"
 
 namespace tabletdb::storage {
 
@@ -169,7 +170,7 @@ Task<Result<SpaceReservation>> CompactionScheduler::acquire_space(const Compacti
                                           ? estimate_working_bytes(plan.inputs, shard_.sizes) +
                                                 plan.fragment_bytes - shard_.sizes.fragment_bytes
                                           : sum_sizes(plan.inputs) + block_bytes;
-  if (Result<SpaceReservation> space = shard_.budget.borrow_working_space(working_bytes)) {
+  if (Result<SpaceReservation> space = shard_.budget.get_queue().borrow_working_space(working_bytes)) {
     user.priority = SpacePriority::background;
     space_borrowed_.notify_all();
     co_return space;
@@ -180,8 +181,8 @@ Task<Result<SpaceReservation>> CompactionScheduler::acquire_space(const Compacti
   Executor& executor = shard_.runtime.executor;
   const ScopedTimer preemption(executor, executor.get_deadline(preemption_delay),
                                [this, priority] { cancel_space_users(SpacePriority::write, priority); });
-  co_return co_await shard_.budget.reserve_working_space(priority, working_bytes,
-                                                         user.claim->stop.get_token());
+  co_return co_await shard_.budget.get_queue().reserve_working_space(priority, working_bytes,
+                                                                     user.claim->stop.get_token());
 }
 
 // `last` is exclusive.
@@ -201,7 +202,7 @@ Task<> CompactionScheduler::handle_revocations() {
     });
   };
   while (co_await space_borrowed_.wait_until(has_borrower, stop) == WaitStatus::ready) {
-    if (!co_await shard_.budget.wait_for_revocation(RevocableHolder::compaction, stop)) {
+    if (!co_await shard_.budget.get_queue().wait_for_revocation(RevocableHolder::compaction, stop)) {
       co_return;
     }
     cancel_space_users(SpacePriority::background, SpacePriority::write);

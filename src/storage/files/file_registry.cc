@@ -6,6 +6,7 @@
 
 #include "storage/backoff.h"
 #include "storage/log/manifest.h"
+#include "storage/space/space_queue.h"
 
 namespace tabletdb::storage {
 
@@ -328,13 +329,14 @@ std::vector<DurablePin> FileRegistry::list_durable_pins() const {
 Task<std::uint64_t> FileRegistry::wait_for_pin_revocation(std::stop_token stop) {
   while (co_await durable_pins_changed_.wait_until([this] { return pinned_bytes_ > 0; }, stop) ==
          WaitStatus::ready) {
-    if (!co_await budget_.wait_for_revocation(RevocableHolder::durable_pin, stop)) {
+    if (!co_await budget_.get_queue().wait_for_revocation(RevocableHolder::durable_pin, stop)) {
       break;
     }
     co_await wait_for_deletions();
     const double share = static_cast<double>(pinned_bytes_) /
                          static_cast<double>(std::max<std::uint64_t>(budget_.get_pinned_bytes(), 1));
-    const double bytes = share * static_cast<double>(budget_.get_revoked_bytes(RevocableHolder::durable_pin));
+    const double bytes =
+        share * static_cast<double>(budget_.get_queue().get_revoked_bytes(RevocableHolder::durable_pin));
     if (bytes > 0) {
       co_return static_cast<std::uint64_t>(std::ceil(bytes));
     }

@@ -1,6 +1,7 @@
 #include "storage/write/staged_file.h"
 
 #include "storage/core/shard_core.h"
+#include "storage/space/space_queue.h"
 
 namespace tabletdb::storage {
 
@@ -40,7 +41,7 @@ Task<Result<std::unique_ptr<StagedFile>>> StagedFile::create(ShardCore& shard, F
         options.partial ? std::min(options.partial->size_bytes, info.size_bytes) : 0;
     const std::uint64_t needed_bytes =
         round_up_to_blocks(info.size_bytes) - round_up_to_blocks(present_bytes);
-    CO_ASSIGN_OR_RETURN(staged->space_, co_await shard.budget.reserve(
+    CO_ASSIGN_OR_RETURN(staged->space_, co_await shard.budget.get_queue().reserve(
                                             options.priority, needed_bytes, shard.tasks.get_stop_token(),
                                             shard.runtime.executor.get_deadline(revocation_timeout)));
     staged->is_resumable_ = options.partial.has_value();
