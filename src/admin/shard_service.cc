@@ -1,6 +1,8 @@
 #include "admin/shard_service.h"
 
 #include "runtime/task_group.h"
+#include "storage/files/file_registry.h"
+#include "storage/files/space_usage.h"
 
 namespace tabletdb::admin {
 
@@ -82,7 +84,7 @@ ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaServi
       [this](ShardStatusRequest, rpc::CallContext) -> Task<Result<ShardStatus>> { co_return get_status(); });
   rpc.register_handler<BackupSpaceRequest>(
       [this](BackupSpaceRequest, rpc::CallContext) -> Task<Result<BackupSpaceRequest::Response>> {
-        co_return storage_.get_file_registry().get_pinned_bytes_by_owner();
+        co_return storage_.get_durable_pins().get_pinned_bytes_by_owner();
       });
   rpc.register_handler<DiskFailureRequest>(
       [this](DiskFailureRequest, rpc::CallContext) -> Task<Result<std::string>> {
@@ -143,7 +145,7 @@ ShardReport ShardService::create_report(WallTime start_time) const {
   }
   report.node_writable_bytes = compute_writable_bytes(storage_.get_budget());
   report.partition_reads = storage_.get_partition_read_statistics();
-  report.backup_bytes = storage_.get_file_registry().get_pinned_bytes_by_owner();
+  report.backup_bytes = storage_.get_durable_pins().get_pinned_bytes_by_owner();
   const WallTime now = clock_.get_upper_bound();
   for (const replica::MoveReport& move : replica_status.moves) {
     if (is_running(move) || move.end_time >= start_time) {

@@ -8,6 +8,7 @@
 #include "cql/client_statistics.h"
 #include "cql/request_statistics.h"
 #include "replica/replica_service.h"
+#include "storage/files/space_usage.h"
 
 namespace tabletdb::admin {
 

@@ -2,6 +2,8 @@
 
 #include <atomic>
 
+#include "storage/files/file_registry.h"
+
 namespace tabletdb::server {
 
 namespace {

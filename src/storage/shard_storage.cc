@@ -1,5 +1,6 @@
 #include "storage/shard_storage.h"
 
+#include "storage/files/file_registry.h"
 #include "storage/tablet/shard_engine.h"
 
 namespace tabletdb::storage {
@@ -108,7 +109,7 @@ Task<Result<>> ShardStorage::make_writable() {
   ShardEngine& shard = *shard_;
   CO_RETURN_IF_ERROR(co_await shard.runtime.file_system.create_directories(shard.options.directory));
   CO_RETURN_IF_ERROR(co_await shard.manifest.make_writable());
-  CO_RETURN_IF_ERROR(co_await shard.registry.remove_unlisted_files());
+  CO_RETURN_IF_ERROR(co_await shard.registry.get_unlisted_files().remove_files());
   CO_RETURN_IF_ERROR(co_await shard.log.make_writable());
   // The first commit writes a checkpoint, so that no SSTable ever exists without a manifest.
   CO_RETURN_IF_ERROR(co_await shard.manifest.commit({}));
@@ -207,9 +208,13 @@ DurablePosition ShardStorage::get_durable_position() const {
           shard_->manifest.get_edit_count()};
 }
 
-Condition& ShardStorage::get_corruption_condition() { return shard_->registry.get_damage_condition(); }
+Condition& ShardStorage::get_corruption_condition() {
+  return shard_->registry.get_damage_monitor().get_damage_condition();
+}
 
 FileRegistry& ShardStorage::get_file_registry() { return shard_->registry; }
+
+DurablePins& ShardStorage::get_durable_pins() { return shard_->registry.get_durable_pins(); }
 
 DiskHealth& ShardStorage::get_disk_health() { return shard_->health; }
 

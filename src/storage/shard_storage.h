@@ -7,8 +7,9 @@
 
 #include "model/durable_position.h"
 #include "runtime/runtime.h"
+#include "runtime/task_group.h"
 #include "storage/compaction/reclaimable_space.h"
-#include "storage/files/file_registry.h"
+#include "storage/files/durable_pins.h"
 #include "storage/log/disk_health.h"
 #include "storage/space/disk_budget.h"
 #include "storage/storage_options.h"
@@ -90,6 +91,7 @@ class ShardStorage {
   [[nodiscard]] Condition& get_corruption_condition();
 
   [[nodiscard]] FileRegistry& get_file_registry();
+  [[nodiscard]] DurablePins& get_durable_pins();
   [[nodiscard]] DiskBudget& get_budget();
   [[nodiscard]] DiskHealth& get_disk_health();
   // StorageOptions::memory_bytes. docs/reference/memory.md divides it between storage and requests.

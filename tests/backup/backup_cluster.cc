@@ -193,7 +193,7 @@ std::vector<server::Shard*> BackupCluster::list_serving_shards() {
 std::vector<storage::DurablePin> BackupCluster::list_pins() {
   std::vector<storage::DurablePin> pins;
   for (server::Shard* shard : list_serving_shards()) {
-    pins.append_range(shard->storage->get_file_registry().list_durable_pins());
+    pins.append_range(shard->storage->get_durable_pins().list_pins());
   }
   return pins;
 }
@@ -246,9 +246,9 @@ std::size_t BackupCluster::run_until_held(const std::string& sync_point) {
 }
 
 void BackupCluster::release_pins(server::Shard& shard) {
-  for (const storage::DurablePin& pin : shard.storage->get_file_registry().list_durable_pins()) {
+  for (const storage::DurablePin& pin : shard.storage->get_durable_pins().list_pins()) {
     require(run_on_shard(shard, [&](server::Shard&) {
-      return shard.storage->get_file_registry().release_durable_pins(pin.owner, {pin.file.id});
+      return shard.storage->get_durable_pins().release_pins(pin.owner, {pin.file.id});
     }));
   }
 }

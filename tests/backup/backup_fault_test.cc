@@ -1,3 +1,4 @@
+#include "storage/files/file_registry.h"
 #include "tests/backup/backup_cluster.h"
 
 namespace tabletdb::backup {
@@ -152,7 +153,7 @@ class UnreadableOnlyCopy : public BackupFault {
     schema = cluster.create_table("events", 1, 8, make_unsplit_options());
     cluster.write_rows(schema, rows);
     backup = start_stalled_backup();
-    const FileId file = cluster.get_shard(0).storage->get_file_registry().list_durable_pins().at(0).file.id;
+    const FileId file = cluster.get_shard(0).storage->get_durable_pins().list_pins().at(0).file.id;
     cluster.get_disk(0).set_fault_hook([this, unreadable_path = cluster.find_file_path(0, file)](
                                            std::string_view operation, const std::string& path) {
       const bool is_failing = operation == "read" && path == unreadable_path && is_unreadable;
@@ -213,12 +214,11 @@ TEST_F(BackupFault, ReleasesThePinsOfEachLateCaptureWithinASecond) {
       for (const auto& replica : shard.storage->list_replicas()) {
         const auto snapshot = require(replica->take_snapshot(storage::FileHolder::durable_pin));
         if (!snapshot.files.empty()) {
-          require(co_await shard.storage->get_file_registry().add_durable_pins(backup, schema.id,
-                                                                               snapshot.files));
+          require(co_await shard.storage->get_durable_pins().add_pins(backup, schema.id, snapshot.files));
           break;
         }
       }
-      EXPECT_FALSE(shard.storage->get_file_registry().list_durable_pins().empty());
+      EXPECT_FALSE(shard.storage->get_durable_pins().list_pins().empty());
     });
     cluster.get_simulation().run_for(1s);
     EXPECT_EQ(cluster.list_pins().size(), 0) << "capture_index " << capture_index;

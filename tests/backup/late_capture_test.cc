@@ -36,7 +36,7 @@ class LateCapture : public testing::Test {
   void replace_damaged_file(const topology::ReplicaLocation& location) {
     server::Shard& shard = cluster.get_shard(location);
     const std::size_t node_index = cluster.get_node_index(location.node);
-    const FileId file = shard.storage->get_file_registry().list_durable_pins().at(0).file.id;
+    const FileId file = shard.storage->get_durable_pins().list_pins().at(0).file.id;
     cluster.get_disk(node_index).flip_bit(cluster.find_file_path(node_index, file), 100);
     const auto replica = shard.storage->find_replica(location.incarnation, 0);
     ASSERT_FALSE(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->verify_files({}); }));

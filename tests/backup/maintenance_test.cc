@@ -1,5 +1,6 @@
 // List, verify, cancel, delete and the schedule.
 #include "backup/objects/deletion_marker.h"
+#include "storage/files/file_registry.h"
 #include "tests/backup/backup_fixture.h"
 
 namespace tabletdb::backup {

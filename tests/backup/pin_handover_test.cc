@@ -1,3 +1,4 @@
+#include "storage/files/file_registry.h"
 #include "tests/backup/backup_cluster.h"
 
 namespace tabletdb::backup {
@@ -193,7 +194,7 @@ TEST_P(PinHandoverWithRacks, GivesNoPinToAnotherReplicaThatHasTheSameFile) {
   }
   ASSERT_TRUE(cluster.run_until_settled());
   cluster.get_simulation().run_for(1s);
-  EXPECT_THAT(cluster.get_shard(0).storage->get_file_registry().list_durable_pins(), testing::IsEmpty());
+  EXPECT_THAT(cluster.get_shard(0).storage->get_durable_pins().list_pins(), testing::IsEmpty());
   EXPECT_EQ(cluster.list_pins().size(), expected_pin_count);
 }
 

@@ -1,5 +1,6 @@
 // Backups and restores while tables, slots, nodes and etcd change.
 #include "backup/objects/capture_set.h"
+#include "storage/files/file_registry.h"
 #include "tests/backup/backup_cluster.h"
 
 namespace tabletdb::backup {

@@ -126,7 +126,7 @@ TEST_F(UploadOrder, HeldFilesUploadBeforeLiveOnesAfterAnAdoption) {
     migrate_tablet(tablet);
   }
   cluster.get_simulation().run_for(5s);
-  ASSERT_EQ(cluster.get_shard(1).storage->get_file_registry().list_durable_pins().size(), pins.size());
+  ASSERT_EQ(cluster.get_shard(1).storage->get_durable_pins().list_pins().size(), pins.size());
   cluster.compact_replica(cluster.list_tablets(schema.id).at(3), 0);
   cluster.get_simulation().run_for(100ms);
   cluster.set_upload_rate(5 * slow_rate);

@@ -1,6 +1,8 @@
 #include "tests/cluster_simulator/timing_checks.h"
 
 #include "backup/objects/backup_manifest.h"
+#include "storage/files/file_registry.h"
+#include "storage/files/space_usage.h"
 #include "tests/cluster_simulator/operations.h"
 #include "tests/cluster_simulator/workload.h"
 
@@ -96,7 +98,7 @@ class TimingMonitor {
   void check_pins() {
     PinMap pins;
     for (const auto& [index, shard] : std::views::enumerate(shards_)) {
-      for (const storage::DurablePin& pin : shard->storage->get_file_registry().list_durable_pins()) {
+      for (const storage::DurablePin& pin : shard->storage->get_durable_pins().list_pins()) {
         const ShardFile key(index, pin.file.id);
         const auto old = pins_.find(key);
         const bool is_unchanged = old != pins_.end() && old->second.state == pin.state;

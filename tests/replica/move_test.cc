@@ -89,10 +89,10 @@ TEST(Move, ReportsABackupPinThatComesAndGoesDuringIt) {
     CO_ASSIGN_OR_RETURN(auto snapshot,
                         scenario.find_replica(scenario.origin)->take_snapshot(storage::FileHolder::reader));
     snapshot.files.erase(snapshot.files.begin() + 1, snapshot.files.end());
-    storage::FileRegistry& registry = shard.storage->get_file_registry();
-    CO_RETURN_IF_ERROR(co_await registry.add_durable_pins({}, scenario.schema.id, snapshot.files));
+    storage::DurablePins& pins = shard.storage->get_durable_pins();
+    CO_RETURN_IF_ERROR(co_await pins.add_pins({}, scenario.schema.id, snapshot.files));
     std::vector file_ids = {snapshot.files[0].get_info().id};
-    co_return co_await registry.release_durable_pins({}, std::move(file_ids));
+    co_return co_await pins.release_pins({}, std::move(file_ids));
   }));
   scenario.release_move(point);
   EXPECT_TRUE(scenario.finish_move(move).overlapped_backup_pin);

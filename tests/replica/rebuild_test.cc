@@ -1,5 +1,6 @@
 // Rebuilds of slot 0, begun by changing the record directly.
 #include "replica/transfer/file_fetcher.h"
+#include "storage/files/file_registry.h"
 #include "tests/replica/scenario.h"
 
 namespace tabletdb::test {

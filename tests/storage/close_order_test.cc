@@ -1,3 +1,4 @@
+#include "storage/files/file_registry.h"
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "storage/files/file_registry.h"
 #include "storage/space/space_queue.h"
 #include "tests/storage/test_node.h"
 
@@ -81,8 +82,8 @@ TEST(DiskBudget, EachShardReleasesItsShareOfTheRevokedBackupSpace) {
     node.add_backup_pins(backup, replica);
     get_value(node.run(node.get_storage(shard).remove_replica(replica)));
   }
-  const auto first = node.run_in_background(node.get_file_registry(0).wait_for_pin_revocation({}));
-  const auto second = node.run_in_background(node.get_file_registry(1).wait_for_pin_revocation({}));
+  const auto first = node.run_in_background(node.get_durable_pins(0).wait_for_revocation({}));
+  const auto second = node.run_in_background(node.get_durable_pins(1).wait_for_revocation({}));
   const SpaceReservation other_data = occupy_until(node.get_budget(), 960);
   node.run_for(1s);
   EXPECT_FALSE(first->has_value() || second->has_value());
@@ -152,9 +153,9 @@ TEST(DiskSpace, FileSystemThatFillsWithoutTheBudgetsKnowledgeIsSurvived) {
   EXPECT_TRUE(node.matches_model(replica));
   EXPECT_THAT(write(), FailsWith(ErrorCode::disk_full));
   EXPECT_THAT(node.run(replica->verify_files({})), IsOk());
-  EXPECT_THAT(node.run(node.get_file_registry().release_durable_pins(
-                  backup, {node.list_live_files(replica).at(0).id})),
-              IsOk());
+  EXPECT_THAT(
+      node.run(node.get_durable_pins().release_pins(backup, {node.list_live_files(replica).at(0).id})),
+      IsOk());
   get_value(node.run(node.get_storage().remove_replica(node.find_successor(other_replica))));
   node.run_for(1100ms);
   EXPECT_THAT(write(), IsOk());
@@ -177,8 +178,8 @@ TEST(DiskSpace, CompactionAvoidsPinnedInputsWhenSpaceIsShort) {
   EXPECT_EQ(node.get_file_registry().get_space_usage().pinned_bytes, 0);
   EXPECT_TRUE(replica->is_major_compaction_pending());
 
-  for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
-    get_value(node.run(node.get_file_registry().release_durable_pins(backup, {pin.file.id})));
+  for (const DurablePin& pin : node.get_durable_pins().list_pins()) {
+    get_value(node.run(node.get_durable_pins().release_pins(backup, {pin.file.id})));
   }
   EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s));
   EXPECT_EQ(replica->get_file_count(), 1);
@@ -197,8 +198,8 @@ TEST(DiskSpace, PinsNeitherBlockCompactionNorRefuseWritesOnANearlyFullDisk) {
   const SpaceReservation burst = occupy_until(node.get_budget(), 960);
   node.write(replica, node.create_random_insert({}, 100));
   EXPECT_GT(node.get_budget().get_queue().get_revoked_bytes(RevocableHolder::durable_pin), 0);
-  for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
-    get_value(node.run(node.get_file_registry().release_durable_pins(backup, {pin.file.id})));
+  for (const DurablePin& pin : node.get_durable_pins().list_pins()) {
+    get_value(node.run(node.get_durable_pins().release_pins(backup, {pin.file.id})));
   }
   EXPECT_EQ(node.get_budget().get_pinned_bytes(), 0);
 }

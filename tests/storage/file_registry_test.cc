@@ -1,3 +1,5 @@
+#include "storage/files/file_registry.h"
+
 #include <xxhash.h>
 
 #include "tests/storage/test_node.h"
@@ -151,9 +153,8 @@ TEST_F(FileTransfer, ReturningFileReusesTheCopyThatABackupHolds) {
   const ReplicaPointer destination = create_destination(0);
   ASSERT_THAT(attach(destination, stage_copy(0)), IsOk());
   EXPECT_EQ(node.get_sync_points().get_hit_count("storage.stage.reused_file"), 1);
-  EXPECT_THAT(node.get_file_registry().list_durable_pins(),
-              ElementsAre(Field(&DurablePin::state, FileState::live)));
-  get_value(node.run(node.get_file_registry().release_durable_pins(pinning_backup, {file->get_info().id})));
+  EXPECT_THAT(node.get_durable_pins().list_pins(), ElementsAre(Field(&DurablePin::state, FileState::live)));
+  get_value(node.run(node.get_durable_pins().release_pins(pinning_backup, {file->get_info().id})));
   expect_survives_restart(destination);
 }
 
@@ -206,31 +207,30 @@ TEST(BackupPins, OutliveCompactionRemovalAndRestartAndAreReleasedOneByOne) {
   }
   node.run_major_compaction(replicas[0]);
   const auto notification =
-      node.run_in_background(node.get_file_registry().get_durable_pin_condition().wait_until([&] {
-        return std::ranges::contains(node.get_file_registry().list_durable_pins(), FileState::cleaned_up,
+      node.run_in_background(node.get_durable_pins().get_change_condition().wait_until([&] {
+        return std::ranges::contains(node.get_durable_pins().list_pins(), FileState::cleaned_up,
                                      &DurablePin::state);
       }));
   get_value(node.run(node.get_storage().remove_replica(replicas[1])));
   EXPECT_EQ(node.wait_for(notification), WaitStatus::ready);
 
   for (int run = 0; run < 2; ++run) {
-    EXPECT_THAT(node.get_file_registry().list_durable_pins(),
+    EXPECT_THAT(node.get_durable_pins().list_pins(),
                 testing::UnorderedElementsAre(Field(&DurablePin::state, FileState::compacted),
                                               Field(&DurablePin::state, FileState::cleaned_up),
                                               Field(&DurablePin::state, FileState::live)));
     EXPECT_EQ(node.get_file_registry().get_space_usage().pinned_bytes, 2 * block_bytes);
     node.crash_and_restart();
   }
-  for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
+  for (const DurablePin& pin : node.get_durable_pins().list_pins()) {
     get_value(node.run(node.get_file_registry().try_pin(pin.file.id, FileHolder::durable_pin)->read(0, 10)));
     const std::uint64_t used_bytes = node.get_disk().get_used_bytes();
-    ASSERT_THAT(
-        node.run(node.get_file_registry().release_durable_pins(pinning_backup, {pin.file.id, FileId{}})),
-        IsOk());
+    ASSERT_THAT(node.run(node.get_durable_pins().release_pins(pinning_backup, {pin.file.id, FileId{}})),
+                IsOk());
     EXPECT_EQ(used_bytes - node.get_disk().get_used_bytes(), pin.state == FileState::live ? 0 : block_bytes);
   }
   node.crash_and_restart();
-  EXPECT_THAT(node.get_file_registry().list_durable_pins(), IsEmpty());
+  EXPECT_THAT(node.get_durable_pins().list_pins(), IsEmpty());
 }
 
 // R32

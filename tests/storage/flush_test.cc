@@ -1,3 +1,4 @@
+#include "storage/files/file_registry.h"
 #include "tests/storage/test_node.h"
 #include "tests/support/collect_result.h"
 

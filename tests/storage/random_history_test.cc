@@ -129,7 +129,7 @@ class RandomHistory {
     } else if (choice < 88) {
       start_operation(raise_fence(table, replica));
     } else if (choice < 90) {
-      start_operation(toggle_backup_pins(get_storage(table).get_file_registry(), replica));
+      start_operation(toggle_backup_pins(get_storage(table).get_durable_pins(), replica));
     } else if (choice < 93) {
       resolve_held_write();
     } else if (choice < 94) {
@@ -294,17 +294,16 @@ class RandomHistory {
     co_return {};
   }
 
-  static Task<Result<>> toggle_backup_pins(FileRegistry& registry, ReplicaPointer replica) {
+  static Task<Result<>> toggle_backup_pins(DurablePins& pins, ReplicaPointer replica) {
     std::vector<FileId> pinned_files;
-    for (const DurablePin& pin : registry.list_durable_pins()) {
+    for (const DurablePin& pin : pins.list_pins()) {
       pinned_files.push_back(pin.file.id);
     }
     if (!pinned_files.empty()) {
-      co_return co_await registry.release_durable_pins(history_backup, pinned_files);
+      co_return co_await pins.release_pins(history_backup, pinned_files);
     }
     CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, replica->take_snapshot(FileHolder::durable_pin));
-    co_return co_await registry.add_durable_pins(history_backup, replica->get_descriptor().table,
-                                                 snapshot.files);
+    co_return co_await pins.add_pins(history_backup, replica->get_descriptor().table, snapshot.files);
   }
 
   // Copies a snapshot as a move does, into the single replica of a new incarnation.

@@ -217,8 +217,8 @@ TEST_F(ReclaimTest, AnIncomingFileMakesBackupsReleaseTheirDroppedFiles) {
   const auto staged = node.run_in_background(node.get_storage().stage_file({.size_bytes = 1}));
   node.run_for(100ms);
   EXPECT_GT(node.get_budget().get_queue().get_revoked_bytes(RevocableHolder::durable_pin), 0);
-  for (const DurablePin& pin : node.get_file_registry().list_durable_pins()) {
-    get_value(node.run(node.get_file_registry().release_durable_pins(backup, {pin.file.id})));
+  for (const DurablePin& pin : node.get_durable_pins().list_pins()) {
+    get_value(node.run(node.get_durable_pins().release_pins(backup, {pin.file.id})));
   }
   EXPECT_TRUE(node.wait_for(staged).has_value());
   EXPECT_EQ(node.get_budget().get_queue().get_revoked_bytes(RevocableHolder::durable_pin), 0);

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "model/reconcile.h"
+#include "storage/files/file_registry.h"
 
 namespace tabletdb::storage {
 
@@ -212,8 +213,8 @@ void TestNode::complete_split(const ReplicaPointer& replica) {
 
 void TestNode::add_backup_pins(BackupId backup, const ReplicaPointer& replica) {
   const ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::durable_pin));
-  FileRegistry& registry = find_shard(replica->get_descriptor().incarnation).get_file_registry();
-  get_value(run(registry.add_durable_pins(backup, replica->get_descriptor().table, snapshot.files)));
+  DurablePins& pins = find_shard(replica->get_descriptor().incarnation).get_durable_pins();
+  get_value(run(pins.add_pins(backup, replica->get_descriptor().table, snapshot.files)));
 }
 
 Task<Result<std::unique_ptr<StagedFile>>> TestNode::stage_copy(const FilePin& file, std::size_t shard_index) {
@@ -300,7 +301,7 @@ testing::AssertionResult TestNode::has_consistent_space() {
         expected_paths.insert(file.get_path());
       }
     }
-    for (const DurablePin& pin : shard->get_file_registry().list_durable_pins()) {
+    for (const DurablePin& pin : shard->get_durable_pins().list_pins()) {
       expected_paths.insert(
           shard->get_file_registry().try_pin(pin.file.id, FileHolder::reader).value().get_path());
     }

@@ -10,6 +10,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/simulation.h"
+#include "storage/files/file_registry.h"
 #include "storage/shard_storage.h"
 #include "storage/tablet/replica_importer.h"
 #include "tests/runtime/result_matchers.h"
@@ -66,6 +67,9 @@ class TestNode {
   void crash_and_restart();
 
   [[nodiscard]] ShardStorage& get_storage(std::size_t shard_index = 0) { return *shards_.at(shard_index); }
+  [[nodiscard]] DurablePins& get_durable_pins(std::size_t shard_index = 0) {
+    return get_storage(shard_index).get_durable_pins();
+  }
   [[nodiscard]] FileRegistry& get_file_registry(std::size_t shard_index = 0) {
     return get_storage(shard_index).get_file_registry();
   }

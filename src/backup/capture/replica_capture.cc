@@ -75,8 +75,8 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
       spare_files.erase(file.get_info().id);
     }
   }
-  CO_RETURN_IF_ERROR(co_await context.storage.get_file_registry().add_durable_pins(
-      request.backup, tablet.table, snapshot.files));
+  CO_RETURN_IF_ERROR(
+      co_await context.storage.get_durable_pins().add_pins(request.backup, tablet.table, snapshot.files));
   std::vector<storage::FileInfo> files(std::from_range,
                                        snapshot.files | std::views::transform(&storage::FilePin::get_info));
   snapshot.files.clear();

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "backup/jobs/running_job.h"
+#include "storage/files/file_registry.h"
 #include "storage/shard_storage.h"
 
 namespace tabletdb::backup {

@@ -1,6 +1,7 @@
 #include "backup/upload/pin_receiver.h"
 
 #include "runtime/stop_scope.h"
+#include "storage/files/file_registry.h"
 #include "storage/files/file_stream.h"
 
 namespace tabletdb::backup {
@@ -53,7 +54,7 @@ Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc:
   // If this is stale, the driver corrects it when it sees the new adoption number.
   context_.spare_files[request.backup].insert_range(request.spare_files);
   const Result<> result =
-      co_await context_.storage.get_file_registry().add_durable_pins(request.backup, request.table, files);
+      co_await context_.storage.get_durable_pins().add_pins(request.backup, request.table, files);
   ++adoption_number_;
   AdoptedPins adopted;
   for (const storage::FilePin& file : std::exchange(files, {})) {
@@ -64,7 +65,7 @@ Task<Result<AdoptedPins>> PinReceiver::adopt_pins(AdoptPinsRequest request, rpc:
   for (const FileId file : adopted.files) {
     adopted_files_[file] = {request.earlier_holders[file], context_.get_time()};
   }
-  context_.storage.get_file_registry().get_durable_pin_condition().notify_all();
+  context_.storage.get_durable_pins().get_change_condition().notify_all();
   co_await context_.runtime.sync_points.reach("backup.handover.adopted", scope.get_token());
   co_return adopted;
 }
@@ -117,7 +118,7 @@ Task<Result<OverlappingFiles>> PinReceiver::find_overlaps(FindOverlapsRequest re
     return earlier_holders.empty() ? context_.rpc.get_local_address().node : earlier_holders.front();
   };
   AdoptPinsRequest& offer = request.offer;
-  std::vector<storage::DurablePin> pins = context_.storage.get_file_registry().list_durable_pins();
+  std::vector<storage::DurablePin> pins = context_.storage.get_durable_pins().list_pins();
   std::erase_if(pins, [&](const storage::DurablePin& pin) {
     return pin.owner != offer.backup || pin.table != offer.table;
   });

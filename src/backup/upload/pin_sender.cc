@@ -143,7 +143,7 @@ Task<> PinSender::run_copy(AdoptPinsRequest request) {
   std::vector<ShardKey> receivers = select_copy_receivers(request.files.front().id);
   last_copy_receiver_ = co_await run_offer(std::move(request), std::move(receivers));
   next_copy_time_ = context_.get_time() + (last_copy_receiver_ ? Duration() : copy_retry_delay);
-  context_.storage.get_file_registry().get_durable_pin_condition().notify_all();
+  context_.storage.get_durable_pins().get_change_condition().notify_all();
 }
 
 Task<std::optional<ShardKey>> PinSender::run_offer(AdoptPinsRequest request,
@@ -187,8 +187,8 @@ Task<Result<>> PinSender::hand_over_pins(AdoptPinsRequest& request, ShardKey rec
     co_return {};
   }
   co_await context_.runtime.sync_points.reach("backup.handover.confirmed", options.stop);
-  storage::FileRegistry& registry = context_.storage.get_file_registry();
-  CO_RETURN_IF_ERROR(co_await registry.release_durable_pins(request.backup, adopted.files));
+  storage::DurablePins& durable_pins = context_.storage.get_durable_pins();
+  CO_RETURN_IF_ERROR(co_await durable_pins.release_pins(request.backup, adopted.files));
   const std::set<FileId> released_files(std::from_range, adopted.files);
   for (const storage::FileInfo& file : request.files) {
     if (released_files.contains(file.id)) {
@@ -198,7 +198,7 @@ Task<Result<>> PinSender::hand_over_pins(AdoptPinsRequest& request, ShardKey rec
   }
   std::erase_if(request.files,
                 [&](const storage::FileInfo& file) { return released_files.contains(file.id); });
-  registry.get_durable_pin_condition().notify_all();
+  durable_pins.get_change_condition().notify_all();
   co_await context_.runtime.sync_points.reach("backup.handover.released", options.stop);
   co_return {};
 }

@@ -6,6 +6,7 @@
 #include "backup/objects/deletion_marker.h"
 #include "backup/upload/pin_receiver.h"
 #include "storage/files/file_checksum.h"
+#include "storage/files/file_registry.h"
 
 namespace tabletdb::backup {
 
@@ -47,7 +48,7 @@ UploadQueue::UploadQueue(BackupContext& context, UploadResources& resources, std
       tasks_(context.runtime.executor, SchedulingClass::backup) {}
 
 void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
-  ranked_cleanup_count_ = context_.storage.get_file_registry().get_pinned_cleanup_count();
+  ranked_cleanup_count_ = context_.storage.get_durable_pins().get_cleanup_count();
   for (auto& [id, upload] : uploads_) {
     auto file = files.extract(id);
     upload.is_obsolete = file.empty();
@@ -199,7 +200,7 @@ bool UploadQueue::can_start(UploadRank rank) const {
 bool UploadQueue::is_preempted(const Upload& upload) const {
   // The next ranking can be many short uploads away.
   if (upload.file.rank != UploadRank::cleaned_up &&
-      ranked_cleanup_count_ != context_.storage.get_file_registry().get_pinned_cleanup_count()) {
+      ranked_cleanup_count_ != context_.storage.get_durable_pins().get_cleanup_count()) {
     return true;
   }
   // The next ranking wakes an upload that waits for another location.
@@ -352,8 +353,8 @@ Task<Result<Bytes>> UploadQueue::read_chunk(Upload& upload) {
   // The file is pinned only for the read, so that a stalled request cannot keep its space in use.
   const auto pin =
       context_.storage.get_file_registry().try_pin(upload.file.info.id, storage::FileHolder::durable_pin);
-  if (!pin && std::ranges::contains(context_.storage.get_file_registry().list_durable_pins(),
-                                    upload.file.info, &storage::DurablePin::file)) {
+  if (!pin && std::ranges::contains(context_.storage.get_durable_pins().list_pins(), upload.file.info,
+                                    &storage::DurablePin::file)) {
     upload.read_error = {ErrorCode::corruption,
                          fmt::format("file {} was missing when the node started", upload.file.info.id)};
     co_return std::unexpected(*upload.read_error);
@@ -392,8 +393,7 @@ Task<Result<>> UploadQueue::finish_upload(const Upload& upload, bool was_uploade
 
 Task<Result<>> UploadQueue::release_file(PendingFile file) {
   for (const BackupId backup : file.backups) {
-    CO_RETURN_IF_ERROR(
-        co_await context_.storage.get_file_registry().release_durable_pins(backup, {file.info.id}));
+    CO_RETURN_IF_ERROR(co_await context_.storage.get_durable_pins().release_pins(backup, {file.info.id}));
   }
   co_return {};
 }

@@ -99,7 +99,7 @@ Task<Result<std::uint64_t>> Uploader::acquire_spare_bandwidth(std::uint64_t max_
 }
 
 Task<> Uploader::watch_pins() {
-  Condition& pin_condition = context_.storage.get_file_registry().get_durable_pin_condition();
+  Condition& pin_condition = context_.storage.get_durable_pins().get_change_condition();
   while (co_await pin_condition.wait(tasks_.get_stop_token()) == WaitStatus::ready) {
     request_ranking();
   }
@@ -109,7 +109,7 @@ Task<> Uploader::run_ranking() {
   const std::stop_token stop = tasks_.get_stop_token();
   while (!stop.stop_requested()) {
     is_ranking_stale_ = false;
-    const std::vector<storage::DurablePin> pins = context_.storage.get_file_registry().list_durable_pins();
+    const std::vector<storage::DurablePin> pins = context_.storage.get_durable_pins().list_pins();
     rank_pins(pins);
     co_await sleep_for(pins.size() * ranking_pause_for_each_pin, stop);
     co_await ranking_requested_.wait_until(
@@ -228,7 +228,7 @@ Task<Result<>> Uploader::check_job(BackupId backup) {
 
 Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rpc::CallContext /*call*/) {
   std::vector<FileId> files;
-  for (const storage::DurablePin& pin : context_.storage.get_file_registry().list_durable_pins()) {
+  for (const storage::DurablePin& pin : context_.storage.get_durable_pins().list_pins()) {
     if (pin.owner == request.backup &&
         (!request.files || std::ranges::binary_search(*request.files, pin.file.id))) {
       files.push_back(pin.file.id);
@@ -236,7 +236,7 @@ Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rp
   }
   if (!files.empty()) {
     CO_RETURN_IF_ERROR(
-        co_await context_.storage.get_file_registry().release_durable_pins(request.backup, std::move(files)));
+        co_await context_.storage.get_durable_pins().release_pins(request.backup, std::move(files)));
   }
   context_.spare_files.erase(request.backup);
   if (!request.spare_files.empty()) {
@@ -249,7 +249,7 @@ Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rp
 Task<> Uploader::run_space_checks() {
   const std::stop_token stop = tasks_.get_stop_token();
   while (const std::uint64_t revoked_bytes =
-             co_await context_.storage.get_file_registry().wait_for_pin_revocation(stop)) {
+             co_await context_.storage.get_durable_pins().wait_for_revocation(stop)) {
     // A failed release is repeated.
     std::ignore = co_await drop_pins(revoked_bytes);
     co_await sleep_for(min_release_interval, stop);
@@ -259,7 +259,7 @@ Task<> Uploader::run_space_checks() {
 // Drops the pins of files that are not live, the spare ones and then the least urgent uploads first, until
 // they add up to `byte_count`.
 Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
-  std::vector<storage::DurablePin> pins = context_.storage.get_file_registry().list_durable_pins();
+  std::vector<storage::DurablePin> pins = context_.storage.get_durable_pins().list_pins();
   std::erase_if(pins, [](const storage::DurablePin& pin) { return pin.state == storage::FileState::live; });
   std::ranges::sort(pins, std::greater(), [this](const storage::DurablePin& pin) {
     // In token order, so that few captures are lost.
@@ -285,7 +285,7 @@ Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
     context_.runtime.logger.warn("the disk is nearly full: backup {} drops {} pins", backup,
                                  backup_files.size());
     CO_RETURN_IF_ERROR(
-        co_await context_.storage.get_file_registry().release_durable_pins(backup, std::move(backup_files)));
+        co_await context_.storage.get_durable_pins().release_pins(backup, std::move(backup_files)));
   }
   request_ranking();
   co_return {};
@@ -306,7 +306,7 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
       job.check_time = context_.get_time() + job_check_interval;
     }
   }
-  for (const storage::DurablePin& pin : context_.storage.get_file_registry().list_durable_pins()) {
+  for (const storage::DurablePin& pin : context_.storage.get_durable_pins().list_pins()) {
     if (pin.owner == request.backup && request.lists_files) {
       progress.pinned_files.push_back(pin.file.id);
     }
@@ -323,7 +323,7 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
 UploadStatistics Uploader::get_statistics() const {
   UploadStatistics statistics = resources_.statistics;
   boost::unordered_flat_set<FileId> files;
-  for (const storage::DurablePin& pin : context_.storage.get_file_registry().list_durable_pins()) {
+  for (const storage::DurablePin& pin : context_.storage.get_durable_pins().list_pins()) {
     statistics.pending_bytes += files.insert(pin.file.id).second ? pin.file.size_bytes : 0;
   }
   statistics.pending_file_count = files.size();

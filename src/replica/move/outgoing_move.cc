@@ -169,7 +169,7 @@ Task<> OutgoingMove::monitor_destination(std::stop_token stop) {
 
 Task<> OutgoingMove::track_backup_pins(std::stop_token stop) {
   const auto is_pinned = [this] { return replica_->get_activity().has_durable_pins; };
-  if (co_await shard_.storage.get_file_registry().get_durable_pin_condition().wait_until(is_pinned, stop) ==
+  if (co_await shard_.storage.get_durable_pins().get_change_condition().wait_until(is_pinned, stop) ==
       WaitStatus::ready) {
     report_.overlapped_backup_pin = true;
   }

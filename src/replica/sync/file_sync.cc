@@ -1,6 +1,7 @@
 #include "replica/sync/file_sync.h"
 
 #include "replica/transfer/snapshot_io.h"
+#include "storage/files/file_registry.h"
 #include "storage/tablet/replica_importer.h"
 
 namespace tabletdb::replica {

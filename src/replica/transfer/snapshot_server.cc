@@ -2,6 +2,7 @@
 
 #include "replica/tablet_records.h"
 #include "replica/transfer/snapshot_io.h"
+#include "storage/files/file_registry.h"
 
 namespace tabletdb::replica {
 

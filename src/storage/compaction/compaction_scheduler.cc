@@ -128,7 +128,7 @@ void CompactionScheduler::try_start(GroupHolder group, CompactionKind kind) {
   if (!may_have_work(*group, kind)) {
     return;
   }
-  if (shard_.registry.has_damaged_files() && group->has_damaged_file()) {
+  if (shard_.registry.get_damage_monitor().has_damaged_files() && group->has_damaged_file()) {
     group->compaction.is_blocked = true;  // A file that was only unreadable can recover.
     return;
   }

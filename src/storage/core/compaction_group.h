@@ -13,7 +13,7 @@
 #include "model/schema.h"
 #include "runtime/gate.h"
 #include "storage/core/memtable_list.h"
-#include "storage/files/file_registry.h"
+#include "storage/files/file_pin.h"
 #include "storage/log/replica_descriptor.h"
 
 namespace tabletdb::storage {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "storage/core/pending_writes.h"
+#include "storage/files/file_registry.h"
 #include "storage/log/manifest.h"
 #include "storage/shard_storage.h"
 #include "storage/space/storage_sizes.h"

@@ -1,5 +1,7 @@
 #include "storage/files/file_output.h"
 
+#include "storage/files/file_registry.h"
+
 namespace tabletdb::storage {
 
 namespace {

@@ -3,7 +3,7 @@
 // fill the device's queue in front of the commit log. Single shard; one call at a time.
 #pragma once
 
-#include "storage/files/file_registry.h"
+#include "storage/files/file_pin.h"
 
 namespace tabletdb::storage {
 

@@ -1,19 +1,15 @@
 #include "storage/files/file_registry.h"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 
 #include "storage/backoff.h"
 #include "storage/log/manifest.h"
-#include "storage/space/space_queue.h"
 
 namespace tabletdb::storage {
 
 namespace {
 
-constexpr std::string_view file_extension = ".sst";
-constexpr std::string_view retained_extension = ".unlisted";
 constexpr std::size_t recovery_concurrency = 32;
 // A sync of the commit log waits for the requests in the device's queue, which include the discards of
 // deleted files (journal/scale-out-speed.md).
@@ -43,33 +39,21 @@ std::uint64_t& select_counter(SpaceUsage& usage, const RegistryEntry& entry) {
 
 }  // namespace
 
-FilePin::FilePin(RegistryEntry& entry, FileHolder holder) : entry_(&entry, Release{holder}) {
-  if (entry.pin_counts[std::to_underlying(holder)]++ == 0 && holder == FileHolder::live_set) {
-    entry.registry.notify_if_pinned(entry);
-  }
-  entry.registry.update_reclaimable(entry);
-}
-
-void FilePin::Release::operator()(RegistryEntry* entry) const { entry->registry.release_pin(*entry, holder); }
-
-std::string FilePin::get_path() const { return entry_->registry.get_path(entry_->info.id); }
-
-Task<Result<Bytes>> FilePin::read(std::uint64_t offset, std::size_t size) const {
-  return entry_->registry.read_file(*entry_, offset, size);
-}
-
 FileRegistry::FileRegistry(Runtime& runtime, DiskBudget& budget, Manifest& manifest, std::string directory,
                            std::size_t max_descriptor_count)
     : runtime_(runtime),
       budget_(budget),
       manifest_(manifest),
       directory_(std::move(directory)),
-      max_descriptor_count_(max_descriptor_count),
+      descriptors_(max_descriptor_count),
       deletion_permits_(deletion_concurrency),
       write_back_permits_(write_back_concurrency),
       tasks_(runtime.executor),
       directory_syncs_(runtime.executor,
-                       [this](std::monostate&) { return runtime_.file_system.sync_directory(directory_); }) {}
+                       [this](std::monostate&) { return runtime_.file_system.sync_directory(directory_); }),
+      damage_(runtime, *this, tasks_),
+      unlisted_files_(runtime, budget, *this, tasks_),
+      durable_pins_(*this, budget, manifest) {}
 
 FileRegistry::~FileRegistry() = default;
 
@@ -82,10 +66,10 @@ Task<Result<std::map<FileId, FilePin>>> FileRegistry::load(bool has_manifest) {
   }
   for (const auto& [key, pin] : manifest_.get_state().durable_pins) {
     files.emplace(pin.file.id, FilePin(get_or_add_entry(pin.file), FileHolder::reader));
-    durable_pins_.emplace(key, files.at(pin.file.id).clone(FileHolder::durable_pin));
+    durable_pins_.recover_pin(key.first, files.at(pin.file.id));
   }
   if (!has_manifest) {
-    CO_ASSIGN_OR_RETURN(const auto paths, co_await find_unlisted_files());
+    CO_ASSIGN_OR_RETURN(const auto paths, co_await unlisted_files_.find_paths());
     if (!paths.empty()) {
       co_return make_error(ErrorCode::corruption,
                            "{} holds {} SSTables, but the manifest is missing or damaged", directory_,
@@ -102,7 +86,7 @@ Task<Result<std::map<FileId, FilePin>>> FileRegistry::load(bool has_manifest) {
       co_return entry.reservation.grow(round_up_to_blocks(entry.info.size_bytes));
     }
     if (!result) {
-      mark_damaged(element.first, result.error());
+      damage_.mark_damaged(element.first, result.error());
     }
     co_return {};
   };
@@ -110,68 +94,18 @@ Task<Result<std::map<FileId, FilePin>>> FileRegistry::load(bool has_manifest) {
   co_return files;
 }
 
-Task<Result<std::vector<std::string>>> FileRegistry::find_unlisted_files() {
-  const auto names = co_await runtime_.file_system.list_directory(directory_);
-  if (!names && names.error().code != ErrorCode::not_found) {
-    co_return names;
-  }
-  std::vector<std::string> paths;
-  for (const std::string_view name : names.value_or(std::vector<std::string>())) {
-    const auto id = FileId::parse(name.substr(0, name.find('.')));
-    if (id &&
-        (name.ends_with(retained_extension) || (name.ends_with(file_extension) && !entries_.contains(*id)))) {
-      paths.push_back(fmt::format("{}/{}", directory_, name));
-    }
-  }
-  co_return paths;
-}
-
 bool FileRegistry::has_missing_files() const {
-  return std::ranges::any_of(std::views::keys(damaged_files_), [this](FileId file) {
+  return std::ranges::any_of(damage_.list_damaged_files(), [this](FileId file) {
     const auto entry = entries_.find(file);
     return entry != entries_.end() && !entry->second.is_complete;
   });
-}
-
-Task<Result<>> FileRegistry::remove_unlisted_files() {
-  FileSystem& file_system = runtime_.file_system;
-  CO_RETURN_IF_ERROR(co_await file_system.create_directories(directory_));
-  CO_ASSIGN_OR_RETURN(const auto paths, co_await find_unlisted_files());
-  if (!has_missing_files()) {
-    co_return co_await for_each_concurrently(
-        paths, recovery_concurrency, [&](const std::string& path) { return file_system.remove_file(path); });
-  }
-  std::map<std::string, DiskBudget::Charge> files;
-  for (const std::string& path : paths) {
-    const std::string new_path = fmt::format("{}{}", path.substr(0, path.rfind('.')), retained_extension);
-    CO_ASSIGN_OR_RETURN(const FileStatus status, co_await file_system.get_file_status(path));
-    CO_RETURN_IF_ERROR(co_await file_system.rename_file(path, new_path));
-    files[new_path] = budget_.add_charge({.file = FileId::generate(runtime_.random),
-                                          .allocated_bytes = round_up_to_blocks(status.size_bytes)});
-  }
-  tasks_.spawn(remove_retained_files(std::move(files)));
-  co_return {};
-}
-
-Task<> FileRegistry::remove_retained_files(std::map<std::string, DiskBudget::Charge> files) {
-  if (co_await entries_changed_.wait_until([this] { return !has_missing_files(); },
-                                           tasks_.get_stop_token()) == WaitStatus::ready) {
-    for (const std::string& path : std::views::keys(files)) {
-      std::ignore = co_await runtime_.file_system.remove_file(path);  // The next start tries again.
-    }
-  }
 }
 
 Task<> FileRegistry::close() {
   is_deletion_enabled_ = false;
   co_await tasks_.close();
   co_await directory_syncs_.close();
-  while (!open_entries_.empty()) {
-    const std::shared_ptr<File> descriptor = take_descriptor(*open_entries_.front());
-    if (descriptor.use_count() == 1) {
-      co_await descriptor->close();
-    }
-  }
+  co_await descriptors_.close();
 }
 
 std::string FileRegistry::get_path(FileId file) const {
@@ -205,12 +139,12 @@ Task<Result<>> FileRegistry::charge_file(RegistryEntry& entry) {
       entry.reservation);
   entry.is_complete = true;
   if (status.size_bytes != entry.info.size_bytes) {
-    co_return mark_damaged(entry.info.id,
-                           make_error(ErrorCode::corruption, "SSTable {} has {} bytes; expected {}",
-                                      entry.info.id, status.size_bytes, entry.info.size_bytes)
-                               .error());
+    co_return damage_.mark_damaged(entry.info.id,
+                                   make_error(ErrorCode::corruption, "SSTable {} has {} bytes; expected {}",
+                                              entry.info.id, status.size_bytes, entry.info.size_bytes)
+                                       .error());
   }
-  damaged_files_.erase(entry.info.id);
+  damage_.clear_damage(entry.info.id);
   co_return {};
 }
 
@@ -254,7 +188,7 @@ Task<Result<FilePin>> FileRegistry::adopt_file(FilePin temporary, FileInfo info)
   entry.is_being_replaced = true;
   Result<> result = co_await runtime_.file_system.rename_file(temporary.get_path(), file.get_path());
   if (result) {
-    take_descriptor(entry);
+    descriptors_.take_descriptor(entry);
     entry.reservation.merge(std::move(temporary.entry_->reservation));
     result = co_await charge_file(entry);
   }
@@ -281,69 +215,6 @@ SpaceUsage FileRegistry::get_space_usage() const {
   return usage;
 }
 
-std::map<PinOwnerId, std::uint64_t> FileRegistry::get_pinned_bytes_by_owner() const {
-  std::map<PinOwnerId, std::uint64_t> usage;
-  for (const auto& [key, pin] : durable_pins_) {
-    if (!pin.is_held_by(FileHolder::live_set)) {
-      usage[key.first] += round_up_to_blocks(pin.get_info().size_bytes);
-    }
-  }
-  return usage;
-}
-
-Task<Result<>> FileRegistry::add_durable_pins(PinOwnerId owner, TableId table,
-                                              const std::vector<FilePin>& files) {
-  const auto infos = std::ranges::to<std::vector>(std::views::transform(files, &FilePin::get_info));
-  ManifestEdit edit{.durable_pins = {{owner, table, infos}}};
-  co_return co_await manifest_.commit(std::move(edit), [&] {
-    for (const FilePin& file : files) {
-      durable_pins_.emplace(std::pair(owner, file.get_info().id), file.clone(FileHolder::durable_pin));
-    }
-    durable_pins_changed_.notify_all();
-  });
-}
-
-Task<Result<>> FileRegistry::release_durable_pins(PinOwnerId owner, std::vector<FileId> files) {
-  ManifestEdit edit{.durable_pins = {{.owner = owner, .removed_files = files}}};
-  CO_RETURN_IF_ERROR(co_await manifest_.commit(std::move(edit), [&] {
-    for (const FileId file : files) {
-      durable_pins_.erase({owner, file});
-    }
-  }));
-  co_await wait_for_deletions();
-  co_return {};
-}
-
-std::vector<DurablePin> FileRegistry::list_durable_pins() const {
-  std::vector<DurablePin> pins;
-  pins.reserve(durable_pins_.size());
-  for (const auto& [stored, held] : std::views::zip(manifest_.get_state().durable_pins, durable_pins_)) {
-    const auto& [key, pin] = stored;
-    const RegistryEntry& entry = *held.second.entry_;
-    const FileState state = entry.is_held_by(FileHolder::live_set) ? FileState::live : entry.dropped_state;
-    pins.push_back({key.first, pin.table, pin.file, state});
-  }
-  return pins;
-}
-
-Task<std::uint64_t> FileRegistry::wait_for_pin_revocation(std::stop_token stop) {
-  while (co_await durable_pins_changed_.wait_until([this] { return pinned_bytes_ > 0; }, stop) ==
-         WaitStatus::ready) {
-    if (!co_await budget_.get_queue().wait_for_revocation(RevocableHolder::durable_pin, stop)) {
-      break;
-    }
-    co_await wait_for_deletions();
-    const double share = static_cast<double>(pinned_bytes_) /
-                         static_cast<double>(std::max<std::uint64_t>(budget_.get_pinned_bytes(), 1));
-    const double bytes =
-        share * static_cast<double>(budget_.get_queue().get_revoked_bytes(RevocableHolder::durable_pin));
-    if (bytes > 0) {
-      co_return static_cast<std::uint64_t>(std::ceil(bytes));
-    }
-  }
-  co_return 0;
-}
-
 std::uint64_t FileRegistry::sum_held_bytes(const std::vector<FileInfo>& files, FileHolder holder) const {
   std::uint64_t bytes = 0;
   for (const FileInfo& file : files) {
@@ -354,60 +225,21 @@ std::uint64_t FileRegistry::sum_held_bytes(const std::vector<FileInfo>& files, F
   return bytes;
 }
 
-void FileRegistry::notify_if_pinned(const RegistryEntry& entry) {
-  if (entry.is_held_by(FileHolder::durable_pin)) {
-    if (!entry.is_held_by(FileHolder::live_set) && entry.dropped_state == FileState::cleaned_up) {
-      ++cleanup_count_;
-    }
-    durable_pins_changed_.notify_all();
-  }
-}
-
 Task<Result<Bytes>> FileRegistry::read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size) {
-  // This reference keeps the descriptor open if it is evicted during the read.
-  std::shared_ptr<File> descriptor = entry.descriptor;
-  if (descriptor) {
-    open_entries_.splice(open_entries_.end(), open_entries_, entry.descriptor_position);
-  } else {
+  std::shared_ptr<File> descriptor = descriptors_.find_descriptor(entry);
+  if (!descriptor) {
     auto file = co_await runtime_.file_system.open_file(get_path(entry.info.id), OpenMode::read);
     if (!file && file.error().code == ErrorCode::not_found) {
-      co_return mark_damaged(entry.info.id, file.error());
+      co_return damage_.mark_damaged(entry.info.id, file.error());
     }
     if (!file) {
-      co_return check_read(entry, offset, size, std::unexpected(std::move(file).error()));
+      co_return damage_.check_read(entry, offset, size, std::unexpected(std::move(file).error()));
     }
     descriptor = *std::move(file);
-    take_descriptor(entry);
-    entry.descriptor = descriptor;
-    entry.descriptor_position = open_entries_.insert(open_entries_.end(), &entry);
-    if (open_entries_.size() > max_descriptor_count_) {
-      take_descriptor(*open_entries_.front());
-    }
+    descriptors_.add_descriptor(entry, descriptor);
   }
   Result<Bytes> bytes = co_await descriptor->read(offset, size);
-  co_return check_read(entry, offset, size, std::move(bytes));
-}
-
-std::shared_ptr<File> FileRegistry::take_descriptor(RegistryEntry& entry) {
-  if (entry.descriptor) {
-    open_entries_.erase(entry.descriptor_position);
-  }
-  return std::move(entry.descriptor);
-}
-
-void FileRegistry::set_reclaimable(RegistryEntry& entry, bool is_reclaimable) {
-  const auto bytes =
-      static_cast<std::int64_t>(is_reclaimable ? round_up_to_blocks(entry.info.size_bytes) : 0);
-  if (const std::int64_t change = bytes - std::exchange(entry.pinned_bytes, bytes); change != 0) {
-    pinned_bytes_ += change;
-    budget_.add_pinned_bytes(change);
-    durable_pins_changed_.notify_all();
-  }
-}
-
-void FileRegistry::update_reclaimable(RegistryEntry& entry) {
-  set_reclaimable(entry,
-                  entry.is_held_by(FileHolder::durable_pin) && !entry.is_held_by(FileHolder::live_set));
+  co_return damage_.check_read(entry, offset, size, std::move(bytes));
 }
 
 void FileRegistry::release_pin(RegistryEntry& entry, FileHolder holder) {
@@ -415,10 +247,10 @@ void FileRegistry::release_pin(RegistryEntry& entry, FileHolder holder) {
     return;
   }
   if (!is_deletion_enabled_) {
-    return update_reclaimable(entry);
+    return durable_pins_.update_pinned_bytes(entry);
   }
   if (holder == FileHolder::live_set) {
-    notify_if_pinned(entry);
+    durable_pins_.notify_if_pinned(entry);
   }
   if (std::ranges::max(entry.pin_counts) == 0) {
     entry.is_being_deleted = true;
@@ -426,7 +258,7 @@ void FileRegistry::release_pin(RegistryEntry& entry, FileHolder holder) {
     // In the foreground class of a saturated shard, each step would wait behind all queued requests.
     tasks_.spawn(run_deletion(entry, deletion_count_), SchedulingClass::flush);
   } else {
-    update_reclaimable(entry);
+    durable_pins_.update_pinned_bytes(entry);
   }
 }
 
@@ -441,10 +273,10 @@ Task<> FileRegistry::run_deletion(RegistryEntry& entry, std::uint64_t deletion_n
         recipient->refill_working_space(round_up_to_blocks(entry.info.size_bytes));
       }
     }
-    set_reclaimable(entry, false);
+    durable_pins_.clear_pinned_bytes(entry);
     entries_changed_.notify_all();
     if (result) {
-      damaged_files_.erase(entry.info.id);
+      damage_.clear_damage(entry.info.id);
       entries_.erase(FileId(entry.info.id));
       co_return;
     }
@@ -458,7 +290,7 @@ Task<> FileRegistry::run_deletion(RegistryEntry& entry, std::uint64_t deletion_n
 // The one function that deletes an SSTable of a running shard. The removal need not be durable, because
 // open() deletes what the manifest does not list.
 Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
-  if (const std::shared_ptr<File> descriptor = take_descriptor(entry)) {
+  if (const std::shared_ptr<File> descriptor = descriptors_.take_descriptor(entry)) {
     co_await descriptor->close();
   }
   CO_ASSIGN_OR_RETURN(const auto permit, co_await deletion_permits_.acquire());

@@ -3,8 +3,9 @@
 
 #include <functional>
 #include <ranges>
+#include <set>
 
-#include "storage/files/file_registry.h"
+#include "storage/files/file_pin.h"
 #include "storage/table/sstable_reader.h"
 
 namespace tabletdb::storage {

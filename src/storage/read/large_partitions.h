@@ -1,7 +1,7 @@
 // Finds the largest partitions of an SSTable from its index, with a bounded number of small reads.
 #pragma once
 
-#include "storage/files/file_registry.h"
+#include "storage/files/file_pin.h"
 
 namespace tabletdb::storage {
 

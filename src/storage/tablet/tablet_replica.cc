@@ -77,7 +77,7 @@ ReplicaActivity TabletReplica::get_activity() const {
 }
 
 bool TabletReplica::is_corrupt() const {
-  return shard_.registry.has_damaged_files() &&
+  return shard_.registry.get_damage_monitor().has_damaged_files() &&
          std::ranges::any_of(get_groups(), &GroupContents::has_damaged_file);
 }
 

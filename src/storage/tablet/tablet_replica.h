@@ -12,7 +12,7 @@
 #include "model/schema.h"
 #include "storage/core/compaction_group.h"
 #include "storage/core/logged_write.h"
-#include "storage/files/file_registry.h"
+#include "storage/files/file_pin.h"
 #include "storage/files/file_stream.h"
 #include "storage/log/replica_descriptor.h"
 #include "storage/read/damage_filter.h"

@@ -3,6 +3,8 @@
 // its bytes. The files belong to no replica, and are deleted after retention_time. Single shard.
 #pragma once
 
+#include <map>
+
 #include "storage/write/staged_file.h"
 
 namespace tabletdb::storage {

@@ -1,4 +1,5 @@
-// The part of the registry that finds and records damaged files.
+#include "storage/files/damage_monitor.h"
+
 #include "storage/backoff.h"
 #include "storage/files/file_checksum.h"
 #include "storage/files/file_registry.h"
@@ -12,56 +13,50 @@ constexpr std::size_t probe_attempt_count = 8;
 
 }  // namespace
 
-bool FilePin::is_damaged() const { return entry_->registry.damaged_files_.contains(get_info().id); }
-
-Result<> FilePin::check_damage() const {
-  const auto& damaged_files = entry_->registry.damaged_files_;
-  const auto damage = damaged_files.find(get_info().id);
-  return damage == damaged_files.end() ? Result<>() : std::unexpected(damage->second);
+Result<> DamageMonitor::check_damage(FileId file) const {
+  const auto damage = damaged_files_.find(file);
+  return damage == damaged_files_.end() ? Result<>() : std::unexpected(damage->second);
 }
 
-void FilePin::mark_damaged(const Error& cause) const { entry_->registry.mark_damaged(get_info().id, cause); }
-
-Task<Result<>> FilePin::verify(std::stop_token stop) const {
-  const FileInfo info = get_info();
+Task<Result<>> DamageMonitor::verify_file(RegistryEntry& entry, std::stop_token stop) {
+  const FileInfo info = entry.info;
   // An open descriptor still reads a file whose name is gone.
-  if (const auto status = co_await entry_->registry.runtime_.file_system.get_file_status(get_path());
+  if (const auto status = co_await runtime_.file_system.get_file_status(registry_.get_path(info.id));
       !status && status.error().code == ErrorCode::not_found) {
-    co_return entry_->registry.mark_damaged(info.id, status.error());
+    co_return mark_damaged(info.id, status.error());
   }
   FileChecksum checksum;
   for (std::uint64_t offset = 0; offset < info.size_bytes; offset += mebibyte) {
     CO_RETURN_IF_ERROR(check_stop(stop));
-    CO_ASSIGN_OR_RETURN(const Bytes bytes,
-                        co_await read(offset, std::min(mebibyte, info.size_bytes - offset)));
+    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await registry_.read_file(
+                                               entry, offset, std::min(mebibyte, info.size_bytes - offset)));
     checksum.update(bytes);
   }
   if (const Result<> result = checksum.verify(info); !result) {
-    co_return entry_->registry.mark_damaged(info.id, result.error());
+    co_return mark_damaged(info.id, result.error());
   }
-  entry_->is_verified = true;
+  entry.is_verified = true;
   co_return {};
 }
 
-Task<Result<>> FilePin::wait_for_verification() const {
-  FileRegistry& registry = entry_->registry;
-  const FileId id = get_info().id;
-  co_await registry.verification_ended_.wait_until([&] { return !registry.verifying_files_.contains(id); });
-  if (!needs_verification()) {
+Task<Result<>> DamageMonitor::wait_for_verification(RegistryEntry& entry) {
+  const FileId id = entry.info.id;
+  co_await verification_ended_.wait_until([&] { return !verifying_files_.contains(id); });
+  if (!entry.needs_verification()) {
     co_return {};
   }
-  CO_RETURN_IF_ERROR(check_damage());
-  registry.verifying_files_.insert(id);
-  const Result<> result = co_await verify(registry.tasks_.get_stop_token());
-  registry.verifying_files_.erase(id);
-  registry.verification_ended_.notify_all();
+  CO_RETURN_IF_ERROR(check_damage(id));
+  verifying_files_.insert(id);
+  const Result<> result = co_await verify_file(entry, tasks_.get_stop_token());
+  verifying_files_.erase(id);
+  verification_ended_.notify_all();
   co_return result;
 }
 
-std::unexpected<Error> FileRegistry::mark_damaged(FileId file, const Error& cause) {
+std::unexpected<Error> DamageMonitor::mark_damaged(FileId file, const Error& cause) {
   const Error error{cause.code == ErrorCode::io ? ErrorCode::io : ErrorCode::corruption, cause.message};
   if (const auto [damage, is_new] = damaged_files_.try_emplace(file, error); is_new) {
-    runtime_.logger.error("{} is damaged: {}", get_path(file), cause);
+    runtime_.logger.error("{} is damaged: {}", registry_.get_path(file), cause);
     runtime_.sync_points.mark("storage.file_damaged");
     damage_found_.notify_all();
   } else if (error.code == ErrorCode::corruption) {
@@ -70,8 +65,8 @@ std::unexpected<Error> FileRegistry::mark_damaged(FileId file, const Error& caus
   return std::unexpected(error);
 }
 
-Result<Bytes> FileRegistry::check_read(RegistryEntry& entry, std::uint64_t offset, std::size_t size,
-                                       Result<Bytes> bytes) {
+Result<Bytes> DamageMonitor::check_read(RegistryEntry& entry, std::uint64_t offset, std::size_t size,
+                                        Result<Bytes> bytes) {
   const FileInfo& info = entry.info;
   if (!bytes && bytes.error().code == ErrorCode::io && !damaged_files_.contains(info.id) &&
       probed_files_.insert(info.id).second) {
@@ -88,11 +83,11 @@ Result<Bytes> FileRegistry::check_read(RegistryEntry& entry, std::uint64_t offse
 
 // Tells a bad sector from a transient error, which may outlast the attempts: two replicas that stayed
 // corrupt for that reason could never be rebuilt. The file is not held between the attempts.
-Task<> FileRegistry::probe_extent(FileId file, std::uint64_t offset, std::size_t size) {
+Task<> DamageMonitor::probe_extent(FileId file, std::uint64_t offset, std::size_t size) {
   const std::stop_token stop = tasks_.get_stop_token();
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     const bool is_running = co_await sleep_for(get_backoff_delay(attempt_count), stop);
-    const std::optional<FilePin> pin = try_pin(file, FileHolder::reader);
+    const std::optional<FilePin> pin = registry_.try_pin(file, FileHolder::reader);
     if (!is_running || !pin) {
       break;
     }
@@ -108,7 +103,7 @@ Task<> FileRegistry::probe_extent(FileId file, std::uint64_t offset, std::size_t
     }
     const Result<> verified = co_await pin->verify(stop);
     if (verified) {
-      runtime_.logger.warn("{} is readable again and matches its checksum", get_path(file));
+      runtime_.logger.warn("{} is readable again and matches its checksum", registry_.get_path(file));
       damaged_files_.erase(file);
     }
     if (verified || verified.error().code != ErrorCode::io) {
