@@ -40,7 +40,7 @@ Task<Result<>> fill_storage(Runtime& runtime, ShardStorage& storage, const Optio
   for (auto& replica : replicas) {
     CO_ASSIGN_OR_RETURN(
         replica, co_await storage.create_replica({.incarnation = IncarnationId::generate(runtime.random)}));
-    replica->set_compaction_paused(false);
+    replica->get_compactions().set_paused(false);
   }
   const std::uint64_t row_count = options.shard_mebibytes * mebibyte * 80 / 100 / (options.value_bytes + 20);
   const auto write_row = [&](std::uint64_t /*index*/) -> Task<Result<>> {

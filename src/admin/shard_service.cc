@@ -18,25 +18,6 @@ std::uint64_t compute_writable_bytes(const storage::DiskBudget& budget) {
   return remaining_bytes < std::min(limit_bytes / 1000, mebibyte) ? 0 : remaining_bytes;
 }
 
-// Its retries have reached the longest backoff.
-constexpr std::size_t max_compaction_failure_count = 9;
-
-Result<> check_compaction_progress(const storage::TabletReplica& replica) {
-  for (const storage::GroupHolder& group : replica.list_groups()) {
-    const storage::CompactionState& state = group->compaction;
-    const auto kind =
-        group->children.empty() ? storage::CompactionKind::major : storage::CompactionKind::split;
-    if (state.major_error && state.failure_counts[kind] >= max_compaction_failure_count) {
-      return make_error(ErrorCode::io, "the compaction of tablet {} has failed {} times: {}{}",
-                        replica.get_descriptor().range, state.failure_counts[kind], *state.major_error,
-                        state.major_error->code == ErrorCode::disk_full
-                            ? "; it needs free space for what remains of the tablet's largest partition"
-                            : "");
-    }
-  }
-  return {};
-}
-
 bool is_running(const replica::MoveReport& move) {
   return move.stage != replica::MoveStage::done && move.stage != replica::MoveStage::aborted;
 }
@@ -122,7 +103,7 @@ ShardStatus ShardService::get_status() const {
   for (const auto& replica : storage_.list_replicas()) {
     ++counts.replica_count;
     counts.live_bytes += replica->get_live_bytes();
-    counts.pending_major_compaction_count += replica->is_major_compaction_pending() ? 1 : 0;
+    counts.pending_major_compaction_count += replica->get_compactions().is_major_pending() ? 1 : 0;
   }
   const replica::ReplicaStatus replica_status = replicas_.get_status();
   counts.incoming_move_count = replica_status.incoming_move_count;
@@ -162,7 +143,7 @@ void ShardService::start_major_compaction(
     compaction_ids_.pop_front();
   }
   for (const auto& replica : replicas) {
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
   }
 }
 
@@ -187,7 +168,7 @@ Task<Result<std::uint64_t>> ShardService::run_maintenance(MaintenanceRequest req
     case Maintenance::request_major_compaction: {
       start_major_compaction(request.compaction_id, selected);
       const auto save_request = [&](storage::TabletReplica& replica) {
-        return replica.wait_for_stored_compaction_request(stop);
+        return replica.get_compactions().wait_for_stored_request(stop);
       };
       CO_RETURN_IF_ERROR(co_await run_on_selected(save_request));
       break;
@@ -196,9 +177,10 @@ Task<Result<std::uint64_t>> ShardService::run_maintenance(MaintenanceRequest req
       if (request.compaction_id != 0 && !std::ranges::contains(compaction_ids_, request.compaction_id)) {
         start_major_compaction(request.compaction_id, selected);
       }
-      std::erase_if(selected, [](const auto& replica) { return !replica->is_major_compaction_pending(); });
+      std::erase_if(selected,
+                    [](const auto& replica) { return !replica->get_compactions().is_major_pending(); });
       for (const auto& replica : selected) {
-        CO_RETURN_IF_ERROR(check_compaction_progress(*replica));
+        CO_RETURN_IF_ERROR(replica->get_compactions().check_progress());
       }
       break;
   }

@@ -140,7 +140,7 @@ Task<> BatchReplayer::release_space(TabletState& state, const TabletRecord& tabl
     co_return;
   }
   if (co_await replica->flush(tasks_.get_stop_token())) {
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
   }
 }
 

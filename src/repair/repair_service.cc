@@ -62,7 +62,7 @@ Task<> RepairService::publish_repaired_versions() {
       const auto replica =
           storage_.find_replica(record.replicas[tablet->slot].incarnation, record.range.get_first_token());
       if (replica && replica->get_descriptor().range == record.range) {
-        replica->set_repaired_version(record.repaired_version);
+        replica->get_compactions().set_repaired_version(record.repaired_version);
       }
     }
   } while (co_await sleep_for(schedule_poll_interval, tasks_.get_stop_token()));

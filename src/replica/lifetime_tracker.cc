@@ -138,7 +138,7 @@ Task<Result<Lifetime>> advance_lifetime_horizon(const ReplicaContext& shard, Tab
       make_lifetime_horizon(table->lifetime_bound, time, table->schema.options.gc_grace);
   for (const ReplicaPointer& replica : replicas) {
     if (voters.is_confirmed(replica->get_descriptor().range)) {
-      replica->set_lifetime_horizon(horizon);
+      replica->get_compactions().set_lifetime_horizon(horizon);
     }
   }
   co_return table->lifetime_bound;

@@ -54,13 +54,12 @@ std::optional<Timestamp> find_purge_conflict(const Partition& stored, const Part
 // Bounds the timestamps of the data in `replica` that `horizon` covers. Live values count too, because one
 // can have replaced a marker that another replica has purged.
 Timestamp get_max_covered_timestamp(const storage::TabletReplica& replica, const LifetimeHorizon& horizon) {
-  Timestamp timestamp = replica.get_max_purgeable_write_time(WallSeconds::max());
-  for (const storage::GroupHolder& group : replica.list_groups()) {
-    for (const storage::FilePin& file : group->files) {
-      timestamp = std::max(timestamp, file.get_info().max_timestamp);
-    }
+  Timestamp timestamp = replica.get_purges().get_max_purgeable_write_time(WallSeconds::max());
+  for (const storage::FileInfo& file : replica.list_files()) {
+    timestamp = std::max(timestamp, file.max_timestamp);
   }
-  const bool is_version_number = timestamp < replica.get_purgeable_write_times(WallSeconds::max()).min;
+  const bool is_version_number =
+      timestamp < replica.get_purges().get_purgeable_write_times(WallSeconds::max()).min;
   return is_version_number ? no_timestamp : std::min(timestamp, horizon.timestamp - 1);
 }
 
@@ -102,17 +101,19 @@ Task<Result<CheckWriteResponse>> PurgeService::check_write(const CheckWriteReque
   const Partition& write = request.partition;
   const ClusterClock& clock = shard_.runtime.cluster_clock;
   const Timestamp write_time = get_min_live_write_time(write, clock.get_lower_bound_seconds());
-  const Timestamp purgeable_write_time = replica->get_max_purgeable_write_time(request.purge_horizon);
+  const Timestamp purgeable_write_time =
+      replica->get_purges().get_max_purgeable_write_time(request.purge_horizon);
   CheckWriteResponse response;
   if (request.lifetime_horizon || write_time <= purgeable_write_time) {
     CO_ASSIGN_OR_RETURN(const auto slot, co_await read_slots_.acquire(1, context.stop, context.deadline));
     ReadCommand command = create_check_read(request);
     do {
       CO_ASSIGN_OR_RETURN(const ReadResult page, co_await replica->read(command));
-      const PurgeLimits limits{.now = clock.get_upper_bound_seconds(),
-                               .purge_horizon = request.purge_horizon,
-                               .lifetime_horizon = request.lifetime_horizon.value_or(LifetimeHorizon()),
-                               .write_times = replica->get_purgeable_write_times(request.purge_horizon)};
+      const PurgeLimits limits{
+          .now = clock.get_upper_bound_seconds(),
+          .purge_horizon = request.purge_horizon,
+          .lifetime_horizon = request.lifetime_horizon.value_or(LifetimeHorizon()),
+          .write_times = replica->get_purges().get_purgeable_write_times(request.purge_horizon)};
       for (const Partition& stored : page.partitions) {
         response.conflicting_write_time = find_purge_conflict(stored, write, limits);
         response.is_overwritten |=
@@ -123,7 +124,7 @@ Task<Result<CheckWriteResponse>> PurgeService::check_write(const CheckWriteReque
              !response.conflicting_write_time);
   }
   CO_RETURN_IF_ERROR(replica->check_open());
-  const PurgeHistory history = replica->get_purge_history();
+  const PurgeHistory history = replica->get_purges().get_history();
   if (const Timestamp purged_write_time = history.get_max_write_time(write.key.token, write.key.token);
       write_time <= purged_write_time) {
     response.conflicting_write_time = purged_write_time;
@@ -156,7 +157,7 @@ std::optional<PurgeHistory> PurgeService::find_history(TableId table,
     if (!serving) {
       return std::nullopt;
     }
-    history.merge(serving->replica->get_purge_history(), query.range);
+    history.merge(serving->replica->get_purges().get_history(), query.range);
     token = serving->replica->get_descriptor().range.get_last_token();
     if (token >= query.range.get_last_token()) {
       return history;
@@ -174,7 +175,7 @@ Task<Result<>> copy_purge_history(rpc::RpcService& rpc, ShardAddress address, to
     co_return make_error(ErrorCode::unavailable, "replica {} does not serve record version {}",
                          source.incarnation, source.version);
   }
-  co_return co_await replica->add_purge_history(*histories.front());
+  co_return co_await replica->get_purges().add_history(*histories.front());
 }
 
 }  // namespace tabletdb::replica

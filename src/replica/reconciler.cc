@@ -284,8 +284,8 @@ Task<Result<>> Reconciler::reconcile(const Key& key, Entry& entry) {
   if (!table || !tablet || tablet->version < descriptor.record_version) {
     co_return {};  // The view is behind the replica.
   }
-  entry.replica->set_compaction_options(table->schema.options.compaction);
-  entry.replica->set_dropped_columns(table->schema.dropped_column_ids);
+  entry.replica->get_compactions().set_options(table->schema.options.compaction);
+  entry.replica->get_compactions().set_dropped_columns(table->schema.dropped_column_ids);
   if (tablet->range.depth > key.range.depth) {
     co_return co_await finish_split(entry);
   }
@@ -368,9 +368,9 @@ Task<Result<>> Reconciler::reconcile_voter(Entry& entry, TabletPointer tablet) {
     co_return {};
   }
   if (!tablet->move && tablet->has_only_voters()) {
-    replica.set_purge_horizon(tablet->purge_horizon);
+    replica.get_compactions().set_purge_horizon(tablet->purge_horizon);
   }
-  replica.set_compaction_paused(false);
+  replica.get_compactions().set_paused(false);
   if (is_source) {
     // This shard has abandoned the move.
     CO_RETURN_IF_ERROR(
@@ -393,7 +393,7 @@ Task<Result<>> Reconciler::run_partial_rebuild(Entry& entry, TabletPointer table
     entry.replica->set_refused_bytes(0);
     co_return {};
   }
-  entry.replica->set_compaction_paused(true);
+  entry.replica->get_compactions().set_paused(true);
   CO_RETURN_IF_ERROR(
       co_await rebuild_damaged_files(shard_, admission_, receiver_, entry.replica, tasks_.get_stop_token()));
   ++completed_rebuild_count_;
@@ -405,7 +405,7 @@ Task<Result<>> Reconciler::finish_split(Entry& entry) {
   const storage::ReplicaDescriptor parent = entry.replica->get_descriptor();
   co_await shard_.runtime.sync_points.reach("replica.split.before_finish", tasks_.get_stop_token());
   if (!entry.replica->is_split_ready()) {
-    entry.replica->set_compaction_paused(false);
+    entry.replica->get_compactions().set_paused(false);
     CO_RETURN_IF_ERROR(co_await entry.replica->begin_split());
     co_return make_error(ErrorCode::unavailable,
                          "the tablet has split, but its split compaction has not ended");

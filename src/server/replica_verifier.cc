@@ -73,7 +73,7 @@ Task<> ReplicaVerifier::list_files(Job& job) {
         if (entry.tablet.table != descriptor.table || !entry.tablet.range.overlaps(descriptor.range)) {
           continue;
         }
-        if (const auto snapshot = replica->take_snapshot(storage::FileHolder::reader)) {
+        if (const auto snapshot = replica->get_exporter().take_snapshot(storage::FileHolder::reader)) {
           for (const storage::FilePin& file : snapshot->files) {
             files_by_shard[shard.index].emplace_back(&entry, file.get_info().id);
           }

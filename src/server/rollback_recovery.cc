@@ -130,7 +130,7 @@ Task<Result<>> salvage_orphan(Shard& shard, storage::TabletReplica& orphan, std:
   for (const auto& tablet : shard.view.get_snapshot()->list_tablets(descriptor.table, descriptor.range)) {
     purge_horizon = std::max(purge_horizon, replica::get_max_purge_horizon(*tablet));
   }
-  orphan.set_compaction_paused(true);
+  orphan.get_compactions().set_paused(true);
   CO_RETURN_IF_ERROR(co_await orphan.flush(stop));
   storage::FileReplacer replacer(orphan);
   std::optional<storage::FileReplacement> plan = replacer.plan_file_replacement(purge_horizon);

@@ -1,6 +1,10 @@
 #include "storage/shard_storage.h"
 
 #include "storage/files/file_registry.h"
+#include "storage/tablet/replica_creation.h"
+#include "storage/tablet/replica_merge.h"
+#include "storage/tablet/replica_removal.h"
+#include "storage/tablet/replica_split.h"
 #include "storage/tablet/shard_engine.h"
 
 namespace tabletdb::storage {
@@ -32,7 +36,7 @@ void restore_dropped_states(const ManifestState& state, const std::map<FileId, F
 std::vector<std::shared_ptr<CompactionGroup>> list_open_groups(const ShardEngine& shard) {
   std::vector<std::shared_ptr<CompactionGroup>> groups;
   for (const auto& replica : shard.replicas.list_open()) {
-    groups.append_range(std::views::transform(replica->list_groups(), &GroupHolder::get_group));
+    groups.append_range(std::views::transform(replica->get_state().groups, &GroupHolder::get_group));
   }
   return groups;
 }
@@ -41,7 +45,7 @@ Task<> check_groups_periodically(ShardEngine& shard) {
   while (co_await sleep_for(group_check_interval, shard.tasks.get_stop_token())) {
     shard.compactions.check_groups(list_open_groups(shard));
     for (const auto& replica : shard.replicas.list_open()) {
-      replica->update_stored_compaction_request();
+      replica->get_compactions().update_stored_request();
     }
   }
 }
@@ -91,7 +95,7 @@ Task<Result<>> ShardStorage::recover() {
   for (const auto& [key, descriptor] : state.replicas) {
     const auto replica = std::make_shared<TabletReplica>(shard, descriptor);
     CO_RETURN_IF_ERROR(shard.replicas.insert(replica));
-    replica->recover(files);
+    recover_replica(*replica, files);
   }
   CO_RETURN_IF_ERROR(co_await shard.log.load(shard.options.directory + "/log",
                                              std::bind_front(&WritePath::replay, &shard.writes)));
@@ -125,7 +129,7 @@ Task<> ShardStorage::close() {
   shard_->operations.begin_close();
   shard_->tasks.begin_close();
   for (const auto& replica : shard_->replicas.list_all()) {
-    replica->begin_close();
+    replica->get_removal().begin_close();
   }
   co_await shard_->operations.close();
   co_await shard_->tasks.close();
@@ -134,7 +138,7 @@ Task<> ShardStorage::close() {
   co_await shard_->log.close();
   co_await shard_->manifest.close();
   for (const auto& replica : shard_->replicas.list_all()) {
-    replica->release_contents();
+    replica->get_removal().release_contents();
   }
 }
 
@@ -155,7 +159,7 @@ Task<Result<std::shared_ptr<TabletReplica>>> ShardStorage::create_replica(Replic
   descriptor.replay = {};
   const auto replica = std::make_shared<TabletReplica>(*shard_, descriptor);
   CO_RETURN_IF_ERROR(shard_->replicas.insert(replica));
-  if (Result<> result = co_await replica->create(); !result) {
+  if (Result<> result = co_await store_new_replica(*replica); !result) {
     shard_->replicas.erase(*replica);
     co_return std::unexpected(std::move(result).error());
   }
@@ -165,20 +169,20 @@ Task<Result<std::shared_ptr<TabletReplica>>> ShardStorage::create_replica(Replic
 Task<Result<RemovalReport>> ShardStorage::remove_replica(std::shared_ptr<TabletReplica> replica) {
   CO_ASSIGN_OR_RETURN(const auto operation, shard_->begin_operation());
   shard_->budget.record_recovery_progress(shard_->runtime.executor.get_time());
-  co_return co_await replica->remove();
+  co_return co_await replica->get_removal().remove();
 }
 
 Task<Result<>> ShardStorage::finish_split(std::shared_ptr<TabletReplica> replica,
                                           std::uint64_t record_version) {
   CO_ASSIGN_OR_RETURN(const auto operation, shard_->begin_operation());
-  co_return co_await replica->finish_split(record_version);
+  co_return co_await storage::finish_split(*replica, record_version);
 }
 
 Task<Result<std::shared_ptr<TabletReplica>>> ShardStorage::merge_replicas(
     std::shared_ptr<TabletReplica> lower, std::shared_ptr<TabletReplica> upper,
     std::uint64_t record_version) {
   CO_ASSIGN_OR_RETURN(const auto operation, shard_->begin_operation());
-  co_return co_await lower->merge(*upper, record_version);
+  co_return co_await merge_siblings(*lower, *upper, record_version);
 }
 
 Task<Result<std::vector<Result<LoggedWrite>>>> ShardStorage::log_writes(std::span<const WriteInput> inputs,
@@ -249,7 +253,7 @@ void ShardStorage::set_compaction_rate(std::uint64_t bytes_per_second) {
 }
 
 void ShardStorage::delay_rewrites(const TabletReplica& replica, Duration duration) {
-  for (const GroupHolder& group : replica.list_groups()) {
+  for (const GroupHolder& group : replica.get_state().groups) {
     for (const CompactionKind kind :
          {CompactionKind::split, CompactionKind::major, CompactionKind::regular}) {
       shard_->compactions.delay(group, kind, duration);

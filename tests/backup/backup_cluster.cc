@@ -288,8 +288,9 @@ void BackupCluster::compact_replica(const topology::TabletRecord& tablet, std::s
   const topology::ReplicaLocation& location = tablet.replicas[slot];
   const auto replica =
       get_shard(location).storage->find_replica(location.incarnation, tablet.range.get_first_token());
-  replica->request_major_compaction();
-  run_until([&] { return !replica->is_major_compaction_pending(); }, "the major compaction has finished");
+  replica->get_compactions().request_major();
+  run_until([&] { return !replica->get_compactions().is_major_pending(); },
+            "the major compaction has finished");
 }
 
 void BackupCluster::write_to_slots(TableId table, const Partition& partition,

@@ -212,7 +212,8 @@ TEST_F(BackupFault, ReleasesThePinsOfEachLateCaptureWithinASecond) {
   for (int capture_index = 0; capture_index < 3; ++capture_index) {
     cluster.run([&](server::Shard& shard) -> Task<> {
       for (const auto& replica : shard.storage->list_replicas()) {
-        const auto snapshot = require(replica->take_snapshot(storage::FileHolder::durable_pin));
+        const auto snapshot =
+            require(replica->get_exporter().take_snapshot(storage::FileHolder::durable_pin));
         if (!snapshot.files.empty()) {
           require(co_await shard.storage->get_durable_pins().add_pins(backup, schema.id, snapshot.files));
           break;

@@ -39,7 +39,8 @@ class LateCapture : public testing::Test {
     const FileId file = shard.storage->get_durable_pins().list_pins().at(0).file.id;
     cluster.get_disk(node_index).flip_bit(cluster.find_file_path(node_index, file), 100);
     const auto replica = shard.storage->find_replica(location.incarnation, 0);
-    ASSERT_FALSE(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->verify_files({}); }));
+    ASSERT_FALSE(cluster.run_on_shard(
+        shard, [&](server::Shard&) { return replica->get_exporter().verify_files({}); }));
     cluster.run_until([&] { return !replica->is_corrupt(); }, "the file is rebuilt");
   }
 

@@ -313,7 +313,7 @@ TEST_F(BackupTopology, RestoredFilesDoNotKeepTheEpochsOfTheirSource) {
   cluster.expect_complete(cluster.start_restore());
   const TableId table = cluster.get_shard(0).view.get_snapshot()->find_table("restored", "events")->schema.id;
   for (const auto& replica : cluster.list_replicas(table)) {
-    const auto snapshot = require(replica->take_snapshot(storage::FileHolder::reader));
+    const auto snapshot = require(replica->get_exporter().take_snapshot(storage::FileHolder::reader));
     ASSERT_FALSE(snapshot.files.empty());
     for (const storage::FilePin& file : snapshot.files) {
       EXPECT_EQ(file.get_info().epoch, 0);
@@ -348,7 +348,7 @@ TEST(BackupAfterScaleOut, DropsNoPinAndRefusesNoWriteWhenBothThrottlesEnd) {
   set_rates(stalled_rate);
   const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
   for (const auto& replica : cluster.list_replicas(schema.id)) {
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
   }
   cluster.add_node();
   ASSERT_TRUE(cluster.run_until_settled());
@@ -395,7 +395,7 @@ TEST(BackupStall, TenMinutesAtNinetyPercentRefuseNoWrite) {
     }
     if (second % 200 == 100) {
       for (const auto& replica : cluster.list_replicas(schema.id)) {
-        replica->request_major_compaction();
+        replica->get_compactions().request_major();
       }
     }
     cluster.get_simulation().run_for(1s);

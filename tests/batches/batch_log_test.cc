@@ -109,8 +109,8 @@ class BatchLogTest : public testing::Test {
     std::size_t row_count = 0;
     for_each_replica(schema.id, [&](Shard& shard, storage::TabletReplica& replica) {
       require(cluster.run_on_shard(shard, [&](Shard&) { return replica.flush({}); }));
-      replica.request_major_compaction();
-      EXPECT_TRUE(simulation.run_until([&] { return !replica.is_major_compaction_pending(); }));
+      replica.get_compactions().request_major();
+      EXPECT_TRUE(simulation.run_until([&] { return !replica.get_compactions().is_major_pending(); }));
       const ReadCommand command{.table = schema.id,
                                 .first_token = replica.get_descriptor().range.get_first_token()};
       const auto result = require(cluster.run_on_shard(shard, [&](Shard&) { return replica.read(command); }));

@@ -104,7 +104,7 @@ Finding find_unlisted_replica(RunState& state, const Topology& topology) {
                       descriptor.range}) == 0) {
       return Violation{"P5", name + " is in no record"};
     }
-    if (replica->is_major_compaction_pending() && state.configuration.fill_percent == 0) {
+    if (replica->get_compactions().is_major_pending() && state.configuration.fill_percent == 0) {
       return Violation{"P4", "the major compaction of " + name + " is not done"};
     }
   }

@@ -76,7 +76,7 @@ void compact_replica(RunState& state) {
   if (const auto replicas = state.list_replicas(); !replicas.empty()) {
     const LocalReplica& local = state.draw_element(replicas);
     state.spawn(*local.shard, [local]() -> Task<> {
-      local.replica->request_major_compaction();
+      local.replica->get_compactions().request_major();
       co_return;
     });
   }

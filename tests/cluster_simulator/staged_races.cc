@@ -64,7 +64,7 @@ class StagedTable {
     for (const LocalReplica& local : list_replicas(range)) {
       state_.spawn(*local.shard, [local]() -> Task<> {
         std::ignore = co_await local.replica->flush({});
-        local.replica->request_major_compaction();
+        local.replica->get_compactions().request_major();
       });
     }
     state_.run_for(200ms);

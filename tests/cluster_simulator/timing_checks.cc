@@ -189,7 +189,7 @@ std::uint64_t flush_and_request_compactions(RunState& state) {
     byte_count += local.replica->get_live_bytes();
     state.spawn(*local.shard, [local]() -> Task<> {
       std::ignore = co_await local.replica->flush({});
-      local.replica->request_major_compaction();
+      local.replica->get_compactions().request_major();
     });
   }
   return byte_count;

@@ -59,9 +59,9 @@ class CoordinatorTest : public testing::Test {
     for (const auto& location : cluster.list_tablets(schema.id).at(0).replicas) {
       const auto replica = cluster.get_shard(location).storage->find_replica(location.incarnation, 0);
       require(cluster.run_on_shard(cluster.get_shard(location), [&](Shard&) { return replica->flush({}); }));
-      replica->request_major_compaction();
+      replica->get_compactions().request_major();
       ASSERT_TRUE(
-          cluster.get_simulation().run_until([&] { return !replica->is_major_compaction_pending(); }));
+          cluster.get_simulation().run_until([&] { return !replica->get_compactions().is_major_pending(); }));
     }
   }
 

@@ -45,7 +45,7 @@ class BackdatedWrite : public Server {
     for (const auto& replica : shard.storage->list_replicas()) {
       if (replica->get_descriptor().table == table) {
         test::require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
-        replica->request_major_compaction();
+        replica->get_compactions().request_major();
         simulation.run_for(1s);
         file_count += replica->get_file_count();
       }

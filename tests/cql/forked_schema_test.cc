@@ -86,7 +86,7 @@ class ForkedSchema : public testing::TestWithParam<std::uint64_t> {
     server::Shard& shard = cluster.get_shard(*location);
     const auto replica = shard.storage->list_replicas().front();
     test::require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
     simulation.run_for(1s);
     EXPECT_EQ(replica->get_file_count(), 1) << "the marker was purged";
   }
@@ -203,7 +203,7 @@ TEST_P(ForkedSchema, ReplicaThatMissedTheOverwrittenValuePurgesNothing) {
     server::Shard& shard = cluster.get_shard(third_index, shard_index);
     for (const auto& replica : shard.storage->list_replicas()) {
       test::require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
-      replica->request_major_compaction();
+      replica->get_compactions().request_major();
       simulation.run_for(1s);
       file_count += replica->get_file_count();
     }

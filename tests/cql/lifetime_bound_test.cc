@@ -20,7 +20,7 @@ class LifetimeBound : public Server {
     const auto replica = *std::ranges::find(
         replicas, table, [](const auto& candidate) { return candidate->get_descriptor().table; });
     test::require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
     simulation.run_for(1s);
     return replica->get_file_count();
   }

@@ -55,7 +55,7 @@ void flush_and_compact(Scenario& scenario, const ReplicaLocation& location) {
   const auto replica = scenario.find_replica(location);
   require(scenario.cluster.run_on_shard(scenario.cluster.get_shard(location),
                                         [&](Shard&) { return replica->flush({}); }));
-  replica->request_major_compaction();
+  replica->get_compactions().request_major();
   scenario.run_for(1s);
 }
 
@@ -94,7 +94,8 @@ TEST(ClosingReplica, IsSkippedBySnapshotsSchemaChangesAndADrop) {
   ASSERT_TRUE(scenario.cluster.get_simulation().run_until([&] { return !replica->is_open(); }));
   EXPECT_THAT(source.storage->list_replicas(), IsEmpty());
   ASSERT_EQ(source.replicas->get_status().pending_cleanup_count, 1);
-  EXPECT_EQ(replica->take_snapshot(storage::FileHolder::durable_pin).error().code, ErrorCode::closed);
+  EXPECT_EQ(replica->get_exporter().take_snapshot(storage::FileHolder::durable_pin).error().code,
+            ErrorCode::closed);
 
   set_time_window_strategy(scenario);
   scenario.workload.verify_table();
@@ -335,7 +336,7 @@ TEST(ExpiredWindows, AreFreedAlthoughAFileWithOlderLiveRowsOverlapsThem) {
   const auto replica = scenario.find_replica(scenario.origin);
   // Not rounded to blocks, because a compaction may cut the live rows into other files.
   const auto sum_file_bytes = [&] {
-    const auto snapshot = require(replica->take_snapshot(storage::FileHolder::stream));
+    const auto snapshot = require(replica->get_exporter().take_snapshot(storage::FileHolder::stream));
     return std::ranges::fold_left(snapshot.files, 0UZ, [](std::size_t sum, const auto& file) {
       return sum + file.get_info().size_bytes;
     });

@@ -54,7 +54,8 @@ class ThrottledCompaction : public testing::TestWithParam<std::uint64_t> {
   }
 
   std::size_t count_pending_compactions() {
-    return std::ranges::count_if(list_replicas(), &storage::TabletReplica::is_major_compaction_pending);
+    return std::ranges::count_if(
+        list_replicas(), [](const auto& replica) { return replica->get_compactions().is_major_pending(); });
   }
 
   void set_compaction_rate(std::uint64_t bytes_per_second) {
@@ -79,7 +80,7 @@ class ThrottledCompaction : public testing::TestWithParam<std::uint64_t> {
     simulation.run_for(1s);
     set_compaction_rate(compaction_bytes_per_second);
     for (const ReplicaPointer& replica : list_replicas()) {
-      replica->request_major_compaction();
+      replica->get_compactions().request_major();
     }
     simulation.run_for(1s);
   }
@@ -88,7 +89,7 @@ class ThrottledCompaction : public testing::TestWithParam<std::uint64_t> {
   std::set<std::string> list_live_file_names() {
     std::set<std::string> names;
     for (const ReplicaPointer& replica : list_replicas()) {
-      for (const storage::FilePin& file : require(replica->take_snapshot({})).files) {
+      for (const storage::FilePin& file : require(replica->get_exporter().take_snapshot({})).files) {
         names.insert(file.get_info().id.to_string());
       }
     }

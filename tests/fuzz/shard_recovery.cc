@@ -21,7 +21,7 @@ Image create_valid_image() {
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 2, 4, 10);
   node.add_backup_pins({1, 1}, replica);
-  replica->set_compaction_paused(true);
+  replica->get_compactions().set_paused(true);
   get_value(node.run(replica->begin_split()));
   PartitionGenerator generator(1);
   for (Token token = -2; token < 2; ++token) {
@@ -51,9 +51,9 @@ bool use_replica(TestNode& node, const ReplicaPointer& replica) {
       !node.run(replica->flush({}))) {
     return false;
   }
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
-  return node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s);
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
+  return node.run_until([&] { return !replica->get_compactions().is_major_pending(); }, 1s);
 }
 
 bool boot_shard(ShardFile file, BytesView contents) {

@@ -97,8 +97,9 @@ class ReplicatedTable {
         ASSERT_EQ(flushed.error().code, ErrorCode::closed) << flushed.error().message;
         return;
       }
-      replica.request_major_compaction();
-      ASSERT_TRUE(cluster.get_simulation().run_until([&] { return !replica.is_major_compaction_pending(); }));
+      replica.get_compactions().request_major();
+      ASSERT_TRUE(
+          cluster.get_simulation().run_until([&] { return !replica.get_compactions().is_major_pending(); }));
     });
   }
 

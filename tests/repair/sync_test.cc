@@ -3,6 +3,7 @@
 #include "coordinator/replica_writes.h"
 #include "repair/replica_pull.h"
 #include "repair/tablet_sync.h"
+#include "storage/core/replica_state.h"
 #include "tests/model/random_partition.h"
 #include "tests/support/simulated_cluster.h"
 
@@ -200,7 +201,7 @@ TEST_F(SyncTest, AFileIsNotCopiedWithoutAPurgeableTombstoneOfItsRows) {
 TEST_F(SyncTest, ARowIsNotSentWithoutAPurgeableTombstoneOfACopiedFile) {
   write_partitions(0, {make_row_deletion(schema, 0, 0, {2, make_time(1)})});
   flush_replica(0);
-  const FileId copied_file = get_replica(0)->list_copyable_files({}).at(0).id;
+  const FileId copied_file = get_replica(0)->get_exporter().list_copyable_files({}).at(0).id;
   write_partitions(0, {make_row_write(schema, 0, 0, "deleted", 1)});
   pull_from_first_replica({.max_timestamp = 1}, make_time(2), {copied_file});
   EXPECT_EQ(read_partitions(1), std::vector<Partition>());
@@ -231,7 +232,7 @@ TEST_F(SyncTest, RowsAreNotCopiedAgainInAnotherFile) {
   }
   const MissedRows missed{{1, 3}, 1000};
   EXPECT_EQ(copy_from_first_replica(missed).size(), 3);
-  get_replica(0)->request_major_compaction();
+  get_replica(0)->get_compactions().request_major();
   cluster.get_simulation().run_for(1s);
   ASSERT_EQ(get_replica(0)->get_file_count(), 1);
   EXPECT_EQ(copy_from_first_replica(missed).size(), 0);
@@ -264,17 +265,18 @@ TEST_F(SyncTest, TheSnapshotOfAMoveHasTheFilesThatAreBeingAttached) {
   const auto replica = get_replica(1);
   // Otherwise an edit for the source's lifetime would precede that of the files.
   require(cluster.run_on_shard(get_shard(1), [&](server::Shard&) {
-    return replica->add_purge_history({.max_lifetime = unbounded_lifetime});
+    return replica->get_purges().add_history({.max_lifetime = unbounded_lifetime});
   }));
   const std::size_t file_count =
       cluster.run_on_shard(get_shard(1), [&](server::Shard& shard) -> Task<std::size_t> {
         TaskGroup tasks(shard.runtime.executor);
         tasks.spawn([&]() -> Task<> { co_await start_file_copy(tablet, {{1, 1}, 1}); });
-        while (replica->list_groups().front()->pending_edit_count == 0) {
+        while (replica->get_state().groups.front()->pending_edit_count == 0) {
           co_await sleep_for(1us);
         }
         EXPECT_EQ(replica->get_file_count(), 0);
-        const std::size_t count = require(replica->take_snapshot(storage::FileHolder::stream)).files.size();
+        const std::size_t count =
+            require(replica->get_exporter().take_snapshot(storage::FileHolder::stream)).files.size();
         co_await tasks.join();
         co_return count;
       });
@@ -302,7 +304,7 @@ TEST_F(SyncTest, AScanThatSkipsOlderBlocksReturnsAllNewerData) {
   }
   write_partitions(0, writes);
   flush_replica(0);
-  get_replica(0)->request_major_compaction();
+  get_replica(0)->get_compactions().request_major();
   cluster.get_simulation().run_for(10s);
   for (const Timestamp min_timestamp : {-5 * step, 0L, 1L, 9 * step, 10 * step}) {
     std::vector<Partition> expected = read_partitions(0);

@@ -24,7 +24,7 @@ class HeldBackgroundWork : public testing::Test {
     workload.write_rows(100);
     cluster.add_node();
     points.hold(major_point);
-    find_replica(compacting)->request_major_compaction();
+    find_replica(compacting)->get_compactions().request_major();
     ASSERT_TRUE(run_until_held(cluster, source, major_point));
     points.hold(flush_point, SyncPoints::HoldMode::cancellable, 1);
     spawn_detached({&source.runtime.executor}, flush_replica(find_replica(flushing)));
@@ -78,10 +78,10 @@ TEST_F(HeldBackgroundWork, MovesSplitsAndTableCreationComplete) {
   EXPECT_EQ(points.get_held_count(major_point), 0);
 
   ASSERT_TRUE(run_until_held(cluster, cluster.get_shard(1), major_point));
-  EXPECT_TRUE(find_replica(compacting)->is_major_compaction_pending());
+  EXPECT_TRUE(find_replica(compacting)->get_compactions().is_major_pending());
   destination_points.release_all();
   cluster.get_simulation().run_for(1s);
-  EXPECT_FALSE(find_replica(compacting)->is_major_compaction_pending());
+  EXPECT_FALSE(find_replica(compacting)->get_compactions().is_major_pending());
 
   workload.verify_table();
   EXPECT_EQ(workload.get_failure_count(), 0);

@@ -23,7 +23,9 @@ void set_stream_rate(Scenario& scenario, std::uint64_t bytes_per_second) {
 
 TEST(Move, ReportsWhatItSentAndDropped) {
   Scenario scenario;
-  const auto snapshot = [&] { return require(scenario.find_replica(scenario.origin)->take_snapshot({})); };
+  const auto snapshot = [&] {
+    return require(scenario.find_replica(scenario.origin)->get_exporter().take_snapshot({}));
+  };
   std::vector<FileId> file_ids;
   std::uint64_t file_bytes = 0;
   for (const storage::FilePin& file : snapshot().files) {
@@ -86,8 +88,9 @@ TEST(Move, ReportsABackupPinThatComesAndGoesDuringIt) {
   const MovePoint point{"replica.move.before_handoff"};
   const MoveId move = scenario.hold_move(point);
   require(scenario.cluster.run_on_shard(scenario.get_source(), [&](server::Shard& shard) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(auto snapshot,
-                        scenario.find_replica(scenario.origin)->take_snapshot(storage::FileHolder::reader));
+    CO_ASSIGN_OR_RETURN(
+        auto snapshot,
+        scenario.find_replica(scenario.origin)->get_exporter().take_snapshot(storage::FileHolder::reader));
     snapshot.files.erase(snapshot.files.begin() + 1, snapshot.files.end());
     storage::DurablePins& pins = shard.storage->get_durable_pins();
     CO_RETURN_IF_ERROR(co_await pins.add_pins({}, scenario.schema.id, snapshot.files));
@@ -100,7 +103,7 @@ TEST(Move, ReportsABackupPinThatComesAndGoesDuringIt) {
 
 TEST(Move, StreamsLargeAndSmallFilesAtTheShardsShareOfTheLimit) {
   Scenario scenario({.disk_capacity_bytes = 4 * gibibyte});
-  scenario.find_replica(scenario.origin)->set_compaction_paused(true);
+  scenario.find_replica(scenario.origin)->get_compactions().set_paused(true);
   scenario.workload.write_rows(1500, 4 * kibibyte);
   for (int file = 0; file < 40; ++file) {
     flush_table(scenario.cluster, scenario.schema.id);
@@ -147,7 +150,9 @@ TEST(Move, ReturnsToItsOriginWithoutRevivingDeletedRows) {
   const TableId table = scenario.schema.id;
   write_partition_and_wait(scenario, make_row_write(scenario.schema, -1, 0, "deleted", 1));
   auto pins =
-      require(scenario.find_replica(scenario.origin)->take_snapshot(storage::FileHolder::reader)).files;
+      require(
+          scenario.find_replica(scenario.origin)->get_exporter().take_snapshot(storage::FileHolder::reader))
+          .files;
   scenario.workload.start();
   ASSERT_EQ(scenario.finish_move(scenario.begin_move()).stage, MoveStage::done);
   write_partition_and_wait(scenario, make_row_deletion(scenario.schema, -1, 0, {.timestamp = 2}));
@@ -300,9 +305,9 @@ TEST(Move, PausesCompactionOnBothSidesUntilItEnds) {
     const MoveId move = scenario.hold_move(point);
     const topology::ReplicaLocation destination = scenario.read_tablet().move->destination;
     for (const topology::ReplicaLocation& location : {scenario.origin, destination}) {
-      scenario.find_replica(location)->request_major_compaction();
+      scenario.find_replica(location)->get_compactions().request_major();
       scenario.run_for(500ms);
-      EXPECT_TRUE(scenario.find_replica(location)->is_major_compaction_pending());
+      EXPECT_TRUE(scenario.find_replica(location)->get_compactions().is_major_pending());
     }
     if (is_committed) {
       scenario.release_move(point);
@@ -311,8 +316,9 @@ TEST(Move, PausesCompactionOnBothSidesUntilItEnds) {
     }
     scenario.finish_move(move);
     scenario.run_for(1s);
-    EXPECT_FALSE(
-        scenario.find_replica(is_committed ? destination : scenario.origin)->is_major_compaction_pending());
+    EXPECT_FALSE(scenario.find_replica(is_committed ? destination : scenario.origin)
+                     ->get_compactions()
+                     .is_major_pending());
   }
 }
 

@@ -73,16 +73,16 @@ class PartialRebuild : public testing::Test {
   }
 
   void compact_slot(std::size_t slot) {
-    get_replica(slot)->request_major_compaction();
-    ASSERT_TRUE(wait_until([&] { return !get_replica(slot)->is_major_compaction_pending(); }));
+    get_replica(slot)->get_compactions().request_major();
+    ASSERT_TRUE(wait_until([&] { return !get_replica(slot)->get_compactions().is_major_pending(); }));
   }
 
   void corrupt_file(std::size_t slot, const std::string& path) {
     cluster.get_disk(get_node(slot)).flip_bit(path, 20);
   }
   void detect_damage(std::size_t slot) {
-    EXPECT_FALSE(cluster.run_on_shard(get_shard(slot),
-                                      [&](server::Shard&) { return get_replica(slot)->verify_files({}); }));
+    EXPECT_FALSE(cluster.run_on_shard(
+        get_shard(slot), [&](server::Shard&) { return get_replica(slot)->get_exporter().verify_files({}); }));
   }
 
   testing::AssertionResult wait_until(const std::function<bool()>& is_satisfied) {
@@ -126,7 +126,8 @@ class PartialRebuild : public testing::Test {
       compact_slot(slot);
       compact_slot(slot);
       cluster.run_on_shard(get_shard(slot), [&](server::Shard&) -> Task<> {
-        const auto snapshot = require(get_replica(slot)->take_snapshot(storage::FileHolder::reader));
+        const auto snapshot =
+            require(get_replica(slot)->get_exporter().take_snapshot(storage::FileHolder::reader));
         for (const storage::FilePin& file : snapshot.files) {
           EXPECT_EQ(file.get_info().min_expiry_time, WallSeconds::max());
         }
@@ -338,8 +339,8 @@ TEST_F(PartialRebuildOfLargeTablet, SurvivesAPowerLossAfterEachFragment) {
   std::size_t edit_count = 1;
   for (;; ++edit_count) {
     SyncPoints& points = get_shard(0).runtime.sync_points;
-    const auto verified =
-        cluster.run_on_shard(get_shard(0), [&](server::Shard&) { return get_replica(0)->verify_files({}); });
+    const auto verified = cluster.run_on_shard(
+        get_shard(0), [&](server::Shard&) { return get_replica(0)->get_exporter().verify_files({}); });
     if (verified) {
       break;
     }

@@ -138,7 +138,7 @@ TEST(Rebuild, ServesOnlyWritesBeforeItVotes) {
   EXPECT_FALSE(
       require(scenario.write_replica(location, tablet.version + 1, scenario.workload.add_attempted_row(32)))
           .redirect);
-  scenario.find_replica(location)->request_major_compaction();
+  scenario.find_replica(location)->get_compactions().request_major();
   require(scenario.cluster.run_on_shard(scenario.get_destination(), [&](server::Shard&) {
     return scenario.find_replica(location)->flush({});
   }));
@@ -309,7 +309,7 @@ TEST(Corruption, CostsOneRebuild) {
   RebuildScenario scenario;
   corrupt_file(scenario.cluster, scenario.source_node);
   scenario.workload.start();
-  scenario.find_replica(scenario.origin)->request_major_compaction();
+  scenario.find_replica(scenario.origin)->get_compactions().request_major();
   ASSERT_TRUE(poll_until(scenario.cluster, [&] {
     return testing::AssertionResult(scenario.get_source().replicas->get_status().completed_rebuild_count ==
                                     1);

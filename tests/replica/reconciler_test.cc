@@ -224,7 +224,7 @@ TEST(MajorCompaction, ThatIsRequestedDuringTheHandoffRunsAtTheDestination) {
   Scenario scenario;
   const MovePoint point{"replica.move.before_commit"};
   const MoveId move = scenario.hold_move(point);
-  scenario.find_replica(scenario.origin)->request_major_compaction();
+  scenario.find_replica(scenario.origin)->get_compactions().request_major();
   scenario.get_destination().runtime.sync_points.hold("storage.compaction.major.before_publish");
   scenario.release_move(point);
   scenario.finish_move(move);
@@ -238,12 +238,13 @@ TEST(MajorCompaction, StaysPendingAfterARestartOfTheDestination) {
     Scenario scenario;
     scenario.cluster.update_cluster([](auto& cluster) { cluster.is_compaction_paused = true; });
     const MoveId move = scenario.hold_move(point);
-    scenario.find_replica(scenario.origin)->request_major_compaction();
+    scenario.find_replica(scenario.origin)->get_compactions().request_major();
     scenario.release_move(point);
     scenario.finish_move(move);
     scenario.run_for(1s);
     scenario.cluster.restart_node(scenario.destination_node);
-    EXPECT_TRUE(scenario.find_replica(scenario.read_tablet().replicas[0])->is_major_compaction_pending());
+    EXPECT_TRUE(
+        scenario.find_replica(scenario.read_tablet().replicas[0])->get_compactions().is_major_pending());
   }
 }
 
@@ -257,7 +258,7 @@ TEST(PurgeHorizon, IsNotRaisedDuringAMoveOfAnyReplica) {
   flush_table(scenario.cluster, scenario.schema.id);
   const auto has_tombstone_after_compaction = [&] {
     scenario.run_for(100ms);
-    scenario.find_replica(bystander)->request_major_compaction();
+    scenario.find_replica(bystander)->get_compactions().request_major();
     scenario.run_for(1s);
     return std::ranges::contains(require(scenario.read_replica(bystander, 1)).result.partitions, deletion.key,
                                  &Partition::key);

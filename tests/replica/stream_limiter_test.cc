@@ -56,8 +56,8 @@ TEST_F(StreamLimit, MovesHardlyDelayTheReplacementOfDamagedFilesAndStillProgress
     cluster.get_disk(0).flip_bit(path, 20);
   }
   for (const auto& replica : replicas) {
-    ASSERT_FALSE(cluster.run_on_shard(cluster.get_shard(0),
-                                      [&](server::Shard&) { return replica->verify_files({}); }));
+    ASSERT_FALSE(cluster.run_on_shard(
+        cluster.get_shard(0), [&](server::Shard&) { return replica->get_exporter().verify_files({}); }));
   }
   // Four fifths of the rate of one source at a time would take 20 s.
   const Duration duration =

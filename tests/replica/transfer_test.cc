@@ -386,7 +386,7 @@ TEST_F(Transfer, ReusesOnlyFilesThatTheNewSnapshotLists) {
   update_tablet(0, [](topology::TabletRecord& tablet) { tablet.move.reset(); });
   const auto source =
       cluster.get_shard(0).storage->find_replica(read_tablet(0).replicas[find_slot(0, 0)].incarnation, 0);
-  source->request_major_compaction();
+  source->get_compactions().request_major();
   simulation.run_for(1s);
   const auto expected_ids = storage::collect_ids(require(replica::list_live_files(*source)));
   shard.runtime.sync_points.release_all();
@@ -410,8 +410,8 @@ TEST_F(Transfer, SendsNoFileThatHasExpiredWhole) {
   // The move begins before the compaction that would drop the file.
   const auto source =
       cluster.get_shard(0).storage->find_replica(read_tablet(0).replicas[find_slot(0, 0)].incarnation, 0);
-  source->set_compaction_paused(true);
-  source->set_purge_horizon(expiry_time + 1s);
+  source->get_compactions().set_paused(true);
+  source->get_compactions().set_purge_horizon(expiry_time + 1s);
   ASSERT_FALSE(list_sstables(cluster, 0).empty());
   begin_move(0, 0);
   verify_destination(0);

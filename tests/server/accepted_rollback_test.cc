@@ -250,7 +250,7 @@ TEST_P(AcceptedRollbackTest, RowsThatIntactReplicasHaveDeletedDoNotReturn) {
   require(cluster_->run([&](server::Shard& shard) { return repair_table(shard); }));
   run_for(1s);
   const auto replica = cluster_->get_shard(1 - source).storage->list_replicas().at(0);
-  replica->request_major_compaction();
+  replica->get_compactions().request_major();
   ASSERT_TRUE(cluster_->get_simulation().run_until([&] { return replica->get_file_count() == 0; }));
 
   accept_rollback(source, image);

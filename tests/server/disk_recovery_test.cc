@@ -491,8 +491,8 @@ TEST_P(DiskRecoveryTest, FilesThatAreFlushedBeforeARebuildDoNotCountAsRepaired) 
   write_new_rows();
   run_for(1s);
   flush_shard(3, 0);
-  const auto snapshot =
-      require(destination.storage->list_replicas().at(0)->take_snapshot(storage::FileHolder::reader));
+  const auto snapshot = require(
+      destination.storage->list_replicas().at(0)->get_exporter().take_snapshot(storage::FileHolder::reader));
   EXPECT_GE(snapshot.files.at(0).get_info().epoch,
             cluster_->list_tablets(table_.id).front().repaired_version);
 }

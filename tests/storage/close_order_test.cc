@@ -27,7 +27,7 @@ TEST(CloseOrder, SplitCompactionFinishesAfterCleanupBegan) {
     const ReplicaPointer replica = node.create_replica();
     node.write_and_flush(replica, 3);
     node.get_sync_points().hold(split_point, SyncPoints::HoldMode::uncancellable);
-    replica->set_compaction_paused(false);
+    replica->get_compactions().set_paused(false);
     get_value(node.run(replica->begin_split()));
     node.wait_until_held(split_point);
     ASSERT_EQ(node.list_data_files().size(), 3 + 2);
@@ -89,8 +89,8 @@ TEST(CloseOrder, RemovalCancelsThrottledAndQueuedCompactionsAtOnce) {
   for (int index = 0; index < 6; ++index) {
     const ReplicaPointer replica = node.create_replica();
     node.write_and_flush(replica, 3);
-    replica->set_compaction_paused(false);
-    replica->request_major_compaction();
+    replica->get_compactions().set_paused(false);
+    replica->get_compactions().request_major();
   }
   node.run_for(1s);
   EXPECT_EQ(node.get_storage().get_statistics().running_compaction_count, 4);
@@ -109,8 +109,8 @@ TEST(CloseOrder, HeldMajorCompactionAndFlushBlockNoOtherOperation) {
   node.write_rows(replica, 10);
   node.get_sync_points().hold(major_point, SyncPoints::HoldMode::uncancellable, 1);
   node.get_sync_points().hold(flush_point, SyncPoints::HoldMode::uncancellable, 1);
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
   node.run_in_background(replica->flush({}));
   node.wait_until_held(major_point);
   node.wait_until_held(flush_point);
@@ -119,7 +119,7 @@ TEST(CloseOrder, HeldMajorCompactionAndFlushBlockNoOtherOperation) {
   const ReplicaPointer other_replica = node.create_replica();
   node.write_and_flush(other_replica, 1);
   EXPECT_THAT(node.run(node.get_storage().remove_replica(other_replica)), IsOk());
-  EXPECT_THAT(replica->take_snapshot(FileHolder::stream), IsOk());
+  EXPECT_THAT(replica->get_exporter().take_snapshot(FileHolder::stream), IsOk());
   EXPECT_THAT(node.run(replica->raise_fence(1)), IsOk());
   EXPECT_THAT(node.run(replica->begin_split()), IsOk());
   ASSERT_TRUE(node.run_until([&] { return replica->is_split_ready(); }));
@@ -148,15 +148,15 @@ TEST(CloseOrder, RemovalIsIdempotentAndLaterOperationsAreRefused) {
     EXPECT_THAT(node.run(node.get_storage().remove_replica(replica)), IsOk());
     EXPECT_THAT(replica->apply(std::move(write)), FailsWith(ErrorCode::closed));
   }
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
-  EXPECT_FALSE(replica->is_major_compaction_pending());
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
+  EXPECT_FALSE(replica->get_compactions().is_major_pending());
   EXPECT_THAT(node.run(replica->read({})), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(replica->flush({})), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(replica->begin_split()), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(replica->raise_fence(1)), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(ReplicaImporter(*replica).attach_files({})), FailsWith(ErrorCode::closed));
-  EXPECT_THAT(replica->take_snapshot(FileHolder::durable_pin), FailsWith(ErrorCode::closed));
+  EXPECT_THAT(replica->get_exporter().take_snapshot(FileHolder::durable_pin), FailsWith(ErrorCode::closed));
   expect_nothing_is_left(node);
 }
 

@@ -11,13 +11,13 @@ class CompactionRequest : public testing::Test {
     node.get_disk().set_fault_hook([](std::string_view, const std::string& path) -> Result<> {
       return path.contains("manifest") ? make_error(ErrorCode::disk_full, "no space") : Result<>();
     });
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
   }
   ~CompactionRequest() override { node.clear_faults(); }
 
   bool is_pending_after_restart() {
     node.crash_and_restart();
-    return node.find_successor(replica)->is_major_compaction_pending();
+    return node.find_successor(replica)->get_compactions().is_major_pending();
   }
 
   TestNode node;
@@ -25,8 +25,9 @@ class CompactionRequest : public testing::Test {
 };
 
 TEST_F(CompactionRequest, IsNotConfirmedUntilItIsStored) {
-  EXPECT_THAT(node.run(replica->wait_for_stored_compaction_request({})), FailsWith(ErrorCode::disk_full));
-  const auto outcome = node.run_in_background(replica->wait_for_stored_compaction_request({}));
+  EXPECT_THAT(node.run(replica->get_compactions().wait_for_stored_request({})),
+              FailsWith(ErrorCode::disk_full));
+  const auto outcome = node.run_in_background(replica->get_compactions().wait_for_stored_request({}));
   node.run_for(5s);
   node.clear_faults();
   EXPECT_THAT(node.wait_for(outcome), IsOk());
@@ -34,7 +35,7 @@ TEST_F(CompactionRequest, IsNotConfirmedUntilItIsStored) {
 }
 
 TEST_F(CompactionRequest, IsStoredLaterAfterAFailure) {
-  EXPECT_THAT(node.run(replica->store_compaction_request()), FailsWith(ErrorCode::disk_full));
+  EXPECT_THAT(node.run(replica->get_compactions().store_request()), FailsWith(ErrorCode::disk_full));
   node.clear_faults();
   node.run_for(10s);
   EXPECT_TRUE(is_pending_after_restart());

@@ -30,7 +30,7 @@ bool is_in_one_window(const FileInfo& file) {
 TEST(Compaction, SizeTieredBoundsRunsAndWriteAmplification) {
   TestNode node({.capacity_bytes = 128 * mebibyte});
   const ReplicaPointer replica = node.create_replica();
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   for (int index = 0; index < 200; ++index) {
     node.write_and_flush(replica, 1, 10, 1000);
     ASSERT_LE(count_runs(node, replica), 24);
@@ -50,11 +50,11 @@ TEST(Compaction, MajorCompactionOfMostOfTheDiskNeedsAtMostTwoPercent) {
   ASSERT_GT(initial_bytes, capacity_bytes * 3 / 4);
 
   std::uint64_t peak_bytes = 0;
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
   ASSERT_TRUE(node.run_until([&] {
     peak_bytes = std::max(peak_bytes, node.get_disk().get_used_bytes());
-    return !replica->is_major_compaction_pending();
+    return !replica->get_compactions().is_major_pending();
   }));
   EXPECT_LE(peak_bytes - initial_bytes, capacity_bytes / 50);
   EXPECT_EQ(count_runs(node, replica), 1);
@@ -67,17 +67,17 @@ TEST(Compaction, PauseCancelsAtOnceAndResumingRedoesTheWork) {
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 4, 100, 1000);
   node.get_storage().set_compaction_rate(100 * kibibyte);
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
   ASSERT_TRUE(node.run_until([&] { return node.get_storage().get_statistics().compacted_bytes > 0; }));
-  replica->set_compaction_paused(true);
+  replica->get_compactions().set_paused(true);
   EXPECT_TRUE(node.run_until([&] { return !replica->get_activity().is_major_compacting; }, 20ms));
   EXPECT_TRUE(node.has_consistent_space());
-  EXPECT_TRUE(replica->is_major_compaction_pending());
+  EXPECT_TRUE(replica->get_compactions().is_major_pending());
   EXPECT_TRUE(node.matches_model(replica));
 
-  replica->set_compaction_paused(false);
-  EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }));
+  replica->get_compactions().set_paused(false);
+  EXPECT_TRUE(node.run_until([&] { return !replica->get_compactions().is_major_pending(); }));
   EXPECT_EQ(count_runs(node, replica), 1);
   EXPECT_TRUE(node.matches_model(replica));
 }
@@ -99,8 +99,8 @@ TEST(Compaction, NewFilesAreMergedWhileAMajorCompactionIsHeld) {
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 2);
   node.get_sync_points().hold(major_sync_point);
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
   node.wait_until_held(major_sync_point);
   node.write_and_flush(replica, 30);
   EXPECT_LT(replica->get_file_count(), 16);
@@ -122,8 +122,8 @@ TEST(Compaction, FailedOutputBacksOffAndResumesWithoutARestart) {
     ++failure_count;
     return make_error(ErrorCode::io, "injected write error");
   });
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
   node.run_for(60s);
   node.clear_faults();
   EXPECT_GT(failure_count, 1);
@@ -131,7 +131,7 @@ TEST(Compaction, FailedOutputBacksOffAndResumesWithoutARestart) {
   EXPECT_FALSE(replica->is_corrupt());
   EXPECT_EQ(node.list_data_files().size(), 2);
 
-  EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }));
+  EXPECT_TRUE(node.run_until([&] { return !replica->get_compactions().is_major_pending(); }));
   EXPECT_TRUE(node.matches_model(replica));
 }
 
@@ -147,8 +147,8 @@ TEST(Compaction, CorruptInputStopsCompactionUntilARestartAndLeavesNoOutput) {
     read_count += operation == "read" ? 1 : 0;
     return {};
   });
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
   node.run_for(60s);
   node.clear_faults();
   EXPECT_LE(read_count, 2);
@@ -165,7 +165,7 @@ TEST(Compaction, CorruptInputStopsCompactionUntilARestartAndLeavesNoOutput) {
 TEST(TimeWindow, FlushIsCutIntoBoundedOutputsAndMajorCompactionSeparatesAllWindows) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
-  replica->set_compaction_options(time_window_options);
+  replica->get_compactions().set_options(time_window_options);
   for (std::int64_t window = 0; window < 12; ++window) {
     write_in_window(node, replica, window);
   }
@@ -181,8 +181,8 @@ TEST(TimeWindow, FlushIsCutIntoBoundedOutputsAndMajorCompactionSeparatesAllWindo
 TEST(TimeWindow, PastWindowsBecomeOneRunEachAndAMajorCompactionOfManyEnds) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
-  replica->set_compaction_options(time_window_options);
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_options(time_window_options);
+  replica->get_compactions().set_paused(false);
   for (std::int64_t index = 0; index < 40 * 3; ++index) {
     write_in_window(node, replica, index / 3);
     node.flush(replica);
@@ -197,8 +197,8 @@ TEST(TimeWindow, PastWindowsBecomeOneRunEachAndAMajorCompactionOfManyEnds) {
 TEST(TimeWindow, ExpiredWindowsAreDroppedWithoutRewritingOnceTheHorizonPasses) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
-  replica->set_compaction_options(time_window_options);
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_options(time_window_options);
+  replica->get_compactions().set_paused(false);
   for (std::int64_t window = 0; window < 3; ++window) {
     write_in_window(node, replica, window, 25);
     node.flush(replica);
@@ -207,7 +207,7 @@ TEST(TimeWindow, ExpiredWindowsAreDroppedWithoutRewritingOnceTheHorizonPasses) {
   node.run_for(8s);
   EXPECT_EQ(replica->get_file_count(), 3);
   const std::uint64_t marker_bytes = node.get_storage().get_statistics().compacted_bytes;
-  replica->set_purge_horizon(node.get_wall_seconds());
+  replica->get_compactions().set_purge_horizon(node.get_wall_seconds());
   node.run_for(1s);
   EXPECT_EQ(node.list_data_files().size(), 1);
   EXPECT_EQ(node.get_storage().get_statistics().compacted_bytes, marker_bytes);

@@ -37,7 +37,7 @@ class Corruption : public testing::Test {
     EXPECT_TRUE(replica->is_corrupt());
     const std::vector<std::string> paths = node.list_data_files();
     const std::uint64_t read_bytes = node.get_disk().get_read_bytes();
-    replica->set_compaction_paused(false);
+    replica->get_compactions().set_paused(false);
     node.run_for(60s);
     EXPECT_TRUE(!notification || notification->has_value());
     EXPECT_EQ(node.list_data_files(), paths);
@@ -67,31 +67,31 @@ TEST_F(Corruption, ReadFindsAFlippedBit) {
 
 TEST_F(Corruption, CompactionFindsADamagedFooter) {
   node.get_disk().flip_bit(path, node.get_disk().get_file_status(path)->size_bytes - 1);
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   node.run_for(1s);
   expect_only_replica_is_lost();
 }
 
 TEST_F(Corruption, StreamFindsATruncatedFile) {
   truncate_file();
-  for (const FilePin& file : get_value(replica->take_snapshot(FileHolder::stream)).files) {
+  for (const FilePin& file : get_value(replica->get_exporter().take_snapshot(FileHolder::stream)).files) {
     EXPECT_EQ(node.run(file.read(0, mebibyte)).has_value(), file.get_path() != path);
   }
   expect_only_replica_is_lost();
 }
 
 TEST_F(Corruption, VerificationFindsAFlippedBitBehindTheCache) {
-  EXPECT_THAT(node.run(replica->verify_files({})), IsOk());
+  EXPECT_THAT(node.run(replica->get_exporter().verify_files({})), IsOk());
   ASSERT_TRUE(node.matches_model(replica));
   node.get_disk().flip_bit(path, 100);
-  EXPECT_THAT(node.run(replica->verify_files({})), FailsWith(ErrorCode::corruption));
+  EXPECT_THAT(node.run(replica->get_exporter().verify_files({})), FailsWith(ErrorCode::corruption));
   expect_only_replica_is_lost();
 }
 
 TEST_F(Corruption, VerificationFindsAMissingFileThatIsStillOpen) {
   ASSERT_TRUE(node.matches_model(replica));
   remove_file();
-  EXPECT_THAT(node.run(replica->verify_files({})), FailsWith(ErrorCode::corruption));
+  EXPECT_THAT(node.run(replica->get_exporter().verify_files({})), FailsWith(ErrorCode::corruption));
   expect_only_replica_is_lost();
 }
 
@@ -132,13 +132,13 @@ TEST_F(Corruption, ReplicaRecoversAndCompactsWhenReadErrorsEnd) {
   EXPECT_THAT(node.run(replica->read({})), FailsWith(ErrorCode::io));
   node.run_for(15s);
   ASSERT_TRUE(replica->is_corrupt());
-  replica->request_major_compaction();
-  replica->set_compaction_paused(false);
+  replica->get_compactions().request_major();
+  replica->get_compactions().set_paused(false);
   node.run_for(1s);
   node.clear_faults();
   node.run_for(30s);
   EXPECT_FALSE(replica->is_corrupt());
-  EXPECT_FALSE(replica->is_major_compaction_pending());
+  EXPECT_FALSE(replica->get_compactions().is_major_pending());
   EXPECT_TRUE(node.matches_model(replica));
 }
 

@@ -99,7 +99,7 @@ TEST(DiskSpace, FullDiskRefusesClientWritesAndServesEverythingElse) {
   const ReplicaPointer replica = node.create_replica();
   const ReplicaPointer other_replica = node.create_replica();
   node.write_and_flush(other_replica, 5, 100, 1000);
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   const auto write = [&](SpacePriority priority) {
     const auto incarnation = node.find_successor(replica)->get_descriptor().incarnation;
     return node.run(node.write_partition(incarnation, node.create_random_insert({}, 4000), priority));
@@ -132,7 +132,7 @@ TEST(DiskSpace, FileSystemThatFillsWithoutTheBudgetsKnowledgeIsSurvived) {
   node.write_and_flush(other_replica, 10, 100, 1000);
   node.write_and_flush(replica, 8);
   node.add_backup_pins(backup, replica);
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   node.get_disk().set_capacity(node.get_disk().get_used_bytes());
   const auto write = [&] {
     return node.run(node.write_partition(incarnation, node.create_random_insert({}, 4000)));
@@ -152,7 +152,7 @@ TEST(DiskSpace, FileSystemThatFillsWithoutTheBudgetsKnowledgeIsSurvived) {
   replica = node.find_successor(replica);
   EXPECT_TRUE(node.matches_model(replica));
   EXPECT_THAT(write(), FailsWith(ErrorCode::disk_full));
-  EXPECT_THAT(node.run(replica->verify_files({})), IsOk());
+  EXPECT_THAT(node.run(replica->get_exporter().verify_files({})), IsOk());
   EXPECT_THAT(
       node.run(node.get_durable_pins().release_pins(backup, {node.list_live_files(replica).at(0).id})),
       IsOk());
@@ -171,17 +171,17 @@ TEST(DiskSpace, CompactionAvoidsPinnedInputsWhenSpaceIsShort) {
   node.add_backup_pins(backup, replica);
   node.write_and_flush(replica, 8);
   const SpaceReservation other_data = occupy_until(node.get_budget(), 930);
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
   node.run_for(5s);
   EXPECT_EQ(replica->get_file_count(), 8 + 1);
   EXPECT_EQ(node.get_file_registry().get_space_usage().pinned_bytes, 0);
-  EXPECT_TRUE(replica->is_major_compaction_pending());
+  EXPECT_TRUE(replica->get_compactions().is_major_pending());
 
   for (const DurablePin& pin : node.get_durable_pins().list_pins()) {
     get_value(node.run(node.get_durable_pins().release_pins(backup, {pin.file.id})));
   }
-  EXPECT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s));
+  EXPECT_TRUE(node.run_until([&] { return !replica->get_compactions().is_major_pending(); }, 1s));
   EXPECT_EQ(replica->get_file_count(), 1);
 }
 
@@ -191,9 +191,9 @@ TEST(DiskSpace, PinsNeitherBlockCompactionNorRefuseWritesOnANearlyFullDisk) {
   node.write_and_flush(replica, 8);
   node.add_backup_pins(backup, replica);
   const SpaceReservation other_data = occupy_until(node.get_budget(), 955);
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
-  ASSERT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }, 1s));
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
+  ASSERT_TRUE(node.run_until([&] { return !replica->get_compactions().is_major_pending(); }, 1s));
 
   const SpaceReservation burst = occupy_until(node.get_budget(), 960);
   node.write(replica, node.create_random_insert({}, 100));
@@ -211,8 +211,8 @@ TEST(DiskSpace, RunningCompactionsYieldTheirSpaceToClientWrites) {
     node.write_and_flush(node.create_replica(), 3, 100, 1000);
   }
   for (const ReplicaPointer& replica : node.get_storage().list_replicas()) {
-    replica->set_compaction_paused(false);
-    replica->request_major_compaction();
+    replica->get_compactions().set_paused(false);
+    replica->get_compactions().request_major();
   }
   ASSERT_TRUE(
       node.run_until([&] { return node.get_storage().get_statistics().running_compaction_count == 4; }));
@@ -230,8 +230,8 @@ TEST(DiskSpace, CompactionPastTheClientLevelRefusesNoClientWrite) {
   node.write_and_flush(replica, 2, 200, 1000);
   const SpaceReservation other_data = occupy_until(node.get_budget(), 951);
   node.get_storage().set_compaction_rate(10 * kibibyte);
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
   ASSERT_TRUE(node.run_until([&] { return replica->get_activity().is_major_compacting; }));
   ASSERT_GT(node.get_budget().get_used_bytes(), node.get_budget().get_limit_bytes(SpacePriority::write));
   node.write_rows(replica, 200, 1000);
@@ -244,7 +244,7 @@ TEST(DiskSpace, BackupMajorCompactionAndSplitsAtNinetyPercentRefuseNoWrite) {
   std::vector<ReplicaPointer> replicas(100);
   for (ReplicaPointer& replica : replicas) {
     replica = node.create_replica();
-    replica->set_compaction_paused(false);
+    replica->get_compactions().set_paused(false);
   }
   const auto write_to_every_replica = [&](std::size_t value_bytes) {
     return node.run(for_each_concurrently(replicas, 16, [&](const ReplicaPointer& replica) {
@@ -261,7 +261,7 @@ TEST(DiskSpace, BackupMajorCompactionAndSplitsAtNinetyPercentRefuseNoWrite) {
     if (index % 3 != 0) {
       node.add_backup_pins(backup, replica);
     }
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
   }
 
   std::size_t major_sample_count = 0;
@@ -285,7 +285,7 @@ TEST(DiskSpace, AFlushThatExceedsItsReservationWaitsForWorkingSpace) {
   TestNode node({.capacity_bytes = 16 * mebibyte});
   DiskBudget& budget = node.get_budget();
   const ReplicaPointer replica = node.create_replica();
-  replica->set_compaction_options({CompactionStrategy::time_window, 1s});
+  replica->get_compactions().set_options({CompactionStrategy::time_window, 1s});
   for (Timestamp window = 1; window <= 5; ++window) {
     node.write(replica, create_insert(window, "", "", {window * 1'000'000}));
   }

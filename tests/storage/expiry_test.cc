@@ -7,8 +7,8 @@ namespace {
 class ExpiryTest : public testing::Test {
  protected:
   ExpiryTest() {
-    replica->set_compaction_options({CompactionStrategy::time_window, 10s});
-    replica->set_compaction_paused(false);
+    replica->get_compactions().set_options({CompactionStrategy::time_window, 10s});
+    replica->get_compactions().set_paused(false);
   }
 
   Timestamp get_timestamp() {
@@ -31,7 +31,8 @@ class ExpiryTest : public testing::Test {
   }
 
   void confirm_bound(Lifetime bound, std::chrono::seconds gc_grace = 1h) {
-    replica->set_lifetime_horizon(make_lifetime_horizon(bound, node.get_wall_seconds(), gc_grace));
+    replica->get_compactions().set_lifetime_horizon(
+        make_lifetime_horizon(bound, node.get_wall_seconds(), gc_grace));
     node.run_for(100ms);
   }
 
@@ -51,7 +52,7 @@ TEST_F(ExpiryTest, ValuesLeaveAnIdleDiskAndTheirMarkersStay) {
   EXPECT_EQ(node.get_storage().get_reclaimable_space().repair_bytes, block_bytes);
 
   node.crash_and_restart();
-  node.find_successor(replica)->set_compaction_paused(false);
+  node.find_successor(replica)->get_compactions().set_paused(false);
   node.run_for(10s);
   EXPECT_EQ(get_compacted_bytes(), 0);
 }
@@ -118,7 +119,7 @@ TEST_F(ExpiryTest, ASplittingParentExpires) {
     const ReplicaPointer other = node.create_replica();
     node.write_and_flush(other, 1);
     node.get_storage().set_compaction_paused(true);
-    other->set_compaction_paused(false);
+    other->get_compactions().set_paused(false);
     get_value(node.run(other->begin_split()));
   }
   write_file(10s);
@@ -131,13 +132,13 @@ TEST_F(ExpiryTest, ASplittingParentExpires) {
 }
 
 TEST_F(ExpiryTest, ASnapshotOfAPausedReplicaLeavesOutExpiredFiles) {
-  replica->set_compaction_paused(true);
+  replica->get_compactions().set_paused(true);
   write_file(10s);
   node.run_for(20s);
   write_file(10s);
   confirm_bound(12s);
   EXPECT_EQ(replica->get_file_count(), 2);
-  EXPECT_EQ(get_value(replica->take_snapshot(FileHolder::stream)).files.size(), 1);
+  EXPECT_EQ(get_value(replica->get_exporter().take_snapshot(FileHolder::stream)).files.size(), 1);
 }
 
 TEST_F(ExpiryTest, AMajorCompactionFreesDeletedRowsInEveryWindow) {

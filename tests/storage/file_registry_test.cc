@@ -26,7 +26,7 @@ class FileTransfer : public testing::Test {
  protected:
   FileTransfer() {
     node.write_and_flush(source, 1, 100);
-    file = std::move(get_value(source->take_snapshot(FileHolder::stream)).files.at(0));
+    file = std::move(get_value(source->get_exporter().take_snapshot(FileHolder::stream)).files.at(0));
     contents = get_value(node.run(file->read(0, mebibyte)));
   }
 
@@ -276,7 +276,7 @@ TEST(FileDamage, AFileThatCannotBeOpenedIsDamagedUntilItCan) {
   node.crash_and_restart();
   const ReplicaPointer replica = node.find_successor(original);
   node.fail_operations("open", ".sst");
-  EXPECT_FALSE(node.run(replica->verify_files({})));
+  EXPECT_FALSE(node.run(replica->get_exporter().verify_files({})));
   ASSERT_TRUE(node.run_until([&] { return replica->is_corrupt(); }));
   node.clear_faults();
   EXPECT_TRUE(node.run_until([&] { return !replica->is_corrupt(); }));
@@ -286,7 +286,8 @@ TEST(FileDamage, AnUnreadableFileIsCorruptOnlyOnceItFailsItsChecksum) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 1);
-  const FilePin file = std::move(get_value(replica->take_snapshot(FileHolder::reader)).files.at(0));
+  const FilePin file =
+      std::move(get_value(replica->get_exporter().take_snapshot(FileHolder::reader)).files.at(0));
   node.get_disk().flip_bit(file.get_path(), 100);
   node.fail_operations("read", ".sst");
   EXPECT_FALSE(node.run(file.verify({})));

@@ -135,7 +135,7 @@ TEST(Snapshot, HasAllDataWhileItsMemtablesFlushAndItsFilesAreCompacted) {
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 2);
   node.write_rows(replica, 30);
-  const ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::stream));
+  const ReplicaSnapshot snapshot = get_value(replica->get_exporter().take_snapshot(FileHolder::stream));
   node.flush(replica);
   node.run_major_compaction(replica);
   get_value(node.run(node.get_storage().remove_replica(replica)));

@@ -8,7 +8,7 @@ namespace {
 TEST(Manifest, SurvivesCheckpointsAndPowerLoss) {
   TestNode node({.capacity_bytes = 4 * mebibyte});
   const ReplicaPointer replica = node.create_replica();
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   node.write_and_flush(replica, 400, 1);
   EXPECT_GE(node.get_sync_points().get_hit_count("storage.manifest.checkpoint"), 3);
   node.crash_and_restart();

@@ -38,7 +38,7 @@ class Merge : public testing::Test {
     node.write(replica, node.create_deletion(row));
     node.flush(replica);
     node.run_for(2s);
-    replica->set_purge_horizon(node.get_wall_seconds());
+    replica->get_compactions().set_purge_horizon(node.get_wall_seconds());
     node.run_major_compaction(replica);
     ASSERT_FALSE(node.read_stored_data(replica).contains(row.key));
   }
@@ -64,11 +64,11 @@ TEST_F(Merge, KeepsFilesAndMemtablesAndNeedsNoFreeBlock) {
     node.write_and_flush(half, 2);
     node.write_rows(half, 20);
   }
-  upper->request_major_compaction();
+  upper->get_compactions().request_major();
   const std::vector<std::string> paths = node.list_data_files();
   node.get_disk().set_capacity(node.get_disk().get_used_bytes());
   ReplicaPointer merged = merge(lower, upper);
-  EXPECT_TRUE(merged->is_major_compaction_pending());
+  EXPECT_TRUE(merged->get_compactions().is_major_pending());
   EXPECT_THAT(node.run(upper->flush({})), FailsWith(ErrorCode::closed));
   EXPECT_THAT(node.run(node.get_storage().remove_replica(lower)), FailsWith(ErrorCode::closed));
 
@@ -131,7 +131,7 @@ TEST_F(Merge, RevokesASplitWithoutWaitingForItsCompaction) {
   node.write_and_flush(upper, 3);
   node.write_rows(upper, 20);
   node.get_sync_points().hold("storage.compaction.split.before_publish");
-  upper->set_compaction_paused(false);
+  upper->get_compactions().set_paused(false);
   get_value(node.run(upper->begin_split()));
   node.wait_until_held("storage.compaction.split.before_publish");
   node.write_and_flush(upper, 1);

@@ -27,10 +27,10 @@ TEST_F(PurgeHistoryTest, ARewriteMarksOnlyThePurgedTokens) {
   write_value(20, 0);
   node.flush(replica);
   node.run_for(2s);
-  replica->set_purge_horizon(node.get_wall_seconds());
+  replica->get_compactions().set_purge_horizon(node.get_wall_seconds());
   node.run_major_compaction(replica);
   restart();
-  EXPECT_THAT(replica->get_purge_history().marks, testing::ElementsAre(PurgeMark{10, 10, timestamp}));
+  EXPECT_THAT(replica->get_purges().get_history().marks, testing::ElementsAre(PurgeMark{10, 10, timestamp}));
   EXPECT_EQ(node.read_stored_data(replica).size(), 2);
 }
 
@@ -38,8 +38,8 @@ TEST_F(PurgeHistoryTest, ARunOfKeptTombstonesIsNotRewritten) {
   node.write(replica, create_partition_deletion(30, {5, node.get_wall_seconds()}));
   node.flush(replica);
   node.run_for(2s);
-  replica->set_purge_horizon(node.get_wall_seconds());
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_purge_horizon(node.get_wall_seconds());
+  replica->get_compactions().set_paused(false);
   node.run_for(10s);
   EXPECT_EQ(replica->get_file_count(), 1);
   EXPECT_EQ(node.get_storage().get_statistics().compaction_count, 0);
@@ -50,14 +50,14 @@ TEST_F(PurgeHistoryTest, ASnapshotMarksTheFilesThatItLeavesOut) {
   write_value(10, 5);
   node.flush(replica);
   node.run_for(10s);
-  replica->set_purge_horizon(node.get_wall_seconds());
-  ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::stream));
-  replica->remove_expired_files(snapshot);
+  replica->get_compactions().set_purge_horizon(node.get_wall_seconds());
+  ReplicaSnapshot snapshot = get_value(replica->get_exporter().take_snapshot(FileHolder::stream));
+  replica->get_exporter().remove_expired_files(snapshot);
   EXPECT_TRUE(snapshot.files.empty());
   EXPECT_EQ(snapshot.purge_history.get_max_write_time(10, 10), timestamp);
 
-  replica->set_lifetime_horizon(make_lifetime_horizon(6s, node.get_wall_seconds(), 1h));
-  snapshot = get_value(replica->take_snapshot(FileHolder::durable_pin));
+  replica->get_compactions().set_lifetime_horizon(make_lifetime_horizon(6s, node.get_wall_seconds(), 1h));
+  snapshot = get_value(replica->get_exporter().take_snapshot(FileHolder::durable_pin));
   EXPECT_TRUE(snapshot.files.empty());
   EXPECT_EQ(snapshot.purge_history.get_max_write_time(10, 10), timestamp);
 }
@@ -67,13 +67,13 @@ TEST_F(PurgeHistoryTest, TheLifetimeOfAnOverwrittenValueSurvivesReplayFlushAndSp
   node.run_for(1s);
   write_value(10, 5);
   restart();
-  EXPECT_EQ(replica->get_purge_history().max_lifetime, 1000s);
+  EXPECT_EQ(replica->get_purges().get_history().max_lifetime, 1000s);
   node.flush(replica);
   restart();
-  EXPECT_EQ(replica->get_purge_history().max_lifetime, 1000s);
+  EXPECT_EQ(replica->get_purges().get_history().max_lifetime, 1000s);
   node.complete_split(replica);
   restart();
-  EXPECT_EQ(replica->get_purge_history().max_lifetime, 1000s);
+  EXPECT_EQ(replica->get_purges().get_history().max_lifetime, 1000s);
 }
 
 }  // namespace

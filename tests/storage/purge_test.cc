@@ -9,7 +9,7 @@ class Purge : public testing::Test {
  protected:
   void advance_horizon() {
     node.run_for(2s);
-    replica->set_purge_horizon(node.get_wall_seconds());
+    replica->get_compactions().set_purge_horizon(node.get_wall_seconds());
   }
   void flush_deletion() {
     node.write(replica, node.create_deletion(row));
@@ -22,8 +22,8 @@ class Purge : public testing::Test {
   // Runs a major compaction until it has written its output.
   void start_held_major_compaction() {
     node.get_sync_points().hold(major_compaction_point);
-    replica->request_major_compaction();
-    replica->set_compaction_paused(false);
+    replica->get_compactions().request_major();
+    replica->get_compactions().set_paused(false);
     node.wait_until_held(major_compaction_point);
   }
   void expect_row_stays_deleted() {
@@ -42,7 +42,7 @@ TEST_F(Purge, TombstoneStaysUntilTheHorizonPassesAndThenGoesWithoutNewWrites) {
   node.write(replica, row);
   node.flush(replica);
   flush_deletion();
-  replica->set_purge_horizon(node.get_wall_seconds() - 1s);
+  replica->get_compactions().set_purge_horizon(node.get_wall_seconds() - 1s);
   node.run_major_compaction(replica);
   EXPECT_TRUE(has_tombstone());
   advance_horizon();
@@ -63,7 +63,7 @@ TEST_F(Purge, ExpiredValuesAreDroppedBeforeTheHorizon) {
 TEST_F(Purge, HorizonInTheFutureDropsNoLiveData) {
   node.write_rows(replica, 10, 100, 3600);
   node.flush(replica);
-  replica->set_purge_horizon(WallSeconds::max());
+  replica->get_compactions().set_purge_horizon(WallSeconds::max());
   node.run_major_compaction(replica);
   EXPECT_TRUE(node.matches_model(replica));
 }
@@ -75,7 +75,7 @@ TEST_F(Purge, MostlyPurgeableFileIsCompactedWithTheFilesThatItHides) {
     node.write(replica, node.create_deletion(deleted_row));
   }
   node.write_and_flush(replica, 1, 5);
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   advance_horizon();
   node.run_for(1s);
   EXPECT_EQ(node.read_stored_data(replica).size(), 15);
@@ -87,7 +87,7 @@ TEST_F(Purge, MostlyPurgeableFileIsCompactedWithTheFilesThatItHides) {
 TEST_F(Purge, OlderRowInAMemtableIsFlushedAndPurgedWithItsTombstone) {
   flush_deletion();
   node.write(replica, row);
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   node.get_sync_points().hold("storage.flush.before_publish");
   advance_horizon();
   node.run_major_compaction(replica);
@@ -140,7 +140,7 @@ TEST_F(Purge, IsRevalidatedAgainstAWriteThatArrivesDuringTheCompaction) {
   start_held_major_compaction();
   node.write(replica, row);
   node.get_sync_points().release_all();
-  ASSERT_TRUE(node.run_until([&] { return !replica->is_major_compaction_pending(); }));
+  ASSERT_TRUE(node.run_until([&] { return !replica->get_compactions().is_major_pending(); }));
   EXPECT_EQ(node.get_sync_points().get_hit_count("storage.compaction.purge_conflict"), 1);
   expect_row_stays_deleted();
 }
@@ -151,7 +151,7 @@ TEST_F(Purge, ChildKeepsATombstoneWhileTheParentHasTheRow) {
   node.write_and_flush(replica, 1);
   node.get_sync_points().hold("storage.compaction.split.before_publish");
   get_value(node.run(replica->begin_split()));
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   flush_deletion();
   advance_horizon();
   node.run_for(1s);
@@ -169,20 +169,20 @@ TEST_F(Purge, CancelledIncrementalCompactionRevivesNothing) {
   node.write(replica, node.create_deletion(row));
   node.write_and_flush(replica, 4, 200, 1000);
   node.run_major_compaction(replica);
-  replica->set_compaction_paused(true);
+  replica->get_compactions().set_paused(true);
   node.write(replica, row);
   node.write(replica, last_row);
   node.flush(replica);
   advance_horizon();
 
   const std::uint64_t compacted_bytes = node.get_storage().get_statistics().compacted_bytes;
-  replica->request_major_compaction();
-  replica->set_compaction_paused(false);
+  replica->get_compactions().request_major();
+  replica->get_compactions().set_paused(false);
   ASSERT_TRUE(node.run_until([&] {
     return node.get_storage().get_statistics().compacted_bytes > compacted_bytes + (150 * kibibyte);
   }));
-  replica->set_compaction_paused(true);
-  EXPECT_TRUE(replica->is_major_compaction_pending());
+  replica->get_compactions().set_paused(true);
+  EXPECT_TRUE(replica->get_compactions().is_major_pending());
   expect_row_stays_deleted();
 }
 

@@ -117,9 +117,9 @@ class RandomHistory {
     } else if (choice < 63) {
       start_operation(flush(replica));
     } else if (choice < 68) {
-      replica->request_major_compaction();
+      replica->get_compactions().request_major();
     } else if (choice < 73) {
-      replica->set_compaction_paused(choose(3) == 0);
+      replica->get_compactions().set_paused(choose(3) == 0);
     } else if (choice < 76) {
       get_storage(table).set_compaction_rate(choose(2) * 300 * kibibyte);
     } else if (choice < 82) {
@@ -237,7 +237,7 @@ class RandomHistory {
     node_.run_for(std::chrono::milliseconds(1 + choose(1500)));
     min_timestamp_ = max_timestamp_;
     for (const ReplicaPointer& replica : replicas) {
-      replica->set_purge_horizon(node_.get_wall_seconds());
+      replica->get_compactions().set_purge_horizon(node_.get_wall_seconds());
     }
   }
 
@@ -302,14 +302,16 @@ class RandomHistory {
     if (!pinned_files.empty()) {
       co_return co_await pins.release_pins(history_backup, pinned_files);
     }
-    CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, replica->take_snapshot(FileHolder::durable_pin));
+    CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot,
+                        replica->get_exporter().take_snapshot(FileHolder::durable_pin));
     co_return co_await pins.add_pins(history_backup, replica->get_descriptor().table, snapshot.files);
   }
 
   // Copies a snapshot as a move does, into the single replica of a new incarnation.
   Task<Result<>> copy_replica(const Table& /*table*/, ReplicaPointer source, ReplicaPointer destination,
                               std::size_t shard_index) {
-    CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot, source->take_snapshot(FileHolder::stream));
+    CO_ASSIGN_OR_RETURN(const ReplicaSnapshot snapshot,
+                        source->get_exporter().take_snapshot(FileHolder::stream));
     std::vector<std::unique_ptr<StagedFile>> files;
     for (const FilePin& file : snapshot.files) {
       auto stage = choose(2) == 0
@@ -364,8 +366,8 @@ class RandomHistory {
       table.shard_index = shard_index;
       std::erase_if(table.uncertain_writes,
                     [&](const auto& write) { return range.contains(write.second.key.token); });
-      (*destination)->set_compaction_options(table.options);
-      (*destination)->set_compaction_paused(false);
+      (*destination)->get_compactions().set_options(table.options);
+      (*destination)->get_compactions().set_paused(false);
     }
     remove_unused_replicas();
   }
@@ -384,14 +386,14 @@ class RandomHistory {
   void damage_and_rebuild(Table& table) {
     wait_for_operations();
     const ReplicaPointer replica = find_replica(table, tokens_[choose(partition_count)]);
-    const ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::reader));
+    const ReplicaSnapshot snapshot = get_value(replica->get_exporter().take_snapshot(FileHolder::reader));
     if (snapshot.files.empty() || node_.get_process().has_crashed()) {
       return;
     }
     const FilePin& file = snapshot.files[choose(snapshot.files.size())];
     const std::uint64_t offset = choose(file.get_info().size_bytes);
     node_.get_disk().flip_bit(file.get_path(), offset);
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
     if (const Result<> result = node_.run(file.verify({})); result || result.error().code != ErrorCode::io) {
       EXPECT_THAT(result, FailsWith(ErrorCode::corruption));
       // A compaction that had already read the file may have replaced it.
@@ -537,8 +539,8 @@ class RandomHistory {
   void resume() {
     for (const Table& table : tables_) {
       for (const ReplicaPointer& replica : list_replicas(table)) {
-        replica->set_compaction_options(table.options);
-        replica->set_compaction_paused(false);
+        replica->get_compactions().set_options(table.options);
+        replica->get_compactions().set_paused(false);
       }
     }
     if (choose(4) == 0) {

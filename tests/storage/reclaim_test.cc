@@ -12,7 +12,7 @@ class ReclaimTest : public testing::Test {
   ReclaimTest() {
     for (ReplicaPointer& replica : replicas) {
       replica = node.create_replica();
-      replica->set_compaction_paused(false);
+      replica->get_compactions().set_paused(false);
     }
   }
 
@@ -107,7 +107,7 @@ TEST_F(ReclaimTest, ReadingFilesForAnotherNodePromisesNoSpace) {
   write_initial_rows(100);
   node.run_for(3s);
   occupy_until(961);
-  const ReplicaSnapshot snapshot = get_value(replicas[0]->take_snapshot(FileHolder::stream));
+  const ReplicaSnapshot snapshot = get_value(replicas[0]->get_exporter().take_snapshot(FileHolder::stream));
   get_value(node.run(snapshot.files.at(0).read(0, 1)));
   EXPECT_FALSE(node.get_budget().expects_space(node.get_time()));
 }
@@ -130,7 +130,7 @@ TEST_F(ReclaimTest, AFullDiskAcceptsDeletionsAndThenWritesResume) {
 
 TEST_F(ReclaimTest, SplitsOnAFullDiskLeaveTheReserveAndApplyDeletions) {
   for (const ReplicaPointer& replica : replicas) {
-    replica->set_compaction_options({CompactionStrategy::time_window, 1s});
+    replica->get_compactions().set_options({CompactionStrategy::time_window, 1s});
     for (Timestamp window = 1; window <= 20; ++window) {
       for (const Token token : {-1, 1}) {
         node.write(replica, create_insert(token, std::to_string(window), "value", {window * 1'000'000}));
@@ -164,14 +164,14 @@ TEST_F(ReclaimTest, ACompactionThatCannotFinishLeavesTheReserveFree) {
   }
   node.flush(replicas[0]);
   node.run_major_compaction(replicas[0]);
-  replicas[0]->set_compaction_paused(true);
+  replicas[0]->get_compactions().set_paused(true);
   for (int run = 0; run < 3; ++run) {
     node.write(replicas[0], create_insert(max_token, "last", "", {node.get_next_timestamp()}));
     node.write_and_flush(replicas[0], 1, 60, value_bytes);
   }
   occupy_until(962);
-  replicas[0]->set_compaction_paused(false);
-  replicas[0]->request_major_compaction();
+  replicas[0]->get_compactions().set_paused(false);
+  replicas[0]->get_compactions().request_major();
   node.run_for(60s);
   EXPECT_TRUE(node.get_budget().can_admit(SpacePriority::recovery, 0));
   EXPECT_TRUE(node.matches_model(replicas[0]));
@@ -193,8 +193,8 @@ TEST_F(ReclaimTest, AMajorCompactionDropsAColumnWhenEveryLimitIsReached) {
   write_initial_rows(400);
   occupy_until(965);
   for (const ReplicaPointer& replica : replicas) {
-    replica->set_dropped_columns({rows[replica].at(0).rows.at(0).cells.at(0).column});
-    replica->request_major_compaction();
+    replica->get_compactions().set_dropped_columns({rows[replica].at(0).rows.at(0).cells.at(0).column});
+    replica->get_compactions().request_major();
   }
   EXPECT_TRUE(node.run_until([&] {
     EXPECT_LT(get_used_percent(), 98);

@@ -80,13 +80,14 @@ TEST(Split, ReadinessSurvivesARestartAndNothingEntersTheParentAfterIt) {
   EXPECT_TRUE(replica->is_splitting());
   EXPECT_FALSE(replica->is_split_ready());
 
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   ASSERT_TRUE(node.run_until([&] { return replica->is_split_ready(); }));
   node.write_rows(replica, 20);
   node.crash_and_restart();
   replica = node.find_successor(replica);
   node.flush(replica);
-  const ReplicaSnapshot snapshot = get_value(node.find_successor(source)->take_snapshot(FileHolder::stream));
+  const ReplicaSnapshot snapshot =
+      get_value(node.find_successor(source)->get_exporter().take_snapshot(FileHolder::stream));
   std::vector<std::unique_ptr<StagedFile>> files;
   files.push_back(get_value(node.run(node.stage_copy(snapshot.files.at(0)))));
   EXPECT_THAT(node.run(ReplicaImporter(*replica).attach_files(std::move(files))),
@@ -105,8 +106,8 @@ TEST(Split, CancelsItsMajorCompactionAndIsNotQueuedBehindOthers) {
     node.write_and_flush(replicas.back(), 2, index == 0 ? 20 : 300, 1000);
   }
   for (const ReplicaPointer& replica : replicas) {
-    replica->set_compaction_paused(false);
-    replica->request_major_compaction();
+    replica->get_compactions().set_paused(false);
+    replica->get_compactions().request_major();
   }
   ASSERT_TRUE(node.run_until([&] { return replicas[0]->get_activity().is_major_compacting; }));
 
@@ -115,11 +116,11 @@ TEST(Split, CancelsItsMajorCompactionAndIsNotQueuedBehindOthers) {
   EXPECT_LT(node.get_time() - start_time, 10s);
   EXPECT_EQ(node.get_storage().get_statistics().cancelled_compaction_count, 1);
   const ReplicaPointer child = node.find_successor(replicas[0]);
-  EXPECT_TRUE(child->is_major_compaction_pending());
-  EXPECT_TRUE(replicas[1]->is_major_compaction_pending());
+  EXPECT_TRUE(child->get_compactions().is_major_pending());
+  EXPECT_TRUE(replicas[1]->get_compactions().is_major_pending());
 
   node.get_storage().set_compaction_rate(0);
-  EXPECT_TRUE(node.run_until([&] { return !child->is_major_compaction_pending(); }));
+  EXPECT_TRUE(node.run_until([&] { return !child->get_compactions().is_major_pending(); }));
   EXPECT_TRUE(node.matches_model(child));
 }
 

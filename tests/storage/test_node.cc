@@ -199,20 +199,20 @@ void TestNode::write_and_flush(const ReplicaPointer& replica, std::size_t flush_
 }
 
 void TestNode::run_major_compaction(const ReplicaPointer& replica) {
-  replica->set_compaction_paused(false);
-  replica->request_major_compaction();
-  ASSERT_TRUE(run_until([&] { return !replica->is_major_compaction_pending(); }));
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
+  ASSERT_TRUE(run_until([&] { return !replica->get_compactions().is_major_pending(); }));
 }
 
 void TestNode::complete_split(const ReplicaPointer& replica) {
-  replica->set_compaction_paused(false);
+  replica->get_compactions().set_paused(false);
   get_value(run(replica->begin_split()));
   ASSERT_TRUE(run_until([&] { return replica->is_split_ready(); }));
   get_value(run(get_storage().finish_split(replica, 9)));
 }
 
 void TestNode::add_backup_pins(BackupId backup, const ReplicaPointer& replica) {
-  const ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::durable_pin));
+  const ReplicaSnapshot snapshot = get_value(replica->get_exporter().take_snapshot(FileHolder::durable_pin));
   DurablePins& pins = find_shard(replica->get_descriptor().incarnation).get_durable_pins();
   get_value(run(pins.add_pins(backup, replica->get_descriptor().table, snapshot.files)));
 }
@@ -271,7 +271,7 @@ testing::AssertionResult TestNode::matches_model(const ReplicaPointer& replica) 
 }
 
 std::vector<FileInfo> TestNode::list_live_files(const ReplicaPointer& replica) {
-  const ReplicaSnapshot snapshot = get_value(replica->take_snapshot(FileHolder::reader));
+  const ReplicaSnapshot snapshot = get_value(replica->get_exporter().take_snapshot(FileHolder::reader));
   return std::ranges::to<std::vector>(std::views::transform(snapshot.files, &FilePin::get_info));
 }
 
@@ -297,7 +297,7 @@ testing::AssertionResult TestNode::has_consistent_space() {
   std::set<std::string> expected_paths;
   for (const auto& shard : shards_) {
     for (const ReplicaPointer& replica : shard->list_replicas()) {
-      for (const FilePin& file : get_value(replica->take_snapshot(FileHolder::reader)).files) {
+      for (const FilePin& file : get_value(replica->get_exporter().take_snapshot(FileHolder::reader)).files) {
         expected_paths.insert(file.get_path());
       }
     }

@@ -11,8 +11,9 @@ class Version1File : public testing::Test {
   Version1File() {
     const ReplicaPointer replica = node.create_replica();
     node.write_and_flush(replica, 1, 300, 10'000);
-    const FilePin original =
-        get_value(replica->take_snapshot(FileHolder::reader)).files.at(0).clone(FileHolder::reader);
+    const FilePin original = get_value(replica->get_exporter().take_snapshot(FileHolder::reader))
+                                 .files.at(0)
+                                 .clone(FileHolder::reader);
     FileInfo info = original.get_info();
     info.id = FileId::generate(node.get_random());
     info.summary.reset();

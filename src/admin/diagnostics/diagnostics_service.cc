@@ -80,10 +80,9 @@ Task<Result<LargePartitionReport>> DiagnosticsService::report_large_partitions(
     if (!request.tables.contains(table)) {
       continue;
     }
-    auto files =
-        replica->take_snapshot(storage::FileHolder::reader).transform([](storage::ReplicaSnapshot snapshot) {
-          return std::move(snapshot.files);
-        });
+    auto files = replica->get_exporter()
+                     .take_snapshot(storage::FileHolder::reader)
+                     .transform([](storage::ReplicaSnapshot snapshot) { return std::move(snapshot.files); });
     for (std::size_t index = 0; files && index < files->size(); ++index) {
       const FileId id = (*files)[index].get_info().id;
       if (!examined_files_.contains(id)) {

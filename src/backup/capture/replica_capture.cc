@@ -54,7 +54,7 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
     co_return make_error(ErrorCode::closed, "the purge horizon or the slots of tablet {} have changed",
                          range);
   }
-  CO_ASSIGN_OR_RETURN(auto snapshot, replica->take_snapshot(storage::FileHolder::durable_pin));
+  CO_ASSIGN_OR_RETURN(auto snapshot, replica->get_exporter().take_snapshot(storage::FileHolder::durable_pin));
   if (should_flush) {
     snapshot.unflushed.reset();
   }

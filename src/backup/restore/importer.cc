@@ -170,8 +170,8 @@ Task<Result<>> Importer::merge_objects(const ImportRequest& request, ObjectReade
   }
   const std::vector<ReadCommand> commands = plan_import_reads(request);
   CO_RETURN_IF_ERROR(replica.check_open());
-  const auto merges = storage::plan_window_merges(request.files.decode_files(),
-                                                  replica.list_groups().front()->policy.options);
+  const auto merges =
+      storage::plan_window_merges(request.files.decode_files(), replica.get_compactions().get_options());
   const auto open_merge = [&](std::size_t index) {
     storage::MergeInputs inputs{.files = merges[index]};
     for (const ReadCommand& command : commands) {

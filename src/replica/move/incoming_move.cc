@@ -194,9 +194,10 @@ Task<Result<>> IncomingMove::apply_forwards(std::stop_token stop) {
     CO_RETURN_IF_ERROR(co_await adopt_fence(*replica_, batch.fence));
     CO_RETURN_IF_ERROR(co_await write_mutations(shard_, *replica_, batch.mutations,
                                                 shard_.get_time() + transfer_call_timeout));
-    if (batch.is_major_compaction_pending && !replica_->is_major_compaction_pending()) {
-      replica_->request_major_compaction();
-      std::ignore = co_await replica_->store_compaction_request();  // A full disk must not abort the move.
+    if (batch.is_major_compaction_pending && !replica_->get_compactions().is_major_pending()) {
+      replica_->get_compactions().request_major();
+      std::ignore =
+          co_await replica_->get_compactions().store_request();  // A full disk must not abort the move.
     }
     if (batch.has_backup_pins) {
       // The source offers its pins after the commit, and must keep each file that is no longer here by then.

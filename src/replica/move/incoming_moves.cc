@@ -74,11 +74,11 @@ Task<Result<Acknowledgement>> IncomingMoves::handle_commit(NotifyCommitRequest r
   const ReplicaPointer replica =
       shard_.storage.find_replica(request.destination, request.tablet.range.get_first_token());
   if (replica && request.is_major_compaction_pending) {
-    replica->request_major_compaction();
+    replica->get_compactions().request_major();
   }
   shard_.get_view().apply(std::move(request.tablet));
   if (replica && request.is_major_compaction_pending) {
-    CO_RETURN_IF_ERROR(co_await replica->store_compaction_request());
+    CO_RETURN_IF_ERROR(co_await replica->get_compactions().store_request());
   }
   co_return Acknowledgement{};
 }

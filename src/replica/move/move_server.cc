@@ -68,7 +68,8 @@ Task<Result<SnapshotInfo>> MoveServer::handle_begin_round(BeginRoundRequest requ
   }
   SnapshotInfo info{.fence = session->replica->get_descriptor().fence};
   if (request.scope) {
-    CO_ASSIGN_OR_RETURN(auto snapshot, session->replica->take_snapshot(storage::FileHolder::stream));
+    CO_ASSIGN_OR_RETURN(auto snapshot,
+                        session->replica->get_exporter().take_snapshot(storage::FileHolder::stream));
     info = snapshots_.add_snapshot(session->replica, std::move(snapshot), *request.scope, destination,
                                    context.caller);
   }
@@ -96,7 +97,7 @@ Task<Result<ForwardBatch>> MoveServer::handle_read_forwards(ReadForwardsRequest 
     admission_.notify_replicas_changed();
   }
   ForwardBatch batch{forwards.take_batch(), session->replica->get_descriptor().fence,
-                     session->replica->is_major_compaction_pending()};
+                     session->replica->get_compactions().is_major_pending()};
   batch.is_last = forwards.is_sealed() && forwards.get_queued_bytes() == 0;
   batch.has_backup_pins = batch.is_last && session->replica->get_activity().has_durable_pins;
   session->has_sent_major_compaction |= batch.is_last && batch.is_major_compaction_pending;

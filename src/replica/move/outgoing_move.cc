@@ -42,7 +42,7 @@ Task<Result<>> OutgoingMove::run(std::stop_token stop) {
   report_.overlapped_major_compaction = activity.is_major_compacting;
   report_.overlapped_backup_pin = activity.has_durable_pins;
 
-  replica_->set_compaction_paused(true);
+  replica_->get_compactions().set_paused(true);
   session_->initial_flush_count = activity.started_flush_count;
 
   const std::stop_callback on_stop(

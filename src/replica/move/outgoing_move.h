@@ -20,7 +20,7 @@ class OutgoingMove {
   Task<Result<>> run(std::stop_token stop);
   // True if a major compaction is pending that the destination has not been told of.
   [[nodiscard]] bool has_unsent_major_compaction() const {
-    return !session_->has_sent_major_compaction && replica_->is_major_compaction_pending();
+    return !session_->has_sent_major_compaction && replica_->get_compactions().is_major_pending();
   }
 
  private:

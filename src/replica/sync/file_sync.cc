@@ -90,9 +90,9 @@ struct MissedFileCopy {
     if (files.empty()) {
       co_return false;
     }
-    if (listing.max_lifetime > replica->get_purge_history().max_lifetime) {
+    if (listing.max_lifetime > replica->get_purges().get_history().max_lifetime) {
       const PurgeHistory history{.max_lifetime = listing.max_lifetime};
-      CO_RETURN_IF_ERROR(co_await replica->add_purge_history(history));
+      CO_RETURN_IF_ERROR(co_await replica->get_purges().add_history(history));
     }
     std::vector<std::unique_ptr<storage::StagedFile>> staged_files;
     for (const storage::FileInfo& file : files) {
@@ -238,8 +238,8 @@ Task<Result<CopyableFiles>> FileSync::list_copyable_files(ListCopyableFilesReque
     std::ignore = co_await flushed.replica->flush(scope.get_token());
   }
   CO_ASSIGN_OR_RETURN(const ServingReplica serving, co_await admission_.admit(query, std::move(context)));
-  co_return CopyableFiles{serving.replica->list_copyable_files(request.purge_horizon),
-                          serving.replica->get_purge_history().max_lifetime};
+  co_return CopyableFiles{serving.replica->get_exporter().list_copyable_files(request.purge_horizon),
+                          serving.replica->get_purges().get_history().max_lifetime};
 }
 
 }  // namespace tabletdb::replica

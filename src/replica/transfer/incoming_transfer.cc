@@ -244,7 +244,7 @@ Task<Result<>> IncomingTransfer::adopt_snapshot(const RemoteSnapshot& snapshot,
   co_await shard_.runtime.sync_points.reach("replica.transfer.before_attach", stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
   CO_RETURN_IF_ERROR(co_await adopt_fence(replica, snapshot.get_info().fence));
-  CO_RETURN_IF_ERROR(co_await replica.add_purge_history(snapshot.get_info().purge_history));
+  CO_RETURN_IF_ERROR(co_await replica.get_purges().add_history(snapshot.get_info().purge_history));
   std::vector<std::unique_ptr<storage::StagedFile>> new_files;
   CO_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> live_files, list_live_files(replica));
   const std::set<FileId> live_ids = storage::collect_ids(live_files);

@@ -36,7 +36,7 @@ Task<Result<>> restart_history(const ReplicaContext& shard, storage::TabletRepli
 }
 
 Result<std::vector<storage::FileInfo>> list_live_files(storage::TabletReplica& replica) {
-  ASSIGN_OR_RETURN(const auto snapshot, replica.take_snapshot(storage::FileHolder::reader));
+  ASSIGN_OR_RETURN(const auto snapshot, replica.get_exporter().take_snapshot(storage::FileHolder::reader));
   return std::ranges::to<std::vector>(std::views::transform(snapshot.files, &storage::FilePin::get_info));
 }
 
@@ -107,7 +107,7 @@ Task<Result<>> write_mutations(const ReplicaContext& shard, storage::TabletRepli
 }
 
 Task<> verify_files(ReplicaPointer replica, std::stop_token stop) {
-  std::ignore = co_await replica->verify_files(std::move(stop));
+  std::ignore = co_await replica->get_exporter().verify_files(std::move(stop));
 }
 
 }  // namespace tabletdb::replica

@@ -66,8 +66,8 @@ Task<Result<SnapshotInfo>> SnapshotServer::handle_open(OpenSnapshotRequest reque
   if (sessions_.size() >= max_session_count) {
     co_return make_error(ErrorCode::overloaded, "the shard already serves {} snapshots", sessions_.size());
   }
-  CO_ASSIGN_OR_RETURN(auto snapshot,
-                      replica->take_intact_snapshot(request.tokens, get_max_purge_horizon(tablet)));
+  CO_ASSIGN_OR_RETURN(auto snapshot, replica->get_exporter().take_intact_snapshot(
+                                         request.tokens, get_max_purge_horizon(tablet)));
   if (!snapshot.damage.files.empty() &&
       !(tablet.is_data_loss_accepted && request.kind == TransferKind::rebuild)) {
     co_return make_error(ErrorCode::corruption, "replica {} has a corrupt file", request.source);
@@ -83,7 +83,7 @@ SnapshotInfo SnapshotServer::add_snapshot(ReplicaPointer replica, storage::Repli
   const bool is_destination_voter = location != nullptr && location->is_voter();
   // Expired cells may hide data that a voter has, or that a damaged file leaves exposed.
   if (!is_destination_voter && snapshot.damage.files.empty()) {
-    replica->remove_expired_files(snapshot);
+    replica->get_exporter().remove_expired_files(snapshot);
   }
   if (scope == SnapshotScope::files) {
     snapshot.unflushed.reset();

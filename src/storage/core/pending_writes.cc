@@ -28,9 +28,8 @@ void PendingWrites::unlink(PendingWrite& write) {
 
 void PendingWrites::abandon(PendingWrite& write) {
   unlink(write);
-  TabletReplica* replica = shard_.replicas.find(write.incarnation, write.partition.token);
-  if (replica != nullptr && write.location) {
-    replica->discard_record(write.decode_partition(), write.location->position);
+  if (write.location) {
+    shard_.on_write_abandoned(write);
   }
 }
 

@@ -9,7 +9,7 @@
 
 #include "model/partition_codec.h"
 #include "storage/core/compaction_group.h"
-#include "storage/tablet/tablet_replica.h"
+#include "storage/core/logged_write.h"
 
 namespace tabletdb::storage {
 

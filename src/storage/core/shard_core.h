@@ -5,11 +5,9 @@
 #include "storage/core/pending_writes.h"
 #include "storage/files/file_registry.h"
 #include "storage/log/manifest.h"
-#include "storage/shard_storage.h"
 #include "storage/space/storage_sizes.h"
 #include "storage/storage_options.h"
 #include "storage/table/sstable_reader.h"
-#include "storage/tablet/replica_map.h"
 
 namespace tabletdb::storage {
 
@@ -43,7 +41,8 @@ struct ShardCore {
   FileRegistry registry{runtime, budget, manifest, options.directory + "/data", options.max_open_file_count};
   SSTableReader reader{sizes.cache_bytes};
   PendingWrites pending_writes{*this};
-  ReplicaMap replicas;
+  // Called for a write that has a log record and will not be applied.
+  std::function<void(const PendingWrite&)> on_write_abandoned;
   // Called after each attempt to change the live files of a group.
   std::function<void(const std::shared_ptr<CompactionGroup>&)> on_files_changed;
 };

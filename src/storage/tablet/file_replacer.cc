@@ -34,7 +34,7 @@ Task<Result<>> add_salvaged_streams(TabletReplica& replica, Damage& damage,
                                     std::vector<std::unique_ptr<PartitionStream>>& streams,
                                     std::stop_token stop) {
   std::vector<FilePin> files;
-  for (const GroupHolder& group : replica.list_groups()) {
+  for (const GroupHolder& group : replica.get_state().groups) {
     std::ranges::move(group->pin_files(damage.files, FileHolder::stream), std::back_inserter(files));
   }
   for (FilePin& file : files) {
@@ -54,7 +54,7 @@ std::optional<FileReplacement> FileReplacer::plan_file_replacement(WallSeconds p
   std::vector<FileInfo> files;
   std::vector<FileInfo> damaged_files;
   FileReplacement plan{.damage = {.purge_horizon = purge_horizon}};
-  for (const GroupHolder& group : replica_->list_groups()) {
+  for (const GroupHolder& group : replica_->get_state().groups) {
     for (const FilePin& file : group->files) {
       files.push_back(file.get_info());
       (file.is_damaged() ? damaged_files : plan.intact_files).push_back(file.get_info());
@@ -90,7 +90,7 @@ Task<Result<>> FileReplacer::replace_files(FileReplacement plan, std::vector<Sou
   CO_RETURN_IF_ERROR(replica_->check_open());
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   for (const SourceReplica& source : replicas) {
-    CO_RETURN_IF_ERROR(co_await replica_->add_purge_history(source.purge_history));
+    CO_RETURN_IF_ERROR(co_await replica_->get_purges().add_history(source.purge_history));
   }
   CO_RETURN_IF_ERROR(replica_->check_open());
   const ReadCommand command{.first_token = plan.tokens.first, .last_token = plan.tokens.last};
@@ -98,7 +98,7 @@ Task<Result<>> FileReplacer::replace_files(FileReplacement plan, std::vector<Sou
   // Unflushed and local data can have any token.
   inputs.files.push_back({.first_token = plan.tokens.first, .last_token = plan.tokens.last});
   std::vector<std::unique_ptr<PartitionStream>> local_streams;
-  for (const GroupHolder& group : replica_->list_groups()) {
+  for (const GroupHolder& group : replica_->get_state().groups) {
     add_file_streams(shard_.reader, group->pin_files(plan.intact_files, FileHolder::stream), command,
                      {CachePolicy::bypass}, local_streams);
   }
@@ -135,9 +135,10 @@ Task<Result<>> FileReplacer::exchange_files(std::vector<FileInfo> removed_files,
   co_await shard_.runtime.sync_points.reach("storage.replace_files.before_publish", stop);
   CO_RETURN_IF_ERROR(replica_->check_open());
   const std::set<FileId> removed_ids = collect_ids(removed_files);
-  std::vector<GroupChange> changes = distribute_files(
-      replica_->list_groups().front().get_group(), *replica_->list_groups().front(), std::move(added_files));
-  for (auto&& [change, group] : std::views::zip(changes, replica_->list_groups())) {
+  std::vector<GroupChange> changes =
+      distribute_files(replica_->get_state().groups.front().get_group(),
+                       *replica_->get_state().groups.front(), std::move(added_files));
+  for (auto&& [change, group] : std::views::zip(changes, replica_->get_state().groups)) {
     change.removed_files = group->list_files();
     std::erase_if(change.removed_files, [&](const FileInfo& file) { return !removed_ids.contains(file.id); });
   }

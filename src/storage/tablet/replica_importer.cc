@@ -55,7 +55,7 @@ MergeInputs open_replicas(SSTableReader& reader, std::vector<SourceReplica> repl
 FragmentOptions get_import_options(const TabletReplica& replica, std::span<const FileInfo> inputs,
                                    std::stop_token stop) {
   const auto overwrite_times = inputs | std::views::transform(&FileInfo::overwrite_time);
-  return {.compaction = replica.list_groups().front()->policy.options,
+  return {.compaction = replica.get_compactions().get_options(),
           .holder = FileHolder::stream,
           .stop = std::move(stop),
           .epoch = replica.get_descriptor().fence,
@@ -64,8 +64,9 @@ FragmentOptions get_import_options(const TabletReplica& replica, std::span<const
 
 Task<Result<>> ReplicaImporter::add_files(std::vector<FilePin> files, std::stop_token stop) {
   CO_RETURN_IF_ERROR(replica_->check_open());
-  std::vector<GroupChange> changes = distribute_files(replica_->list_groups().front().get_group(),
-                                                      *replica_->list_groups().front(), std::move(files));
+  std::vector<GroupChange> changes =
+      distribute_files(replica_->get_state().groups.front().get_group(),
+                       *replica_->get_state().groups.front(), std::move(files));
   for (const FilePin& file : changes.front().added_files) {
     if (const FileInfo& info = file.get_info();
         !is_within(info, replica_->get_descriptor().range) || replica_->is_split_ready()) {
@@ -102,7 +103,7 @@ Task<Result<>> ReplicaImporter::attach_files_to_voter(std::vector<std::unique_pt
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   CO_ASSIGN_OR_RETURN(std::vector<FilePin> pins, co_await pin_durable_files(std::move(files)));
   CO_RETURN_IF_ERROR(admit());
-  const auto registration = replica_->register_pending_files(pins);
+  const auto registration = replica_->get_exporter().register_pending_files(pins);
   co_return co_await add_files(std::move(pins), {});
 }
 
@@ -130,7 +131,7 @@ Task<Result<>> ReplicaImporter::import_merges(std::size_t merge_count,
 Task<Result<>> ReplicaImporter::import_replicas(std::vector<SourceReplica> replicas, SpaceReservation space,
                                                 std::stop_token stop) {
   for (const SourceReplica& source : replicas) {
-    CO_RETURN_IF_ERROR(co_await replica_->add_purge_history(source.purge_history));
+    CO_RETURN_IF_ERROR(co_await replica_->get_purges().add_history(source.purge_history));
   }
   const auto open_merge = [&](std::size_t /*index*/) {
     return open_replicas(shard_.reader, std::move(replicas),

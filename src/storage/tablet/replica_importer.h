@@ -3,6 +3,7 @@
 #pragma once
 
 #include "storage/tablet/tablet_replica.h"
+#include "storage/write/staged_file.h"
 
 namespace tabletdb::storage {
 

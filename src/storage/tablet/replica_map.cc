@@ -18,15 +18,25 @@ std::vector<RangeKey> list_keys(const ReplicaDescriptor& descriptor) {
 
 }  // namespace
 
-TabletReplica* ReplicaMap::find(IncarnationId incarnation, Token token) const {
+const ReplicaMap::IndexedRange* ReplicaMap::find_open_range(IncarnationId incarnation, Token token) const {
   const auto found = index_.find(incarnation);
   if (found == index_.end()) {
     return nullptr;
   }
   const auto range = std::ranges::lower_bound(found->second, token, {}, &IndexedRange::last_token);
   const bool is_match =
-      range != found->second.end() && range->first_token <= token && range->replica->is_open();
-  return is_match ? range->replica : nullptr;
+      range != found->second.end() && range->first_token <= token && range->state->is_open();
+  return is_match ? &*range : nullptr;
+}
+
+TabletReplica* ReplicaMap::find(IncarnationId incarnation, Token token) const {
+  const IndexedRange* range = find_open_range(incarnation, token);
+  return range != nullptr ? range->replica : nullptr;
+}
+
+ReplicaState* ReplicaMap::find_state(IncarnationId incarnation, Token token) const {
+  const IndexedRange* range = find_open_range(incarnation, token);
+  return range != nullptr ? range->state : nullptr;
 }
 
 void ReplicaMap::update_index(IncarnationId incarnation) {
@@ -34,14 +44,15 @@ void ReplicaMap::update_index(IncarnationId incarnation) {
   for (auto next = entries_.lower_bound({incarnation, min_token});
        next != entries_.end() && next->first.first == incarnation; ++next) {
     const TabletRange range = next->second.key.range;
+    TabletReplica& replica = *next->second.replica;
     index_[incarnation].push_back(
-        {range.get_first_token(), range.get_last_token(), next->second.replica.get()});
+        {range.get_first_token(), range.get_last_token(), &replica, &replica.get_state()});
   }
 }
 
 std::vector<std::shared_ptr<TabletReplica>> ReplicaMap::list_open() const {
   std::vector<std::shared_ptr<TabletReplica>> replicas = list_all();
-  std::erase_if(replicas, [](const auto& replica) { return !replica->is_open(); });
+  std::erase_if(replicas, [](const auto& replica) { return !replica->get_state().is_open(); });
   return replicas;
 }
 

@@ -11,16 +11,17 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/result.h"
-#include "storage/log/replica_descriptor.h"
+#include "storage/core/replica_state.h"
 
 namespace tabletdb::storage {
 
 class TabletReplica;
 
-class ReplicaMap {
+class ReplicaMap final : public ReplicaLookup {
  public:
   // These skip replicas that are being created or removed.
   [[nodiscard]] TabletReplica* find(IncarnationId incarnation, Token token) const;
+  [[nodiscard]] ReplicaState* find_state(IncarnationId incarnation, Token token) const override;
   [[nodiscard]] std::vector<std::shared_ptr<TabletReplica>> list_open() const;
 
   [[nodiscard]] std::vector<std::shared_ptr<TabletReplica>> list_all() const;
@@ -42,8 +43,10 @@ class ReplicaMap {
     Token first_token = 0;
     Token last_token = 0;
     TabletReplica* replica = nullptr;
+    ReplicaState* state = nullptr;
   };
 
+  [[nodiscard]] const IndexedRange* find_open_range(IncarnationId incarnation, Token token) const;
   void update_index(IncarnationId incarnation);
   [[nodiscard]] const Entry* find_overlap(const RangeKey& key, std::span<TabletReplica* const> ignored) const;
 

@@ -4,7 +4,9 @@
 
 #include "storage/compaction/compaction_scheduler.h"
 #include "storage/core/shard_core.h"
+#include "storage/tablet/replica_map.h"
 #include "storage/write/flusher.h"
+#include "storage/write/received_files.h"
 #include "storage/write/write_path.h"
 
 namespace tabletdb::storage {
@@ -13,12 +15,14 @@ struct ShardEngine : ShardCore {
   ShardEngine(Runtime& shard_runtime, DiskBudget& node_budget, StorageOptions storage_options)
       : ShardCore(shard_runtime, node_budget, std::move(storage_options)) {
     on_files_changed = std::bind_front(&CompactionScheduler::schedule, &compactions);
+    on_write_abandoned = std::bind_front(&WritePath::discard_record, &writes);
   }
 
+  ReplicaMap replicas;
   ReceivedFiles received_files{*this};
   Flusher flusher{*this};
   CompactionScheduler compactions{*this, flusher, runtime.executor};
-  WritePath writes{*this, flusher};
+  WritePath writes{*this, replicas, flusher};
 };
 
 }  // namespace tabletdb::storage

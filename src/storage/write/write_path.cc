@@ -52,16 +52,17 @@ Result<> renew_flush_space(const DiskBudget& budget, std::span<PendingWrite* con
 
 // A new memtable takes a block without a limit, and a burst of small writes can start one in every group.
 // `groups` has those of the earlier writes of the batch.
-bool will_start_memtable(const ShardCore& shard, const PendingWrite& write, std::set<RangeKey>& groups) {
+bool will_start_memtable(const ShardCore& shard, const ReplicaLookup& replicas, const PendingWrite& write,
+                         std::set<RangeKey>& groups) {
   const Token token = write.partition.token;
-  const auto group = shard.replicas.find(write.incarnation, token)->try_enter_write_group(token);
+  const auto group = replicas.find_state(write.incarnation, token)->try_enter_write_group(token);
   return group && !(*group)->memtables.has_unsealed_writes() && groups.insert((*group)->key).second &&
          shard.pending_writes.get_min_pending_position((*group)->key) == shard.log.get_next_position();
 }
 
 // What a write needs has left the CPU cache during the sync, and is a chain of pointers. In these short loops
 // the cache misses of different writes overlap.
-void prefetch_for_apply(const ReplicaMap& replicas, std::span<const PendingWrite* const> writes) {
+void prefetch_for_apply(const ReplicaLookup& replicas, std::span<const PendingWrite* const> writes) {
   constexpr std::size_t max_prefetched_bytes = 256;
   for (const PendingWrite* write : writes) {
     prefetch_object(*write);
@@ -72,7 +73,7 @@ void prefetch_for_apply(const ReplicaMap& replicas, std::span<const PendingWrite
     prefetch_bytes(write->encoded_partition.begin(),
                    std::min(write->encoded_partition.size(), max_prefetched_bytes));
     const Token token = write->partition.token;
-    const TabletReplica* replica = replicas.find(write->incarnation, token);
+    const ReplicaState* replica = replicas.find_state(write->incarnation, token);
     if (const auto group = replica != nullptr ? replica->try_enter_write_group(token) : std::nullopt) {
       prefetch_object((*group)->memtables);
       prefetch_object((*group)->purge_history.max_lifetime);
@@ -113,12 +114,12 @@ Result<std::unique_ptr<PendingWrite>> WritePath::begin_write(const WriteInput& i
   if (!parsed) {
     return make_error(ErrorCode::invalid_argument, "the mutation is invalid: {}", parsed.error());
   }
-  const TabletReplica* replica = shard_.replicas.find(input.incarnation, parsed->token);
+  const ReplicaState* replica = replicas_.find_state(input.incarnation, parsed->token);
   if (replica == nullptr) {
     return make_error(ErrorCode::closed, "no replica of incarnation {} covers token {}", input.incarnation,
                       parsed->token);
   }
-  write->incarnation = replica->get_descriptor().incarnation;
+  write->incarnation = replica->descriptor.incarnation;
   write->partition = *std::move(parsed);
   shard_.pending_writes.link(*write);
   return write;
@@ -146,7 +147,7 @@ Task<Result<std::vector<Result<LoggedWrite>>>> WritePath::log_writes(std::span<c
       return make_error(ErrorCode::overloaded, "the commit log takes at most {} bytes of one batch",
                         shard_.log.get_max_payload_bytes());
     }
-    const bool starts_memtable = is_space_critical && will_start_memtable(shard_, *write, groups);
+    const bool starts_memtable = is_space_critical && will_start_memtable(shard_, replicas_, *write, groups);
     if (Result<> reserved = reserve_flush_space(*write, input, client_space, starts_memtable); !reserved) {
       groups.clear();
       return std::unexpected(std::move(reserved).error());
@@ -173,7 +174,7 @@ Task<Result<std::vector<Result<LoggedWrite>>>> WritePath::log_writes(std::span<c
     }
     CO_RETURN_IF_ERROR(co_await shard_.log.commit());
   }
-  prefetch_for_apply(shard_.replicas, writes);
+  prefetch_for_apply(replicas_, writes);
   auto next_write = writes.begin();
   for (Result<LoggedWrite>& result : results) {
     if (result && !(*next_write++)->location) {
@@ -232,12 +233,17 @@ void WritePath::apply(PendingWrite& write, const GroupHolder& group) {
   flusher_.update_group(group);
 }
 
+void WritePath::discard_record(const PendingWrite& write) {
+  if (ReplicaState* replica = replicas_.find_state(write.incarnation, write.partition.token)) {
+    replica->discard_record(write.decode_partition(), write.location->position);
+  }
+}
+
 Result<> WritePath::replay(CommitLog::Location location, IncarnationId incarnation, BytesView partition) {
   ASSIGN_OR_RETURN(const EncodedPartition parsed, parse_partition(partition));
   const Token token = parsed.token;
-  const TabletReplica* replica = shard_.replicas.find(incarnation, token);
-  if (replica == nullptr ||
-      !replica->get_descriptor().replay.accepts(incarnation, token, location.position)) {
+  const ReplicaState* replica = replicas_.find_state(incarnation, token);
+  if (replica == nullptr || !replica->descriptor.replay.accepts(incarnation, token, location.position)) {
     return {};
   }
   const std::optional<GroupHolder> group = replica->try_enter_write_group(token);

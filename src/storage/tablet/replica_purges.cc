@@ -1,25 +1,20 @@
-// What a replica has purged, and what it may still purge.
+#include "storage/tablet/replica_purges.h"
+
 #include "storage/compaction/purge_rules.h"
 #include "storage/tablet/shard_engine.h"
 #include "storage/tablet/tablet_replica.h"
 
 namespace tabletdb::storage {
 
-PurgeHistory TabletReplica::get_purge_history() const {
-  PurgeHistory history;
-  for (const GroupContents& group : get_groups()) {
-    history.merge(group.purge_history);
-  }
-  return history;
-}
+PurgeHistory ReplicaPurges::get_history() const { return state_.get_purge_history(); }
 
-Task<Result<>> TabletReplica::add_purge_history(PurgeHistory history) {
-  const auto self = shared_from_this();
-  CO_RETURN_IF_ERROR(check_open());
+Task<Result<>> ReplicaPurges::add_history(PurgeHistory history) {
+  const auto self = replica_.shared_from_this();
+  CO_RETURN_IF_ERROR(state_.check_open());
   CO_ASSIGN_OR_RETURN(const auto shard_operation, shard_.begin_operation());
   std::vector<GroupChange> changes;
   // The parent of a split may already be closing.
-  for (const GroupHolder& group : std::views::drop(groups_, is_splitting() ? 1 : 0)) {
+  for (const GroupHolder& group : std::views::drop(state_.groups, state_.is_splitting() ? 1 : 0)) {
     group->purge_history.merge(history, group->key.range);
     if (!is_purge_history_stored(shard_, *group)) {
       changes.emplace_back(group.get_group());
@@ -31,13 +26,13 @@ Task<Result<>> TabletReplica::add_purge_history(PurgeHistory history) {
   co_return co_await publish_changes(shard_, std::move(changes), {});
 }
 
-TimestampRange TabletReplica::get_purgeable_write_times(WallSeconds purge_horizon) const {
+TimestampRange ReplicaPurges::get_purgeable_write_times(WallSeconds purge_horizon) const {
   return storage::get_purgeable_write_times(shard_, purge_horizon);
 }
 
-Timestamp TabletReplica::get_max_purgeable_write_time(WallSeconds purge_horizon) const {
+Timestamp ReplicaPurges::get_max_purgeable_write_time(WallSeconds purge_horizon) const {
   Timestamp write_time = no_timestamp;
-  for (const GroupContents& group : get_groups()) {
+  for (const GroupContents& group : state_.get_groups()) {
     const Timestamp unflushed_timestamp = group.memtables.get_max_purgeable_timestamp(purge_horizon);
     write_time = std::max(write_time, get_write_times({no_timestamp, unflushed_timestamp}).max);
     for (const FilePin& file : group.files) {
