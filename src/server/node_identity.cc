@@ -79,14 +79,6 @@ Task<Result<bool>> has_marker(FileSystem& file_system, std::string data_director
   co_return std::ranges::contains(names, name);
 }
 
-Task<Result<std::unique_ptr<File>>> open_or_create_file(FileSystem& file_system, std::string path) {
-  auto file = co_await file_system.open_file(path, OpenMode::read_write);
-  if (!file && file.error().code == ErrorCode::not_found) {
-    file = co_await file_system.open_file(path, OpenMode::create_new);
-  }
-  co_return file;
-}
-
 std::string get_shard_directory(const std::string& data_directory, ShardIndex shard) {
   return fmt::format("{}/{}{}", data_directory, shard_prefix, shard);
 }

@@ -40,7 +40,6 @@ Task<Result<>> store_identity(FileSystem& file_system, std::string data_director
 Task<Result<>> delete_shard_files(FileSystem& file_system, std::string data_directory);
 
 Task<Result<bool>> has_marker(FileSystem& file_system, std::string data_directory, std::string_view name);
-Task<Result<std::unique_ptr<File>>> open_or_create_file(FileSystem& file_system, std::string path);
 [[nodiscard]] std::string get_shard_directory(const std::string& data_directory, ShardIndex shard);
 
 }  // namespace tabletdb::server

@@ -83,13 +83,13 @@ PositionFile::PositionFile(const ShardList& shards, std::string data_directory, 
       node_(node),
       witness_(witness),
       state_{.boot_count = boot_count},
+      file_(runtime_, get_position_path(data_directory_)),
       tasks_(runtime_.executor) {}
 
 void PositionFile::raise_charge(std::uint64_t file_bytes) {
   if (file_bytes > charged_bytes_) {
     charged_bytes_ = storage::round_up_to_blocks(file_bytes);
-    charge_ = shards_.front()->storage->get_budget().add_charge(
-        {.file = FileId::generate(runtime_.random), .allocated_bytes = charged_bytes_});
+    file_.update_charge(shards_.front()->storage->get_budget(), charged_bytes_);
   }
 }
 
@@ -151,14 +151,7 @@ Task<Result<>> PositionFile::write_entries() {
     }
   }
   raise_charge(contents.size());
-  CO_ASSIGN_OR_RETURN(const auto file,
-                      co_await open_or_create_file(runtime_.file_system, get_position_path(data_directory_)));
-  CO_RETURN_IF_ERROR(co_await file->write_durably(0, contents));
-  if (!is_name_durable_) {
-    CO_RETURN_IF_ERROR(co_await runtime_.file_system.sync_directory(data_directory_));
-    is_name_durable_ = true;
-  }
-  co_return {};
+  co_return co_await file_.write_by_path(0, contents);
 }
 
 }  // namespace tabletdb::server

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "server/boot_witness.h"
+#include "storage/log/durable_file.h"
 
 namespace tabletdb::server {
 
@@ -42,9 +43,8 @@ class PositionFile {
   NodeId node_;
   const BootWitness& witness_;
   SavedPositions state_;
-  bool is_name_durable_ = false;
   std::uint64_t charged_bytes_ = 0;
-  storage::DiskBudget::Charge charge_;
+  storage::DurableFile file_;
   TaskGroup tasks_;
 };
 

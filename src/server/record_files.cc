@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include "server/node_identity.h"
 #include "topology/metadata_keys.h"
 #include "topology/metadata_recovery.h"
 
@@ -90,10 +89,10 @@ Result<SavedState> decode_slot(BytesView contents) {
 
 }  // namespace
 
-RecordFiles::RecordFiles(Runtime& runtime, topology::TopologyView& view, std::string directory)
+RecordFiles::RecordFiles(Runtime& runtime, topology::TopologyView& view, const std::string& directory)
     : runtime_(runtime),
       view_(view),
-      directory_(std::move(directory)),
+      files_{{{runtime, directory + "/records-0"}, {runtime, directory + "/records-1"}}},
       subscription_(view.subscribe([this](const auto& update) { record_update(update); })),
       committer_(runtime.executor, [this](std::monostate&) { return write_next_frame(); }),
       tasks_(runtime.executor) {}
@@ -105,20 +104,16 @@ void RecordFiles::record_update(const topology::TopologyUpdate& update) {
   }
 }
 
-std::string RecordFiles::get_path(std::size_t slot) const {
-  return fmt::format("{}/records-{}", directory_, slot);
-}
-
 Task<Result<>> RecordFiles::load() {
   SavedState newest;
   for (const std::size_t slot : {0, 1}) {
-    const Result<Bytes> contents = co_await read_whole_file(runtime_.file_system, get_path(slot));
+    const Result<Bytes> contents = co_await read_whole_file(runtime_.file_system, files_[slot].get_path());
     if (!contents && contents.error().code == ErrorCode::not_found) {
       continue;
     }
     Result<SavedState> state = contents.and_then(decode_slot);
     if (!state) {
-      co_return make_error(state.error().code, "{}: {}", get_path(slot), state.error());
+      co_return make_error(state.error().code, "{}: {}", files_[slot].get_path(), state.error());
     }
     slot_bytes_[slot] = contents->size();
     if (state->sequence > newest.sequence) {
@@ -204,7 +199,7 @@ RecordFiles::PreparedCheckpoint RecordFiles::take_checkpoint() {
 Task<Result<>> RecordFiles::write_next_frame() {
   if (!unsynced_contents_.empty()) {
     // The previous process may have left this copy only in the page cache, and the other is overwritten next.
-    CO_RETURN_IF_ERROR(co_await write_slot(current_slot_, 0, unsynced_contents_));
+    CO_RETURN_IF_ERROR(co_await files_[current_slot_].write_by_path(0, unsynced_contents_));
     Bytes().swap(unsynced_contents_);
   }
   const std::shared_ptr<const topology::Topology> snapshot = view_.get_snapshot();
@@ -229,7 +224,7 @@ Task<Result<>> RecordFiles::write_next_frame() {
     offset = 0;
     CO_RETURN_IF_ERROR(co_await grow_slot(slot, frame.size()));
   }
-  CO_RETURN_IF_ERROR(co_await write_slot(slot, *offset, frame));
+  CO_RETURN_IF_ERROR(co_await files_[slot].write_by_path(*offset, frame));
   current_slot_ = slot;
   append_offset_ = *offset + frame.size();
   saved_boot_count_ = state.boot_count;
@@ -238,7 +233,7 @@ Task<Result<>> RecordFiles::write_next_frame() {
 }
 
 Task<Result<>> RecordFiles::grow_slot(std::size_t slot, std::uint64_t checkpoint_bytes) {
-  CO_ASSIGN_OR_RETURN(const auto file, co_await open_or_create_file(runtime_.file_system, get_path(slot)));
+  CO_RETURN_IF_ERROR(co_await files_[slot].open_or_create());
   // A file grows before it must, so that a full disk finds unused space in it.
   const std::uint64_t preferred_bytes = std::max(min_slot_bytes, 2 * checkpoint_bytes);
   const bool takes_spare_space =
@@ -252,22 +247,9 @@ Task<Result<>> RecordFiles::grow_slot(std::size_t slot, std::uint64_t checkpoint
   }
   const std::uint64_t old_size_bytes = std::exchange(slot_bytes_[slot], size_bytes);
   update_charge();
-  const Bytes padding(size_bytes - old_size_bytes, '\0');
-  if (!co_await file->write(old_size_bytes, padding)) {
+  if (!co_await files_[slot].write_zeros(old_size_bytes, size_bytes)) {
     slot_bytes_[slot] = old_size_bytes;
     update_charge();
-  }
-  co_return {};
-}
-
-Task<Result<>> RecordFiles::write_slot(std::size_t slot, std::uint64_t offset, BytesView contents) {
-  FileSystem& file_system = runtime_.file_system;
-  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.open_file(get_path(slot), OpenMode::read_write));
-  CO_RETURN_IF_ERROR(co_await file->write(offset, contents));
-  CO_RETURN_IF_ERROR(co_await file->sync());
-  if (!is_name_durable_[slot]) {
-    CO_RETURN_IF_ERROR(co_await file_system.sync_directory(directory_));
-    is_name_durable_[slot] = true;
   }
   co_return {};
 }

@@ -7,8 +7,8 @@
 #include <variant>
 
 #include "runtime/runtime.h"
+#include "storage/log/durable_file.h"
 #include "storage/log/group_committer.h"
-#include "storage/space/disk_budget.h"
 #include "topology/metadata_store.h"
 #include "topology/topology_view.h"
 
@@ -16,7 +16,7 @@ namespace tabletdb::server {
 
 class RecordFiles {
  public:
-  RecordFiles(Runtime& runtime, topology::TopologyView& view, std::string directory);
+  RecordFiles(Runtime& runtime, topology::TopologyView& view, const std::string& directory);
 
   // Applies the saved records, if any, to the view. Changes no file.
   Task<Result<>> load();
@@ -39,22 +39,19 @@ class RecordFiles {
   };
 
   void record_update(const topology::TopologyUpdate& update);
-  [[nodiscard]] std::string get_path(std::size_t slot) const;
   void update_charge();
   Task<> save_changes();
   Task<> prepare_checkpoint_if_due();
   PreparedCheckpoint take_checkpoint();
   Task<Result<>> write_next_frame();
   Task<Result<>> grow_slot(std::size_t slot, std::uint64_t checkpoint_bytes);
-  Task<Result<>> write_slot(std::size_t slot, std::uint64_t offset, BytesView contents);
 
   Runtime& runtime_;
   topology::TopologyView& view_;
-  std::string directory_;
+  std::array<storage::DurableFile, 2> files_;
   std::array<std::uint64_t, 2> slot_bytes_{};
   storage::DiskBudget* budget_ = nullptr;
   storage::DiskBudget::Charge charge_;
-  std::array<bool, 2> is_name_durable_{};
   std::uint64_t sequence_ = 0;                  // Of the newest frame, whose write may have failed.
   std::size_t current_slot_ = 0;                // Has the newest durable frame.
   std::optional<std::uint64_t> append_offset_;  // Absent if the next frame must be a checkpoint.

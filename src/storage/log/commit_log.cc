@@ -137,9 +137,8 @@ Task<Result<>> CommitLog::make_writable() {
     newest.replace_annotation(encode_inventory(newest));
   }
   CO_RETURN_IF_ERROR(co_await runtime_.file_system.create_directories(directory_));
-  const auto prewrite = segment_count * segment_bytes_ > max_immediate_prewrite_bytes
-                            ? RecordFile::Prewrite::deferred
-                            : RecordFile::Prewrite::immediate;
+  const auto prewrite = segment_count * segment_bytes_ > max_immediate_prewrite_bytes ? Prewrite::deferred
+                                                                                      : Prewrite::immediate;
   for (Segment& segment : segments_) {
     CO_RETURN_IF_ERROR(co_await segment.file.make_writable(segment_bytes_, prewrite));
   }

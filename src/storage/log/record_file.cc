@@ -12,7 +12,6 @@ constexpr std::uint32_t magic_number = 0x46524454;  // "TDRF"
 constexpr std::uint32_t plain_version = 1;
 constexpr std::uint32_t annotated_version = 2;
 constexpr std::uint64_t unused_check_bytes = 64 * kibibyte;
-constexpr std::uint64_t prewrite_bytes = 256 * kibibyte;
 // Padding would fill a smaller file in under 1,000 syncs.
 constexpr std::uint64_t min_padded_file_bytes = 4 * mebibyte;
 
@@ -50,95 +49,43 @@ Bytes RecordFile::encode_header() const {
 }
 
 Task<Result<>> RecordFile::make_writable(std::uint64_t min_size_bytes, Prewrite prewrite) {
-  if (!file_) {
-    CO_ASSIGN_OR_RETURN(file_, co_await runtime_->file_system.open_file(path_, OpenMode::create_new));
-  }
+  CO_RETURN_IF_ERROR(co_await file_.create_unless_open());
   if (!damage_) {
-    CO_RETURN_IF_ERROR(co_await write_zeros(loaded_end_offset_, size_bytes_));
-    CO_RETURN_IF_ERROR(co_await file_->sync());
+    CO_RETURN_IF_ERROR(co_await file_.write_zeros(loaded_end_offset_, get_size_bytes()));
+    CO_RETURN_IF_ERROR(co_await file_.get_descriptor().sync());
   }
   if (sequence_ != 0) {
     // The last write of a killed process may be only in the page cache. If its sync failed, the pages count
     // as clean, and another sync alone would not store them.
     const Bytes header = encode_header();
-    CO_RETURN_IF_ERROR(co_await file_->write(0, header));
-    CO_RETURN_IF_ERROR(co_await file_->write(loaded_end_offset_ - last_frame_.size(), last_frame_));
-    CO_RETURN_IF_ERROR(co_await file_->sync());
+    CO_RETURN_IF_ERROR(co_await file_.get_descriptor().write(0, header));
+    CO_RETURN_IF_ERROR(
+        co_await file_.get_descriptor().write(loaded_end_offset_ - last_frame_.size(), last_frame_));
+    CO_RETURN_IF_ERROR(co_await file_.get_descriptor().sync());
     Bytes().swap(last_frame_);
-  } else if (size_bytes_ > 0) {
+  } else if (get_size_bytes() > 0) {
     // The same holds for the size of a file that it was creating.
-    CO_RETURN_IF_ERROR(co_await write_zeros(size_bytes_ - 1, size_bytes_));
-    CO_RETURN_IF_ERROR(co_await file_->sync());
+    CO_RETURN_IF_ERROR(co_await file_.write_zeros(get_size_bytes() - 1, get_size_bytes()));
+    CO_RETURN_IF_ERROR(co_await file_.get_descriptor().sync());
   }
   co_return co_await extend(min_size_bytes, prewrite);
-}
-
-Task<> RecordFile::close() {
-  if (file_) {
-    co_await file_->close();
-  }
-}
-
-Task<Result<>> RecordFile::write_zeros(std::uint64_t offset, std::uint64_t end_offset) {
-  const Bytes zeros(std::min(end_offset - offset, mebibyte), '\0');
-  for (; offset < end_offset; offset += zeros.size()) {
-    CO_RETURN_IF_ERROR(co_await file_->write(offset, BytesView(zeros).substr(0, end_offset - offset)));
-  }
-  co_return {};
-}
-
-void RecordFile::update_charge(std::uint64_t size_bytes) {
-  charge_ = budget_->add_charge(
-      {.file = FileId::generate(runtime_->random), .allocated_bytes = round_up_to_blocks(size_bytes)});
-}
-
-Task<Result<>> RecordFile::shrink(std::uint64_t max_size_bytes) {
-  if (size_bytes_ > max_size_bytes) {
-    CO_RETURN_IF_ERROR(co_await file_->truncate(max_size_bytes));
-    size_bytes_ = max_size_bytes;
-    update_charge(size_bytes_);
-  }
-  co_return {};
-}
-
-Task<Result<>> RecordFile::extend(std::uint64_t min_size_bytes, Prewrite prewrite) {
-  const std::uint64_t target_bytes = std::max(size_bytes_, min_size_bytes);
-  update_charge(target_bytes);
-  if (target_bytes == size_bytes_) {
-    co_return {};
-  }
-  if (prewrite == Prewrite::deferred) {
-    unwritten_bytes_ = target_bytes - size_bytes_;
-    CO_RETURN_IF_ERROR(co_await file_->allocate(size_bytes_, unwritten_bytes_));
-  } else {
-    CO_RETURN_IF_ERROR(co_await write_zeros(size_bytes_, target_bytes));
-  }
-  CO_RETURN_IF_ERROR(co_await file_->sync());
-  size_bytes_ = target_bytes;
-  co_return {};
 }
 
 Task<Result<>> RecordFile::prewrite_blocks() {
   if (!needs_prewrite()) {
     co_return {};
   }
-  const std::uint64_t offset = size_bytes_ - unwritten_bytes_;
-  const Bytes zeros(std::min(unwritten_bytes_, prewrite_bytes), '\0');
-  unwritten_bytes_ -= zeros.size();
-  CO_RETURN_IF_ERROR(co_await file_->write(offset, zeros));
-  co_return co_await file_->write_back(offset, zeros.size(), PageRetention::evict);
+  co_return co_await file_.prewrite_blocks();
 }
 
 Task<Result<>> RecordFile::load_header() {
-  auto file = co_await runtime_->file_system.open_file(path_, OpenMode::read_write);
-  if (!file && file.error().code == ErrorCode::not_found) {
+  CO_RETURN_IF_ERROR(co_await file_.open_if_present());
+  if (!file_.is_open()) {
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(file_, std::move(file));
-  CO_ASSIGN_OR_RETURN(const FileStatus status, co_await runtime_->file_system.get_file_status(path_));
-  size_bytes_ = status.size_bytes;
+  CO_RETURN_IF_ERROR(co_await file_.load_size());
   // No frame is written before its header is synced, so an unused file has zeros after the header too.
-  CO_ASSIGN_OR_RETURN(const Bytes contents, co_await file_->read(0, unused_check_bytes));
+  CO_ASSIGN_OR_RETURN(const Bytes contents, co_await file_.get_descriptor().read(0, unused_check_bytes));
   if (contents.find_first_not_of('\0') == Bytes::npos) {
     co_return {};
   }
@@ -149,15 +96,15 @@ Task<Result<>> RecordFile::load_header() {
   salt_ = reader.read_little_endian<std::uint64_t>();
   if (version > annotated_version && contents.starts_with(encode_header_prefix(version, sequence_, salt_))) {
     co_return make_error(ErrorCode::unsupported,
-                         "{} has format version {}, but this release reads versions 1 to {}", path_, version,
-                         annotated_version);
+                         "{} has format version {}, but this release reads versions 1 to {}", get_path(),
+                         version, annotated_version);
   }
   if (version == annotated_version) {
     reader.read_raw(sizeof(std::uint64_t));  // The checksum of the prefix.
     annotation_ = reader.read_length_prefixed();
   }
   if (!contents.starts_with(encode_header())) {
-    damage_ = make_error(ErrorCode::corruption, "the header of {} is damaged", path_);
+    damage_ = make_error(ErrorCode::corruption, "the header of {} is damaged", get_path());
     sequence_ = 0;
     annotation_.clear();
   }
@@ -182,7 +129,7 @@ Task<Result<std::vector<Bytes>>> RecordFile::load_frames() {
   if (sequence_ == 0) {
     co_return payloads;
   }
-  CO_ASSIGN_OR_RETURN(const Bytes contents, co_await file_->read(0, size_bytes_));
+  CO_ASSIGN_OR_RETURN(const Bytes contents, co_await file_.get_descriptor().read(0, get_size_bytes()));
   std::size_t end_offset = std::min(encode_header().size(), contents.size());
   std::size_t last_frame_offset = end_offset;
   while (const auto payload = parse_frame(contents, end_offset)) {
@@ -200,7 +147,7 @@ Task<Result<std::vector<Bytes>>> RecordFile::load_frames() {
     if (parse_frame(contents, offset)) {
       damage_ = make_error(ErrorCode::corruption,
                            "the frame at offset {} of {} is damaged, and a valid frame follows at offset {}",
-                           end_offset, path_, offset);
+                           end_offset, get_path(), offset);
       break;
     }
   }
@@ -210,23 +157,23 @@ Task<Result<std::vector<Bytes>>> RecordFile::load_frames() {
 }
 
 Result<> RecordFile::check_size(std::uint64_t min_size_bytes) const {
-  if (!file_) {
-    return make_error(ErrorCode::corruption, "{} is missing", path_);
+  if (!file_.is_open()) {
+    return make_error(ErrorCode::corruption, "{} is missing", get_path());
   }
-  if (size_bytes_ < min_size_bytes) {
-    return make_error(ErrorCode::corruption, "{} is truncated to {} bytes", path_, size_bytes_);
+  if (get_size_bytes() < min_size_bytes) {
+    return make_error(ErrorCode::corruption, "{} is truncated to {} bytes", get_path(), get_size_bytes());
   }
   return {};
 }
 
 bool RecordFile::can_append(std::uint64_t payload_bytes) const {
-  return append_offset_ && *append_offset_ + frame_header_bytes + payload_bytes <= size_bytes_;
+  return append_offset_ && *append_offset_ + frame_header_bytes + payload_bytes <= get_size_bytes();
 }
 
 std::uint64_t RecordFile::get_padded_offset(std::uint64_t end_offset) const {
-  const bool needs_padding = size_bytes_ >= min_padded_file_bytes && end_offset % block_bytes != 0 &&
-                             end_offset + frame_header_bytes <= size_bytes_;
-  return needs_padding ? std::min(round_up_to_blocks(end_offset + frame_header_bytes), size_bytes_)
+  const bool needs_padding = get_size_bytes() >= min_padded_file_bytes && end_offset % block_bytes != 0 &&
+                             end_offset + frame_header_bytes <= get_size_bytes();
+  return needs_padding ? std::min(round_up_to_blocks(end_offset + frame_header_bytes), get_size_bytes())
                        : end_offset;
 }
 
@@ -256,7 +203,7 @@ Task<Result<>> RecordFile::append_in_place(Bytes& frame) {
   if (!can_append(payload.size())) {
     co_return make_error(ErrorCode::io,
                          "cannot append {} bytes to {}: it is full, or an earlier write failed",
-                         payload.size(), path_);
+                         payload.size(), get_path());
   }
   std::ranges::copy(encode_frame_header(payload, *append_offset_, false), frame.begin());
   const std::uint64_t end_offset = *append_offset_ + frame.size();
@@ -270,8 +217,9 @@ Task<Result<>> RecordFile::append_in_place(Bytes& frame) {
 Task<Result<>> RecordFile::write_durably(std::uint64_t offset, BytesView bytes) {
   append_offset_.reset();
   // Zeros after a header could reach the disk without it, and damage the frames of the previous use.
-  const bool can_pad = offset > 0 && size_bytes_ % File::append_block_bytes == 0;
-  auto write = can_pad ? file_->append_durably(offset, bytes) : file_->write_durably(offset, bytes);
+  const bool can_pad = offset > 0 && get_size_bytes() % File::append_block_bytes == 0;
+  File& file = file_.get_descriptor();
+  auto write = can_pad ? file.append_durably(offset, bytes) : file.write_durably(offset, bytes);
   CO_RETURN_IF_ERROR(co_await write);
   append_offset_ = offset + bytes.size();
   co_return {};

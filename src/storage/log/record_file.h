@@ -7,11 +7,10 @@
 // Single shard; one operation at a time.
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <vector>
 
-#include "runtime/runtime.h"
-#include "storage/space/disk_budget.h"
+#include "storage/log/durable_file.h"
 
 namespace tabletdb::storage {
 
@@ -22,10 +21,8 @@ class RecordFile {
   static constexpr std::uint64_t annotated_header_bytes = 256;
   static constexpr std::uint64_t frame_header_bytes = 20;
 
-  enum class Prewrite : std::uint8_t { immediate, deferred };
-
   RecordFile(Runtime& runtime, DiskBudget& budget, std::string path)
-      : runtime_(&runtime), budget_(&budget), path_(std::move(path)) {}
+      : runtime_(&runtime), budget_(&budget), file_(runtime, std::move(path)) {}
 
   // Writes nothing. A missing file has size 0.
   Task<Result<>> load_header();
@@ -35,9 +32,9 @@ class RecordFile {
   // Creates or extends the file, makes the loaded frames durable, and erases what follows any damage.
   // The caller syncs the directory. REQUIRES: load_header() has succeeded.
   Task<Result<>> make_writable(std::uint64_t min_size_bytes, Prewrite prewrite = Prewrite::immediate);
-  Task<> close();
+  Task<> close() { return file_.close(); }
 
-  [[nodiscard]] const std::string& get_path() const { return path_; }
+  [[nodiscard]] const std::string& get_path() const { return file_.get_path(); }
   // Fails with `corruption` if loading has found a state that no crash can leave.
   [[nodiscard]] const Result<>& check_damage() const { return damage_; }
   // Fails with `corruption` if the file is missing or smaller.
@@ -47,7 +44,7 @@ class RecordFile {
   void replace_annotation(Bytes annotation) { annotation_ = std::move(annotation); }
   // Of the last reset(); 0 if there has been none.
   [[nodiscard]] std::uint64_t get_sequence() const { return sequence_; }
-  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return file_.get_size_bytes(); }
   // False from open(), and from any failure, until a reset() succeeds.
   [[nodiscard]] bool can_append(std::uint64_t payload_bytes) const;
 
@@ -55,11 +52,13 @@ class RecordFile {
   // a block boundary there, so a power loss that destroys the blocks of a write spares all earlier frames.
   [[nodiscard]] std::uint64_t get_padded_offset(std::uint64_t end_offset) const;
 
-  Task<Result<>> extend(std::uint64_t min_size_bytes, Prewrite prewrite = Prewrite::immediate);
+  Task<Result<>> extend(std::uint64_t min_size_bytes, Prewrite prewrite = Prewrite::immediate) {
+    return file_.extend(*budget_, min_size_bytes, prewrite);
+  }
   // Does nothing to a smaller file. Frames beyond the new size are lost.
-  Task<Result<>> shrink(std::uint64_t max_size_bytes);
+  Task<Result<>> shrink(std::uint64_t max_size_bytes) { return file_.shrink(*budget_, max_size_bytes); }
   // True while a new file has blocks that are allocated but unwritten, until the first reset().
-  [[nodiscard]] bool needs_prewrite() const { return sequence_ == 0 && unwritten_bytes_ > 0; }
+  [[nodiscard]] bool needs_prewrite() const { return sequence_ == 0 && file_.has_unwritten_blocks(); }
   // Writes some of those blocks. Does nothing unless needs_prewrite().
   Task<Result<>> prewrite_blocks();
   // Durably discards all frames, and stores `annotation` in the same atomic write.
@@ -72,8 +71,6 @@ class RecordFile {
 
  private:
   [[nodiscard]] Bytes encode_header() const;
-  void update_charge(std::uint64_t size_bytes);
-  Task<Result<>> write_zeros(std::uint64_t offset, std::uint64_t end_offset);
   Task<Result<>> write_durably(std::uint64_t offset, BytesView bytes);
   [[nodiscard]] std::optional<BytesView> parse_frame(BytesView contents, std::size_t offset,
                                                      bool is_padding = false) const;
@@ -81,11 +78,7 @@ class RecordFile {
 
   Runtime* runtime_;
   DiskBudget* budget_;
-  std::string path_;
-  std::unique_ptr<File> file_;
-  DiskBudget::Charge charge_;
-  std::uint64_t size_bytes_ = 0;
-  std::uint64_t unwritten_bytes_ = 0;  // At the end of the file.
+  DurableFile file_;
   std::uint64_t sequence_ = 0;
   std::uint64_t salt_ = 0;
   Bytes annotation_;
