@@ -101,6 +101,7 @@ def create_lint_jobs(selection: re.Pattern[str]) -> list[Job]:
     commands = {
         "clang-format": ["clang-format", "--dry-run", "--Werror", *files],
         "co_await": [sys.executable, "-m", "tools.ci.check_co_await", *files],
+        "layers": [sys.executable, "-m", "tools.ci.check_layers"],
         "ruff format": ["ruff", "format", "--check", "."],
         "ruff check": ["ruff", "check", "--output-format=concise", "."],
         "mypy": ["mypy", "tools"],
