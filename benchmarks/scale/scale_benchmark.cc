@@ -186,7 +186,7 @@ class Benchmark {
         if (result || (is_retry && result.error().code == ErrorCode::conflict)) {
           co_return {};
         }
-        if (!topology::is_transient(result.error().code)) {
+        if (!is_transient(result.error().code)) {
           co_return result;
         }
       }

@@ -84,7 +84,7 @@ Task<std::vector<NodeResponses<typename Request::Response>>> call_all_nodes(
         if (!response && !is_responsive) {
           entry.shards = make_error(ErrorCode::unavailable, "node {} does not respond", entry.node.name);
         } else if (!response) {
-          entry.shards = make_error(response.error().code, "node {}: {}", entry.node.name, response.error());
+          entry.shards = add_context(response.error(), "node {}", entry.node.name);
         } else if (entry.shards) {
           (*entry.shards)[shard] = *std::move(response);
         }

@@ -25,10 +25,10 @@ http::status get_http_status(ErrorCode code) {
       return http::status::not_found;
     case ErrorCode::conflict:
     case ErrorCode::already_exists:
+    case ErrorCode::aborted:
       return http::status::conflict;
     default:
-      return coordinator::is_transient(code) ? http::status::service_unavailable
-                                             : http::status::internal_server_error;
+      return is_transient(code) ? http::status::service_unavailable : http::status::internal_server_error;
   }
 }
 

@@ -47,8 +47,7 @@ CommandResult check_and_store_node(const Command& command, NodeRecord node, bala
     CO_RETURN_IF_ERROR(check_node_version(node, *command.get_topology()->find_node(node.id)));
     const Result<> allowed = co_await balancer::check_decommission(*command.get_topology(), loads, node);
     if (!allowed) {
-      co_return make_error(allowed.error().code, "node {} cannot leave: {}", node.name,
-                           allowed.error().message);
+      co_return add_context(allowed.error(), "node {} cannot leave", node.name);
     }
     auto result = co_await store_node(command, node, revision);
     if (result || result.error().code != ErrorCode::conflict || check_count == max_departure_check_count) {

@@ -8,41 +8,104 @@
 
 #include <fmt/format.h>
 
+#include "base/bytes.h"
+
 namespace tabletdb {
 
+// The cause of a failure. It does not say whether the request took effect; RequestOutcome does.
 // The numeric values are part of the wire format: append only.
 enum class ErrorCode : std::uint8_t {
   internal,
-  cancelled,        // A stop was requested. The work can be redone later.
-  closed,           // The target began to close. The caller skips its work or retries with a newer map.
-  timeout,          // The outcome is unknown.
-  connection_lost,  // The outcome is unknown.
-  unavailable,      // Nothing was sent or changed.
-  overloaded,       // A bounded queue is full. Nothing was changed.
+  cancelled,  // A stop was requested. The work can be redone later.
+  closed,     // The target no longer serves. The caller skips its work or retries with a newer map.
+  timeout,
+  connection_lost,
+  unavailable,  // The target, or something that it needs, does not respond now.
+  overloaded,   // A bounded queue is full.
   disk_full,
-  conflict,  // A compare-and-swap lost. Nothing was changed.
+  conflict,  // A compare-and-swap lost.
   not_found,
   already_exists,
   invalid_argument,
   unsupported,
   corruption,
   io,
+  aborted,  // The statement or job has ended, so no retry within it can succeed.
+};
+
+// True for a failure that a later attempt may not have. Whether the request may be repeated depends on its
+// outcome, unless it is idempotent.
+[[nodiscard]] constexpr bool is_transient(ErrorCode code) {
+  return code == ErrorCode::unavailable || code == ErrorCode::connection_lost || code == ErrorCode::timeout ||
+         code == ErrorCode::closed || code == ErrorCode::cancelled || code == ErrorCode::overloaded;
+}
+
+// An error keeps the outcome of the request that failed. So a function that makes several requests sets the
+// outcome of the whole itself, and a caller relies on `not_applied` only if the function documents it.
+enum class RequestOutcome : std::uint8_t {
+  unknown,      // The request may have taken effect, in whole or in part, or may still do so.
+  not_applied,  // It has had no effect, and never will.
 };
 
 struct Error {
   ErrorCode code = ErrorCode::internal;
   std::string message;
+  RequestOutcome outcome = RequestOutcome::unknown;
+
+  [[nodiscard]] bool may_be_applied() const { return outcome == RequestOutcome::unknown; }
+  // For a function that knows the fate of all its attempts and parts.
+  void set_may_be_applied(bool value) {
+    outcome = value ? RequestOutcome::unknown : RequestOutcome::not_applied;
+  }
 };
 
 inline const std::string& format_as(const Error& error) { return error.message; }
 
+// The outcome is a bit of the code, so that a release without outcomes can read why its handshake failed.
+inline constexpr std::uint64_t not_applied_code_flag = 0x40;
+
+inline void encode_custom(ByteWriter& writer, const Error& error) {
+  writer.write_varint(std::to_underlying(error.code) | (error.may_be_applied() ? 0 : not_applied_code_flag));
+  writer.write_length_prefixed(error.message);
+}
+
+inline void decode_custom(ByteReader& reader, Error& error) {
+  const std::uint64_t number = reader.read_varint();
+  error.code = static_cast<ErrorCode>(number & ~not_applied_code_flag);
+  error.set_may_be_applied((number & not_applied_code_flag) == 0);
+  error.message = reader.read_length_prefixed();
+}
+
 template <typename T = void>
 using Result = std::expected<T, Error>;
 
+// The outcome is unknown.
 template <typename... Arguments>
 [[nodiscard]] std::unexpected<Error> make_error(ErrorCode code, fmt::format_string<Arguments...> format,
                                                 Arguments&&... arguments) {
   return std::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+// For the failure of a step that precedes every effect of the request.
+[[nodiscard]] inline Error mark_not_applied(Error error) {
+  error.outcome = RequestOutcome::not_applied;
+  return error;
+}
+
+// An error whose request is not applied.
+template <typename... Arguments>
+[[nodiscard]] std::unexpected<Error> make_refusal(ErrorCode code, fmt::format_string<Arguments...> format,
+                                                  Arguments&&... arguments) {
+  return std::unexpected(
+      mark_not_applied({code, fmt::format(format, std::forward<Arguments>(arguments)...)}));
+}
+
+// Puts "CONTEXT: " before the message, and keeps the code and the outcome.
+template <typename... Arguments>
+[[nodiscard]] std::unexpected<Error> add_context(Error error, fmt::format_string<Arguments...> format,
+                                                 Arguments&&... arguments) {
+  error.message = fmt::format(format, std::forward<Arguments>(arguments)...) + ": " + error.message;
+  return std::unexpected(std::move(error));
 }
 
 }  // namespace tabletdb

@@ -73,17 +73,17 @@ class ProviderChain {
     } else if (SharedCredentials credentials = future.get()) {
       return credentials;
     }
-    return make_error(ErrorCode::unavailable,
-                      "there are no S3 credentials; give every node AWS_ACCESS_KEY_ID and "
-                      "AWS_SECRET_ACCESS_KEY, a ~/.aws/credentials, a web identity or an instance role");
+    return make_refusal(ErrorCode::unavailable,
+                        "there are no S3 credentials; give every node AWS_ACCESS_KEY_ID and "
+                        "AWS_SECRET_ACCESS_KEY, a ~/.aws/credentials, a web identity or an instance role");
   }
 
  private:
   using FileTimes = std::array<std::filesystem::file_time_type, 2>;
 
   static std::unexpected<Error> make_library_error() {
-    return make_error(ErrorCode::unavailable, "cannot look for S3 credentials: {}",
-                      aws_error_str(aws_last_error()));
+    return make_refusal(ErrorCode::unavailable, "cannot look for S3 credentials: {}",
+                        aws_error_str(aws_last_error()));
   }
 
   [[nodiscard]] FileTimes read_file_times() const {

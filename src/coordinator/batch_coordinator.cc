@@ -73,15 +73,10 @@ BatchCoordinator::BatchCoordinator(const RequestContext& context, WriteCoordinat
 Task<RequestResult<>> BatchCoordinator::write_unlogged(std::span<const Mutation> mutations,
                                                        Consistency consistency, TimePoint deadline) {
   for (const Mutation& mutation : mutations) {
-    CO_RETURN_IF_ERROR(check_write_size(context_, mutation.table->id, mutation.partition, consistency));
+    CO_RETURN_IF_ERROR(check_write_size(context_, mutation.table->id, mutation.partition, consistency)
+                           .transform_error(mark_not_written));
   }
-  RequestResult<> result = co_await write_partitions(mutations, consistency, deadline);
-  if (!result && result.error().may_be_written && is_rejection(result.error().error.code)) {
-    Error& error = result.error().error;
-    error = {ErrorCode::timeout,
-             "a replica may have the write, but some partitions were not written: " + error.message};
-  }
-  co_return result;
+  co_return co_await write_partitions(mutations, consistency, deadline);
 }
 
 Task<BatchResult> BatchCoordinator::write_logged(topology::Catalog& catalog,
@@ -90,17 +85,17 @@ Task<BatchResult> BatchCoordinator::write_logged(topology::Catalog& catalog,
   last_logged_batch_deadline_ = std::max(last_logged_batch_deadline_, deadline);
   const RequestResult<bool> is_durable = co_await check_tablets(mutations, consistency, deadline);
   if (!is_durable) {
-    co_return make_batch_error(is_durable.error(), false);
+    co_return make_batch_error(mark_not_written(is_durable.error()), false);
   }
   if (auto confirmed = co_await confirm_tables(mutations, deadline); !confirmed) {
-    co_return make_batch_error(std::move(confirmed).error(), false);
+    co_return make_batch_error(mark_not_written(std::move(confirmed).error()), false);
   }
   if (!context_.view.get_snapshot()->find_batch_log()) {
     if (const Result<> created = co_await create_log(catalog, deadline); !created) {
       Error error{ErrorCode::unavailable,
                   "the first logged batch of a cluster creates the batch log, which failed: " +
                       created.error().message};
-      co_return make_batch_error({std::move(error), consistency, 1, 0}, false);
+      co_return make_batch_error({mark_not_applied(std::move(error)), consistency, 1, 0}, false);
     }
   }
   const topology::TablePointer log = context_.view.get_snapshot()->find_batch_log();
@@ -111,7 +106,7 @@ Task<BatchResult> BatchCoordinator::write_logged(topology::Catalog& catalog,
   co_await context_.runtime.sync_points.reach("batch.logged", deletions_.get_stop_token());
   if (auto result = co_await write_partitions(mutations, consistency, deadline); !result) {
     Error& error = result.error().error;
-    error.code = is_rejection(error.code) ? ErrorCode::timeout : error.code;
+    error.outcome = RequestOutcome::unknown;
     error.message = "the batch is in the batch log, but not yet fully applied: " + error.message;
     co_return make_batch_error(std::move(result).error(), true);
   }
@@ -165,14 +160,7 @@ Task<RequestResult<bool>> BatchCoordinator::check_tablets(std::span<const Mutati
       continue;
     }
     // An empty write changes nothing, but needs space like any other.
-    const auto probe = co_await writes_.write(*mutation.table, Partition{key}, consistency, deadline);
-    if (!probe) {
-      RequestError failure = probe.error();
-      failure.may_be_written = false;
-      failure.error.code =
-          failure.error.code == ErrorCode::not_found ? failure.error.code : ErrorCode::overloaded;
-      co_return std::unexpected(std::move(failure));
-    }
+    CO_RETURN_IF_ERROR(co_await writes_.write(*mutation.table, Partition{key}, consistency, deadline));
     full_tablets_.erase(tablet_key);
   }
   co_return is_durable;
@@ -222,9 +210,7 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
   bool may_be_written = false;
   // A replica that has the entry can have it replayed, so the outcome is then unknown.
   const auto report = [&](RequestError failure) {
-    if (may_be_written) {
-      failure.error.code = ErrorCode::timeout;
-    }
+    failure.error.set_may_be_applied(may_be_written);
     failure.error.message = "the batch log refused the batch: " + failure.error.message;
     return std::unexpected(std::move(failure));
   };
@@ -247,7 +233,7 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
     if (result) {
       co_return location;
     }
-    may_be_written |= result.error().may_be_written;
+    may_be_written |= result.error().error.may_be_applied();
     bool is_retryable = is_transient(result.error().error.code);
     if (is_retryable) {
       is_retryable = co_await wait_for_retry(context_, *tablet, token, deadline, deletions_.get_stop_token());
@@ -280,7 +266,7 @@ Task<RequestResult<>> BatchCoordinator::write_partitions(std::span<const Mutatio
       mutations, max_write_concurrency, [&](const Mutation& mutation) -> Task<Result<>> {
         const auto result =
             co_await writes_.write(*mutation.table, mutation.partition, consistency, deadline);
-        may_be_written = may_be_written || result || result.error().may_be_written;
+        may_be_written = may_be_written || result || result.error().error.may_be_applied();
         if (result) {
           co_return {};
         }
@@ -298,7 +284,11 @@ Task<RequestResult<>> BatchCoordinator::write_partitions(std::span<const Mutatio
         co_return std::unexpected(result.error().error);
       });
   if (!outcome) {
-    outcome.error().may_be_written = may_be_written;
+    Error& error = outcome.error().error;
+    if (may_be_written && !error.may_be_applied()) {
+      error.message = "some partitions were not written: " + error.message;
+    }
+    error.set_may_be_applied(may_be_written);
   }
   co_return outcome;
 }

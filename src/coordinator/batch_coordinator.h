@@ -53,7 +53,7 @@ class BatchCoordinator {
   Task<RequestResult<EntryLocation>> write_entry(const TableSchema& log, std::span<const Mutation> mutations,
                                                  TimePoint deadline);
   Task<> delete_entry(TableId log, EntryLocation location);
-  // Returns the first failure with a `may_be_written` that covers all partitions.
+  // Returns the first failure with an outcome that covers all partitions.
   Task<RequestResult<>> write_partitions(std::span<const Mutation> mutations, Consistency consistency,
                                          TimePoint deadline);
 

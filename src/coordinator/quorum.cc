@@ -89,7 +89,7 @@ Result<ShardAddress> RequestContext::find_address(const topology::ReplicaLocatio
   if (auto address = view.get_snapshot()->find_address(replica)) {
     return *std::move(address);
   }
-  return make_error(ErrorCode::unavailable, "the address of node {} is not known yet", replica.node);
+  return make_refusal(ErrorCode::unavailable, "the address of node {} is not known yet", replica.node);
 }
 
 void RequestContext::apply_redirect(const topology::Redirect& redirect) const {
@@ -155,16 +155,6 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
     }
     co_await sleep_for(responsiveness_poll_interval);
   }
-}
-
-bool is_rejection(ErrorCode code) {
-  return code == ErrorCode::unavailable || code == ErrorCode::overloaded || code == ErrorCode::disk_full ||
-         code == ErrorCode::conflict || code == ErrorCode::invalid_argument;
-}
-
-bool is_transient(ErrorCode code) {
-  return code == ErrorCode::unavailable || code == ErrorCode::connection_lost || code == ErrorCode::timeout ||
-         code == ErrorCode::closed || code == ErrorCode::cancelled || code == ErrorCode::overloaded;
 }
 
 Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,

@@ -9,19 +9,23 @@
 
 namespace tabletdb::coordinator {
 
-// error.code is `unavailable` or `overloaded` (both: nothing was written), `disk_full`, `timeout` (the
-// outcome of a write is unknown), `not_found` (the table is dropped), `conflict` (a column is dropped;
-// nothing was written), `invalid_argument`, or a replica's failure.
+// error.code is `not_found` if the table is dropped, and `conflict` if a column is. The outcome of a failed
+// write covers all its replicas and rounds, and all partitions of a batch.
 struct RequestError {
   Error error;
   Consistency consistency = Consistency::quorum;  // After the table's floor was applied.
   std::uint32_t required_count = 0;
   std::uint32_t received_count = 0;  // For `unavailable`, the number of live replicas.
-  bool may_be_written = false;       // By a replica, although others may have refused it.
 };
 
 template <typename T = void>
 using RequestResult = std::expected<T, RequestError>;
+
+// For the failure of a step that precedes the first write of a request.
+[[nodiscard]] inline RequestError mark_not_written(RequestError failure) {
+  failure.error.outcome = RequestOutcome::not_applied;
+  return failure;
+}
 
 // The services of one shard that a request uses.
 struct RequestContext {
@@ -93,12 +97,6 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
 // Returns nothing if plan_quorum() would wait or fail.
 [[nodiscard]] std::optional<Quorum> try_plan_quorum(const RequestContext& context, TableId table, Token token,
                                                     Consistency consistency);
-
-// True for a failure after which a replica does not have the write, and which tells a client that
-// nothing was written.
-[[nodiscard]] bool is_rejection(ErrorCode code);
-// True for a failure that a later round may not have.
-[[nodiscard]] bool is_transient(ErrorCode code);
 
 // Waits before another round: not at all if a newer record than `tablet` is known for `token`. Returns false
 // if no time is left or `stop` was requested.

@@ -183,15 +183,10 @@ class WriteCoordinator::ReplacedRounds {
     rounds_.push_back(std::move(round));
   }
 
-  // Drivers resend after `unavailable` and `overloaded`, which therefore must mean that nothing was written.
   [[nodiscard]] std::unexpected<RequestError> report_failure(const WriteRoundPointer& last_round,
                                                              RequestError failure) const {
-    failure.may_be_written =
-        may_be_written_ || may_be_written(last_round) || std::ranges::any_of(rounds_, may_be_written);
-    if (failure.may_be_written &&
-        (is_transient(failure.error.code) || failure.error.code == ErrorCode::conflict)) {
-      failure.error.code = ErrorCode::timeout;
-    }
+    failure.error.set_may_be_applied(may_be_written_ || may_be_written(last_round) ||
+                                     std::ranges::any_of(rounds_, may_be_written));
     return std::unexpected(std::move(failure));
   }
 
@@ -340,7 +335,7 @@ Task<> WriteCoordinator::wait_for_attempt(const WriteRoundPointer& round) {
   while (!round->is_decided()) {
     co_await round->decided.wait();
   }
-  if (!round->has_quorum() && !round->is_redirected && is_rejection(round->error->code)) {
+  if (!round->has_quorum() && !round->is_redirected && !round->error->may_be_applied()) {
     co_await wait_for_remaining_refusals(round);
   }
 }
@@ -366,10 +361,11 @@ Task<RequestResult<>> WriteCoordinator::write_once(topology::TabletPointer table
   const Quorum quorum{std::move(tablet), Consistency::quorum, required_count};
   if (!has_responsive_majority(context_, *quorum.tablet)) {
     Error error{ErrorCode::unavailable, fmt::format("no quorum of tablet {} responds", quorum.tablet->range)};
-    co_return quorum.make_failure(std::move(error), 0);
+    co_return quorum.make_failure(mark_not_applied(std::move(error)), 0);
   }
   const WriteRoundPointer round = create_round(quorum, std::exchange(partition, {}), origin, deadline);
-  CO_RETURN_IF_ERROR(check_write_size(context_, quorum, round->request.partition.size()));
+  CO_RETURN_IF_ERROR(
+      check_write_size(context_, quorum, round->request.partition.size()).transform_error(mark_not_written));
   round->may_follow_redirects = false;
   // Entries of the batch log live for milliseconds.
   if (const topology::TablePointer log = context_.view.get_snapshot()->find_batch_log();
@@ -384,7 +380,7 @@ Task<RequestResult<>> WriteCoordinator::write_once(topology::TabletPointer table
   }
   RequestError failure =
       describe_failure(*round, round->is_redirected ? make_redirect_error(ErrorCode::closed) : *round->error);
-  failure.may_be_written = may_be_written(round);
+  failure.error.set_may_be_applied(may_be_written(round));
   co_return std::unexpected(std::move(failure));
 }
 

@@ -78,10 +78,11 @@ void WriteSender::start_round(const WriteRoundPointer& round) {
   if (round->skipped_slots.any() && should_refuse(*round)) {
     round->skipped_slots.reset();
     round->failed_slots = round->voting_slots;
-    round->error = {
-        ErrorCode::overloaded,
-        fmt::format("the quorum of tablet {} needs a replica that has stalled, and {} writes are waiting",
-                    round->quorum.tablet->range, max_stalled_round_count)};
+    round->error =
+        make_refusal(ErrorCode::overloaded,
+                     "the quorum of tablet {} needs a replica that has stalled, and {} writes are waiting",
+                     round->quorum.tablet->range, max_stalled_round_count)
+            .error();
     return;
   }
   for (std::size_t slot = 0; slot < round->quorum.tablet->replicas.size(); ++slot) {
@@ -184,7 +185,7 @@ void WriteSender::add_to_batch(const WriteRoundPointer& round, std::size_t slot)
 void WriteSender::start_batch(const BatchPointer& batch) {
   if (!tasks_.spawn(send_batch(batch))) {
     batch->seal();
-    fail_batch(*batch, {ErrorCode::unavailable, "this node is shutting down"});
+    fail_batch(*batch, mark_not_applied({ErrorCode::unavailable, "this node is shutting down"}));
   }
 }
 
@@ -269,7 +270,7 @@ void WriteSender::complete_batch(const OutgoingWriteBatch& batch,
 
 void WriteSender::fail_batch(const OutgoingWriteBatch& batch, const Error& error) {
   for (const auto& [round, slot] : batch.entries) {
-    round->may_be_written |= !is_rejection(error.code);
+    round->may_be_written |= error.may_be_applied();
     record_error(round, slot, error, is_transient(error.code));
   }
 }

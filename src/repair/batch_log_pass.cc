@@ -100,7 +100,7 @@ Task<Result<>> BatchLogPass::replay_entries(ReadCommand command) {
   Result<> outcome;
   const auto replay = [&](const BatchLogEntry& entry, TopologyPointer topology) -> Task<Result<>> {
     Result<> result = co_await replay_entry(entry, std::move(topology));
-    if (result || coordinator::is_transient(result.error().code)) {
+    if (result || is_transient(result.error().code)) {
       co_return result;
     }
     outcome = std::move(result);

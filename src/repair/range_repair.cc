@@ -103,7 +103,7 @@ class RangeRepair {
       if (result) {
         co_return tablet->range.get_last_token();
       }
-      if (result.error().code != ErrorCode::conflict && !coordinator::is_transient(result.error().code)) {
+      if (result.error().code != ErrorCode::conflict && !is_transient(result.error().code)) {
         co_return std::unexpected(result.error());
       }
       if (!co_await wait_for_retry(context_, *tablet, token, deadline, stop_)) {

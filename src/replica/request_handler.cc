@@ -21,7 +21,7 @@ RequestHandler::RequestHandler(ReplicaContext shard, Admission& admission, Recon
 }
 
 template <typename Response>
-Result<Response> RequestHandler::make_refusal(const ReplicaQuery& query, Error error) const {
+Result<Response> RequestHandler::redirect_or_fail(const ReplicaQuery& query, Error error) const {
   if (error.code == ErrorCode::closed) {
     return Response{.redirect = admission_.make_redirect(query)};
   }
@@ -42,16 +42,16 @@ Task<Result<PackedReadResponse>> RequestHandler::handle_read(topology::PackedRea
   const TimePoint deadline = context.deadline;
   auto serving = co_await admission_.admit(query, std::move(context));
   if (!serving) {
-    co_return make_refusal<PackedReadResponse>(query, std::move(serving).error());
+    co_return redirect_or_fail<PackedReadResponse>(query, std::move(serving).error());
   }
   admission_.count_request(*serving->replica);
   const auto snapshot = read_snapshots_.find_or_open(request, serving->replica);
   if (!snapshot) {
-    co_return make_refusal<PackedReadResponse>(query, snapshot.error());
+    co_return redirect_or_fail<PackedReadResponse>(query, snapshot.error());
   }
   auto result = co_await serving->replica->read_packed(request.command, {}, deadline, snapshot->get());
   if (!result) {
-    co_return make_refusal<PackedReadResponse>(query, std::move(result).error());
+    co_return redirect_or_fail<PackedReadResponse>(query, std::move(result).error());
   }
   read_limiter_.limit_result(request.command, *result);
   admission_.get_activity().record_read(serving->replica->get_descriptor(), request.command,
@@ -62,8 +62,8 @@ Task<Result<PackedReadResponse>> RequestHandler::handle_read(topology::PackedRea
 Task<Result<WriteResponse>> RequestHandler::handle_fence(topology::FenceRequest request,
                                                          rpc::CallContext context) {
   if (auto raised = co_await admission_.raise_fence(request, std::move(context)); !raised) {
-    co_return make_refusal<WriteResponse>({request.table, request.target, request.range.get_first_token()},
-                                          std::move(raised).error());
+    co_return redirect_or_fail<WriteResponse>(
+        {request.table, request.target, request.range.get_first_token()}, std::move(raised).error());
   }
   co_return WriteResponse{};
 }

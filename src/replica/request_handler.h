@@ -28,7 +28,7 @@ class RequestHandler {
 
   // Turns `closed`, from admission or from a race with a split or cleanup, into a redirect.
   template <typename Response>
-  [[nodiscard]] Result<Response> make_refusal(const ReplicaQuery& query, Error error) const;
+  [[nodiscard]] Result<Response> redirect_or_fail(const ReplicaQuery& query, Error error) const;
 
   ReplicaContext shard_;
   Admission& admission_;

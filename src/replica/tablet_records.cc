@@ -42,8 +42,8 @@ Task<Result<>> refresh_after_conflict(topology::Catalog& catalog, TableId table,
     // The record is unchanged, so the conflict was with a drop of the table or a change of a node.
     refreshed = co_await catalog.refresh_schema(stop);
   }
-  co_return make_error(ErrorCode::conflict, "the record of tablet {} of table {} has changed{}", range, table,
-                       refreshed ? "" : ", and cannot be read: " + refreshed.error().message);
+  co_return make_refusal(ErrorCode::conflict, "the record of tablet {} of table {} has changed{}", range,
+                         table, refreshed ? "" : ", and cannot be read: " + refreshed.error().message);
 }
 
 }  // namespace

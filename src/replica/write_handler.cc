@@ -73,11 +73,11 @@ Task<Result<topology::WriteBatchResponse>> WriteHandler::handle_writes(topology:
   const TimePoint start_time = shard_.get_time();
   if (start_time >= context.deadline) {
     shard_.runtime.sync_points.mark("replica.write.expired");
-    co_return make_error(ErrorCode::overloaded, "the writes timed out before the replica could start them");
+    co_return make_refusal(ErrorCode::overloaded, "the writes timed out before the replica could start them");
   }
   if (logging_write_count_ >= max_logging_write_count) {
-    co_return make_error(ErrorCode::overloaded, "{} writes are waiting for the commit log of the replica",
-                         logging_write_count_);
+    co_return make_refusal(ErrorCode::overloaded, "{} writes are waiting for the commit log of the replica",
+                           logging_write_count_);
   }
   if (!request.timestamps.is_empty()) {
     recent_writes_.record_writes(context.caller, request.progress, request.timestamps);
@@ -167,9 +167,7 @@ Task<std::optional<ServingReplica>> WriteHandler::wait_for_replica(Batch& batch,
   if (error.code == ErrorCode::unavailable) {
     batch.context.deadline = shard_.get_time();  // The other writes do not repeat the wait.
   }
-  if (is_logged && (error.code == ErrorCode::unavailable || error.code == ErrorCode::overloaded)) {
-    error.code = ErrorCode::timeout;
-  }
+
   refuse_write(batch, index, is_logged, std::move(error));
   co_return std::nullopt;
 }
@@ -179,6 +177,7 @@ void WriteHandler::refuse_write(Batch& batch, std::uint32_t index, bool is_logge
     batch.add_unapplied_write(index, is_logged,
                               admission_.make_redirect(make_query(batch.request.writes[index])));
   } else {
+    error.set_may_be_applied(is_logged);
     batch.add_unapplied_write(index, is_logged, std::move(error));
   }
 }

@@ -27,18 +27,18 @@ void Dispatcher::dispatch(std::unique_ptr<IncomingCall> call) {
 
 Result<Dispatcher::Verb*> Dispatcher::admit(const IncomingCall& call) {
   if (stop_.stop_requested()) {
-    return make_error(ErrorCode::unavailable, "the target node is closing");
+    return make_refusal(ErrorCode::unavailable, "the target node is closing");
   }
   const auto found = verbs_.find(call.verb);
   if (found == verbs_.end()) {
-    return make_error(ErrorCode::unavailable, "the target shard has no handler for verb id {:016x}",
-                      call.verb);
+    return make_refusal(ErrorCode::unavailable, "the target shard has no handler for verb id {:016x}",
+                        call.verb);
   }
   Verb& verb = *found->second;
   if (verb.running_call_count >= max_running_calls_per_verb ||
       (verb.running_call_count > 0 && verb.running_bytes + call.message->size() > verb.max_running_bytes)) {
-    return make_error(ErrorCode::overloaded, "the target shard is already running {} {} calls of {} bytes",
-                      verb.running_call_count, verb.name, verb.running_bytes);
+    return make_refusal(ErrorCode::overloaded, "the target shard is already running {} {} calls of {} bytes",
+                        verb.running_call_count, verb.name, verb.running_bytes);
   }
   ++verb.running_call_count;
   verb.running_bytes += call.message->size();
@@ -74,8 +74,8 @@ void DispatcherTable::submit(ShardIndex shard, std::unique_ptr<IncomingCall> cal
     call->shard = shard;
     dispatchers_[shard]->submit(std::move(call));
   } else {
-    call->message = make_error(ErrorCode::unavailable, "the target shard is {}, but the node has {} shards",
-                               shard, dispatchers_.size());
+    call->message = make_refusal(ErrorCode::unavailable, "the target shard is {}, but the node has {} shards",
+                                 shard, dispatchers_.size());
     call->sink.deliver_result(*call);
   }
 }

@@ -96,8 +96,8 @@ void PeerChannel::start_call(PendingCall& call) {
     call.complete(std::unexpected(*unreachable_error_));
   } else if (call_count >= max_pending_calls_per_channel ||
              unsent_calls_.get_request_bytes() >= max_queued_bytes_per_channel) {
-    call.complete(make_error(ErrorCode::overloaded, "{} calls to {} are pending, with {} bytes unsent",
-                             call_count, endpoint_, unsent_calls_.get_request_bytes()));
+    call.complete(make_refusal(ErrorCode::overloaded, "{} calls to {} are pending, with {} bytes unsent",
+                               call_count, endpoint_, unsent_calls_.get_request_bytes()));
   } else {
     unsent_calls_.push_call(call);
     call_queued_.notify_one();
@@ -116,7 +116,7 @@ bool PeerChannel::is_responsive(Duration timeout) const {
 }
 
 Error PeerChannel::make_unavailable_error(std::string_view cause) const {
-  return {ErrorCode::unavailable, fmt::format("node {} is unavailable: {}", handshake_.target, cause)};
+  return make_refusal(ErrorCode::unavailable, "node {} is unavailable: {}", handshake_.target, cause).error();
 }
 
 void PeerChannel::report_failure(const Error& cause, const std::stop_token& stop) {

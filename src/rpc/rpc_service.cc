@@ -34,9 +34,9 @@ Task<Result<Bytes>> RpcService::call_raw(ShardAddress target, std::string_view v
                                          CallOptions options) {
   CO_RETURN_IF_ERROR(check_stop(options.stop));
   if (request.size() > max_message_bytes) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "the {} request of {} bytes exceeds the limit of {} bytes", verb, request.size(),
-                         max_message_bytes);
+    co_return make_refusal(ErrorCode::invalid_argument,
+                           "the {} request of {} bytes exceeds the limit of {} bytes", verb, request.size(),
+                           max_message_bytes);
   }
   PendingCall call(target.shard, get_verb_id(verb), std::move(request),
                    shard_.get_executor().get_deadline(options.timeout));

@@ -2,6 +2,8 @@
 //   static constexpr std::string_view verb = "module.action";   using Response = ...;
 // Fields can be appended to a request or a response without a new protocol version.
 // A call is delivered at most once, and calls are not ordered. A handler's Error reaches the caller.
+// Its outcome is then `unknown`, because it can stem from a later step of the handler, unless the request has
+//   static constexpr bool reports_outcome = true;
 #pragma once
 
 #include <functional>
@@ -16,6 +18,9 @@
 namespace tabletdb::rpc {
 
 class RpcShard;
+
+template <typename Request>
+concept ReportsOutcome = Request::reports_outcome;
 
 // The end of the RPC system on one shard; used only there.
 class RpcService {
@@ -34,8 +39,13 @@ class RpcService {
         [handler = std::move(handler)](Bytes payload, CallContext context) -> Task<Result<Bytes>> {
           CO_ASSIGN_OR_RETURN(auto request, decode_message<Request>(payload));
           Bytes().swap(payload);
-          CO_ASSIGN_OR_RETURN(const auto response, co_await handler(std::move(request), std::move(context)));
-          co_return encode(response);
+          auto response = co_await handler(std::move(request), std::move(context));
+          if (!response) {
+            response.error().set_may_be_applied(!ReportsOutcome<Request> ||
+                                                response.error().may_be_applied());
+            co_return std::unexpected(std::move(response).error());
+          }
+          co_return encode(*response);
         },
         scheduling_class);
   }
@@ -45,8 +55,9 @@ class RpcService {
   // Bounds the responses that wait for this shard's sockets; see UnsentResponses.
   void limit_unsent_responses(std::size_t max_bytes);
 
-  // `request` is encoded before this returns. Fails with `unavailable` if the request certainly did not reach
-  // a handler; with `timeout`, `connection_lost` or `cancelled` if that is unknown; or with `overloaded`.
+  // `request` is encoded before this returns. A request that has not reached a handler fails with
+  // `unavailable` or `overloaded`, and the outcome `not_applied`. After `timeout`, `connection_lost` or
+  // `cancelled` the outcome is unknown.
   template <typename Request>
   Task<Result<typename Request::Response>> call(ShardAddress target, const Request& request,
                                                 CallOptions options = {}) {

@@ -82,7 +82,7 @@ Task<> RpcShard::serve_connection(std::unique_ptr<Connection> connection, Handsh
 void RpcShard::start_call(const ShardAddress& target, Channel channel, PendingCall& call) {
   call.has_late_requests = runtime_.background_throttle.has_late_requests();
   if (running_local_calls_.is_closed()) {
-    call.complete(make_error(ErrorCode::unavailable, "the local RPC node is closed"));
+    call.complete(make_refusal(ErrorCode::unavailable, "the local RPC node is closed"));
   } else if (target.node == identity_.node) {
     start_local_call(call);
   } else {

@@ -46,8 +46,9 @@ class HttpClient {
  public:
   virtual ~HttpClient() = default;
 
-  // Any HTTP status is a success. Fails with `unavailable` (no connection was made), `connection_lost`,
-  // `timeout` or, without delay, `cancelled`. A POST is sent at most once.
+  // Any HTTP status is a success. Fails with `unavailable` and the outcome `not_applied` if no connection
+  // was made, and otherwise with `connection_lost`, `timeout` or, without delay, `cancelled`. A POST is sent
+  // at most once.
   virtual Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) = 0;
   // Fails if this client supplies the credentials of its requests, and finds none.
   virtual Task<Result<>> check_credentials(std::stop_token /*stop*/) { co_return {}; }

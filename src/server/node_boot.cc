@@ -24,8 +24,7 @@ auto retry_transient_errors(Runtime& runtime, std::stop_token stop, Attempt atte
                             TimePoint deadline = no_deadline) -> std::invoke_result_t<Attempt&> {
   for (int attempt_count = 0;; ++attempt_count) {
     auto result = co_await attempt();
-    if (result || !coordinator::is_transient(result.error().code) ||
-        runtime.executor.get_time() >= deadline) {
+    if (result || !is_transient(result.error().code) || runtime.executor.get_time() >= deadline) {
       co_return result;
     }
     if (attempt_count % 25 == 0) {

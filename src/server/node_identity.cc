@@ -49,7 +49,7 @@ Task<Result<std::optional<StoredIdentity>>> load_identity(FileSystem& file_syste
   CO_ASSIGN_OR_RETURN(const Bytes contents, co_await read_whole_file(file_system, path));
   const auto file = decode_stored<IdentityFile>(contents);
   if (!file) {
-    co_return make_error(file.error().code, "{}: {}", path, file.error());
+    co_return add_context(file.error(), "{}", path);
   }
   if (file->checksum != compute_checksum(file->identity)) {
     co_return make_error(ErrorCode::corruption, "{}: checksum mismatch", path);

@@ -32,7 +32,7 @@ Task<std::vector<typename Request::Response>> call_peers(rpc::RpcService& rpc,
         if (auto response = co_await rpc.call(peer.get_address(0), request, options)) {
           responses.push_back(*std::move(response));
         } else if (errors != nullptr) {
-          errors->push_back({response.error().code, fmt::format("{}: {}", peer.name, response.error())});
+          errors->push_back(add_context(response.error(), "{}", peer.name).error());
         }
         co_return {};
       });

@@ -400,10 +400,12 @@ Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::s
   TopologyUpdate update;
   std::set<TableId> tables;
   for (const TabletChange& change : changes) {
-    CO_RETURN_IF_ERROR(validate_change(change));
+    CO_RETURN_IF_ERROR(validate_change(change).transform_error(mark_not_applied));
   }
-  CO_RETURN_IF_ERROR(co_await add_slot_drop_conditions(changes, transaction, stop));
-  CO_RETURN_IF_ERROR(add_vote_conditions(*view_.get_snapshot(), changes, transaction));
+  CO_RETURN_IF_ERROR(
+      (co_await add_slot_drop_conditions(changes, transaction, stop)).transform_error(mark_not_applied));
+  CO_RETURN_IF_ERROR(
+      add_vote_conditions(*view_.get_snapshot(), changes, transaction).transform_error(mark_not_applied));
   for (TabletChange& change : changes) {
     if (tables.insert(change.expected.table).second) {
       transaction.conditions.push_back(

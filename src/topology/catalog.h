@@ -98,6 +98,7 @@ class Catalog {
   // A removed node gains no vote, and no voter is dropped in favor of one on a removed node.
   // REQUIRES: at most max_tablet_change_count changes.
   static constexpr std::size_t max_tablet_change_count = 40;
+  // An error has the outcome of the transaction.
   Task<Result<>> change_tablets(std::vector<TabletChange> changes, std::stop_token stop);
 
   // Makes the view's records of `range` durable on this node's disk, so that a restored etcd cannot take the

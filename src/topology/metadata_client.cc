@@ -45,14 +45,12 @@ Task<Result<>> MetadataClient::commit(Transaction transaction, std::stop_token s
   bool is_outcome_unknown = false;
   const auto attempt_commit = [&]() -> Task<Result<>> {
     const Result<Revision> revision = co_await store_.commit(transaction, stop);
-    if (!revision && is_transient(revision.error().code) && revision.error().code != ErrorCode::unavailable) {
-      is_outcome_unknown = true;
-    }
+    is_outcome_unknown |= !revision && revision.error().may_be_applied();
     co_return revision.transform([](Revision) {});
   };
   Result<> result = co_await retry_transient_errors(attempt_commit, stop);
   if (result || !is_outcome_unknown) {
-    co_return result;
+    co_return result.transform_error(mark_not_applied);
   }
   if (result.error().code == ErrorCode::conflict) {
     runtime_.sync_points.mark("topology.receipt_read");
@@ -64,7 +62,7 @@ Task<Result<>> MetadataClient::commit(Transaction transaction, std::stop_token s
       co_return {};
     }
     if (receipt && receipt->has_value() && runtime_.executor.get_time() < start_time + receipt_lifetime / 2) {
-      co_return result;
+      co_return result.transform_error(mark_not_applied);
     }
   }
   CO_RETURN_IF_ERROR(check_stop(stop));
@@ -76,12 +74,12 @@ Task<Result<Transaction>> MetadataClient::run_transaction(Body body, std::stop_t
   const TimePoint deadline = runtime_.executor.get_time() + retry_timeout;
   for (Backoff backoff(4ms, 200ms);;) {
     TransactionBuilder builder(*this, stop);
-    CO_RETURN_IF_ERROR(co_await body(builder));
+    CO_RETURN_IF_ERROR((co_await body(builder)).transform_error(mark_not_applied));
     Transaction transaction = builder.take_transaction();
     if (transaction.changes.empty()) {
       co_return transaction;
     }
-    CO_RETURN_IF_ERROR(set_schema_histories(transaction));
+    CO_RETURN_IF_ERROR(set_schema_histories(transaction).transform_error(mark_not_applied));
     Result<> result = co_await commit(transaction, stop);
     if (result) {
       co_return transaction;

@@ -66,11 +66,11 @@ class MetadataClient {
 
   Task<Result<std::optional<Bytes>>> get_value(std::string key, std::stop_token stop);
   Task<Result<Listing>> list_prefix(std::string prefix, std::stop_token stop);
-  // Fails with `conflict` only if the transaction was not applied, and with `timeout` or `cancelled` if that
-  // is unknown. REQUIRES: at most TransactionBuilder::max_operation_count conditions and changes.
+  // An error has the outcome of the transaction. If that is unknown, it is `timeout` or `cancelled`.
+  // REQUIRES: at most TransactionBuilder::max_operation_count conditions and changes.
   Task<Result<>> commit(Transaction transaction, std::stop_token stop);
   // Runs `body` and commits its writes, if any; repeats both after a conflict. An error of `body` ends the
-  // call. Returns what the successful attempt read and wrote.
+  // call. Returns what the successful attempt read and wrote. An error has the outcome of the transaction.
   Task<Result<Transaction>> run_transaction(Body body, std::stop_token stop);
 
  private:

@@ -36,16 +36,17 @@ class GuardedStore final : public MetadataStore {
          ++poll_count) {
       co_await sleep_for(minority_poll_interval, stop);
       if (poll_count == max_minority_poll_count || stop.stop_requested()) {
-        co_return make_error(ErrorCode::unavailable,
-                             "most nodes have not answered since this node started, so it changes no tablet; "
-                             "start or remove them");
+        co_return make_refusal(
+            ErrorCode::unavailable,
+            "most nodes have not answered since this node started, so it changes no tablet; "
+            "start or remove them");
       }
     }
     // A tablet change expects the record of the view, but a schema change expects what it has read from etcd.
     const auto is_schema = [](const KeyValue& entry) { return entry.key.starts_with(schema_prefix); };
     if (std::ranges::any_of(transaction.changes, is_schema)) {
       if (const auto listing = co_await list_prefix(std::string(recovery_prefix), stop); !listing) {
-        co_return make_error(ErrorCode::unavailable, "{}", listing.error());
+        co_return make_refusal(ErrorCode::unavailable, "{}", listing.error());
       }
     }
     CO_RETURN_IF_ERROR(guard_.check_usable());
@@ -90,9 +91,9 @@ void MetadataGuard::set_verified(Revision revision) {
 
 Result<> MetadataGuard::check_usable() const {
   if (is_frozen_ || has_revision_decreased_) {
-    return make_error(ErrorCode::unavailable,
-                      "etcd is older than the nodes' records, so the metadata is frozen until "
-                      "`tabletdb metadata rebuild`");
+    return make_refusal(ErrorCode::unavailable,
+                        "etcd is older than the nodes' records, so the metadata is frozen until "
+                        "`tabletdb metadata rebuild`");
   }
   return {};
 }

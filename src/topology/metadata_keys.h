@@ -76,7 +76,7 @@ template <typename T>
 [[nodiscard]] Result<T> decode_entry(const KeyValue& entry) {
   Result<T> value = decode_stored<T>(*entry.value);
   if (!value) {
-    return make_error(value.error().code, "cannot decode etcd key {}: {}", entry.key, value.error());
+    return add_context(value.error(), "cannot decode etcd key {}", entry.key);
   }
   return value;
 }

@@ -1,6 +1,5 @@
 // A linearizable key-value store with transactions and watches: etcd, or its simulation.
-// One instance belongs to one shard. A write that fails with anything but `conflict`, `unavailable` or
-// `invalid_argument` may have been applied, or may still be applied later. Keys and prefixes are not empty.
+// One instance belongs to one shard. Keys and prefixes are not empty.
 #pragma once
 
 #include <functional>
@@ -37,18 +36,13 @@ struct Listing {
   std::vector<KeyValue> entries;  // Sorted by key; one consistent snapshot.
 };
 
-// True if a later attempt, or another member of the store, may succeed.
-[[nodiscard]] inline bool is_transient(ErrorCode code) {
-  return code == ErrorCode::unavailable || code == ErrorCode::timeout || code == ErrorCode::connection_lost;
-}
-
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
 
   virtual Task<Result<std::optional<Bytes>>> get_value(std::string key, std::stop_token stop) = 0;
   virtual Task<Result<Listing>> list_prefix(std::string prefix, std::stop_token stop) = 0;
-  // Fails with `conflict` if a condition does not hold.
+  // Fails with `conflict` if a condition does not hold. The error has the outcome of the transaction.
   virtual Task<Result<Revision>> commit(Transaction transaction, std::stop_token stop) = 0;
   // Delivers the changes after `revision` in order, in batches of whole transactions, until it fails. It
   // fails with `not_found` if that history has been compacted.

@@ -73,6 +73,7 @@ struct WriteProgress {
 struct WriteBatchRequest {
   static constexpr std::string_view verb = "replica.write";
   using Response = WriteBatchResponse;
+  static constexpr bool reports_outcome = true;
   // Senders end a batch at about this size, which bounds the step in which a replica logs or applies it.
   static constexpr std::size_t target_bytes = 64 * kibibyte;
 
@@ -100,14 +101,14 @@ struct WriteBatchRequest {
   return batch;
 }
 
-// Success if all writes were applied, and otherwise the outcome of the first one that was not.
+// Success if all writes were applied, and otherwise the cause of the first one that was not.
 [[nodiscard]] inline Result<WriteResponse> summarize_write_batch(const WriteBatchResponse& response) {
   if (response.unapplied_writes.empty()) {
     return WriteResponse{};
   }
   const UnappliedWrites::Cause& cause = response.unapplied_writes.front().cause;
   if (const auto* error = std::get_if<Error>(&cause)) {
-    return std::unexpected(*error);
+    return std::unexpected(Error{error->code, error->message});  // The other writes may be applied.
   }
   const auto* redirect = std::get_if<Redirect>(&cause);
   return WriteResponse{redirect != nullptr ? *redirect : Redirect()};

@@ -22,8 +22,8 @@ Result<> validate_transaction(const Transaction& transaction) {
   const std::size_t operation_count = std::max(
       transaction.conditions.size() + transaction.unchanged_prefixes.size(), transaction.changes.size());
   if (operation_count > Transaction::max_operation_count) {
-    return make_error(ErrorCode::invalid_argument, "the transaction has {} operations, but the limit is {}",
-                      operation_count, Transaction::max_operation_count);
+    return make_refusal(ErrorCode::invalid_argument, "the transaction has {} operations, but the limit is {}",
+                        operation_count, Transaction::max_operation_count);
   }
   std::size_t byte_count = 0;
   for (const auto* entries : {&transaction.conditions, &transaction.changes}) {
@@ -32,13 +32,13 @@ Result<> validate_transaction(const Transaction& transaction) {
     }
   }
   if (byte_count > max_request_bytes) {
-    return make_error(ErrorCode::invalid_argument, "the transaction has {} bytes, but the limit is {}",
-                      byte_count, max_request_bytes);
+    return make_refusal(ErrorCode::invalid_argument, "the transaction has {} bytes, but the limit is {}",
+                        byte_count, max_request_bytes);
   }
   std::set<std::string_view> keys;
   for (const KeyValue& change : transaction.changes) {
     if (change.key.empty() || !keys.insert(change.key).second) {
-      return make_error(ErrorCode::invalid_argument, "key '{}' is empty or is changed twice", change.key);
+      return make_refusal(ErrorCode::invalid_argument, "key '{}' is empty or is changed twice", change.key);
     }
   }
   return {};
@@ -88,14 +88,14 @@ struct SimulatedMetadataServer::State {
   Result<Revision> commit(const Transaction& transaction) {
     for (const KeyValue& condition : transaction.conditions) {
       if (get_value(condition.key) != condition.value) {
-        return make_error(ErrorCode::conflict, "key {} does not have the expected value", condition.key);
+        return make_refusal(ErrorCode::conflict, "key {} does not have the expected value", condition.key);
       }
     }
     for (const std::string& prefix : transaction.unchanged_prefixes) {
       const auto has_key = [this](const KeyValue& entry) { return values.contains(entry.key); };
       if (transaction.checked_revision < compacted_revision ||
           std::ranges::any_of(list_changes(prefix, transaction.checked_revision).entries, has_key)) {
-        return make_error(ErrorCode::conflict, "a key with the prefix {} has changed", prefix);
+        return make_refusal(ErrorCode::conflict, "a key with the prefix {} has changed", prefix);
       }
     }
     Listing step{.revision = revision + 1};
@@ -117,8 +117,8 @@ struct SimulatedMetadataServer::State {
 
   Result<> compact_history(Revision target_revision) {
     if (target_revision > revision) {
-      return make_error(ErrorCode::invalid_argument, "revision {} is after the current revision {}",
-                        target_revision, revision);
+      return make_refusal(ErrorCode::invalid_argument, "revision {} is after the current revision {}",
+                          target_revision, revision);
     }
     compacted_revision = std::max(compacted_revision, target_revision);
     while (!history.empty() && history.front().revision < compacted_revision) {
@@ -203,7 +203,7 @@ class SimulatedMetadataStore final : public MetadataStore {
     CO_RETURN_IF_ERROR(check_stop(stop));
     if (!is_connected()) {
       if (runtime_.random() % 2 == 0) {
-        co_return make_error(ErrorCode::unavailable, "the simulated etcd is unreachable");
+        co_return make_refusal(ErrorCode::unavailable, "the simulated etcd is unreachable");
       }
       co_return std::unexpected(co_await time_out(stop));
     }

@@ -95,11 +95,12 @@ TEST_F(S3StoreScripted, ReportsADeletionThatMayStillBeApplied) {
   EXPECT_FALSE(delete_after(HttpResponse{.status = 504}));
   for (const int status : {408, 500, 503}) {
     const Result<> result = delete_after(HttpResponse{.status = status, .body = "upstream reset"});
-    EXPECT_TRUE(!result && result.error().code == ErrorCode::timeout) << status;
+    EXPECT_TRUE(!result && result.error().may_be_applied()) << status;
   }
-  EXPECT_EQ(delete_after(HttpResponse{.status = 502}).error().code, ErrorCode::timeout);
+  EXPECT_EQ(delete_after(HttpResponse{.status = 502}).error().outcome, RequestOutcome::unknown);
+  EXPECT_FALSE(delete_after(make_error_response(403, "AccessDenied")).error().may_be_applied());
   EXPECT_EQ(delete_after(make_error_response(403, "AccessDenied")).error().code, ErrorCode::io);
-  EXPECT_TRUE(delete_after(make_error(ErrorCode::unavailable, "refused")));
+  EXPECT_TRUE(delete_after(make_refusal(ErrorCode::unavailable, "refused")));
   EXPECT_TRUE(delete_after(make_error_response(503, "SlowDown")));
 }
 

@@ -392,7 +392,7 @@ TEST_F(BatchLogTest, AnUnavailablePartitionIsReportedBeforeAnythingIsWritten) {
   EXPECT_EQ(count_rows(0), 0);
 }
 
-TEST_F(BatchLogTest, AFailureAfterTheLogWriteIsATimeout) {
+TEST_F(BatchLogTest, AFailureAfterTheLogWriteHasAnUnknownOutcome) {
   create_log();
   SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
   points.hold("batch.logged");
@@ -402,7 +402,7 @@ TEST_F(BatchLogTest, AFailureAfterTheLogWriteIsATimeout) {
   simulation.run_for(100ms);
   points.release("batch.logged");
   simulation.run_for(20s);
-  EXPECT_EQ(result->value().error().error.code, ErrorCode::timeout);
+  EXPECT_TRUE(result->value().error().error.may_be_applied());
   EXPECT_TRUE(result->value().error().is_logged);
   EXPECT_EQ(count_rows(0), partition_count);
 }
@@ -448,7 +448,7 @@ TEST_F(ThreeNodeBatchLogTest, AnEntryThatOnlyAMinorityHadIsNotReplayedAfterASeal
   cluster.begin_restart_node(1);
   cluster.begin_restart_node(2);
   simulation.run_for(10s);
-  EXPECT_EQ(result->value().error().error.code, ErrorCode::timeout);
+  EXPECT_TRUE(result->value().error().error.may_be_applied());
   EXPECT_FALSE(result->value().error().is_logged);
   require(cluster.run([&](Shard& shard) {
     return repair::wait_for_logged_batches(*shard.coordinator, *shard.catalog, schema.id, {});
@@ -541,7 +541,7 @@ TEST_F(OneNodeBatchLogTest, AFullDiskLeavesEveryBatchWholeOrAbsent) {
                             [&] { return static_cast<char>(random()); });
     }
     const BatchResult& result = results[position] = write_batch(std::move(mutations));
-    refusal_count += !result && coordinator::is_rejection(result.error().error.code) ? 1 : 0;
+    refusal_count += !result && !result.error().error.may_be_applied() ? 1 : 0;
   }
   simulation.run_for(30s);
   std::map<std::int64_t, std::int64_t> row_counts;

@@ -13,7 +13,7 @@ constexpr Duration batch_timeout = 2s;
 
 void record_result(RunState& state, BatchRecord& batch, const coordinator::BatchResult& result) {
   batch.is_committed = result || result.error().is_logged;
-  batch.is_rejected = !result && coordinator::is_rejection(result.error().error.code);
+  batch.is_rejected = !result && !result.error().error.may_be_applied();
   state.count(result ? "requests.batch.succeeded" : "requests.batch.failed");
   for (WriteRecord* write : batch.writes) {
     if (result) {

@@ -120,8 +120,7 @@ void send_write(RunState& state, Table& table, server::Shard& shard, const Write
       co_return;
     }
     const Error& error = result.error().error;
-    if (error.code == ErrorCode::unavailable || error.code == ErrorCode::overloaded ||
-        (error.code == ErrorCode::invalid_argument && !result.error().may_be_written)) {
+    if (!error.may_be_applied()) {
       record.outcome = WriteOutcome::rejected;
     }
     record_failure(state, table, error, "write");

@@ -31,7 +31,7 @@ TEST(CoordinatorClose, WriteThatJoinsTooFewBatchesReportsTheShutdown) {
     co_return second_outcome;
   });
   ASSERT_FALSE(result);
-  EXPECT_EQ(result.error().error.code, ErrorCode::timeout);  // One replica has received the write.
+  EXPECT_TRUE(result.error().error.may_be_applied());  // One replica has received the write.
   EXPECT_THAT(result.error().error.message, testing::HasSubstr("shutting down"));
 }
 

@@ -91,6 +91,7 @@ TEST_F(CoordinatorTest, RaisesWeakLevelsToTheFloorAndNamesTheOption) {
   cluster.get_simulation().run_for(2s);
   const coordinator::RequestError failure = write(1, Consistency::local_one).error();
   EXPECT_EQ(failure.error.code, ErrorCode::unavailable);
+  EXPECT_EQ(failure.error.outcome, RequestOutcome::not_applied);
   EXPECT_EQ(failure.consistency, Consistency::quorum);
   EXPECT_EQ(failure.required_count, 2);
   EXPECT_EQ(failure.received_count, 1);
@@ -99,11 +100,11 @@ TEST_F(CoordinatorTest, RaisesWeakLevelsToTheFloorAndNamesTheOption) {
   EXPECT_TRUE(write(1, Consistency::local_one));
 }
 
-TEST_F(CoordinatorTest, ReportsAnUnknownOutcomeAsTimeout) {
+TEST_F(CoordinatorTest, ReportsAnUnknownOutcome) {
   ASSERT_TRUE(write(1, Consistency::all));
   cluster.get_process(1).set_paused(true);
   cluster.get_process(2).set_paused(true);
-  EXPECT_EQ(write(2, Consistency::quorum).error().error.code, ErrorCode::timeout);
+  EXPECT_TRUE(write(2, Consistency::quorum).error().error.may_be_applied());
 }
 
 TEST_F(CoordinatorTest, LimitedReadDoesNotRepairADeletionWithoutTheRowsOfItsBatch) {

@@ -102,12 +102,26 @@ TEST(Protocol, MapsRequestErrors) {
       {ErrorCode::corruption, read_failure, quorum + one + two + one + "\x01", write_failure,
        quorum + one + two + one + simple}};
   for (const auto& [cause, read_code, read_details, write_code, write_details] : cases) {
-    const coordinator::RequestError error{{cause, "cause"}, Consistency::quorum, 2, 1};
+    const coordinator::RequestError error{mark_not_applied({cause, "cause"}), Consistency::quorum, 2, 1};
     EXPECT_THAT(map_read_error(error),
                 testing::FieldsAre(read_code, "cause", read_details, testing::_, false, false));
     EXPECT_THAT(
         map_write_error(error, WriteType::simple),
         testing::FieldsAre(write_code, "cause", write_details, cause == ErrorCode::not_found, false, false));
+  }
+}
+
+TEST(Protocol, AnUnknownOutcomeIsNeverReportedAsARefusal) {
+  using enum ErrorCode;
+  for (const ErrorCode cause :
+       {internal, cancelled, closed, timeout, connection_lost, unavailable, overloaded, disk_full, conflict,
+        already_exists, invalid_argument, unsupported, corruption, io, aborted}) {
+    const Error error{cause, "cause"};
+    for (const CqlError& mapped : {map_write_error({error}, WriteType::simple), map_metadata_error(error)}) {
+      EXPECT_THAT(mapped.code, testing::AnyOf(CqlErrorCode::write_timeout, CqlErrorCode::write_failure))
+          << static_cast<int>(cause);
+      EXPECT_FALSE(mapped.has_newer_schema || mapped.may_be_stale_schema);
+    }
   }
 }
 

@@ -116,6 +116,18 @@ TEST_P(CallTest, ConcurrentCallsOfAllSizesGetTheirOwnResponses) {
   });
 }
 
+// The handler's error can be that of its second request.
+TEST_P(CallTest, OnlyACallThatReachedNoHandlerIsNotApplied) {
+  run([&]() -> Task<> {
+    const EchoRequest request{.error = mark_not_applied({ErrorCode::unavailable, "the cause"})};
+    for (const ShardAddress& target : list_targets()) {
+      EXPECT_EQ((co_await service.call(target, request)).error().outcome, RequestOutcome::unknown);
+      EXPECT_EQ((co_await service.call(target, UnregisteredRequest{})).error().outcome,
+                RequestOutcome::not_applied);
+    }
+  });
+}
+
 TEST_P(CallTest, ErrorsReachTheCaller) {
   run([&]() -> Task<> {
     const EchoRequest failing_request{.error = Error{ErrorCode::disk_full, "the cause"}};

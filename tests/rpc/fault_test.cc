@@ -290,7 +290,7 @@ struct RandomWorkload {
         EXPECT_EQ(result->payload, request.payload);
         EXPECT_EQ(result->shard, target.shard);
         ++success_count;
-      } else if (result.error().code == ErrorCode::unavailable) {
+      } else if (!result.error().may_be_applied()) {
         unavailable_ids.insert(id);
       } else {
         EXPECT_THAT(result.error().code, testing::AnyOf(ErrorCode::timeout, ErrorCode::connection_lost));

@@ -189,11 +189,13 @@ TEST_F(EtcdQuotaTest, AFullEtcdRefusesWritesWithACertainOutcome) {
   use_etcd(1, 256 * kibibyte);
   ASSERT_TRUE(commit({{"key", "old"}}));
   EXPECT_FALSE(commit({{"large", Bytes(300 * kibibyte, 'v')}}));
-  EXPECT_THAT(commit({{"key", "new"}}, {{"key", "old"}}),
-              FailsWith(ErrorCode::unavailable, "space exceeded"));
+  const auto refused = commit({{"key", "new"}}, {{"key", "old"}});
+  ASSERT_THAT(refused, FailsWith(ErrorCode::unavailable, "space exceeded"));
+  EXPECT_EQ(refused.error().outcome, RequestOutcome::not_applied);
   // This is what the transaction that crosses the quota looks like: it has failed, but its change is there.
-  EXPECT_THAT(commit({{"key", "old"}}, {{"key", std::nullopt}}),
-              FailsWith(ErrorCode::connection_lost, "space exceeded"));
+  const auto applied = commit({{"key", "old"}}, {{"key", std::nullopt}});
+  ASSERT_THAT(applied, FailsWith(ErrorCode::unavailable, "space exceeded"));
+  EXPECT_EQ(applied.error().outcome, RequestOutcome::unknown);
 }
 
 TEST(EtcdProtocolTest, AMalformedResponseHasAnUnknownOutcome) {

@@ -353,7 +353,7 @@ Task<Result<JobStatus>> cancel_job(BackupContext& context, CancelJobRequest requ
     }
   };
   const auto updated = co_await context.jobs.update_job(request.job, set_cancelled, call.stop);
-  if (!updated && updated.error().code != ErrorCode::closed) {
+  if (!updated && updated.error().code != ErrorCode::aborted) {
     co_return std::unexpected(updated.error());
   }
   CO_ASSIGN_OR_RETURN(const auto job, co_await context.jobs.find_job(request.job, call.stop));

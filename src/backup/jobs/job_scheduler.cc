@@ -60,7 +60,7 @@ Task<Result<>> check_resumable(BackupContext& context, RunningJob& job) {
                "etcd was restored to a time at which this job was unfinished; it may have ended since, so it "
                "is not resumed");
   CO_RETURN_IF_ERROR(co_await job.finish());
-  co_return make_error(ErrorCode::closed, "job {} has finished", job.get_record().status.id);
+  co_return make_error(ErrorCode::aborted, "job {} has finished", job.get_record().status.id);
 }
 
 // A call to a hung mount has no timeout, and so gives no error. While the job makes no progress, this has

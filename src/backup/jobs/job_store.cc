@@ -150,7 +150,7 @@ Task<Result<JobRecord>> JobStore::update_job(BackupId id, std::function<void(Job
   const auto write_update = [&](topology::TransactionBuilder& transaction) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(job, co_await transaction.read<JobRecord>(get_job_key(id)));
     if (!job || job->is_finished()) {
-      co_return make_error(ErrorCode::closed, "job {} has finished", id);
+      co_return make_error(ErrorCode::aborted, "job {} has finished", id);
     }
     const JobOutcome previous_outcome = job->outcome;
     update(*job);

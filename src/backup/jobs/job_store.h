@@ -92,7 +92,7 @@ class JobStore {
   // Returns false if the job has a record. Otherwise, a delayed transaction can no longer create it.
   // REQUIRES: create_job() of that job has returned.
   Task<Result<bool>> revoke_creation(BackupId id, BackupId unused_id, std::stop_token stop);
-  // Returns the new record. Calls `update` again after a conflict. Fails with `closed` if the job has
+  // Returns the new record. Calls `update` again after a conflict. Fails with `aborted` if the job has
   // finished.
   Task<Result<JobRecord>> update_job(BackupId id, std::function<void(JobRecord&)> update,
                                      std::stop_token stop);

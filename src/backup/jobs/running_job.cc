@@ -44,7 +44,7 @@ Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update)
   const std::stop_token stop = get_driver_stop_token();
   CO_ASSIGN_OR_RETURN(const auto lock, co_await update_mutex_.acquire(1, stop));
   if (record_.is_finished()) {
-    co_return make_error(ErrorCode::closed, "job {} has finished", record_.status.id);
+    co_return make_error(ErrorCode::aborted, "job {} has finished", record_.status.id);
   }
   const auto apply_changes = [&](JobRecord& record) {
     published_progress_ = progress_;
@@ -72,7 +72,7 @@ Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update)
       }
       co_return {};
     }
-    if (record.error().code == ErrorCode::closed) {
+    if (record.error().code == ErrorCode::aborted) {
       driver_scope_.request_stop();
     }
     co_await sleep_for(retry_delay, stop);

@@ -347,8 +347,7 @@ Task<Result<>> DeletionDriver::delete_batch() {
     co_await context_.runtime.sync_points.reach("backup.deletion_deadline_checked", stop_);
     CO_RETURN_IF_ERROR(check_stop(stop_));
     if (const Result<> result = co_await store_->delete_fenced_object(key, fence, request_stop); !result) {
-      if (has_timed_fence &&
-          (result.error().code == ErrorCode::timeout || result.error().code == ErrorCode::cancelled)) {
+      if (has_timed_fence && result.error().may_be_applied()) {
         // The store may still apply the request, so the marker stays until it expires.
         marker_key_.reset();
       }

@@ -46,8 +46,8 @@ Task<Result<>> create_leased_job(BackupContext& context, ObjectStore& store, con
                         is_required ? no_deadline : context.get_time() + lease_retry_interval);
   const Result<> written = co_await write_backup_lease(context, store, key, scope.get_token());
   if (!written && is_required) {
-    co_return make_error(ErrorCode::invalid_argument, "the location does not accept the lease {}: {}",
-                         store.describe_object(key), written.error());
+    co_return make_refusal(ErrorCode::invalid_argument, "the location does not accept the lease {}: {}",
+                           store.describe_object(key), written.error());
   }
   const Result<> result = co_await context.jobs.create_job(job, stop);
   if (written && !may_job_exist(result)) {
@@ -56,9 +56,7 @@ Task<Result<>> create_leased_job(BackupContext& context, ObjectStore& store, con
   co_return result;
 }
 
-bool may_job_exist(const Result<>& result) {
-  return result || result.error().code == ErrorCode::timeout || result.error().code == ErrorCode::cancelled;
-}
+bool may_job_exist(const Result<>& result) { return result || result.error().may_be_applied(); }
 
 Task<> resolve_unconfirmed_backup(BackupContext& context, JobRecord job, std::stop_token stop) {
   while (co_await sleep_for(revocation_retry_interval, stop)) {

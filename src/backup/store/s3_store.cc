@@ -34,6 +34,7 @@ constexpr std::chrono::days min_archive_tier_age(89);
 constexpr std::size_t metadata_concurrency = 32;
 constexpr int request_timeout_status = 408;
 constexpr int range_not_satisfiable = 416;
+constexpr int internal_server_error = 500;
 constexpr int not_implemented = 501;
 constexpr int bad_gateway = 502;
 constexpr int gateway_timeout = 504;
@@ -122,14 +123,20 @@ Result<> check_response(const std::string& method, const HttpResponse& response)
 }
 
 // True if the server itself has not answered, and may still apply the request.
-bool is_outcome_unknown(const Result<HttpResponse>& response) {
+bool may_be_in_flight(const Result<HttpResponse>& response) {
   if (!response) {
-    return response.error().code != ErrorCode::unavailable;
+    return response.error().may_be_applied();
   }
   // An error without S3's document comes from a gateway, which may have forwarded the request.
   return response->status == bad_gateway || response->status == gateway_timeout ||
          ((response->status >= 500 || response->status == request_timeout_status) &&
           !parse_xml(response->body).child("Error"));
+}
+
+// An internal error of the server can follow the change.
+bool may_have_effect(const Result<HttpResponse>& response) {
+  return may_be_in_flight(response) ||
+         (response && (response->status / 100 == 2 || response->status == internal_server_error));
 }
 
 }  // namespace
@@ -192,6 +199,7 @@ Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest re
   }
   const Bytes body = std::exchange(request.body, {});
   Duration retry_delay = first_retry_delay;
+  bool may_be_applied = false;
   for (int attempt = 1;; ++attempt, retry_delay *= 2) {
     HttpRequest copy = request;
     copy.body = co_await copy_in_slices(body);
@@ -206,10 +214,11 @@ Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest re
     // Likewise, the first PUT of a manifest can still create it after the deletion of its backup.
     const bool is_manifest_put =
         request.method == "PUT" && key.starts_with(manifests_directory) && request.url.ends_with(".manifest");
-    const bool is_in_flight = (request.method == "DELETE" || is_manifest_put) && is_outcome_unknown(response);
+    const bool is_in_flight = (request.method == "DELETE" || is_manifest_put) && may_be_in_flight(response);
+    may_be_applied |= may_have_effect(response);
     if (outcome.error().code != ErrorCode::unavailable || attempt == max_attempt_count || is_in_flight) {
-      co_return make_error(is_in_flight ? ErrorCode::timeout : outcome.error().code, "{} {} failed: {}",
-                           request.method, describe_object(key), outcome.error());
+      outcome.error().set_may_be_applied(may_be_applied);
+      co_return add_context(outcome.error(), "{} {} failed", request.method, describe_object(key));
     }
     co_await sleep_for(retry_delay, stop);
   }

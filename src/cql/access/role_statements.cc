@@ -55,17 +55,17 @@ Task<Result<>> require_granted_resource(topology::TransactionBuilder& transactio
   co_return {};
 }
 
-Task<CqlResult<>> commit_role_edit(const ShardServices& services,
+Task<CqlResult<>> commit_role_edit(const CommitGuard& guard,
                                    std::function<void(topology::ClusterRecord&)> edit) {
   CqlResult<> edited;
   const auto update = [&](topology::ClusterRecord& cluster) {
     edited = edit_roles(cluster, edit);
     return edited.transform_error([](const CqlError&) { return Error{ErrorCode::invalid_argument}; });
   };
-  const Result<> committed = co_await services.catalog.update_cluster(update, {});
+  const Result<> committed = co_await guard.get_services().catalog.update_cluster(update, {});
   CO_RETURN_IF_ERROR(edited);
   if (!committed) {
-    co_return map_error(committed.error());
+    co_return map_error(guard.apply_outcome(committed.error()));
   }
   co_return {};
 }
@@ -116,7 +116,7 @@ class RoleStatement final : public Statement {
       Result<std::string> hash =
           co_await context.services.password_hasher->hash_password(*edit.syntax.password, context.stop);
       if (!hash) {
-        co_return map_error(hash.error());
+        co_return map_error(mark_not_applied(hash.error()));
       }
       edit.password_hash = *std::move(hash);
     }
@@ -131,7 +131,7 @@ class RoleStatement final : public Statement {
       authorize_role_edit(cluster.roles, *context.principal, edit);
       apply_role_edit(cluster, edit);
     };
-    const CqlResult<> committed = co_await commit_role_edit(guard.get_services(), apply);
+    const CqlResult<> committed = co_await commit_role_edit(guard, apply);
     if (!committed && guard.is_rejected()) {
       co_return std::unexpected(guard.reject_statement());
     }

@@ -94,18 +94,16 @@ Task<Result<topology::Revision>> CommitGuard::commit(topology::Transaction trans
     topology::MetadataClient client(services_.runtime, store_);
     topology::TransactionBuilder builder(client, stop);
     if (Result<> added = co_await add_operations(builder); !added) {
-      if (topology::is_transient(added.error().code)) {
-        added.error().code = ErrorCode::unavailable;  // Only a read has failed.
-      }
-      co_return std::unexpected(std::move(added).error());
+      co_return std::unexpected(mark_not_applied(std::move(added).error()));
     }
-    CO_RETURN_IF_ERROR(check_client_waits());
+    CO_RETURN_IF_ERROR(check_client_waits().transform_error(mark_not_applied));
     topology::Transaction operations = builder.take_transaction();
     std::ranges::move(operations.conditions, std::back_inserter(transaction.conditions));
     std::ranges::move(operations.changes, std::back_inserter(transaction.changes));
   }
   Result<topology::Revision> revision = co_await store_.commit(std::move(transaction), stop);
   has_committed_ |= is_commit_point && revision;
+  may_have_committed_ |= is_commit_point && (revision || revision.error().may_be_applied());
   co_return revision;
 }
 
@@ -117,7 +115,7 @@ Task<Result<>> CommitGuard::add_operations(topology::TransactionBuilder& transac
                                                  ? topology::RequestId()
                                                  : check_.conflicting_changes.back().request;
     is_rejected_ = std::exchange(reported_request_, last_request) == last_request;
-    co_return make_error(is_rejected_ ? ErrorCode::closed : ErrorCode::conflict,
+    co_return make_error(is_rejected_ ? ErrorCode::aborted : ErrorCode::conflict,
                          "another statement has changed {}", unordered_object_);
   }
   reported_request_.reset();
@@ -151,11 +149,11 @@ Task<Result<>> CommitGuard::check_order() {
   topology::MetadataClient client(services_.runtime, store_);
   topology::TransactionBuilder reader(client, {});
   if (const auto checked = co_await check_records(reader); !checked) {
-    co_return make_error(ErrorCode::closed, "The statement was not run: {}", checked.error());
+    co_return make_error(ErrorCode::aborted, "The statement was not run: {}", checked.error());
   }
   if (check_.verdict != OrderVerdict::ordered) {
     is_rejected_ = true;
-    co_return make_error(ErrorCode::closed, "another statement has changed {}", unordered_object_);
+    co_return make_error(ErrorCode::aborted, "another statement has changed {}", unordered_object_);
   }
   co_return {};
 }
@@ -191,10 +189,10 @@ CqlError CommitGuard::reject_statement() {
   session.consecutive_challenge_count = 0;
   session.min_lag.reset();  // The client's clock can have stepped back, which must not refuse it again.
   return map_metadata_error(
-      {ErrorCode::closed,
-       fmt::format("The statement was not run, because {} has changed {}",
+      make_refusal(ErrorCode::aborted, "The statement was not run, because {} has changed {}",
                    check_.verdict == OrderVerdict::copy ? "a copy of it" : "one that was sent later",
-                   unordered_object_)});
+                   unordered_object_)
+          .error());
 }
 
 // The default retry policies repeat any request on the same node after a read timeout in which enough
@@ -218,10 +216,11 @@ CqlError CommitGuard::make_challenge_error() const {
 
 Result<> CommitGuard::check_client_waits() const {
   if (context_.stop.stop_requested()) {
-    return make_error(ErrorCode::closed, "The statement was not run, because its connection is closing");
+    return make_error(ErrorCode::aborted, "The statement was not run, because its connection is closing");
   }
   if (services_.runtime.executor.get_time() >= deadline_) {
-    return make_error(ErrorCode::closed, "The statement was not run, because it could not commit within {} s",
+    return make_error(ErrorCode::aborted,
+                      "The statement was not run, because it could not commit within {} s",
                       commit_timeout / 1s);
   }
   return {};

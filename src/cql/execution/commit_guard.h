@@ -28,10 +28,10 @@ class CommitGuard final : private topology::MetadataStore {
   // suspension. REQUIRES: `context` outlives the guard.
   CommitGuard(const ExecutionContext& context, CommitScope scope, topology::MetadataClient::Body extension);
 
-  // Their catalog fails with `closed`, and has changed nothing, if the connection has closed, the deadline
+  // Their catalog fails with `aborted`, and has changed nothing, if the connection has closed, the deadline
   // has passed, or the statement is not ordered after the recorded changes of its scope.
   [[nodiscard]] const ShardServices& get_services() const { return services_; }
-  // Runs the commit point's check of the order in advance. An error is `closed`.
+  // Runs the commit point's check of the order in advance. An error is `aborted`.
   Task<Result<>> check_order();
   // True if a check of the order has ended the statement.
   [[nodiscard]] bool is_rejected() const { return is_rejected_; }
@@ -43,6 +43,11 @@ class CommitGuard final : private topology::MetadataStore {
   [[nodiscard]] CqlError reject_statement();
 
   [[nodiscard]] bool has_committed() const { return has_committed_; }
+  // Gives the error of any step the outcome of the whole statement.
+  [[nodiscard]] Error apply_outcome(Error error) const {
+    error.set_may_be_applied(may_have_committed_);
+    return error;
+  }
   // For a statement that has found nothing to change. Its delayed copies can find something.
   Task<Result<>> record_without_effect();
 
@@ -74,6 +79,7 @@ class CommitGuard final : private topology::MetadataStore {
   std::optional<topology::RequestId> reported_request_;  // The last change when the check caused a conflict.
   bool is_rejected_ = false;
   bool has_committed_ = false;
+  bool may_have_committed_ = false;
 };
 
 }  // namespace tabletdb::cql

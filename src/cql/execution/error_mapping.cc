@@ -9,66 +9,90 @@ namespace {
 
 using coordinator::RequestError;
 
-// The error without the last field of a timeout or failure, which differs between reads and writes.
-CqlError map_request_error(const RequestError& request_error, CqlErrorCode timeout_code,
-                           CqlErrorCode failure_code) {
-  const auto& [cause, consistency, required_count, received_count, may_be_written] = request_error;
-  const Bytes level = serialize_integer(std::to_underlying(consistency));
-  const Bytes required = serialize_integer(required_count);
-  const Bytes received = serialize_integer(received_count);
-  switch (cause.code) {
+enum class RequestKind : std::uint8_t { read, write, metadata_change };
+
+// A driver takes Unavailable, Overloaded and Invalid to mean that nothing was written, and resends any
+// request after the first two.
+CqlErrorCode select_error_code(const Error& error, RequestKind kind) {
+  const bool is_read = kind == RequestKind::read;
+  const bool is_metadata_change = kind == RequestKind::metadata_change;
+  const CqlErrorCode timeout_code = is_read ? CqlErrorCode::read_timeout : CqlErrorCode::write_timeout;
+  const auto select_by_outcome = [&](CqlErrorCode refusal_code) {
+    return is_read || !error.may_be_applied() ? refusal_code : timeout_code;
+  };
+  switch (error.code) {
     case ErrorCode::unavailable:
-      return {CqlErrorCode::unavailable, cause.message, level + required + received};
+    case ErrorCode::aborted:
+      return select_by_outcome(CqlErrorCode::unavailable);
     case ErrorCode::overloaded:
     case ErrorCode::disk_full:
-      return {CqlErrorCode::overloaded, cause.message};
-    case ErrorCode::not_found:  // Only the next analysis can tell whether the table has a successor.
-      return {.code = CqlErrorCode::unavailable,
-              .message = cause.message,
-              .details = level + required + received,
-              .may_be_stale_schema = true};
+      return select_by_outcome(CqlErrorCode::overloaded);
     case ErrorCode::conflict:
-      return {.code = CqlErrorCode::invalid, .message = cause.message, .has_newer_schema = true};
+      return select_by_outcome(is_metadata_change ? CqlErrorCode::overloaded : CqlErrorCode::invalid);
     case ErrorCode::invalid_argument:
-      return {CqlErrorCode::invalid, cause.message};
+      return select_by_outcome(CqlErrorCode::invalid);
+    case ErrorCode::not_found:  // A write to a dropped table has no lasting effect, whatever its outcome.
+      return CqlErrorCode::unavailable;
     case ErrorCode::timeout:
     case ErrorCode::connection_lost:
     case ErrorCode::cancelled:
     case ErrorCode::closed:
-      return {timeout_code, cause.message, level + received + required};
+      return is_metadata_change ? select_by_outcome(CqlErrorCode::unavailable) : timeout_code;
     default:
-      return {failure_code, cause.message, level + received + required + serialize_integer<std::int32_t>(1)};
+      return is_read ? CqlErrorCode::read_failure : CqlErrorCode::write_failure;
   }
+}
+
+Bytes encode_error_details(CqlErrorCode code, const RequestError& error, WriteType type) {
+  constexpr std::array<std::string_view, 4> type_names{"SIMPLE", "BATCH", "UNLOGGED_BATCH", "BATCH_LOG"};
+  if (code == CqlErrorCode::overloaded || code == CqlErrorCode::invalid) {
+    return {};
+  }
+  const Bytes level = serialize_integer(std::to_underlying(error.consistency));
+  const Bytes required = serialize_integer(error.required_count);
+  const Bytes received = serialize_integer(error.received_count);
+  if (code == CqlErrorCode::unavailable) {
+    return level + required + received;
+  }
+  Bytes details = level + received + required;
+  if (code == CqlErrorCode::read_failure || code == CqlErrorCode::write_failure) {
+    details += serialize_integer<std::int32_t>(1);
+  }
+  if (code == CqlErrorCode::read_timeout || code == CqlErrorCode::read_failure) {
+    return details + serialize_boolean(error.received_count > 0);  // Every answer of a replica has data.
+  }
+  ByteWriter writer(details);
+  write_string(writer, type_names[std::to_underlying(type)]);
+  return details;
+}
+
+CqlError map_request_error(const RequestError& error, RequestKind kind, WriteType type = WriteType::simple) {
+  const Error& cause = error.error;
+  const CqlErrorCode code = select_error_code(cause, kind);
+  std::string message = cause.message;
+  if (code == CqlErrorCode::write_timeout && cause.code != ErrorCode::timeout && cause.may_be_applied()) {
+    message = "the request may have been applied: " + message;
+  } else if (code == CqlErrorCode::overloaded && cause.code == ErrorCode::conflict) {
+    message = "The statement conflicts with concurrent ones, and is safe to repeat: " + message;
+  }
+  return {.code = code,
+          .message = std::move(message),
+          .details = encode_error_details(code, error, type),
+          // Only the next analysis can tell whether the table has a successor.
+          .may_be_stale_schema = cause.code == ErrorCode::not_found,
+          .has_newer_schema = cause.code == ErrorCode::conflict && code == CqlErrorCode::invalid};
 }
 
 }  // namespace
 
-CqlError map_read_error(const RequestError& error) {
-  CqlError mapped = map_request_error(error, CqlErrorCode::read_timeout, CqlErrorCode::read_failure);
-  if (mapped.code == CqlErrorCode::read_timeout || mapped.code == CqlErrorCode::read_failure) {
-    mapped.details += serialize_boolean(error.received_count > 0);  // Every answer of a replica has data.
-  }
-  return mapped;
-}
+CqlError map_read_error(const RequestError& error) { return map_request_error(error, RequestKind::read); }
 
 CqlError map_write_error(const RequestError& error, WriteType type) {
-  constexpr std::array<std::string_view, 4> type_names{"SIMPLE", "BATCH", "UNLOGGED_BATCH", "BATCH_LOG"};
-  CqlError mapped = map_request_error(error, CqlErrorCode::write_timeout, CqlErrorCode::write_failure);
-  if (mapped.code == CqlErrorCode::write_timeout || mapped.code == CqlErrorCode::write_failure) {
-    ByteWriter writer(mapped.details);
-    write_string(writer, type_names[std::to_underlying(type)]);
-  }
-  return mapped;
+  return map_request_error(error, RequestKind::write, type);
 }
 
 CqlError map_metadata_error(Error error) {
-  if (error.code == ErrorCode::closed) {
-    error.code = ErrorCode::unavailable;
-  } else if (error.code == ErrorCode::conflict) {
-    error = {ErrorCode::overloaded,
-             "The statement conflicts with concurrent ones, and is safe to repeat: " + error.message};
-  }
-  return map_write_error({.error = std::move(error), .required_count = 1}, WriteType::simple);
+  return map_request_error({.error = std::move(error), .required_count = 1}, RequestKind::metadata_change);
 }
 
 }  // namespace tabletdb::cql

@@ -11,7 +11,7 @@ enum class WriteType : std::uint8_t { simple, batch, unlogged_batch, batch_log }
 
 [[nodiscard]] CqlError map_read_error(const coordinator::RequestError& error);
 [[nodiscard]] CqlError map_write_error(const coordinator::RequestError& error, WriteType type);
-// For a change of the schema or the roles through a CommitGuard.
+// For a change of the schema or the roles. REQUIRES: the outcome of `error` is that of the whole statement.
 [[nodiscard]] CqlError map_metadata_error(Error error);
 
 }  // namespace tabletdb::cql

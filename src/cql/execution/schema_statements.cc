@@ -76,7 +76,8 @@ class SchemaStatement final : public Statement {
         scope.is_removal ? synchronizer.register_removal(scope.objects.back()) : nullptr;
     topology::Catalog& catalog = context.services.catalog;
     if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
-      co_return std::unexpected(map_error({ErrorCode::unavailable, refreshed.error().message}));
+      co_return std::unexpected(
+          map_error(mark_not_applied({ErrorCode::unavailable, refreshed.error().message})));
     }
     co_await context.services.runtime.sync_points.reach("cql.schema_statement_refreshed", context.stop);
     const std::shared_ptr<const topology::Topology> previous = catalog.get_view().get_snapshot();
@@ -96,10 +97,7 @@ class SchemaStatement final : public Statement {
       }
       result = {};
     }
-    // Drivers resend after Unavailable, which must mean that no transaction of the statement has committed.
-    if (!result && result.error().code == ErrorCode::unavailable && has_schema_changed()) {
-      result.error().code = ErrorCode::timeout;
-    }
+
     const ErrorCode no_op_code =
         change_.kind == SchemaChangeKind::created ? ErrorCode::already_exists : ErrorCode::not_found;
     if (!guard.has_committed() && (result || result.error().code == no_op_code)) {
@@ -108,7 +106,7 @@ class SchemaStatement final : public Statement {
       }
     }
     if (!result && !(is_conditional_ && result.error().code == no_op_code)) {
-      co_return std::unexpected(map_error(result.error()));
+      co_return std::unexpected(map_error(guard.apply_outcome(result.error())));
     }
     if (may_change_roles) {
       if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
@@ -562,7 +560,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Creat
         if (!id && id.error().code == ErrorCode::already_exists && syntax.is_conditional) {
           const auto existing = co_await resolve_changed_table(services, change);
           if (!existing && existing.error().code == ErrorCode::not_found) {
-            co_return make_error(ErrorCode::closed, "Table {}.{} is being restored or dropped",
+            co_return make_error(ErrorCode::unavailable, "Table {}.{} is being restored or dropped",
                                  change.keyspace, *change.table);
           }
           CO_RETURN_IF_ERROR(existing);

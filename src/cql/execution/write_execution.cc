@@ -26,12 +26,8 @@ std::size_t get_running_bytes(const WriteSet& writes) {
 }
 
 // The Python drivers resend every request after Overloaded, and after a timeout with write type BATCH_LOG.
-std::unexpected<CqlError> make_write_failure(coordinator::RequestError failure, WriteType type,
+std::unexpected<CqlError> make_write_failure(const coordinator::RequestError& failure, WriteType type,
                                              bool is_idempotent) {
-  if (failure.may_be_written && coordinator::is_rejection(failure.error.code)) {
-    failure.error = {ErrorCode::timeout,
-                     "a replica may have the write, but others refused it: " + failure.error.message};
-  }
   if (!is_idempotent && type == WriteType::batch_log) {
     type = WriteType::simple;
   }
@@ -112,7 +108,7 @@ Task<coordinator::RequestResult<>> check_backdated_writes(const ShardServices& s
     if (checked) {
       co_return {};
     }
-    outcome = std::unexpected(checked.error());
+    outcome = std::unexpected(coordinator::mark_not_written(checked.error()));
     co_return std::unexpected(checked.error().error);
   };
   if (!backdated.empty()) {
@@ -320,10 +316,10 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphor
     // A write that is refused must not delay the table's purges.
     if (auto checked = co_await check_backdated_writes(services, mutations, consistency, type, deadline);
         !checked) {
-      co_return make_write_failure(std::move(checked).error(), type, true);
+      co_return make_write_failure(checked.error(), type, true);
     }
     if (auto raised = co_await raise_lifetime_bounds(services, mutations, deadline); !raised) {
-      co_return make_write_failure({std::move(raised).error(), consistency}, type, true);
+      co_return make_write_failure({mark_not_applied(std::move(raised).error()), consistency}, type, true);
     }
   }
   if (mutations.size() == 1 && (type != WriteType::batch || !is_divisible(mutations[0].partition))) {

@@ -206,8 +206,7 @@ Task<Result<>> CatchUpRunner::pull_range(const LocalTablet& tablet, PullPageRequ
     if (auto progress = co_await request_page_pull(context_, request, stop)) {
       request.resume_after = std::move(progress->position);
       backoff.reset();
-    } else if (coordinator::is_transient(progress.error().code) &&
-               backoff.get_failure_count() < max_page_attempt_count &&
+    } else if (is_transient(progress.error().code) && backoff.get_failure_count() < max_page_attempt_count &&
                context_.is_responsive(request.tablet.replicas[request.source_slot])) {
       co_await sleep_for(backoff.take_delay(), stop);
     } else {

@@ -19,10 +19,6 @@ constexpr std::size_t caught_up_bytes = 64 * kibibyte;
 constexpr Duration forward_stall_timeout = 500ms;
 constexpr Duration destination_check_interval = 100ms;
 
-bool is_certainly_not_applied(ErrorCode code) {
-  return code == ErrorCode::conflict || code == ErrorCode::unavailable || code == ErrorCode::invalid_argument;
-}
-
 }  // namespace
 
 OutgoingMove::OutgoingMove(ReplicaContext shard, MoveServer& server, ReplicaPointer replica,
@@ -129,7 +125,7 @@ Task<Result<>> OutgoingMove::commit(TimePoint handoff_deadline) {
     if (result || session_->failure) {
       co_return result;
     }
-    if (!is_outcome_unknown && !is_certainly_not_applied(result.error().code)) {
+    if (!is_outcome_unknown && result.error().may_be_applied()) {
       is_outcome_unknown = true;
       shard_.runtime.sync_points.mark("replica.move.unknown_outcome");
       shard_.runtime.logger.warn(

@@ -192,15 +192,17 @@ Result<HttpResponse> HttpTransfer::build_result(CURLcode code) {
     curl_easy_getinfo(get_handle(), CURLINFO_RESPONSE_CODE, &status);
     return HttpResponse{static_cast<int>(status), read_response_headers(get_handle()), std::move(body_)};
   }
-  ErrorCode error_code = code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::timeout : ErrorCode::connection_lost;
-  if (!may_have_been_sent_) {
-    error_code = ErrorCode::unavailable;
-  }
+  const ErrorCode error_code =
+      code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::timeout : ErrorCode::connection_lost;
+
   std::string cause = error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code);
   if (code == CURLE_ABORTED_BY_CALLBACK) {
     cause = "the connection was closed before the response";
   } else if (body_.size() > max_body_bytes) {
     cause = fmt::format("the response body exceeds the limit of {} bytes", max_body_bytes);
+  }
+  if (!may_have_been_sent_) {
+    return make_refusal(ErrorCode::unavailable, "{} {} failed: {}", request_.method, request_.url, cause);
   }
   return make_error(error_code, "{} {} failed: {}", request_.method, request_.url, cause);
 }

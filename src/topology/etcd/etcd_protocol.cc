@@ -91,7 +91,9 @@ std::unexpected<Error> convert_status(const json::value& root) {
               (*status == invalid_argument || *status == permission_denied || *status == unauthenticated))) {
     code = ErrorCode::invalid_argument;
   }
-  return make_error(code, "{}", message);
+  // The transaction that crosses the quota is applied, and gets the same error as those that are refused.
+  const bool may_be_applied = code == ErrorCode::connection_lost || code == ErrorCode::disk_full;
+  return may_be_applied ? make_error(code, "{}", message) : make_refusal(code, "{}", message);
 }
 
 bool append_entry(const json::value& parent, const std::string& pointer, std::vector<KeyValue>& entries) {

@@ -133,14 +133,14 @@ class EtcdStore final : public MetadataStore {
     const Result<etcd::Response> response = co_await call_any_member(
         "kv/txn", etcd::format_transaction_request(transaction), Repetition::forbidden, stop);
     if (!response && response.error().code == ErrorCode::disk_full) {
-      // The transaction that crosses the quota is applied, and gets the same error as those that are refused.
+      Error error{ErrorCode::unavailable, response.error().message};
       const bool is_refused = co_await has_unapplied_change(transaction, stop);
-      co_return make_error(is_refused ? ErrorCode::unavailable : ErrorCode::connection_lost, "{}",
-                           response.error());
+      error.set_may_be_applied(!is_refused);
+      co_return std::unexpected(std::move(error));
     }
     CO_RETURN_IF_ERROR(response);
     if (!response->has_succeeded) {
-      co_return make_error(ErrorCode::conflict, "the metadata was changed concurrently");
+      co_return make_refusal(ErrorCode::conflict, "the metadata was changed concurrently");
     }
     co_return response->revision;
   }
@@ -225,7 +225,7 @@ class EtcdStore final : public MetadataStore {
   }
 
   [[nodiscard]] Error add_endpoint(std::size_t index, const Error& error) const {
-    return {error.code, fmt::format("etcd at {}: {}", endpoint_urls_[index], error)};
+    return add_context(error, "etcd at {}", endpoint_urls_[index]).error();
   }
 
   Task<Result<etcd::Response>> read_range(const etcd::RangeRequest& request, std::stop_token stop) {
@@ -248,7 +248,8 @@ class EtcdStore final : public MetadataStore {
         co_return response;
       }
       const ErrorCode code = response.error().code;
-      if (is_transient(code) && preferred_index_ == index) {
+      const bool has_member_failed = is_transient(code) && code != ErrorCode::cancelled;
+      if (has_member_failed && preferred_index_ == index) {
         // A refusal is immediate, so that member can be tried again soon.
         const Duration retention =
             code == ErrorCode::unavailable ? slow_member_retention : failed_member_retention;
@@ -256,7 +257,7 @@ class EtcdStore final : public MetadataStore {
         preferred_index_ = (index + 1) % endpoint_urls_.size();
       }
       const bool can_repeat =
-          repetition == Repetition::safe ? is_transient(code) : code == ErrorCode::unavailable;
+          has_member_failed && (repetition == Repetition::safe || !response.error().may_be_applied());
       if (!can_repeat || attempt + 1 == endpoint_urls_.size()) {
         co_return std::unexpected(add_endpoint(index, response.error()));
       }

@@ -1,0 +1,30 @@
+#include "base/result.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+
+namespace tabletdb {
+namespace {
+
+TEST(Error, OutcomeIsUnknownWhateverTheCode) {
+  EXPECT_TRUE(make_error(ErrorCode::unavailable, "cause").error().may_be_applied());
+}
+
+TEST(Error, ContextAndEncodingKeepTheOutcome) {
+  for (const RequestOutcome outcome : {RequestOutcome::unknown, RequestOutcome::not_applied}) {
+    const Error error = add_context({ErrorCode::conflict, "cause", outcome}, "step {}", 2).error();
+    const Error decoded = decode<Error>(encode(error)).value();
+    EXPECT_EQ(decoded.code, ErrorCode::conflict);
+    EXPECT_EQ(decoded.message, "step 2: cause");
+    EXPECT_EQ(decoded.outcome, outcome);
+  }
+}
+
+// Nodes of format 1 and 2 send and expect these bytes when a handshake fails.
+TEST(Error, UnknownOutcomeHasTheEncodingOfEarlierReleases) {
+  EXPECT_EQ(encode(Error{ErrorCode::unsupported, "why"}), "\x0C\x03why");
+}
+
+}  // namespace
+}  // namespace tabletdb
