@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "base/backoff.h"
+#include "runtime/retry.h"
 
 namespace tabletdb::balancer {
 
@@ -16,7 +16,7 @@ constexpr Duration interval_per_shard = 2ms;
 constexpr Duration max_interval_for_shards = 2s;
 constexpr Duration poll_timeout = 2s;
 // A new node registers shortly before it listens, and its first moves wait for its first report.
-constexpr Backoff failed_poll_backoff(5ms, min_interval);
+constexpr RetryPolicy poll_retry_policy{5ms, min_interval};
 // A node that a new leader already knows as unresponsive has failed before the election.
 constexpr Duration assumed_election_duration = 2s;
 constexpr Duration completion_check_interval = 5ms;
@@ -74,7 +74,7 @@ Duration LoadPoller::get_interval() const {
 
 Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
   const std::stop_token stop = tasks_.get_stop_token();
-  Backoff backoff = failed_poll_backoff;
+  Retry retry(runtime_.random, poll_retry_policy);
   while (!stop.stop_requested() && shard < loads_[node].size()) {
     const TimePoint request_time = runtime_.executor.get_time();
     const ShardAddress address = view_.get_snapshot()->find_node(node)->get_address(shard);
@@ -86,7 +86,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
     ShardStatus& status = loads_[node][shard];
     const TimePoint now = runtime_.executor.get_time();
     if (load) {
-      backoff.reset();
+      retry.reset();
       store_report(status, std::make_shared<ShardReport>(request_time, *std::move(load)));
     } else if (!status.failure_time) {
       runtime_.logger.debug("cannot poll the load of shard {} at {}: {}", shard, address.endpoint,
@@ -95,7 +95,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
     }
     if (demand_time_ <= request_time) {
       const Duration interval = std::max(get_interval(), runtime_.background_throttle.get_job_interval());
-      co_await poll_demanded_.wait(stop, now + (status.failure_time ? backoff.take_delay() : interval));
+      co_await poll_demanded_.wait(stop, now + (status.failure_time ? retry.take_delay() : interval));
     }
   }
 }

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
-#include "base/backoff.h"
+#include "runtime/retry.h"
 
 namespace tabletdb::balancer {
 
 namespace {
 
-constexpr Backoff abort_backoff(200ms, 15s);
+// Only the leader plans, so it needs no jitter.
+constexpr RetryPolicy abort_retry_policy{200ms, 15s};
 constexpr std::size_t max_retry_count = 3;  // To the same destination.
 // A destination keeps the files of an aborted move for this long.
 constexpr Duration aborted_move_retention = 30s;
@@ -92,7 +93,7 @@ Duration MoveHistory::get_merge_candidate_age(TabletKey tablet, TimePoint now) c
 void MoveHistory::extend_backoff(Failures& failures, TimePoint now) {
   // Moves that abort together count once.
   if (now >= failures.end_time) {
-    failures.end_time = now + abort_backoff.get_delay(failures.count++);
+    failures.end_time = now + abort_retry_policy.get_mean_delay(failures.count++);
     last_backoff_end_time_ = std::max(last_backoff_end_time_, failures.end_time);
   }
 }

@@ -14,7 +14,7 @@ constexpr std::size_t max_log_selection_count = 16;
 // Covers the key and the timestamp of an entry, under any version that a replay gives it.
 constexpr std::size_t entry_overhead_bytes = 128;
 constexpr Duration deletion_timeout = 2s;
-constexpr Duration creation_retry_delay = 20ms;
+constexpr RetryPolicy creation_retry_policy{20ms};
 
 std::unexpected<BatchError> make_batch_error(RequestError failure, bool is_logged) {
   return std::unexpected(BatchError{std::move(failure), is_logged});
@@ -169,7 +169,8 @@ Task<RequestResult<bool>> BatchCoordinator::check_tablets(std::span<const Mutati
 Task<Result<>> BatchCoordinator::create_log(topology::Catalog& catalog, TimePoint deadline) {
   const std::stop_token stop = deletions_.get_stop_token();
   CO_ASSIGN_OR_RETURN(const auto permit, co_await creation_mutex_.acquire(1, stop, deadline));
-  while (!context_.view.get_snapshot()->find_batch_log()) {
+  for (Retry retry(context_.runtime.random, creation_retry_policy, stop);
+       !context_.view.get_snapshot()->find_batch_log();) {
     const Result<> result = co_await create_log_records(catalog, stop);
     if (context_.view.get_snapshot()->find_batch_log()) {
       break;
@@ -181,7 +182,7 @@ Task<Result<>> BatchCoordinator::create_log(topology::Catalog& catalog, TimePoin
       co_return result ? make_error(ErrorCode::unavailable, "the metadata store does not list it") : result;
     }
     context_.runtime.sync_points.mark("batch.log_creation_retried");
-    co_await sleep_for(creation_retry_delay, stop);
+    co_await retry.wait();
     CO_RETURN_IF_ERROR(check_stop(stop));
   }
   co_return {};

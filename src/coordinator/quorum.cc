@@ -7,6 +7,7 @@ namespace tabletdb::coordinator {
 namespace {
 
 constexpr Duration max_availability_wait = 1s;
+constexpr RetryPolicy round_retry_policy{20ms};
 
 std::uint32_t get_required_count(Consistency consistency, std::uint32_t replica_count) {
   switch (consistency) {
@@ -158,14 +159,17 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
 }
 
 Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,
-                          TimePoint deadline, std::stop_token stop, Duration delay) {
+                          TimePoint deadline, std::stop_token stop, std::optional<Duration> delay) {
   const Clock& clock = context.runtime.executor;
+  if (!delay) {
+    delay = round_retry_policy.draw_delay(0, context.runtime.random);
+  }
   co_await context.view.get_change_condition().wait_until(
       [&] {
         const auto newest = context.view.get_snapshot()->find_tablet(tablet.table, token);
         return !newest || newest->version > tablet.version;
       },
-      stop, std::min(deadline, clock.get_time() + delay));
+      stop, std::min(deadline, clock.get_time() + *delay));
   co_return clock.get_time() < deadline && !stop.stop_requested();
 }
 

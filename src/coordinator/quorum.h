@@ -4,6 +4,7 @@
 #include "base/recent_window.h"
 #include "base/request_memory_limits.h"
 #include "rpc/rpc_service.h"
+#include "runtime/retry.h"
 #include "topology/replica_messages.h"
 #include "topology/topology_view.h"
 
@@ -99,8 +100,9 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
                                                     Consistency consistency);
 
 // Waits before another round: not at all if a newer record than `tablet` is known for `token`. Returns false
-// if no time is left or `stop` was requested.
+// if no time is left or `stop` was requested. The default `delay` is a short random one.
 Task<bool> wait_for_retry(const RequestContext& context, const topology::TabletRecord& tablet, Token token,
-                          TimePoint deadline, std::stop_token stop, Duration delay = 20ms);
+                          TimePoint deadline, std::stop_token stop,
+                          std::optional<Duration> delay = std::nullopt);
 
 }  // namespace tabletdb::coordinator

@@ -92,6 +92,7 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
   bool asks_all_replicas = snapshot != nullptr && snapshot->needs_all_replicas();
   const Clock& clock = context_.runtime.executor;
   const TimePoint start_time = clock.get_time();
+  AttemptErrors errors;
   while (true) {
     const auto round = std::make_shared<Round>();
     CO_ASSIGN_OR_RETURN(round->quorum, co_await plan_quorum(context_, schema, token, consistency, deadline));
@@ -128,20 +129,21 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
       set_continuation(read->result, round->request.command.last_token, command.last_token);
       co_return *std::move(read);
     }
-    Error error = std::move(read).error();
-    if (error.code == ErrorCode::disk_full &&
-        clock.get_time() + full_disk_retry_delay - start_time <=
-            std::min(full_disk_retry_timeout, (deadline - start_time) / 2)) {
+    const ErrorCode code = read.error().code;
+    errors.add_error(std::move(read).error());
+    if (code == ErrorCode::disk_full && clock.get_time() + full_disk_retry_delay - start_time <=
+                                            std::min(full_disk_retry_timeout, (deadline - start_time) / 2)) {
       if (co_await sleep_for(full_disk_retry_delay, senders_.get_stop_token())) {
         continue;
       }
     }
-    if (is_transient(error.code)) {
+    Error error = errors.combine_errors();
+    if (is_transient(code)) {
       if (co_await wait_for_retry(context_, tablet, token, deadline, senders_.get_stop_token())) {
         context_.runtime.sync_points.mark("coordinator.read.retried");
         continue;
       }
-      error.code = ErrorCode::timeout;
+      error = {ErrorCode::timeout, std::move(error.message)};  // The retries have used up the time.
     }
     co_return round->quorum.make_failure(std::move(error),
                                          static_cast<std::uint32_t>(round->responding_slots.size()));

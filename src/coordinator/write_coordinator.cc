@@ -1,8 +1,8 @@
 #include "coordinator/write_coordinator.h"
 
-#include "base/backoff.h"
 #include "model/dropped_columns.h"
 #include "model/reconcile.h"
+#include "runtime/retry.h"
 
 namespace tabletdb::coordinator {
 
@@ -14,7 +14,7 @@ constexpr Duration min_refusal_retry_timeout = 500ms;
 constexpr Duration remaining_refusal_timeout = 100ms;
 // A write that has no quorum after this long is also sent to the replicas that it skipped.
 constexpr Duration skipped_replica_timeout = 250ms;
-constexpr Backoff write_backoff(10ms, 100ms);
+constexpr RetryPolicy write_retry_policy{10ms, 100ms};
 // Freed space goes to the next write that arrives, so the write that has waited longest retries most often.
 constexpr Duration oldest_space_retry_delay = 5ms;
 constexpr std::size_t min_space_waiter_failure_count = 8;
@@ -183,8 +183,12 @@ class WriteCoordinator::ReplacedRounds {
     rounds_.push_back(std::move(round));
   }
 
+  void add_error(Error error) { errors_.add_error(std::move(error)); }
+
   [[nodiscard]] std::unexpected<RequestError> report_failure(const WriteRoundPointer& last_round,
-                                                             RequestError failure) const {
+                                                             RequestError failure) {
+    errors_.add_error(std::move(failure.error));
+    failure.error = errors_.combine_errors();
     failure.error.set_may_be_applied(may_be_written_ || may_be_written(last_round) ||
                                      std::ranges::any_of(rounds_, may_be_written));
     return std::unexpected(std::move(failure));
@@ -192,6 +196,7 @@ class WriteCoordinator::ReplacedRounds {
 
  private:
   std::vector<WriteRoundPointer> rounds_;
+  AttemptErrors errors_;
   bool may_be_written_ = false;  // In a round that is no longer listed.
 };
 
@@ -237,10 +242,11 @@ Task<RequestResult<>> WriteCoordinator::run_attempts(const TableSchema& schema, 
   std::shared_ptr<void> space_wait;
   std::multiset<TimePoint>::iterator space_waiter;
   bool was_disk_full = false;  // In the last failed attempt.
-  const auto take_retry_delay = [&](Backoff& backoff) {
-    const Duration delay = backoff.take_delay();
+  Retry retry(context_.runtime.random, write_retry_policy);
+  const auto take_retry_delay = [&] {
+    const Duration delay = retry.take_delay();
     was_disk_full = round->error && round->error->code == ErrorCode::disk_full;
-    if (backoff.get_failure_count() < min_space_waiter_failure_count || !was_disk_full) {
+    if (retry.get_failure_count() < min_space_waiter_failure_count || !was_disk_full) {
       return delay;
     }
     if (!space_wait) {
@@ -252,14 +258,13 @@ Task<RequestResult<>> WriteCoordinator::run_attempts(const TableSchema& schema, 
                                 std::ranges::advance(waiter, max_favored_space_waiter_count, space_waiter);
     return rank < max_favored_space_waiter_count ? oldest_space_retry_delay * (rank + 1) : delay;
   };
-  for (Backoff backoff = write_backoff;;) {
+  while (true) {
     if (round->quorum.tablet) {
       co_await wait_for_attempt(round);
       bool can_retry = !round->has_quorum() && is_retryable(*round);
       if (can_retry) {
-        can_retry =
-            co_await wait_for_retry(context_, *round->quorum.tablet, round->request.token, round->deadline,
-                                    sender_.get_stop_token(), take_retry_delay(backoff));
+        can_retry = co_await wait_for_retry(context_, *round->quorum.tablet, round->request.token,
+                                            round->deadline, sender_.get_stop_token(), take_retry_delay());
       }
       if (round->has_quorum()) {
         space_wait.reset();
@@ -273,6 +278,9 @@ Task<RequestResult<>> WriteCoordinator::run_attempts(const TableSchema& schema, 
       if (!can_retry) {
         Error error = round->error.value_or(make_redirect_error(ErrorCode::timeout));
         co_return replaced_rounds.report_failure(round, describe_failure(*round, std::move(error)));
+      }
+      if (round->error) {
+        replaced_rounds.add_error(*round->error);
       }
       context_.runtime.sync_points.mark("coordinator.write.retried");
     }

@@ -1,5 +1,6 @@
 #include "repair/batch_log_barrier.h"
 
+#include "runtime/retry.h"
 #include "topology/batch_log_table.h"
 
 namespace tabletdb::repair {
@@ -9,8 +10,7 @@ namespace {
 using topology::TabletPointer;
 
 constexpr Duration seal_timeout = 15s;
-constexpr Duration seal_retry_delay = 200ms;
-constexpr std::size_t max_seal_attempt_count = 6;
+constexpr RetryPolicy seal_retry_policy{.min_delay = 200ms, .max_attempt_count = 6};
 constexpr std::size_t seal_concurrency = 64;
 
 // Also fails if a batch for `table` remains in `tablet`.
@@ -56,7 +56,7 @@ Task<Result<>> wait_for_logged_batches(coordinator::Coordinator& coordinator, to
     co_return log ? Result<>() : make_error(ErrorCode::unavailable, "the batch log is not known yet");
   }
   std::set<TabletRange> sealed_ranges;
-  for (std::size_t attempt_count = 1;; ++attempt_count) {
+  const auto seal_remaining_tablets = [&]() -> Task<Result<>> {
     auto tablets = context.view.get_snapshot()->list_tablets(log->schema.id);
     std::erase_if(tablets,
                   [&](const TabletPointer& tablet) { return sealed_ranges.contains(tablet->range); });
@@ -70,12 +70,10 @@ Task<Result<>> wait_for_logged_batches(coordinator::Coordinator& coordinator, to
           }
           co_return {};
         });
-    if (outcome || attempt_count == max_seal_attempt_count) {
-      co_return outcome;
-    }
-    co_await sleep_for(seal_retry_delay, stop);
-    CO_RETURN_IF_ERROR(check_stop(stop));
-  }
+    co_return outcome;
+  };
+  Retry retry(context.runtime.random, seal_retry_policy, stop);
+  co_return co_await retry.run(seal_remaining_tablets, is_any_error);
 }
 
 }  // namespace tabletdb::repair

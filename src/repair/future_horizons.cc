@@ -1,12 +1,13 @@
 #include "repair/future_horizons.h"
 
 #include "runtime/cluster_clock_wait.h"
+#include "runtime/retry.h"
 
 namespace tabletdb::repair {
 
 namespace {
 
-constexpr Duration horizon_retry_interval = 1s;
+constexpr RetryPolicy horizon_retry_policy{1s};
 
 // Replicas purge nothing under a future horizon, so they have purged only what was deleted before now.
 Task<bool> try_lower_horizons(Runtime& runtime, topology::Catalog& catalog, NodeId node,
@@ -40,8 +41,9 @@ Task<bool> try_lower_horizons(Runtime& runtime, topology::Catalog& catalog, Node
 
 Task<> lower_future_horizons(Runtime& runtime, topology::Catalog& catalog, NodeId node,
                              std::stop_token stop) {
+  Retry retry(runtime.random, horizon_retry_policy, stop);
   while (!co_await try_lower_horizons(runtime, catalog, node, stop)) {
-    if (!co_await sleep_for(horizon_retry_interval, stop)) {
+    if (!co_await retry.wait()) {
       break;
     }
   }

@@ -5,7 +5,6 @@
 #include <array>
 #include <span>
 
-#include "base/backoff.h"
 #include "coordinator/missed_writes.h"
 #include "runtime/condition.h"
 #include "topology/topology_view.h"
@@ -47,10 +46,10 @@ struct LocalTablet {
   std::string catch_up_error;                  // Of the last attempt.
   bool is_catching_up = false;
   TimePoint next_catch_up_time = TimePoint::min();
-  Backoff catch_up_backoff{20ms, 20s};
+  std::size_t catch_up_failure_count = 0;
 
   TimePoint next_repair_time = TimePoint::min();
-  Backoff repair_backoff{2s, 60s};
+  std::size_t repair_failure_count = 0;
 };
 
 // The slot that is on `node` now, or else `former_slot`: a merge or a lower replication factor renumbers the

@@ -3,11 +3,13 @@
 #include "repair/range_repair.h"
 #include "repair/replica_pull.h"
 #include "repair/tablet_sync.h"
+#include "runtime/retry.h"
 
 namespace tabletdb::repair {
 
 namespace {
 
+constexpr RetryPolicy repair_retry_policy{2s, 60s};
 constexpr Duration schedule_poll_interval = 2s;
 constexpr std::chrono::seconds min_repair_interval = 20s;
 constexpr std::chrono::seconds max_repair_interval = 1h;
@@ -98,10 +100,11 @@ Task<> RepairService::repair_tablet(LocalTablet& tablet) {
     context_.runtime.sync_points.mark("repair.scheduled_failed");
     context_.runtime.logger.debug("repair of tablet {} of table {} is postponed: {}", range, table,
                                   partition_count.error());
-    tablet.next_repair_time = context_.runtime.executor.get_deadline(tablet.repair_backoff.take_delay());
+    tablet.next_repair_time = context_.runtime.executor.get_deadline(
+        repair_retry_policy.draw_delay(tablet.repair_failure_count++, context_.runtime.random));
     co_return;
   }
-  tablet.repair_backoff.reset();
+  tablet.repair_failure_count = 0;
   context_.runtime.sync_points.mark("repair.scheduled");
   if (*partition_count > 0) {
     context_.runtime.logger.info("repair of tablet {} of table {} sent {} partitions", range, table,

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/backoff.h"
 #include "replica/move/outgoing_move.h"
 #include "replica/rebuild/partial_rebuild.h"
 #include "replica/tablet_records.h"
+#include "runtime/retry.h"
 
 namespace tabletdb::replica {
 
@@ -227,7 +227,7 @@ Task<> Reconciler::watch_corruption() {
 
 Task<> Reconciler::run_entry(Key key, Entry& entry) {
   const std::stop_token stop = tasks_.get_stop_token();
-  Backoff backoff(2ms, max_retry_delay);
+  Retry retry(shard_.runtime.random, {2ms, max_retry_delay});
   std::string logged_message;
   while (entry.is_dirty && !stop.stop_requested()) {
     entry.is_dirty = false;
@@ -237,7 +237,7 @@ Task<> Reconciler::run_entry(Key key, Entry& entry) {
         shard_.runtime.logger.warn("replica {} of tablet {} of table {}: retrying: {}", key.incarnation,
                                    key.range, key.table, result.error());
       }
-      co_await entry.dirtied.wait(stop, shard_.get_time() + backoff.take_delay());
+      co_await entry.dirtied.wait(stop, shard_.get_time() + retry.take_delay());
       entry.is_dirty = true;
     }
   }

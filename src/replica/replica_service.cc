@@ -1,6 +1,5 @@
 #include "replica/replica_service.h"
 
-#include "base/backoff.h"
 #include "replica/lifetime_tracker.h"
 #include "replica/move/incoming_moves.h"
 #include "replica/purge_service.h"
@@ -9,6 +8,7 @@
 #include "replica/sync/file_sync.h"
 #include "replica/tablet_records.h"
 #include "replica/transfer/bandwidth_probe.h"
+#include "runtime/retry.h"
 #include "topology/creation_messages.h"
 
 namespace tabletdb::replica {
@@ -34,14 +34,14 @@ std::vector<MoveKey> list_local_moves(const ReplicaContext& shard, bool includes
 // The previous run's commit request may still be in flight. It and the restart replace the same record, so
 // exactly one of them is applied, and the view then shows which.
 Task<Result<>> restart_move(const ReplicaContext& shard, const MoveKey& move, std::stop_token stop) {
-  for (Backoff backoff(2ms, 1s); is_move_pending(shard.get_topology(), move);) {
+  for (Retry retry(shard.runtime.random, {2ms, 1s}, stop); is_move_pending(shard.get_topology(), move);) {
     co_await shard.runtime.sync_points.reach("replica.start.before_restart", stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
     if (const Result<> result = co_await try_end_move(shard, move, MoveOutcome::restarted, stop); result) {
       shard.runtime.logger.info("move {}: resuming after a restart of the source", move.id);
     } else {
       shard.runtime.logger.warn("move {}: cannot resume after a restart: {}", move.id, result.error());
-      co_await sleep_for(backoff.take_delay(), stop);
+      co_await retry.wait();
     }
   }
   co_return {};

@@ -1,6 +1,6 @@
 #include "rpc/peer_channel.h"
 
-#include "base/backoff.h"
+#include "runtime/retry.h"
 
 namespace tabletdb::rpc {
 
@@ -32,13 +32,13 @@ PeerChannel::PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoin
 Task<> PeerChannel::run(std::stop_token stop) {
   Executor& executor = runtime_.executor;
   const auto has_unsent_calls = [this] { return unsent_calls_.get_call_count() > 0; };
-  Backoff backoff(min_retry_interval, max_retry_interval);
+  Retry retry(runtime_.random, {min_retry_interval, max_retry_interval});
   while (!stop.stop_requested() &&
          (has_unsent_calls() || executor.get_time() < last_call_time_ + idle_timeout)) {
     const TimePoint attempt_time = executor.get_time();
     if (auto connection = co_await open_connection(stop)) {
       co_await use_connection(*std::move(connection), stop);
-      backoff.reset();
+      retry.reset();
     } else {
       report_failure(connection.error(), stop);
       // After a handshake timeout the peer may only be slow, so its calls wait for their own timeouts.
@@ -50,7 +50,7 @@ Task<> PeerChannel::run(std::stop_token stop) {
       break;
     }
     co_await sleep_until(attempt_time + min_retry_interval, stop);
-    co_await call_queued_.wait_until(has_unsent_calls, stop, attempt_time + backoff.take_delay());
+    co_await call_queued_.wait_until(has_unsent_calls, stop, attempt_time + retry.take_delay());
   }
   is_closed_ = true;
   unsent_calls_.fail_calls(make_unavailable_error(stop.stop_requested() ? "the local RPC node is closed"

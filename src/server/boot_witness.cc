@@ -1,6 +1,6 @@
 #include "server/boot_witness.h"
 
-#include "base/backoff.h"
+#include "runtime/retry.h"
 #include "server/peer_calls.h"
 #include "server/position_tracker.h"
 
@@ -107,11 +107,12 @@ Task<> BootWitness::begin_exchanges(rpc::RpcService& rpc, NodeId local_node, std
 }
 
 Task<> BootWitness::finish_exchanges(rpc::RpcService& rpc, std::stop_token stop) {
-  for (Backoff backoff(50ms, max_exchange_delay); !pending_peers_.empty() && !stop.stop_requested();) {
+  for (Retry retry(random_, {50ms, max_exchange_delay}, stop);
+       !pending_peers_.empty() && !stop.stop_requested();) {
     co_await exchange_reports(rpc, rpc.get_local_address().node, stop);
     has_tried_peers_ = true;
     changed_.notify_all();
-    co_await sleep_for(backoff.take_delay(), stop);
+    co_await retry.wait();
   }
 }
 

@@ -19,7 +19,8 @@ using BootReports = std::map<NodeId, topology::BootReport>;
 
 class BootWitness {
  public:
-  explicit BootWitness(Shard& shard) : executor_(shard.runtime.executor), view_(shard.view) {}
+  explicit BootWitness(Shard& shard)
+      : executor_(shard.runtime.executor), random_(shard.runtime.random), view_(shard.view) {}
 
   // REQUIRES: the view has the saved records, which those of a restored etcd have not replaced yet.
   void load_reports(BootReports reports);
@@ -46,6 +47,7 @@ class BootWitness {
   Task<> exchange_reports(rpc::RpcService& rpc, NodeId local_node, std::stop_token stop);
 
   Executor& executor_;
+  Random& random_;
   topology::TopologyView& view_;
   BootReports peer_reports_;
   std::vector<NodeId> report_order_;  // The keys of peer_reports_; the most recently set is last.

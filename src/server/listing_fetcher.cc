@@ -1,6 +1,6 @@
 #include "server/listing_fetcher.h"
 
-#include "base/backoff.h"
+#include "runtime/retry.h"
 #include "runtime/stop_scope.h"
 #include "server/listing_server.h"
 #include "server/peer_calls.h"
@@ -13,8 +13,7 @@ namespace {
 constexpr Duration slot_renewal_interval = 2s;
 // A slot whose value stays the same for this long belongs to a node that has stopped.
 constexpr Duration slot_timeout = 10s;
-constexpr Duration min_listing_retry_delay = 20ms;
-constexpr Duration max_listing_retry_delay = 2s;
+constexpr RetryPolicy listing_retry_policy{10ms, 1s};
 constexpr std::size_t peers_for_each_listing_attempt = 2;
 constexpr Duration heartbeat_search_timeout = 5s;
 
@@ -35,7 +34,7 @@ class ListingFetcher {
     if (nodes.size() <= max_unlimited_listing_node_count) {
       co_return co_await list_etcd();
     }
-    for (Backoff backoff(min_listing_retry_delay, max_listing_retry_delay);;) {
+    for (Retry retry(runtime_.random, listing_retry_policy, stop_);;) {
       CO_ASSIGN_OR_RETURN(const std::optional<std::string> slot_key, co_await try_take_slot());
       if (slot_key) {
         co_return co_await list_etcd_in_slot(*slot_key);
@@ -51,7 +50,7 @@ class ListingFetcher {
         }
         runtime_.logger.debug("cannot copy the records of node {}: {}", peer.name, listing.error());
       }
-      co_await sleep_for(Duration(runtime_.random() % backoff.take_delay().count()), stop_);
+      co_await retry.wait();
       CO_RETURN_IF_ERROR(check_stop(stop_));
     }
   }

@@ -4,7 +4,7 @@
 
 #include <fmt/ranges.h>
 
-#include "base/backoff.h"
+#include "runtime/retry.h"
 #include "runtime/run_on.h"
 #include "server/peer_calls.h"
 #include "server/restore_detection.h"
@@ -195,9 +195,9 @@ Task<> MetadataMonitor::start_exchanges() {
   tasks_.spawn(run_role_fetches());
   tasks_.spawn([this]() -> Task<> {
     const auto is_exchange_due = [this] { return is_frozen() || !has_consulted_majority_; };
-    for (Backoff backoff(50ms, poll_interval);;) {
+    for (Retry retry(runtime_.random, {50ms, poll_interval}, tasks_.get_stop_token());;) {
       co_await changed_.wait_until(is_exchange_due, tasks_.get_stop_token());
-      if (!co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token())) {
+      if (!co_await retry.wait()) {
         break;
       }
       co_await exchange_node_records();

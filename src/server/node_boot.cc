@@ -2,6 +2,7 @@
 // No file of a shard changes before every check has passed.
 #include "runtime/run_on.h"
 #include "server/address_checks.h"
+#include "server/boot_retry.h"
 #include "server/node.h"
 #include "server/replacement_check.h"
 #include "server/rollback_recovery.h"
@@ -15,26 +16,7 @@ using topology::NodeRecord;
 
 constexpr Duration retry_delay = 200ms;
 constexpr Duration new_rack_delay = 30s;
-constexpr Duration min_verification_poll_delay = 20ms;
-constexpr Duration max_verification_poll_delay = 5s;
-
-// Repeats `attempt` while it fails with a transient error.
-template <typename Attempt>
-auto retry_transient_errors(Runtime& runtime, std::stop_token stop, Attempt attempt,
-                            TimePoint deadline = no_deadline) -> std::invoke_result_t<Attempt&> {
-  for (int attempt_count = 0;; ++attempt_count) {
-    auto result = co_await attempt();
-    if (result || !is_transient(result.error().code) || runtime.executor.get_time() >= deadline) {
-      co_return result;
-    }
-    if (attempt_count % 25 == 0) {
-      runtime.logger.warn("waiting for etcd or other nodes: {}", result.error());
-    }
-    if (!co_await sleep_for(retry_delay, stop)) {
-      co_return result;
-    }
-  }
-}
+constexpr RetryPolicy verification_poll_policy{20ms, 5s};
 
 }  // namespace
 
@@ -384,15 +366,14 @@ Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId 
   };
   // check_timeout limits a series of failures, not the verification, whose duration depends on the data size.
   Result<std::size_t> result;
-  for (Duration delay = min_verification_poll_delay;;
-       delay = std::min(2 * delay, max_verification_poll_delay)) {
+  for (Retry poll(runtime_.random, verification_poll_policy, stop);;) {
     result = co_await retry_transient_errors(runtime_, stop, check_and_replace,
                                              runtime_.executor.get_deadline(options_.check_timeout));
     if (!result || *result == 0) {
       break;
     }
     runtime_.logger.info("waiting for other nodes to verify the checksums of {} tablets", *result);
-    co_await sleep_for(delay, stop);
+    co_await poll.wait();
     CO_RETURN_IF_ERROR(check_stop(stop));
   }
   if (result) {

@@ -1,6 +1,6 @@
 #include "server/position_tracker.h"
 
-#include "base/backoff.h"
+#include "runtime/retry.h"
 #include "runtime/run_on.h"
 #include "runtime/stop_scope.h"
 #include "server/peer_calls.h"
@@ -155,7 +155,7 @@ Task<> PositionTracker::run_publisher(Publisher publish, PositionList& published
   Executor& executor = first_.runtime.executor;
   const PositionList initial_positions = co_await get_local_positions(shards_);
   const auto is_awaited = [&] { return !includes_positions(published, awaited_positions_); };
-  Backoff backoff(min_publication_interval, min_interval);
+  Retry retry(first_.runtime.random, {min_publication_interval, min_interval}, tasks_.get_stop_token());
   const auto publish_if_changed = [&](std::stop_token stop) -> Task<> {
     PositionList positions = co_await get_local_positions(shards_);
     if (positions == published || (positions == initial_positions && !is_awaited())) {
@@ -165,7 +165,7 @@ Task<> PositionTracker::run_publisher(Publisher publish, PositionList& published
     if (co_await publication) {
       published = std::move(positions);
       published_changed_.notify_all();
-      backoff.reset();
+      retry.reset();
     }
   };
   const auto get_interval = [&] {
@@ -177,7 +177,7 @@ Task<> PositionTracker::run_publisher(Publisher publish, PositionList& published
          WaitStatus::cancelled) {
     co_await publish_if_changed(tasks_.get_stop_token());
     if (is_awaited()) {
-      if (!co_await sleep_for(backoff.take_delay(), tasks_.get_stop_token())) {
+      if (!co_await retry.wait()) {
         break;
       }
     }

@@ -3,6 +3,7 @@
 #include "replica/sync/hashed_page.h"
 #include "replica/tablet_records.h"
 #include "replica/transfer/transfer_messages.h"
+#include "runtime/retry.h"
 #include "runtime/task_group.h"
 #include "server/replica_verifier.h"
 #include "storage/tablet/file_replacer.h"
@@ -210,6 +211,7 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
   // The tablet can split or merge meanwhile.
   const auto update_range = [&](const topology::TabletPointer& listed) -> Task<Result<>> {
     Token token = listed->range.get_first_token();
+    Retry retry(shard.runtime.random, {recovery_retry_delay}, stop);
     while (const topology::TabletPointer tablet =
                shard.view.get_snapshot()->find_tablet(listed->table, token)) {
       topology::TabletRecord replacement = *tablet;
@@ -217,7 +219,7 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
       topology::add_rollback_marker(replacement, node);
       topology::require_full_repair(replacement);
       if (!co_await replica::try_replace_tablet(*shard.catalog, tablet, std::move(replacement), stop)) {
-        co_await sleep_for(recovery_retry_delay, stop);
+        co_await retry.wait();
         CO_RETURN_IF_ERROR(check_stop(stop));
       } else if (tablet->range.get_last_token() >= listed->range.get_last_token()) {
         break;

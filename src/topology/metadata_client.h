@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "runtime/retry.h"
 #include "runtime/runtime.h"
 #include "topology/metadata_keys.h"
 
@@ -74,10 +75,7 @@ class MetadataClient {
   Task<Result<Transaction>> run_transaction(Body body, std::stop_token stop);
 
  private:
-  template <typename Call>
-  std::invoke_result_t<Call&> retry_transient_errors(Call call, std::stop_token stop);
-  // Sleeps for a random time of at most `max_delay`.
-  Task<Result<>> back_off(Duration max_delay, std::stop_token stop);
+  [[nodiscard]] Retry start_retry(std::stop_token stop);
 
   Runtime& runtime_;
   MetadataStore& store_;

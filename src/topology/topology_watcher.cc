@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "runtime/retry.h"
 #include "runtime/run_on.h"
 #include "topology/metadata_keys.h"
 
@@ -9,7 +10,7 @@ namespace tabletdb::topology {
 
 namespace {
 
-constexpr Duration retry_delay = 100ms;
+constexpr RetryPolicy watch_retry_policy{100ms};
 
 void append_update(TopologyUpdate update, TopologyUpdate& output) {
   if (update.cluster && (!output.cluster || output.cluster->version < update.cluster->version)) {
@@ -84,16 +85,14 @@ Task<Result<Listing>> TopologyWatcher::fetch_listing(std::stop_token stop) {
     co_return *std::exchange(next_listing_, std::nullopt);
   }
   runtime_.sync_points.mark("topology.all_records_listed");
-  Result<Listing> listing = co_await list_records_(stop);
-  if (!listing && !stop.stop_requested()) {
-    runtime_.logger.warn("waiting for etcd: {}", listing.error());
-  }
-  while (!listing) {
-    co_await sleep_for(retry_delay, stop);
-    CO_RETURN_IF_ERROR(check_stop(stop));
-    listing = co_await list_records_(stop);
-  }
-  co_return listing;
+  Retry retry(runtime_.random, watch_retry_policy, stop);
+  const auto log_first_error = [&](const Error& error) {
+    if (retry.get_failure_count() == 0 && !stop.stop_requested()) {
+      runtime_.logger.warn("waiting for etcd: {}", error);
+    }
+    return true;
+  };
+  co_return co_await retry.run([&] { return list_records_(stop); }, log_first_error);
 }
 
 // Enqueues every record that can be decoded, and returns an error if there is one that cannot.
@@ -140,7 +139,7 @@ Task<> TopologyWatcher::follow_changes() {
         log_skipped_record(co_await list_records(stop));
       }
     }
-  } while (co_await sleep_for(retry_delay, stop));
+  } while (co_await sleep_for(watch_retry_policy.draw_delay(0, runtime_.random), stop));
 }
 
 void TopologyWatcher::receive_changes(const Listing& changes) {

@@ -59,7 +59,9 @@ TEST_F(S3StoreScripted, RetriesTransientFailuresWithBackoff) {
   ASSERT_EQ(client.requests.size(), 4);
   EXPECT_EQ(client.requests.back().body, "abc");
   EXPECT_EQ(client.requests.back().headers["Content-MD5"], "kAFQmDzST7DWlj99KOF/cg==");
-  EXPECT_GE(simulation.get_executor().get_time() - start_time, 700ms);
+  // The three delays have a mean of 700 ms in all.
+  EXPECT_THAT(simulation.get_executor().get_time() - start_time,
+              testing::AllOf(testing::Ge(350ms), testing::Lt(1050ms), testing::Ne(700ms)));
 }
 
 TEST_F(S3StoreScripted, GivesUpAndQuotesTheServer) {

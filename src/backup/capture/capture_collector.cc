@@ -7,9 +7,9 @@
 #include "backup/capture/late_capture_check.h"
 #include "backup/objects/manifest_roles.h"
 #include "backup/shard_messages.h"
-#include "base/backoff.h"
 #include "model/reconcile.h"
 #include "runtime/cluster_clock_wait.h"
+#include "runtime/retry.h"
 #include "runtime/run_on.h"
 #include "runtime/semaphore.h"
 #include "runtime/task_group.h"
@@ -291,7 +291,7 @@ Result<> CaptureCollector::check_not_new_table(TableId id) const {
 
 Task<Result<>> CaptureCollector::run_rounds(const BatchRecorder* batches) {
   const std::stop_token stop = job_.get_stop_token();
-  for (Backoff backoff(min_round_delay, max_round_delay);;) {
+  for (Retry retry(context_.runtime.random, {min_round_delay, max_round_delay}, stop);;) {
     if (batches != nullptr && batches->get_retained_bytes() > max_spare_wait_batch_bytes) {
       spare_deadline_ = TimePoint::min();
     }
@@ -323,7 +323,7 @@ Task<Result<>> CaptureCollector::run_rounds(const BatchRecorder* batches) {
       }
       remaining_spare_round_count_ -= std::min(remaining_spare_round_count_, 1UZ);
     }
-    co_await sleep_for(backoff.take_delay(), stop);
+    co_await retry.wait();
     CO_RETURN_IF_ERROR(check_stop(stop));
   }
 }

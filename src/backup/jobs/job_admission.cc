@@ -12,6 +12,7 @@
 #include "backup/restore/restore_plan.h"
 #include "backup/restore/restore_selection.h"
 #include "runtime/cluster_clock_wait.h"
+#include "runtime/retry.h"
 #include "runtime/stop_scope.h"
 #include "runtime/task_group.h"
 #include "topology/batch_log_table.h"
@@ -58,11 +59,9 @@ Task<Result<>> check_location_on_all_nodes(BackupContext& context, CheckLocation
     const rpc::CallOptions options{
         .timeout = context.rpc.is_responsive(node.id) ? node_check_timeout : reconnection_timeout,
         .stop = stop};
-    auto check = co_await context.call_shard(node.id, 0, request, options);
-    while (!check && context.get_time() < retry_deadline && !stop.stop_requested()) {
-      co_await sleep_for(reconnection_retry_delay, stop);
-      check = co_await context.call_shard(node.id, 0, request, options);
-    }
+    Retry retry(context.runtime.random, {reconnection_retry_delay}, stop, retry_deadline);
+    auto check =
+        co_await retry.run([&] { return context.call_shard(node.id, 0, request, options); }, is_any_error);
     if (check && check->error && check->error->code == ErrorCode::timeout) {
       // The node answers, and its store may only be slow.
       const rpc::CallOptions slow_options{.timeout = slow_store_check_timeout, .stop = stop};

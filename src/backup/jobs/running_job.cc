@@ -63,21 +63,19 @@ Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update)
     }
     record.status.message = compose_message(record, {progress_.wait_cause, progress_.stall_cause});
   };
-  while (true) {
-    auto record = co_await context_.jobs.update_job(record_.status.id, apply_changes, stop);
-    if (record) {
-      record_ = *std::move(record);
-      if (record_.outcome == JobOutcome::cancel) {
-        work_scope_.request_stop();
-      }
-      co_return {};
-    }
-    if (record.error().code == ErrorCode::aborted) {
+  const auto stop_if_finished = [this](const Error& error) {
+    if (error.code == ErrorCode::aborted) {
       driver_scope_.request_stop();
     }
-    co_await sleep_for(retry_delay, stop);
-    CO_RETURN_IF_ERROR(check_stop(stop));
+    return true;
+  };
+  const auto update_job = [&] { return context_.jobs.update_job(record_.status.id, apply_changes, stop); };
+  Retry attempts(context_.runtime.random, {retry_delay}, stop);
+  CO_ASSIGN_OR_RETURN(record_, co_await attempts.run(update_job, stop_if_finished));
+  if (record_.outcome == JobOutcome::cancel) {
+    work_scope_.request_stop();
   }
+  co_return {};
 }
 
 Task<Result<>> RunningJob::decide_outcome(Result<> result) {

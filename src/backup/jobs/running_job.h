@@ -3,6 +3,7 @@
 #pragma once
 
 #include "backup/backup_context.h"
+#include "runtime/retry.h"
 #include "runtime/semaphore.h"
 #include "runtime/stop_scope.h"
 
@@ -52,17 +53,21 @@ class RunningJob {
   }
   template <typename Operation>
   auto retry(Operation operation, std::stop_token stop) -> std::invoke_result_t<Operation&> {
-    while (true) {
-      auto result = co_await operation();
-      if (result || is_permanent_error(result.error())) {
+    const auto is_retryable = [this](const Error& error) {
+      if (is_permanent_error(error)) {
         set_wait_cause("");
-        co_return result;
+        return false;
       }
-      set_wait_cause(fmt::format("{} (the leader is {})", result.error().message,
+      set_wait_cause(fmt::format("{} (the leader is {})", error,
                                  context_.get_node_name(context_.rpc.get_local_address().node)));
-      co_await sleep_for(retry_delay, stop);
-      CO_RETURN_IF_ERROR(check_stop(stop));
+      return true;
+    };
+    Retry attempts(context_.runtime.random, {retry_delay}, std::move(stop));
+    auto result = co_await attempts.run(std::ref(operation), is_retryable);
+    if (result) {
+      set_wait_cause("");
     }
+    co_return result;
   }
 
   static constexpr Duration retry_delay = 250ms;

@@ -12,6 +12,7 @@
 
 #include "backup/store/s3_lifecycle.h"
 #include "runtime/condition.h"
+#include "runtime/retry.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::backup {
@@ -19,8 +20,7 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr std::uint64_t max_part_count = 10'000;
-constexpr int max_attempt_count = 4;
-constexpr Duration first_retry_delay = 100ms;
+constexpr RetryPolicy s3_retry_policy{.min_delay = 100ms, .max_delay = 400ms, .max_attempt_count = 4};
 constexpr Duration base_request_timeout = 30s;
 constexpr std::uint64_t min_transfer_bytes_per_second = 64 * kibibyte;
 constexpr Duration abort_timeout = 2s;
@@ -172,7 +172,8 @@ class S3Store::PartReader {
   Bytes excess_;
 };
 
-S3Store::S3Store(HttpClient& client, S3Options options) : client_(client), options_(std::move(options)) {
+S3Store::S3Store(HttpClient& client, S3Options options, Random random)
+    : client_(client), options_(std::move(options)), random_(random) {
   if (!options_.endpoint.empty()) {
     bucket_url_ = fmt::format("{}/{}", options_.endpoint, options_.bucket);
   } else if (options_.bucket.contains('.')) {
@@ -198,30 +199,28 @@ Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest re
     request.bulk_bytes_per_second = max_send_rate_;
   }
   const Bytes body = std::exchange(request.body, {});
-  Duration retry_delay = first_retry_delay;
-  bool may_be_applied = false;
-  for (int attempt = 1;; ++attempt, retry_delay *= 2) {
+  // A successful second DELETE would hide that the first can still remove a later upload of the key.
+  // Likewise, the first PUT of a manifest can still create it after the deletion of its backup.
+  const bool is_manifest_put =
+      request.method == "PUT" && key.starts_with(manifests_directory) && request.url.ends_with(".manifest");
+  bool may_repeat = true;
+  const auto attempt = [&]() -> Task<Result<HttpResponse>> {
     HttpRequest copy = request;
     copy.body = co_await copy_in_slices(body);
     Result<HttpResponse> response = co_await client_.send(std::move(copy), stop);
-    Result<> outcome = response ? check_response(request.method, *response)
+    Result<> checked = response ? check_response(request.method, *response)
                                 : make_error(ErrorCode::unavailable, "{}", response.error());
-    if (outcome) {
+    if (checked) {
       co_return response;
     }
     CO_RETURN_IF_ERROR(check_stop(stop));
-    // A successful second DELETE would hide that the first can still remove a later upload of the key.
-    // Likewise, the first PUT of a manifest can still create it after the deletion of its backup.
-    const bool is_manifest_put =
-        request.method == "PUT" && key.starts_with(manifests_directory) && request.url.ends_with(".manifest");
-    const bool is_in_flight = (request.method == "DELETE" || is_manifest_put) && may_be_in_flight(response);
-    may_be_applied |= may_have_effect(response);
-    if (outcome.error().code != ErrorCode::unavailable || attempt == max_attempt_count || is_in_flight) {
-      outcome.error().set_may_be_applied(may_be_applied);
-      co_return add_context(outcome.error(), "{} {} failed", request.method, describe_object(key));
-    }
-    co_await sleep_for(retry_delay, stop);
-  }
+    may_repeat = (request.method != "DELETE" && !is_manifest_put) || !may_be_in_flight(response);
+    checked.error().set_may_be_applied(may_have_effect(response));
+    co_return add_context(std::move(checked).error(), "{} {} failed", request.method, describe_object(key));
+  };
+  Retry retry(random_, s3_retry_policy, stop);
+  co_return co_await retry.run(
+      attempt, [&](const Error& error) { return may_repeat && error.code == ErrorCode::unavailable; });
 }
 
 Task<Result<>> S3Store::put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,

@@ -4,6 +4,7 @@
 
 #include "backup/store/object_store.h"
 #include "runtime/http_client.h"
+#include "runtime/random.h"
 
 namespace tabletdb::backup {
 
@@ -18,7 +19,8 @@ struct S3Options {
 
 class S3Store final : public ObjectStore {
  public:
-  S3Store(HttpClient& client, S3Options options);
+  // `random` supplies the jitter of retries.
+  S3Store(HttpClient& client, S3Options options, Random random = Random());
 
   Task<Result<>> put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
                             std::stop_token stop) override;
@@ -80,6 +82,7 @@ class S3Store final : public ObjectStore {
 
   HttpClient& client_;
   S3Options options_;
+  Random random_;
   std::string bucket_url_;
   std::uint64_t max_send_rate_ = 0;
   std::optional<bool> has_expiry_rule_;

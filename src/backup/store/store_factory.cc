@@ -103,7 +103,7 @@ Result<std::unique_ptr<ObjectStore>> StoreFactory::open_store(std::string_view l
   if (!region.empty() || options.credentials.region.empty()) {
     options.credentials.region = region.empty() ? default_region : region;
   }
-  return std::make_unique<S3Store>(*access_.http_client, std::move(options));
+  return std::make_unique<S3Store>(*access_.http_client, std::move(options), Random(random_()));
 }
 
 }  // namespace tabletdb::backup

@@ -5,6 +5,7 @@
 
 #include "backup/store/directory_store.h"
 #include "runtime/http_client.h"
+#include "runtime/random.h"
 
 namespace tabletdb::backup {
 
@@ -19,7 +20,7 @@ struct StoreAccess {
 class StoreFactory {
  public:
   StoreFactory(StoreAccess access, WriterIdentity writer)
-      : access_(std::move(access)), writer_(std::move(writer)) {}
+      : access_(std::move(access)), writer_(std::move(writer)), random_(writer_.run_id) {}
 
   // Performs no I/O. Fails with `invalid_argument` for a malformed location, or one that could hold a
   // secret, and with `unavailable` if this node has no credentials. No message repeats an S3 location.
@@ -30,6 +31,7 @@ class StoreFactory {
  private:
   StoreAccess access_;
   WriterIdentity writer_;
+  mutable Random random_;  // Seeds the stores.
 };
 
 }  // namespace tabletdb::backup

@@ -44,7 +44,7 @@ UploadQueue::UploadQueue(BackupContext& context, UploadResources& resources, std
       resources_(resources),
       location_(std::move(location)),
       store_(context.stores.open_store(location_)),
-      retry_backoff_(min_retry_delay, max_retry_delay),
+      retry_(context.runtime.random, {min_retry_delay, max_retry_delay}),
       tasks_(context.runtime.executor, SchedulingClass::backup) {}
 
 void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
@@ -256,7 +256,7 @@ Task<> UploadQueue::run_upload(Upload& upload) {
       context_.denied_locations.insert(location_);
     }
     upload.sent_bytes = 0;
-    if (co_await sleep_for(retry_backoff_.take_delay(), stop)) {
+    if (co_await sleep_for(retry_.take_delay(), stop)) {
       const auto position =
           std::ranges::lower_bound(waiting_files_, upload.file.rank, std::greater(), &PendingFile::rank);
       waiting_files_.insert(position, std::move(upload.file));
@@ -376,7 +376,7 @@ Task<Result<Bytes>> UploadQueue::read_chunk(Upload& upload) {
 Task<Result<>> UploadQueue::finish_upload(const Upload& upload, bool was_uploaded) {
   store_error_.clear();
   context_.denied_locations.erase(location_);
-  retry_backoff_.reset();
+  retry_.reset();
   UploadStatistics& statistics = resources_.statistics;
   if (was_uploaded) {
     context_.runtime.logger.info("uploaded file {} state={} bytes={}", upload.file.info.id,

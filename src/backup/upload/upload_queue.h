@@ -13,8 +13,8 @@
 #include "backup/backup_context.h"
 #include "backup/backup_service.h"
 #include "backup/objects/damage_marker.h"
-#include "base/backoff.h"
 #include "runtime/rate_limiter.h"
+#include "runtime/retry.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::backup {
@@ -109,7 +109,7 @@ class UploadQueue {
   std::set<BackupId> backups_without_markers_;  // The location had no deletion marker after their start.
   Semaphore marker_polling_mutex_{1};
   std::string store_error_;
-  Backoff retry_backoff_;
+  Retry retry_;
   TaskGroup tasks_;
 };
 

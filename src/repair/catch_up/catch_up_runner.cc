@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "repair/replica_pull.h"
+#include "runtime/retry.h"
 
 namespace tabletdb::repair {
 
@@ -14,7 +15,8 @@ constexpr Duration catch_up_poll_interval = 250ms;
 // Lets a replica that keeps missing writes collect them, so that it does not scan for each few.
 constexpr Duration min_catch_up_interval = 1s;
 constexpr Duration backlog_call_timeout = 2s;
-constexpr std::size_t max_page_attempt_count = 5;
+constexpr RetryPolicy catch_up_retry_policy{20ms, 20s};
+constexpr RetryPolicy page_retry_policy{.min_delay = 20ms, .max_delay = 1s, .max_attempt_count = 6};
 
 // The number of other voters of which at least one has each write that a quorum has acknowledged.
 std::size_t get_required_peer_count(const topology::TabletRecord& tablet) {
@@ -77,14 +79,14 @@ Task<> CatchUpRunner::run_catch_up(std::shared_ptr<LocalTablet> tablet, std::sto
   if (const Result<> result = co_await catch_up_tablet(*tablet, stop)) {
     // The holders announce again what was missed since the claim.
     tablet->catch_up_due_time.reset();
-    tablet->catch_up_backoff.reset();
+    tablet->catch_up_failure_count = 0;
   } else if (tablet->record) {
     context_.runtime.sync_points.mark("repair.catch_up_failed");
     tablet->catch_up_error = result.error().message;
     context_.runtime.logger.debug("catch-up of tablet {} of table {} is postponed: {}", tablet->record->range,
                                   tablet->record->table, result.error());
-    tablet->next_catch_up_time =
-        context_.runtime.executor.get_deadline(tablet->catch_up_backoff.take_delay());
+    tablet->next_catch_up_time = context_.runtime.executor.get_deadline(
+        catch_up_retry_policy.draw_delay(tablet->catch_up_failure_count++, context_.runtime.random));
   }
   tablet->is_catching_up = false;
   tablets_.get_catch_up_condition().notify_all();
@@ -198,20 +200,22 @@ Task<Result<>> CatchUpRunner::pull_backlog(const LocalTablet& tablet, std::size_
 
 Task<Result<>> CatchUpRunner::pull_range(const LocalTablet& tablet, PullPageRequest request,
                                          std::stop_token stop) {
-  for (Backoff backoff(20ms, 1s); request.resume_after != ReadPosition{request.range.last_token};) {
+  const auto pull_page = [&]() -> Task<Result<>> {
     if (!tablet.record) {
       co_return make_error(ErrorCode::closed, "the tablet has left this shard, split or merged");
     }
     request.tablet = *tablet.record;
-    if (auto progress = co_await request_page_pull(context_, request, stop)) {
-      request.resume_after = std::move(progress->position);
-      backoff.reset();
-    } else if (is_transient(progress.error().code) && backoff.get_failure_count() < max_page_attempt_count &&
-               context_.is_responsive(request.tablet.replicas[request.source_slot])) {
-      co_await sleep_for(backoff.take_delay(), stop);
-    } else {
-      co_return std::unexpected(std::move(progress).error());
-    }
+    CO_ASSIGN_OR_RETURN(auto progress, co_await request_page_pull(context_, request, stop));
+    request.resume_after = std::move(progress.position);
+    co_return {};
+  };
+  const auto is_retryable = [&](const Error& error) {
+    return tablet.record && is_transient(error.code) &&
+           context_.is_responsive(request.tablet.replicas[request.source_slot]);
+  };
+  while (request.resume_after != ReadPosition{request.range.last_token}) {
+    Retry retry(context_.runtime.random, page_retry_policy, stop);
+    CO_RETURN_IF_ERROR(co_await retry.run(pull_page, is_retryable));
   }
   co_return {};
 }

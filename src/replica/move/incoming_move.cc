@@ -1,7 +1,7 @@
 #include "replica/move/incoming_move.h"
 
-#include "base/backoff.h"
 #include "replica/transfer/snapshot_io.h"
+#include "runtime/retry.h"
 #include "runtime/run_on.h"
 
 namespace tabletdb::replica {
@@ -44,7 +44,7 @@ Task<> IncomingMove::run(std::stop_token stop) {
   }
   TimePoint deadline = no_deadline;
   std::uint64_t max_received_bytes = 0;
-  for (Backoff backoff(10ms, 500ms); !stop_.stop_requested();) {
+  for (Retry retry(shard_.runtime.random, {10ms, 500ms}, stop_); !stop_.stop_requested();) {
     const Result<> result = co_await run_attempt();
     if (result || stop_.stop_requested()) {
       break;
@@ -58,7 +58,7 @@ Task<> IncomingMove::run(std::stop_token stop) {
       co_await request_abort(result.error());
       break;
     }
-    co_await sleep_for(backoff.take_delay(), stop_);
+    co_await retry.wait();
   }
   co_await reporter.join();
   const auto newest = shard_.get_topology().find_tablet(key_.table, key_.range.get_first_token());

@@ -1,6 +1,6 @@
 #include "replica/move/outgoing_move.h"
 
-#include "base/backoff.h"
+#include "runtime/retry.h"
 #include "runtime/task_group.h"
 #include "storage/space/rewrite_limiter.h"
 
@@ -12,7 +12,7 @@ namespace {
 constexpr Duration handoff_timeout = 2s;
 // How long a copied replica waits for etcd, with compaction paused, before the copy is discarded.
 constexpr Duration metadata_store_timeout = 60s;
-constexpr Duration max_metadata_retry_delay = 250ms;
+constexpr RetryPolicy metadata_retry_policy{2ms, 250ms};
 // The handoff begins when this little is left to forward.
 constexpr std::size_t caught_up_bytes = 64 * kibibyte;
 // Writes wait for a full queue only while the destination takes from it at least this often.
@@ -91,15 +91,12 @@ Task<Result<>> OutgoingMove::wait_for_catch_up() {
 
 // A commit request that is sent into an etcd outage would hold the replica's requests until the outage ends.
 Task<Result<>> OutgoingMove::wait_for_metadata_store() {
-  const TimePoint deadline = shard_.get_time() + metadata_store_timeout;
-  for (Backoff backoff(2ms, max_metadata_retry_delay);;) {
-    CO_RETURN_IF_ERROR(check_stop(get_stop_token()));
-    Result<> result = co_await shard_.catalog.refresh_tablets(key_.table, key_.range, get_stop_token());
-    if (result || shard_.get_time() >= deadline) {
-      co_return result;
-    }
-    co_await sleep_for(backoff.take_delay(), get_stop_token());
-  }
+  CO_RETURN_IF_ERROR(check_stop(get_stop_token()));
+  Retry retry(shard_.runtime.random, metadata_retry_policy, get_stop_token(),
+              shard_.get_time() + metadata_store_timeout);
+  co_return co_await retry.run(
+      [this] { return shard_.catalog.refresh_tablets(key_.table, key_.range, get_stop_token()); },
+      is_any_error);
 }
 
 Task<Result<>> OutgoingMove::hand_off() {
@@ -120,7 +117,7 @@ Task<Result<>> OutgoingMove::hand_off() {
 Task<Result<>> OutgoingMove::commit(TimePoint handoff_deadline) {
   has_requested_commit_ = true;
   bool is_outcome_unknown = false;
-  for (Backoff backoff(2ms, max_metadata_retry_delay);;) {
+  for (Retry retry(shard_.runtime.random, metadata_retry_policy, get_stop_token());;) {
     Result<> result = co_await try_end_move(shard_, key_, MoveOutcome::committed, get_stop_token());
     if (result || session_->failure) {
       co_return result;
@@ -136,7 +133,7 @@ Task<Result<>> OutgoingMove::commit(TimePoint handoff_deadline) {
         (result.error().code != ErrorCode::conflict || shard_.get_time() >= handoff_deadline)) {
       co_return result;
     }
-    co_await sleep_for(backoff.take_delay(), get_stop_token());
+    co_await retry.wait();
     CO_RETURN_IF_ERROR(check_stop(get_stop_token()));
   }
 }

@@ -2,6 +2,7 @@
 
 #include "replica/transfer/snapshot_io.h"
 #include "storage/files/file_registry.h"
+#include "runtime/retry.h"
 #include "storage/tablet/replica_importer.h"
 
 namespace tabletdb::replica {
@@ -9,7 +10,7 @@ namespace tabletdb::replica {
 namespace {
 
 constexpr std::size_t max_copy_failure_count = 3;  // Consecutive.
-constexpr Duration copy_retry_delay = 50ms;
+constexpr RetryPolicy copy_retry_policy{50ms};
 // A node that returns with a full disk must first drop what has expired meanwhile.
 constexpr Duration copy_space_timeout = 10s;
 
@@ -219,7 +220,7 @@ Task<std::vector<FileId>> FileSync::copy_missed_files(topology::TabletPointer ta
                                      tablet->range, tablet->table, has_copied.error());
       break;
     }
-    co_await sleep_for(copy_retry_delay, copy.stop);
+    co_await sleep_for(copy_retry_policy.draw_delay(failure_count, copy.shard.runtime.random), copy.stop);
   }
   co_return std::move(copy.copied_files);
 }

@@ -1,10 +1,10 @@
 #include "replica/transfer/incoming_transfer.h"
 
-#include "base/backoff.h"
 #include "replica/purge_service.h"
 #include "replica/sync/sync.h"
 #include "replica/tablet_records.h"
 #include "replica/transfer/snapshot_io.h"
+#include "runtime/retry.h"
 #include "storage/tablet/replica_importer.h"
 
 namespace tabletdb::replica {
@@ -46,9 +46,7 @@ bool has_same_voter(const topology::TabletRecord& older, const topology::TabletR
 }  // namespace
 
 bool is_transient_transfer_error(const Error& error) {
-  using enum ErrorCode;
-  return std::ranges::contains(
-      std::array{closed, timeout, connection_lost, unavailable, overloaded, conflict, cancelled}, error.code);
+  return is_transient(error.code) || error.code == ErrorCode::conflict;
 }
 
 IncomingTransfer::IncomingTransfer(Receiver& receiver, TransferKind kind, TableId table,
@@ -281,7 +279,7 @@ Task<Result<>> IncomingTransfer::pull_missing_rows(const topology::TabletRecord&
   PullProgress progress;
   bool has_rows = false;
   TimePoint deadline = no_deadline;
-  for (Backoff backoff(10ms, 1s);; co_await sleep_for(backoff.take_delay(), stop)) {
+  for (Retry retry(shard_.runtime.random, {10ms, 1s}, stop);; co_await retry.wait()) {
     CO_RETURN_IF_ERROR(check_stop(stop));
     const topology::TabletPointer newest =
         shard_.get_topology().find_tablet(table_, tablet.range.get_first_token());
