@@ -5,6 +5,7 @@
 
 #include "backup/jobs/job_store.h"
 #include "backup/store/store_factory.h"
+#include "model/partition_key_codec.h"
 #include "replica/replica_service.h"
 #include "topology/node_list.h"
 
@@ -32,6 +33,7 @@ struct BackupContext {
   std::map<BackupId, std::set<FileId>> spare_files;
   // Called if the admission of a backup has failed, although its record may exist. Can be empty.
   std::function<void(const JobRecord&)> on_unconfirmed_backup;
+  PartitionKeyCodec key_codec;  // For restores of selected partitions.
 
   [[nodiscard]] bool is_spare(const storage::DurablePin& pin) const {
     const auto files = spare_files.find(pin.owner);

@@ -26,12 +26,13 @@ struct BackupService::Parts {
 BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
                              replica::ReplicaService& replicas, coordinator::Coordinator& coordinator,
                              topology::Catalog& catalog, rpc::RpcService& rpc, StoreAccess store_access,
-                             topology::LeaderElection* election) {
+                             PartitionKeyCodec key_codec, topology::LeaderElection* election) {
   const ShardAddress& address = rpc.get_local_address();
   StoreFactory stores(std::move(store_access), {.name = fmt::format("{}-{}", address.node, address.shard),
                                                 .run_id = runtime.random()});
   parts_ = std::make_unique<Parts>(BackupContext{runtime, storage, replicas, coordinator, catalog, rpc,
                                                  std::move(stores), JobStore(runtime, catalog.get_store())});
+  parts_->context.key_codec = key_codec;
   const auto context = std::ref(parts_->context);
   // In the foreground class of a saturated shard, each step would wait behind all queued requests.
   rpc.register_handler<CaptureRequest>(

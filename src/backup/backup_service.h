@@ -3,6 +3,7 @@
 
 #include "backup/backup_messages.h"
 #include "backup/store/store_factory.h"
+#include "model/partition_key_codec.h"
 #include "replica/replica_service.h"
 #include "topology/leader_election.h"
 
@@ -28,7 +29,7 @@ class BackupService {
   // while its node leads, drives the jobs.
   BackupService(Runtime& runtime, storage::ShardStorage& storage, replica::ReplicaService& replicas,
                 coordinator::Coordinator& coordinator, topology::Catalog& catalog, rpc::RpcService& rpc,
-                StoreAccess store_access, topology::LeaderElection* election);
+                StoreAccess store_access, PartitionKeyCodec key_codec, topology::LeaderElection* election);
   ~BackupService();
 
   void start();

@@ -1,5 +1,6 @@
 #include "server/node.h"
 
+#include "cql/values/json_key_codec.h"
 #include "repair/future_horizons.h"
 #include "runtime/run_on.h"
 #include "server/address_checks.h"
@@ -245,7 +246,8 @@ Task<Result<>> Node::create_services() {
         std::make_unique<repair::BatchReplayer>(*shard.coordinator, *shard.catalog, *shard.storage);
     shard.backup = std::make_unique<backup::BackupService>(
         runtime, *shard.storage, *shard.replicas, *shard.coordinator, *shard.catalog, *shard.rpc,
-        environment_.get_store_access(runtime), shard.index == 0 ? election_.get() : nullptr);
+        environment_.get_store_access(runtime), cql::create_json_key_codec(),
+        shard.index == 0 ? election_.get() : nullptr);
     shard.cql = std::make_unique<cql::CqlServer>(runtime, *shard.catalog, *shard.coordinator, *shard.rpc,
                                                  prepared_statements_, memory_limits);
     shard.admin = std::make_unique<admin::ShardService>(

@@ -190,7 +190,7 @@ Task<Result<>> Importer::merge_objects(const ImportRequest& request, ObjectReade
         inputs.streams.push_back(batch_rows->create_stream(command));
       }
     }
-    apply_key_filter(request.rows, inputs.streams);
+    apply_key_filter(request.rows, context_.key_codec, inputs.streams);
     for (storage::FileInfo& extent : inputs.files) {
       extent.size_bytes /= std::max(request.slot_count, 1U);
     }

@@ -6,10 +6,6 @@
 #include <fmt/ranges.h>
 
 #include "backup/objects/manifest_roles.h"
-#include "cql/cql_error.h"
-#include "cql/values/composite.h"
-#include "cql/values/json.h"
-#include "model/key_encoding.h"
 #include "storage/read/filter_stream.h"
 
 namespace tabletdb::backup {
@@ -57,134 +53,12 @@ Result<> check_names_exist(const Selection& selection, const BackupManifest& man
   return {};
 }
 
-using ValueCombinations = std::vector<std::vector<std::optional<Bytes>>>;
-
-std::vector<Bytes> list_value_encodings(const DataType& type, BytesView value, std::size_t max_count);
-
-// Appends each encoding of `value` to each combination, and keeps the first `max_count` results.
-void append_value_encodings(ValueCombinations& combinations, const DataType& type, cql::ValueView value,
-                            std::size_t max_count) {
-  std::vector<std::optional<Bytes>> encodings(1);
-  if (value.is_present()) {
-    encodings.assign_range(list_value_encodings(type, value.bytes, max_count));
-  }
-  const std::size_t prefix_count = combinations.size();
-  for (std::size_t index = 0; index < std::min(max_count, prefix_count * encodings.size()); ++index) {
-    if (index < prefix_count) {
-      combinations[index].emplace_back();
-    } else {
-      combinations.push_back(combinations[index % prefix_count]);
-    }
-    combinations[index].back() = encodings[index / prefix_count];
-  }
-}
-
-// Encodings with the same JSON have different tokens: trailing null fields can be omitted, an IPv4
-// address can be mapped to IPv6, and any byte but 0 is true. The first one is `value`.
-std::vector<Bytes> list_value_encodings(const DataType& type, BytesView value, std::size_t max_count) {
-  constexpr BytesView mapped_prefix("\0\0\0\0\0\0\0\0\0\0\xFF\xFF", 12);
-  if (type.kind == TypeKind::inet && value.size() == 4) {
-    return {Bytes(value), Bytes(mapped_prefix).append(value)};
-  }
-  if (type.kind == TypeKind::inet && value.starts_with(mapped_prefix)) {
-    return {Bytes(value), Bytes(value.substr(mapped_prefix.size()))};
-  }
-  if (type.kind == TypeKind::boolean && value == "\1") {
-    return {std::from_range, std::views::iota(1, 256) | std::views::transform([](int byte) {
-                               return Bytes(1, static_cast<char>(byte));
-                             })};
-  }
-  if (value.empty() || type.parameters.empty()) {
-    return {Bytes(value)};
-  }
-  ValueCombinations combinations(1);
-  for (const auto& [index, element] : std::views::enumerate(cql::split_elements(type, value))) {
-    append_value_encodings(combinations, cql::get_element_type(type, index), element, max_count);
-  }
-  std::vector<Bytes> encodings;
-  for (const auto& combination : combinations) {
-    std::vector<cql::ValueView> elements(
-        std::from_range, combination | std::views::transform([](const std::optional<Bytes>& element) {
-                           return element ? cql::ValueView(*element) : cql::ValueView();
-                         }));
-    for (; encodings.size() < max_count; elements.pop_back()) {
-      encodings.push_back(cql::join_elements(type, elements));
-      if (elements.size() <= 1 || elements.back().is_present()) {
-        break;
-      }
-    }
-  }
-  return encodings;
-}
-
-// A number can have any count of redundant bytes. The two forms of an address sort differently.
-bool can_list_encodings(const DataType& type, bool is_sorted = false) {
-  is_sorted |= type.kind == TypeKind::set || type.kind == TypeKind::map;
-  return type.kind != TypeKind::varint && type.kind != TypeKind::decimal &&
-         !(is_sorted && type.kind == TypeKind::inet) &&
-         std::ranges::all_of(type.parameters, [&](const DataType& parameter) {
-           return can_list_encodings(parameter, is_sorted);
-         });
-}
-
-// Returns nothing for a key that has no JSON form, and so cannot have been selected.
-std::vector<std::string> format_key_values(const TableSchema& schema, const PartitionKey& key) {
-  const std::vector<Bytes> values = decode_partition_key(schema, key.bytes).value_or(std::vector<Bytes>());
-  std::vector<std::string> texts;
-  try {
-    for (const auto& [column, value] :
-         std::views::zip(schema.get_columns(ColumnKind::partition_key), values)) {
-      texts.push_back(cql::format_json(column.type, cql::ValueView(value)));
-    }
-  } catch (const cql::CqlException&) {
-    texts.clear();
-  }
-  return texts;
-}
-
-// Returns up to `max_count` keys that have this JSON. The first one is that of INSERT JSON.
-Result<std::vector<PartitionKey>> parse_partition_key(const TableSchema& schema, const std::string& text,
-                                                      std::size_t max_count) {
-  std::vector<cql::JsonColumnValue> columns;
-  try {
-    columns = cql::parse_json_row(schema, text);
-  } catch (const cql::CqlException& exception) {
-    return make_error(ErrorCode::invalid_argument, "the partition {} is not a JSON object of key columns: {}",
-                      text, exception.error.message);
-  }
-  std::vector<Bytes> values;
-  for (const auto& [column, value] : columns) {
-    if (column->kind == ColumnKind::partition_key && value) {
-      values.push_back(*value);
-    }
-  }
-  const std::span<const Column> key_columns = schema.get_columns(ColumnKind::partition_key);
-  if (values.size() != key_columns.size() || values.size() != columns.size()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the partition {} must have a value for exactly these columns: {}", text,
-                      fmt::join(key_columns | std::views::transform(&Column::name), ", "));
-  }
-  RETURN_IF_ERROR(encode_partition_key(values));
-  ValueCombinations combinations(1);
-  for (const auto& [column, value] : std::views::zip(key_columns, values)) {
-    append_value_encodings(combinations, column.type, cql::ValueView(value), max_count);
-  }
-  std::vector<PartitionKey> keys;
-  for (const auto& combination : combinations) {
-    values.assign_range(combination |
-                        std::views::transform([](const std::optional<Bytes>& value) { return *value; }));
-    if (Result<PartitionKey> key = encode_partition_key(values)) {
-      keys.push_back(*std::move(key));
-    }
-  }
-  return keys;
-}
-
-Result<RowSelection> parse_partitions(const TableSchema& schema, const std::vector<std::string>& partitions) {
+Result<RowSelection> parse_partitions(const TableSchema& schema, const std::vector<std::string>& partitions,
+                                      const PartitionKeyCodec& codec) {
   std::set<PartitionKey> keys;
   std::size_t key_bytes = 0;
   for (const std::string& text : partitions) {
-    ASSIGN_OR_RETURN(const auto encodings, parse_partition_key(schema, text, 1));
+    ASSIGN_OR_RETURN(const auto encodings, codec.parse_key(schema, text, 1));
     key_bytes += encodings.front().bytes.size();
     keys.insert(encodings.front());
   }
@@ -199,12 +73,12 @@ Result<RowSelection> parse_partitions(const TableSchema& schema, const std::vect
                                                  max_selected_key_bytes / std::max(key_bytes, 1UZ)));
   RowSelection by_value{.key_columns = {std::from_range, schema.get_columns(ColumnKind::partition_key)}};
   bool has_all_encodings = std::ranges::all_of(
-      by_value.key_columns, [](const Column& column) { return can_list_encodings(column.type); });
+      by_value.key_columns, [&](const Column& column) { return codec.can_list_encodings(column.type); });
   for (const std::string& text : partitions) {
-    ASSIGN_OR_RETURN(const auto encodings, parse_partition_key(schema, text, max_encoding_count + 1));
+    ASSIGN_OR_RETURN(const auto encodings, codec.parse_key(schema, text, max_encoding_count + 1));
     has_all_encodings &= encodings.size() <= max_encoding_count;
     keys.insert_range(encodings);
-    by_value.key_values.insert(format_key_values(schema, encodings.front()));
+    by_value.key_values.insert(codec.format_values(schema, encodings.front()));
   }
   return has_all_encodings ? RowSelection{.partitions = {std::from_range, keys}} : by_value;
 }
@@ -277,7 +151,8 @@ Result<std::vector<std::string>> qualify_table_names(const std::string& keyspace
   return std::vector<std::string>(std::from_range, names);
 }
 
-Result<Selection> parse_selection(const StartRestoreRequest& request, const BackupManifest& manifest) {
+Result<Selection> parse_selection(const StartRestoreRequest& request, const BackupManifest& manifest,
+                                  const PartitionKeyCodec& codec) {
   Selection selection{.keyspace = request.keyspace,
                       .target_table = request.target_table,
                       .rows = {request.first_token, request.last_token},
@@ -308,19 +183,19 @@ Result<Selection> parse_selection(const StartRestoreRequest& request, const Back
                       "a target table or a partition requires one table, but {} are selected", table_count);
   }
   if (!request.partitions.empty()) {
-    ASSIGN_OR_RETURN(selection.rows, parse_partitions(tables.front().schema, request.partitions));
+    ASSIGN_OR_RETURN(selection.rows, parse_partitions(tables.front().schema, request.partitions, codec));
   }
   return selection;
 }
 
-void apply_key_filter(const RowSelection& rows,
+void apply_key_filter(const RowSelection& rows, const PartitionKeyCodec& codec,
                       std::vector<std::unique_ptr<storage::PartitionStream>>& streams) {
   if (rows.key_values.empty()) {
     return;
   }
-  const auto clear_unselected = [&rows,
+  const auto clear_unselected = [&rows, codec,
                                  schema = TableSchema{.columns = rows.key_columns}](Partition& partition) {
-    if (!rows.key_values.contains(format_key_values(schema, partition.key))) {
+    if (!rows.key_values.contains(codec.format_values(schema, partition.key))) {
       partition = {.key = std::move(partition.key)};
     }
   };

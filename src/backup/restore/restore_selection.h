@@ -5,6 +5,7 @@
 #include "backup/objects/backup_manifest.h"
 #include "backup/selection.h"
 #include "storage/table/partition_stream.h"
+#include "model/partition_key_codec.h"
 
 namespace tabletdb::backup {
 
@@ -13,11 +14,12 @@ namespace tabletdb::backup {
                                                                    std::vector<std::string> tables);
 
 [[nodiscard]] Result<Selection> parse_selection(const StartRestoreRequest& request,
-                                                const BackupManifest& manifest);
+                                                const BackupManifest& manifest,
+                                                const PartitionKeyCodec& codec);
 
 // Makes `streams` skip the partitions that RowSelection::key_values does not select, if that is set.
 // REQUIRES: `rows` outlives them.
-void apply_key_filter(const RowSelection& rows,
+void apply_key_filter(const RowSelection& rows, const PartitionKeyCodec& codec,
                       std::vector<std::unique_ptr<storage::PartitionStream>>& streams);
 
 // Of the roles it leaves all, or for selected tables only the grants on those. It joins the ranges
