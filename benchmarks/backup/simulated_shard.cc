@@ -35,10 +35,10 @@ SimulatedShard::SimulatedShard(rpc::RpcService& rpc, GeneratedFiles files)
   register_constant_response<backup::VerifyFileRequest>(rpc);
   register_constant_response<backup::ImportRequest>(rpc);
   register_constant_response<backup::ImportProgressRequest>(rpc, {.is_complete = true});
-  topology::ShardLoad load;
+  messages::ShardLoad load;
   load.node_stream_limit_bytes = node_capacity_bytes;
   load.node_rebuild_limit_bytes = node_capacity_bytes;
-  register_constant_response<topology::LoadRequest>(rpc, load);
+  register_constant_response<messages::LoadRequest>(rpc, load);
 }
 
 backup::CaptureResponse SimulatedShard::capture_replica(const backup::CaptureRequest& request) {

@@ -14,7 +14,7 @@ constexpr double stream_limit_fraction = 0.92;
 Task<balancer::ClusterLoads> report_loads(const topology::Topology& topology, double mean_tablet_bytes,
                                           TimePoint now) {
   struct NodeLoad {
-    std::vector<topology::ShardLoad> shards;
+    std::vector<messages::ShardLoad> shards;
     std::uint64_t used_bytes = 0;
   };
   std::map<NodeId, NodeLoad> nodes;
@@ -36,7 +36,7 @@ Task<balancer::ClusterLoads> report_loads(const topology::Topology& topology, do
   }
   balancer::ClusterLoads loads;
   for (auto& [id, node] : nodes) {
-    for (topology::ShardLoad& load : node.shards) {
+    for (messages::ShardLoad& load : node.shards) {
       load.node_used_bytes = node.used_bytes;
       load.node_stream_limit_bytes = stream_limit_fraction * topology.find_node(id)->capacity_bytes;
       loads[id].emplace_back().add_report(std::make_shared<balancer::ShardReport>(now, std::move(load)));

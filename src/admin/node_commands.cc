@@ -91,8 +91,8 @@ bool is_rebuild_blocked(const topology::Topology& topology, const balancer::Clus
 Task<balancer::ClusterLoads> collect_loads(const Command& command) {
   co_await wait_for_unresponsive_nodes(command);
   balancer::ClusterLoads loads;
-  for (auto& [node, shards] : co_await call_all_nodes(command, topology::LoadRequest{}, load_timeout)) {
-    for (topology::ShardLoad& load : std::move(shards).value_or(std::vector<topology::ShardLoad>())) {
+  for (auto& [node, shards] : co_await call_all_nodes(command, messages::LoadRequest{}, load_timeout)) {
+    for (messages::ShardLoad& load : std::move(shards).value_or(std::vector<messages::ShardLoad>())) {
       loads[node.id].emplace_back().add_report(
           std::make_shared<balancer::ShardReport>(TimePoint(), std::move(load)));
     }

@@ -3,7 +3,7 @@
 
 #include "backup/objects/backup_manifest.h"
 #include "backup/selection.h"
-#include "topology/replica_messages.h"
+#include "messages/replica_messages.h"
 
 namespace tabletdb::backup {
 

@@ -1,1 +1,1 @@
-add_module(balancer tabletdb_topology tabletdb_rpc)
+add_module(balancer tabletdb_messages tabletdb_rpc)

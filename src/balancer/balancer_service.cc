@@ -4,7 +4,7 @@
 
 #include "balancer/load_poller.h"
 #include "balancer/planner.h"
-#include "topology/drain_messages.h"
+#include "messages/drain_messages.h"
 #include "topology/placement.h"
 
 namespace tabletdb::balancer {
@@ -195,7 +195,7 @@ class BalancerService::Term {
     }
     if (service_.rpc_.is_responsive(node)) {
       const rpc::CallOptions options{.timeout = client_drain_timeout, .stop = stop};
-      const topology::DrainClientsRequest request{*view_.get_snapshot()->find_node(node)};
+      const messages::DrainClientsRequest request{*view_.get_snapshot()->find_node(node)};
       std::ignore = co_await service_.rpc_.call(request.node.get_address(0), request, options);
     }
     // During the drain of its clients, the decommissioning can be cancelled and begin again.

@@ -8,7 +8,7 @@ namespace tabletdb::balancer {
 
 namespace {
 
-using topology::ReplicaLoad;
+using messages::ReplicaLoad;
 
 // A hot replica exceeds all three limits.
 constexpr double hot_requests_per_second = 1000;
@@ -75,7 +75,7 @@ bool is_part_of(const ReplicaLoad& lost, const topology::TabletRecord& tablet,
 
 }  // namespace
 
-ShardReport::ShardReport(TimePoint time, topology::ShardLoad shard_load)
+ShardReport::ShardReport(TimePoint time, messages::ShardLoad shard_load)
     : request_time(time), load(std::move(shard_load)) {
   std::ranges::sort(load.replicas, {}, get_position);
 }
@@ -91,13 +91,13 @@ void ShardStatus::add_report(std::shared_ptr<const ShardReport> new_report) {
   }
 }
 
-bool is_replica_lost(const topology::ShardLoad& load, const topology::TabletRecord& tablet,
+bool is_replica_lost(const messages::ShardLoad& load, const topology::TabletRecord& tablet,
                      const topology::ReplicaLocation& replica) {
   return std::ranges::any_of(load.lost_replicas,
                              [&](const ReplicaLoad& lost) { return is_part_of(lost, tablet, replica); });
 }
 
-bool is_replica_missing(const topology::ShardLoad& load, const topology::TabletRecord& tablet,
+bool is_replica_missing(const messages::ShardLoad& load, const topology::TabletRecord& tablet,
                         const topology::ReplicaLocation& replica) {
   return std::ranges::any_of(load.lost_replicas, [&](const ReplicaLoad& lost) {
     return !lost.is_corrupt && is_part_of(lost, tablet, replica);

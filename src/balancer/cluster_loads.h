@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "topology/replica_messages.h"
+#include "messages/replica_messages.h"
 
 namespace tabletdb::balancer {
 
@@ -12,10 +12,10 @@ namespace tabletdb::balancer {
 inline constexpr Duration request_window = 10s;
 
 struct ShardReport {
-  ShardReport(TimePoint time, topology::ShardLoad shard_load);
+  ShardReport(TimePoint time, messages::ShardLoad shard_load);
 
   TimePoint request_time;    // The report reflects everything that happened before this.
-  topology::ShardLoad load;  // The replicas are in the order of tables and tokens.
+  messages::ShardLoad load;  // The replicas are in the order of tables and tokens.
 };
 
 struct ReplicaRate {
@@ -49,10 +49,10 @@ struct ShardStatus {
 using ClusterLoads = std::map<NodeId, std::vector<ShardStatus>>;
 
 // True if `load` lists as lost any part of this replica of `tablet`.
-[[nodiscard]] bool is_replica_lost(const topology::ShardLoad& load, const topology::TabletRecord& tablet,
+[[nodiscard]] bool is_replica_lost(const messages::ShardLoad& load, const topology::TabletRecord& tablet,
                                    const topology::ReplicaLocation& replica);
 // True if such a part does not exist, so that the slot needs a new replica.
-[[nodiscard]] bool is_replica_missing(const topology::ShardLoad& load, const topology::TabletRecord& tablet,
+[[nodiscard]] bool is_replica_missing(const messages::ShardLoad& load, const topology::TabletRecord& tablet,
                                       const topology::ReplicaLocation& replica);
 
 }  // namespace tabletdb::balancer

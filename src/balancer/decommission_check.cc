@@ -19,7 +19,7 @@ constexpr double max_log_fraction = 0.02;
 double estimate_settled_bytes(const NodeModel& node) {
   double reported_bytes = 0;
   for (const ShardModel& shard : node.shards) {
-    for (const topology::ReplicaLoad& replica : shard.status->report->load.replicas) {
+    for (const messages::ReplicaLoad& replica : shard.status->report->load.replicas) {
       reported_bytes += static_cast<double>(replica.live_bytes);
     }
   }

@@ -79,7 +79,7 @@ Task<> LoadPoller::poll_shard(NodeId node, ShardIndex shard) {
     const TimePoint request_time = runtime_.executor.get_time();
     const ShardAddress address = view_.get_snapshot()->find_node(node)->get_address(shard);
     const bool was_responsive = rpc_.is_responsive(node);
-    auto load = co_await rpc_.call(address, topology::LoadRequest{}, {.timeout = poll_timeout, .stop = stop});
+    auto load = co_await rpc_.call(address, messages::LoadRequest{}, {.timeout = poll_timeout, .stop = stop});
     if (shard >= loads_[node].size()) {
       break;
     }

@@ -32,7 +32,7 @@ bool has_failed_for(const ShardStatus* status, Duration duration, TimePoint now)
 
 // What the join with the records needs of one shard's report, in one cache line.
 struct ReportCursor {
-  std::span<const topology::ReplicaLoad> replicas;  // Those that no tablet has passed yet.
+  std::span<const messages::ReplicaLoad> replicas;  // Those that no tablet has passed yet.
   bool has_lost_or_blocked_replica = false;
 };
 
@@ -246,15 +246,15 @@ class ModelBuilder {
 
   // Returns the reported replica that covers the tablet: itself, or its parent if the report is older than a
   // split. REQUIRES: calls are in the order of tables and tokens.
-  const topology::ReplicaLoad* find_reported(const NodeModel& node, const topology::TabletRecord& tablet,
+  const messages::ReplicaLoad* find_reported(const NodeModel& node, const topology::TabletRecord& tablet,
                                              const topology::ReplicaLocation& location) {
-    std::span<const topology::ReplicaLoad>& cursor = cursors_[node.domain.node][location.shard].replicas;
+    std::span<const messages::ReplicaLoad>& cursor = cursors_[node.domain.node][location.shard].replicas;
     const std::pair position(tablet.table, tablet.range.get_first_token());
     while (!cursor.empty() &&
            std::pair(cursor.front().table, cursor.front().range.get_last_token()) < position) {
       cursor = cursor.subspan(1);
     }
-    for (const topology::ReplicaLoad& replica : cursor) {
+    for (const messages::ReplicaLoad& replica : cursor) {
       if (std::pair(replica.table, replica.range.get_first_token()) > position) {
         break;
       }
@@ -268,7 +268,7 @@ class ModelBuilder {
   static double scale_bytes(std::uint64_t byte_count, std::uint8_t measured_depth, TabletRange range) {
     return static_cast<double>(byte_count >> std::max(range.depth - measured_depth, 0));
   }
-  static double get_bytes(const topology::ReplicaLoad* reported, TabletRange range) {
+  static double get_bytes(const messages::ReplicaLoad* reported, TabletRange range) {
     return reported != nullptr ? scale_bytes(reported->live_bytes, reported->range.depth, range) : 0;
   }
 
@@ -276,7 +276,7 @@ class ModelBuilder {
   [[nodiscard]] double sum_unmerged_bytes(const NodeModel& node, const topology::TabletRecord& tablet,
                                           const topology::ReplicaLocation& location) const {
     double byte_count = 0;
-    for (const topology::ReplicaLoad& replica : cursors_[node.domain.node][location.shard].replicas) {
+    for (const messages::ReplicaLoad& replica : cursors_[node.domain.node][location.shard].replicas) {
       if (replica.table != tablet.table || !replica.range.overlaps(tablet.range)) {
         break;
       }
@@ -302,7 +302,7 @@ class ModelBuilder {
       if (node == nullptr) {
         return std::nullopt;
       }
-      const topology::ReplicaLoad* reported = find_reported(*node, record, location);
+      const messages::ReplicaLoad* reported = find_reported(*node, record, location);
       const ReplicaModel replica = create_replica(*node, record, location, reported);
       const bool is_exact = replica.is_intact() && reported != nullptr && reported->range == record.range;
       if (is_exact) {
@@ -370,7 +370,7 @@ class ModelBuilder {
 
   ReplicaModel create_replica(NodeModel& node, const topology::TabletRecord& tablet,
                               const topology::ReplicaLocation& location,
-                              const topology::ReplicaLoad* reported) {
+                              const messages::ReplicaLoad* reported) {
     ++node.location_count;
     const TabletRange range = tablet.range;
     const Arrival* arrival = input_.history.find_arrival(location.incarnation);
@@ -393,7 +393,7 @@ class ModelBuilder {
     replica.is_corrupt = replica.is_failed && !is_replica_missing(status->report->load, tablet, location);
     const auto& blocked_replicas = status->report->load.blocked_replicas;
     const auto blocked =
-        std::ranges::find(blocked_replicas, location.incarnation, &topology::ReplicaLoad::incarnation);
+        std::ranges::find(blocked_replicas, location.incarnation, &messages::ReplicaLoad::incarnation);
     const double needed_bytes =
         blocked != blocked_replicas.end() ? static_cast<double>(blocked->live_bytes) : 0;
     if (location.is_voter()) {

@@ -6,9 +6,9 @@ namespace tabletdb::balancer {
 
 namespace {
 
+using messages::ShardLoad;
 using topology::NodeRecord;
 using topology::ReplicaLocation;
-using topology::ShardLoad;
 
 class Previewer {
  public:
@@ -48,7 +48,7 @@ class Previewer {
       return;
     }
 
-    std::erase_if(edit_load(source).replicas, [&](const topology::ReplicaLoad& load) {
+    std::erase_if(edit_load(source).replicas, [&](const messages::ReplicaLoad& load) {
       return load.incarnation == source.incarnation && load.range.overlaps(tablet->range);
     });
     edit_load(destination)

@@ -16,7 +16,7 @@ constexpr double max_rack_repair_level = 0.7;
 // A backup can fail if it loses the files that it still holds on the node.
 bool is_drained(const NodeModel& node) {
   const auto is_empty = [](const ShardModel& shard) {
-    const topology::ShardLoad& load = shard.status->report->load;
+    const messages::ShardLoad& load = shard.status->report->load;
     return load.replicas.empty() && load.node_backup_bytes == 0;
   };
   return node.location_count == 0 &&

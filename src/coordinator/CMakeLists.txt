@@ -1,1 +1,1 @@
-add_module(coordinator tabletdb_topology tabletdb_rpc)
+add_module(coordinator tabletdb_messages tabletdb_rpc)

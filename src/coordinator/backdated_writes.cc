@@ -1,7 +1,7 @@
 #include "coordinator/backdated_writes.h"
 
+#include "messages/purge_messages.h"
 #include "runtime/task_group.h"
-#include "topology/purge_messages.h"
 
 namespace tabletdb::coordinator {
 
@@ -154,7 +154,7 @@ Task<BackdatedWriteChecker::Answers> BackdatedWriteChecker::ask_voters(const Quo
   const topology::TabletRecord& tablet = *quorum.tablet;
   const std::size_t voter_count =
       std::ranges::count_if(tablet.replicas, &topology::ReplicaLocation::is_voter);
-  topology::CheckWriteRequest request{.table = tablet.table,
+  messages::CheckWriteRequest request{.table = tablet.table,
                                       .table_version = quorum.table_version,
                                       .range = tablet.range,
                                       .partition = partition,

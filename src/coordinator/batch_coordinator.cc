@@ -206,8 +206,8 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
     const TableSchema& log, std::span<const Mutation> mutations, TimePoint deadline) {
   const Bytes batch_id = encode(TableId::generate(context_.runtime.random));
   const auto origin = std::ranges::all_of(mutations, has_only_deletions, &Mutation::partition)
-                          ? topology::WriteOrigin::logged_deletion
-                          : topology::WriteOrigin::client;
+                          ? messages::WriteOrigin::logged_deletion
+                          : messages::WriteOrigin::client;
   bool may_be_written = false;
   // A replica that has the entry can have it replayed, so the outcome is then unknown.
   const auto report = [&](RequestError failure) {
@@ -254,7 +254,7 @@ Task<> BatchCoordinator::delete_entry(TableId log, EntryLocation location) {
     Partition deletion{location.partition};
     deletion.rows.push_back(
         create_entry_deletion(location.key, context_.runtime.cluster_clock.get_upper_bound_seconds()));
-    std::ignore = co_await writes_.write_once(tablet, std::move(deletion), topology::WriteOrigin::repair,
+    std::ignore = co_await writes_.write_once(tablet, std::move(deletion), messages::WriteOrigin::repair,
                                               executor.get_deadline(deletion_timeout));
   }
 }

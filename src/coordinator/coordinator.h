@@ -22,7 +22,7 @@ class Coordinator {
     return writes_.write(schema, partition, consistency, deadline);
   }
   Task<RequestResult<>> write_once(topology::TabletPointer tablet, Partition partition,
-                                   topology::WriteOrigin origin, TimePoint deadline) {
+                                   messages::WriteOrigin origin, TimePoint deadline) {
     return writes_.write_once(std::move(tablet), std::move(partition), origin, deadline);
   }
 

@@ -7,8 +7,8 @@
 #include <deque>
 #include <map>
 
+#include "messages/replica_messages.h"
 #include "model/dirty_ranges.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::coordinator {
 
@@ -57,7 +57,7 @@ class MissedWrites {
   void set_first_unfinished_interval(std::uint64_t interval) {
     progress_.first_unfinished_interval = interval;
   }
-  [[nodiscard]] const topology::WriteProgress& get_progress() const { return progress_; }
+  [[nodiscard]] const messages::WriteProgress& get_progress() const { return progress_; }
 
   // The replica in `slot` has not acknowledged a write that another replica may have.
   void add(const topology::TabletRecord& tablet, std::size_t slot, Token token, TimestampRange timestamps,
@@ -74,7 +74,7 @@ class MissedWrites {
 
  private:
   std::map<Key, Writes> entries_;
-  topology::WriteProgress progress_;
+  messages::WriteProgress progress_;
   std::deque<std::size_t> running_counts_{0};  // Of the writes of each interval, the current one first.
 };
 

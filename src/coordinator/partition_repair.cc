@@ -49,7 +49,7 @@ bool PartitionRepair::has_reached_limit() const {
              std::min(comparison_timeout, (deadline - start_time) / 2);
 }
 
-topology::PackedReadRequest PartitionRepair::create_request(const PartitionKey& key,
+messages::PackedReadRequest PartitionRepair::create_request(const PartitionKey& key,
                                                             Timestamp min_timestamp) const {
   return {.command = {.table = quorum.tablet->table,
                       .first_token = key.token,
@@ -63,7 +63,7 @@ topology::PackedReadRequest PartitionRepair::create_request(const PartitionKey& 
 }
 
 Task<Result<ReadResult>> PartitionRepair::read_replica(std::size_t slot,
-                                                       topology::PackedReadRequest request) const {
+                                                       messages::PackedReadRequest request) const {
   CO_ASSIGN_OR_RETURN(auto response,
                       co_await context.call_replica(*quorum.tablet, slot, request, deadline, stop));
   if (response.redirect) {
@@ -77,7 +77,7 @@ Task<Result<ReadResult>> PartitionRepair::read_replica(std::size_t slot,
 }
 
 Task<Result<bool>> PartitionRepair::has_received(const Partition& difference) const {
-  topology::PackedReadRequest request = create_request(difference.key, get_timestamp_range(difference).min);
+  messages::PackedReadRequest request = create_request(difference.key, get_timestamp_range(difference).min);
   request.command.clustering_ranges = {get_clustering_span(difference)};
   request.command.omitted_column_ids = omitted_column_ids;
   CO_ASSIGN_OR_RETURN(const ReadResult held, co_await read_replica(slots.front(), std::move(request)));
@@ -89,7 +89,7 @@ Task<Result<bool>> PartitionRepair::has_received(const Partition& difference) co
 
 // Reads one page, or with a snapshot as many as the limits allow.
 Task<Result<std::optional<Partition>>> PartitionRepair::compare_replicas(
-    topology::PackedReadRequest request) {
+    messages::PackedReadRequest request) {
   std::vector<Bytes> pieces;  // Decoded rows take several times the memory.
   do {
     if (has_reached_limit() || (request.command.resume_after && !request.snapshot)) {
@@ -135,7 +135,7 @@ Task<Result<std::optional<Partition>>> PartitionRepair::find_difference(const Pa
     }
     CO_RETURN_IF_ERROR(check_stop(stop));
   }
-  topology::PackedReadRequest request = create_request(difference.key, no_timestamp);
+  messages::PackedReadRequest request = create_request(difference.key, no_timestamp);
   if (deletes_rows(difference)) {
     request.command.byte_limit = mebibyte;  // A batch that replaces rows usually states its timestamps.
   }

@@ -28,13 +28,13 @@ struct PartitionRepair {
 
  private:
   [[nodiscard]] bool has_reached_limit() const;
-  [[nodiscard]] topology::PackedReadRequest create_request(const PartitionKey& key,
+  [[nodiscard]] messages::PackedReadRequest create_request(const PartitionKey& key,
                                                            Timestamp min_timestamp) const;
   [[nodiscard]] Task<Result<ReadResult>> read_replica(std::size_t slot,
-                                                      topology::PackedReadRequest request) const;
+                                                      messages::PackedReadRequest request) const;
   [[nodiscard]] Task<Result<bool>> has_received(const Partition& difference) const;
   Task<Result<std::optional<Partition>>> find_difference(const Partition& difference);
-  Task<Result<std::optional<Partition>>> compare_replicas(topology::PackedReadRequest request);
+  Task<Result<std::optional<Partition>>> compare_replicas(messages::PackedReadRequest request);
 };
 
 }  // namespace tabletdb::coordinator

@@ -93,7 +93,7 @@ Result<ShardAddress> RequestContext::find_address(const topology::ReplicaLocatio
   return make_refusal(ErrorCode::unavailable, "the address of node {} is not known yet", replica.node);
 }
 
-void RequestContext::apply_redirect(const topology::Redirect& redirect) const {
+void RequestContext::apply_redirect(const messages::Redirect& redirect) const {
   for (const topology::TableRecord& table : redirect.tables) {
     view.apply({.tables = {std::make_shared<topology::TableRecord>(table)}});
   }
@@ -102,16 +102,16 @@ void RequestContext::apply_redirect(const topology::Redirect& redirect) const {
   }
 }
 
-Task<Result<topology::WriteResponse>> RequestContext::call_replica(const topology::TabletRecord& tablet,
+Task<Result<messages::WriteResponse>> RequestContext::call_replica(const topology::TabletRecord& tablet,
                                                                    std::size_t slot,
-                                                                   topology::WriteRequest& request,
+                                                                   messages::WriteRequest& request,
                                                                    TimePoint deadline,
                                                                    std::stop_token stop) const {
   CO_ASSIGN_OR_RETURN(ShardAddress address, find_address(tablet.replicas[slot]));
   request.target = {tablet.replicas[slot].incarnation, tablet.version};
-  auto call = rpc.call(std::move(address), topology::make_single_write_batch(request),
+  auto call = rpc.call(std::move(address), messages::make_single_write_batch(request),
                        {.timeout = deadline - runtime.executor.get_time(), .stop = std::move(stop)});
-  auto response = (co_await call).and_then(topology::summarize_write_batch);
+  auto response = (co_await call).and_then(messages::summarize_write_batch);
   if (response && response->redirect) {
     apply_redirect(*response->redirect);
   }

@@ -3,9 +3,9 @@
 
 #include "base/recent_window.h"
 #include "base/request_memory_limits.h"
+#include "messages/replica_messages.h"
 #include "rpc/rpc_service.h"
 #include "runtime/retry.h"
-#include "topology/replica_messages.h"
 #include "topology/topology_view.h"
 
 namespace tabletdb::coordinator {
@@ -49,7 +49,7 @@ struct RequestContext {
   }
 
   [[nodiscard]] Result<ShardAddress> find_address(const topology::ReplicaLocation& replica) const;
-  void apply_redirect(const topology::Redirect& redirect) const;
+  void apply_redirect(const messages::Redirect& redirect) const;
 
   // Sends `request` to the replica in `slot` of `tablet`. The records of a redirect are applied to the view.
   // REQUIRES: `request` is not changed by another task before this one has started.
@@ -69,8 +69,8 @@ struct RequestContext {
     co_return response;
   }
   // The same for a write, which travels as a batch of one.
-  Task<Result<topology::WriteResponse>> call_replica(const topology::TabletRecord& tablet, std::size_t slot,
-                                                     topology::WriteRequest& request, TimePoint deadline,
+  Task<Result<messages::WriteResponse>> call_replica(const topology::TabletRecord& tablet, std::size_t slot,
+                                                     messages::WriteRequest& request, TimePoint deadline,
                                                      std::stop_token stop = {}) const;
 };
 

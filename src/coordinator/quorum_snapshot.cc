@@ -6,14 +6,14 @@ namespace {
 
 Task<> send_snapshot_release(rpc::RpcService& rpc, ShardAddress address, std::uint64_t id,
                              std::stop_token stop) {
-  auto call = rpc.call(std::move(address), topology::ReleaseReadSnapshotRequest{id},
+  auto call = rpc.call(std::move(address), messages::ReleaseReadSnapshotRequest{id},
                        {.timeout = 5s, .stop = std::move(stop)});
   std::ignore = co_await call;
 }
 
 }  // namespace
 
-topology::ReadSnapshotReference QuorumSnapshot::begin_round(const topology::TabletPointer& tablet) {
+messages::ReadSnapshotReference QuorumSnapshot::begin_round(const topology::TabletPointer& tablet) {
   if (!is_open()) {
     // With the same id, a delayed request of an earlier attempt could open a later state under that id.
     release_replicas();

@@ -18,7 +18,7 @@ class QuorumSnapshot {
   ~QuorumSnapshot() { release_replicas(); }
 
   // Returns the reference for the requests of a round on `tablet`. It names a new snapshot unless is_open().
-  [[nodiscard]] topology::ReadSnapshotReference begin_round(const topology::TabletPointer& tablet);
+  [[nodiscard]] messages::ReadSnapshotReference begin_round(const topology::TabletPointer& tablet);
   // Records which replicas gave the result of the round. Returns the `period` of the first round.
   [[nodiscard]] ReadPeriod complete_round(std::span<const std::size_t> slots, ReadPeriod period);
   // The results so far are void, and the next round opens another snapshot.

@@ -39,7 +39,7 @@ void set_continuation(PackedResult& result, Token last_read_token, Token last_to
 }
 
 // True if a result of `request` that ends at `end` has all of the current data of the partition.
-bool covers_partition(const topology::PackedReadRequest& request, const std::optional<ReadPosition>& end,
+bool covers_partition(const messages::PackedReadRequest& request, const std::optional<ReadPosition>& end,
                       const PartitionKey& key) {
   const auto is_within = [&](const std::optional<ReadPosition>& position) {
     return position && position->clustering_bound && position->partition_key == key.bytes;
@@ -54,7 +54,7 @@ bool covers_partition(const topology::PackedReadRequest& request, const std::opt
 
 struct ReadCoordinator::Round {
   Quorum quorum;
-  topology::PackedReadRequest request;
+  messages::PackedReadRequest request;
   TimePoint deadline;
   QuorumSnapshot* snapshot = nullptr;  // Valid only until run_round() returns.
   bool has_lost_snapshot = false;
@@ -372,9 +372,9 @@ Duration ReadCoordinator::get_hedge_delay() const {
                   context_.runtime.background_throttle.get_job_interval() / 2);
 }
 
-Task<Result<topology::PackedReadResponse>> ReadCoordinator::send_read(const topology::TabletRecord& tablet,
+Task<Result<messages::PackedReadResponse>> ReadCoordinator::send_read(const topology::TabletRecord& tablet,
                                                                       std::size_t slot,
-                                                                      topology::PackedReadRequest& request,
+                                                                      messages::PackedReadRequest& request,
                                                                       TimePoint deadline,
                                                                       std::stop_token stop) {
   const TimePoint start_time = context_.runtime.executor.get_time();
@@ -393,7 +393,7 @@ Task<Result<topology::PackedReadResponse>> ReadCoordinator::send_read(const topo
 }
 
 Task<> ReadCoordinator::probe_replica(topology::TabletPointer tablet, std::size_t slot,
-                                      topology::PackedReadRequest request) {
+                                      messages::PackedReadRequest request) {
   context_.runtime.sync_points.mark("coordinator.read.probed");
   request.command.row_limit = 1;
   request.snapshot.reset();
@@ -426,7 +426,7 @@ Task<Result<>> ReadCoordinator::write_differences(Round& round, std::size_t slot
   const topology::TabletRecord& tablet = *round.quorum.tablet;
   const std::stop_token stop = round.repair_stop.get_token();
   if (!differences) {
-    topology::PackedReadRequest request = round.request;
+    messages::PackedReadRequest request = round.request;
     request.snapshot.reset();  // A spare replica does not hold it.
     CO_ASSIGN_OR_RETURN(auto response, co_await send_read(tablet, slot, request, round.deadline, stop));
     CO_RETURN_IF_ERROR(check_stop(stop));
@@ -465,7 +465,7 @@ Task<Result<>> ReadCoordinator::write_differences(Round& round, std::size_t slot
   }
   differences.reset();
   const Result<> written = co_await write_to_replica(
-      context_, tablet, slot, mutations, topology::WriteOrigin::read_repair, round.deadline, stop);
+      context_, tablet, slot, mutations, messages::WriteOrigin::read_repair, round.deadline, stop);
   if (written || written.error().code != ErrorCode::invalid_argument) {
     co_return written;
   }
@@ -474,7 +474,7 @@ Task<Result<>> ReadCoordinator::write_differences(Round& round, std::size_t slot
     mutations.append_range(split_partition(*decode<Partition>(mutation)) |
                            std::views::transform(encode<Partition>));
   }
-  co_return co_await write_to_replica(context_, tablet, slot, mutations, topology::WriteOrigin::read_repair,
+  co_return co_await write_to_replica(context_, tablet, slot, mutations, messages::WriteOrigin::read_repair,
                                       round.deadline, stop);
 }
 

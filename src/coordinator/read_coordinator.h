@@ -51,11 +51,11 @@ class ReadCoordinator {
                                                  const ReadResult& merged);
   [[nodiscard]] Duration get_hedge_delay() const;
   // Records the replica's latency or failure in the ranking. A redirect is a success.
-  Task<Result<topology::PackedReadResponse>> send_read(const topology::TabletRecord& tablet, std::size_t slot,
-                                                       topology::PackedReadRequest& request,
+  Task<Result<messages::PackedReadResponse>> send_read(const topology::TabletRecord& tablet, std::size_t slot,
+                                                       messages::PackedReadRequest& request,
                                                        TimePoint deadline, std::stop_token stop);
   Task<> read_from_replica(std::shared_ptr<Round> round, std::size_t slot);
-  Task<> probe_replica(topology::TabletPointer tablet, std::size_t slot, topology::PackedReadRequest request);
+  Task<> probe_replica(topology::TabletPointer tablet, std::size_t slot, messages::PackedReadRequest request);
   // Without `differences`, first reads what the replica has.
   Task<> repair_replica(std::shared_ptr<Round> round, std::size_t slot,
                         std::optional<std::vector<Partition>> differences);

@@ -15,9 +15,9 @@ constexpr Duration max_call_interval = 8ms;
 constexpr std::size_t max_concurrent_call_count = 4;
 
 Task<Result<>> send_replica_writes(const RequestContext& context, ShardAddress address,
-                                   const topology::WriteBatchRequest& request, rpc::CallOptions options) {
+                                   const messages::WriteBatchRequest& request, rpc::CallOptions options) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await context.rpc.call(std::move(address), request, options));
-  CO_ASSIGN_OR_RETURN(const auto outcome, topology::summarize_write_batch(response));
+  CO_ASSIGN_OR_RETURN(const auto outcome, messages::summarize_write_batch(response));
   if (outcome.redirect) {
     context.apply_redirect(*outcome.redirect);
     co_return make_error(ErrorCode::closed, "the tablet changed during a repair");
@@ -29,16 +29,16 @@ Task<Result<>> send_replica_writes(const RequestContext& context, ShardAddress a
 
 Task<Result<>> write_to_replica(const RequestContext& context, const topology::TabletRecord& tablet,
                                 std::size_t slot, std::span<const Bytes> mutations,
-                                topology::WriteOrigin origin, TimePoint deadline, std::stop_token stop) {
+                                messages::WriteOrigin origin, TimePoint deadline, std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const ShardAddress address, context.find_address(tablet.replicas[slot]));
   TaskGroup calls(co_await get_task_context());
   Condition call_ended;
   Result<> outcome;
   while (outcome && !mutations.empty()) {
-    topology::WriteBatchRequest request{.can_wait = true};
+    messages::WriteBatchRequest request{.can_wait = true};
     for (const Bytes& mutation : mutations.first(std::min(mutations.size(), max_call_mutation_count))) {
       if (!request.writes.empty() &&
-          request.partitions.size() + mutation.size() > topology::WriteBatchRequest::target_bytes) {
+          request.partitions.size() + mutation.size() > messages::WriteBatchRequest::target_bytes) {
         break;
       }
       const auto token = ByteReader(mutation).read_little_endian<Token>();

@@ -12,6 +12,6 @@ namespace tabletdb::coordinator {
 // were read may stand for the purge of a tombstone that covers them.
 Task<Result<>> write_to_replica(const RequestContext& context, const topology::TabletRecord& tablet,
                                 std::size_t slot, std::span<const Bytes> mutations,
-                                topology::WriteOrigin origin, TimePoint deadline, std::stop_token stop);
+                                messages::WriteOrigin origin, TimePoint deadline, std::stop_token stop);
 
 }  // namespace tabletdb::coordinator

@@ -66,7 +66,7 @@ Bytes encode_after_horizon(const Partition& partition, WallSeconds horizon) {
   return encode(redated);
 }
 
-WriteRoundPointer create_round(Quorum quorum, const Partition& partition, topology::WriteOrigin origin,
+WriteRoundPointer create_round(Quorum quorum, const Partition& partition, messages::WriteOrigin origin,
                                TimePoint deadline) {
   auto round = std::make_shared<WriteRound>();
   const topology::TabletRecord* tablet = quorum.tablet.get();
@@ -214,7 +214,7 @@ StartedWrite WriteCoordinator::start_write(const TableSchema& schema, const Part
   const bool can_send =
       quorum && check_columns(context_, schema, partition) && context_.runtime.executor.get_time() < deadline;
   StartedWrite write(create_round(can_send ? *std::move(quorum) : Quorum(), partition,
-                                  topology::WriteOrigin::client, deadline));
+                                  messages::WriteOrigin::client, deadline));
   if (can_send && check_write_size(context_, write.round_->quorum, write.round_->request.partition.size()) &&
       !backdated_writes_.needs_check(*write.round_->quorum.tablet, write.round_->timestamps)) {
     sender_.start_round(write.round_);
@@ -319,7 +319,7 @@ Task<RequestResult<>> WriteCoordinator::send_again(const TableSchema& schema, Co
     co_return quorum.make_failure(std::move(checked).error().error, 0);
   }
   const WriteRoundPointer replaced = std::exchange(
-      round, create_round(std::move(quorum), partition, topology::WriteOrigin::client, deadline));
+      round, create_round(std::move(quorum), partition, messages::WriteOrigin::client, deadline));
   if (replaced->quorum.tablet) {
     replaced->has_successor = round->has_predecessor = true;
     round->interval = replaced->interval;
@@ -364,7 +364,7 @@ bool WriteCoordinator::is_retryable(const WriteRound& round) const {
 }
 
 Task<RequestResult<>> WriteCoordinator::write_once(topology::TabletPointer tablet, Partition partition,
-                                                   topology::WriteOrigin origin, TimePoint deadline) {
+                                                   messages::WriteOrigin origin, TimePoint deadline) {
   const auto required_count = static_cast<std::uint32_t>(tablet->get_majority_count());
   const Quorum quorum{std::move(tablet), Consistency::quorum, required_count};
   if (!has_responsive_majority(context_, *quorum.tablet)) {

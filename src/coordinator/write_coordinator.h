@@ -60,7 +60,7 @@ class WriteCoordinator {
                               TimePoint deadline);
   // One attempt at QUORUM under exactly the record `tablet`. A redirect fails with `closed`.
   Task<RequestResult<>> write_once(topology::TabletPointer tablet, Partition partition,
-                                   topology::WriteOrigin origin, TimePoint deadline);
+                                   messages::WriteOrigin origin, TimePoint deadline);
 
   [[nodiscard]] MissedWrites& get_missed_writes() { return missed_writes_; }
   [[nodiscard]] BackdatedWriteChecker& get_backdated_write_checker() { return backdated_writes_; }

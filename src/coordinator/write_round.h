@@ -27,12 +27,12 @@ struct WriteRound {
   bool has_predecessor = false;
   bool has_successor = false;
   std::uint32_t row_count = 0;
-  std::uint64_t interval = 0;  // See topology::WriteProgress.
+  std::uint64_t interval = 0;  // See messages::WriteProgress.
   Condition decided;
   TimePoint deadline;
   TimestampRange timestamps;  // Empty for a write that needs no catch-up.
   std::array<WriteDestination*, topology::max_replication_factor> destinations{};
-  topology::WriteRequest request;
+  messages::WriteRequest request;
   std::optional<Error> error;  // A permanent one in preference to a transient one.
 
   [[nodiscard]] bool is_quorum(SlotSet slots) const {

@@ -48,7 +48,7 @@ struct OutgoingWriteBatch {
 
   [[nodiscard]] bool can_add(const WriteRound& round) const {
     return entries.size() < max_batch_write_count &&
-           size_bytes + round.request.partition.size() <= topology::WriteBatchRequest::target_bytes &&
+           size_bytes + round.request.partition.size() <= messages::WriteBatchRequest::target_bytes &&
            round.deadline >= deadline && round.deadline - deadline <= max_deadline_difference;
   }
   void add_entry(Entry entry) {
@@ -202,10 +202,10 @@ Task<> WriteSender::send_batch(BatchPointer batch) {
   }
 }
 
-Task<Result<topology::WriteBatchResponse>> WriteSender::call_destination(const OutgoingWriteBatch& batch) {
+Task<Result<messages::WriteBatchResponse>> WriteSender::call_destination(const OutgoingWriteBatch& batch) {
   CO_ASSIGN_OR_RETURN(ShardAddress address, context_.find_address(batch.entries.front().get_replica()));
   const auto build_request = [&] {
-    topology::WriteBatchRequest request{.can_wait = batch.is_deferred || batch.entries.size() == 1,
+    messages::WriteBatchRequest request{.can_wait = batch.is_deferred || batch.entries.size() == 1,
                                         .progress = missed_writes_.get_progress()};
     request.writes.reserve(batch.entries.size());
     request.partitions.reserve(batch.size_bytes + (batch.entries.size() * sizeof(std::uint16_t)));
@@ -227,7 +227,7 @@ Task<Result<topology::WriteBatchResponse>> WriteSender::call_destination(const O
 }
 
 void WriteSender::complete_batch(const OutgoingWriteBatch& batch,
-                                 const topology::WriteBatchResponse& response) {
+                                 const messages::WriteBatchResponse& response) {
   for (const OutgoingWriteBatch::Entry& entry : batch.entries) {
     prefetch_object(*entry.round);
   }
@@ -235,7 +235,7 @@ void WriteSender::complete_batch(const OutgoingWriteBatch& batch,
     batch.destination.acknowledgement_time = context_.runtime.executor.get_time();
   }
   std::map<std::pair<IncarnationId, TabletRange>, BatchPointer> deferred_batches;
-  std::span<const topology::UnappliedWrites> runs = response.unapplied_writes;
+  std::span<const messages::UnappliedWrites> runs = response.unapplied_writes;
   for (const auto& [index, entry] : std::views::enumerate(batch.entries)) {
     if (!runs.empty() && index >= runs.front().end_index) {
       runs = runs.subspan(1);
@@ -249,7 +249,7 @@ void WriteSender::complete_batch(const OutgoingWriteBatch& batch,
     if (const auto* error = std::get_if<Error>(&runs.front().cause)) {
       record_error(round, entry.slot, *error,
                    error->code == ErrorCode::disk_full ? response.expects_space : is_transient(error->code));
-    } else if (const auto* redirect = std::get_if<topology::Redirect>(&runs.front().cause)) {
+    } else if (const auto* redirect = std::get_if<messages::Redirect>(&runs.front().cause)) {
       context_.apply_redirect(*redirect);
       round->redirected_slots.set(entry.slot);
       round->is_redirected |= round->voting_slots[entry.slot];

@@ -49,8 +49,8 @@ class WriteSender {
   void add_to_batch(const WriteRoundPointer& round, std::size_t slot);
   void start_batch(const BatchPointer& batch);
   Task<> send_batch(BatchPointer batch);
-  Task<Result<topology::WriteBatchResponse>> call_destination(const OutgoingWriteBatch& batch);
-  void complete_batch(const OutgoingWriteBatch& batch, const topology::WriteBatchResponse& response);
+  Task<Result<messages::WriteBatchResponse>> call_destination(const OutgoingWriteBatch& batch);
+  void complete_batch(const OutgoingWriteBatch& batch, const messages::WriteBatchResponse& response);
   void fail_batch(const OutgoingWriteBatch& batch, const Error& error);
   void record_acknowledgement(const WriteRoundPointer& round, std::size_t slot);
   void record_error(const WriteRoundPointer& round, std::size_t slot, const Error& error, bool is_retryable);

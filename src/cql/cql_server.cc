@@ -8,8 +8,8 @@
 #include "cql/server/client_connection.h"
 #include "cql/server/client_drain.h"
 #include "cql/system/system_tables.h"
+#include "messages/drain_messages.h"
 #include "runtime/run_on.h"
-#include "topology/drain_messages.h"
 
 namespace tabletdb::cql {
 
@@ -61,8 +61,8 @@ CqlServer::CqlServer(Runtime& runtime, topology::Catalog& catalog, coordinator::
                      rpc::RpcService& rpc, PreparedStatementRegistry& registry,
                      const RequestMemoryLimits& memory_limits)
     : state_(std::make_unique<State>(runtime, catalog, coordinator, rpc, registry, memory_limits)) {
-  rpc.register_handler<topology::DrainClientsRequest>(
-      [this](topology::DrainClientsRequest request, const rpc::CallContext&) {
+  rpc.register_handler<messages::DrainClientsRequest>(
+      [this](messages::DrainClientsRequest request, const rpc::CallContext&) {
         return drain_all_shards(std::move(request.node));
       });
 }

@@ -59,7 +59,7 @@ Task<Result<>> BatchLogPass::raise_fence() {
   co_await context_.runtime.sync_points.reach("batch.pass.version_committed", stop_);
   const std::vector<std::size_t> slots = list_responsive_voters(context_, *tablet_);
   std::ignore = co_await for_each_concurrently(slots, slots.size(), [&](std::size_t slot) -> Task<Result<>> {
-    topology::FenceRequest request{.table = tablet_->table, .range = tablet_->range};
+    messages::FenceRequest request{.table = tablet_->table, .range = tablet_->range};
     const auto response = co_await context_.call_replica(*tablet_, slot, request, get_deadline());
     if (response && !response->redirect) {
       source_slots_.push_back(slot);
@@ -123,7 +123,7 @@ Task<Result<ReadResult>> BatchLogPass::read_page(const ReadCommand& command) {
   std::vector<ReadResult> responses;
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       source_slots_, source_slots_.size(), [&](std::size_t slot) -> Task<Result<>> {
-        topology::ReadRequest request{.command = command};
+        messages::ReadRequest request{.command = command};
         auto response = co_await context_.call_replica(*tablet_, slot, request, get_deadline());
         if (response && !response->redirect) {
           responses.push_back(std::move(response->result));
@@ -213,7 +213,7 @@ Task<Result<>> BatchLogPass::write_mutations(const std::vector<LoggedMutation>& 
       co_return {};
     }
     if (auto result = co_await coordinator_.write_once(tablet, mutation.partition,
-                                                       topology::WriteOrigin::repair, get_deadline());
+                                                       messages::WriteOrigin::repair, get_deadline());
         !result) {
       outcome = std::unexpected(std::move(result).error().error);
     }
@@ -225,7 +225,7 @@ Task<Result<>> BatchLogPass::write_mutations(const std::vector<LoggedMutation>& 
 
 Task<Result<>> BatchLogPass::write_to_log(Partition partition) {
   if (auto result = co_await coordinator_.write_once(tablet_, std::move(partition),
-                                                     topology::WriteOrigin::repair, get_deadline());
+                                                     messages::WriteOrigin::repair, get_deadline());
       !result) {
     co_return std::unexpected(std::move(result).error().error);
   }

@@ -105,7 +105,7 @@ Task<> BatchReplayer::run_worker(std::shared_ptr<TabletState> state) {
 }
 
 Task<bool> BatchReplayer::poll_replica(TabletState& state, const TabletRecord& tablet, std::size_t slot) {
-  topology::ReadRequest request{.command = create_entry_read(tablet, state.first_version)};
+  messages::ReadRequest request{.command = create_entry_read(tablet, state.first_version)};
   request.command.row_limit = 1;
   const auto response = co_await context_.call_replica(tablet, slot, request,
                                                        context_.runtime.executor.get_deadline(poll_interval));

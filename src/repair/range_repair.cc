@@ -145,7 +145,7 @@ class RangeRepair {
   Task<Result<>> raise_fence(const TabletRecord& tablet) {
     const std::vector<std::size_t> slots = list_repaired_slots(*context_.view.get_snapshot(), tablet);
     co_return co_await for_each_concurrently(slots, slots.size(), [&](std::size_t slot) -> Task<Result<>> {
-      topology::FenceRequest request{.table = tablet.table, .range = tablet.range};
+      messages::FenceRequest request{.table = tablet.table, .range = tablet.range};
       CO_ASSIGN_OR_RETURN(const auto response,
                           co_await context_.call_replica(tablet, slot, request, get_step_deadline()));
       if (response.redirect) {

@@ -48,7 +48,7 @@ Task<Result<replica::PullProgress>> pull_replica_page(const coordinator::Request
                          tablet.replicas.size(), request.source_slot, request.destination_slot);
   }
   const auto get_target = [&](std::size_t slot) {
-    return topology::ReplicaTarget{tablet.replicas[slot].incarnation, tablet.version};
+    return messages::ReplicaTarget{tablet.replicas[slot].incarnation, tablet.version};
   };
   CO_ASSIGN_OR_RETURN(ShardAddress source, context.find_address(tablet.replicas[request.source_slot]));
   replica::PullOptions options{.source = std::move(source),
@@ -61,7 +61,7 @@ Task<Result<replica::PullProgress>> pull_replica_page(const coordinator::Request
                                .scheduling_class = request.scheduling_class,
                                .next_purge_horizon = tablet.next_purge_horizon,
                                .copied_files = std::move(request.copied_files),
-                               .finds_source_differences = request.origin != topology::WriteOrigin::catch_up};
+                               .finds_source_differences = request.origin != messages::WriteOrigin::catch_up};
   const auto find_replica = [&](Token token) {
     return replicas.find_serving_replica(tablet.table, get_target(request.destination_slot), token, call);
   };
@@ -90,7 +90,7 @@ Task<Result<replica::PullProgress>> pull_replica_page(const coordinator::Request
   CO_RETURN_IF_ERROR(co_await coordinator::write_to_replica(
       context, tablet, request.destination_slot, mutations, request.origin, call.deadline, call.stop));
   // The replicas that remain must also know what only a dropped one has purged.
-  if (tablet.is_shrinking && request.origin == topology::WriteOrigin::repair &&
+  if (tablet.is_shrinking && request.origin == messages::WriteOrigin::repair &&
       progress.has_finished(request.range)) {
     CO_RETURN_IF_ERROR(co_await copy_purge_histories(context.rpc, options, destination, tablet.range));
   }

@@ -18,7 +18,7 @@ struct PullPageRequest {
   std::size_t source_slot = 0;
   DirtyRange range;
   std::optional<ReadPosition> resume_after;
-  topology::WriteOrigin origin = topology::WriteOrigin::repair;
+  messages::WriteOrigin origin = messages::WriteOrigin::repair;
   SchedulingClass scheduling_class = SchedulingClass::catch_up;
   std::vector<FileId> copied_files;  // See replica::PullOptions.
 };

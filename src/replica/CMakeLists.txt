@@ -1,1 +1,1 @@
-add_module(replica tabletdb_storage tabletdb_topology tabletdb_rpc)
+add_module(replica tabletdb_storage tabletdb_messages tabletdb_rpc)

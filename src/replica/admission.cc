@@ -178,7 +178,7 @@ Task<Result<ServingReplica>> Admission::admit(ReplicaQuery query, rpc::CallConte
 
 // The range must match: the fence of a parent must not take a child's version, which the sibling's record may
 // never reach, and the fence of one half does not cover a merged tablet.
-Task<Result<ReplicaPointer>> Admission::raise_fence(topology::FenceRequest request,
+Task<Result<ReplicaPointer>> Admission::raise_fence(messages::FenceRequest request,
                                                     rpc::CallContext context) {
   if (request.range.depth > TabletRange::max_depth) {
     co_return make_error(ErrorCode::invalid_argument, "tablet range {} is too deep", request.range);
@@ -190,10 +190,10 @@ Task<Result<ReplicaPointer>> Admission::raise_fence(topology::FenceRequest reque
   co_return serving.replica;
 }
 
-topology::Redirect Admission::make_redirect(const ReplicaQuery& query) const {
+messages::Redirect Admission::make_redirect(const ReplicaQuery& query) const {
   shard_.runtime.sync_points.mark("replica.request.redirected");
   const topology::TabletPointer tablet = shard_.get_topology().find_tablet(query.table, query.token);
-  topology::Redirect redirect{tablet && tablet->version > query.target.version ? std::optional(*tablet)
+  messages::Redirect redirect{tablet && tablet->version > query.target.version ? std::optional(*tablet)
                                                                                : std::nullopt};
   if (const auto table = shard_.get_topology().find_table(query.table);
       table && has_older_table(query, *table)) {

@@ -10,17 +10,17 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "messages/replica_messages.h"
 #include "replica/activity_recorder.h"
 #include "replica/move/forward_queue.h"
 #include "replica/replica_context.h"
 #include "replica/tablet_records.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::replica {
 
 struct ReplicaQuery {
   TableId table;
-  topology::ReplicaTarget target;
+  messages::ReplicaTarget target;
   Token token = 0;
   bool needs_vote = true;
   // If set, a replica with another range is waited for if it has yet to finish its split or merge.
@@ -52,8 +52,8 @@ class Admission {
   // otherwise with `unavailable`, `overloaded` or `disk_full`.
   Task<Result<ServingReplica>> admit(ReplicaQuery query, rpc::CallContext context);
   // Admits the replica with exactly `range`, and raises its fence to target.version.
-  Task<Result<ReplicaPointer>> raise_fence(topology::FenceRequest request, rpc::CallContext context);
-  [[nodiscard]] topology::Redirect make_redirect(const ReplicaQuery& query) const;
+  Task<Result<ReplicaPointer>> raise_fence(messages::FenceRequest request, rpc::CallContext context);
+  [[nodiscard]] messages::Redirect make_redirect(const ReplicaQuery& query) const;
 
   // REQUIRES: `replica` has no other queue, and neither splits nor is removed while the result exists.
   [[nodiscard]] Forwarding start_forwarding(const storage::TabletReplica& replica, ForwardQueue& queue);

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
+#include "messages/purge_messages.h"
 #include "runtime/task_group.h"
-#include "topology/purge_messages.h"
 
 namespace tabletdb::replica {
 
@@ -85,7 +85,7 @@ class VoterLifetimes {
  private:
   struct Call {
     ShardAddress address;
-    topology::ReadPurgeHistoriesRequest request;
+    messages::ReadPurgeHistoriesRequest request;
   };
 
   Task<> run_call(const Call& call, std::stop_token stop) {

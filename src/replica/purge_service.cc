@@ -8,8 +8,8 @@ namespace tabletdb::replica {
 
 namespace {
 
-using topology::CheckWriteRequest;
-using topology::CheckWriteResponse;
+using messages::CheckWriteRequest;
+using messages::CheckWriteResponse;
 
 constexpr Duration history_copy_timeout = 5s;
 
@@ -139,10 +139,10 @@ Task<Result<CheckWriteResponse>> PurgeService::check_write(const CheckWriteReque
   co_return response;
 }
 
-Task<Result<topology::ReadPurgeHistoriesRequest::Response>> PurgeService::handle_read_histories(
-    topology::ReadPurgeHistoriesRequest request, rpc::CallContext /*context*/) {
-  topology::ReadPurgeHistoriesRequest::Response histories;
-  for (const topology::PurgeHistoryQuery& query : request.queries) {
+Task<Result<messages::ReadPurgeHistoriesRequest::Response>> PurgeService::handle_read_histories(
+    messages::ReadPurgeHistoriesRequest request, rpc::CallContext /*context*/) {
+  messages::ReadPurgeHistoriesRequest::Response histories;
+  for (const messages::PurgeHistoryQuery& query : request.queries) {
     histories.push_back(query.range.is_valid() ? find_history(request.table, query) : std::nullopt);
   }
   co_return histories;
@@ -150,7 +150,7 @@ Task<Result<topology::ReadPurgeHistoriesRequest::Response>> PurgeService::handle
 
 // Several replicas cover the range if this shard is ahead in a split or behind in a merge.
 std::optional<PurgeHistory> PurgeService::find_history(TableId table,
-                                                       const topology::PurgeHistoryQuery& query) const {
+                                                       const messages::PurgeHistoryQuery& query) const {
   PurgeHistory history;
   for (Token token = query.range.get_first_token();; ++token) {
     const std::optional<ServingReplica> serving = admission_.try_admit({table, query.target, token});
@@ -165,9 +165,9 @@ std::optional<PurgeHistory> PurgeService::find_history(TableId table,
   }
 }
 
-Task<Result<>> copy_purge_history(rpc::RpcService& rpc, ShardAddress address, topology::ReplicaTarget source,
+Task<Result<>> copy_purge_history(rpc::RpcService& rpc, ShardAddress address, messages::ReplicaTarget source,
                                   ReplicaPointer replica, std::stop_token stop) {
-  topology::ReadPurgeHistoriesRequest request{replica->get_descriptor().table};
+  messages::ReadPurgeHistoriesRequest request{replica->get_descriptor().table};
   request.queries.push_back({source, replica->get_descriptor().range});
   const rpc::CallOptions options{.timeout = history_copy_timeout, .stop = std::move(stop)};
   CO_ASSIGN_OR_RETURN(const auto histories, co_await rpc.call(address, request, options));

@@ -1,8 +1,8 @@
-// Serves the calls of topology/purge_messages.h. Single shard.
+// Serves the calls of messages/purge_messages.h. Single shard.
 #pragma once
 
+#include "messages/purge_messages.h"
 #include "replica/admission.h"
-#include "topology/purge_messages.h"
 
 namespace tabletdb::replica {
 
@@ -14,14 +14,14 @@ class PurgeService {
  private:
   static constexpr std::size_t max_read_count = 32;
 
-  Task<Result<topology::CheckWriteResponse>> handle_check(topology::CheckWriteRequest request,
+  Task<Result<messages::CheckWriteResponse>> handle_check(messages::CheckWriteRequest request,
                                                           rpc::CallContext context);
-  Task<Result<topology::CheckWriteResponse>> check_write(const topology::CheckWriteRequest& request,
+  Task<Result<messages::CheckWriteResponse>> check_write(const messages::CheckWriteRequest& request,
                                                          ReplicaPointer replica, rpc::CallContext context);
-  Task<Result<topology::ReadPurgeHistoriesRequest::Response>> handle_read_histories(
-      topology::ReadPurgeHistoriesRequest request, rpc::CallContext context);
+  Task<Result<messages::ReadPurgeHistoriesRequest::Response>> handle_read_histories(
+      messages::ReadPurgeHistoriesRequest request, rpc::CallContext context);
   [[nodiscard]] std::optional<PurgeHistory> find_history(TableId table,
-                                                         const topology::PurgeHistoryQuery& query) const;
+                                                         const messages::PurgeHistoryQuery& query) const;
 
   ReplicaContext shard_;
   Admission& admission_;
@@ -29,7 +29,7 @@ class PurgeService {
 };
 
 // Durably adds the history of the voter `source` on the shard at `address` to that of `replica`.
-Task<Result<>> copy_purge_history(rpc::RpcService& rpc, ShardAddress address, topology::ReplicaTarget source,
+Task<Result<>> copy_purge_history(rpc::RpcService& rpc, ShardAddress address, messages::ReplicaTarget source,
                                   ReplicaPointer replica, std::stop_token stop);
 
 }  // namespace tabletdb::replica

@@ -17,7 +17,7 @@ ReadSnapshots::ReadSnapshots(ReplicaContext shard) : shard_(shard) {
   shard.register_handler(this, &ReadSnapshots::handle_release);
 }
 
-Result<ReadSnapshots::SnapshotPointer> ReadSnapshots::find_or_open(const topology::PackedReadRequest& request,
+Result<ReadSnapshots::SnapshotPointer> ReadSnapshots::find_or_open(const messages::PackedReadRequest& request,
                                                                    const ReplicaPointer& replica) {
   if (!request.snapshot) {
     return nullptr;
@@ -47,7 +47,7 @@ Result<ReadSnapshots::SnapshotPointer> ReadSnapshots::find_or_open(const topolog
   return entry->snapshot;
 }
 
-Task<Result<Acknowledgement>> ReadSnapshots::handle_release(topology::ReleaseReadSnapshotRequest request,
+Task<Result<Acknowledgement>> ReadSnapshots::handle_release(messages::ReleaseReadSnapshotRequest request,
                                                             rpc::CallContext /*context*/) {
   entries_.remove_if([&](const Entry& entry) { return entry.id == request.id; });
   co_return Acknowledgement{};

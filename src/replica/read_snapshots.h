@@ -4,8 +4,8 @@
 
 #include <list>
 
+#include "messages/replica_messages.h"
 #include "replica/replica_context.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::replica {
 
@@ -17,7 +17,7 @@ class ReadSnapshots {
   explicit ReadSnapshots(ReplicaContext shard);
 
   // Returns null if `request` names no snapshot. Fails with `not_found` if its snapshot has been dropped.
-  [[nodiscard]] Result<SnapshotPointer> find_or_open(const topology::PackedReadRequest& request,
+  [[nodiscard]] Result<SnapshotPointer> find_or_open(const messages::PackedReadRequest& request,
                                                      const ReplicaPointer& replica);
 
  private:
@@ -28,7 +28,7 @@ class ReadSnapshots {
     TimePoint last_use_time;
   };
 
-  Task<Result<Acknowledgement>> handle_release(topology::ReleaseReadSnapshotRequest request,
+  Task<Result<Acknowledgement>> handle_release(messages::ReleaseReadSnapshotRequest request,
                                                rpc::CallContext context);
   void enforce_memory_limit();
   // Drops the snapshots that are idle, of a removed replica or beyond the memory limit, and all after `stop`.

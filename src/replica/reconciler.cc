@@ -114,8 +114,8 @@ std::size_t Reconciler::get_rebuild_count() const {
                                [](const auto& element) { return element.second.rebuild != nullptr; });
 }
 
-std::vector<topology::ReplicaLoad> Reconciler::list_lost_replicas() const {
-  std::vector<topology::ReplicaLoad> lost_replicas;
+std::vector<messages::ReplicaLoad> Reconciler::list_lost_replicas() const {
+  std::vector<messages::ReplicaLoad> lost_replicas;
   for (const auto& [key, entry] : entries_) {
     if (entry.replica ? !entry.replica->is_corrupt() : !entry.is_missing) {
       continue;

@@ -40,7 +40,7 @@ class Reconciler {
   [[nodiscard]] std::uint64_t get_completed_rebuild_count() const { return completed_rebuild_count_; }
   // The voters of this shard whose data is missing or corrupt, with the range and incarnation of their
   // record.
-  [[nodiscard]] std::vector<topology::ReplicaLoad> list_lost_replicas() const;
+  [[nodiscard]] std::vector<messages::ReplicaLoad> list_lost_replicas() const;
 
   // Returns when the shard durably has no replica of a dropped table.
   Task<Result<>> wait_for_removal(TableId table, rpc::CallContext context);

@@ -1,5 +1,6 @@
 #include "replica/replica_service.h"
 
+#include "messages/creation_messages.h"
 #include "replica/lifetime_tracker.h"
 #include "replica/move/incoming_moves.h"
 #include "replica/purge_service.h"
@@ -9,7 +10,6 @@
 #include "replica/tablet_records.h"
 #include "replica/transfer/bandwidth_probe.h"
 #include "runtime/retry.h"
-#include "topology/creation_messages.h"
 
 namespace tabletdb::replica {
 
@@ -48,7 +48,7 @@ Task<Result<>> restart_move(const ReplicaContext& shard, const MoveKey& move, st
 }
 
 Task<Result<Acknowledgement>> await_writable(const ReplicaContext& shard, Admission& admission,
-                                             topology::AwaitWritableRequest request,
+                                             messages::AwaitWritableRequest request,
                                              rpc::CallContext context) {
   const std::vector<topology::TabletPointer> tablets = shard.get_topology().list_tablets(request.table);
   for (const topology::TabletPointer& tablet : tablets) {
@@ -88,7 +88,7 @@ ReplicaService::ReplicaService(Runtime& runtime, storage::ShardStorage& storage,
                                rpc::RpcService& rpc, InboundLink& inbound_link)
     : components_(
           std::make_unique<Components>(ReplicaContext{runtime, storage, catalog, rpc}, inbound_link)) {
-  rpc.register_handler<topology::AwaitWritableRequest>(
+  rpc.register_handler<messages::AwaitWritableRequest>(
       std::bind_front(await_writable, std::cref(components_->shard), std::ref(components_->admission)));
 }
 
@@ -167,7 +167,7 @@ ReplicaStatus ReplicaService::get_status() const {
 }
 
 Task<Result<std::shared_ptr<storage::TabletReplica>>> ReplicaService::find_serving_replica(
-    TableId table, topology::ReplicaTarget target, Token token, rpc::CallContext context) {
+    TableId table, messages::ReplicaTarget target, Token token, rpc::CallContext context) {
   const ReplicaQuery query{table, target, token};
   CO_ASSIGN_OR_RETURN(auto serving, co_await components_->admission.admit(query, std::move(context)));
   co_return std::move(serving.replica);

@@ -2,6 +2,7 @@
 // split, merge, rebuild, moves in and out, and cleanup. Single shard.
 #pragma once
 
+#include "messages/replica_messages.h"
 #include "model/dirty_ranges.h"
 #include "replica/move_report.h"
 #include "replica/sync/recent_writes.h"
@@ -9,7 +10,6 @@
 #include "rpc/rpc_service.h"
 #include "storage/shard_storage.h"
 #include "topology/catalog.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::replica {
 
@@ -68,7 +68,7 @@ class ReplicaService {
   // it is serving in the step in which the task completes. Fails with `closed` if the caller must be
   // redirected. The replica can be wider or narrower than the tablet until this shard has split or merged it.
   Task<Result<std::shared_ptr<storage::TabletReplica>>> find_serving_replica(TableId table,
-                                                                             topology::ReplicaTarget target,
+                                                                             messages::ReplicaTarget target,
                                                                              Token token,
                                                                              rpc::CallContext context);
 

@@ -4,8 +4,8 @@
 
 namespace tabletdb::replica {
 
-using topology::PackedReadResponse;
-using topology::WriteResponse;
+using messages::PackedReadResponse;
+using messages::WriteResponse;
 
 RequestHandler::RequestHandler(ReplicaContext shard, Admission& admission, Reconciler& reconciler)
     : shard_(shard),
@@ -17,7 +17,7 @@ RequestHandler::RequestHandler(ReplicaContext shard, Admission& admission, Recon
   shard.register_handler(this, &RequestHandler::handle_fence);
   shard.register_handler(this, &RequestHandler::handle_fence_table);
   shard.register_handler(this, &RequestHandler::handle_load);
-  shard.rpc.limit_running_requests(topology::ReadRequest::verb, memory_limits_.replica_request_bytes);
+  shard.rpc.limit_running_requests(messages::ReadRequest::verb, memory_limits_.replica_request_bytes);
 }
 
 template <typename Response>
@@ -28,7 +28,7 @@ Result<Response> RequestHandler::redirect_or_fail(const ReplicaQuery& query, Err
   return std::unexpected(std::move(error));
 }
 
-Task<Result<PackedReadResponse>> RequestHandler::handle_read(topology::PackedReadRequest request,
+Task<Result<PackedReadResponse>> RequestHandler::handle_read(messages::PackedReadRequest request,
                                                              rpc::CallContext context) {
   const ReplicaQuery query{.table = request.command.table,
                            .target = request.target,
@@ -59,7 +59,7 @@ Task<Result<PackedReadResponse>> RequestHandler::handle_read(topology::PackedRea
   co_return PackedReadResponse{.result = *std::move(result)};
 }
 
-Task<Result<WriteResponse>> RequestHandler::handle_fence(topology::FenceRequest request,
+Task<Result<WriteResponse>> RequestHandler::handle_fence(messages::FenceRequest request,
                                                          rpc::CallContext context) {
   if (auto raised = co_await admission_.raise_fence(request, std::move(context)); !raised) {
     co_return redirect_or_fail<WriteResponse>(
@@ -68,7 +68,7 @@ Task<Result<WriteResponse>> RequestHandler::handle_fence(topology::FenceRequest 
   co_return WriteResponse{};
 }
 
-Task<Result<Acknowledgement>> RequestHandler::handle_fence_table(topology::FenceTableRequest request,
+Task<Result<Acknowledgement>> RequestHandler::handle_fence_table(messages::FenceTableRequest request,
                                                                  rpc::CallContext context) {
   const TableId table = request.table.schema.id;
   if (request.table.state == topology::TableState::dropped) {
@@ -82,10 +82,10 @@ Task<Result<Acknowledgement>> RequestHandler::handle_fence_table(topology::Fence
   co_return Acknowledgement{};
 }
 
-Task<Result<topology::ShardLoad>> RequestHandler::handle_load(topology::LoadRequest /*request*/,
+Task<Result<messages::ShardLoad>> RequestHandler::handle_load(messages::LoadRequest /*request*/,
                                                               rpc::CallContext /*context*/) {
   const storage::DiskBudget& budget = shard_.storage.get_budget();
-  topology::ShardLoad load{
+  messages::ShardLoad load{
       .node_used_bytes = budget.get_retained_bytes(),
       .node_stream_limit_bytes = budget.get_limit_bytes(storage::SpacePriority::background),
       .node_rebuild_limit_bytes = budget.get_limit_bytes(storage::SpacePriority::recovery),

@@ -1,4 +1,4 @@
-// Serves the calls of topology/replica_messages.h. Single shard.
+// Serves the calls of messages/replica_messages.h. Single shard.
 #pragma once
 
 #include "base/request_memory_limits.h"
@@ -18,13 +18,13 @@ class RequestHandler {
   [[nodiscard]] RecentWrites& get_recent_writes() { return recent_writes_; }
 
  private:
-  Task<Result<topology::PackedReadResponse>> handle_read(topology::PackedReadRequest request,
+  Task<Result<messages::PackedReadResponse>> handle_read(messages::PackedReadRequest request,
                                                          rpc::CallContext context);
-  Task<Result<topology::WriteResponse>> handle_fence(topology::FenceRequest request,
+  Task<Result<messages::WriteResponse>> handle_fence(messages::FenceRequest request,
                                                      rpc::CallContext context);
-  Task<Result<Acknowledgement>> handle_fence_table(topology::FenceTableRequest request,
+  Task<Result<Acknowledgement>> handle_fence_table(messages::FenceTableRequest request,
                                                    rpc::CallContext context);
-  Task<Result<topology::ShardLoad>> handle_load(topology::LoadRequest request, rpc::CallContext context);
+  Task<Result<messages::ShardLoad>> handle_load(messages::LoadRequest request, rpc::CallContext context);
 
   // Turns `closed`, from admission or from a race with a split or cleanup, into a redirect.
   template <typename Response>

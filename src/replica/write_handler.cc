@@ -6,22 +6,22 @@
 
 namespace tabletdb::replica {
 
-using topology::UnappliedWrites;
+using messages::UnappliedWrites;
 
 namespace {
 
 // Bounds the memory of small writes while the disk stalls. The RPC layer bounds their bytes.
 constexpr std::size_t max_logging_write_count = 32'768;
 
-storage::SpacePriority get_space_priority(topology::WriteOrigin origin) {
-  if (origin == topology::WriteOrigin::logged_deletion) {
+storage::SpacePriority get_space_priority(messages::WriteOrigin origin) {
+  if (origin == messages::WriteOrigin::logged_deletion) {
     return storage::SpacePriority::reclaim;
   }
-  return origin == topology::WriteOrigin::read_repair ? storage::SpacePriority::recovery
+  return origin == messages::WriteOrigin::read_repair ? storage::SpacePriority::recovery
                                                       : storage::SpacePriority::write;
 }
 
-ReplicaQuery make_query(const topology::WriteRequest& request) {
+ReplicaQuery make_query(const messages::WriteRequest& request) {
   return {request.table, request.target, request.token, false, std::nullopt, request.table_version};
 }
 
@@ -36,7 +36,7 @@ bool can_share_cause(const UnappliedWrites::Cause& left, const UnappliedWrites::
 }  // namespace
 
 struct WriteHandler::Batch {
-  const topology::WriteBatchRequest& request;
+  const messages::WriteBatchRequest& request;
   rpc::CallContext context;  // For the waits for replicas.
   std::vector<storage::WriteInput> inputs;
   std::vector<std::uint32_t> input_indexes;  // In the request.
@@ -65,10 +65,10 @@ WriteHandler::WriteHandler(ReplicaContext shard, Admission& admission, RecentWri
       recent_writes_(recent_writes),
       max_waiting_bytes_(memory_limits.replica_request_bytes / 2) {
   shard.register_handler(this, &WriteHandler::handle_writes);
-  shard.rpc.limit_running_requests(topology::WriteBatchRequest::verb, memory_limits.replica_request_bytes);
+  shard.rpc.limit_running_requests(messages::WriteBatchRequest::verb, memory_limits.replica_request_bytes);
 }
 
-Task<Result<topology::WriteBatchResponse>> WriteHandler::handle_writes(topology::WriteBatchRequest request,
+Task<Result<messages::WriteBatchResponse>> WriteHandler::handle_writes(messages::WriteBatchRequest request,
                                                                        rpc::CallContext context) {
   const TimePoint start_time = shard_.get_time();
   if (start_time >= context.deadline) {
@@ -114,11 +114,11 @@ Task<Result<topology::WriteBatchResponse>> WriteHandler::handle_writes(topology:
   }
   std::ranges::sort(batch.unapplied_writes, {}, &UnappliedWrites::first_index);
   const bool expects_space = !batch.unapplied_writes.empty() && shard_.storage.expects_space();
-  co_return topology::WriteBatchResponse{std::move(batch.unapplied_writes), expects_space};
+  co_return messages::WriteBatchResponse{std::move(batch.unapplied_writes), expects_space};
 }
 
 std::optional<std::uint32_t> WriteHandler::admit_writes(Batch& batch) const {
-  const std::vector<topology::WriteRequest>& writes = batch.request.writes;
+  const std::vector<messages::WriteRequest>& writes = batch.request.writes;
   batch.inputs.clear();
   batch.inputs.reserve(writes.size());
   batch.input_indexes.clear();

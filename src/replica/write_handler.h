@@ -17,7 +17,7 @@ class WriteHandler {
  private:
   struct Batch;
 
-  Task<Result<topology::WriteBatchResponse>> handle_writes(topology::WriteBatchRequest request,
+  Task<Result<messages::WriteBatchResponse>> handle_writes(messages::WriteBatchRequest request,
                                                            rpc::CallContext context);
   // Sets the inputs of `batch`, which must reach the storage in this step, so that a fence can revoke them.
   // Stops at a write that has to wait for its replica, and returns its index.

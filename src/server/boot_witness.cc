@@ -8,8 +8,8 @@ namespace tabletdb::server {
 
 namespace {
 
-using topology::BootReport;
-using topology::ExchangeBootReportsRequest;
+using messages::BootReport;
+using messages::ExchangeBootReportsRequest;
 
 constexpr std::size_t min_stored_boot_count = 4;
 // Keeps the identity file of a node with up to 32 shards in one block.

@@ -5,13 +5,13 @@
 #include <map>
 #include <set>
 
+#include "messages/recovery_messages.h"
 #include "server/node_identity.h"
 #include "server/shard.h"
-#include "topology/recovery_messages.h"
 
 namespace tabletdb::server {
 
-using BootReports = std::map<NodeId, topology::BootReport>;
+using BootReports = std::map<NodeId, messages::BootReport>;
 
 // Returns `boots` with one more, and without the oldest if they are too many. Empty `boots` begin an epoch.
 [[nodiscard]] std::vector<StoredBoot> append_boot(std::vector<StoredBoot> boots, PositionList start_positions,
@@ -34,7 +34,7 @@ class BootWitness {
 
   // A pending peer must keep its report of this node.
   [[nodiscard]] bool is_pending(NodeId peer) const { return pending_peers_.contains(peer); }
-  void set_report(NodeId peer, topology::BootReport report);
+  void set_report(NodeId peer, messages::BootReport report);
   [[nodiscard]] const BootReports& get_reports() const { return peer_reports_; }
 
   // Returns an empty string unless a peer's report contradicts `boots`, whose last is this process.
@@ -43,7 +43,7 @@ class BootWitness {
   [[nodiscard]] Condition& get_change_condition() { return changed_; }
 
  private:
-  [[nodiscard]] std::vector<topology::BootReport> list_reports(NodeId peer) const;
+  [[nodiscard]] std::vector<messages::BootReport> list_reports(NodeId peer) const;
   Task<> exchange_reports(rpc::RpcService& rpc, NodeId local_node, std::stop_token stop);
 
   Executor& executor_;
@@ -52,7 +52,7 @@ class BootWitness {
   BootReports peer_reports_;
   std::vector<NodeId> report_order_;  // The keys of peer_reports_; the most recently set is last.
   std::map<NodeId, topology::BootId> saved_boot_ids_;
-  std::map<NodeId, std::vector<topology::BootReport>> own_reports_;  // By the peer that has sent them.
+  std::map<NodeId, std::vector<messages::BootReport>> own_reports_;  // By the peer that has sent them.
   std::set<NodeId> pending_peers_;
   bool has_tried_peers_ = false;
   Condition changed_;

@@ -110,7 +110,7 @@ Task<Result<>> MetadataMonitor::consult_peers(rpc::RpcService& rpc, NodeId local
   const rpc::CallOptions options{.timeout = boot_call_timeout, .stop = stop};
   std::vector<Error> errors;
   const auto statuses = co_await call_peers(rpc, list_peers(*view_.get_snapshot(), local_node),
-                                            topology::MetadataStatusRequest{}, options, &errors);
+                                            messages::MetadataStatusRequest{}, options, &errors);
   if (const auto mismatch = std::ranges::find_if(errors, is_version_mismatch); mismatch != errors.end()) {
     co_return make_error(
         ErrorCode::invalid_argument,
@@ -119,8 +119,8 @@ Task<Result<>> MetadataMonitor::consult_peers(rpc::RpcService& rpc, NodeId local
   }
   CO_ASSIGN_OR_RETURN(const Listing listing,
                       co_await store_.list_prefix(std::string(topology::recovery_prefix), stop));
-  consulted_peers_.insert_range(statuses | std::views::transform(&topology::MetadataStatus::node));
-  const auto is_ahead = [&](const topology::MetadataStatus& status) {
+  consulted_peers_.insert_range(statuses | std::views::transform(&messages::MetadataStatus::node));
+  const auto is_ahead = [&](const messages::MetadataStatus& status) {
     return !status.freeze_reason.empty() || status.revision > listing.revision;
   };
   // Returns true if it has compared the records of more than half of the nodes.
@@ -220,7 +220,7 @@ Task<> MetadataMonitor::exchange_node_records() {
                 [this](const topology::NodeRecord& peer) { return informed_peers_.contains(peer.id); });
   const auto exchange_with_peer = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
     const auto own_record =
-        co_await rpc.call(peer.get_address(0), topology::ExchangeNodeRecordsRequest{peer},
+        co_await rpc.call(peer.get_address(0), messages::ExchangeNodeRecordsRequest{peer},
                           {.timeout = boot_call_timeout, .stop = tasks_.get_stop_token()});
     if (!own_record) {
       co_return {};
@@ -250,13 +250,13 @@ Task<Result<>> MetadataMonitor::verify_manifests(std::stop_token stop) {
 }
 
 void MetadataMonitor::register_handlers(rpc::RpcService& rpc) {
-  rpc.register_handler<topology::MetadataStatusRequest>(
-      [this, &rpc](auto /*request*/, rpc::CallContext) -> Task<Result<topology::MetadataStatus>> {
-        co_return topology::MetadataStatus{guard_.get_revision(), freeze_reason_,
+  rpc.register_handler<messages::MetadataStatusRequest>(
+      [this, &rpc](auto /*request*/, rpc::CallContext) -> Task<Result<messages::MetadataStatus>> {
+        co_return messages::MetadataStatus{guard_.get_revision(), freeze_reason_,
                                            rpc.get_local_address().node};
       });
-  rpc.register_handler<topology::ExchangeNodeRecordsRequest>(
-      [this](topology::ExchangeNodeRecordsRequest request,
+  rpc.register_handler<messages::ExchangeNodeRecordsRequest>(
+      [this](messages::ExchangeNodeRecordsRequest request,
              rpc::CallContext call) -> Task<Result<std::optional<topology::NodeRecord>>> {
         co_await apply_node_record(std::move(request.receiver));
         const topology::NodeRecord* caller = view_.get_snapshot()->find_node(call.caller);
@@ -268,15 +268,15 @@ void MetadataMonitor::register_handlers(rpc::RpcService& rpc) {
         const topology::ClusterRecord& cluster = view_.get_snapshot()->get_cluster();
         co_return cluster.version > request.known_version ? std::optional(cluster) : std::nullopt;
       });
-  rpc.register_handler<topology::KnownRecordsRequest>(
-      [this](auto /*request*/, rpc::CallContext) -> Task<Result<topology::KnownRecords>> {
-        topology::KnownRecords known;
+  rpc.register_handler<messages::KnownRecordsRequest>(
+      [this](auto /*request*/, rpc::CallContext) -> Task<Result<messages::KnownRecords>> {
+        messages::KnownRecords known;
         known.bounds = co_await merge_shard_views();
         known.entries = co_await topology::encode_records(topology::list_records(*view_.get_snapshot()));
         co_await broadcast_view();  // Every shard refuses the tables that the response lists as dropped.
         co_return known;
       });
-  rpc.register_handler<topology::RebuildMetadataRequest>(std::bind_front(&MetadataMonitor::rebuild, this));
+  rpc.register_handler<messages::RebuildMetadataRequest>(std::bind_front(&MetadataMonitor::rebuild, this));
   rpc.register_handler<ListingPageRequest>(std::bind_front(&MetadataMonitor::read_listing_page, this),
                                            SchedulingClass::streaming);
 }
@@ -405,8 +405,8 @@ Task<Result<>> MetadataMonitor::accept_verified_restore(const Listing& recovery_
     const NodeId local_node = rpc.get_local_address().node;
     const auto peers = list_peers(*view_.get_snapshot(), local_node);
     const rpc::CallOptions options{.timeout = boot_call_timeout, .stop = stop};
-    const auto statuses = co_await call_peers(rpc, peers, topology::MetadataStatusRequest{}, options);
-    const auto is_peer_frozen = [](const topology::MetadataStatus& status) {
+    const auto statuses = co_await call_peers(rpc, peers, messages::MetadataStatusRequest{}, options);
+    const auto is_peer_frozen = [](const messages::MetadataStatus& status) {
       return !status.freeze_reason.empty();
     };
     if (!is_majority(statuses.size(), peers.size()) || std::ranges::any_of(statuses, is_peer_frozen)) {
@@ -575,7 +575,7 @@ Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcSe
                                                                       topology::BranchMerger* merger) {
   std::set<NodeId> responding_peers;
   const auto fetch_from_peer = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
-    auto known = co_await rpc.call(peer.get_address(0), topology::KnownRecordsRequest{}, options);
+    auto known = co_await rpc.call(peer.get_address(0), messages::KnownRecordsRequest{}, options);
     if (known) {
       TopologyUpdate update;
       CO_RETURN_IF_ERROR(co_await topology::append_records({.entries = std::move(known->entries)}, update));
@@ -609,7 +609,7 @@ Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcSe
   co_return peers | std::views::transform(&topology::NodeRecord::name) | std::ranges::to<std::vector>();
 }
 
-Task<Result<topology::RebuildReport>> MetadataMonitor::rebuild(topology::RebuildMetadataRequest request,
+Task<Result<messages::RebuildReport>> MetadataMonitor::rebuild(messages::RebuildMetadataRequest request,
                                                                rpc::CallContext context) {
   const std::stop_token stop = context.stop;
   verified_listing_.reset();
@@ -621,7 +621,7 @@ Task<Result<topology::RebuildReport>> MetadataMonitor::rebuild(topology::Rebuild
   merger.add_records(*view_.get_snapshot(), stored, std::nullopt);
   merger.add_records(*view_.get_snapshot(), topology::list_records(*view_.get_snapshot()),
                      rpc.get_local_address().node);
-  topology::RebuildReport report;
+  messages::RebuildReport report;
   CO_ASSIGN_OR_RETURN(report.skipped_nodes,
                       co_await fetch_records(rpc, rpc.get_local_address().node,
                                              {.timeout = fetch_timeout, .stop = stop}, bounds, &merger));

@@ -8,12 +8,12 @@
 #include <map>
 #include <set>
 
+#include "messages/recovery_messages.h"
 #include "server/listing_fetcher.h"
 #include "server/listing_server.h"
 #include "server/shard.h"
 #include "topology/diverged_records.h"
 #include "topology/metadata_guard.h"
-#include "topology/recovery_messages.h"
 #include "topology/topology_watcher.h"
 
 namespace tabletdb::server {
@@ -91,7 +91,7 @@ class MetadataMonitor {
                                                        rpc::CallOptions options,
                                                        std::vector<topology::VersionBound>& bounds,
                                                        topology::BranchMerger* merger = nullptr);
-  Task<Result<topology::RebuildReport>> rebuild(topology::RebuildMetadataRequest request,
+  Task<Result<messages::RebuildReport>> rebuild(messages::RebuildMetadataRequest request,
                                                 rpc::CallContext context);
 
   const ShardList& shards_;

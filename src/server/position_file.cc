@@ -57,7 +57,7 @@ Task<Result<SavedPositions>> load_positions(FileSystem& file_system, std::string
     const BytesView payload = ByteReader(bytes).read_length_prefixed();
     if (const auto peer = decode_stored<PeerEntry>(payload);
         peer && bytes == encode_position_entry(payload, node, peer_entry_seed)) {
-      topology::BootReport& report = saved.peer_reports.try_emplace(peer->node, peer->boot_id).first->second;
+      messages::BootReport& report = saved.peer_reports.try_emplace(peer->node, peer->boot_id).first->second;
       // A torn write can leave entries of two processes.
       if (report.boot_id == peer->boot_id) {
         advance_position(report.positions, peer->shard_index, peer->position);

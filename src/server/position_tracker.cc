@@ -1,16 +1,16 @@
 #include "server/position_tracker.h"
 
+#include "messages/recovery_messages.h"
 #include "runtime/retry.h"
 #include "runtime/run_on.h"
 #include "runtime/stop_scope.h"
 #include "server/peer_calls.h"
-#include "topology/recovery_messages.h"
 
 namespace tabletdb::server {
 
 namespace {
 
-using topology::ExchangePositionsRequest;
+using messages::ExchangePositionsRequest;
 
 constexpr std::size_t witness_count = 2;
 constexpr Duration peer_interval = 250ms;

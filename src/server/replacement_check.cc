@@ -3,13 +3,13 @@
 #include <set>
 
 #include "balancer/decommission_check.h"
+#include "messages/replica_messages.h"
 #include "server/peer_calls.h"
 #include "server/replica_verifier.h"
 #include "storage/log/commit_log.h"
 #include "storage/space/storage_sizes.h"
 #include "topology/loss_markers.h"
 #include "topology/metadata_recovery.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::server {
 
@@ -50,9 +50,9 @@ Task<Result<>> fetch_lost_replicas(const topology::Topology& topology, rpc::RpcS
                                    LostReplicas& lost, std::stop_token stop) {
   co_return co_await for_each_concurrently(lost, peer_call_concurrency, [&](auto& entry) -> Task<Result<>> {
     const ShardAddress address = topology.find_node(entry.first.first)->get_address(entry.first.second);
-    if (const auto load = co_await rpc.call(address, topology::LoadRequest{},
+    if (const auto load = co_await rpc.call(address, messages::LoadRequest{},
                                             {.timeout = boot_call_timeout, .stop = stop})) {
-      entry.second = load->lost_replicas | std::views::transform(&topology::ReplicaLoad::incarnation) |
+      entry.second = load->lost_replicas | std::views::transform(&messages::ReplicaLoad::incarnation) |
                      std::ranges::to<std::set>();
     }
     co_return check_stop(stop);
@@ -186,13 +186,13 @@ Task<Result<>> check_replacement_space(topology::Topology topology, rpc::RpcServ
                                        const storage::DiskBudget& budget, std::uint64_t memory_bytes,
                                        std::stop_token stop) {
   balancer::ClusterLoads loads;
-  const auto add_load = [&](NodeId id, topology::ShardLoad load) {
+  const auto add_load = [&](NodeId id, messages::ShardLoad load) {
     loads[id].emplace_back().add_report(
         std::make_shared<balancer::ShardReport>(TimePoint(), std::move(load)));
   };
   const auto fetch_loads = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
     for (ShardIndex shard = 0; shard < peer.shard_count; ++shard) {
-      auto load = co_await rpc.call(peer.get_address(shard), topology::LoadRequest{},
+      auto load = co_await rpc.call(peer.get_address(shard), messages::LoadRequest{},
                                     {.timeout = boot_call_timeout, .stop = stop});
       if (!load) {
         loads.erase(peer.id);

@@ -54,8 +54,8 @@ Task<Result<>> check_replicas_intact(Shard& shard, const topology::TabletRecord&
                                   : tablet.get_required_source_count();
   for (const topology::ReplicaLocation& location : tablet.replicas) {
     CO_ASSIGN_OR_RETURN(const ShardAddress address, shard.coordinator->get_context().find_address(location));
-    const auto load = co_await shard.rpc->call(address, topology::LoadRequest{}, {.stop = stop});
-    const auto is_replica = [&](const topology::ReplicaLoad& replica) {
+    const auto load = co_await shard.rpc->call(address, messages::LoadRequest{}, {.stop = stop});
+    const auto is_replica = [&](const messages::ReplicaLoad& replica) {
       return replica.incarnation == location.incarnation && replica.range == tablet.range;
     };
     if (load && location.is_voter() && std::ranges::any_of(load->replicas, is_replica) &&
@@ -167,7 +167,7 @@ Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan, std::ui
     }
     // These rows were acknowledged, so they must not be refused like a client's backdated write.
     const auto written =
-        co_await shard.coordinator->write_once(tablet, partition, topology::WriteOrigin::repair,
+        co_await shard.coordinator->write_once(tablet, partition, messages::WriteOrigin::repair,
                                                shard.runtime.executor.get_deadline(orphan_write_timeout));
     if (!written) {
       co_return make_error(written.error().error.code,

@@ -299,12 +299,12 @@ void BackupCluster::write_to_slots(TableId table, const Partition& partition,
     const auto topology = shard.view.get_snapshot();
     const topology::TabletPointer tablet = topology->find_tablet(table, partition.key.token);
     for (const std::size_t slot : slots) {
-      const topology::WriteRequest request{.table = table,
+      const messages::WriteRequest request{.table = table,
                                            .target = {tablet->replicas[slot].incarnation, tablet->version},
                                            .token = partition.key.token,
                                            .partition = encode(partition)};
       const auto response = require(co_await shard.rpc->call(*topology->find_address(tablet->replicas[slot]),
-                                                             topology::make_single_write_batch(request)));
+                                                             messages::make_single_write_batch(request)));
       EXPECT_TRUE(response.unapplied_writes.empty());
     }
   });

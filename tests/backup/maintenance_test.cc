@@ -326,7 +326,7 @@ TEST_F(BackupMaintenance, ARebuildOfTheMetadataRestoresTheNewestSchedule) {
   const auto restore_and_rebuild = [&](const auto& snapshot) {
     etcd.restore_snapshot(snapshot);
     cluster.get_simulation().run_for(5s);
-    require(cluster.call_operator(topology::RebuildMetadataRequest{}));
+    require(cluster.call_operator(messages::RebuildMetadataRequest{}));
     cluster.get_simulation().run_for(30s);
     return require(cluster.call_operator(GetScheduleRequest{})).schedule;
   };

@@ -10,7 +10,7 @@ class RestoredEtcd : public BackupFixture {
     cluster.get_simulation().run_for(1s);
     cluster.get_metadata_server().restore_snapshot(snapshot);
     cluster.get_simulation().run_for(30s);
-    require(cluster.call_operator(topology::RebuildMetadataRequest{}));
+    require(cluster.call_operator(messages::RebuildMetadataRequest{}));
     cluster.get_simulation().run_for(30s);
   }
 

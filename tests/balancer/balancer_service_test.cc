@@ -81,7 +81,7 @@ class BalancerServiceTest : public testing::TestWithParam<std::uint64_t> {
     std::vector<double> levels(cluster.get_node_count());
     for (const auto [node_index, shard_index] :
          std::views::cartesian_product(std::views::iota(0UZ, levels.size()), std::views::iota(0UZ, 2UZ))) {
-      for (const auto& replica : call_shard(node_index, shard_index, topology::LoadRequest{}).replicas) {
+      for (const auto& replica : call_shard(node_index, shard_index, messages::LoadRequest{}).replicas) {
         levels[node_index] += static_cast<double>(replica.live_bytes) / capacity_bytes;
       }
     }

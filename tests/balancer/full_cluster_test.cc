@@ -41,7 +41,7 @@ class FullClusterTest : public testing::Test {
 
   double get_disk_level(std::size_t node_index) {
     const auto load = cluster.run_on_shard(cluster.get_shard(node_index), [](server::Shard& shard) {
-      return shard.rpc->call(shard.rpc->get_local_address(), topology::LoadRequest{});
+      return shard.rpc->call(shard.rpc->get_local_address(), messages::LoadRequest{});
     });
     return static_cast<double>(test::require(load).node_used_bytes) / node_capacity_bytes;
   }

@@ -136,11 +136,11 @@ void PlannedCluster::set_paused(bool is_paused) {
 
 void PlannedCluster::poll_loads() {
   now += 1ms;
-  std::map<std::pair<NodeId, ShardIndex>, topology::ShardLoad> shard_loads;
+  std::map<std::pair<NodeId, ShardIndex>, messages::ShardLoad> shard_loads;
   std::map<NodeId, std::uint64_t> used_bytes = dead_bytes;
   for (const TabletPointer& tablet : list_tablets()) {
     const auto add_replica = [&](const ReplicaLocation& replica, std::uint64_t byte_count) {
-      topology::ShardLoad& load = shard_loads[get_shard_key(replica)];
+      messages::ShardLoad& load = shard_loads[get_shard_key(replica)];
       const auto request_count = request_counts.find({tablet->table, tablet->range});
       if (lost_replicas.contains(replica.incarnation)) {
         load.lost_replicas.push_back({tablet->table, tablet->range, replica.incarnation});
@@ -168,7 +168,7 @@ void PlannedCluster::poll_loads() {
   for (const auto& [id, node] : topology.get_nodes()) {
     loads_[id].resize(node.shard_count);
     for (const auto& [shard, status] : std::views::enumerate(loads_[id])) {
-      topology::ShardLoad& load = shard_loads[{id, shard}];
+      messages::ShardLoad& load = shard_loads[{id, shard}];
       load.node_used_bytes = used_bytes[id];
       load.node_stream_limit_bytes = stream_limit_fraction * get_capacity(id);
       load.node_rebuild_limit_bytes = rebuild_limit_fraction * get_capacity(id);

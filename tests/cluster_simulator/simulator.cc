@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "messages/recovery_messages.h"
 #include "tests/cluster_simulator/batch_workload.h"
 #include "tests/cluster_simulator/cluster_checks.h"
 #include "tests/cluster_simulator/operations.h"
@@ -10,7 +11,6 @@
 #include "tests/cluster_simulator/staged_races.h"
 #include "tests/cluster_simulator/timing_checks.h"
 #include "tests/cluster_simulator/workload.h"
-#include "topology/recovery_messages.h"
 
 namespace tabletdb::simulator {
 
@@ -164,7 +164,7 @@ void restore_metadata(RunState& state) {
   server.restore_snapshot(snapshot);
   run_steps(state, 100, 20ms, std::nullopt);
   wait_until_satisfied(state, 60s, [&]() -> std::optional<Violation> {
-    const auto report = call_node(state, topology::RebuildMetadataRequest{});
+    const auto report = call_node(state, messages::RebuildMetadataRequest{});
     return report ? std::nullopt : std::optional(Violation{"progress", report.error().message});
   });
 }

@@ -23,7 +23,7 @@ class CoordinatorTest : public testing::Test {
   void write_to_replica(std::size_t slot, const Partition& partition) {
     const topology::TabletRecord tablet =
         *cluster.get_shard(0).view.get_snapshot()->find_tablet(schema.id, partition.key.token);
-    topology::WriteRequest request{
+    messages::WriteRequest request{
         .table = schema.id, .token = partition.key.token, .partition = encode(partition)};
     const auto response = require(cluster.run([&](Shard& shard) {
       return shard.coordinator->get_context().call_replica(tablet, slot, request, get_deadline(shard));
@@ -34,7 +34,7 @@ class CoordinatorTest : public testing::Test {
   // With tombstones.
   ReadResult read_from_replica(std::size_t slot) {
     const topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
-    topology::ReadRequest request{.command = {.table = schema.id}};
+    messages::ReadRequest request{.command = {.table = schema.id}};
     return require(cluster.run([&](Shard& shard) {
              return shard.coordinator->get_context().call_replica(tablet, slot, request, get_deadline(shard));
            }))
@@ -269,7 +269,7 @@ class WriteBatchTest : public CoordinatorTest {
         tasks.push_back(measure_write(
             shard, writer.write_once(std::make_shared<topology::TabletRecord>(write.tablet),
                                      make_row_write(schema, std::ssize(tasks), 0, "value", 1),
-                                     topology::WriteOrigin::client, get_time() + write.timeout)));
+                                     messages::WriteOrigin::client, get_time() + write.timeout)));
       }
       auto results = co_await wait_for_all(std::move(tasks));
       co_await writer.close();

@@ -15,7 +15,7 @@ class FullDiskReadTest : public testing::Test {
  protected:
   void write_to_replicas(std::initializer_list<std::size_t> slots, const Partition& partition) {
     for (const std::size_t slot : slots) {
-      topology::WriteRequest request{
+      messages::WriteRequest request{
           .table = schema.id, .token = partition.key.token, .partition = encode(partition)};
       require(cluster.run([&](Shard& shard) {
         return shard.coordinator->get_context().call_replica(tablet, slot, request,

@@ -38,7 +38,7 @@ class SlowReplicaReadTest : public testing::Test {
     return cluster.run([&](server::Shard& shard) {
       return coordinator::write_to_replica(shard.coordinator->get_context(), tablet,
                                            replica - tablet.replicas.begin(), mutations,
-                                           topology::WriteOrigin::client, get_time() + 1s, {});
+                                           messages::WriteOrigin::client, get_time() + 1s, {});
     });
   }
 

@@ -132,7 +132,7 @@ TEST_F(SlowReplicaWriteTest, ARetryOmitsTheReplicasThatHaveTheWrite) {
   write_group(Consistency::all);
   const auto count_served_writes = [&] {
     return require(cluster.run([](server::Shard& shard) {
-             return shard.rpc->call(shard.rpc->get_local_address(), topology::LoadRequest{});
+             return shard.rpc->call(shard.rpc->get_local_address(), messages::LoadRequest{});
            }))
         .replicas.at(0)
         .request_count;
@@ -148,7 +148,7 @@ TEST_F(SlowReplicaWriteTest, ARetryOmitsTheReplicasThatHaveTheWrite) {
 TEST_F(SlowReplicaWriteTest, AReplicaDropsAnExpiredWrite) {
   const topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
   const Partition partition = make_row_write(schema, 1, 0, "expired", 1);
-  topology::WriteRequest request{
+  messages::WriteRequest request{
       .table = schema.id, .token = partition.key.token, .partition = encode(partition)};
   for (std::size_t slot = 0; slot < tablet.replicas.size(); ++slot) {
     EXPECT_FALSE(cluster.run_on_shard(cluster.get_shard(tablet.replicas[slot]), [&](server::Shard& shard) {

@@ -202,7 +202,7 @@ TEST_P(DriverCopy, TruncateRemovesAFailedWriteThatOneReplicaHas) {
     const Partition partition = test::make_row_write(schema, 1, 1, "value", 1);
     const topology::TabletPointer tablet =
         shard.view.get_snapshot()->find_tablet(schema.id, partition.key.token);
-    topology::WriteRequest request{
+    messages::WriteRequest request{
         .table = schema.id, .token = partition.key.token, .partition = encode(partition)};
     test::require(cluster.run_on_shard(shard, [&](server::Shard&) {
       return shard.coordinator->get_context().call_replica(*tablet, slot, request,

@@ -1,6 +1,6 @@
 // Schema changes by nodes that have missed the changes that a restore of etcd has lost.
+#include "messages/recovery_messages.h"
 #include "tests/cql/server_fixture.h"
-#include "topology/recovery_messages.h"
 
 namespace tabletdb::cql {
 namespace {
@@ -42,10 +42,10 @@ class ForkedSchema : public testing::TestWithParam<std::uint64_t> {
     cluster.restart_node(0);
     simulation.run_for(2s);
     const auto call_rebuild = [](server::Shard& shard) {
-      return shard.rpc->call(shard.rpc->get_local_address(), topology::RebuildMetadataRequest{},
+      return shard.rpc->call(shard.rpc->get_local_address(), messages::RebuildMetadataRequest{},
                              {.timeout = 60s});
     };
-    const topology::RebuildReport report =
+    const messages::RebuildReport report =
         test::require(cluster.run_on_shard(cluster.get_shard(GetParam() % 2), call_rebuild));
     simulation.run_for(90s);  // Includes a garbage collection.
     return report.diverged_records;

@@ -360,7 +360,7 @@ TEST_P(TimedOutDrop, NextStatementAlsoFailsAfterARebuildOfTheMetadata) {
   expect_drop_timeout();
   cluster.get_metadata_server().restore_snapshot(snapshot);
   simulation.run_for(5s);
-  const topology::RebuildMetadataRequest request{.skip_unreachable = true};
+  const messages::RebuildMetadataRequest request{.skip_unreachable = true};
   const auto report = test::require(cluster.run_on_shard(cluster.get_shard(0), [&](server::Shard& shard) {
     return shard.rpc->call(shard.rpc->get_local_address(), request, {.timeout = 60s});
   }));

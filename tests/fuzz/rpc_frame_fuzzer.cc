@@ -2,6 +2,7 @@
 #include "backup/backup_messages.h"
 #include "backup/shard_messages.h"
 #include "base/codec.h"
+#include "messages/recovery_messages.h"
 #include "model/reconcile.h"
 #include "repair/catch_up/catch_up_messages.h"
 #include "repair/replica_pull.h"
@@ -11,7 +12,6 @@
 #include "rpc/frame.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/model/random_partition.h"
-#include "topology/recovery_messages.h"
 
 namespace tabletdb::fuzz {
 
@@ -23,9 +23,9 @@ template <typename... Requests>
 using WithResponses = mp11::mp_unique<mp11::mp_list<Partition, Requests..., typename Requests::Response...>>;
 
 using Messages =
-    WithResponses<topology::WriteBatchRequest, topology::ReadRequest, topology::FenceRequest,
-                  topology::FenceTableRequest, topology::LoadRequest, topology::KnownRecordsRequest,
-                  topology::RebuildMetadataRequest, topology::ExchangePositionsRequest,
+    WithResponses<messages::WriteBatchRequest, messages::ReadRequest, messages::FenceRequest,
+                  messages::FenceTableRequest, messages::LoadRequest, messages::KnownRecordsRequest,
+                  messages::RebuildMetadataRequest, messages::ExchangePositionsRequest,
                   replica::BeginRoundRequest, replica::ReadFileRequest, replica::UpdateMoveRequest,
                   replica::ReadForwardsRequest, replica::NotifyCommitRequest, replica::OpenSnapshotRequest,
                   replica::ReadMemtablesRequest, replica::SummarizePageRequest, replica::FetchItemsRequest,

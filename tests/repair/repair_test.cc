@@ -65,7 +65,7 @@ class ReplicatedTable {
         if (tablet->replicas[slot].node != cluster.get_node_id(2)) {
           require(cluster.run([&](Shard& shard) {
             return coordinator::write_to_replica(shard.coordinator->get_context(), *tablet, slot, mutations,
-                                                 topology::WriteOrigin::client,
+                                                 messages::WriteOrigin::client,
                                                  shard.runtime.executor.get_deadline(5s), {});
           }));
         }

@@ -51,7 +51,7 @@ TEST(ReplicaPull, NeverShowsAPartOfABatch) {
     std::set<std::int64_t> seen_row_counts;
     cluster.run_on_shard(shard, [&](server::Shard&) -> Task<> {
       require(co_await coordinator::write_to_replica(context, tablet, 0, mutations,
-                                                     topology::WriteOrigin::client,
+                                                     messages::WriteOrigin::client,
                                                      shard.runtime.executor.get_deadline(5s), {}));
       TaskGroup pulls(shard.runtime.executor);
       pulls.spawn([&]() -> Task<> {

@@ -18,7 +18,7 @@ class SyncTest : public testing::TestWithParam<int> {
     const topology::TabletRecord tablet = get_tablet();
     require(cluster.run([&](server::Shard& shard) {
       return coordinator::write_to_replica(shard.coordinator->get_context(), tablet, slot, mutations,
-                                           topology::WriteOrigin::repair,
+                                           messages::WriteOrigin::repair,
                                            shard.runtime.executor.get_deadline(60s), {});
     }));
   }
@@ -325,7 +325,7 @@ TEST(ReplicaWrites, TwoMutationsThatEachFitTheLogAreAcceptedTogether) {
   const topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
   const Result<> result = cluster.run([&](server::Shard& shard) {
     return coordinator::write_to_replica(shard.coordinator->get_context(), tablet, 0, mutations,
-                                         topology::WriteOrigin::read_repair,
+                                         messages::WriteOrigin::read_repair,
                                          shard.runtime.executor.get_deadline(5s), {});
   });
   EXPECT_TRUE(result) << result.error().message;

@@ -167,7 +167,7 @@ TEST(Handoff, RequestProvesTheCommitToADestinationThatHasNotHeardOfIt) {
                                                      true);
   scenario.release_move(before_commit);
   ASSERT_EQ(scenario.finish_move(move).stage, MoveStage::done);
-  const topology::ReadResponse response =
+  const messages::ReadResponse response =
       require(scenario.read_replica(moving.move->destination, moving.version + 1));
   EXPECT_EQ(response.result.partitions.size(), Workload::key_count);
   EXPECT_TRUE(scenario.get_destination().view.get_snapshot()->find_tablet(scenario.schema.id, 0)->move);
@@ -201,7 +201,7 @@ TEST(Handoff, GoesOnForTheHalfWhoseOutcomeIsUnknown) {
   scenario.get_source().view.apply(
       *scenario.get_client().view.get_snapshot()->find_tablet(scenario.schema.id, min_token));
 
-  topology::ReadRequest request{{scenario.origin.incarnation, moving.version}, {.table = scenario.schema.id}};
+  messages::ReadRequest request{{scenario.origin.incarnation, moving.version}, {.table = scenario.schema.id}};
   EXPECT_TRUE(require(scenario.call(scenario.origin, request)).redirect);
   request.command.first_token = 0;
   EXPECT_FALSE(scenario.call(scenario.origin, request, 500ms));
@@ -214,7 +214,7 @@ TEST(Handoff, SourceThatCrashesBeforeCleanupCleansUpAtBoot) {
   Scenario scenario;
   scenario.workload.start();
   scenario.hold_move({"replica.cleanup.before_remove"});
-  const topology::ReadResponse response = require(scenario.read_replica(scenario.origin, 1));
+  const messages::ReadResponse response = require(scenario.read_replica(scenario.origin, 1));
   EXPECT_EQ(response.redirect->tablet, scenario.read_tablet());
   scenario.cluster.crash_node(scenario.source_node);
   EXPECT_FALSE(list_sstables(scenario.cluster, scenario.source_node).empty());

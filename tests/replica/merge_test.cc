@@ -66,7 +66,7 @@ TEST_P(Merge, HalvesServeTheMergedRecordButTakeNoFence) {
   scenario.hold_merge();
   scenario.run_for(500ms);
   EXPECT_EQ(scenario.raise_fence(scenario.read_tablet()).error().code, ErrorCode::unavailable);
-  const topology::ShardLoad load = require(scenario.call(scenario.origin, topology::LoadRequest{}));
+  const messages::ShardLoad load = require(scenario.call(scenario.origin, messages::LoadRequest{}));
   EXPECT_EQ(load.replicas.size(), 2);
   EXPECT_TRUE(load.lost_replicas.empty());
   workload.verify_table();

@@ -297,7 +297,7 @@ TEST_F(PartialRebuild, RefusesReadsDuringAnAttempt) {
   get_shard(0).runtime.sync_points.hold(publish_point);
   detect_damage(0);
   ASSERT_TRUE(run_until_held(cluster, get_shard(0), publish_point));
-  const topology::ReplicaTarget target{first.replicas[0].incarnation, read_tablet().version};
+  const messages::ReplicaTarget target{first.replicas[0].incarnation, read_tablet().version};
   EXPECT_GT(target.version, first.version);
   EXPECT_EQ(get_replica(1)->get_descriptor().fence, target.version);
   const auto is_serving = [&] {

@@ -57,7 +57,7 @@ class RandomSchedule : public testing::TestWithParam<std::uint64_t> {
     std::ignore = co_await client.catalog->change_tablets(std::move(changes), {});
   }
 
-  Task<> raise_fence(ShardAddress address, topology::FenceRequest request) {
+  Task<> raise_fence(ShardAddress address, messages::FenceRequest request) {
     std::ignore = co_await client.rpc->call(address, request);
   }
 

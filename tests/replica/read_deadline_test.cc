@@ -9,7 +9,7 @@ TEST(ReadDeadline, TimedOutReadStopsReadingTheDisk) {
   scenario.workload.write_rows(200, 10 * kibibyte);
   flush_table(scenario.cluster, scenario.schema.id);
   scenario.run_for(10s);
-  const topology::ReadRequest request{{scenario.origin.incarnation, scenario.read_tablet().version},
+  const messages::ReadRequest request{{scenario.origin.incarnation, scenario.read_tablet().version},
                                       {.table = scenario.schema.id, .byte_limit = 4 * mebibyte}};
   simulation::SimulatedDisk& disk = scenario.cluster.get_disk(scenario.source_node);
   disk.set_bandwidth(mebibyte);

@@ -62,15 +62,15 @@ class RebuildScenario : public Scenario {
     verify();
   }
 
-  Result<topology::WriteResponse> write_replica(const ReplicaLocation& location,
+  Result<messages::WriteResponse> write_replica(const ReplicaLocation& location,
                                                 topology::RecordVersion version,
                                                 const RowMap::value_type& row) {
     const Partition partition = make_row_write(schema, row.first.first, row.first.second, row.second, 1);
-    const topology::WriteRequest write{.table = schema.id,
+    const messages::WriteRequest write{.table = schema.id,
                                        .target = {location.incarnation, version},
                                        .token = partition.key.token,
                                        .partition = encode(partition)};
-    return call(location, topology::make_single_write_batch(write)).and_then(topology::summarize_write_batch);
+    return call(location, messages::make_single_write_batch(write)).and_then(messages::summarize_write_batch);
   }
 
   TabletRecord first;
@@ -276,9 +276,9 @@ void corrupt_file(SimulatedCluster& cluster, std::size_t node_index) {
 
 testing::AssertionResult run_until_lost(Scenario& scenario, const ReplicaLocation& location) {
   return poll_until(scenario.cluster, [&] {
-    const topology::ShardLoad load = require(scenario.call(location, topology::LoadRequest{}));
+    const messages::ShardLoad load = require(scenario.call(location, messages::LoadRequest{}));
     return testing::AssertionResult(
-        std::ranges::contains(load.lost_replicas, location.incarnation, &topology::ReplicaLoad::incarnation));
+        std::ranges::contains(load.lost_replicas, location.incarnation, &messages::ReplicaLoad::incarnation));
   });
 }
 

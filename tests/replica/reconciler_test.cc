@@ -81,7 +81,7 @@ TEST(Creation, LostReplicaIsNotReplacedByAnEmptyOne) {
   }));
   scenario.cluster.restart_node(scenario.destination_node);
   EXPECT_EQ(scenario.read_replica(tablet.replicas[0], tablet.version).error().code, ErrorCode::unavailable);
-  const topology::ShardLoad load = require(scenario.call(tablet.replicas[0], topology::LoadRequest{}));
+  const messages::ShardLoad load = require(scenario.call(tablet.replicas[0], messages::LoadRequest{}));
   ASSERT_EQ(load.lost_replicas.size(), 1);
   EXPECT_EQ(load.lost_replicas[0].incarnation, tablet.replicas[0].incarnation);
 }
@@ -172,12 +172,12 @@ TEST(Fence, RefusesOlderVersionsAcrossARestartAndASplit) {
   ASSERT_TRUE(scenario.cluster.run_until_settled());
 
   const Partition partition = make_row_write(scenario.schema, -1, 0, "refused", 1);
-  const topology::WriteRequest write{.table = scenario.schema.id,
+  const messages::WriteRequest write{.table = scenario.schema.id,
                                      .target = {scenario.origin.incarnation, fenced.version - 1},
                                      .token = partition.key.token,
                                      .partition = encode(partition)};
-  const auto response = require(scenario.call(scenario.origin, topology::make_single_write_batch(write)));
-  EXPECT_EQ(require(topology::summarize_write_batch(response)).redirect->tablet->range.depth, 1);
+  const auto response = require(scenario.call(scenario.origin, messages::make_single_write_batch(write)));
+  EXPECT_EQ(require(messages::summarize_write_batch(response)).redirect->tablet->range.depth, 1);
   EXPECT_TRUE(require(scenario.read_replica(scenario.origin, fenced.version - 1)).redirect);
   EXPECT_FALSE(require(scenario.read_replica(scenario.origin, fenced.version)).redirect);
   EXPECT_TRUE(require(scenario.raise_fence(fenced)).redirect);
@@ -190,14 +190,14 @@ TEST(Drop, IsFencedWithoutEtcdAndAcrossARestart) {
   const auto fence_table = [&] {
     return scenario.call(
         scenario.origin,
-        topology::FenceTableRequest{*scenario.get_client().view.get_snapshot()->find_table(tablet.table)});
+        messages::FenceTableRequest{*scenario.get_client().view.get_snapshot()->find_table(tablet.table)});
   };
   EXPECT_EQ(fence_table().error().code, ErrorCode::invalid_argument);
   scenario.cluster.set_metadata_reachable(scenario.source_node, false);
   require(scenario.cluster.run_on_shard(scenario.get_client(), [&](server::Shard& shard) {
     return shard.catalog->drop_table(tablet.table, {});
   }));
-  const topology::ReadRequest read{{scenario.origin.incarnation, tablet.version}, {.table = tablet.table}};
+  const messages::ReadRequest read{{scenario.origin.incarnation, tablet.version}, {.table = tablet.table}};
   EXPECT_TRUE(scenario.call(scenario.origin, read));
   require(fence_table());
   EXPECT_EQ(scenario.call(scenario.origin, read).error().code, ErrorCode::not_found);
@@ -212,7 +212,7 @@ TEST(Drop, IsFencedWithoutEtcdAndAcrossARestart) {
 TEST(Load, CountsRequests) {
   Scenario scenario;
   const auto get_request_count = [&] {
-    return require(scenario.call(scenario.origin, topology::LoadRequest{})).replicas.at(0).request_count;
+    return require(scenario.call(scenario.origin, messages::LoadRequest{})).replicas.at(0).request_count;
   };
   const std::uint64_t initial_count = get_request_count();
   scenario.workload.write_rows(1);

@@ -255,16 +255,16 @@ void Scenario::verify() {
   workload.verify_table();
 }
 
-Result<topology::ReadResponse> Scenario::read_replica(const topology::ReplicaLocation& location,
+Result<messages::ReadResponse> Scenario::read_replica(const topology::ReplicaLocation& location,
                                                       topology::RecordVersion version, Duration timeout) {
-  return call(location, topology::ReadRequest{{location.incarnation, version}, {.table = schema.id}},
+  return call(location, messages::ReadRequest{{location.incarnation, version}, {.table = schema.id}},
               timeout);
 }
 
-Result<topology::WriteResponse> Scenario::raise_fence(const topology::TabletRecord& tablet) {
+Result<messages::WriteResponse> Scenario::raise_fence(const topology::TabletRecord& tablet) {
   return call(
       tablet.replicas[0],
-      topology::FenceRequest{schema.id, {tablet.replicas[0].incarnation, tablet.version}, tablet.range});
+      messages::FenceRequest{schema.id, {tablet.replicas[0].incarnation, tablet.version}, tablet.range});
 }
 
 }  // namespace tabletdb::test

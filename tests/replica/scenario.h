@@ -94,9 +94,9 @@ class Scenario {
                              {.timeout = timeout});
     });
   }
-  Result<topology::ReadResponse> read_replica(const topology::ReplicaLocation& location,
+  Result<messages::ReadResponse> read_replica(const topology::ReplicaLocation& location,
                                               topology::RecordVersion version, Duration timeout = 5s);
-  Result<topology::WriteResponse> raise_fence(const topology::TabletRecord& tablet);
+  Result<messages::WriteResponse> raise_fence(const topology::TabletRecord& tablet);
 
   SimulatedCluster cluster;
   TableSchema schema;

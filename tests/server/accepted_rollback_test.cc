@@ -371,7 +371,7 @@ TEST_P(AcceptedRollbackTest, AnAcceptedLossSurvivesAWipeOfEtcd) {
 
   cluster_->get_metadata_server().restore_snapshot({});
   require(cluster_->run([](server::Shard& shard) {
-    return shard.rpc->call(shard.rpc->get_local_address(), topology::RebuildMetadataRequest{},
+    return shard.rpc->call(shard.rpc->get_local_address(), messages::RebuildMetadataRequest{},
                            {.timeout = 60s});
   }));
   accept_rollback(source, image);

@@ -35,7 +35,7 @@ class MetadataRecoveryTest : public RecoveryFixture {
     run_for(1500ms);
     for (std::size_t index = 0; index < cluster_->get_node_count(); ++index) {
       if (cluster_->is_serving(index)) {
-        EXPECT_EQ(!require(call_node(index, topology::MetadataStatusRequest{})).freeze_reason.empty(),
+        EXPECT_EQ(!require(call_node(index, messages::MetadataStatusRequest{})).freeze_reason.empty(),
                   is_frozen)
             << index;
       }
@@ -90,7 +90,7 @@ class MetadataRecoveryTest : public RecoveryFixture {
     expect_rows_on_every_node();
     write_new_rows();
     EXPECT_THAT(get_error_message(drop_table(table_.id)), HasSubstr("metadata rebuild"));
-    EXPECT_TRUE(require(call_node(1, topology::RebuildMetadataRequest{})).was_frozen);
+    EXPECT_TRUE(require(call_node(1, messages::RebuildMetadataRequest{})).was_frozen);
     expect_frozen(false);
     expect_rows_on_every_node();
     change_topology();
@@ -118,7 +118,7 @@ TEST_P(MetadataRecoveryTest, OutagesFreezeNothingAndListNothing) {
   expect_frozen(false);
   EXPECT_GE(cluster_->get_hit_counts()["server.mirror_compared"], cluster_->get_node_count());
   EXPECT_EQ(cluster_->get_hit_counts()["topology.all_records_listed"], listing_count);
-  EXPECT_FALSE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+  EXPECT_FALSE(require(call_node(0, messages::RebuildMetadataRequest{})).was_frozen);
   // One before it asks the peers, and one for the comparison with their records.
   EXPECT_EQ(cluster_->get_hit_counts()["topology.all_records_listed"], listing_count + 2);
 }
@@ -208,7 +208,7 @@ TEST_P(MetadataRecoveryTest, DroppedTableStaysDropped) {
   run_for(1s);
   restore_snapshot(snapshot);
   expect_frozen(true);
-  require(call_node(0, topology::RebuildMetadataRequest{}));
+  require(call_node(0, messages::RebuildMetadataRequest{}));
   expect_frozen(false);
   EXPECT_EQ(drop_table(dropped.id).error_or(Error{}).code, ErrorCode::not_found);
   EXPECT_NE(cluster_->create_table("dropped", 3, 2).id, dropped.id);
@@ -223,7 +223,7 @@ TEST_P(MetadataRecoveryTest, NodeThatMissedTheChangesLearnsThemFromPeers) {
   write_new_rows();
   restore_snapshot(snapshot);
   expect_frozen(true);
-  EXPECT_THAT(get_error_message(call_node(0, topology::RebuildMetadataRequest{})),
+  EXPECT_THAT(get_error_message(call_node(0, messages::RebuildMetadataRequest{})),
               HasSubstr("node3 did not answer"));
   cluster_->restart_node(3);
   expect_service_and_rebuild();
@@ -235,7 +235,7 @@ TEST_P(MetadataRecoveryTest, RebuildCanSkipNodeAndResumeAfterCrash) {
   cluster_->crash_node(3);
   restore_snapshot({});
   expect_frozen(true);
-  const topology::RebuildMetadataRequest request{.skip_unreachable = true};
+  const messages::RebuildMetadataRequest request{.skip_unreachable = true};
   server::Shard& first = cluster_->get_shard(0);
   first.runtime.sync_points.hold("topology.rebuild.before_unfreeze");
   EXPECT_FALSE(call_node(0, request));
@@ -260,7 +260,7 @@ TEST_P(MetadataRecoveryTest, SourcesOfPendingMovesStartWhileFrozen) {
   restore_snapshot({});
   restart_all_nodes();
   expect_frozen(true);
-  require(call_node(0, topology::RebuildMetadataRequest{}));
+  require(call_node(0, messages::RebuildMetadataRequest{}));
   expect_frozen(false);
   ASSERT_TRUE(cluster_->run_until_settled());
   expect_rows_on_every_node();
@@ -275,7 +275,7 @@ TEST_P(MetadataRecoveryTest, RebuildRaisesVersionsAboveFences) {
   }));
   restore_snapshot({});
   expect_frozen(true);
-  require(call_node(0, topology::RebuildMetadataRequest{}));
+  require(call_node(0, messages::RebuildMetadataRequest{}));
   expect_frozen(false);
   EXPECT_GT(cluster_->list_tablets(table_.id).front().version, 100);
   expect_rows_on_every_node();
@@ -316,7 +316,7 @@ TEST_P(MetadataRecoveryTest, RolledBackNodeThatStartsFirstAfterAWipeIsRebuilt) {
   cluster_->replace_disk(2, image);
   expect_stale_node_to_stop();
   expect_rows_on_every_node();
-  require(call_node(0, topology::RebuildMetadataRequest{.skip_unreachable = true}));
+  require(call_node(0, messages::RebuildMetadataRequest{.skip_unreachable = true}));
   cluster_->restart_node(2);
   EXPECT_NE(cluster_->get_node_id(2), old_id);
 }
@@ -360,7 +360,7 @@ TEST_P(MetadataRecoveryTest, MinorityChangesTabletsOnceTheDeadNodesAreRemoved) {
 TEST_P(MetadataRecoveryTest, RebuildFindsAWipeThatNoPollHasSeen) {
   create_cluster(3, 3);
   restore_snapshot({});
-  EXPECT_TRUE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+  EXPECT_TRUE(require(call_node(0, messages::RebuildMetadataRequest{})).was_frozen);
   expect_frozen(false);
 }
 
@@ -376,13 +376,13 @@ TEST_P(MetadataRecoveryTest, RebuildFindsALostChangeThatOnlyAPeerKnows) {
   }
   restore_snapshot(snapshot);
   cluster_->restart_node(2);
-  EXPECT_THAT(get_error_message(call_node(2, topology::RebuildMetadataRequest{})),
+  EXPECT_THAT(get_error_message(call_node(2, messages::RebuildMetadataRequest{})),
               HasSubstr("did not answer"));
   for (const std::size_t index : {0, 1}) {
     cluster_->get_process(index).set_paused(false);
   }
   run_for(5s);
-  EXPECT_TRUE(require(call_node(2, topology::RebuildMetadataRequest{})).was_frozen);
+  EXPECT_TRUE(require(call_node(2, messages::RebuildMetadataRequest{})).was_frozen);
   EXPECT_TRUE(create_snapshot().values.contains(topology::format_key(topology::table_prefix, later.id)));
 }
 
@@ -402,10 +402,10 @@ TEST_P(MetadataRecoveryTest, RebuildFindsADivergedRecordOfAPeerWithoutEtcd) {
   set_rate(2000);
   cluster_->get_process(1).set_paused(false);
   run_for(5s);
-  EXPECT_THAT(require(call_node(0, topology::RebuildMetadataRequest{})).diverged_records,
+  EXPECT_THAT(require(call_node(0, messages::RebuildMetadataRequest{})).diverged_records,
               testing::ElementsAre("cluster tabletdb"));
   // The peer still has its branch, which the merged record supersedes.
-  EXPECT_FALSE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+  EXPECT_FALSE(require(call_node(0, messages::RebuildMetadataRequest{})).was_frozen);
   cluster_->set_metadata_reachable(1, true);
   run_for(5s);
   expect_frozen(false);
@@ -448,7 +448,7 @@ TEST_P(MetadataRecoveryTest, DestinationSavesAMoveBeforeItTakesAWrite) {
   crash_all_nodes();
   restore_snapshot(snapshot);
   restart_all_nodes();
-  require(call_node(0, topology::RebuildMetadataRequest{}));
+  require(call_node(0, messages::RebuildMetadataRequest{}));
   run_for(5s);
   expect_rows_on_every_node();
 }
@@ -466,7 +466,7 @@ TEST_P(MetadataRecoveryTest, RemovedNodeThatRegistersInARestoredEtcdStops) {
   }
   run_for(3s);
   EXPECT_FALSE(cluster_->is_serving(1));
-  EXPECT_TRUE(require(call_node(0, topology::RebuildMetadataRequest{})).was_frozen);
+  EXPECT_TRUE(require(call_node(0, messages::RebuildMetadataRequest{})).was_frozen);
   expect_frozen(false);
 }
 
@@ -514,7 +514,7 @@ TEST_P(MetadataRecoveryTest, BranchesOfAnyLengthsAreDetectedAndTheLaterOneWins) 
     set_rate(later_change_count, 2000);
     cluster_->restart_node(0);
     expect_frozen(true);
-    EXPECT_THAT(require(call_node(GetParam() % 2, topology::RebuildMetadataRequest{})).diverged_records,
+    EXPECT_THAT(require(call_node(GetParam() % 2, messages::RebuildMetadataRequest{})).diverged_records,
                 testing::ElementsAre("cluster tabletdb"));
     expect_frozen(false);
     for (const std::size_t index : {0, 1}) {
@@ -550,7 +550,7 @@ TEST_P(MetadataRecoveryTest, LongerBranchDoesNotDeleteTheDestinationOfALostMove)
   cluster_->restart_node(0);
   cluster_->restart_node(1);
   expect_frozen(true);
-  require(call_node(GetParam(), topology::RebuildMetadataRequest{}));
+  require(call_node(GetParam(), messages::RebuildMetadataRequest{}));
   expect_frozen(false);
   ASSERT_TRUE(cluster_->run_until_settled());
   expect_rows_on_every_node();
@@ -579,7 +579,7 @@ TEST_P(MetadataRecoveryTest, WritesThatBothBranchesOfATabletTookAreKept) {
   write_new_rows();
   cluster_->restart_node(1 - source);
   expect_frozen(true);
-  require(call_node(GetParam() == 1 ? source : 1 - source, topology::RebuildMetadataRequest{}));
+  require(call_node(GetParam() == 1 ? source : 1 - source, messages::RebuildMetadataRequest{}));
   run_for(5s);
   ASSERT_TRUE(cluster_->run_until_settled());
   expect_rows_on_every_node();
@@ -589,7 +589,7 @@ TEST_P(MetadataRecoveryTest, NodeThatMissedItsRemovalStopsAtASecondFreeze) {
   create_cluster(3, 1);
   restore_snapshot({});
   run_for(3s);
-  require(call_node(0, topology::RebuildMetadataRequest{}));
+  require(call_node(0, messages::RebuildMetadataRequest{}));
   expect_frozen(false);
   cluster_->set_metadata_reachable(2, false);
   cluster_->get_process(2).set_paused(true);

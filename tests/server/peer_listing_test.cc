@@ -42,7 +42,7 @@ class PeerListingTest : public RecoveryFixture {
   std::size_t count_frozen_nodes() {
     return std::ranges::count_if(std::views::iota(0UZ, node_count), [this](std::size_t index) {
       return cluster_->is_serving(index) &&
-             !call_node<topology::MetadataStatusRequest>(index).freeze_reason.empty();
+             !call_node<messages::MetadataStatusRequest>(index).freeze_reason.empty();
     });
   }
 
@@ -51,7 +51,7 @@ class PeerListingTest : public RecoveryFixture {
     cluster_->get_metadata_server().restore_snapshot(snapshot);
     restart_all_nodes();
     EXPECT_EQ(count_frozen_nodes(), node_count);
-    EXPECT_TRUE(call_node<topology::RebuildMetadataRequest>(0).was_frozen);
+    EXPECT_TRUE(call_node<messages::RebuildMetadataRequest>(0).was_frozen);
     run_for(5s);
     EXPECT_EQ(count_frozen_nodes(), 0);
     expect_rows_on_every_node();

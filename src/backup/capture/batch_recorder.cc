@@ -168,7 +168,7 @@ Task<Result<Partition>> BatchRecorder::read_tablet(const topology::TabletRecord&
 
 Task<Result<Partition>> BatchRecorder::read_replica(const topology::TabletRecord& tablet, std::size_t slot) {
   Partition merged{coordinator::compute_batch_log_partition_key(tablet.range)};
-  topology::ReadRequest request{.command = repair::create_entry_read(tablet, 0)};
+  messages::ReadRequest request{.command = repair::create_entry_read(tablet, 0)};
   do {
     CO_ASSIGN_OR_RETURN(auto response,
                         co_await context_.coordinator.get_context().call_replica(

@@ -37,7 +37,7 @@ Task<Result<AvailableSpace>> measure_available_space(BackupContext& context, std
                              static_cast<double>(budget.get_limit_bytes(storage::SpacePriority::recovery));
   const auto measure_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
     const rpc::CallOptions options{.timeout = load_request_timeout, .stop = stop};
-    const auto load = co_await context.call_shard(node.id, 0, topology::LoadRequest{}, options);
+    const auto load = co_await context.call_shard(node.id, 0, messages::LoadRequest{}, options);
     if (!load) {
       co_return make_error(ErrorCode::unavailable,
                            "a restore needs every node, but node {} does not answer: {}", node.name,

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
+#include "messages/replica_messages.h"
 #include "runtime/task_group.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::cql {
 
@@ -16,7 +16,7 @@ using RackNodes = std::map<std::string, std::vector<NodeId>>;
 
 // Returns null for a replica that is incoming or has left, or whose keyspace is dropped.
 topology::TabletPointer find_listing_tablet(const topology::Topology& topology,
-                                            const topology::ReplicaLoad& replica) {
+                                            const messages::ReplicaLoad& replica) {
   topology::TabletPointer tablet = topology.find_tablet(replica.table, replica.range.get_first_token());
   if (!tablet || topology.find_keyspace(topology.find_table(replica.table)->schema.keyspace) == nullptr ||
       !std::ranges::contains(tablet->replicas, replica.incarnation,
@@ -27,7 +27,7 @@ topology::TabletPointer find_listing_tablet(const topology::Topology& topology,
 }
 
 // Returns the share of `replica` in the bytes that the new replicas of its tablet need.
-std::uint64_t estimate_added_bytes(const topology::Topology& topology, const topology::ReplicaLoad& replica,
+std::uint64_t estimate_added_bytes(const topology::Topology& topology, const messages::ReplicaLoad& replica,
                                    std::string_view keyspace, std::uint32_t replication_factor) {
   const topology::TabletPointer tablet = find_listing_tablet(topology, replica);
   if (!tablet || tablet->replicas.size() >= replication_factor ||
@@ -110,7 +110,7 @@ Task<Result<>> check_replication_space(const ShardServices& services, std::strin
   std::map<std::string, std::uint64_t> keyspace_copy_bytes;  // Of one replica of each tablet.
   std::map<NodeId, std::uint64_t> node_usable_bytes;         // Free, or used by replicas.
   const auto add_load = [&](const ShardAddress& shard) -> Task<Result<>> {
-    const auto load = co_await services.coordinator.get_context().rpc.call(shard, topology::LoadRequest{},
+    const auto load = co_await services.coordinator.get_context().rpc.call(shard, messages::LoadRequest{},
                                                                            {.timeout = load_timeout});
     if (!load) {
       co_return {};
@@ -118,7 +118,7 @@ Task<Result<>> check_replication_space(const ShardServices& services, std::strin
     const std::uint64_t limit_bytes = load->node_stream_limit_bytes;
     std::uint64_t& free_bytes = node_free_bytes[shard.node];
     free_bytes = std::min(free_bytes, limit_bytes - std::min(limit_bytes, load->node_used_bytes));
-    for (const topology::ReplicaLoad& replica : load->replicas) {
+    for (const messages::ReplicaLoad& replica : load->replicas) {
       added_bytes += estimate_added_bytes(*topology, replica, keyspace, replication_factor);
       node_usable_bytes[shard.node] += replica.live_bytes;
       if (const topology::TabletPointer tablet = find_listing_tablet(*topology, replica)) {

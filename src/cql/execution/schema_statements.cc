@@ -14,7 +14,7 @@
 #include "cql/execution/replication_space.h"
 #include "cql/execution/schema_synchronizer.h"
 #include "cql/execution/statement.h"
-#include "topology/creation_messages.h"
+#include "messages/creation_messages.h"
 #include "topology/fence_tolerance.h"
 #include "topology/metadata_keys.h"
 #include "topology/node_list.h"
@@ -228,7 +228,7 @@ class SchemaStatement final : public Statement {
     if (!table || node == nullptr) {
       co_return;
     }
-    const topology::AwaitWritableRequest request{table->schema.id};
+    const messages::AwaitWritableRequest request{table->schema.id};
     for (ShardIndex shard = 0; shard < node->shard_count; ++shard) {
       const auto response =
           co_await rpc.call(node->get_address(shard), request, {.timeout = replica_creation_timeout});

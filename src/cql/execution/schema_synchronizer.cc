@@ -5,8 +5,8 @@
 
 #include <fmt/ranges.h>
 
+#include "messages/replica_messages.h"
 #include "topology/record_history.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::cql {
 
@@ -276,7 +276,7 @@ Task<> SchemaSynchronizer::publish_change(std::vector<topology::TablePointer> dr
   const AwaitSchemaRequest request{current->get_schema_version()};
   co_await call_all_shards(rpc_, *current, request, {.timeout = publish_timeout});
   for (const topology::TablePointer& table : dropped_tables) {
-    const topology::FenceTableRequest removal{*current->find_table(table->schema.id)};
+    const messages::FenceTableRequest removal{*current->find_table(table->schema.id)};
     co_await call_all_shards(rpc_, *current, removal, {.timeout = removal_timeout});
   }
 }

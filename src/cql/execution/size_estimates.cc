@@ -5,9 +5,9 @@
 #include <ranges>
 
 #include "cql/values/value.h"
+#include "messages/replica_messages.h"
 #include "model/key_encoding.h"
 #include "runtime/task_group.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::cql {
 
@@ -25,7 +25,7 @@ constexpr Duration sample_time_limit = 1s;
 constexpr Duration request_timeout = 5s;
 constexpr std::size_t table_concurrency = 16;
 
-using LoadMap = std::multimap<IncarnationId, topology::ReplicaLoad>;
+using LoadMap = std::multimap<IncarnationId, messages::ReplicaLoad>;
 
 // Inclusive.
 struct RangeSize {
@@ -47,10 +47,10 @@ double count_tokens(Token first, Token last) {
 Task<Result<LoadMap>> collect_local_loads(const ShardServices& services, const topology::NodeRecord& node) {
   LoadMap loads;
   for (ShardIndex shard = 0; shard < node.shard_count; ++shard) {
-    CO_ASSIGN_OR_RETURN(const topology::ShardLoad load,
+    CO_ASSIGN_OR_RETURN(const messages::ShardLoad load,
                         co_await services.coordinator.get_context().rpc.call(
-                            node.get_address(shard), topology::LoadRequest{}, {.timeout = request_timeout}));
-    for (const topology::ReplicaLoad& replica : load.replicas) {
+                            node.get_address(shard), messages::LoadRequest{}, {.timeout = request_timeout}));
+    for (const messages::ReplicaLoad& replica : load.replicas) {
       loads.emplace(replica.incarnation, replica);
     }
   }
@@ -62,7 +62,7 @@ std::uint64_t get_stored_bytes(const LoadMap& loads, const topology::TabletRecor
                                IncarnationId incarnation) {
   std::uint64_t stored_bytes = 0;
   const auto [first, last] = loads.equal_range(incarnation);
-  for (const topology::ReplicaLoad& load : std::ranges::subrange(first, last) | std::views::values) {
+  for (const messages::ReplicaLoad& load : std::ranges::subrange(first, last) | std::views::values) {
     if (load.table == tablet.table && load.range.overlaps(tablet.range)) {
       stored_bytes += load.live_bytes >> std::max(tablet.range.depth - load.range.depth, 0);
     }

@@ -181,7 +181,7 @@ Task<Result<>> CatchUpRunner::pull_backlog(const LocalTablet& tablet, std::size_
                                            const Plan& plan, std::stop_token stop) {
   PullPageRequest request{.destination_slot = tablet.slot,
                           .source_slot = source_slot,
-                          .origin = topology::WriteOrigin::catch_up,
+                          .origin = messages::WriteOrigin::catch_up,
                           .scheduling_class = SchedulingClass::catch_up};
   MissedRows missed{.row_count = plan.row_count};
   for (const DirtyRange& range : plan.writes.ranges.ranges) {

@@ -23,7 +23,7 @@ struct ListCopyableFilesRequest {
   using Response = CopyableFiles;
 
   TableId table;
-  topology::ReplicaTarget target;
+  messages::ReplicaTarget target;
   TabletRange range;
   WallSeconds purge_horizon;
   bool should_flush = false;  // First, unless that takes long.

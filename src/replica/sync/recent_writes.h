@@ -1,17 +1,17 @@
 // The timestamps of the writes that this shard has received and that their coordinator has yet to finish (see
-// topology::WriteProgress). A coordinator that stops cannot report which replicas missed those writes, so the
+// messages::WriteProgress). A coordinator that stops cannot report which replicas missed those writes, so the
 // replicas compare them. Single shard.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
 
-#include "topology/replica_messages.h"
+#include "messages/replica_messages.h"
 
 namespace tabletdb::replica {
 
 class RecentWrites {
  public:
-  void record_writes(NodeId coordinator, const topology::WriteProgress& progress, TimestampRange timestamps) {
+  void record_writes(NodeId coordinator, const messages::WriteProgress& progress, TimestampRange timestamps) {
     std::vector<Interval>& intervals = intervals_[{coordinator, progress.sender_id}];
     if (intervals.empty() || intervals.back().index < progress.interval) {
       std::erase_if(intervals, [&](const Interval& interval) {

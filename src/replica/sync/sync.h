@@ -5,10 +5,10 @@
 // the size of a partition. Neither side holds a file between pages. Single shard.
 #pragma once
 
+#include "messages/replica_messages.h"
 #include "model/dirty_ranges.h"
 #include "rpc/rpc_service.h"
 #include "storage/tablet/tablet_replica.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::replica {
 
@@ -18,7 +18,7 @@ struct PullOptions {
   // A voter, which admits each page as it does a read. It must not be in the handoff of a move.
   ShardAddress source;
   TableId table;
-  topology::ReplicaTarget target;
+  messages::ReplicaTarget target;
   DirtyRange range;
   // Of the tablet. Data that this repair has covered on both replicas may be left out; 0 leaves out nothing.
   topology::RecordVersion repaired_version = 0;

@@ -1,8 +1,8 @@
 // The calls of replica/sync/sync.h.
 #pragma once
 
+#include "messages/replica_messages.h"
 #include "storage/table/partition_stream.h"
-#include "topology/replica_messages.h"
 
 namespace tabletdb::replica {
 
@@ -23,7 +23,7 @@ struct SummarizePageRequest {
   static constexpr std::string_view verb = "sync.summarize_page";
   using Response = PageSummary;
 
-  topology::ReplicaTarget target;
+  messages::ReplicaTarget target;
   ReadCommand command;
   topology::RecordVersion repaired_version = 0;
   Timestamp min_unrepaired_timestamp = no_timestamp;  // Of the caller's replica.

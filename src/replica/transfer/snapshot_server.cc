@@ -39,7 +39,7 @@ SnapshotServer::SnapshotServer(ReplicaContext shard, Admission& admission, Strea
 Task<Result<ReplicaPointer>> SnapshotServer::admit_source(const OpenSnapshotRequest& request,
                                                           rpc::CallContext context) {
   const topology::TabletRecord& tablet = request.tablet;
-  const topology::FenceRequest fence{tablet.table, {request.source, tablet.version}, tablet.range};
+  const messages::FenceRequest fence{tablet.table, {request.source, tablet.version}, tablet.range};
   if (request.kind == TransferKind::rebuild) {
     co_return co_await admission_.raise_fence(fence, context);
   }

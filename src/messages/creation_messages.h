@@ -2,7 +2,7 @@
 
 #include "topology/records.h"
 
-namespace tabletdb::topology {
+namespace tabletdb::messages {
 
 // Succeeds once the replicas of a new table that are in the receiver's view and on its shard admit writes.
 struct AwaitWritableRequest {
@@ -12,4 +12,4 @@ struct AwaitWritableRequest {
   TableId table;
 };
 
-}  // namespace tabletdb::topology
+}  // namespace tabletdb::messages

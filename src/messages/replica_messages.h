@@ -9,7 +9,7 @@
 #include "model/timestamp_range.h"
 #include "topology/records.h"
 
-namespace tabletdb::topology {
+namespace tabletdb::messages {
 
 // The replica that the sender's tablet record names. The receiver serves the request only if that
 // incarnation covers the token, is serving, and `version` is not below its fence. Only committed replicas
@@ -17,13 +17,15 @@ namespace tabletdb::topology {
 // without a vote serves only writes.
 struct ReplicaTarget {
   IncarnationId incarnation;
-  RecordVersion version = 0;
+  topology::RecordVersion version = 0;
 };
 
 // The request was not served. The sender applies the records to its view and retries.
 struct Redirect {
-  std::optional<TabletRecord> tablet;  // The receiver's record for the token, if newer than the sender's.
-  std::vector<TableRecord> tables;     // The receiver's record of the table, if newer than `table_version`.
+  std::optional<topology::TabletRecord>
+      tablet;  // The receiver's record for the token, if newer than the sender's.
+  std::vector<topology::TableRecord>
+      tables;  // The receiver's record of the table, if newer than `table_version`.
 };
 
 struct WriteResponse {
@@ -39,8 +41,8 @@ struct WriteRequest {
   ReplicaTarget target;
   Token token = 0;
   WriteOrigin origin = WriteOrigin::client;
-  Bytes partition;                  // encode(Partition); logged and forwarded as is.
-  RecordVersion table_version = 0;  // Unless 0, a receiver with a newer table record redirects.
+  Bytes partition;                            // encode(Partition); logged and forwarded as is.
+  topology::RecordVersion table_version = 0;  // Unless 0, a receiver with a newer table record redirects.
 };
 
 // Consecutive writes of a batch that were not applied.
@@ -142,7 +144,7 @@ struct BasicReadRequest {
 
   ReplicaTarget target;
   ReadCommand command;
-  RecordVersion table_version = 0;                // As in WriteRequest.
+  topology::RecordVersion table_version = 0;      // As in WriteRequest.
   std::optional<ReadSnapshotReference> snapshot;  // Needs command.partition_key.
 };
 
@@ -168,7 +170,7 @@ struct FenceTableRequest {
   static constexpr std::string_view verb = "replica.fence_table";
   using Response = Acknowledgement;
 
-  TableRecord table;
+  topology::TableRecord table;
 };
 
 struct ReplicaLoad {
@@ -200,4 +202,4 @@ struct LoadRequest {
   using Response = ShardLoad;
 };
 
-}  // namespace tabletdb::topology
+}  // namespace tabletdb::messages

@@ -1,10 +1,10 @@
 // The calls with which a shard learns what the replicas of a tablet have purged (model/purge_history.h).
 #pragma once
 
+#include "messages/replica_messages.h"
 #include "model/purge_history.h"
-#include "topology/replica_messages.h"
 
-namespace tabletdb::topology {
+namespace tabletdb::messages {
 
 struct CheckWriteResponse {
   std::optional<Redirect> redirect;
@@ -25,7 +25,7 @@ struct CheckWriteRequest {
 
   TableId table;
   ReplicaTarget target;
-  RecordVersion table_version = 0;
+  topology::RecordVersion table_version = 0;
   TabletRange range;
   Partition partition;
   WallSeconds purge_horizon;
@@ -46,4 +46,4 @@ struct ReadPurgeHistoriesRequest {
   std::vector<PurgeHistoryQuery> queries;
 };
 
-}  // namespace tabletdb::topology
+}  // namespace tabletdb::messages

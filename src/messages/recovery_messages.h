@@ -4,11 +4,11 @@
 #include "model/durable_position.h"
 #include "topology/metadata_recovery.h"
 
-namespace tabletdb::topology {
+namespace tabletdb::messages {
 
 struct MetadataStatus {
-  Revision revision = 0;      // The highest that the node has seen.
-  std::string freeze_reason;  // Empty unless the metadata is frozen.
+  topology::Revision revision = 0;  // The highest that the node has seen.
+  std::string freeze_reason;        // Empty unless the metadata is frozen.
   NodeId node;
 };
 
@@ -18,8 +18,8 @@ struct MetadataStatusRequest {
 };
 
 struct KnownRecords {
-  std::vector<KeyValue> entries;
-  std::vector<VersionBound> bounds;
+  std::vector<topology::KeyValue> entries;
+  std::vector<topology::VersionBound> bounds;
 };
 
 // Of all shards of the node.
@@ -31,9 +31,9 @@ struct KnownRecordsRequest {
 // Each side learns the other's copy of its own record, which can prove that it was removed or rolled back.
 struct ExchangeNodeRecordsRequest {
   static constexpr std::string_view verb = "server.exchange_node_records";
-  using Response = std::optional<NodeRecord>;
+  using Response = std::optional<topology::NodeRecord>;
 
-  NodeRecord receiver;
+  topology::NodeRecord receiver;
 };
 
 struct RebuildReport {
@@ -57,12 +57,12 @@ struct ExchangePositionsRequest {
 
   NodeId node;
   std::vector<DurablePosition> positions;
-  std::optional<BootId> boot_id;  // If set, the receiver replaces its saved BootReport of `node`.
+  std::optional<topology::BootId> boot_id;  // If set, the receiver replaces its saved BootReport of `node`.
 };
 
 // Proves that a process has existed, and has made `positions` durable.
 struct BootReport {
-  BootId boot_id;
+  topology::BootId boot_id;
   PositionList positions;
 
   friend bool operator==(const BootReport&, const BootReport&) = default;
@@ -77,4 +77,4 @@ struct ExchangeBootReportsRequest {
   std::vector<BootReport> receiver_reports;
 };
 
-}  // namespace tabletdb::topology
+}  // namespace tabletdb::messages

@@ -1,0 +1,1 @@
+add_module(messages tabletdb_topology)
