@@ -3,8 +3,9 @@
 #include <list>
 
 #include "cql/execution/challenge_registry.h"
+#include "cql/execution/removal_registry.h"
 #include "cql/execution/schema_completion.h"
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_publisher.h"
 #include "cql/server/client_connection.h"
 #include "cql/server/client_drain.h"
 #include "cql/system/system_tables.h"
@@ -17,10 +18,13 @@ struct CqlServer::State {
   State(Runtime& runtime, topology::Catalog& catalog, coordinator::Coordinator& coordinator,
         rpc::RpcService& rpc, PreparedStatementRegistry& registry, const RequestMemoryLimits& memory_limits)
       : system_tables(rpc.get_local_address().node),
-        schema_synchronizer(SchemaSynchronizer::create(runtime, catalog, rpc)),
+        schema_refresher(runtime, catalog),
+        schema_publisher(runtime, catalog, rpc, schema_refresher),
+        removals(runtime, catalog.get_view(), rpc),
         statements(catalog.get_view(), system_tables, registry),
         result_budget(memory_limits.result_bytes),
-        shard{{runtime, catalog, coordinator, *schema_synchronizer, system_tables},
+        shard{{runtime, catalog, coordinator, schema_refresher, schema_publisher, removals, role_locks,
+               system_tables},
               statements,
               result_budget,
               rpc.get_local_address(),
@@ -43,7 +47,10 @@ struct CqlServer::State {
         tasks(runtime.executor) {}
 
   SystemTables system_tables;
-  std::shared_ptr<SchemaSynchronizer> schema_synchronizer;
+  SchemaRefresher schema_refresher;
+  SchemaPublisher schema_publisher;
+  RemovalRegistry removals;
+  RoleStatementLocks role_locks;
   ChallengeRegistry challenges;  // All shards use that of the first.
   StatementCache statements;
   ResultBudget result_budget;
@@ -91,7 +98,7 @@ Result<> CqlServer::listen() {
 }
 
 void CqlServer::start_schema_completion(const topology::LeaderElection& election) {
-  TaskGroup& tasks = state_->schema_synchronizer->get_tasks();
+  TaskGroup& tasks = state_->schema_publisher.get_tasks();
   tasks.spawn(complete_schema_changes(state_->shard.services, election, tasks.get_stop_token()));
 }
 
@@ -102,7 +109,9 @@ Task<> CqlServer::close() {
   co_await state_->drain.close();
   co_await state_->events.close();
   co_await state_->tasks.close();
-  co_await state_->schema_synchronizer->close();
+  co_await state_->removals.close();
+  co_await state_->schema_refresher.close();
+  co_await state_->schema_publisher.close();
 }
 
 Task<Result<Acknowledgement>> CqlServer::drain_all_shards(topology::NodeRecord node) {

@@ -4,7 +4,7 @@
 #include "cql/access/role_edits.h"
 #include "cql/execution/commit_guard.h"
 #include "cql/execution/error_mapping.h"
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_publisher.h"
 #include "cql/system/system_tables.h"
 #include "runtime/password_hasher.h"
 
@@ -71,13 +71,13 @@ Task<CqlResult<>> commit_role_edit(const CommitGuard& guard,
 }
 
 // A node that misses an edit goes on with the old roles, so one that can take a right away needs every node.
-Task<CqlResult<>> publish_role_edit(SchemaSynchronizer& synchronizer, ast::RoleChange::Kind kind) {
+Task<CqlResult<>> publish_role_edit(SchemaPublisher& publisher, ast::RoleChange::Kind kind) {
   using Kind = ast::RoleChange::Kind;
   if (kind == Kind::create || kind == Kind::grant_role || kind == Kind::grant_permissions) {
-    co_await synchronizer.publish_roles();
+    co_await publisher.publish_roles();
     co_return {};
   }
-  if (const Result<> confirmed = co_await synchronizer.confirm_roles(); !confirmed) {
+  if (const Result<> confirmed = co_await publisher.confirm_roles(); !confirmed) {
     co_return map_error(
         {ErrorCode::timeout,
          "The change is stored and applies on the nodes that answer, but " + confirmed.error().message});
@@ -109,8 +109,9 @@ class RoleStatement final : public Statement {
     CommitGuard guard(context, build_commit_scope(edit_), [&](topology::TransactionBuilder& transaction) {
       return require_granted_resource(transaction, edit_);
     });
-    Semaphore& lock = context.services.schema_synchronizer.get_role_lock(
-        is_superuser(context.services.get_roles(), context.principal->role));
+    RoleStatementLocks& locks = context.services.role_locks;
+    Semaphore& lock = is_superuser(context.services.get_roles(), context.principal->role) ? locks.superusers
+                                                                                          : locks.other_roles;
     RoleEdit edit = edit_;
     if (edit.syntax.password) {
       Result<std::string> hash =
@@ -136,7 +137,7 @@ class RoleStatement final : public Statement {
       co_return std::unexpected(guard.reject_statement());
     }
     CO_RETURN_IF_ERROR(committed);
-    CO_RETURN_IF_ERROR(co_await publish_role_edit(context.services.schema_synchronizer, edit.syntax.kind));
+    CO_RETURN_IF_ERROR(co_await publish_role_edit(context.services.schema_publisher, edit.syntax.kind));
     co_return encode_void_result();
   }
 

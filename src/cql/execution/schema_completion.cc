@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_publisher.h"
 
 namespace tabletdb::cql {
 
@@ -21,7 +21,7 @@ class SchemaCompleter {
     const auto earlier_drops = std::exchange(seen_drops_, get_topology()->get_unfenced_tables());
     for (const topology::TablePointer& table : earlier_drops) {
       if (std::ranges::contains(seen_drops_, table)) {
-        log_failure("the drop", *table, co_await services_.schema_synchronizer.fence_table(table->schema.id));
+        log_failure("the drop", *table, co_await services_.schema_publisher.fence_table(table->schema.id));
       }
     }
   }
@@ -56,7 +56,7 @@ class SchemaCompleter {
     const TableId id = table->schema.id;
     if (requested_repairs_[id] != table->version) {
       CO_RETURN_IF_ERROR(co_await services_.catalog.refresh_schema(stop_));
-      CO_RETURN_IF_ERROR(co_await services_.schema_synchronizer.confirm_table(table, 0));
+      CO_RETURN_IF_ERROR(co_await services_.schema_publisher.confirm_table(table, 0));
       CO_RETURN_IF_ERROR(co_await request_repairs(id));
       requested_repairs_[id] = table->version;
     }

@@ -1,7 +1,7 @@
 #include "cql/execution/schema_retry.h"
 
 #include "cql/execution/error_mapping.h"
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_refresher.h"
 
 namespace tabletdb::cql {
 
@@ -27,7 +27,7 @@ Task<bool> SchemaRetry::prepare_retry(CqlError& error) {
     co_return error.has_newer_schema;
   }
   if (!std::exchange(is_refreshed_, true)) {
-    const Result<> refreshed = co_await services_.schema_synchronizer.refresh_schema();
+    const Result<> refreshed = co_await services_.schema_refresher.refresh_schema();
     if (refreshed) {
       co_return true;
     }

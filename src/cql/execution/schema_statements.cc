@@ -11,8 +11,9 @@
 #include "cql/execution/commit_guard.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/redundant_truncation.h"
+#include "cql/execution/removal_registry.h"
 #include "cql/execution/replication_space.h"
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_publisher.h"
 #include "cql/execution/statement.h"
 #include "messages/creation_messages.h"
 #include "topology/fence_tolerance.h"
@@ -71,9 +72,9 @@ class SchemaStatement final : public Statement {
     };
     const CommitScope scope = build_commit_scope();
     CommitGuard guard(context, scope, reset_permissions);
-    SchemaSynchronizer& synchronizer = context.services.schema_synchronizer;
+
     std::shared_ptr<void> registration =
-        scope.is_removal ? synchronizer.register_removal(scope.objects.back()) : nullptr;
+        scope.is_removal ? context.services.removals.register_removal(scope.objects.back()) : nullptr;
     topology::Catalog& catalog = context.services.catalog;
     if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
       co_return std::unexpected(
@@ -112,7 +113,7 @@ class SchemaStatement final : public Statement {
       if (const Result<> refreshed = co_await catalog.refresh_schema({}); !refreshed) {
         co_return std::unexpected(map_error({ErrorCode::timeout, refreshed.error().message}));
       }
-      co_await synchronizer.publish_roles();
+      co_await context.services.schema_publisher.publish_roles();
     }
     // Also after a no-op, which can be the retry of a statement that ended before it got here.
     if (const Result<> published = co_await publish_change(context.services); !published) {
@@ -168,8 +169,8 @@ class SchemaStatement final : public Statement {
     // A client answers the challenge of one execution unless it already has the response to another.
     if (scope.is_removal && guard.needs_challenge()) {
       registration.reset();  // Statements that wait here must not wait for each other.
-      co_await services.schema_synchronizer.await_removals(scope.objects.back());
-      registration = services.schema_synchronizer.register_removal(scope.objects.back());
+      co_await services.removals.await_removals(scope.objects.back());
+      registration = services.removals.register_removal(scope.objects.back());
     }
     if (!table) {
       co_return false;
@@ -204,15 +205,14 @@ class SchemaStatement final : public Statement {
              (!is_keyspace_drop && table->schema.name != change_.table);
     });
     for (const topology::TablePointer& table : tables) {
-      if (const Result<> fenced = co_await services.schema_synchronizer.fence_table(table->schema.id);
-          !fenced) {
+      if (const Result<> fenced = co_await services.schema_publisher.fence_table(table->schema.id); !fenced) {
         co_return make_error(
             ErrorCode::timeout,
             "Table {}.{} is dropped, but its name is unavailable until the nodes have confirmed that: {}",
             change_.keyspace, table->schema.name, fenced.error());
       }
     }
-    co_await services.schema_synchronizer.publish_change(std::move(tables));
+    co_await services.schema_publisher.publish_change(std::move(tables));
     if (change_.table && (change_.kind == SchemaChangeKind::created || removal_ == Removal::rows)) {
       co_await await_local_replicas(services);
     }
@@ -362,8 +362,8 @@ Task<Result<>> confirm_newest_record(const ShardServices& services, TableId tabl
   const std::size_t minority_count = (topology::list_member_nodes(topology).size() - 1) / 2;
   const std::uint32_t tolerance =
       std::min<std::size_t>(topology::compute_fence_tolerance(topology, *record), minority_count);
-  return services.schema_synchronizer.confirm_table(record,
-                                                    confirmation == Confirmation::every_node ? 0 : tolerance);
+  return services.schema_publisher.confirm_table(record,
+                                                 confirmation == Confirmation::every_node ? 0 : tolerance);
 }
 
 // For a change after which a node with the old record would give wrong results.
@@ -432,8 +432,7 @@ Task<Result<>> run_column_alteration(const ShardServices& services, const Schema
   CO_ASSIGN_OR_RETURN(const auto known, co_await resolve_changed_table(services, change));
   const std::vector<ColumnId> confirmed_ids = list_replaced_columns(known->schema, syntax);
   if (!confirmed_ids.empty()) {
-    if (const Result<> confirmed = co_await services.schema_synchronizer.confirm_table(known, 0);
-        !confirmed) {
+    if (const Result<> confirmed = co_await services.schema_publisher.confirm_table(known, 0); !confirmed) {
       co_return make_error(ErrorCode::unavailable,
                            "Cannot reuse the name of a dropped column of table {}.{}: {}", change.keyspace,
                            *change.table, confirmed.error());

@@ -15,14 +15,26 @@
 namespace tabletdb::cql {
 
 class ChallengeRegistry;
-class SchemaSynchronizer;
+class RemovalRegistry;
+class SchemaPublisher;
+class SchemaRefresher;
+
+// All role statements change one etcd key, so concurrent ones would only conflict. Superusers have their own
+// queue, which other roles cannot fill.
+struct RoleStatementLocks {
+  Semaphore superusers{1};
+  Semaphore other_roles{1};
+};
 
 // What a statement can reach on its shard.
 struct ShardServices {
   Runtime& runtime;
   topology::Catalog& catalog;
   coordinator::Coordinator& coordinator;
-  SchemaSynchronizer& schema_synchronizer;
+  SchemaRefresher& schema_refresher;
+  SchemaPublisher& schema_publisher;
+  RemovalRegistry& removals;
+  RoleStatementLocks& role_locks;
   const SystemTables& system_tables;
   PasswordHasher* password_hasher = nullptr;  // Null without authentication.
   ChallengeRegistry* challenges = nullptr;    // Of the node. Set before the first connection.

@@ -1,6 +1,6 @@
 #include "cql/execution/system_table_read.h"
 
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_refresher.h"
 #include "cql/execution/size_estimates.h"
 #include "cql/system/system_tables.h"
 
@@ -10,7 +10,7 @@ Task<coordinator::RequestResult<>> complete_schema_listing(const ShardServices& 
   if (services.system_tables.get_truncated_tables().has_all_definitions()) {
     co_return {};
   }
-  if (const Result<> refreshed = co_await services.schema_synchronizer.refresh_schema(); !refreshed) {
+  if (const Result<> refreshed = co_await services.schema_refresher.refresh_schema(); !refreshed) {
     const Error error{ErrorCode::unavailable,
                       "This node lacks the definition of a truncated table: " + refreshed.error().message};
     co_return std::unexpected(coordinator::RequestError{.error = error, .required_count = 1});

@@ -2,7 +2,7 @@
 
 #include "coordinator/lifetime_admission.h"
 #include "cql/execution/list_edits.h"
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_refresher.h"
 
 namespace tabletdb::cql {
 
@@ -160,7 +160,7 @@ Task<coordinator::BatchResult> write_batch_across_truncates(const ShardServices&
   }
   std::vector<topology::TablePointer> successors;
   while (!result && result.error().error.code == ErrorCode::not_found) {
-    std::ignore = co_await services.schema_synchronizer.refresh_schema();
+    std::ignore = co_await services.schema_refresher.refresh_schema();
     topology::TopologyView& view = services.catalog.get_view();
     const auto is_unfenced = [&](const Mutation& mutation) {
       return view.get_snapshot()->has_unfenced_drop(mutation.table->keyspace, mutation.table->name);

@@ -1,10 +1,11 @@
-#include "cql/execution/schema_synchronizer.h"
+#include "cql/execution/schema_publisher.h"
 
 #include <ranges>
 #include <set>
 
 #include <fmt/ranges.h>
 
+#include "cql/execution/shard_broadcast.h"
 #include "messages/replica_messages.h"
 #include "topology/record_history.h"
 
@@ -12,15 +13,14 @@ namespace tabletdb::cql {
 
 namespace {
 
-constexpr Duration refresh_timeout = 1s;
 constexpr Duration watch_timeout = 200ms;
-constexpr Duration publish_timeout = 1500ms;
+
 // A joining node has a record some time before it answers.
 constexpr Duration confirm_timeout = 4s;
 constexpr Duration confirm_interval = 100ms;
 // Covers the removal of a shard's replicas from its disk.
 constexpr Duration removal_timeout = 8s;
-constexpr std::size_t publish_concurrency = 1024;
+
 constexpr std::size_t max_named_node_count = 8;
 
 struct AwaitSchemaRequest {
@@ -45,38 +45,6 @@ struct ApplyClusterRequest {
 
   topology::ClusterRecord cluster;
 };
-
-struct AwaitRemovalsRequest {
-  static constexpr std::string_view verb = "cql.await_removals";
-  using Response = Acknowledgement;
-
-  std::string object;
-};
-
-// Calls every shard of the nodes that are not removed, and returns the nodes of which a shard did not answer.
-template <typename Request>
-Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Topology& topology,
-                                       const Request& request, rpc::CallOptions options) {
-  std::set<NodeId> silent_nodes;
-  std::vector<ShardAddress> targets;
-  for (const auto& [id, node] : topology.get_nodes()) {
-    for (ShardIndex shard = 0; shard < node.shard_count && !node.is_removed(); ++shard) {
-      targets.push_back(node.get_address(shard));
-    }
-  }
-  std::ignore = co_await for_each_concurrently(
-      targets, publish_concurrency, [&](const ShardAddress& target) -> Task<Result<>> {
-        bool has_answered = false;
-        if (rpc.is_responsive(target.node)) {
-          has_answered = (co_await rpc.call(target, request, options)).has_value();
-        }
-        if (!has_answered) {
-          silent_nodes.insert(target.node);
-        }
-        co_return {};
-      });
-  co_return silent_nodes;
-}
 
 // Repeats `request` until all but `tolerance` nodes have answered it.
 template <typename Request>
@@ -121,62 +89,28 @@ Task<Result<>> check_stored(topology::MetadataStore& store, const topology::Tabl
 
 }  // namespace
 
-std::shared_ptr<SchemaSynchronizer> SchemaSynchronizer::create(Runtime& runtime, topology::Catalog& catalog,
-                                                               rpc::RpcService& rpc) {
-  auto synchronizer = std::make_shared<SchemaSynchronizer>(runtime, catalog, rpc);
-  rpc.register_handler<AwaitSchemaRequest>(
-      [synchronizer](AwaitSchemaRequest request, const rpc::CallContext&) {
-        return synchronizer->await_schema(std::move(request.schema_version));
-      });
-  rpc.register_handler<ApplyTableRequest>([synchronizer](ApplyTableRequest request, const rpc::CallContext&) {
-    return synchronizer->apply_table(std::make_shared<topology::TableRecord>(std::move(request.table)));
+SchemaPublisher::SchemaPublisher(Runtime& runtime, topology::Catalog& catalog, rpc::RpcService& rpc,
+                                 SchemaRefresher& refresher)
+    : runtime_(runtime), catalog_(catalog), rpc_(rpc), refresher_(refresher), tasks_(runtime.executor) {
+  rpc.register_handler<AwaitSchemaRequest>([this](AwaitSchemaRequest request, const rpc::CallContext&) {
+    return await_schema(std::move(request.schema_version));
   });
-  rpc.register_handler<ApplyClusterRequest>(
-      [synchronizer](ApplyClusterRequest request, const rpc::CallContext&) {
-        return synchronizer->apply_cluster(std::move(request.cluster));
-      });
-  rpc.register_handler<AwaitRemovalsRequest>(
-      [synchronizer](AwaitRemovalsRequest request, const rpc::CallContext&) {
-        return synchronizer->await_local_removals(std::move(request.object));
-      });
-  return synchronizer;
+  rpc.register_handler<ApplyTableRequest>([this](ApplyTableRequest request, const rpc::CallContext&) {
+    return apply_table(std::make_shared<topology::TableRecord>(std::move(request.table)));
+  });
+  rpc.register_handler<ApplyClusterRequest>([this](ApplyClusterRequest request, const rpc::CallContext&) {
+    return apply_cluster(std::move(request.cluster));
+  });
 }
 
-SchemaSynchronizer::SchemaSynchronizer(Runtime& runtime, topology::Catalog& catalog, rpc::RpcService& rpc)
-    : runtime_(runtime), catalog_(catalog), rpc_(rpc), tasks_(runtime.executor) {}
-
-Task<> SchemaSynchronizer::close() {
+Task<> SchemaPublisher::close() {
   handler_gate_.begin_close();
   co_await tasks_.close();
   co_await handler_gate_.close();
 }
 
-Task<Result<>> SchemaSynchronizer::refresh_schema() {
-  if (requested_count_ == served_count_ && !tasks_.spawn(run_refreshes())) {
-    co_return make_error(ErrorCode::closed, "the node is shutting down");
-  }
-  const std::uint64_t request_number = ++requested_count_;
-  const WaitStatus status = co_await refresh_finished_.wait_until(
-      [&] { return served_count_ >= request_number; }, {}, runtime_.executor.get_deadline(refresh_timeout));
-  if (status != WaitStatus::ready) {
-    co_return make_error(ErrorCode::timeout, "the metadata store did not answer within {} s",
-                         refresh_timeout / 1s);
-  }
-  co_return last_result_;
-}
-
-Task<> SchemaSynchronizer::run_refreshes() {
-  while (served_count_ < requested_count_) {
-    const std::uint64_t request_count = requested_count_;
-    runtime_.sync_points.mark("cql.schema_refresh");
-    last_result_ = co_await catalog_.refresh_schema(tasks_.get_stop_token());
-    served_count_ = request_count;
-    refresh_finished_.notify_all();
-  }
-}
-
 // Versions have no order. If this one does not appear, a later change has replaced it or the watch is slow.
-Task<Result<Acknowledgement>> SchemaSynchronizer::await_schema(Bytes schema_version) {
+Task<Result<Acknowledgement>> SchemaPublisher::await_schema(Bytes schema_version) {
   const auto holder = handler_gate_.try_enter();
   if (!holder) {
     co_return make_error(ErrorCode::closed, "the node is shutting down");
@@ -186,18 +120,18 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::await_schema(Bytes schema_vers
       [&] { return view.get_snapshot()->get_schema_version() == schema_version; }, tasks_.get_stop_token(),
       runtime_.executor.get_deadline(watch_timeout));
   if (status != WaitStatus::ready) {
-    CO_RETURN_IF_ERROR(co_await refresh_schema());
+    CO_RETURN_IF_ERROR(co_await refresher_.refresh_schema());
   }
   co_return Acknowledgement{};
 }
 
-Task<Result<Acknowledgement>> SchemaSynchronizer::apply_table(topology::TablePointer table) {
+Task<Result<Acknowledgement>> SchemaPublisher::apply_table(topology::TablePointer table) {
   const auto holder = handler_gate_.try_enter();
   if (!holder) {
     co_return make_error(ErrorCode::closed, "the node is shutting down");
   }
   if (!catalog_.get_view().get_snapshot()->find_table(table->schema.id)) {
-    CO_RETURN_IF_ERROR(co_await refresh_schema());  // Loads the tablets.
+    CO_RETURN_IF_ERROR(co_await refresher_.refresh_schema());  // Loads the tablets.
   }
   catalog_.get_view().apply({.tables = {table}});
   const topology::TablePointer known = catalog_.get_view().get_snapshot()->find_table(table->schema.id);
@@ -209,7 +143,7 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::apply_table(topology::TablePoi
   co_return Acknowledgement{};
 }
 
-Task<Result<Acknowledgement>> SchemaSynchronizer::apply_cluster(topology::ClusterRecord cluster) {
+Task<Result<Acknowledgement>> SchemaPublisher::apply_cluster(topology::ClusterRecord cluster) {
   if (handler_gate_.is_closed()) {
     co_return make_error(ErrorCode::closed, "the node is shutting down");
   }
@@ -217,36 +151,7 @@ Task<Result<Acknowledgement>> SchemaSynchronizer::apply_cluster(topology::Cluste
   co_return Acknowledgement{};
 }
 
-std::shared_ptr<void> SchemaSynchronizer::register_removal(std::string object) {
-  const std::uint64_t number = removal_count_++;
-  removed_objects_.emplace(number, std::move(object));
-  return {this, [number](SchemaSynchronizer* synchronizer) {
-            synchronizer->removed_objects_.erase(number);
-            synchronizer->removal_ended_.notify_all();
-          }};
-}
-
-Task<> SchemaSynchronizer::await_removals(std::string object) {
-  const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
-  const AwaitRemovalsRequest request{std::move(object)};
-  co_await call_all_shards(rpc_, *current, request, {.timeout = publish_timeout});
-}
-
-Task<Result<Acknowledgement>> SchemaSynchronizer::await_local_removals(std::string object) {
-  const auto holder = handler_gate_.try_enter();
-  if (!holder) {
-    co_return make_error(ErrorCode::closed, "the node is shutting down");
-  }
-  const auto is_awaited = [&object, end_number = removal_count_](const auto& removal) {
-    return removal.first < end_number && removal.second == object;
-  };
-  co_await removal_ended_.wait_until([&] { return std::ranges::none_of(removed_objects_, is_awaited); },
-                                     tasks_.get_stop_token(),
-                                     runtime_.executor.get_deadline(publish_timeout));
-  co_return Acknowledgement{};
-}
-
-Task<> SchemaSynchronizer::publish_roles() {
+Task<> SchemaPublisher::publish_roles() {
   const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
   const ApplyClusterRequest request{current->get_cluster()};
   for (const NodeId node : co_await call_all_shards(rpc_, *current, request, {.timeout = confirm_timeout})) {
@@ -256,7 +161,7 @@ Task<> SchemaSynchronizer::publish_roles() {
   }
 }
 
-Task<Result<>> SchemaSynchronizer::confirm_roles() {
+Task<Result<>> SchemaPublisher::confirm_roles() {
   // Finds every node that joined before the change. The others get it even if this fails.
   const Result<> refreshed = co_await catalog_.refresh_schema(tasks_.get_stop_token());
   const ApplyClusterRequest request{catalog_.get_view().get_snapshot()->get_cluster()};
@@ -265,13 +170,13 @@ Task<Result<>> SchemaSynchronizer::confirm_roles() {
   co_return refreshed;
 }
 
-Task<Result<>> SchemaSynchronizer::confirm_table(topology::TablePointer table, std::uint32_t tolerance) {
+Task<Result<>> SchemaPublisher::confirm_table(topology::TablePointer table, std::uint32_t tolerance) {
   return confirm_change(runtime_.executor, rpc_, catalog_, ApplyTableRequest{*table}, tolerance,
                         fmt::format("table {}.{}", table->schema.keyspace, table->schema.name),
                         tasks_.get_stop_token());
 }
 
-Task<> SchemaSynchronizer::publish_change(std::vector<topology::TablePointer> dropped_tables) {
+Task<> SchemaPublisher::publish_change(std::vector<topology::TablePointer> dropped_tables) {
   const std::shared_ptr<const topology::Topology> current = catalog_.get_view().get_snapshot();
   const AwaitSchemaRequest request{current->get_schema_version()};
   co_await call_all_shards(rpc_, *current, request, {.timeout = publish_timeout});
@@ -281,7 +186,7 @@ Task<> SchemaSynchronizer::publish_change(std::vector<topology::TablePointer> dr
   }
 }
 
-Task<Result<>> SchemaSynchronizer::fence_table(TableId table) {
+Task<Result<>> SchemaPublisher::fence_table(TableId table) {
   const auto find_record = [&] { return catalog_.get_view().get_snapshot()->find_table(table); };
   // An interrupted DROP KEYSPACE leaves tables behind.
   if (find_record()->state != topology::TableState::dropped) {
