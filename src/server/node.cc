@@ -5,7 +5,9 @@
 #include "runtime/run_on.h"
 #include "server/address_checks.h"
 #include "server/file_system_monitor.h"
+#include "server/node_replacement.h"
 #include "server/rollback_recovery.h"
+#include "server/superuser.h"
 
 namespace tabletdb::server {
 
@@ -59,7 +61,8 @@ Task<Result<>> Node::start(std::stop_token stop) {
   record_files_->start(*budget_);
   CO_RETURN_IF_ERROR(co_await run_until_frozen(join_cluster(), stop));
   if (environment_.password_hasher) {
-    CO_RETURN_IF_ERROR(co_await run_until_frozen(create_superuser(), stop));
+    CO_RETURN_IF_ERROR(co_await run_until_frozen(
+        create_superuser(shards_, options_.superuser, background_tasks_.get_stop_token()), stop));
   }
   CO_RETURN_IF_ERROR(co_await start_services(stop));
   runtime_.logger.info("node {} ({}) serves CQL on {} with {} shards", options_.name, identity_.node,
@@ -113,18 +116,6 @@ Task<> Node::close_on_all_shards(std::unique_ptr<Service> Shard::* service) {
     co_await close_if_created(shard.*service);
     co_return {};
   });
-}
-
-Task<Result<>> Node::run_on_all_shards(std::stop_token stop,
-                                       std::function<Task<Result<>>(Shard&, std::stop_token)> function) {
-  const std::vector<std::stop_source> sources(shards_.size());
-  const std::stop_callback forward_stop(stop, [&] {
-    for (const auto& shard : shards_) {
-      shard->runtime.executor.post([source = sources[shard->index]] { source.request_stop(); });
-    }
-  });
-  co_return co_await run_on_all_shards(
-      [&](Shard& shard) { return function(shard, sources[shard.index].get_token()); });
 }
 
 Task<Result<>> Node::run_until_frozen(Task<Result<>> task, std::stop_token stop) {
@@ -276,7 +267,7 @@ Task<Result<>> Node::join_cluster() {
   const std::stop_token stop = background_tasks_.get_stop_token();
   Shard& first = *shards_.front();
   CO_RETURN_IF_ERROR(co_await register_node(stop));
-  background_tasks_.spawn(revoke_loss_acceptances(stop));
+  background_tasks_.spawn(revoke_loss_acceptances(first, identity_.node, stop));
   std::vector<topology::TopologyWatcher::Shard> views;
   views.reserve(shards_.size());
   for (const auto& shard : shards_) {
@@ -296,36 +287,10 @@ Task<Result<>> Node::join_cluster() {
 }
 
 Task<> Node::finish_rollback_recovery(std::stop_token stop) {
-  if (co_await run_on_all_shards(stop, end_orphan_recovery)) {
+  if (co_await run_on_shards(shards_, stop, end_orphan_recovery)) {
     // If the marker stays, the next start repeats the recovery.
     std::ignore = co_await runtime_.file_system.remove_file(get_marker_path(rollback_marker_name));
   }
-}
-
-Task<Result<>> Node::create_superuser() {
-  const InitialSuperuser& superuser = options_.superuser;
-  const auto is_needed = [&](const topology::ClusterRecord& cluster) {
-    return cluster.roles.empty() || superuser.is_reset;
-  };
-  const auto add_role = [&](topology::ClusterRecord& cluster) -> Result<> {
-    if (is_needed(cluster)) {
-      cluster.roles[superuser.name] = {.creation_version = cluster.version,
-                                       .password_hash = superuser.password_hash,
-                                       .can_login = true,
-                                       .is_superuser = true};
-    }
-    return {};
-  };
-  if (is_needed(get_topology().get_cluster())) {
-    CO_RETURN_IF_ERROR(
-        co_await shards_.front()->catalog->update_cluster(add_role, background_tasks_.get_stop_token()));
-  }
-  // The first login can arrive before the watch event.
-  const topology::TopologyUpdate update{.cluster = get_topology().get_cluster()};
-  co_return co_await run_on_all_shards([&](Shard& shard) -> Task<Result<>> {
-    shard.view.apply(update);
-    co_return {};
-  });
 }
 
 Task<Result<>> Node::start_replicas(std::stop_token stop) {
@@ -340,7 +305,7 @@ Task<Result<>> Node::start_replicas(std::stop_token stop) {
   const auto start_shard = [](Shard& shard, std::stop_token shard_stop) {
     return shard.replicas->start(std::move(shard_stop));
   };
-  CO_RETURN_IF_ERROR(co_await run_on_all_shards(stop, start_shard));
+  CO_RETURN_IF_ERROR(co_await run_on_shards(shards_, stop, start_shard));
   background_tasks_.spawn(start_lifetime_tracking(stop));
   co_return {};
 }

@@ -53,9 +53,7 @@ class Node {
   Task<Result<>> run_on_all_shards(ShardFunction function) {
     return run_on_shards(shards_, std::move(function));
   }
-  // Stop tokens stay on their shard, so this passes each shard its own, which follows `stop`.
-  Task<Result<>> run_on_all_shards(std::stop_token stop,
-                                   std::function<Task<Result<>>(Shard&, std::stop_token)> function);
+
   template <typename Service>
   Task<> close_on_all_shards(std::unique_ptr<Service> Shard::* service);
   // Runs `task` in the background and returns its result, or success as soon as the metadata is frozen.
@@ -77,7 +75,7 @@ class Node {
   Task<Result<>> create_services();
   Task<Result<>> join_cluster();
   Task<> finish_rollback_recovery(std::stop_token stop);
-  Task<Result<>> create_superuser();
+
   Task<Result<>> start_replicas(std::stop_token stop);
   Task<> start_lifetime_tracking(std::stop_token stop);
   Task<> stop_replicas();
@@ -85,14 +83,10 @@ class Node {
 
   // In node_boot.cc.
   Task<Result<>> boot(const std::optional<StoredIdentity>& stored, std::stop_token stop);
-  Result<> check_ports();
+
   Task<Result<>> load_metadata(const std::optional<StoredIdentity>& stored, std::stop_token stop);
   Task<Result<>> open_trusted_storage(rpc::RpcService& rpc, std::stop_token stop);
-  [[nodiscard]] bool has_address_of(const topology::NodeRecord& record) const;
-  // Also requires that a host name resolves as it did.
-  [[nodiscard]] bool has_ip_address_of(const topology::NodeRecord& record) const;
-  // Fails if another process may serve under this node's id or at its address.
-  Task<Result<>> check_addresses(rpc::RpcService& rpc, std::stop_token stop);
+
   Task<Result<>> open_new_storage(rpc::RpcService& rpc, std::stop_token stop);
   // Returns why the data cannot be trusted, or loads the storage and returns an empty string.
   Task<Result<std::string>> inspect_storage(rpc::RpcService& rpc, std::stop_token stop);
@@ -107,8 +101,7 @@ class Node {
   // Fails if the view shows that this process may not serve under its id.
   [[nodiscard]] Result<> check_own_record() const;
   Task<Result<>> register_node(std::stop_token stop);
-  // A node that was only cut off does not register again, which would clear is_data_loss_accepted.
-  Task<> revoke_loss_acceptances(std::stop_token stop);
+
   Task<Result<>> report_removal();
 
   NodeEnvironment environment_;

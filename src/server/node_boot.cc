@@ -1,10 +1,10 @@
 // The methods of Node that decide under which id it may serve, and whether its disk can be trusted.
 // No file of a shard changes before every check has passed.
 #include "runtime/run_on.h"
-#include "server/address_checks.h"
+#include "server/boot_addresses.h"
 #include "server/boot_retry.h"
 #include "server/node.h"
-#include "server/replacement_check.h"
+#include "server/node_replacement.h"
 #include "server/rollback_recovery.h"
 #include "topology/rack_warning.h"
 
@@ -14,14 +14,12 @@ namespace {
 
 using topology::NodeRecord;
 
-constexpr Duration retry_delay = 200ms;
 constexpr Duration new_rack_delay = 30s;
-constexpr RetryPolicy verification_poll_policy{20ms, 5s};
 
 }  // namespace
 
 Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop_token stop) {
-  CO_RETURN_IF_ERROR(check_ports());
+  CO_RETURN_IF_ERROR(check_ports(runtime_.transport, options_));
   CO_RETURN_IF_ERROR(co_await load_metadata(stored, stop));
   stored_ = stored.value_or(StoredIdentity{.cluster = get_topology().get_cluster().id,
                                            .node = NodeId::generate(runtime_.random),
@@ -75,16 +73,6 @@ Task<> Node::monitor_boot_reports(std::stop_token stop) {
   // After a failure, the peer repeats its report at the next start.
   std::ignore = co_await store_identity(runtime_.file_system, options_.data_directory, stored_);
   shards_.front()->view.get_change_condition().notify_all();
-}
-
-// A node that cannot listen must not enter the records, where tablets would be placed on it. Success also
-// proves that no earlier process serves at the listen address.
-Result<> Node::check_ports() {
-  for (const std::uint16_t port :
-       {options_.rpc_port, options_.cql_port, options_.shard_aware_port, options_.admin_port}) {
-    RETURN_IF_ERROR(runtime_.transport.listen(options_.get_listen_endpoint(port)));
-  }
-  return {};
 }
 
 Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, std::stop_token stop) {
@@ -141,7 +129,8 @@ Task<Result<>> Node::open_trusted_storage(rpc::RpcService& rpc, std::stop_token 
   if (checked_record_ && (checked_record_->is_removed() || is_marked_removed)) {
     co_return co_await report_removal();
   }
-  CO_RETURN_IF_ERROR(co_await check_addresses(rpc, stop));
+  CO_RETURN_IF_ERROR(
+      co_await check_addresses(*shards_.front(), rpc, options_, stored_.node, checked_record_, stop));
   if (!checked_record_) {
     if (is_marked_removed) {
       CO_RETURN_IF_ERROR(co_await runtime_.file_system.remove_file(get_marker_path(removal_marker_name)));
@@ -164,58 +153,11 @@ Task<Result<>> Node::open_trusted_storage(rpc::RpcService& rpc, std::stop_token 
   co_return co_await make_storage_writable();
 }
 
-bool Node::has_address_of(const NodeRecord& record) const {
-  return record.host == options_.host && record.rpc_port == options_.rpc_port;
-}
-
-bool Node::has_ip_address_of(const NodeRecord& record) const {
-  return has_address_of(record) && record.resolved_address == options_.resolved_address;
-}
-
-Task<Result<>> Node::check_addresses(rpc::RpcService& rpc, std::stop_token stop) {
-  Shard& shard = *shards_.front();
-  const TimePoint deadline = runtime_.executor.get_deadline(options_.check_timeout);
-  const Endpoint advertised{options_.host, options_.rpc_port};
-  if (const Endpoint local = options_.get_listen_endpoint(options_.rpc_port); local != advertised) {
-    CO_RETURN_IF_ERROR(co_await retry_transient_errors(
-        runtime_, stop,
-        [&] { return check_advertised_address(shard, stored_.node, local, advertised, stop); }, deadline));
-  }
-  if (!checked_record_ || has_ip_address_of(*checked_record_)) {
-    co_return {};
-  }
-  const NodeRecord& record = *checked_record_;
-  const auto check_original_stopped = [&]() -> Task<Result<>> {
-    if (record.name != options_.name && !options_.accept_new_address) {
-      co_return make_error(ErrorCode::invalid_argument, "this node has the other name {}", options_.name);
-    }
-    CO_RETURN_IF_ERROR(co_await check_silent(shard, rpc, record, stop));
-    CO_ASSIGN_OR_RETURN(const SavedPositions saved,
-                        co_await load_positions(runtime_.file_system, options_.data_directory, record.id));
-    if (options_.accept_new_address || (saved.is_stopped && saved.boot_count >= record.boot_count)) {
-      co_return {};
-    }
-    co_return co_await check_address_vacated(shard, rpc, record, has_address_of(record), stop);
-  };
-  if (const Result<> result =
-          co_await retry_transient_errors(runtime_, stop, check_original_stopped, deadline);
-      !result) {
-    co_return make_error(
-        result.error().code,
-        "{} may be a copy of the directory of node {} at {}: {}. Nothing was changed. To add a node, start "
-        "with an empty directory. If this is that node, and its old process has ended, start once with "
-        "--accept-new-address",
-        options_.data_directory, record.name, record.get_address(0).endpoint, result.error());
-  }
-  runtime_.logger.info("this node has moved from {}", Endpoint{record.get_ip_address(), record.rpc_port});
-  co_return {};
-}
-
 Task<Result<>> Node::open_new_storage(rpc::RpcService& rpc, std::stop_token stop) {
   std::optional<NodeRecord> predecessor;
   std::optional<NodeRecord> replaced;
   for (const auto& [id, node] : get_topology().get_nodes()) {
-    if (!node.is_removed() && node.name == options_.name && has_address_of(node)) {
+    if (!node.is_removed() && node.name == options_.name && has_address_of(options_, node)) {
       predecessor = node;
     } else if (node.name == options_.replaces && (!replaced || replaced->is_removed())) {
       replaced = node;
@@ -300,7 +242,7 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
   const std::string defect = damage.empty()
                                  ? fmt::format("{} was rolled back: {}", options_.data_directory, evidence)
                                  : fmt::format("{} is corrupt: {}", options_.data_directory, damage);
-  if (!has_address_of(record)) {
+  if (!has_address_of(options_, record)) {
     co_return make_error(ErrorCode::invalid_argument,
                          "{0}. It may be a copy, and the current data of node {1} may be at {2}. Nothing was "
                          "changed. If that data is lost, start with an empty directory and --replaces {1}",
@@ -315,81 +257,12 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
   co_return defect;
 }
 
-// The removal fails if a node has left, a slot was dropped or `node` has gained a vote since the check began.
 Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId successor, std::string reason,
                                   std::stop_token stop) {
-  Shard& shard = *shards_.front();
-  const bool has_stale_data = node.id == stored_.node;
-  const bool is_predecessor = has_stale_data || (node.name == options_.name && has_address_of(node));
-  Result<> space;  // The result of the last attempt's space check.
-  // Returns the number of tablets whose verification has not finished; 0 if the node was replaced.
-  const auto check_and_replace = [&]() -> Task<Result<std::size_t>> {
-    space = {};
-    CO_ASSIGN_OR_RETURN(const topology::Revision revision,
-                        co_await shard.catalog->refresh_for_departure(stop));
-    if (get_topology().find_node(successor) != nullptr) {
-      co_return 0;  // An earlier attempt with an unknown outcome was applied.
-    }
-    const NodeRecord current = *get_topology().find_node(node.id);
-    if (current.get_address(0).endpoint != node.get_address(0).endpoint) {
-      co_return make_error(ErrorCode::invalid_argument, "node {} has started at {} meanwhile", node.name,
-                           current.get_address(0).endpoint);
-    }
-    if (!has_ip_address_of(node)) {
-      CO_RETURN_IF_ERROR(co_await check_silent(shard, rpc, node, stop));
-    }
-    if (has_stale_data || !current.is_data_loss_accepted) {
-      CO_ASSIGN_OR_RETURN(
-          const std::size_t unverified_count,
-          co_await check_replaceable(shard.view.get_snapshot(), rpc, node.id, has_stale_data, stop));
-      if (unverified_count > 0) {
-        co_return unverified_count;
-      }
-    }
-    // Follows check_replaceable(), because only the voters that answer report the sizes of their tablets.
-    if (!is_predecessor && budget_->get_capacity_bytes() < node.capacity_bytes) {
-      space = co_await check_replacement_space(
-          get_topology(), rpc, current, create_record(successor, 0), *budget_,
-          options_.shard_memory_bytes * environment_.runtimes.size(), stop);
-      CO_RETURN_IF_ERROR(Result<>(space));
-    }
-    CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
-    CO_RETURN_IF_ERROR(check_ports());
-    co_await runtime_.sync_points.reach("server.boot.replacement", stop);
-    const topology::Registration registration{.predecessor = current, .checked_revision = revision};
-    Result<> result = co_await shard.catalog->register_node(create_record(successor, 0), stop, registration);
-    if (!result && result.error().code == ErrorCode::conflict) {
-      result.error().code = ErrorCode::unavailable;
-    }
-    CO_RETURN_IF_ERROR(result);
-    co_return 0;
-  };
-  // check_timeout limits a series of failures, not the verification, whose duration depends on the data size.
-  Result<std::size_t> result;
-  for (Retry poll(runtime_.random, verification_poll_policy, stop);;) {
-    result = co_await retry_transient_errors(runtime_, stop, check_and_replace,
-                                             runtime_.executor.get_deadline(options_.check_timeout));
-    if (!result || *result == 0) {
-      break;
-    }
-    runtime_.logger.info("waiting for other nodes to verify the checksums of {} tablets", *result);
-    co_await poll.wait();
-    CO_RETURN_IF_ERROR(check_stop(stop));
-  }
-  if (result) {
-    runtime_.logger.warn("replaced node {} by {}; its replicas will be rebuilt", node.id, successor);
-    co_return {};
-  }
-  if (!space) {
-    co_return make_error(result.error().code, "{}, but has a disk capacity of {} bytes instead of {}, and {}",
-                         reason, budget_->get_capacity_bytes(), node.capacity_bytes, space.error());
-  }
-  co_return make_error(
-      result.error().code,
-      "{}, and its replicas cannot be rebuilt safely: {}. Nothing was deleted. Provide the current data "
-      "directory or start the other nodes; as a last resort, {}run `tabletdb node remove {} "
-      "--accept-data-loss` and start with an empty directory",
-      reason, result.error(), has_stale_data ? "start with --accept-rollback, or " : "", node.name);
+  Replacement replacement{std::move(node), create_record(successor, 0),
+                          options_.shard_memory_bytes * environment_.runtimes.size(), std::move(reason)};
+  return server::replace_node(*shards_.front(), rpc, options_, stored_, *budget_, std::move(replacement),
+                              std::move(stop));
 }
 
 Task<Result<>> Node::adopt_successor() {
@@ -449,22 +322,6 @@ Task<Result<>> Node::register_node(std::stop_token stop) {
                                                 checked_record_ ? checked_record_->version : 0};
   co_return co_await retry_transient_errors(
       runtime_, stop, [&] { return shards_.front()->catalog->register_node(record, stop, registration); });
-}
-
-Task<> Node::revoke_loss_acceptances(std::stop_token stop) {
-  const auto revoke_acceptance = [](NodeRecord& record) -> Result<> {
-    record.is_data_loss_accepted &= record.is_removed();
-    return {};
-  };
-  const auto is_accepted = [this] { return get_topology().find_node(identity_.node)->is_data_loss_accepted; };
-  Shard& shard = *shards_.front();
-  while (co_await shard.view.get_change_condition().wait_until(is_accepted, stop) == WaitStatus::ready) {
-    co_await sleep_for(retry_delay, stop);
-    if (stop.stop_requested() || get_topology().find_node(identity_.node)->is_removed()) {
-      break;
-    }
-    std::ignore = co_await shard.catalog->update_node(identity_.node, revoke_acceptance, stop);
-  }
 }
 
 Task<Result<>> Node::report_removal() {

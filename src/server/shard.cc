@@ -16,4 +16,16 @@ Task<Result<>> run_on_shards(const ShardList& shards, ShardFunction function) {
   co_return {};
 }
 
+Task<Result<>> run_on_shards(const ShardList& shards, std::stop_token stop,
+                             std::function<Task<Result<>>(Shard&, std::stop_token)> function) {
+  const std::vector<std::stop_source> sources(shards.size());
+  const std::stop_callback forward_stop(stop, [&] {
+    for (const auto& shard : shards) {
+      shard->runtime.executor.post([source = sources[shard->index]] { source.request_stop(); });
+    }
+  });
+  co_return co_await run_on_shards(
+      shards, [&](Shard& shard) { return function(shard, sources[shard.index].get_token()); });
+}
+
 }  // namespace tabletdb::server

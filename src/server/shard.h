@@ -47,5 +47,8 @@ using ShardFunction = std::function<Task<Result<>>(Shard&)>;
 
 // Runs `function` on all shards concurrently. Waits for all of them, and returns the first error.
 Task<Result<>> run_on_shards(const ShardList& shards, ShardFunction function);
+// Stop tokens stay on their shard, so this passes each shard its own, which follows `stop`.
+Task<Result<>> run_on_shards(const ShardList& shards, std::stop_token stop,
+                             std::function<Task<Result<>>(Shard&, std::stop_token)> function);
 
 }  // namespace tabletdb::server
