@@ -28,7 +28,7 @@ Result<CommandHandler> find_command(std::string_view name) {
       {"slow-queries", list_slow_queries},
       {"clients", list_clients},
       {"space", get_space},
-      {"settlement", get_settlement},
+      {"settlement", get_convergence_status},
       {"tablet/list", list_tablets},
       {"tablet/show", show_tablet},
       {"tablet/moves", list_moves},

@@ -98,7 +98,7 @@ Task<std::vector<NodeResponses<typename Request::Response>>> call_all_nodes(
 // report_commands.cc
 CommandResult get_status(const Command& command);
 CommandResult get_space(const Command& command);
-CommandResult get_settlement(const Command& command);
+CommandResult get_convergence_status(const Command& command);
 CommandResult list_moves(const Command& command);
 [[nodiscard]] json::object describe_move(const topology::Topology& topology, std::string_view source,
                                          const replica::MoveReport& report);

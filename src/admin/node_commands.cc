@@ -159,7 +159,7 @@ CommandResult get_removal_progress(const Command& command) {
   const auto topology = command.get_topology();
   for (const NodeRecord& node : topology->get_nodes() | std::views::values) {
     if (node.id.to_string() == id) {
-      CO_ASSIGN_OR_RETURN(json::object progress, co_await get_settlement(command));
+      CO_ASSIGN_OR_RETURN(json::object progress, co_await get_convergence_status(command));
       // A leaving node that has lost its disk goes on leaving under a new id.
       const NodeRecord* successor = node.replacement ? topology->find_node(*node.replacement) : nullptr;
       progress["state"] =

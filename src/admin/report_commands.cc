@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration report_timeout = 5s;
 // While a backup runs, compactions always leave it a few files. `wait` ignores this fraction of a disk.
-constexpr double max_settled_backup_fraction = 0.01;
+constexpr double max_converged_backup_fraction = 0.01;
 
 using NodeStatus = NodeResponses<ShardStatus>;
 
@@ -122,7 +122,7 @@ Task<std::string> describe_cleanup_work(const Command& command, bool is_regroupi
                             counts.incoming_move_count);
     }
     const auto held_bytes = static_cast<double>(sum_over_shards(node, &ShardStatus::space).pinned_bytes);
-    if (held_bytes > max_settled_backup_fraction * static_cast<double>(node.node.capacity_bytes)) {
+    if (held_bytes > max_converged_backup_fraction * static_cast<double>(node.node.capacity_bytes)) {
       co_return fmt::format("{}: the upload of {:.1f} MiB that only a backup holds", node.node.name,
                             held_bytes / mebibyte);
     }
@@ -207,7 +207,7 @@ CommandResult get_space(const Command& command) {
   co_return space;
 }
 
-CommandResult get_settlement(const Command& command) {
+CommandResult get_convergence_status(const Command& command) {
   CO_ASSIGN_OR_RETURN(const auto expected_node_count, command.get_number("nodes"));
   std::string work;
   if (const Result<> refreshed = co_await command.context.catalog.refresh_schema(command.stop); !refreshed) {

@@ -129,9 +129,9 @@ class BalancerService::Term {
     }
     has_new_acceptance_ |=
         std::ranges::any_of(update.tablets, &topology::TabletRecord::is_data_loss_accepted);
-    const auto may_free_slot = [](const topology::TabletPointer& tablet) { return !tablet->move; };
+    const auto may_free_quota = [](const topology::TabletPointer& tablet) { return !tablet->move; };
     if (update.cluster || !update.nodes.empty() || !update.keyspaces.empty() || !update.tables.empty() ||
-        std::ranges::any_of(update.tablets, may_free_slot)) {
+        std::ranges::any_of(update.tablets, may_free_quota)) {
       request_plan();
     }
   }

@@ -7,7 +7,7 @@
 #include <boost/container/static_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "balancer/move_slots.h"
+#include "balancer/move_quota.h"
 #include "balancer/planner.h"
 #include "topology/placement.h"
 
@@ -46,8 +46,8 @@ struct ShardModel {
   const ShardStatus* status = nullptr;
   Load load;
   Load scheduled_load;  // What the scheduled moves bring, less what they take.
-  MoveSlots outgoing{outgoing_shard_limits};
-  MoveSlots incoming{incoming_shard_limits};
+  MoveQuota outgoing{outgoing_shard_limits};
+  MoveQuota incoming{incoming_shard_limits};
   std::uint32_t rebuild_count = 0;
   std::vector<ReplicaReference> replicas;  // Those that could move when the model was built.
 };
@@ -62,7 +62,7 @@ struct NodeModel {
   [[nodiscard]] double get_unscheduled_excess(Metric metric) const {
     return is_counted || !record->is_active() ? load.*metric + scheduled_load.*metric - target.*metric : 0;
   }
-  // `source` is as for MoveSlots::is_open().
+  // `source` is as for MoveQuota::is_open().
   [[nodiscard]] bool can_receive(ShardIndex shard, std::optional<std::uint32_t> source = {}) const {
     return incoming.is_open(source) && shards[shard].incoming.is_open(source);
   }
@@ -78,7 +78,7 @@ struct NodeModel {
   bool is_receiving = false;
   bool has_unfinished_replica =
       false;  // One is to be rebuilt here, so the loads of the shards are estimates.
-  MoveSlots incoming{get_incoming_node_limits(record->shard_count)};
+  MoveQuota incoming{get_incoming_node_limits(record->shard_count)};
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> outgoing_move_counts;  // By destination node.
   bool can_send_to_other_racks = false;    // False only if the placement rule forbids it.
   std::optional<std::uint32_t> successor;  // The node that replaces a removed one.

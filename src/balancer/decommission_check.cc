@@ -16,7 +16,7 @@ using topology::NodeRecord;
 constexpr double max_log_fraction = 0.02;
 
 // The used bytes once the moves and rebuilds in flight have ended. REQUIRES: node.is_reachable.
-double estimate_settled_bytes(const NodeModel& node) {
+double estimate_final_bytes(const NodeModel& node) {
   double reported_bytes = 0;
   for (const ShardModel& shard : node.shards) {
     for (const messages::ReplicaLoad& replica : shard.status->report->load.replicas) {
@@ -208,7 +208,7 @@ Task<Result<>> check_decommission(topology::Topology topology, ClusterLoads load
   for (NodeModel& other : model.nodes) {
     other.is_excluded = !other.is_reachable;
     if (other.is_reachable) {
-      other.admissible_bytes = other.stream_limit_bytes - estimate_settled_bytes(other);
+      other.admissible_bytes = other.stream_limit_bytes - estimate_final_bytes(other);
     }
   }
   CO_RETURN_IF_ERROR(check_node_count(topology, model));

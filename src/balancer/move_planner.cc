@@ -300,7 +300,7 @@ class MovePlanner {
   }
 
   // Prefers the destination with the fewest moves from `source`, and then the emptiest. Otherwise the slowest
-  // destination, which stays the emptiest, would hold all slots of the fullest sources. A source with a
+  // destination, which stays the emptiest, would hold all quota of the fullest sources. A source with a
   // choice of racks takes the emptiest, because any other order leads to second moves.
   NodeQueue::const_iterator move_to_best_destination(NodeModel& source) {
     std::multimap<std::uint32_t, NodeQueue::const_iterator> entries_by_move_count;

@@ -2,7 +2,7 @@
 // balanced, the ring shares of small tables between nodes, and live bytes between the shards of each node.
 //
 // A node only sends while it is above its target and only receives while it is below, so no replica is
-// relayed through a node that merely has a free slot.
+// relayed through a node that merely has free quota.
 #pragma once
 
 #include "balancer/plan_draft.h"

@@ -320,13 +320,14 @@ Task<bool> schedule_regrouping(ClusterModel& model) {
     co_await packer.pack_tablets();
   }
   const PeerCounts packed = co_await count_peers(model);
-  const bool is_worthwhile = (is_mean_high && packed.mean <= max_remaining_peer_fraction * present.mean) ||
-                             (is_maximum_high && packed.mean < present.mean &&
-                              packed.maximum <= max_remaining_peer_fraction * present.maximum);
-  if (!is_worthwhile) {
+  const bool is_gain_sufficient =
+      (is_mean_high && packed.mean <= max_remaining_peer_fraction * present.mean) ||
+      (is_maximum_high && packed.mean < present.mean &&
+       packed.maximum <= max_remaining_peer_fraction * present.maximum);
+  if (!is_gain_sufficient) {
     model.clear_scheduled_moves();
   }
-  co_return is_worthwhile;
+  co_return is_gain_sufficient;
 }
 
 }  // namespace tabletdb::balancer

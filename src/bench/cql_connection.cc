@@ -56,11 +56,11 @@ Task<> CqlConnection::expire_calls() {
     }
     const TimePoint now = clock.get_time();
     earliest_deadline_ = no_deadline;
-    for (PendingCall*& slot : calls_) {
-      if (slot != nullptr && slot->deadline > now) {
+    for (PendingCall*& entry : calls_) {
+      if (entry != nullptr && entry->deadline > now) {
         earliest_deadline_ =
-            std::min(earliest_deadline_, std::max(slot->deadline, now + min_expiry_interval));
-      } else if (PendingCall* call = std::exchange(slot, nullptr)) {
+            std::min(earliest_deadline_, std::max(entry->deadline, now + min_expiry_interval));
+      } else if (PendingCall* call = std::exchange(entry, nullptr)) {
         // The stream stays in use, because its response can still arrive.
         call->response = make_error(ErrorCode::timeout, "{} did not respond before the timeout", peer_);
         call->answered.notify_one();
@@ -77,8 +77,8 @@ void CqlConnection::shut_down(Error cause) {
   connection_->shut_down();
   deadline_changed_.notify_one();
   has_output_.notify_one();
-  for (PendingCall*& slot : calls_) {
-    if (PendingCall* call = std::exchange(slot, nullptr)) {
+  for (PendingCall*& entry : calls_) {
+    if (PendingCall* call = std::exchange(entry, nullptr)) {
       call->response = std::unexpected(*failure_);
       call->answered.notify_one();
     }

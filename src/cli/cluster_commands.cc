@@ -292,9 +292,9 @@ std::set<std::uint32_t> list_used_address_prefixes() {
   std::set<std::uint32_t> prefixes;
   std::ifstream sockets("/proc/net/tcp");
   for (std::string line; std::getline(sockets, line);) {
-    std::string slot;
+    std::string entry_number;
     std::uint32_t address = 0;
-    if (std::istringstream(line) >> slot >> std::hex >> address) {
+    if (std::istringstream(line) >> entry_number >> std::hex >> address) {
       prefixes.insert(ntohl(address) >> 8U);
     }
   }

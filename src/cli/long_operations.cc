@@ -82,7 +82,7 @@ class MoveProgress {
 
 }  // namespace
 
-Result<json::object> wait_until_settled(Operation& operation) {
+Result<json::object> wait_until_converged(Operation& operation) {
   const json::value* timeout = operation.arguments.if_contains("timeout");
   const auto start_time = steady_clock::now();
   const auto get_remaining_time = [&]() -> std::chrono::duration<double> {

@@ -13,7 +13,7 @@ struct Operation {
   bool is_detached = false;
 };
 
-Result<json::object> wait_until_settled(Operation& operation);
+Result<json::object> wait_until_converged(Operation& operation);
 Result<json::object> run_major_compaction(Operation& operation);
 Result<json::object> run_repair(Operation& operation);
 // Starts to remove or decommission a node with `command`, and waits until its replicas are elsewhere.

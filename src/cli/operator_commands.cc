@@ -20,7 +20,7 @@ void add_report_commands(CLI::App& app, Invocation& invocation) {
   const OperatorCommand space(app, invocation, "space", "Show who holds each node's disk space",
                               call_command("space"), format_space);
   OperatorCommand wait(app, invocation, "wait", "Return when the cluster is balanced and cleaned up",
-                       wait_until_settled,
+                       wait_until_converged,
                        [](const json::object&) { return "The cluster is balanced and cleaned up."; });
   accept_duration(wait.add_argument<std::uint64_t>("--timeout", "Fail after this long, in s, m, h or d"),
                   CLI::AsNumberWithUnit::UNIT_OPTIONAL);

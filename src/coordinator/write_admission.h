@@ -1,5 +1,5 @@
 // Bounds the memory of a shard's client writes. The size of a request's frame does not do that: an IN list
-// multiplies its values, and a running write has a copy for each replica. A write takes an evaluation slot
+// multiplies its values, and a running write has a copy for each replica. A write takes an evaluation permit
 // before it builds its mutations, and keeps it until their bytes are admitted. So the other waiting writes
 // hold only their frames, whose budget stops the reading of the sockets. Single shard.
 #pragma once
@@ -12,7 +12,7 @@ namespace tabletdb::coordinator {
 struct WriteAdmission {
   static constexpr std::size_t partition_overhead_bytes = kibibyte;
 
-  Semaphore evaluation_slots{2};
+  Semaphore evaluation_permits{2};
   Semaphore running_bytes;  // A larger write runs alone.
 };
 

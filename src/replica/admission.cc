@@ -22,8 +22,8 @@ Admission::Admission(ReplicaContext shard)
         changed_.notify_all();
       })) {}
 
-void Admission::open(std::vector<MoveKey> unsettled_moves) {
-  unsettled_moves_ = std::move(unsettled_moves);
+void Admission::open(std::vector<MoveKey> unresolved_moves) {
+  unresolved_moves_ = std::move(unresolved_moves);
   is_open_ = true;
   update_node_state();
   changed_.notify_all();
@@ -108,7 +108,7 @@ Admission::Decision Admission::evaluate(const ReplicaQuery& query, ServingReplic
       decision != Decision::serving) {
     return decision;
   }
-  for (const MoveKey& move : unsettled_moves_) {
+  for (const MoveKey& move : unresolved_moves_) {
     if (move.table == query.table && move.range.overlaps(serving.replica->get_descriptor().range)) {
       return Decision::not_ready;
     }

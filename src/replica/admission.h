@@ -40,9 +40,9 @@ class Admission {
 
   explicit Admission(ReplicaContext shard);
 
-  // Nothing is admitted before open() or after close(). Nor is a replica of `unsettled_moves`, until the next
-  // open().
-  void open(std::vector<MoveKey> unsettled_moves = {});
+  // Nothing is admitted before open() or after close(). Nor is a replica of `unresolved_moves`, until the
+  // next open().
+  void open(std::vector<MoveKey> unresolved_moves = {});
   void close();
 
   // The fast path. After nothing is returned, admit() waits or gives the reason.
@@ -97,7 +97,7 @@ class Admission {
   ReplicaContext shard_;
   bool is_open_ = false;
   bool is_node_removed_ = false;
-  std::vector<MoveKey> unsettled_moves_;
+  std::vector<MoveKey> unresolved_moves_;
   // A cache: the incarnation, depth and index of replicas whose whole range has one record in the snapshot,
   // which lists them as voters. Never iterated.
   mutable boost::unordered_flat_set<std::tuple<IncarnationId, std::uint8_t, std::uint64_t>>

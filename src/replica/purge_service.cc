@@ -105,7 +105,7 @@ Task<Result<CheckWriteResponse>> PurgeService::check_write(const CheckWriteReque
       replica->get_purges().get_max_purgeable_write_time(request.purge_horizon);
   CheckWriteResponse response;
   if (request.lifetime_horizon || write_time <= purgeable_write_time) {
-    CO_ASSIGN_OR_RETURN(const auto slot, co_await read_slots_.acquire(1, context.stop, context.deadline));
+    CO_ASSIGN_OR_RETURN(const auto permit, co_await read_permits_.acquire(1, context.stop, context.deadline));
     ReadCommand command = create_check_read(request);
     do {
       CO_ASSIGN_OR_RETURN(const ReadResult page, co_await replica->read(command));

@@ -25,7 +25,7 @@ class PurgeService {
 
   ReplicaContext shard_;
   Admission& admission_;
-  Semaphore read_slots_{max_read_count};
+  Semaphore read_permits_{max_read_count};
 };
 
 // Durably adds the history of the voter `source` on the shard at `address` to that of `replica`.

@@ -14,13 +14,14 @@ constexpr Duration max_send_delay = 3ms;
 
 Task<> SendPacer::wait_for_turn() {
   if (const TimePoint now = clock_.get_time();
-      waiter_count_ == 0 && paid_time_ <= now + (burst_packet_count * packet_cost)) {
-    paid_time_ = std::max(paid_time_, now) + packet_cost;
+      waiter_count_ == 0 && next_send_time_ <= now + (burst_packet_count * packet_cost)) {
+    next_send_time_ = std::max(next_send_time_, now) + packet_cost;
   } else if (++waiter_count_ > 1) {
     co_await released_.wait();
   } else {
-    co_await sleep_until(paid_time_);
-    paid_time_ = clock_.get_time() + std::min(std::exchange(waiter_count_, 0) * packet_cost, max_send_delay);
+    co_await sleep_until(next_send_time_);
+    next_send_time_ =
+        clock_.get_time() + std::min(std::exchange(waiter_count_, 0) * packet_cost, max_send_delay);
     released_.notify_all();
   }
 }

@@ -18,7 +18,7 @@ class SendPacer {
 
  private:
   const Clock& clock_;
-  TimePoint paid_time_;  // When the cost of all earlier packets has passed.
+  TimePoint next_send_time_;  // When the cost of all earlier packets has passed.
   int waiter_count_ = 0;
   Condition released_;
 };

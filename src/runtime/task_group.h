@@ -100,16 +100,17 @@ Task<T> run_in_class(SchedulingClass scheduling_class, Task<T> task) {
 // Runs all tasks concurrently and returns their values in order.
 template <typename T>
 Task<std::vector<T>> wait_for_all(std::vector<Task<T>> tasks) {
-  std::vector<std::optional<T>> slots(tasks.size());
+  std::vector<std::optional<T>> results(tasks.size());
   TaskGroup workers(co_await get_task_context());
   for (std::size_t index = 0; index < tasks.size(); ++index) {
-    workers.spawn([&slot = slots[index], &task = tasks[index]]() -> Task<> { slot.emplace(co_await task); });
+    workers.spawn(
+        [&result = results[index], &task = tasks[index]]() -> Task<> { result.emplace(co_await task); });
   }
   co_await workers.join();
   std::vector<T> values;
-  values.reserve(slots.size());
-  for (auto& slot : slots) {
-    values.push_back(*std::move(slot));
+  values.reserve(results.size());
+  for (auto& result : results) {
+    values.push_back(*std::move(result));
   }
   co_return values;
 }

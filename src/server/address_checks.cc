@@ -69,8 +69,8 @@ Task<Result<>> check_advertised_address(Shard& shard, NodeId local_node, Endpoin
   co_return {};
 }
 
-Task<Result<>> check_silent(Shard& shard, rpc::RpcService& rpc, topology::NodeRecord node,
-                            std::stop_token stop) {
+Task<Result<>> check_unreachable(Shard& shard, rpc::RpcService& rpc, topology::NodeRecord node,
+                                 std::stop_token stop) {
   const ShardAddress address = node.get_address(0);
   bool is_running = co_await probe_address(rpc, address, stop);
   if (!is_running) {

@@ -14,8 +14,8 @@ void register_probe_handler(rpc::RpcService& rpc);
 Task<Result<>> check_advertised_address(Shard& shard, NodeId local_node, Endpoint local, Endpoint advertised,
                                         std::stop_token stop);
 // Fails with `invalid_argument` if `node` answers this process or any peer.
-Task<Result<>> check_silent(Shard& shard, rpc::RpcService& rpc, topology::NodeRecord node,
-                            std::stop_token stop);
+Task<Result<>> check_unreachable(Shard& shard, rpc::RpcService& rpc, topology::NodeRecord node,
+                                 std::stop_token stop);
 // Succeeds if the IP address of `node` refuses connections, or now belongs to another node. If its name
 // `is_redirected` to this process, it may also be unreachable.
 Task<Result<>> check_address_vacated(Shard& shard, rpc::RpcService& rpc, topology::NodeRecord node,

@@ -40,7 +40,7 @@ Task<Result<>> check_addresses(Shard& shard, rpc::RpcService& rpc, const NodeOpt
     if (record.name != options.name && !options.accept_new_address) {
       co_return make_error(ErrorCode::invalid_argument, "this node has the other name {}", options.name);
     }
-    CO_RETURN_IF_ERROR(co_await check_silent(shard, rpc, record, stop));
+    CO_RETURN_IF_ERROR(co_await check_unreachable(shard, rpc, record, stop));
     CO_ASSIGN_OR_RETURN(
         const SavedPositions saved,
         co_await load_positions(shard.runtime.file_system, options.data_directory, record.id));

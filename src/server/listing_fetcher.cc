@@ -10,9 +10,9 @@ namespace tabletdb::server {
 
 namespace {
 
-constexpr Duration slot_renewal_interval = 2s;
-// A slot whose value stays the same for this long belongs to a node that has stopped.
-constexpr Duration slot_timeout = 10s;
+constexpr Duration lease_renewal_interval = 2s;
+// A lease whose value stays the same for this long belongs to a node that has stopped.
+constexpr Duration lease_timeout = 10s;
 constexpr RetryPolicy listing_retry_policy{10ms, 1s};
 constexpr std::size_t peers_for_each_listing_attempt = 2;
 constexpr Duration heartbeat_search_timeout = 5s;
@@ -35,9 +35,9 @@ class ListingFetcher {
       co_return co_await list_etcd();
     }
     for (Retry retry(runtime_.random, listing_retry_policy, stop_);;) {
-      CO_ASSIGN_OR_RETURN(const std::optional<std::string> slot_key, co_await try_take_slot());
-      if (slot_key) {
-        co_return co_await list_etcd_in_slot(*slot_key);
+      CO_ASSIGN_OR_RETURN(const std::optional<std::string> lease_key, co_await try_take_lease());
+      if (lease_key) {
+        co_return co_await list_etcd_in_lease(*lease_key);
       }
       for (std::size_t count = 0;
            source == ListingSource::etcd_or_peer && count < peers_for_each_listing_attempt; ++count) {
@@ -56,7 +56,7 @@ class ListingFetcher {
   }
 
  private:
-  struct SlotObservation {
+  struct LeaseObservation {
     std::optional<Bytes> value;
     TimePoint first_time;
   };
@@ -68,53 +68,53 @@ class ListingFetcher {
     co_return FetchedListing{std::move(listing)};
   }
 
-  // Returns the key of the slot, or nothing if all are taken.
-  Task<Result<std::optional<std::string>>> try_take_slot() {
-    CO_ASSIGN_OR_RETURN(const auto slots,
-                        co_await store_.list_prefix(std::string(topology::listing_slot_prefix), stop_));
-    min_revision_ = std::min(min_revision_.value_or(slots.revision), slots.revision);
+  // Returns the key of the lease, or nothing if all are taken.
+  Task<Result<std::optional<std::string>>> try_take_lease() {
+    CO_ASSIGN_OR_RETURN(const auto leases,
+                        co_await store_.list_prefix(std::string(topology::listing_lease_prefix), stop_));
+    min_revision_ = std::min(min_revision_.value_or(leases.revision), leases.revision);
     const TimePoint now = runtime_.executor.get_time();
-    std::vector<topology::KeyValue> free_slots;
+    std::vector<topology::KeyValue> free_leases;
     for (auto&& [index, observation] : std::views::enumerate(observations_)) {
-      topology::KeyValue slot =
-          topology::find_entry(slots.entries, topology::format_key(topology::listing_slot_prefix, index));
-      if (slot.value != observation.value) {
-        observation = {slot.value, now};
+      topology::KeyValue lease =
+          topology::find_entry(leases.entries, topology::format_key(topology::listing_lease_prefix, index));
+      if (lease.value != observation.value) {
+        observation = {lease.value, now};
       }
-      if (!slot.value || now >= observation.first_time + slot_timeout) {
-        free_slots.push_back(std::move(slot));
+      if (!lease.value || now >= observation.first_time + lease_timeout) {
+        free_leases.push_back(std::move(lease));
       }
     }
-    if (free_slots.empty()) {
+    if (free_leases.empty()) {
       co_return std::nullopt;
     }
-    const topology::KeyValue slot = free_slots[runtime_.random() % free_slots.size()];
-    topology::Transaction claim{{slot}, {topology::encode_entry(slot.key, runtime_.random())}};
+    const topology::KeyValue lease = free_leases[runtime_.random() % free_leases.size()];
+    topology::Transaction claim{{lease}, {topology::encode_entry(lease.key, runtime_.random())}};
     const Result<topology::Revision> revision = co_await store_.commit(std::move(claim), stop_);
     if (!revision && revision.error().code == ErrorCode::conflict) {
       co_return std::nullopt;
     }
     CO_RETURN_IF_ERROR(revision);
-    co_return slot.key;
+    co_return lease.key;
   }
 
-  // A failure only lets the slot expire earlier or later.
-  Task<> write_slot(topology::KeyValue slot, std::stop_token stop) {
-    topology::Transaction transaction{.changes = {std::move(slot)}};
+  // A failure only lets the lease expire earlier or later.
+  Task<> write_lease(topology::KeyValue lease, std::stop_token stop) {
+    topology::Transaction transaction{.changes = {std::move(lease)}};
     std::ignore = co_await store_.commit(std::move(transaction), std::move(stop));
   }
 
-  Task<Result<FetchedListing>> list_etcd_in_slot(std::string slot_key) {
+  Task<Result<FetchedListing>> list_etcd_in_lease(std::string lease_key) {
     TaskGroup renewer(runtime_.executor);
     renewer.spawn([&]() -> Task<> {
-      while (co_await sleep_for(slot_renewal_interval, renewer.get_stop_token())) {
-        co_await write_slot(topology::encode_entry(slot_key, runtime_.random()), renewer.get_stop_token());
+      while (co_await sleep_for(lease_renewal_interval, renewer.get_stop_token())) {
+        co_await write_lease(topology::encode_entry(lease_key, runtime_.random()), renewer.get_stop_token());
       }
     });
     Result<FetchedListing> listing = co_await list_etcd();
     co_await renewer.close();
-    topology::KeyValue deletion{.key = slot_key};
-    co_await write_slot(std::move(deletion), stop_);
+    topology::KeyValue deletion{.key = lease_key};
+    co_await write_lease(std::move(deletion), stop_);
     co_return listing;
   }
 
@@ -168,7 +168,7 @@ class ListingFetcher {
   topology::MetadataStore& store_;
   std::stop_token stop_;
   std::optional<topology::Revision> min_revision_;  // Of this call's first read, which is linearizable.
-  std::array<SlotObservation, listing_slot_count> observations_;
+  std::array<LeaseObservation, listing_lease_count> observations_;
 };
 
 }  // namespace

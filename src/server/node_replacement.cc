@@ -38,7 +38,7 @@ Task<Result<>> replace_node(Shard& shard, rpc::RpcService& rpc, const NodeOption
                            current.get_address(0).endpoint);
     }
     if (!has_ip_address_of(options, node)) {
-      CO_RETURN_IF_ERROR(co_await check_silent(shard, rpc, node, stop));
+      CO_RETURN_IF_ERROR(co_await check_unreachable(shard, rpc, node, stop));
     }
     if (has_stale_data || !current.is_data_loss_accepted) {
       CO_ASSIGN_OR_RETURN(

@@ -25,7 +25,7 @@ inline constexpr std::string_view rebuild_key = "tabletdb/recovery/rebuild";
 // For each node, the DurablePosition of each shard.
 inline constexpr std::string_view position_prefix = "tabletdb/positions/";
 // A random number for each node that is listing all records; see server/listing_fetcher.h.
-inline constexpr std::string_view listing_slot_prefix = "tabletdb/listing_slots/";
+inline constexpr std::string_view listing_lease_prefix = "tabletdb/listing_slots/";
 
 // These keys exist only to be conditions of transactions.
 inline constexpr std::string_view catalog_prefix = "tabletdb/catalog/";

@@ -241,7 +241,7 @@ TEST(BackupDiskSpace, DropsPinsBeforeClientWritesAreRefused) {
   for (const topology::TabletRecord& tablet : cluster.list_tablets(leaving.id)) {
     cluster.begin_move(leaving.id, tablet.range, 0, 1);
   }
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_GT(cluster.get_shard(0).storage->get_file_registry().get_space_usage().pinned_bytes, 11 * mebibyte);
 
   for (std::int64_t first_key = 0; first_key < 6000; first_key += 50) {

@@ -102,9 +102,9 @@ TEST(Backup, FollowsATabletThatMovesAndSplitsDuringItsCapture) {
   const BackupId backup = cluster.start_backup();
   cluster.run_until_held("backup.capture_flushed");
   cluster.begin_move(schema.id, {}, 0, 3);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.begin_split(schema.id, {});
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.release_everywhere("backup.capture_flushed");
 
   cluster.expect_complete(backup);

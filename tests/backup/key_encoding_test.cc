@@ -24,7 +24,7 @@ TEST_P(RestoredKey, IsFoundInEveryEncoding) {
   schema.id = require(cluster.run([&](server::Shard& shard) {
     return shard.catalog->create_table(schema, topology::TableState::serving, {}, {});
   }));
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.get_simulation().run_for(1s);
   for (const std::vector<Bytes>* keys : {&GetParam().selected_keys, &GetParam().other_keys}) {
     for (const Bytes& key : *keys) {

@@ -146,10 +146,10 @@ TEST_F(LateCapture, FailsAfterAMajorityReplacedDamagedFilesAndThenMovedSplitAndR
   for (const std::size_t slot : {0, 1}) {
     replace_damaged_file(replicas[slot]);
     cluster.begin_move(schema.id, {}, slot, cluster.add_node());
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
   }
   cluster.begin_split(schema.id, {});
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.restart_node(cluster.get_node_count() - 1);
   expect_failure_after_lost_pins("may have been rebuilt");
 }

@@ -50,7 +50,7 @@ TEST_F(PinHandover, FreesTheSourceOfAMoveWhileTheStoreIsDown) {
   for (const topology::TabletRecord& tablet : tablets | std::views::take(8)) {
     cluster.begin_move(schema.id, tablet.range, 0, 1);
   }
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.get_simulation().run_for(200ms);
   EXPECT_EQ(get_held_bytes(0) + get_held_bytes(1), 0);
   EXPECT_LT(cluster.get_disk(0).get_used_bytes(), used_bytes - 4'000'000);
@@ -65,7 +65,7 @@ TEST_F(PinHandover, ANodeThatIsDeniedAccessAdoptsPinsOnlyIfTheSenderIsDeniedToo)
     return make_error(ErrorCode::io, "HEAD failed: HTTP {}", path.contains(denied_path) ? 403 : 503);
   });
   cluster.begin_move(schema.id, tablets[0].range, 0, 1);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.get_simulation().run_for(10s);
   EXPECT_GT(get_held_bytes(0), 0);
   denied_path = "/";
@@ -116,9 +116,9 @@ TEST_F(PinHandover, CrossingOffersKeepAPin) {
   cluster.get_shard(0).runtime.sync_points.hold("backup.handover.confirmed");
   cluster.begin_move(schema.id, tablets[0].range, 0, 1);
   cluster.run_until_held("backup.handover.confirmed");
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.begin_move(schema.id, tablets[0].range, 0, 0);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.get_simulation().run_for(1s);
   cluster.release_everywhere("backup.handover.confirmed");
   cluster.get_simulation().run_for(10s);
@@ -158,7 +158,7 @@ TEST_P(PinHandoverCrash, LosesAndLeaksNoPin) {
   cluster.release_everywhere(sync_point);
   cluster.get_simulation().run_for(1s);
   cluster.restart_node(node_index);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.run_until([&] { return get_held_bytes(0) == 0; }, "node 0 holds no dropped file");
   expect_complete_without_a_second_capture();
 }
@@ -192,7 +192,7 @@ TEST_P(PinHandoverWithRacks, GivesNoPinToAnotherReplicaThatHasTheSameFile) {
         std::ranges::find(tablet.replicas, cluster.get_node_id(0), &topology::ReplicaLocation::node);
     cluster.begin_move(schema.id, tablet.range, replica - tablet.replicas.begin(), destination);
   }
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.get_simulation().run_for(1s);
   EXPECT_THAT(cluster.get_shard(0).storage->get_durable_pins().list_pins(), testing::IsEmpty());
   EXPECT_EQ(cluster.list_pins().size(), expected_pin_count);

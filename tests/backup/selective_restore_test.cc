@@ -166,7 +166,7 @@ TEST(RestorePlacement, FitsUnequalTabletsOnTheHardwareOfTheSource) {
     if (const std::size_t node_index = unit_count - 2;
         tablet.replicas[0].node != cluster.get_node_id(node_index)) {
       cluster.begin_move(schema.id, tablet.range, 0, node_index);
-      ASSERT_TRUE(cluster.run_until_settled());
+      ASSERT_TRUE(cluster.run_until_converged());
     }
     const std::int64_t key = *std::ranges::find_if(std::views::iota(0), [&](int candidate) {
       return tablet.range.contains(test::make_partition_key(candidate).token);

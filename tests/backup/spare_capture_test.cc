@@ -73,7 +73,7 @@ TEST_F(SpareCapture, DoesNotShareANodeWithAnotherCapture) {
   cluster.compact_replica(tablet, 0);
   for (const auto& [slot, destination] : {std::pair(0, new_node_index), std::pair(1, node_index)}) {
     cluster.begin_move(schema.id, tablet.range, slot, destination);
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
   }
   expect_survives_pin_loss(backup, node_index);
 }
@@ -149,7 +149,7 @@ TEST_P(LateSpareCapture, ReplacesACaptureAcrossASplit) {
   const auto [late_node_index, lost_node_index] = GetParam();
   const BackupId backup = start_backup_during_change(late_node_index, [&] {
     cluster.begin_split(schema.id, {});
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
   });
   expect_survives_pin_loss(backup, lost_node_index);
 }

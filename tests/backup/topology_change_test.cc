@@ -351,7 +351,7 @@ TEST(BackupAfterScaleOut, DropsNoPinAndRefusesNoWriteWhenBothThrottlesEnd) {
     replica->get_compactions().request_major();
   }
   cluster.add_node();
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   const std::uint64_t relieved_bytes = cluster.get_disk(0).get_used_bytes();
 
   cluster.get_store_disk().set_bandwidth(2 * mebibyte);

@@ -39,7 +39,7 @@ class UploadOrder : public testing::Test {
 
   void migrate_tablet(const topology::TabletRecord& tablet) {
     cluster.begin_move(schema.id, tablet.range, 0, 1);
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
   }
 
   // Stops in the step in which the file appears in the store.
@@ -201,7 +201,7 @@ TEST(UploadOrderUnderWrites, HeldFilesUploadFirst) {
   const std::vector<storage::DurablePin> pins = cluster.list_pins();
   const TabletRange range = cluster.list_tablets(schema.id).at(5).range;
   cluster.begin_move(schema.id, range, 0, 1);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   ASSERT_THAT(cluster.list_stored_files(), testing::IsEmpty());
 
   const auto count_flushes = [&] { return cluster.get_shard(0).storage->get_statistics().flush_count; };

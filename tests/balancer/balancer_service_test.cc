@@ -26,7 +26,7 @@ class BalancerServiceTest : public testing::TestWithParam<std::uint64_t> {
       }
     }
     cluster.write_rows(schema, rows);
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
   }
 
   void set_stream_rate(std::uint64_t bytes_per_second) {
@@ -77,7 +77,7 @@ class BalancerServiceTest : public testing::TestWithParam<std::uint64_t> {
 
   void expect_balanced_and_intact() {
     set_stream_rate(0);
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     std::vector<double> levels(cluster.get_node_count());
     for (const auto [node_index, shard_index] :
          std::views::cartesian_product(std::views::iota(0UZ, levels.size()), std::views::iota(0UZ, 2UZ))) {
@@ -125,7 +125,7 @@ TEST_P(BalancerServiceTest, NodesThatJoinOneAfterAnotherOnlyReceive) {
 TEST_P(BalancerServiceTest, SpreadsAnEmptyTable) {
   cluster.add_node();
   cluster.add_node();
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   for (std::size_t node_index = 0; node_index < 6; ++node_index) {
     EXPECT_NEAR(count_replicas(node_index), 64, 4);
   }

@@ -134,7 +134,7 @@ class EvictionPlannerTest : public testing::TestWithParam<std::uint64_t> {
   EvictionPlannerTest() {
     cluster.should_check_load_order = false;
     cluster.add_table(3, 512, 0.83);
-    EXPECT_TRUE(cluster.run_until_settled());
+    EXPECT_TRUE(cluster.run_until_converged());
     cluster.statistics = {};
   }
 
@@ -150,7 +150,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, EvictionPlannerTest, testing::Values(1, 2, 3));
 
 TEST_P(EvictionPlannerTest, FreesSpaceForARebuild) {
   cluster.set_node_state(get_large_tablet().replicas[0].node, topology::NodeState::removed);
-  ASSERT_TRUE(cluster.run_until_settled()) << cluster.run_planner().waiting_for;
+  ASSERT_TRUE(cluster.run_until_converged()) << cluster.run_planner().waiting_for;
   EXPECT_TRUE(get_large_tablet().has_only_voters());
   EXPECT_LT(cluster.statistics.moved_bytes, 60.0 * gibibyte);
   EXPECT_LE(cluster.compute_max_deviation(), 0.022);  // The size of the largest small tablet.
@@ -159,7 +159,7 @@ TEST_P(EvictionPlannerTest, FreesSpaceForARebuild) {
 TEST_P(EvictionPlannerTest, FreesSpaceForADrain) {
   const NodeId node = get_large_tablet().replicas[0].node;
   cluster.set_node_state(node, topology::NodeState::decommissioning);
-  ASSERT_TRUE(cluster.run_until_settled()) << cluster.run_planner().waiting_for;
+  ASSERT_TRUE(cluster.run_until_converged()) << cluster.run_planner().waiting_for;
   EXPECT_TRUE(cluster.topology.find_node(node)->is_removed());
 }
 
@@ -187,7 +187,7 @@ TEST(EvictionPlanner, ARebuildWaitsForABusyNodeWithSpace) {
   cluster.should_check_load_order = false;
   const std::vector<NodeId> nodes = cluster.add_nodes(6);
   cluster.add_table(3, 512, 0.9);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.stream_limit_fraction = 0.92;
   cluster.rebuild_limit_fraction = 0.96;
   cluster.set_paused(true);

@@ -58,7 +58,7 @@ class FullClusterTest : public testing::Test {
 
   void expect_relief() {
     cluster.add_node();
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     for (std::size_t node_index = 0; node_index < 4; ++node_index) {
       EXPECT_NEAR(get_disk_level(node_index), 0.73, 0.05);
     }
@@ -108,13 +108,13 @@ TEST_F(FullScaleInTest, FillsInOneStepAndReturnsToNinetyPercentOnEqualNodes) {
   }
   cluster.add_node();
   cluster.add_node();
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   for (const std::size_t node_index : {0, 1}) {
     test::require(cluster.run_on_shard(cluster.get_shard(2), [&](server::Shard& shard) {
       return test::run_decommission_command(shard, cluster.get_node_id(node_index));
     }));
   }
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   for (const std::size_t node_index : {0, 1}) {
     EXPECT_TRUE(
         cluster.get_shard(2).view.get_snapshot()->find_node(cluster.get_node_id(node_index))->is_removed());

@@ -59,7 +59,7 @@ class ShrinkingCluster : public test::SimulatedCluster {
 
   void expect_all_rows(std::size_t replica_count) {
     get_simulation().run_for(60s);
-    ASSERT_TRUE(run_until_settled());
+    ASSERT_TRUE(run_until_converged());
     for (const topology::TabletRecord& tablet : list_tablets(schema.id)) {
       ASSERT_EQ(tablet.replicas.size(), replica_count);
       EXPECT_FALSE(tablet.is_repair_required() || tablet.is_data_loss_accepted);

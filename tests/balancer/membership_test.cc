@@ -53,7 +53,7 @@ class MembershipTest : public testing::TestWithParam<std::uint64_t> {
 
   void expect_settled(std::size_t replica_count) {
     write_rows();
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     for (const TabletRecord& tablet : cluster.list_tablets(schema.id)) {
       EXPECT_TRUE(tablet.has_only_voters() && !tablet.has_unmerged_replica() && !tablet.is_repair_required());
       EXPECT_EQ(tablet.replicas.size(), replica_count);

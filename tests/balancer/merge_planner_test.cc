@@ -42,7 +42,7 @@ class MergePlannerTest : public testing::TestWithParam<std::uint64_t> {
       cluster.poll_loads();
       cluster.run_planner();
       cluster.commit_moves(1);
-      ASSERT_TRUE(cluster.run_until_settled()) << cluster.run_planner().waiting_for;
+      ASSERT_TRUE(cluster.run_until_converged()) << cluster.run_planner().waiting_for;
     }
   }
 

@@ -23,7 +23,7 @@ constexpr double point = 0.01;
 void expect_efficient_convergence(PlannedCluster& cluster, double max_overhead = 0.01) {
   const auto levels = cluster.compute_levels();
   cluster.statistics = {};
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_EQ(cluster.statistics.repeated_move_count, 0);
   EXPECT_LE(cluster.statistics.moved_bytes, cluster.compute_gained_bytes(levels) * (1 + max_overhead));
 }
@@ -193,7 +193,7 @@ std::size_t run_request_windows(PlannedCluster& cluster, int window_count) {
     for (std::uint64_t& count : cluster.request_counts | std::views::values) {
       count += 9000;
     }
-    EXPECT_TRUE(cluster.run_until_settled());
+    EXPECT_TRUE(cluster.run_until_converged());
   }
   return cluster.statistics.move_count;
 }
@@ -201,7 +201,7 @@ std::size_t run_request_windows(PlannedCluster& cluster, int window_count) {
 TEST_P(ScaleOutTest, HotTabletsThatArriveOnOneShardSeparateWithinAMinute) {
   cluster.should_check_load_order = false;
   const NodeId new_node = cluster.add_nodes(2).front();
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   const auto list_arrivals = [&] {
     auto tablets = cluster.list_tablets();
     std::erase_if(tablets, [&](const auto& tablet) {
@@ -227,7 +227,7 @@ TEST(RequestPlanner, SplitsOfEvenlyLoadedTabletsCauseNoMoves) {
   const NodeId unsplit_node = cluster.add_nodes(6).front();
   cluster.add_table(3, 16, 0.001);
   cluster.are_all_splits_ready = true;
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   const auto load_all_tablets = [&] {
     for (const auto& tablet : cluster.list_tablets()) {
       cluster.request_counts.try_emplace({tablet->table, tablet->range});
@@ -240,7 +240,7 @@ TEST(RequestPlanner, SplitsOfEvenlyLoadedTabletsCauseNoMoves) {
       cluster.update_tablet(*tablet, [](topology::TabletRecord& record) { record.is_splitting = true; });
     }
   }
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   load_all_tablets();
   EXPECT_EQ(run_request_windows(cluster, 1), move_count);
 }
@@ -248,7 +248,7 @@ TEST(RequestPlanner, SplitsOfEvenlyLoadedTabletsCauseNoMoves) {
 TEST_P(ScaleOutTest, HotTabletsSpreadOverTheNewNodes) {
   cluster.should_check_load_order = false;
   const std::vector<NodeId> new_nodes = cluster.add_nodes(2);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   // Five tablets of one shard that have not moved take 900 requests per second each.
   for (const auto& tablet : cluster.list_tablets()) {
     const auto is_on_shard = [&](const auto& replica) {
@@ -285,7 +285,7 @@ TEST_P(ScaleOutTest, NodesThatRegisterLaterCauseNoSecondMoves) {
   }
   EXPECT_THAT(cluster.run_planner().waiting_for, HasSubstr("register"));
   cluster.is_node_set_stable = true;
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_EQ(cluster.statistics.repeated_move_count, 0);
   EXPECT_LE(cluster.statistics.moved_bytes, cluster.compute_gained_bytes(levels) * 1.01);
   EXPECT_LE(cluster.compute_max_deviation(), point);
@@ -313,7 +313,7 @@ TEST_P(ScaleOutTest, AdmitsOnFileSystemBytesIncludingMovesInFlight) {
   EXPECT_THAT(cluster.compute_levels()[node], AllOf(Ge(0.13), Le(0.14)));
   EXPECT_THAT(cluster.run_planner().waiting_for, HasSubstr("disk space on node node6"));
   cluster.dead_bytes.clear();
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_LE(cluster.compute_max_deviation(), point);
 }
 
@@ -333,7 +333,7 @@ TEST_P(ScaleOutTest, MovesSplittingTabletsAsOftenAsOthers) {
 }
 
 TEST_P(ScaleOutTest, SendsNothingToANodeThatHasMissedWrites) {
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.lagging_nodes = {old_nodes[0]};
   cluster.poll_loads();
   EXPECT_THAT(cluster.compute_next_plan().changes, testing::IsEmpty());
@@ -341,7 +341,7 @@ TEST_P(ScaleOutTest, SendsNothingToANodeThatHasMissedWrites) {
 
 TEST_P(ScaleOutTest, SettledClusterIgnoresNoise) {
   cluster.add_nodes(2);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   const auto sizes = cluster.tablet_bytes;
   for (int round = 0; round < 20; ++round) {
     for (auto& [tablet, byte_count] : cluster.tablet_bytes) {
@@ -399,7 +399,7 @@ TEST_P(ScaleOutTest, AbortsOnlyTheMovesOfAnUnreachableNode) {
   EXPECT_TRUE(std::ranges::none_of(cluster.run_planner().moves, is_affected));
 
   cluster.now += node_exclusion_timeout;
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   old_nodes[0] = new_nodes[1];
   EXPECT_LE(cluster.compute_max_deviation(old_nodes), point);
 }
@@ -433,7 +433,7 @@ TEST_P(ScaleOutTest, ABriefOutageOfANewNodeCausesNoSecondMoves) {
     cluster.poll_loads();
   } while (!cluster.run_planner().moves.empty());
   cluster.failure_times.clear();
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_LE(cluster.statistics.moved_bytes, cluster.compute_gained_bytes(levels) * 1.01);
 }
 
@@ -449,7 +449,7 @@ TEST_P(ScaleOutTest, BacksOffWhileMovesKeepAborting) {
   }
   EXPECT_THAT(attempt_count, AllOf(Ge(8), Le(40)));
   cluster.now += 15s;
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_LE(cluster.compute_max_deviation(), point);
 }
 
@@ -483,11 +483,11 @@ TEST(MovePlannerTest, OneNewNodeAmongManyIsFilledConcurrently) {
   PlannedCluster cluster(1);
   cluster.add_nodes(200);
   cluster.add_table(3, 8192, 0.8);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.add_nodes(1);
   cluster.poll_loads();
   EXPECT_EQ(cluster.compute_next_plan().moves.size(), get_incoming_node_limits(2).move_count);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_LE(cluster.compute_max_deviation(), 1.5 * point);
 }
 
@@ -496,7 +496,7 @@ TEST(MovePlannerTest, ALargeNodeHoldsAtMostOneReplicaOfEachTablet) {
   const std::vector<NodeId> small_nodes = cluster.add_nodes(4);
   const TableId table = cluster.add_table(3, 512, 0.9);
   const NodeId large_node = cluster.add_nodes(1, {.capacity_bytes = 1000 * gibibyte})[0];
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_GE(cluster.count_replicas(table)[large_node], 500);
   EXPECT_LE(cluster.compute_max_deviation(small_nodes), point);
 }
@@ -543,7 +543,7 @@ TEST(MovePlannerTest, ARebuildCausesNoMovesBetweenShards) {
   cluster.add_nodes(3);
   cluster.add_table(3, 256, 0.5);
   const TableId table = cluster.add_table(3, 1, 0);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   const NodeId node = cluster.topology.find_tablet(table, 0)->replicas[0].node;
   cluster.update_tablet(*cluster.topology.find_tablet(table, 0), [](TabletRecord& record) {
     record.replicas[0].role = topology::ReplicaRole::rebuilding;
@@ -571,7 +571,7 @@ TEST(MovePlannerTest, SpreadsEachNearlyEmptyTableByCount) {
   cluster.poll_loads();
   EXPECT_EQ(cluster.run_planner().waiting_for, "");
   cluster.add_nodes(2);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_EQ(cluster.statistics.move_count, 36);
   for (const TableId table : tables) {
     EXPECT_THAT(cluster.count_replicas(table), Each(Pair(testing::_, AllOf(Ge(5), Le(7)))));
@@ -584,7 +584,7 @@ TEST(MovePlannerTest, TablesOfOneTabletDoNotDisplaceOtherSmallTables) {
   cluster.add_nodes(6);
   const TableId table = cluster.add_table(3, 1024, 0);
   cluster.add_table(3, 1, 0);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_THAT(cluster.count_replicas(table), Each(Pair(testing::_, AllOf(Ge(486), Le(538)))));
 }
 
@@ -595,7 +595,7 @@ TEST(MovePlannerTest, SpreadsTablesOfOneTablet) {
     cluster.add_table(3, 1, 0);
   }
   cluster.add_nodes(1);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_EQ(cluster.statistics.move_count, 6);
 }
 
@@ -647,7 +647,7 @@ TEST_P(RandomClusterTest, TerminatesWithAnyTables) {
                       0.0001 * static_cast<double>(draw_between(0, 26) * draw_between(0, 26)), 50);
   }
   add_nodes(draw_between(0, 4));
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_LE(cluster.statistics.repeated_bytes, 0.05 * cluster.statistics.moved_bytes);
   cluster.poll_loads();
   EXPECT_EQ(cluster.run_planner().waiting_for, "");

@@ -371,7 +371,7 @@ void PlannedCluster::finish_rebuilds(double probability) {
   }
 }
 
-bool PlannedCluster::run_until_settled() {
+bool PlannedCluster::run_until_converged() {
   constexpr int max_plan_count = 2000;
   poll_loads();
   for (int plan_count = 0; plan_count < max_plan_count && !testing::Test::HasFailure(); ++plan_count) {

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "balancer/move_slots.h"
+#include "balancer/move_quota.h"
 #include "balancer/planner.h"
 #include "simulation/simulation.h"
 
@@ -71,7 +71,7 @@ class PlannedCluster {
   // Finishes each rebuild and required repair with this probability.
   void finish_rebuilds(double probability);
   // Plans on reports that are often stale, while work ends in random order. False if it does not settle.
-  [[nodiscard]] bool run_until_settled();
+  [[nodiscard]] bool run_until_converged();
 
   [[nodiscard]] std::vector<topology::TabletPointer> list_tablets() const;
   // Of the committed replicas, as fractions of capacity.

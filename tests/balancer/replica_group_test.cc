@@ -39,7 +39,7 @@ class ReplicaGroupTest : public testing::Test {
     if (is_scattered) {
       cluster.scatter_replicas();
     }
-    EXPECT_TRUE(cluster.run_until_settled());
+    EXPECT_TRUE(cluster.run_until_converged());
     record_figures("initial");
     cluster.change_leader();
     run_step();
@@ -77,7 +77,7 @@ class ReplicaGroupTest : public testing::Test {
   }
 
   void expect_minimal_moves_and_few_peers(double max_mean_peer_count) {
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     record_figures("final");
     EXPECT_LE(compute_moved_ratio(), 1.05);
     EXPECT_LE(cluster.count_peers().mean, max_mean_peer_count);
@@ -139,7 +139,7 @@ TEST_P(RegroupingTest, AFullClusterWithoutGroupsFormsThemInTheBackground) {
     ASSERT_LT(++step_count, 2000);
     max_level = std::max(max_level, get_max_level());
   }
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   initial_levels.clear();
   record_figures("final");
   EXPECT_LE(max_level, initial_level + 0.04);  // Two of the largest tablets of a node with one shard.
@@ -185,7 +185,7 @@ TEST_F(ReplicaGroupTest, StrayTabletsOfAScaleOutDoNotStartRegrouping) {
   cluster.add_table(3, tablet_count, 0.84);
   cluster.add_table(3, tablet_count / 2, 0.03);
   cluster.add_table(3, tablet_count / 2, 0.01);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   record_figures("initial");
   initial_levels = cluster.compute_levels();
   cluster.statistics = {};
@@ -219,7 +219,7 @@ TEST_F(ReplicaGroupTest, NewNodesEndRegroupingAtOnce) {
   initial_levels = cluster.compute_levels();
   cluster.statistics = {};
   add_racks({2, 2, 2}, three_racks.shard_count);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_LE(compute_moved_ratio(), 1.001);
   expect_balanced_racks();
 }

@@ -27,7 +27,7 @@ class ReplicationPlannerTest : public testing::TestWithParam<std::uint64_t> {
       nodes.push_back(cluster.add_nodes(1, {fmt::format("rack{}", nodes.size() % rack_count)})[0]);
     }
     table = cluster.add_table(replication_factor, 512, fill_fraction);
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     cluster.statistics = {};
   }
 
@@ -39,7 +39,7 @@ class ReplicationPlannerTest : public testing::TestWithParam<std::uint64_t> {
   std::size_t count_replicas(NodeId node) { return topology::count_node_replicas(cluster.topology, node); }
 
   void expect_settled(std::size_t replica_count, std::size_t rack_count) {
-    ASSERT_TRUE(cluster.run_until_settled()) << poll_and_plan().waiting_for;
+    ASSERT_TRUE(cluster.run_until_converged()) << poll_and_plan().waiting_for;
     for (const auto& tablet : cluster.list_tablets()) {
       std::set<std::string> racks;
       for (const ReplicaLocation& replica : tablet->replicas) {
@@ -136,7 +136,7 @@ TEST_P(ReplicationPlannerTest, RebuildsLeaveASuccessorOnlyOnceItIsIdleAndFull) {
       EXPECT_TRUE(replica.is_voter() || replica.node == successor);
     }
   }
-  std::ignore = cluster.run_until_settled();
+  std::ignore = cluster.run_until_converged();
   EXPECT_EQ(count_replicas(nodes[0]), 0);
 }
 
@@ -458,7 +458,7 @@ TEST_P(ReplicationPlannerTest, SettlesAfterRandomEvents) {
 TEST_P(ReplicationPlannerTest, DoesNotFillARackThatIsTooSmall) {
   create_cluster(9, 1, 3, 0.5);
   const NodeId node = cluster.add_nodes(1, {"second"})[0];
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_NEAR(cluster.compute_levels()[node], 0.7, 0.01);
 }
 

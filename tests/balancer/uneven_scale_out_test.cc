@@ -40,10 +40,10 @@ class UnevenScaleOutTest : public testing::TestWithParam<std::uint64_t> {
     }
     for (const double fraction : {fill_fraction / 2, fill_fraction, fill_fraction}) {
       scale_tablets(fraction / std::ranges::max(cluster.compute_levels() | std::views::values));
-      ASSERT_TRUE(cluster.run_until_settled());
+      ASSERT_TRUE(cluster.run_until_converged());
       cluster.now += 24h;
     }
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     for (const topology::TabletPointer& tablet : cluster.list_tablets()) {
       cluster.update_tablet(*tablet, [](topology::TabletRecord& record) {
         for (topology::ReplicaLocation& replica : record.replicas) {
@@ -93,7 +93,7 @@ TEST_P(UnevenScaleOutTest, CopiesEachReplicaOnceAndNearlyTheMinimumBytes) {
   for (std::size_t count = draw_between(1, levels.size()); count > 0; --count) {
     add_node(draw_between(0, racks.size() - 1));
   }
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   EXPECT_EQ(cluster.statistics.repeated_bytes, 0);
   EXPECT_LE(cluster.statistics.moved_bytes, 1.05 * compute_min_moved_bytes(levels));
   for (const std::vector<NodeId>& rack : racks) {

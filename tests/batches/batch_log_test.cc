@@ -193,7 +193,7 @@ TEST_F(BatchLogTest, ABatchIsAtomicWhenItsCoordinatorLosesItsDiskAtAnyStep) {
                      : early_count < partition_count ? "partly applied"
                                                      : "applied"];
     cluster.restart_node(3);
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     const bool has_pass_ended = is_acknowledged && outcome_counts["acknowledged"] % 3 == 0;
     step_offset = has_pass_ended ? ++pass_count : step_offset + stride;
   }
@@ -213,7 +213,7 @@ TEST_F(BatchLogTest, AReplayIsCompletedWhenItsNodeLosesItsDiskAtAnyStep) {
     simulation.run_for(20s);
     EXPECT_EQ(count_rows(position), partition_count) << step;
     cluster.restart_node(node_index);
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     simulation.run_for(20s);
   }
 }
@@ -305,7 +305,7 @@ TEST_F(BatchLogTest, ABatchThatCannotBeCompletedHoldsThePurgeOfOnlyItsTables) {
   // A node with no replica of the other tables, so that their repairs can run while it is down.
   const std::size_t node_index = cluster.add_node();
   cluster.begin_move(fragile.id, {}, 0, node_index);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   abandon_batch(mutations);
   cluster.crash_node(node_index);
   simulation.run_for(10s);
@@ -470,7 +470,7 @@ TEST_F(OneNodeBatchLogTest, TheLogFollowsTheNumberOfNodes) {
   for (int count = 0; count < 5; ++count) {
     cluster.add_node();
   }
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   std::set<NodeId> nodes;
   for (const topology::TabletRecord& tablet : cluster.list_tablets(get_log_id())) {
     EXPECT_EQ(tablet.range.depth, 2);

@@ -214,7 +214,7 @@ TEST_F(ReadSnapshotTest, OutlastsSplits) {
   write_batch(2);
   for (int depth = 1; depth <= 3; ++depth) {
     cluster.begin_split(schema.id, get_range());
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     ASSERT_EQ(get_range().depth, depth);
     ASSERT_EQ(count_rows().value_or(0), 2);
   }

@@ -270,7 +270,7 @@ TEST_F(BackdatedWrite, IsRefusedAfterEveryReplicaHasSplitMergedAndMoved) {
   create_table("gc_grace_seconds = 0");
   delete_and_purge();
   cluster.begin_split(table, {});
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   ASSERT_EQ(cluster.list_tablets(table).size(), 2);
   expect_old_write_is_refused();
 
@@ -285,7 +285,7 @@ TEST_F(BackdatedWrite, IsRefusedAfterEveryReplicaHasSplitMergedAndMoved) {
 
   for (std::size_t slot = 0; slot < 3; ++slot) {
     cluster.begin_move(table, {}, slot, cluster.add_node());
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
   }
   for (const std::size_t node_index : {3, 4, 5}) {
     cluster.restart_node(node_index);

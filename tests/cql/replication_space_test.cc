@@ -31,7 +31,7 @@ TEST(ReplicationSpace, FactorWhoseReplicasCannotFitIsRefused) {
   ASSERT_THAT(set_factor(3), FailsWithCql(CqlErrorCode::invalid, "would not fit"));
   ASSERT_THAT(set_factor(2), SucceedsWithSuffix(""));
   cluster.get_simulation().run_for(10s);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   for (const topology::TabletRecord& tablet : cluster.list_tablets(schema.id)) {
     EXPECT_EQ(tablet.get_counted_slot_count(), 2);
   }

@@ -144,7 +144,7 @@ TEST_P(ThrottledCompaction, DelaysNoMoveHoldsNoSpaceAndIsRedone) {
   start_throttled_compactions();
   const std::set<std::string> input_names = list_live_file_names();
   run_scale_out();
-  ASSERT_TRUE(cluster.run_until_settled(1s));
+  ASSERT_TRUE(cluster.run_until_converged(1s));
 
   const auto moves = list_moves();
   ASSERT_GE(moves.size(), 4);

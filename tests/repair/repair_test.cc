@@ -82,11 +82,11 @@ class ReplicatedTable {
 
   // A flush can start a split, which closes a listed replica and adds one that the pass omits.
   void compact_all_replicas() {
-    ASSERT_TRUE(cluster.run_until_settled());
+    ASSERT_TRUE(cluster.run_until_converged());
     for (std::size_t tablet_count = 0; tablet_count != cluster.list_tablets(schema.id).size();) {
       tablet_count = cluster.list_tablets(schema.id).size();
       compact_replicas(std::nullopt);
-      ASSERT_TRUE(cluster.run_until_settled());
+      ASSERT_TRUE(cluster.run_until_converged());
     }
   }
 
@@ -427,7 +427,7 @@ TEST_F(FileCatchUpTest, TheSourceOfAMoveForwardsTheRowsInstead) {
   ASSERT_EQ(table.cluster.get_hit_counts()[handoff_point], 1);
   EXPECT_EQ(finish_catch_up(), 3);
   table.set_catch_up_held(2, false, handoff_point);
-  ASSERT_TRUE(table.cluster.run_until_settled());
+  ASSERT_TRUE(table.cluster.run_until_converged());
   EXPECT_TRUE(table.read_local_rows(2) == table.expected);
 }
 

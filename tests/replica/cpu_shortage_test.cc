@@ -102,7 +102,7 @@ TEST(CpuShortage, ScaleOutYieldsToLateWritesAndMakesProgress) {
     });
   }
   EXPECT_GE(moved_count, 60);  // The floor is one move per second for each of four shards.
-  EXPECT_TRUE(cluster.run_until_settled());
+  EXPECT_TRUE(cluster.run_until_converged());
 }
 
 // Keeps a shard's throttle at its floor, given a step duration at which its timers are late.

@@ -63,7 +63,7 @@ TEST_F(HeldBackgroundWork, MovesSplitsAndTableCreationComplete) {
   new_table.verify_table();
   move_tablet(idle);
   cluster.begin_split(schema.id, splitting);
-  ASSERT_TRUE(cluster.run_until_settled(10s));
+  ASSERT_TRUE(cluster.run_until_converged(10s));
   EXPECT_EQ(cluster.list_tablets(schema.id).size(), 5);
   move_tablet(splitting.get_child(0));
   ASSERT_EQ(points.get_held_count(major_point), 1);
@@ -90,7 +90,7 @@ TEST_F(HeldBackgroundWork, MovesSplitsAndTableCreationComplete) {
 
 TEST_F(HeldBackgroundWork, TheTabletWhoseCompactionIsHeldSplits) {
   cluster.begin_split(schema.id, compacting);
-  ASSERT_TRUE(cluster.run_until_settled(10s));
+  ASSERT_TRUE(cluster.run_until_converged(10s));
   EXPECT_EQ(cluster.list_tablets(schema.id).size(), 5);
   workload.verify_table();
   EXPECT_EQ(workload.get_failure_count(), 0);

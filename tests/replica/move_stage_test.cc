@@ -85,7 +85,7 @@ TEST_P(MoveAtStage, SplitThatBeginsDuringTheMoveEndsAtTheDestination) {
   scenario.run_for(100ms);
   scenario.release_move(point);
   EXPECT_EQ(scenario.finish_move(move).stage, MoveStage::done);
-  ASSERT_TRUE(scenario.cluster.run_until_settled());
+  ASSERT_TRUE(scenario.cluster.run_until_converged());
   EXPECT_EQ(scenario.cluster.list_tablets(scenario.schema.id).size(), 2);
   scenario.verify();
   EXPECT_EQ(workload.get_failure_count(), 0);

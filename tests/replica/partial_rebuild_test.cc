@@ -14,7 +14,7 @@ class PartialRebuild : public testing::Test {
  protected:
   explicit PartialRebuild(std::size_t node_count = 4)
       : cluster({.node_count = node_count, .shard_count = 1, .disk_capacity_bytes = 32 * mebibyte}) {
-    EXPECT_TRUE(cluster.run_until_settled());
+    EXPECT_TRUE(cluster.run_until_converged());
   }
 
   static TableOptions make_options() {

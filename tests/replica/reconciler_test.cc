@@ -92,7 +92,7 @@ TEST(Split, KeepsServing) {
     scenario.workload.start();
     for (const TabletRange range : {TabletRange{0, 0}, TabletRange{1, 1}, TabletRange{2, 2}}) {
       scenario.cluster.begin_split(scenario.schema.id, range);
-      ASSERT_TRUE(scenario.cluster.run_until_settled());
+      ASSERT_TRUE(scenario.cluster.run_until_converged());
     }
     EXPECT_EQ(scenario.cluster.list_tablets(scenario.schema.id).size(), 4);
     scenario.verify();
@@ -129,7 +129,7 @@ TEST(Split, IsFinishedAtBootAfterTheChildrenHaveChanged) {
     scenario.update_tablet([](topology::TabletRecord&) {});
   }
   scenario.cluster.begin_move(scenario.schema.id, {1, 0}, 1, scenario.destination_node);
-  ASSERT_TRUE(scenario.cluster.run_until_settled());
+  ASSERT_TRUE(scenario.cluster.run_until_converged());
   scenario.cluster.restart_node(scenario.source_node);
 
   // The right child's record stays older than the left child's, and still decides its cleanup.
@@ -169,7 +169,7 @@ TEST(Fence, RefusesOlderVersionsAcrossARestartAndASplit) {
   EXPECT_EQ(scenario.workload.get_failure_count(), 0);
   scenario.cluster.restart_node(scenario.source_node);
   scenario.cluster.begin_split(scenario.schema.id, {});
-  ASSERT_TRUE(scenario.cluster.run_until_settled());
+  ASSERT_TRUE(scenario.cluster.run_until_converged());
 
   const Partition partition = make_row_write(scenario.schema, -1, 0, "refused", 1);
   const messages::WriteRequest write{.table = scenario.schema.id,

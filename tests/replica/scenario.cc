@@ -76,7 +76,7 @@ testing::AssertionResult poll_until(SimulatedCluster& cluster,
 }
 
 testing::AssertionResult run_until_clean(SimulatedCluster& cluster) {
-  if (!cluster.run_until_settled()) {
+  if (!cluster.run_until_converged()) {
     return testing::AssertionFailure() << "the cluster did not settle";
   }
   return poll_until(cluster, [&] {

@@ -102,7 +102,7 @@ class AcceptedRollbackTest : public RecoveryFixture {
     accept_data_loss();
     run_for(60s);
     EXPECT_EQ(cluster_->read_all_rows(table_), rows_);
-    EXPECT_TRUE(cluster_->run_until_settled());
+    EXPECT_TRUE(cluster_->run_until_converged());
     for (const std::size_t index : {0, 1, 2}) {
       EXPECT_FALSE(cluster_->get_disk(index).has_file("/data/rolled-back"));
     }
@@ -164,7 +164,7 @@ TEST_P(AcceptedRollbackTest, RowsOfReplicasThatHaveMovedSinceAreKept) {
   create_cluster(3, 1);
   expect_rows_after_rollback_of([&] {
     cluster_->begin_split(table_.id, cluster_->list_tablets(table_.id).front().range);
-    ASSERT_TRUE(cluster_->run_until_settled());
+    ASSERT_TRUE(cluster_->run_until_converged());
     const auto tablets = cluster_->list_tablets(table_.id);
     for (const topology::TabletRecord& tablet : tablets | std::views::drop(1)) {
       const std::size_t source_index = cluster_->get_node_index(tablet.replicas[0].node);
@@ -237,7 +237,7 @@ TEST_P(AcceptedRollbackTest, RowsThatIntactReplicasHaveDeletedDoNotReturn) {
   const std::size_t source = cluster_->get_node_index(cluster_->list_tablets(table_.id)[0].replicas[0].node);
   const DiskImage image = create_image(source);
   cluster_->begin_move(table_.id, {}, 0, 1 - source);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   for (const auto& [key, position] : rows_ | std::views::keys) {
     require(cluster_->run([&](server::Shard& shard) {
       const Tombstone deletion{shard.coordinator->generate_timestamp(),
@@ -300,7 +300,7 @@ TEST_P(AcceptedRollbackTest, OrphansThatExceedTheFreeSpaceAreCopied) {
   accept_data_loss();
   run_for(30s);
   sync_points.release_all();
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   EXPECT_TRUE(cluster_->read_all_rows(table_) == rows_);
 }
 
@@ -340,7 +340,7 @@ TEST_P(AcceptedRollbackTest, AnOrphanIsDeletedWhileOneOfThreeReplicasIsDown) {
   const std::size_t source = cluster_->get_node_index(replicas[0].node);
   const DiskImage image = create_image(source);
   cluster_->begin_move(table_.id, {}, 0, cluster_->add_node());
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   cluster_->crash_node(cluster_->get_node_index(replicas[1].node));
   accept_rollback(source, image);
   EXPECT_TRUE(cluster_->get_simulation().run_until(
@@ -354,7 +354,7 @@ TEST_P(AcceptedRollbackTest, AnAcceptedLossSurvivesAWipeOfEtcd) {
   const std::size_t source = cluster_->get_node_index(cluster_->list_tablets(table_.id)[0].replicas[0].node);
   const DiskImage image = create_image(source);
   cluster_->begin_move(table_.id, {}, 0, 1 - source);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   const NodeId replacement = cluster_->get_node_id(cluster_->add_node());
   cluster_->crash_node(1 - source);
   const auto replace_node = [&](topology::NodeRecord& node) -> Result<> {
@@ -426,9 +426,9 @@ TEST_P(AcceptedRollbackTest, RowsOfAHalfThatHasMovedSinceAreKept) {
   const std::size_t source = create_sole_replica();
   const std::array images{create_image(0), create_image(1)};
   cluster_->begin_split(table_.id, {});
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   cluster_->begin_move(table_.id, TabletRange().get_child(1), 0, 1 - source);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   for (int round = 0; round < 20; ++round) {
     const topology::TabletRecord half = cluster_->list_tablets(table_.id).front();
     require(cluster_->run(
@@ -451,7 +451,7 @@ TEST_P(AcceptedRollbackTest, TheIntactFilesOfADamagedOrphanAreKept) {
   const std::array images{cluster_->get_disk(0).create_image(), cluster_->get_disk(1).create_image()};
   damage_first_sstable(source);  // Restores the bit.
   cluster_->begin_move(table_.id, {}, 0, 1 - source);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   crash_all_nodes();
   for (const std::size_t index : {0, 1}) {
     accept_rollback(index, images[index]);
@@ -460,7 +460,7 @@ TEST_P(AcceptedRollbackTest, TheIntactFilesOfADamagedOrphanAreKept) {
   accept_data_loss();
   run_for(30s);
   EXPECT_GE(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
-  EXPECT_TRUE(cluster_->run_until_settled());
+  EXPECT_TRUE(cluster_->run_until_converged());
 }
 
 TEST_P(AcceptedRollbackTest, QuartersThatHaveMergedTwiceSinceAreRebuilt) {
@@ -469,7 +469,7 @@ TEST_P(AcceptedRollbackTest, QuartersThatHaveMergedTwiceSinceAreRebuilt) {
   write_new_rows();
   for (const TabletRange range : {TabletRange(), TabletRange().get_child(0), TabletRange().get_child(1)}) {
     cluster_->begin_split(table_.id, range);
-    ASSERT_TRUE(cluster_->run_until_settled());
+    ASSERT_TRUE(cluster_->run_until_converged());
   }
   const DiskImage image = create_image(2);
   for (const std::size_t index : {2, 0, 0}) {
@@ -479,7 +479,7 @@ TEST_P(AcceptedRollbackTest, QuartersThatHaveMergedTwiceSinceAreRebuilt) {
   }
   accept_rollback(2, image);
   run_for(10s);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   EXPECT_EQ(cluster_->get_shard(2).storage->list_replicas().size(), 1);
   cluster_->crash_node(0);
   EXPECT_EQ(cluster_->read_all_rows(table_), rows_);
@@ -489,7 +489,7 @@ TEST_P(AcceptedRollbackTest, AnOrphanIsKeptIfItsSuccessorHasUndetectedDamage) {
   const std::size_t source = create_sole_replica();
   const DiskImage image = create_image(source);
   cluster_->begin_move(table_.id, {}, 0, 1 - source);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   damage_first_sstable(1 - source);
   accept_rollback(source, image);
   run_for(10s);
@@ -555,7 +555,7 @@ TEST_P(AcceptedRollbackTest, ALowerFactorKeepsTheIntactFilesOfTheOnlyCopy) {
   run_for(10s);
   sync_points.release_all();
   run_for(60s);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   EXPECT_EQ(cluster_->list_tablets(table_.id).front().replicas.size(), 1);
   EXPECT_GE(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
 }
@@ -568,7 +568,7 @@ TEST_P(AcceptedRollbackTest, TheIntactFilesOfAnOrphanWithABadSectorAreKept) {
   flush_shard(source, 0);
   const std::array images{create_image(0), create_image(1)};
   cluster_->begin_move(table_.id, {}, 0, 1 - source);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   crash_all_nodes();
   accept_rollback(source, images[source]);
   cluster_->get_disk(source).set_fault_hook(
@@ -583,7 +583,7 @@ TEST_P(AcceptedRollbackTest, TheIntactFilesOfAnOrphanWithABadSectorAreKept) {
   accept_data_loss();
   run_for(120s);
   EXPECT_GE(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
-  EXPECT_TRUE(cluster_->run_until_settled());
+  EXPECT_TRUE(cluster_->run_until_converged());
 }
 
 TEST_P(AcceptedRollbackTest, DISABLED_ADamagedParentOfASplitIsRebuilt) {
@@ -596,10 +596,10 @@ TEST_P(AcceptedRollbackTest, DISABLED_ADamagedParentOfASplitIsRebuilt) {
   const DiskImage image = cluster_->get_disk(2).create_image();
   damage_first_sstable(2);  // Restores the bit.
   cluster_->begin_split(table_.id, {});
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   accept_rollback(2, image);
   run_for(30s);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   cluster_->crash_node(0);
   const auto read_table = [&](server::Shard& shard) { return read_rows(shard, table_); };
   const auto rows = cluster_->run_on_shard(cluster_->get_shard(1), read_table);

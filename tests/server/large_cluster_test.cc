@@ -89,7 +89,7 @@ TEST_F(WatchRelayTest, FollowersMissNothingAfterEtcdReusesRevisions) {
 TEST(LargeClusterTest, BootListsTheRecordsOnce) {
   SimulatedCluster cluster;
   cluster.create_table("trips", 3, 8);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.restart_node(1);
   EXPECT_EQ(cluster.get_shard(1).runtime.sync_points.get_hit_count("topology.all_records_listed"), 1);
 }
@@ -97,7 +97,7 @@ TEST(LargeClusterTest, BootListsTheRecordsOnce) {
 TEST(LargeClusterTest, DiskBudgetCountsTheSavedRecords) {
   SimulatedCluster cluster;
   cluster.create_table("trips", 1, 512);
-  ASSERT_TRUE(cluster.run_until_settled());
+  ASSERT_TRUE(cluster.run_until_converged());
   cluster.get_simulation().run_for(2s);
   // The identity takes one block.
   EXPECT_NEAR(cluster.get_shard(0).storage->get_budget().get_used_bytes(),

@@ -57,9 +57,9 @@ class MetadataRecoveryTest : public RecoveryFixture {
     for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
       begin_move(tablet);
     }
-    ASSERT_TRUE(cluster_->run_until_settled());
+    ASSERT_TRUE(cluster_->run_until_converged());
     cluster_->begin_split(table_.id, cluster_->list_tablets(table_.id).front().range);
-    ASSERT_TRUE(cluster_->run_until_settled());
+    ASSERT_TRUE(cluster_->run_until_converged());
     cluster_->create_table(fmt::format("table{}", rows_.size()), 1, 2);
     write_new_rows();
   }
@@ -146,7 +146,7 @@ TEST_P(MetadataRecoveryTest, LossOfOnlyTheLastChangeBeforeAnOutage) {
 
 TEST_P(MetadataRecoveryTest, RestoreWithoutLostRecordsFreezesNothing) {
   create_cluster(4, 3);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   const Snapshot snapshot = create_snapshot();
   run_for(10s);
   restore_snapshot(snapshot);
@@ -262,7 +262,7 @@ TEST_P(MetadataRecoveryTest, SourcesOfPendingMovesStartWhileFrozen) {
   expect_frozen(true);
   require(call_node(0, messages::RebuildMetadataRequest{}));
   expect_frozen(false);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   expect_rows_on_every_node();
 }
 
@@ -414,7 +414,7 @@ TEST_P(MetadataRecoveryTest, RebuildFindsADivergedRecordOfAPeerWithoutEtcd) {
 
 TEST_P(MetadataRecoveryTest, NodeThatIsPausedDuringARestoreGetsTheLaterChanges) {
   create_cluster(3, 3);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   const Snapshot snapshot = create_snapshot();
   run_for(30s);
   cluster_->get_process(2).set_paused(true);
@@ -552,7 +552,7 @@ TEST_P(MetadataRecoveryTest, LongerBranchDoesNotDeleteTheDestinationOfALostMove)
   expect_frozen(true);
   require(call_node(GetParam(), messages::RebuildMetadataRequest{}));
   expect_frozen(false);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   expect_rows_on_every_node();
 }
 
@@ -581,7 +581,7 @@ TEST_P(MetadataRecoveryTest, WritesThatBothBranchesOfATabletTookAreKept) {
   expect_frozen(true);
   require(call_node(GetParam() == 1 ? source : 1 - source, messages::RebuildMetadataRequest{}));
   run_for(5s);
-  ASSERT_TRUE(cluster_->run_until_settled());
+  ASSERT_TRUE(cluster_->run_until_converged());
   expect_rows_on_every_node();
 }
 

@@ -21,10 +21,10 @@ class PeerListingTest : public RecoveryFixture {
   ~PeerListingTest() override { cluster_.reset(); }
 
   // As nodes do that then lose power.
-  void take_all_slots() {
+  void take_all_leases() {
     topology::Transaction transaction;
-    for (std::size_t index = 0; index < server::listing_slot_count; ++index) {
-      transaction.changes.push_back({topology::format_key(topology::listing_slot_prefix, index), "taken"});
+    for (std::size_t index = 0; index < server::listing_lease_count; ++index) {
+      transaction.changes.push_back({topology::format_key(topology::listing_lease_prefix, index), "taken"});
     }
     require(
         cluster_->run([&](server::Shard& shard) { return shard.metadata_store->commit(transaction, {}); }));
@@ -67,8 +67,8 @@ TEST_P(PeerListingTest, FewNodesListEtcdAfterAPowerLoss) {
   crash_all_nodes();
   etcd_.set_costs({.listed_record = 1ms, .tablet_weight = 2000});
   restart_all_nodes();
-  // The second holders of the slots take them before the first ones serve.
-  EXPECT_LE(count_hits("topology.all_records_listed") - initial_count, 2 * server::listing_slot_count);
+  // The second holders of the leases take them before the first ones serve.
+  EXPECT_LE(count_hits("topology.all_records_listed") - initial_count, 2 * server::listing_lease_count);
   for (std::size_t index = 0; index < node_count; ++index) {
     EXPECT_TRUE(cluster_->is_serving(index)) << index;
   }
@@ -76,8 +76,8 @@ TEST_P(PeerListingTest, FewNodesListEtcdAfterAPowerLoss) {
   expect_rows_on_every_node();
 }
 
-TEST_P(PeerListingTest, SlotsOfStoppedNodesExpire) {
-  take_all_slots();
+TEST_P(PeerListingTest, LeasesOfStoppedNodesExpire) {
+  take_all_leases();
   restart_all_nodes();
   write_new_rows();
   expect_rows_on_every_node();
@@ -94,7 +94,7 @@ TEST_P(PeerListingTest, NewNodeCopiesTheTabletsOfATableThatIsBeingCreated) {
         require(co_await creator.catalog->create_table(schema, topology::TableState::serving, {}, {}));
   });
   run_for(1s);
-  take_all_slots();
+  take_all_leases();
   server::Shard& added = cluster_->get_shard(cluster_->add_node());
   EXPECT_EQ(added.runtime.sync_points.get_hit_count("topology.all_records_listed"), 0);
   creator.runtime.sync_points.release("topology.tablets_written");
@@ -108,7 +108,7 @@ TEST_P(PeerListingTest, NodeThatCopiesTheRecordsDetectsItsRolledBackDisk) {
   const auto image = cluster_->get_disk(2).create_image();
   cluster_->restart_node(2);
   cluster_->replace_disk(2, image);
-  take_all_slots();
+  take_all_leases();
   cluster_->restart_node(2);
   EXPECT_EQ(cluster_->get_shard(2).runtime.sync_points.get_hit_count("server.listing.copied"), 1);
   EXPECT_EQ(count_hits("server.boot.rollback"), 1);
@@ -119,7 +119,7 @@ TEST_P(PeerListingTest, CopyFromBeforeARestoreOfEtcdIsRefused) {
   auto snapshot = cluster_->get_metadata_server().create_snapshot();
   cluster_->create_table("lost", 3, 2);
   run_for(1s);
-  take_all_slots();
+  take_all_leases();
   cluster_->begin_restart_node(2);
   SyncPoints& points = cluster_->get_process(2).get_runtime().sync_points;
   const std::string point = "server.listing.first_page_received";

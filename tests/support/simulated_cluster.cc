@@ -374,7 +374,7 @@ bool SimulatedCluster::is_settled() {
   return is_balanced;
 }
 
-bool SimulatedCluster::run_until_settled(Duration timeout) {
+bool SimulatedCluster::run_until_converged(Duration timeout) {
   const TimePoint deadline = simulation_.get_executor().get_time() + timeout;
   while (!is_settled()) {
     if (simulation_.get_executor().get_time() > deadline) {

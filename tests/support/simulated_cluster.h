@@ -109,7 +109,7 @@ class SimulatedCluster {
                     ShardIndex shard_index = 0);
   void begin_split(TableId table, TabletRange range);
   // Returns false if a tablet still moves or splits, a cleanup is pending, or the balancer has work.
-  [[nodiscard]] bool run_until_settled(Duration timeout = 120s);
+  [[nodiscard]] bool run_until_converged(Duration timeout = 120s);
 
   // At QUORUM through the first serving node; a failure aborts the test program.
   void write_rows(const TableSchema& schema, const RowMap& rows);

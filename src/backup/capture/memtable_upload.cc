@@ -38,7 +38,7 @@ Task<Result<std::vector<storage::FileInfo>>> MemtableUploader::upload_memtables(
     co_return make_error(ErrorCode::closed, "table {} has no record", request.tablet.table);
   }
   CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
-  CO_ASSIGN_OR_RETURN(const auto slot, co_await upload_slots_.acquire(1, stop));
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await upload_permits_.acquire(1, stop));
   Runtime& runtime = context_.runtime;
   const CompactionOptions& options = table->schema.options.compaction;
   std::vector<storage::FileInfo> files;

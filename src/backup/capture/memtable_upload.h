@@ -20,7 +20,7 @@ class MemtableUploader {
 
   BackupContext& context_;
   Uploader& uploader_;
-  Semaphore upload_slots_{4};  // Each upload has one file in memory.
+  Semaphore upload_permits_{4};  // Each upload has one file in memory.
 };
 
 }  // namespace tabletdb::backup

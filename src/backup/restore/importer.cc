@@ -51,7 +51,7 @@ std::vector<ReadCommand> plan_import_reads(const ImportRequest& request) {
 
 Importer::Importer(BackupContext& context)
     : context_(context),
-      merge_slots_(std::clamp<std::uint64_t>(
+      merge_permits_(std::clamp<std::uint64_t>(
           context.storage.get_memory_limit_bytes() / shard_memory_bytes_for_each_merge, 1, max_merge_count)),
       tasks_(context.runtime.executor, SchedulingClass::backup) {}
 
@@ -143,7 +143,7 @@ Task<Result<>> Importer::fill_replica(const ImportRequest& request, Import& impo
                                       std::shared_ptr<storage::TabletReplica> replica) {
   const std::stop_token stop = import.stop_source.get_token();
   CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
-  CO_ASSIGN_OR_RETURN(const auto slot, co_await merge_slots_.acquire(1, stop));
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await merge_permits_.acquire(1, stop));
   CO_RETURN_IF_ERROR(co_await context_.runtime.background_throttle.wait_for_job(BackgroundJob::import, stop));
   co_await context_.runtime.sync_points.reach("backup.import_started", stop);
   CO_RETURN_IF_ERROR(check_stop(stop));

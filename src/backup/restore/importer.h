@@ -44,7 +44,7 @@ class Importer {
   BackupContext& context_;
   // An import stays until its end has been reported, or its table is no longer restoring.
   std::map<std::pair<IncarnationId, TabletRange>, std::shared_ptr<Import>> imports_;
-  Semaphore merge_slots_;
+  Semaphore merge_permits_;
   storage::SSTableReader reader_{0};
   topology::TopologyView::Subscription subscription_;
   TaskGroup tasks_;

@@ -23,7 +23,7 @@ void ResultBudget::grant_waiters() {
     waiting_outputs_.pop_front();
     if (output.grant_next_waiter()) {
       waiting_outputs_.push_back(output);
-    } else if (!output.holders_.empty() || !output.newcomers_.empty()) {
+    } else if (!output.waiters_with_memory_.empty() || !output.waiters_without_memory_.empty()) {
       blocked_outputs.push_back(output);
     }
   }
@@ -50,7 +50,7 @@ bool ResultBudget::Output::is_congested() const {
 }
 
 bool ResultBudget::Output::grant_next_waiter() {
-  for (List<Waiter>* queue : {&holders_, &newcomers_}) {
+  for (List<Waiter>* queue : {&waiters_with_memory_, &waiters_without_memory_}) {
     if (!queue->empty() && queue->front().reservation->try_add_bytes(queue->front().added_bytes)) {
       queue->front().granted.notify_one();
       queue->pop_front();
@@ -97,8 +97,8 @@ bool ResultBudget::Reservation::is_within_allowance(std::size_t added_bytes) con
       output_.bytes_ + output_.reserved_bytes_ - (overdrawn == &output_ ? overdraft_bytes : 0);
   return connection_bytes + added_bytes <= budget_.allowance_bytes_ &&
          budget_.get_used_bytes() - exempt_bytes < 3 * budget_.capacity_bytes_ &&
-         std::ranges::next(output_.holders_.begin(), max_allowance_holder_count, output_.holders_.end()) ==
-             output_.holders_.end();
+         std::ranges::next(output_.waiters_with_memory_.begin(), max_allowance_holder_count,
+                           output_.waiters_with_memory_.end()) == output_.waiters_with_memory_.end();
 }
 
 bool ResultBudget::Reservation::try_add_bytes(std::size_t added_bytes) {
@@ -127,7 +127,7 @@ Task<bool> ResultBudget::Reservation::grow(std::size_t added_bytes, std::stop_to
   Waiter waiter;
   waiter.reservation = this;
   waiter.added_bytes = added_bytes;
-  (bytes_ > 0 ? output_.holders_ : output_.newcomers_).push_back(waiter);
+  (bytes_ > 0 ? output_.waiters_with_memory_ : output_.waiters_without_memory_).push_back(waiter);
   if (!output_.is_linked()) {
     budget_.waiting_outputs_.push_back(output_);
   }

@@ -51,8 +51,8 @@ class ResultBudget {
     ResultBudget& budget_;
     std::size_t bytes_ = 0;
     std::size_t reserved_bytes_ = 0;  // By the statements of this connection.
-    List<Waiter> holders_;            // The statements that wait with memory, and those that wait without.
-    List<Waiter> newcomers_;
+    List<Waiter> waiters_with_memory_;
+    List<Waiter> waiters_without_memory_;
   };
 
   // The memory of one statement. Waiters get what it frees at the next try_grow(), grow() or

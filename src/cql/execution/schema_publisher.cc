@@ -55,19 +55,20 @@ Task<Result<>> confirm_change(const Clock& clock, rpc::RpcService& rpc, topology
   const rpc::CallOptions options{.timeout = publish_timeout, .stop = std::move(stop)};
   while (true) {
     const std::shared_ptr<const topology::Topology> current = catalog.get_view().get_snapshot();
-    const std::set<NodeId> silent_nodes = co_await call_all_shards(rpc, *current, request, options);
-    if (silent_nodes.size() <= tolerance) {
+    const std::set<NodeId> unresponsive_nodes = co_await call_all_shards(rpc, *current, request, options);
+    if (unresponsive_nodes.size() <= tolerance) {
       co_return {};
     }
     const bool is_running = co_await sleep_for(confirm_interval, options.stop);
     if (!is_running || clock.get_time() >= deadline) {
       const auto get_name = [&](NodeId node) { return current->find_node(node)->name; };
-      co_return make_error(
-          ErrorCode::unavailable, "{} nodes do not answer ({}), but at most {} may miss this change of {}",
-          silent_nodes.size(),
-          fmt::join(silent_nodes | std::views::take(max_named_node_count) | std::views::transform(get_name),
-                    ", "),
-          tolerance, subject);
+      co_return make_error(ErrorCode::unavailable,
+                           "{} nodes do not answer ({}), but at most {} may miss this change of {}",
+                           unresponsive_nodes.size(),
+                           fmt::join(unresponsive_nodes | std::views::take(max_named_node_count) |
+                                         std::views::transform(get_name),
+                                     ", "),
+                           tolerance, subject);
     }
   }
 }

@@ -15,7 +15,7 @@ inline constexpr std::size_t publish_concurrency = 1024;
 template <typename Request>
 Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Topology& topology,
                                        const Request& request, rpc::CallOptions options) {
-  std::set<NodeId> silent_nodes;
+  std::set<NodeId> unresponsive_nodes;
   std::vector<ShardAddress> targets;
   for (const auto& [id, node] : topology.get_nodes()) {
     for (ShardIndex shard = 0; shard < node.shard_count && !node.is_removed(); ++shard) {
@@ -29,11 +29,11 @@ Task<std::set<NodeId>> call_all_shards(rpc::RpcService& rpc, const topology::Top
           has_answered = (co_await rpc.call(target, request, options)).has_value();
         }
         if (!has_answered) {
-          silent_nodes.insert(target.node);
+          unresponsive_nodes.insert(target.node);
         }
         co_return {};
       });
-  co_return silent_nodes;
+  co_return unresponsive_nodes;
 }
 
 }  // namespace tabletdb::cql

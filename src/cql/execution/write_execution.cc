@@ -192,12 +192,12 @@ class ModificationStatement final : public Statement {
   }
 
   Task<CqlResult<Response>> execute(const ExecutionContext& context) const override {
-    CO_ASSIGN_OR_RETURN(auto slot, co_await acquire_evaluation_slot(context.services));
+    CO_ASSIGN_OR_RETURN(auto evaluation_permit, co_await acquire_evaluation_permit(context.services));
     WriteSet writes;
     CO_RETURN_IF_ERROR(catch_cql_error(
         [&] { plan_.add_mutations(context.evaluation, *context.options.default_timestamp, writes); }));
-    co_return co_await execute_writes(context.services, std::move(slot), writes, context.options.consistency,
-                                      WriteType::simple);
+    co_return co_await execute_writes(context.services, std::move(evaluation_permit), writes,
+                                      context.options.consistency, WriteType::simple);
   }
 
   [[nodiscard]] const ModificationPlan* find_modification() const override { return &plan_; }
@@ -228,7 +228,7 @@ class BatchStatement final : public Statement {
   }
 
   Task<CqlResult<Response>> execute(const ExecutionContext& context) const override {
-    CO_ASSIGN_OR_RETURN(auto slot, co_await acquire_evaluation_slot(context.services));
+    CO_ASSIGN_OR_RETURN(auto evaluation_permit, co_await acquire_evaluation_permit(context.services));
     WriteSet writes;
     CO_RETURN_IF_ERROR(catch_cql_error([&] {
       writes.add_timeout(attributes_.evaluate_timeout(context.evaluation));
@@ -238,8 +238,8 @@ class BatchStatement final : public Statement {
         plan.add_mutations(context.evaluation, timestamp, writes);
       }
     }));
-    co_return co_await execute_writes(context.services, std::move(slot), writes, context.options.consistency,
-                                      type_);
+    co_return co_await execute_writes(context.services, std::move(evaluation_permit), writes,
+                                      context.options.consistency, type_);
   }
 
  private:
@@ -257,21 +257,21 @@ void check_batch_size(std::size_t statement_count) {
   }
 }
 
-Task<CqlResult<Semaphore::Permit>> acquire_evaluation_slot(const ShardServices& services) {
-  Semaphore& slots = services.coordinator.get_write_admission().evaluation_slots;
-  if (auto slot = slots.try_acquire()) {
-    co_return *std::move(slot);
+Task<CqlResult<Semaphore::Permit>> acquire_evaluation_permit(const ShardServices& services) {
+  Semaphore& permits = services.coordinator.get_write_admission().evaluation_permits;
+  if (auto evaluation_permit = permits.try_acquire()) {
+    co_return *std::move(evaluation_permit);
   }
-  co_return co_await wait_for_admission(services, slots, 1);
+  co_return co_await wait_for_admission(services, permits, 1);
 }
 
 std::optional<SingleWrite> try_start_single_write(const ShardServices& services, const ModificationPlan& plan,
                                                   const EvaluationContext& evaluation,
                                                   const QueryOptions& options) {
   coordinator::WriteAdmission& admission = services.coordinator.get_write_admission();
-  const std::optional<Semaphore::Permit> slot = admission.evaluation_slots.try_acquire();
+  const std::optional<Semaphore::Permit> evaluation_permit = admission.evaluation_permits.try_acquire();
   WriteSet writes;
-  if (!slot ||
+  if (!evaluation_permit ||
       !catch_cql_error([&] { plan.add_mutations(evaluation, *options.default_timestamp, writes); }) ||
       writes.has_list_edits() || writes.get_mutations().size() != 1 ||
       !coordinator::is_within_lifetime_bound(services.catalog, writes.get_mutations().front())) {
@@ -295,7 +295,7 @@ Task<CqlResult<Response>> finish_single_write(const ShardServices& services, Sin
   co_return make_write_response(result, WriteType::simple, write.is_idempotent);
 }
 
-Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphore::Permit slot,
+Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphore::Permit evaluation_permit,
                                          WriteSet& writes, Consistency consistency, WriteType type) {
   Semaphore& running_bytes = services.coordinator.get_write_admission().running_bytes;
   const std::size_t byte_count = get_running_bytes(writes);
@@ -303,7 +303,7 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphor
   if (!permit) {
     CO_ASSIGN_OR_RETURN(permit, co_await wait_for_admission(services, running_bytes, byte_count));
   }
-  slot.reset();
+  evaluation_permit.reset();
   if (writes.has_list_edits()) {
     CO_RETURN_IF_ERROR(co_await resolve_list_edits(services, writes, consistency));
   } else if (type != WriteType::simple) {

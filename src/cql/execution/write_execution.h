@@ -11,13 +11,13 @@ namespace tabletdb::cql {
 void check_batch_size(std::size_t statement_count);
 
 // Call it before building a WriteSet; see coordinator/write_admission.h. Fails with Overloaded.
-[[nodiscard]] Task<CqlResult<Semaphore::Permit>> acquire_evaluation_slot(const ShardServices& services);
+[[nodiscard]] Task<CqlResult<Semaphore::Permit>> acquire_evaluation_permit(const ShardServices& services);
 
 // Writes the partitions concurrently. A logged batch (`batch`) of more than one row goes through the batch
 // log. The caller must not use `writes` afterwards. REQUIRES: the arguments outlive the task.
-[[nodiscard]] Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphore::Permit slot,
-                                                       WriteSet& writes, Consistency consistency,
-                                                       WriteType type);
+[[nodiscard]] Task<CqlResult<Response>> execute_writes(const ShardServices& services,
+                                                       Semaphore::Permit evaluation_permit, WriteSet& writes,
+                                                       Consistency consistency, WriteType type);
 
 // A write of one mutation that has been sent to its replicas.
 struct SingleWrite {

@@ -321,7 +321,7 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
                                                         ValueGenerator& generator) {
   CO_RETURN_IF_ERROR(catch_cql_error([&] { check_batch_size(request.calls.size()); }));
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
-  CO_ASSIGN_OR_RETURN(auto slot, co_await acquire_evaluation_slot(shard_.services));
+  CO_ASSIGN_OR_RETURN(auto evaluation_permit, co_await acquire_evaluation_permit(shard_.services));
   // By keyspace and name. The statements are not kept, because each can be as large as its table's schema.
   std::map<std::pair<std::string_view, std::string_view>, topology::TablePointer> tables;
   WriteSet writes;
@@ -343,9 +343,9 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
     co_await maybe_yield();
   }
   CO_RETURN_IF_ERROR(evaluated);
-  CqlResult<Response> response =
-      co_await execute_writes(shard_.services, std::move(slot), writes, request.options.consistency,
-                              request.is_logged ? WriteType::batch : WriteType::unlogged_batch);
+  CqlResult<Response> response = co_await execute_writes(
+      shard_.services, std::move(evaluation_permit), writes, request.options.consistency,
+      request.is_logged ? WriteType::batch : WriteType::unlogged_batch);
   record_request(shard_, shard_.requests.writes, start_time, response);
   co_return response;
 }

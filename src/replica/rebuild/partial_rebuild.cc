@@ -30,8 +30,8 @@ class PartialRebuild {
     });
     Result<> result;
     {
-      CO_ASSIGN_OR_RETURN(const auto copy_slot,
-                          co_await receiver_.rebuild_slots.acquire(1, stop_.get_token()));
+      CO_ASSIGN_OR_RETURN(const auto copy_permit,
+                          co_await receiver_.rebuild_permits.acquire(1, stop_.get_token()));
       CO_RETURN_IF_ERROR(co_await check_sources_and_space());
       result = co_await replace_files();
     }

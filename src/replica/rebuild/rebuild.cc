@@ -96,7 +96,7 @@ Task<Result<>> Rebuild::update_slot(std::stop_token stop) {
 }
 
 Task<Result<>> Rebuild::fill(std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto copy_slot, co_await receiver_.rebuild_slots.acquire(1, stop));
+  CO_ASSIGN_OR_RETURN(const auto copy_permit, co_await receiver_.rebuild_permits.acquire(1, stop));
   CO_RETURN_IF_ERROR(co_await shard_.runtime.background_throttle.wait_for_job(BackgroundJob::rebuild, stop));
   co_await shard_.runtime.sync_points.reach("replica.rebuild.before_fence", stop);
   const TabletPointer tablet = find_tablet();

@@ -15,7 +15,7 @@ struct Receiver {
 
   ReplicaContext shard;
   ReceiveScheduler scheduler;
-  Semaphore rebuild_slots{max_rebuild_count};
+  Semaphore rebuild_permits{max_rebuild_count};
   std::uint64_t transfer_count = 0;
   TaskGroup tasks{shard.runtime.executor};  // Keep remote snapshots open, and close them.
 };

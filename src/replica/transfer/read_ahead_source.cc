@@ -15,7 +15,7 @@ constexpr std::size_t max_blocks_per_file = 8;
 struct ReadAheadSource::Block {
   std::uint64_t offset = 0;
   std::uint64_t end_offset = 0;
-  Semaphore::Permit slot;
+  Semaphore::Permit permit;
   std::optional<Result<Bytes>> bytes;
   Condition fetched;
 };
@@ -72,13 +72,13 @@ void ReadAheadSource::advance_window(std::uint64_t offset, std::uint64_t end_off
   std::erase_if(blocks_, [&](const BlockPointer& block) { return block->end_offset <= offset; });
   std::uint64_t next_offset = blocks_.empty() ? end_offset : std::max(end_offset, blocks_.back()->end_offset);
   while (next_offset < file_.info.size_bytes && blocks_.size() < max_blocks_per_file) {
-    std::optional<Semaphore::Permit> slot = pool_.block_slots.try_acquire();
-    if (!slot) {
+    std::optional<Semaphore::Permit> permit = pool_.block_permits.try_acquire();
+    if (!permit) {
       return;
     }
     auto block = std::make_shared<Block>(
         next_offset, std::min(next_offset + ReadAheadPool::block_bytes, file_.info.size_bytes),
-        *std::move(slot));
+        *std::move(permit));
     if (!pool_.tasks.spawn(fetch_block(file_.contents, block))) {
       return;
     }

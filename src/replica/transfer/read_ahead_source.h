@@ -16,7 +16,7 @@ struct ReadAheadPool {
   static constexpr std::uint64_t block_bytes = 256 * kibibyte;
   static constexpr std::size_t max_block_count = 32;
 
-  Semaphore block_slots{max_block_count};
+  Semaphore block_permits{max_block_count};
   TaskGroup tasks;
 };
 

@@ -49,7 +49,7 @@ std::unique_ptr<Connection> TlsTransport::adopt_connection(std::unique_ptr<Conne
   tls_connection.move_socket(sockets_);
   // A client's connection is adopted before its handshake, and another node's afterwards.
   if (tls_connection.is_unused()) {
-    if (auto permit = large_buffer_slots_.try_acquire(1)) {
+    if (auto permit = large_buffer_permits_.try_acquire(1)) {
       tls_connection.keep_large_buffers(*std::move(permit));
     } else {
       tls_connection.shrink_buffers();

@@ -29,7 +29,7 @@ class TlsTransport final : public Transport {
   TlsContext context_;
   std::set<std::uint16_t> client_ports_;
   Logger logger_;
-  Semaphore large_buffer_slots_{128};  // Further client connections of the shard get small buffers.
+  Semaphore large_buffer_permits_{128};  // Further client connections of the shard get small buffers.
 };
 
 }  // namespace tabletdb::real

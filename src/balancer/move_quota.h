@@ -33,9 +33,9 @@ inline constexpr MoveLimits incoming_shard_limits{4, 48, 96 * mebibyte};
 inline constexpr std::uint32_t min_move_partner_count = 3;
 
 // The moves from or to one shard or node.
-class MoveSlots {
+class MoveQuota {
  public:
-  explicit MoveSlots(MoveLimits limits) : limits_(limits) {}
+  explicit MoveQuota(MoveLimits limits) : limits_(limits) {}
 
   // `partner` is the index of the node at the other end. Without it, the limits have no exception.
   [[nodiscard]] bool is_open(std::optional<std::uint32_t> partner = {}) const {
