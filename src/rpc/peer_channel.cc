@@ -50,7 +50,8 @@ Task<> PeerChannel::run(std::stop_token stop) {
       break;
     }
     co_await sleep_until(attempt_time + min_retry_interval, stop);
-    co_await call_queued_.wait_until(has_unsent_calls, stop, attempt_time + retry.take_delay());
+    co_await call_queued_.wait_until(has_unsent_calls, stop,
+                                     attempt_time + std::min(retry.take_delay(), max_retry_interval));
   }
   is_closed_ = true;
   unsent_calls_.fail_calls(make_unavailable_error(stop.stop_requested() ? "the local RPC node is closed"

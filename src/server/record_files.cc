@@ -9,7 +9,7 @@ namespace tabletdb::server {
 
 namespace {
 
-constexpr std::uint64_t min_slot_bytes = 16 * kibibyte;
+constexpr std::uint64_t min_file_bytes = 16 * kibibyte;
 // Frames share no block, so a torn write damages no earlier frame.
 constexpr std::uint64_t frame_alignment = 4 * kibibyte;
 constexpr Duration save_interval = 100ms;
@@ -67,7 +67,7 @@ Task<Bytes> encode_frame(Executor& executor, SavedState state,
 }
 
 // Combines the frames before the first torn or obsolete one. The sequence is 0 if there is none.
-Result<SavedState> decode_slot(BytesView contents) {
+Result<SavedState> decode_file(BytesView contents) {
   SavedState state;
   for (FrameHeader header; contents.size() >= sizeof header;
        contents.remove_prefix(std::min(header.get_frame_bytes(), contents.size()))) {
@@ -106,20 +106,21 @@ void RecordFiles::record_update(const topology::TopologyUpdate& update) {
 
 Task<Result<>> RecordFiles::load() {
   SavedState newest;
-  for (const std::size_t slot : {0, 1}) {
-    const Result<Bytes> contents = co_await read_whole_file(runtime_.file_system, files_[slot].get_path());
+  for (const std::size_t file_index : {0, 1}) {
+    const Result<Bytes> contents =
+        co_await read_whole_file(runtime_.file_system, files_[file_index].get_path());
     if (!contents && contents.error().code == ErrorCode::not_found) {
       continue;
     }
-    Result<SavedState> state = contents.and_then(decode_slot);
+    Result<SavedState> state = contents.and_then(decode_file);
     if (!state) {
-      co_return make_error(state.error().code, "{}: {}", files_[slot].get_path(), state.error());
+      co_return make_error(state.error().code, "{}: {}", files_[file_index].get_path(), state.error());
     }
-    slot_bytes_[slot] = contents->size();
+    file_bytes_[file_index] = contents->size();
     if (state->sequence > newest.sequence) {
       newest = *std::move(state);
       unsynced_contents_ = *contents;
-      current_slot_ = slot;
+      current_index_ = file_index;
     }
   }
   sequence_ = newest.sequence;
@@ -139,7 +140,7 @@ void RecordFiles::start(storage::DiskBudget& budget) {
 void RecordFiles::update_charge() {
   if (budget_ != nullptr) {
     charge_.reset();
-    charge_ = budget_->add_charge({.allocated_bytes = slot_bytes_[0] + slot_bytes_[1]});
+    charge_ = budget_->add_charge({.allocated_bytes = file_bytes_[0] + file_bytes_[1]});
   }
 }
 
@@ -178,7 +179,7 @@ Task<> RecordFiles::save_changes() {
 }
 
 Task<> RecordFiles::prepare_checkpoint_if_due() {
-  if (next_checkpoint_ || append_offset_ <= slot_bytes_[current_slot_] / 8 * 7) {
+  if (next_checkpoint_ || append_offset_ <= file_bytes_[current_index_] / 8 * 7) {
     co_return;
   }
   next_checkpoint_.emplace();
@@ -199,7 +200,7 @@ RecordFiles::PreparedCheckpoint RecordFiles::take_checkpoint() {
 Task<Result<>> RecordFiles::write_next_frame() {
   if (!unsynced_contents_.empty()) {
     // The previous process may have left this copy only in the page cache, and the other is overwritten next.
-    CO_RETURN_IF_ERROR(co_await files_[current_slot_].write_by_path(0, unsynced_contents_));
+    CO_RETURN_IF_ERROR(co_await files_[current_index_].write_by_path(0, unsynced_contents_));
     Bytes().swap(unsynced_contents_);
   }
   const std::shared_ptr<const topology::Topology> snapshot = view_.get_snapshot();
@@ -210,45 +211,45 @@ Task<Result<>> RecordFiles::write_next_frame() {
   std::vector<topology::TopologyUpdate> updates = std::exchange(unsaved_updates_, {});
   // It stays absent after a failure, because `updates` is then lost.
   std::optional<std::uint64_t> offset = std::exchange(append_offset_, std::nullopt);
-  std::size_t slot = current_slot_;
+  std::size_t file_index = current_index_;
   Bytes frame;
   if (offset) {
     frame = co_await encode_frame(runtime_.executor, state, std::move(updates));
   }
-  if (!offset || *offset + frame.size() > slot_bytes_[slot]) {
+  if (!offset || *offset + frame.size() > file_bytes_[file_index]) {
     PreparedCheckpoint checkpoint = take_checkpoint();
     SavedState full_state{state.sequence, state.boot_count, *std::move(checkpoint.entries)};
     frame =
         co_await encode_frame(runtime_.executor, std::move(full_state), std::move(checkpoint.later_updates));
-    slot = 1 - current_slot_;
+    file_index = 1 - current_index_;
     offset = 0;
-    CO_RETURN_IF_ERROR(co_await grow_slot(slot, frame.size()));
+    CO_RETURN_IF_ERROR(co_await grow_file(file_index, frame.size()));
   }
-  CO_RETURN_IF_ERROR(co_await files_[slot].write_by_path(*offset, frame));
-  current_slot_ = slot;
+  CO_RETURN_IF_ERROR(co_await files_[file_index].write_by_path(*offset, frame));
+  current_index_ = file_index;
   append_offset_ = *offset + frame.size();
   saved_boot_count_ = state.boot_count;
   saved_snapshot_ = snapshot;
   co_return {};
 }
 
-Task<Result<>> RecordFiles::grow_slot(std::size_t slot, std::uint64_t checkpoint_bytes) {
-  CO_RETURN_IF_ERROR(co_await files_[slot].open_or_create());
+Task<Result<>> RecordFiles::grow_file(std::size_t file_index, std::uint64_t checkpoint_bytes) {
+  CO_RETURN_IF_ERROR(co_await files_[file_index].open_or_create());
   // A file grows before it must, so that a full disk finds unused space in it.
-  const std::uint64_t preferred_bytes = std::max(min_slot_bytes, 2 * checkpoint_bytes);
+  const std::uint64_t preferred_bytes = std::max(min_file_bytes, 2 * checkpoint_bytes);
   const bool takes_spare_space =
-      budget_ == nullptr ? slot_bytes_[slot] == 0
-                         : slot_bytes_[slot] < checkpoint_bytes * 3 / 2 &&
+      budget_ == nullptr ? file_bytes_[file_index] == 0
+                         : file_bytes_[file_index] < checkpoint_bytes * 3 / 2 &&
                                storage::SpaceReservation(*budget_, storage::SpacePriority::recovery)
-                                   .grow(preferred_bytes - slot_bytes_[slot]);
+                                   .grow(preferred_bytes - file_bytes_[file_index]);
   const std::uint64_t size_bytes = takes_spare_space ? preferred_bytes : checkpoint_bytes;
-  if (size_bytes <= slot_bytes_[slot]) {
+  if (size_bytes <= file_bytes_[file_index]) {
     co_return {};
   }
-  const std::uint64_t old_size_bytes = std::exchange(slot_bytes_[slot], size_bytes);
+  const std::uint64_t old_size_bytes = std::exchange(file_bytes_[file_index], size_bytes);
   update_charge();
-  if (!co_await files_[slot].write_zeros(old_size_bytes, size_bytes)) {
-    slot_bytes_[slot] = old_size_bytes;
+  if (!co_await files_[file_index].write_zeros(old_size_bytes, size_bytes)) {
+    file_bytes_[file_index] = old_size_bytes;
     update_charge();
   }
   co_return {};

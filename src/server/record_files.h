@@ -44,18 +44,18 @@ class RecordFiles {
   Task<> prepare_checkpoint_if_due();
   PreparedCheckpoint take_checkpoint();
   Task<Result<>> write_next_frame();
-  Task<Result<>> grow_slot(std::size_t slot, std::uint64_t checkpoint_bytes);
+  Task<Result<>> grow_file(std::size_t file_index, std::uint64_t checkpoint_bytes);
 
   Runtime& runtime_;
   topology::TopologyView& view_;
   std::array<storage::DurableFile, 2> files_;
-  std::array<std::uint64_t, 2> slot_bytes_{};
+  std::array<std::uint64_t, 2> file_bytes_{};
   storage::DiskBudget* budget_ = nullptr;
   storage::DiskBudget::Charge charge_;
   std::uint64_t sequence_ = 0;                  // Of the newest frame, whose write may have failed.
-  std::size_t current_slot_ = 0;                // Has the newest durable frame.
+  std::size_t current_index_ = 0;               // Has the newest durable frame.
   std::optional<std::uint64_t> append_offset_;  // Absent if the next frame must be a checkpoint.
-  Bytes unsynced_contents_;                     // Of the loaded slot, until the first save.
+  Bytes unsynced_contents_;                     // Of the loaded file, until the first save.
   std::vector<topology::TopologyUpdate> unsaved_updates_;
   std::optional<PreparedCheckpoint> next_checkpoint_;
   topology::TopologyView::Subscription subscription_;

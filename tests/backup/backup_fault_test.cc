@@ -438,29 +438,36 @@ TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeKeepsThePendingManifestAndThe
 }
 
 TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeAndNoRecordLeavesNoObject) {
-  cluster.get_store_disk().set_fault_hook([&](std::string_view operation, const std::string& path) {
-    if (operation == "rename" && path.contains("/leases/")) {
-      cluster.set_metadata_reachable(2, false);
+  constexpr auto commit_point = "backup.job_creation_checked";
+  SyncPoints& points = cluster.get_shard(2).runtime.sync_points;
+  const auto disconnect_before_commit = [&]() -> Task<> {
+    while (points.get_held_count(commit_point) == 0) {
+      co_await sleep_for(1ms);
     }
-    return Result<>();
-  });
+    cluster.set_metadata_reachable(2, false);
+    points.release(commit_point);
+  };
   // An unreachable etcd refuses a request or lets it time out, at random. Only a timeout has an unknown
   // outcome.
   const TimePoint deadline = cluster.get_time() + 10min;
   for (bool is_outcome_unknown = false; !is_outcome_unknown;) {
     ASSERT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
     cluster.set_metadata_reachable(2, true);
+    points.hold(commit_point);
     const auto status =
-        cluster.run_on_shard(cluster.get_shard(2), [](server::Shard& shard) -> Task<Result<JobStatus>> {
+        cluster.run_on_shard(cluster.get_shard(2), [&](server::Shard& shard) -> Task<Result<JobStatus>> {
+          TaskGroup tasks(shard.runtime.executor);
+          tasks.spawn(disconnect_before_commit());
           const StartBackupRequest request{test_location};
           const rpc::CallOptions options{.timeout = 30s};
-          co_return co_await shard.rpc->call(shard.rpc->get_local_address(), request, options);
+          auto response = co_await shard.rpc->call(shard.rpc->get_local_address(), request, options);
+          co_await tasks.join();
+          co_return response;
         });
     ASSERT_FALSE(status);
     ASSERT_LT(cluster.get_time(), deadline);
     is_outcome_unknown = status.error().code == ErrorCode::timeout;
   }
-  cluster.set_store_down(false);
   cluster.get_simulation().run_for(20s);
   ASSERT_EQ(cluster.list_backups(StoredBackupState::incomplete).size(), 1);
   cluster.set_metadata_reachable(2, true);

@@ -226,7 +226,8 @@ TEST(UploadOrderUnderWrites, HeldFilesUploadFirst) {
   cluster.set_store_down(false);  // Removes the hook.
   ASSERT_EQ(is_held_by_upload.size(), pins.size());
   EXPECT_TRUE(is_held_by_upload.front());
-  EXPECT_TRUE(std::ranges::is_sorted(is_held_by_upload, std::greater()));
+  EXPECT_TRUE(std::ranges::is_sorted(is_held_by_upload, std::greater()))
+      << testing::PrintToString(is_held_by_upload);
 }
 
 TEST(UploadLimit, IsForEachNodeAndShowsLiveProgress) {

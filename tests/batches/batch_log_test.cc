@@ -448,7 +448,7 @@ TEST_F(ThreeNodeBatchLogTest, AnEntryThatOnlyAMinorityHadIsNotReplayedAfterASeal
   cluster.begin_restart_node(1);
   cluster.begin_restart_node(2);
   simulation.run_for(10s);
-  EXPECT_TRUE(result->value().error().error.may_be_applied());
+  EXPECT_EQ(result->value().error().error.code, ErrorCode::timeout);
   EXPECT_FALSE(result->value().error().is_logged);
   require(cluster.run([&](Shard& shard) {
     return repair::wait_for_logged_batches(*shard.coordinator, *shard.catalog, schema.id, {});

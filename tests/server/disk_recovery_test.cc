@@ -27,6 +27,7 @@ class DiskRecoveryTest : public RecoveryFixture {
 
   // Flushes all nodes and crashes node 2. Returns its disk with intact SSTables and truncated log segments.
   Image create_image_with_truncated_log() {
+    run_for(2s);  // A write is acknowledged before its third replica has it.
     for (std::size_t index = 0; index < cluster_->get_node_count(); ++index) {
       flush_shard(index, 0);
       flush_shard(index, 1);

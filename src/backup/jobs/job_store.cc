@@ -126,6 +126,7 @@ Task<Result<>> JobStore::create_job(JobRecord job, std::stop_token stop) {
     for (const JobRecord& old_job : jobs | std::views::reverse | std::views::drop(max_finished_job_count)) {
       transaction.erase(get_job_key(old_job.status.id));
     }
+    co_await runtime_.sync_points.reach("backup.job_creation_checked", stop);
     co_return {};
   };
   CO_RETURN_IF_ERROR(co_await client_.run_transaction(write_job, stop));

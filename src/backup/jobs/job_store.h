@@ -80,7 +80,8 @@ class JobStore {
   static constexpr std::size_t max_running_job_count = 16;
   static constexpr std::size_t max_finished_job_count = 100;
 
-  JobStore(Runtime& runtime, topology::MetadataStore& store) : store_(store), client_(runtime, store) {}
+  JobStore(Runtime& runtime, topology::MetadataStore& store)
+      : runtime_(runtime), store_(store), client_(runtime, store) {}
 
   // Oldest first.
   Task<Result<std::vector<JobRecord>>> list_jobs(std::stop_token stop);
@@ -107,6 +108,7 @@ class JobStore {
                                                         std::stop_token stop);
 
  private:
+  Runtime& runtime_;
   topology::MetadataStore& store_;
   topology::MetadataClient client_;
 };

@@ -71,7 +71,8 @@ CqlError map_request_error(const RequestError& error, RequestKind kind, WriteTyp
   const CqlErrorCode code = select_error_code(cause, kind);
   std::string message = cause.message;
   if (code == CqlErrorCode::write_timeout && cause.code != ErrorCode::timeout && cause.may_be_applied()) {
-    message = "the request may have been applied: " + message;
+    message = (kind == RequestKind::write ? "a replica may have the write: " : "the change may be stored: ") +
+              message;
   } else if (code == CqlErrorCode::overloaded && cause.code == ErrorCode::conflict) {
     message = "The statement conflicts with concurrent ones, and is safe to repeat: " + message;
   }
