@@ -12,7 +12,7 @@ from tools.ci.job import REPOSITORY
 
 # A part is a directory or a top-level file. It may include itself and the parts before it.
 STORAGE_PARTS = (
-    "backoff",
+    "retry_policy",
     "storage_options",
     "table",
     "space",

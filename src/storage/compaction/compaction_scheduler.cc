@@ -1,10 +1,10 @@
 #include "storage/compaction/compaction_scheduler.h"
 
 #include "runtime/scoped_timer.h"
-#include "storage/backoff.h"
 #include "storage/compaction/compaction_planner.h"
 #include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
+#include "storage/retry_policy.h"
 #include "storage/space/space_queue.h"
 
 namespace tabletdb::storage {
@@ -272,7 +272,8 @@ void CompactionScheduler::record_failure(const GroupHolder& group, CompactionKin
   if (kind == CompactionKind::major || kind == CompactionKind::split) {
     group->compaction.major_error = error;
   }
-  delay(group, kind, get_backoff_delay(++group->compaction.failure_counts[kind]));
+  delay(group, kind,
+        background_retry_policy.draw_delay(++group->compaction.failure_counts[kind], shard_.runtime.random));
 }
 
 }  // namespace tabletdb::storage

@@ -1,14 +1,14 @@
 #include "storage/files/damage_monitor.h"
 
-#include "storage/backoff.h"
 #include "storage/files/file_checksum.h"
 #include "storage/files/file_registry.h"
+#include "storage/retry_policy.h"
 
 namespace tabletdb::storage {
 
 namespace {
 
-// With the backoff delays these take 12.75 s.
+// With the backoff delays these take 12.75 s on average.
 constexpr std::size_t probe_attempt_count = 8;
 
 }  // namespace
@@ -86,7 +86,8 @@ Result<Bytes> DamageMonitor::check_read(RegistryEntry& entry, std::uint64_t offs
 Task<> DamageMonitor::probe_extent(FileId file, std::uint64_t offset, std::size_t size) {
   const std::stop_token stop = tasks_.get_stop_token();
   for (std::size_t attempt_count = 1;; ++attempt_count) {
-    const bool is_running = co_await sleep_for(get_backoff_delay(attempt_count), stop);
+    const bool is_running =
+        co_await sleep_for(background_retry_policy.draw_delay(attempt_count, runtime_.random), stop);
     const std::optional<FilePin> pin = registry_.try_pin(file, FileHolder::reader);
     if (!is_running || !pin) {
       break;

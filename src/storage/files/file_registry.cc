@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "storage/backoff.h"
 #include "storage/log/manifest.h"
+#include "storage/retry_policy.h"
 
 namespace tabletdb::storage {
 
@@ -281,7 +281,8 @@ Task<> FileRegistry::run_deletion(RegistryEntry& entry, std::uint64_t deletion_n
       co_return;
     }
     runtime_.logger.error("cannot delete file {}: {}", entry.info.id, result.error());
-    if (!co_await sleep_for(get_backoff_delay(failure_count), tasks_.get_stop_token())) {
+    if (!co_await sleep_for(background_retry_policy.draw_delay(failure_count, runtime_.random),
+                            tasks_.get_stop_token())) {
       co_return;
     }
   }

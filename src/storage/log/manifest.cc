@@ -6,7 +6,7 @@
 #include <zstd_errors.h>
 
 #include "base/codec.h"
-#include "storage/backoff.h"
+#include "storage/retry_policy.h"
 
 namespace tabletdb::storage {
 
@@ -143,7 +143,8 @@ Task<Result<>> Manifest::discard_failed_edits() {
 
 Task<> Manifest::retry_until_consistent() {
   for (std::size_t failure_count = 1; has_failed_edits_; ++failure_count) {
-    if (!co_await sleep_for(get_backoff_delay(failure_count), retries_.get_stop_token())) {
+    if (!co_await sleep_for(background_retry_policy.draw_delay(failure_count, runtime_.random),
+                            retries_.get_stop_token())) {
       co_return;
     }
     std::ignore = co_await discard_failed_edits();

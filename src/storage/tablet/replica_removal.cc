@@ -1,6 +1,6 @@
 #include "storage/tablet/replica_removal.h"
 
-#include "storage/backoff.h"
+#include "storage/retry_policy.h"
 #include "storage/tablet/shard_engine.h"
 #include "storage/tablet/tablet_replica.h"
 
@@ -113,7 +113,8 @@ Task<Result<>> ReplicaRemoval::commit_removal() {
 
 Task<> ReplicaRemoval::retry_removal() {
   for (std::size_t failure_count = 1; state_.phase == ReplicaPhase::leaving; ++failure_count) {
-    if (!co_await sleep_for(get_backoff_delay(failure_count), shard_.tasks.get_stop_token())) {
+    if (!co_await sleep_for(background_retry_policy.draw_delay(failure_count, shard_.runtime.random),
+                            shard_.tasks.get_stop_token())) {
       co_return;
     }
     std::ignore = co_await remove();

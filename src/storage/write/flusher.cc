@@ -1,8 +1,8 @@
 #include "storage/write/flusher.h"
 
-#include "storage/backoff.h"
 #include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
+#include "storage/retry_policy.h"
 #include "storage/write/fragment_writer.h"
 
 namespace tabletdb::storage {
@@ -193,7 +193,7 @@ Task<> Flusher::delay_retry(const GroupHolder& group, Error error) {
   }
   shard_.health.record_error(error);
   state.last_error = std::move(error);
-  Duration delay = get_backoff_delay(++state.failure_count);
+  Duration delay = background_retry_policy.draw_delay(++state.failure_count, shard_.runtime.random);
   if (is_disk_full) {
     shard_.runtime.sync_points.mark("storage.flush.out_of_space");
     delay = std::min(delay, max_space_retry_delay);
