@@ -198,11 +198,12 @@ TEST(UploadOrderUnderWrites, HeldFilesUploadFirst) {
   cluster.hold_everywhere("backup.handover.files_present");
   cluster.set_upload_rate(stalled_rate);
   const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
-  const std::vector<storage::DurablePin> pins = cluster.list_pins();
   const TabletRange range = cluster.list_tablets(schema.id).at(5).range;
   cluster.begin_move(schema.id, range, 0, 1);
   ASSERT_TRUE(cluster.run_until_converged());
   ASSERT_THAT(cluster.list_stored_files(), testing::IsEmpty());
+  // A file of the tablet that was compacted before the move has the rank of any other compacted file.
+  const std::vector<storage::DurablePin> pins = cluster.list_pins();
 
   const auto count_flushes = [&] { return cluster.get_shard(0).storage->get_statistics().flush_count; };
   const std::uint64_t initial_flush_count = count_flushes();
@@ -210,7 +211,7 @@ TEST(UploadOrderUnderWrites, HeldFilesUploadFirst) {
   cluster.get_store_disk().set_fault_hook([&](std::string_view operation, const std::string& path) {
     for (const storage::DurablePin& pin : pins) {
       if (operation == "rename" && path == BackupCluster::get_object_path(pin.file.id)) {
-        is_held_by_upload.push_back(range.contains(pin.file.first_token));
+        is_held_by_upload.push_back(pin.state == storage::FileState::cleaned_up);
       }
     }
     return Result<>();
