@@ -4,7 +4,7 @@
 
 namespace tabletdb::storage {
 
-// For flushes, compactions and other background work.
-inline constexpr RetryPolicy background_retry_policy{25ms, 10s};
+// For flushes, compactions and other background work. With its jitter, no delay exceeds 10 s.
+inline constexpr RetryPolicy background_retry_policy{25ms, 6666ms};
 
 }  // namespace tabletdb::storage
