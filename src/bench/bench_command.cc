@@ -80,6 +80,8 @@ void add_common_options(CLI::App& command, RunOptions& options) {
       command, "--timeout", [&worker](Duration timeout) { worker.session.timeout = timeout; },
       "Seconds from the intended send time until a request has failed")
       ->default_str("10");
+  command.add_option("--retries", worker.max_retry_count, "Immediate retries of a request that fails")
+      ->check(CLI::Range(0, 100));
 }
 
 void add_load_options(CLI::App& command, Arguments& arguments) {
@@ -94,6 +96,8 @@ void add_load_options(CLI::App& command, Arguments& arguments) {
       command, "--duration", [&worker](Duration duration) { worker.duration = duration; },
       "Seconds to run; default: until SIGINT or SIGTERM");
   command.add_option("--requests", worker.request_count, "Stop after about this many requests");
+  command.add_option("--scan-partitions", worker.scan_partition_count,
+                     "Only scan positions, by token ranges of this many partitions");
   command.add_flag("--allow-failures", arguments.are_failures_allowed, "Exit with 0 despite failed requests");
 }
 

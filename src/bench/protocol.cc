@@ -135,6 +135,14 @@ BytesView read_value(ByteReader& reader) {
   return size < 0 ? BytesView() : reader.read_raw(size);
 }
 
+BytesView read_encoded_values(ByteReader& reader, int count) {
+  const BytesView start = reader.get_remaining();
+  for (; count > 0; --count) {
+    read_value(reader);
+  }
+  return start.substr(0, start.size() - reader.get_remaining().size());
+}
+
 std::vector<BytesView> split_collection(BytesView collection) {
   ByteReader reader(collection);
   reader.read_big_endian<std::int32_t>();  // The element count.

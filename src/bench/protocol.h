@@ -52,6 +52,8 @@ BytesView read_short_bytes(ByteReader& reader);
 // [bytes] and [long string]. Null is read as empty.
 void write_value(ByteWriter& writer, BytesView bytes);
 BytesView read_value(ByteReader& reader);
+// Returns `count` values with their lengths.
+BytesView read_encoded_values(ByteReader& reader, int count);
 // The elements of a serialized list or set.
 [[nodiscard]] std::vector<BytesView> split_collection(BytesView collection);
 

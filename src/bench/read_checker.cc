@@ -6,6 +6,15 @@
 
 namespace tabletdb::bench {
 
+void ReadCheckResult::merge(const ReadCheckResult& other) {
+  returned_row_count += other.returned_row_count;
+  missing_row_count += other.missing_row_count;
+  invalid_row_count += other.invalid_row_count;
+  if (first_error.empty()) {
+    first_error = other.first_error;
+  }
+}
+
 ReadChecker::ReadChecker(const WriteHistory& history, ReadRequest request)
     : workload_(history.get_workload()),
       series_(history.get_series(request.first.series)),
@@ -20,12 +29,9 @@ void ReadChecker::check_page(BytesView rows, std::uint32_t row_count) {
   const int value_column_count = get_table_definition(request_.first.series.table).value_column_count;
   ByteReader reader(rows);
   for (; row_count > 0 && !reader.has_failed(); --row_count) {
-    const BytesView row_start = reader.get_remaining();
-    const auto timestamp_ms = ByteReader(read_value(reader)).read_big_endian<std::int64_t>();
-    for (int column = 0; column < value_column_count; ++column) {
-      read_value(reader);
-    }
-    const BytesView row = row_start.substr(0, row_start.size() - reader.get_remaining().size());
+    const BytesView row = read_encoded_values(reader, 1 + value_column_count);
+    ByteReader row_reader(row);
+    const auto timestamp_ms = ByteReader(read_value(row_reader)).read_big_endian<std::int64_t>();
     ++result_.returned_row_count;
     if (const auto problem = check_row(timestamp_ms, row)) {
       ++result_.invalid_row_count;

@@ -34,6 +34,8 @@ boost::json::object describe_period(std::string_view type, const Statistics& sta
           {"duration_seconds", to_seconds(duration)},
           {"writes", describe_requests(statistics.write_latency, statistics.failed_write_count)},
           {"reads", describe_requests(statistics.read_latency, statistics.failed_read_count)},
+          {"unsent_count", statistics.unsent_count},
+          {"retry_count", statistics.retry_count},
           {"returned_row_count", statistics.returned_row_count},
           {"stale_read_count", statistics.stale_read_count},
           {"missing_row_count", statistics.missing_row_count},

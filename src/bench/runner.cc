@@ -43,6 +43,10 @@ class Runner {
   Result<Statistics> run(const sigset_t& signals) {
     ASSIGN_OR_RETURN(WriteHistory history,
                      options_.is_verification ? load_expected_history() : open_history());
+    if (options_.worker.scan_partition_count > 0 && !history.has_rows(Table::positions)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "--scan-partitions needs a --state with rows of positions");
+    }
     const auto worker_count = std::min(options_.thread_count, history.get_workload().vehicle_count);
     for (std::uint32_t index = 0; index < worker_count; ++index) {
       workers_.push_back(

@@ -8,7 +8,6 @@ namespace tabletdb::bench {
 
 namespace {
 
-constexpr std::size_t statement_kind_count = 4;
 constexpr Duration min_schema_timeout = 60s;
 constexpr Duration agreement_poll_interval = 100ms;
 
@@ -76,6 +75,14 @@ std::vector<std::string> list_statements(std::string_view keyspace) {
 
 std::size_t get_statement_index(Table table, StatementKind kind) {
   return (std::to_underlying(table) * statement_kind_count) + std::to_underlying(kind);
+}
+
+std::string format_scan_statement(std::string_view keyspace) {
+  const TableDefinition& definition = get_table_definition(Table::positions);
+  return fmt::format(
+      "SELECT vehicle_id, day, ts, {} FROM {}.{} "
+      "WHERE token(vehicle_id, day) >= ? AND token(vehicle_id, day) <= ?",
+      definition.value_columns, keyspace, definition.name);
 }
 
 Task<Result<>> create_schema(Runtime& runtime, SessionOptions session_options, std::string keyspace,

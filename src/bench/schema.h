@@ -13,10 +13,15 @@ struct SchemaOptions {
 };
 
 enum class StatementKind : std::uint8_t { insert, insert_with_timestamp, select_latest, select_range };
+inline constexpr std::size_t statement_kind_count = 4;
 
 // The statements to prepare, in the order of get_statement_index().
 [[nodiscard]] std::vector<std::string> list_statements(std::string_view keyspace);
 [[nodiscard]] std::size_t get_statement_index(Table table, StatementKind kind);
+
+// Selects the rows of positions between two tokens, inclusively. It follows the other statements.
+inline constexpr std::size_t scan_statement_index = all_tables.size() * statement_kind_count;
+[[nodiscard]] std::string format_scan_statement(std::string_view keyspace);
 
 // Creates the keyspace if it is missing, creates the tables, and waits until all nodes agree on the schema.
 // Fails if a table exists, because its rows could not be checked.

@@ -36,6 +36,8 @@ void Statistics::merge(const Statistics& other) {
   read_latency.merge(other.read_latency);
   failed_write_count += other.failed_write_count;
   failed_read_count += other.failed_read_count;
+  unsent_count += other.unsent_count;
+  retry_count += other.retry_count;
   returned_row_count += other.returned_row_count;
   stale_read_count += other.stale_read_count;
   missing_row_count += other.missing_row_count;

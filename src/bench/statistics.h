@@ -32,6 +32,8 @@ struct Statistics {
   LatencyHistogram read_latency;
   std::uint64_t failed_write_count = 0;
   std::uint64_t failed_read_count = 0;
+  std::uint64_t unsent_count = 0;  // Failed requests that were too late to be sent.
+  std::uint64_t retry_count = 0;
   std::uint64_t returned_row_count = 0;
   std::uint64_t stale_read_count = 0;  // Reads that lacked an acknowledged row.
   std::uint64_t missing_row_count = 0;

@@ -13,7 +13,14 @@ constexpr Duration min_wakeup_interval = 100us;
 // A worker that is behind its schedule must still read responses, and send requests while they are in the
 // cache.
 constexpr std::uint64_t request_burst_count = 64;
-constexpr std::uint16_t partition_key_value_count = 2;
+
+std::vector<std::string> list_worker_statements(const WorkerOptions& options) {
+  std::vector<std::string> statements = list_statements(options.keyspace);
+  if (options.scan_partition_count > 0) {
+    statements.push_back(format_scan_statement(options.keyspace));
+  }
+  return statements;
+}
 
 }  // namespace
 
@@ -25,8 +32,12 @@ Worker::Worker(Runtime& runtime, WriteHistory& history, WorkerOptions options, s
       worker_count_(worker_count),
       owned_series_(history.list_series(worker_index, worker_count)),
       generator_(history, options_.mix, worker_index, worker_count),
-      session_(runtime, options_.session, list_statements(options_.keyspace)),
-      requests_(runtime.executor) {}
+      session_(runtime, options_.session, list_worker_statements(options_)),
+      requests_(runtime.executor) {
+  if (options_.scan_partition_count > 0) {
+    scan_.emplace(history, worker_index, worker_count);
+  }
+}
 
 Task<> Worker::run_load() {
   const TimePoint start_time = get_time();
@@ -57,6 +68,9 @@ Task<> Worker::run_load() {
     // Otherwise a worker that stays behind its schedule would send only requests that have no time left.
     if (now - intended_time > options_.session.timeout / 2) {
       fail_late_request(now - intended_time);
+    } else if (scan_) {
+      ++in_flight_count_;
+      requests_.spawn(run_scan(scan_->take_range(options_.scan_partition_count), intended_time));
     } else {
       start_request(generator_.generate_request(), intended_time);
     }
@@ -103,7 +117,8 @@ Task<> Worker::wait_for_capacity() {
 }
 
 void Worker::fail_late_request(Duration delay) {
-  const bool is_read = generator_.draw_boolean(options_.mix.read_fraction);
+  ++statistics_.unsent_count;
+  const bool is_read = scan_ || generator_.draw_boolean(options_.mix.read_fraction);
   (is_read ? statistics_.read_latency : statistics_.write_latency).record(delay);
   ++(is_read ? statistics_.failed_read_count : statistics_.failed_write_count);
   if (statistics_.first_failure.empty()) {
@@ -143,9 +158,9 @@ Task<> Worker::run_write(WriteRequest request, TimePoint intended_time) {
                                      {},
                                      static_cast<std::uint16_t>(is_batch ? request.row_count : 0)};
   const StatementKind kind = is_batch ? StatementKind::insert_with_timestamp : StatementKind::insert;
-  const Result<Bytes> result = co_await session_.execute(get_statement_index(series.table, kind), parameters,
-                                                         intended_time + options_.session.timeout,
-                                                         compute_route(series.table, values));
+  const Result<Bytes> result = co_await execute_with_retries(
+      get_statement_index(series.table, kind), parameters, intended_time + options_.session.timeout,
+      compute_route(series.table, values));
   const Result<> outcome = result.and_then(decode_void);
   for (std::uint32_t offset = 0; outcome && offset < request.row_count; ++offset) {
     generator_.record_acknowledgement({series, first + offset});
@@ -155,8 +170,46 @@ Task<> Worker::run_write(WriteRequest request, TimePoint intended_time) {
 }
 
 Task<> Worker::run_read(ReadRequest request, TimePoint intended_time) {
+  Bytes values;
+  ByteWriter writer(values);
+  std::uint16_t value_count = partition_key_value_count;
+  history_.get_workload().append_partition_key(writer, request.first);
+  if (!request.is_latest) {
+    history_.get_workload().append_time_bounds(writer, request.first, request.row_count);
+    value_count += 2;
+  }
+  const Table table = request.first.series.table;
+  const StatementKind kind = request.is_latest ? StatementKind::select_latest : StatementKind::select_range;
   ReadChecker checker(history_, request);
-  const Result<> outcome = co_await read_pages(request, checker, intended_time + options_.session.timeout);
+  co_await read_pages(get_statement_index(table, kind), BoundValues{value_count, values},
+                      compute_route(table, values), checker, intended_time);
+}
+
+Task<> Worker::run_scan(ScanRange range, TimePoint intended_time) {
+  Bytes values;
+  ByteWriter writer(values);
+  for (const Token token : {range.front().token, range.back().token}) {
+    writer.write_big_endian<std::int32_t>(sizeof token);
+    writer.write_big_endian(token);
+  }
+  ScanChecker checker(history_, range);
+  co_await read_pages(scan_statement_index, BoundValues{2, values}, std::nullopt, checker, intended_time);
+}
+
+template <typename Checker>
+Task<> Worker::read_pages(std::size_t statement_index, BoundValues values, std::optional<Route> route,
+                          Checker& checker, TimePoint intended_time) {
+  Result<> outcome;
+  Bytes paging_state;
+  do {
+    const ExecuteParameters parameters{options_.consistency, values, paging_state};
+    const Result<Bytes> body = co_await execute_with_retries(statement_index, parameters,
+                                                             intended_time + options_.session.timeout, route);
+    outcome = body.and_then(decode_rows).transform([&](const RowsPage& page) {
+      checker.check_page(page.rows, page.row_count);
+      paging_state = page.paging_state;
+    });
+  } while (outcome && !paging_state.empty());
   const ReadCheckResult result = outcome ? checker.finish() : checker.get_partial_result();
   statistics_.read_latency.record(get_time() - intended_time);
   statistics_.returned_row_count += result.returned_row_count;
@@ -169,29 +222,17 @@ Task<> Worker::run_read(ReadRequest request, TimePoint intended_time) {
   end_request(outcome, statistics_.failed_read_count);
 }
 
-Task<Result<>> Worker::read_pages(ReadRequest request, ReadChecker& checker, TimePoint deadline) {
-  Bytes values;
-  ByteWriter writer(values);
-  std::uint16_t value_count = partition_key_value_count;
-  history_.get_workload().append_partition_key(writer, request.first);
-  if (!request.is_latest) {
-    history_.get_workload().append_time_bounds(writer, request.first, request.row_count);
-    value_count += 2;
+// A retry has no delay, its own timeout and no route, so it usually reaches another coordinator.
+Task<Result<Bytes>> Worker::execute_with_retries(std::size_t statement_index,
+                                                 const ExecuteParameters& parameters, TimePoint deadline,
+                                                 std::optional<Route> route) {
+  Result<Bytes> result = co_await session_.execute(statement_index, parameters, deadline, route);
+  for (std::uint32_t count = 0; !result && count < options_.max_retry_count; ++count) {
+    ++statistics_.retry_count;
+    result = co_await session_.execute(statement_index, parameters, get_time() + options_.session.timeout,
+                                       std::nullopt);
   }
-  const std::size_t statement_index =
-      get_statement_index(request.first.series.table,
-                          request.is_latest ? StatementKind::select_latest : StatementKind::select_range);
-  const std::optional<Route> route = compute_route(request.first.series.table, values);
-  Bytes paging_state;
-  do {
-    const ExecuteParameters parameters{options_.consistency, {value_count, values}, paging_state};
-    CO_ASSIGN_OR_RETURN(const Bytes result,
-                        co_await session_.execute(statement_index, parameters, deadline, route));
-    CO_ASSIGN_OR_RETURN(const RowsPage page, decode_rows(result));
-    checker.check_page(page.rows, page.row_count);
-    paging_state = page.paging_state;
-  } while (!paging_state.empty());
-  co_return {};
+  co_return result;
 }
 
 void Worker::end_request(const Result<>& outcome, std::uint64_t& failure_count) {

@@ -5,6 +5,7 @@
 #include "bench/cql_session.h"
 #include "bench/request_generator.h"
 #include "bench/statistics.h"
+#include "bench/table_scan.h"
 
 namespace tabletdb::bench {
 
@@ -20,6 +21,8 @@ struct WorkerOptions {
   std::size_t concurrency = 1024;             // Without a rate; with one, max_concurrency_per_worker applies.
   std::optional<Duration> duration;
   std::optional<std::uint64_t> request_count;
+  std::uint32_t max_retry_count = 0;
+  std::uint32_t scan_partition_count = 0;  // If not 0, every request scans so many, and `mix` does not apply.
 };
 
 class Worker {
@@ -51,7 +54,12 @@ class Worker {
   void start_request(const Request& request, TimePoint intended_time);
   Task<> run_write(WriteRequest request, TimePoint intended_time);
   Task<> run_read(ReadRequest request, TimePoint intended_time);
-  Task<Result<>> read_pages(ReadRequest request, ReadChecker& checker, TimePoint deadline);
+  Task<> run_scan(ScanRange range, TimePoint intended_time);
+  template <typename Checker>
+  Task<> read_pages(std::size_t statement_index, BoundValues values, std::optional<Route> route,
+                    Checker& checker, TimePoint intended_time);
+  Task<Result<Bytes>> execute_with_retries(std::size_t statement_index, const ExecuteParameters& parameters,
+                                           TimePoint deadline, std::optional<Route> route);
   void end_request(const Result<>& outcome, std::uint64_t& failure_count);
 
   Runtime& runtime_;
@@ -60,6 +68,7 @@ class Worker {
   std::uint32_t worker_count_;
   std::vector<SeriesKey> owned_series_;
   RequestGenerator generator_;
+  std::optional<TableScan> scan_;
   CqlSession session_;
   Statistics statistics_;
   std::size_t in_flight_count_ = 0;

@@ -16,6 +16,7 @@ namespace tabletdb::bench {
 
 enum class Table : std::uint8_t { positions, sensor_payloads };
 inline constexpr std::array all_tables{Table::positions, Table::sensor_payloads};
+inline constexpr std::uint16_t partition_key_value_count = 2;
 
 struct TableDefinition {
   std::string_view name;

@@ -1,5 +1,7 @@
 #include "bench/write_history.h"
 
+#include <algorithm>
+
 #include <boost/crc.hpp>
 
 #include "base/codec.h"
@@ -75,6 +77,11 @@ std::vector<SeriesKey> WriteHistory::list_series(std::uint32_t worker_index,
     }
   }
   return keys;
+}
+
+bool WriteHistory::has_rows(Table table) const {
+  return std::ranges::any_of(
+      list_series(), [&](SeriesKey key) { return key.table == table && get_series(key).get_end() > 0; });
 }
 
 std::uint64_t WriteHistory::count_acknowledged_rows() const {

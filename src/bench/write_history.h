@@ -43,6 +43,7 @@ class WriteHistory {
   // The series of the vehicles that one of `worker_count` workers owns.
   [[nodiscard]] std::vector<SeriesKey> list_series(std::uint32_t worker_index = 0,
                                                    std::uint32_t worker_count = 1) const;
+  [[nodiscard]] bool has_rows(Table table) const;
   [[nodiscard]] std::uint64_t count_acknowledged_rows() const;
 
   // Makes every row optional that `checkpoint`, an earlier copy of this history, had not seen acknowledged.

@@ -37,7 +37,7 @@ def measure_variant(name: str, trial: Trial) -> Figures:
     if process.returncode != 0:
         raise CommandError(f"the model exited with {process.returncode}: {process.stdout}")
     figures: Figures = json.loads(result_file.read_text())
-    trial.failed_request_count += int(figures.pop("failed"))
+    trial.failed_request_count += int(figures.pop("failed", 0))
     return figures
 
 

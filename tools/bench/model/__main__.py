@@ -1,91 +1,147 @@
-"""Measures one variant of a scale model of the reference cluster. See docs/testing/bench.md."""
+"""Measures variants of a scale model of the reference cluster. See docs/testing/bench.md."""
 
 import argparse
 import dataclasses
+import itertools
 import json
 import logging
 import os
+import resource
 import shutil
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
-from tools.bench.model.cluster import MAX_NODE_COUNT, RACK_COUNT, Hardware
+from tools.bench.model.cluster import MAX_NODE_COUNT, RACK_COUNT, Hardware, create_links
 from tools.bench.model.degraded import measure_degraded_node
-from tools.bench.model.scenario import Scenario, format_figures
+from tools.bench.model.disk_check import measure_disk
+from tools.bench.model.disks import DEVICE_PROGRAM, DISK_PROFILES, create_disks
+from tools.bench.model.faults import FAULTS
+from tools.bench.model.neighbors import measure_neighbor
+from tools.bench.model.scenario import measure_scenario
 from tools.bench.model.settings import VARIANTS, Variant
+from tools.bench.model.soak import measure_soak
+from tools.bench.model.targets import LIMITS, list_targets
 from tools.bench.model.writes import WRITE_MEASUREMENTS
+from tools.bench.targets import format_figures, format_targets
 from tools.bench.trial import Figures
 from tools.demo.processes import raise_on_termination_signals
+from tools.faults.disks import mount_tmpfs
 from tools.faults.isolation import is_isolated, run_isolated
 from tools.support.local_cluster import BINARY, REPOSITORY
 
-# A run counts only if no figure exceeds its limit.
-LIMITS = {"failed": 0, "stalls": 0, "unreachable": 0, "differing": 0, "max_percent": 98}
+# By Variant.event.
+MEASUREMENTS: dict[str, Callable[[Variant, Hardware, Path], Figures]] = {
+    "scale-out": measure_scenario,
+    "replace": measure_scenario,
+    "degraded": measure_degraded_node,
+    "catch-up": measure_degraded_node,
+    "backfill": measure_neighbor,
+    "scan": measure_neighbor,
+    "soak": measure_soak,
+    "disk": measure_disk,
+    **WRITE_MEASUREMENTS,
+}
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_positive[Number: (int, float)](convert: Callable[[str], Number]) -> Callable[[str], Number]:
+    def positive_number(text: str) -> Number:
+        if (value := convert(text)) <= 0:
+            raise argparse.ArgumentTypeError(f"must be positive, got {text}")
+        return value
+
+    return positive_number
+
+
+def create_parser() -> argparse.ArgumentParser:
+    """An option whose destination is a field of Variant overrides that field."""
     parser = argparse.ArgumentParser(prog="python -m tools.bench.model", description=__doc__)
-    parser.add_argument("variant", choices=VARIANTS)
-    parser.add_argument(
-        "--binary", type=Path, default=BINARY, help="of the nodes; the load generator is this tree's"
-    )
-    parser.add_argument("--nodes", type=int, dest="node_count", help="initial nodes")
-    parser.add_argument("--shards", type=int, default=1, help="of each node")
-    parser.add_argument("--shard-mib", type=int, dest="shard_mebibytes", help="disk capacity of each shard")
-    parser.add_argument("--load-fraction", type=float, help="multiplies the offered request rate")
-    parser.add_argument("--outage-seconds", type=float, help="of the variant catch-up")
-    parser.add_argument("--no-splits", dest="has_splits", action="store_false")
-    parser.add_argument(
-        "--probes", dest="has_probes", action="store_true", help="log the delays of the disk, links and CPUs"
-    )
-    parser.add_argument(
-        "--no-verify",
-        dest="has_verification",
-        action="store_false",
-        help="omit the read-back and the restore",
-    )
-    parser.add_argument(
-        "--fill-cache", type=Path, metavar="DIRECTORY", help="keeps the filled cluster for later runs"
-    )
-    parser.add_argument(
-        "--directory", type=Path, default=REPOSITORY / "build", help="parent of the temporary data directory"
-    )
-    parser.add_argument("--logs", type=Path, metavar="DIRECTORY", help="receives a copy of the nodes' logs")
-    parser.add_argument("--json", type=Path, metavar="FILE", help="receives the figures")
-    arguments = parser.parse_args()
-    if not arguments.binary.is_file():
-        parser.error(f"--binary must be a file, got {arguments.binary}")
-    if arguments.node_count is not None and not RACK_COUNT <= arguments.node_count <= MAX_NODE_COUNT // 2:
-        parser.error(
-            f"--nodes must be from {RACK_COUNT} to {MAX_NODE_COUNT // 2}, got {arguments.node_count}"
-        )
-    sizes = (arguments.shards, arguments.shard_mebibytes, arguments.load_fraction, arguments.outage_seconds)
-    if any(size is not None and size <= 0 for size in sizes):
-        parser.error(
-            f"--shards, --shard-mib, --load-fraction and --outage-seconds must be positive, got {sizes}"
-        )
-    return arguments
+    add, count, number = parser.add_argument, parse_positive(int), parse_positive(float)
+    add("variants", nargs="+", choices=VARIANTS, help="each runs with each --disk and each --fault")
+    add("--disk", nargs="+", dest="disks", choices=["shared", *DISK_PROFILES])
+    add("--fault", nargs="+", dest="faults", choices=["none", *FAULTS], help="of one node, in a scale-out")
+    add("--binary", type=Path, default=BINARY, help="of the nodes; the load generator is this tree's")
+    add("--nodes", type=int, dest="node_count", help="initial nodes")
+    add("--added-nodes", type=count, dest="added_node_count", help="default: a third of each rack")
+    add("--shards", type=count, default=1, help="of each node")
+    add("--shard-mib", type=count, dest="shard_mebibytes", help="disk capacity of each shard")
+    add("--load-fraction", type=number, help="multiplies the offered request rate")
+    add("--peak-fraction", type=number, help="offers this fraction of the measured peak")
+    add("--retries", type=count, dest="retry_count", help="of each failed request")
+    add("--seconds", type=number, help="of the soak, the backfill or the scan")
+    add("--outage-seconds", type=number, help="of the variant catch-up")
+    add("--no-splits", dest="has_splits", action="store_false")
+    add("--probes", dest="has_probes", action="store_true", help="log the delays of the disk, links and CPUs")
+    add("--no-verify", dest="has_verification", action="store_false", help="omit read-back and restore")
+    add("--fill-cache", type=Path, metavar="DIRECTORY", help="keeps the filled cluster for later runs")
+    add("--directory", type=Path, default=REPOSITORY / "build", help="parent of the temporary directory")
+    add("--logs", type=Path, metavar="DIRECTORY", help="receives a copy of the nodes' logs")
+    add("--json", type=Path, metavar="FILE", help="receives the figures, one line for each run")
+    add("--run-index", type=int, help=argparse.SUPPRESS)
+    return parser
 
 
-def measure_variant(arguments: argparse.Namespace) -> Figures:
+def list_runs(arguments: argparse.Namespace) -> list[tuple[str, Variant]]:
     names = {field.name for field in dataclasses.fields(Variant)}
     overrides = {
         name: value for name, value in vars(arguments).items() if name in names and value is not None
     }
-    variant = dataclasses.replace(VARIANTS[arguments.variant], **overrides)
+    runs = []
+    for name in arguments.variants:
+        default = VARIANTS[name]
+        for disk, fault in itertools.product(arguments.disks or [default.disk], arguments.faults or ["none"]):
+            label = f"{name} {disk}" + ("" if fault == "none" else f" {fault}")
+            runs.append((label, dataclasses.replace(default, disk=disk, fault=fault, **overrides)))
+    return runs
+
+
+def find_usage_error(variant: Variant, arguments: argparse.Namespace) -> str | None:
+    is_shared = variant.disk == "shared"
+    if not arguments.binary.is_file():
+        return f"--binary must be a file, got {arguments.binary}"
+    if arguments.node_count is not None and not RACK_COUNT <= variant.node_count <= MAX_NODE_COUNT // 2:
+        return f"--nodes must be from {RACK_COUNT} to {MAX_NODE_COUNT // 2}, got {variant.node_count}"
+    if variant.count_nodes() >= MAX_NODE_COUNT:
+        return f"--nodes and --added-nodes must be below {MAX_NODE_COUNT} together"
+    if variant.fault != "none" and variant.event != "scale-out":
+        return f"--fault needs a scale-out, got the event {variant.event}"
+    if is_shared and (variant.fault == "slow-disk" or variant.event == "disk"):
+        return "--fault slow-disk and the variant disk need a private --disk"
+    if not is_shared and variant.event == "degraded":
+        return "the variant degraded creates its own disk, and needs --disk shared"
+    if not is_shared and (os.geteuid() != 0 or not DEVICE_PROGRAM.is_file()):
+        return f"--disk {variant.disk} needs root, and {DEVICE_PROGRAM} from `make build TARGET=model_disk`"
+    return None
+
+
+def create_hardware(variant: Variant, arguments: argparse.Namespace) -> Hardware:
     cpus = sorted(os.sched_getaffinity(0))
-    if len(cpus) <= variant.node_count * arguments.shards * (
-        4 / 3 if variant.event in ("scale-out", "replace") else 1
-    ):
+    node_count = variant.count_nodes()
+    if len(cpus) <= node_count * arguments.shards:
         print(f"warning: the nodes and the load generator share {len(cpus)} CPUs", file=sys.stderr)
-    hardware = Hardware(arguments.binary.resolve(), cpus, arguments.shards, variant.shard_mebibytes * 2**20)
+    hardware = Hardware(
+        arguments.binary.resolve(),
+        cpus,
+        arguments.shards,
+        variant.shard_mebibytes * 2**20,
+        variant.link_bytes_per_second_per_core,
+    )
+    create_links(node_count + 1)  # The last one is for a second client.
+    if variant.disk != "shared":
+        mount_tmpfs(arguments.directory)  # For etcd, the object store and the logs.
+        device_cpus = hardware.get_client_cpus(node_count)
+        disks = create_disks(arguments.directory, node_count, hardware.get_node_bytes(), device_cpus)
+        hardware = dataclasses.replace(hardware, disk_profile=DISK_PROFILES[variant.disk], disks=disks)
+        hardware.limit_disks()
+    return hardware
+
+
+def measure_variant(variant: Variant, arguments: argparse.Namespace) -> Figures:
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     try:
-        if variant.event in WRITE_MEASUREMENTS:
-            return WRITE_MEASUREMENTS[variant.event](variant, hardware, arguments.directory)
-        if variant.event in ("degraded", "catch-up"):
-            return measure_degraded_node(variant, hardware, arguments.directory)
-        return Scenario(variant, hardware, arguments.directory).run()
+        return MEASUREMENTS[variant.event](variant, create_hardware(variant, arguments), arguments.directory)
     finally:
         if arguments.logs:
             arguments.logs.mkdir(parents=True, exist_ok=True)
@@ -93,22 +149,46 @@ def measure_variant(arguments: argparse.Namespace) -> Figures:
                 shutil.copy(log_file, arguments.logs / f"{log_file.parent.name}-{log_file.name}")
 
 
+def run_in_namespaces(run_index: int, parent_directory: Path) -> Figures | None:
+    """Returns None if the run has failed, and has printed why."""
+    with tempfile.TemporaryDirectory(prefix="model-", dir=parent_directory.resolve()) as name:
+        directory, result_file = Path(name, "data"), Path(name, "figures.json")
+        directory.mkdir()
+        options = [f"--directory={directory}", f"--json={result_file}", f"--run-index={run_index}"]
+        if run_isolated("tools.bench.model", [*sys.argv[1:], *options]) != 0:
+            return None
+        figures: Figures = json.loads(result_file.read_text())
+        return figures
+
+
 def main() -> int:
-    arguments = parse_arguments()
-    if not is_isolated():
-        raise_on_termination_signals()  # So that the data directory is deleted.
-        arguments.directory.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix="model-", dir=arguments.directory.resolve()) as directory:
-            return run_isolated("tools.bench.model", [*sys.argv[1:], f"--directory={directory}"])
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%X")
-    figures = measure_variant(arguments)
+    parser = create_parser()
+    arguments = parser.parse_args()
+    runs = list_runs(arguments)
+    for _, variant in runs:
+        if error := find_usage_error(variant, arguments):
+            parser.error(error)
+    if is_isolated():
+        logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%X")
+        arguments.json.write_text(json.dumps(measure_variant(runs[arguments.run_index][1], arguments)))
+        return 0
+    raise_on_termination_signals()  # So that the data directory is deleted.
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    results, summaries, is_valid = [], [], True
+    for index, (label, variant) in enumerate(runs):
+        results.append(figures := run_in_namespaces(index, arguments.directory))
+        if figures is None:
+            violations, text = ["error"], ""
+        else:
+            print(f"{label}: {format_figures(figures)}", flush=True)
+            violations = [name for name, limit in LIMITS.items() if figures.get(name, 0) > limit]
+            text = format_targets(figures, list_targets(variant))
+        summaries.append(f"{label}: {text}" + "".join(f" INVALID:{name}" for name in violations))
+        is_valid &= not violations
     if arguments.json:
-        arguments.json.write_text(json.dumps(figures) + "\n")
-    violations = [name for name, limit in LIMITS.items() if figures.get(name, 0) > limit]
-    print(
-        f"{arguments.variant}: {format_figures(figures)}" + "".join(f" INVALID:{name}" for name in violations)
-    )
-    return 1 if violations else 0
+        arguments.json.write_text("".join(json.dumps(figures) + "\n" for figures in results))
+    print("Against the targets (1.00x is the target, and ! a miss):", *summaries, sep="\n")
+    return 0 if is_valid else 1
 
 
 if __name__ == "__main__":

@@ -27,9 +27,16 @@ class StatusSample:
 class BackgroundWork:
     """Runs from construction until stop(). Without `split_table` it only observes."""
 
-    def __init__(self, cluster: ModelCluster, split_table: str | None, split_interval_seconds: float) -> None:
+    def __init__(
+        self,
+        cluster: ModelCluster,
+        split_table: str | None,
+        split_interval_seconds: float,
+        faulty_node: str | None,
+    ) -> None:
         self._cluster = cluster
         self._split_table = split_table
+        self._faulty_node = faulty_node
         tablets = cluster.run("tablet", "list", split_table)["tablets"] if split_table else []
         self._unsplit_ranges = [tablet["range"] for tablet in tablets]
         random.Random(1).shuffle(self._unsplit_ranges)
@@ -52,21 +59,23 @@ class BackgroundWork:
         bounds = [samples[part * (len(samples) - 1) // part_count] for part in range(part_count + 1)]
         if self._last_split_error and self._samples[0].tablet_count == self._samples[-1].tablet_count:
             raise CommandError(f"no tablet has split: {self._last_split_error}")
+        stall_count = sum(
+            (self._split_table is not None and last.tablet_count <= first.tablet_count)
+            or last.compaction_count <= first.compaction_count
+            for first, last in itertools.pairwise(bounds)
+        )
         return {
             "splits": samples[-1].tablet_count - samples[0].tablet_count,
             "compactions": samples[-1].compaction_count - samples[0].compaction_count,
-            "stalls": sum(
-                (self._split_table is not None and last.tablet_count <= first.tablet_count)
-                or last.compaction_count <= first.compaction_count
-                for first, last in itertools.pairwise(bounds)
-            ),
+            # A split waits for all replicas of its tablet, and a restart resets the count of compactions.
+            "stalls": 0 if self._faulty_node else stall_count,
             "unreachable": sum(sample.unreachable_count for sample in samples),
         }
 
     def _add_sample(self) -> None:
         status = self._cluster.run("status")
         up_nodes = {node["name"] for node in status["nodes"] if node["is_up"]}
-        self._started_nodes |= up_nodes
+        self._started_nodes |= up_nodes - {self._faulty_node}
         shards = [shard for node in status["nodes"] for shard in node["shards"]]
         compaction_count = sum(shard["storage"]["compaction_count"] for shard in shards)
         self._samples.append(

@@ -6,16 +6,12 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from tools.bench.model.cluster import RACK_COUNT, Hardware, ModelCluster
-from tools.bench.model.scenario import (
-    DEGRADED_NODE_INDEX,
-    READ_FRACTION,
-    STEADY_SECONDS,
-    WARMUP_SECONDS,
-    compute_latency_figures,
-)
+from tools.bench.model.cluster import Hardware, ModelCluster
+from tools.bench.model.faults import DEGRADED_NODE_INDEX, kill_and_restart
+from tools.bench.model.latency import STEADY_SECONDS, WARMUP_SECONDS, Period, compute_latency_figures
+from tools.bench.model.load import READ_FRACTION, REQUESTS_IN_FLIGHT_PER_CORE
 from tools.bench.model.settings import Variant
-from tools.bench.model.writes import REQUESTS_IN_FLIGHT_PER_CORE, create_write_load
+from tools.bench.model.writes import create_write_load
 from tools.bench.trial import Figures
 from tools.demo.bench_process import BenchProcess
 from tools.faults.degradation import can_throttle_disks, starve_process, throttle_disk
@@ -27,13 +23,6 @@ PEAK_SECONDS = 10
 FAULT_SECONDS = 12
 LOSS_PERCENT = 10
 CATCH_UP_TIMEOUT_SECONDS = 600
-
-
-@contextlib.contextmanager
-def kill_and_restart(cluster: ModelCluster, node: Node) -> Iterator[None]:
-    cluster.kill_process(node.name)
-    yield
-    cluster.restart_node(DEGRADED_NODE_INDEX)
 
 
 @contextlib.contextmanager
@@ -51,7 +40,7 @@ def lose_packets(node: Node) -> Iterator[None]:
 def create_fault(name: str, cluster: ModelCluster, disk: Disk) -> contextlib.AbstractContextManager[None]:
     node = cluster.nodes[DEGRADED_NODE_INDEX]
     return {
-        "dead": kill_and_restart(cluster, node),
+        "dead": kill_and_restart(cluster),
         "paused": pause_processes([node.pid]),
         "full": disk.fill_free_space(),
         "cpu": starve_process(node.pid),
@@ -62,14 +51,15 @@ def create_fault(name: str, cluster: ModelCluster, disk: Disk) -> contextlib.Abs
 
 def measure_catch_up(cluster: ModelCluster, process: BenchProcess, outage_seconds: float) -> Figures:
     process.wait_for_records("window", STEADY_SECONDS)
-    with kill_and_restart(cluster, cluster.nodes[DEGRADED_NODE_INDEX]):
+    steady = Period(time.time() - STEADY_SECONDS - 1, time.time())
+    with kill_and_restart(cluster):
         time.sleep(outage_seconds)
         missed_count = sum(node.get("missed_write_count", 0) for node in cluster.run("status")["nodes"])
         start_time = time.time()
     cluster.run("wait", "--timeout", CATCH_UP_TIMEOUT_SECONDS)
     end_time = time.time()
     process.wait_for_records("window", 2)
-    latencies = compute_latency_figures(process.list_records("window"), start_time, end_time)
+    latencies = compute_latency_figures(process.list_records("window"), steady, Period(start_time, end_time))
     return {"seconds": end_time - start_time, "missed_writes": missed_count} | latencies
 
 
@@ -81,7 +71,6 @@ def measure_faults(cluster: ModelCluster, process: BenchProcess, disk: Disk) -> 
             print("warning: a slow disk needs root and the blkio control groups", file=sys.stderr)
             continue
         # The steady p99 rises as the data and its compactions grow.
-        first_index = len(process.list_records("window")) - WARMUP_SECONDS
         process.wait_for_records("window", STEADY_SECONDS)
         start_time = time.time()
         with create_fault(name, cluster, disk):
@@ -90,7 +79,9 @@ def measure_faults(cluster: ModelCluster, process: BenchProcess, disk: Disk) -> 
         cluster.run("wait", "--timeout", CATCH_UP_TIMEOUT_SECONDS)
         process.wait_for_records("window", 2)
         latencies = compute_latency_figures(
-            process.list_records("window")[first_index:], start_time, end_time
+            process.list_records("window"),
+            Period(start_time - STEADY_SECONDS - 1, start_time),
+            Period(start_time, end_time),
         )
         for kind in ("write", "read"):
             figures[f"{name}_{kind}_ms"] = latencies[f"{kind}_p99_ms"]
@@ -108,7 +99,7 @@ def measure_degraded_node(variant: Variant, hardware: Hardware, directory: Path)
         )
         if disk:
             (cluster.directory / f"node{DEGRADED_NODE_INDEX}").symlink_to(disk.data_directory)
-        cluster.start_nodes([index % RACK_COUNT for index in range(variant.node_count)])
+        cluster.start_nodes(variant.list_racks())
         cluster.wait_for_nodes()
         hosts = [node.host for index, node in enumerate(cluster.nodes) if index != DEGRADED_NODE_INDEX]
         clients = {"hosts": ",".join(hosts), "no_discovery": True, "routing": True}

@@ -1,90 +1,106 @@
-"""A scale-out and a replacement, each timed against the floor that the links set."""
+"""A scale-out and a replacement, each timed against the floor that the links or the disks set."""
 
+import logging
 import statistics
 import time
+from dataclasses import dataclass
 
-from tools.bench.model.cluster import RACK_COUNT, ModelCluster, read_received_bytes
-from tools.bench.model.load import LINK_BYTES_PER_SECOND_PER_CORE
+from tools.bench.model.cluster import ModelCluster, read_received_bytes
 from tools.bench.trial import Figures
 from tools.demo.disk_monitor import measure_directory
-from tools.support.local_cluster import Node
 
 RELIEF_MARGIN = 0.03
 DISK_SAMPLE_INTERVAL_SECONDS = 0.05
 
 
-def measure_levels(cluster: ModelCluster, nodes: list[Node]) -> list[float]:
-    """The fraction of each node's capacity that is in use on the file system."""
-    return [
-        measure_directory(node.data_directory, node.pid)[0] / cluster.hardware.get_node_bytes()
-        for node in nodes
-    ]
+@dataclass(frozen=True)
+class RackRelief:
+    """A rack has relief when none of its initial nodes is over RELIEF_MARGIN above the rack's final level."""
+
+    node_indexes: list[int]
+    level: float
+    moved_level: float  # What each new node must receive for that, as a fraction of its capacity.
+
+
+def compute_reliefs(levels: list[float], racks: list[int], added_racks: list[int]) -> dict[int, RackRelief]:
+    """For each rack that gains a node."""
+    reliefs = {}
+    for rack in sorted(set(added_racks)):
+        indexes = [index for index, number in enumerate(racks) if number == rack]
+        total = sum(levels[index] for index in indexes)
+        level = total / (len(indexes) + added_racks.count(rack)) + RELIEF_MARGIN
+        reliefs[rack] = RackRelief(indexes, level, (total - len(indexes) * level) / added_racks.count(rack))
+    return reliefs
+
+
+def measure_levels(cluster: ModelCluster, node_count: int) -> list[float]:
+    """The fraction of each of the first nodes' capacity that is in use on the file system."""
+    if disks := cluster.hardware.disks:
+        sizes = [disk.measure_used_bytes() for disk in disks[:node_count]]
+    else:
+        sizes = [measure_directory(node.data_directory, node.pid)[0] for node in cluster.nodes[:node_count]]
+    return [size / cluster.hardware.get_node_bytes() for size in sizes]
 
 
 def measure_busy_seconds(cluster: ModelCluster, indexes: range) -> float:
-    """The time that the busiest inbound link of these nodes has needed for its bytes so far."""
+    """The time that the busiest of these nodes has needed to receive its bytes so far."""
     received_bytes = max(map(read_received_bytes, indexes))
-    return compute_transfer_seconds(cluster, received_bytes / cluster.hardware.get_node_bytes())
+    return cluster.hardware.compute_transfer_seconds(received_bytes / cluster.hardware.get_node_bytes())
 
 
-def compute_transfer_seconds(cluster: ModelCluster, level: float) -> float:
-    """The time in which a node's link carries the fraction `level` of its capacity."""
-    return level * cluster.hardware.shard_bytes / LINK_BYTES_PER_SECOND_PER_CORE
+def estimate_floor_seconds(cluster: ModelCluster, added_racks: list[int]) -> float:
+    reliefs = compute_reliefs(measure_levels(cluster, len(cluster.nodes)), cluster.racks, added_racks)
+    return cluster.hardware.compute_transfer_seconds(max(relief.moved_level for relief in reliefs.values()))
 
 
 def measure_scale_out(cluster: ModelCluster, added_racks: list[int]) -> Figures:
-    """A rack has relief when none of its initial nodes is over RELIEF_MARGIN above the rack's final level."""
-    nodes = list(cluster.nodes)
-    racks = [
-        [index for index, rack in enumerate(cluster.racks) if rack == number] for number in range(RACK_COUNT)
-    ]
-    initial_levels = measure_levels(cluster, nodes)
-    relief_levels, floors = [], []
-    for rack, indexes in enumerate(racks):
-        total = sum(initial_levels[index] for index in indexes)
-        relief_levels.append(total / (len(indexes) + added_racks.count(rack)) + RELIEF_MARGIN)
-        excess = total - len(indexes) * relief_levels[rack]
-        floors.append(compute_transfer_seconds(cluster, excess / added_racks.count(rack)))
+    """Without relief after 30 s and six times the floor, it ends with the figure `unrelieved`."""
+    node_count = len(cluster.nodes)
+    initial_levels = measure_levels(cluster, node_count)
+    reliefs = compute_reliefs(initial_levels, cluster.racks, added_racks)
+    floors = {
+        rack: cluster.hardware.compute_transfer_seconds(relief.moved_level)
+        for rack, relief in reliefs.items()
+    }
+    floor_seconds = max(floors.values())
 
     start_time = time.monotonic()
     cluster.start_nodes(added_racks)
     samples = [(0.0, initial_levels)]
-    added_indexes = range(len(nodes), len(cluster.nodes))
+    added_indexes = range(node_count, len(cluster.nodes))
     startup_seconds = 0.0
     rack_seconds: dict[int, float] = {}
-    while len(rack_seconds) < RACK_COUNT:
+    while len(rack_seconds) < len(reliefs):
         time.sleep(DISK_SAMPLE_INTERVAL_SECONDS)
-        levels = measure_levels(cluster, nodes)
+        levels = measure_levels(cluster, node_count)
         seconds = time.monotonic() - start_time
         samples.append((seconds, levels))
         busy_seconds = measure_busy_seconds(cluster, added_indexes)
         if not startup_seconds and busy_seconds > DISK_SAMPLE_INTERVAL_SECONDS:
             startup_seconds = seconds - busy_seconds
-        for rack, indexes in enumerate(racks):
-            if max(levels[index] for index in indexes) <= relief_levels[rack]:
+        for rack, relief in reliefs.items():
+            if max(levels[index] for index in relief.node_indexes) <= relief.level:
                 rack_seconds.setdefault(rack, seconds)
             else:
                 rack_seconds.pop(rack, None)
-        if seconds > 30 + 6 * max(floors):
-            name = nodes[levels.index(max(levels))].name
-            space = next(node for node in cluster.run("space")["nodes"] if node["name"] == name)
-            raise TimeoutError(
-                f"no relief after {seconds:.0f} s, {seconds / max(floors):.1f} times the floor:"
-                f" the fullest disk is at {max(levels):.0%}: {space}"
-            )
+        if seconds > 30 + 6 * floor_seconds:
+            logging.info("no relief after %.0f s: %s", seconds, cluster.run("space")["nodes"])
+            break
 
     half_time_levels = [levels for sample_seconds, levels in samples if sample_seconds <= seconds / 2][-1]
     figures = {
-        "floor_ratio": seconds / max(floors),
+        "floor_ratio": seconds / floor_seconds,
         "seconds": seconds,
         "startup_seconds": startup_seconds,
-        "received_ratio": busy_seconds / max(floors),
+        "received_ratio": busy_seconds / floor_seconds,
         "start_percent": 100 * statistics.mean(initial_levels),
         "max_percent": 100 * max(max(levels) for _, levels in samples),
         "freed_at_half": (sum(initial_levels) - sum(half_time_levels)) / (sum(initial_levels) - sum(levels)),
     }
-    if len({added_racks.count(rack) for rack in range(RACK_COUNT)}) > 1:
-        figures |= {f"rack{rack}_ratio": rack_seconds[rack] / floors[rack] for rack in range(RACK_COUNT)}
+    if len(rack_seconds) < len(reliefs):
+        figures["unrelieved"] = len(reliefs) - len(rack_seconds)
+    elif len({added_racks.count(rack) for rack in reliefs}) > 1:
+        figures |= {f"rack{rack}_ratio": rack_seconds[rack] / floors[rack] for rack in reliefs}
     return figures
 
 
@@ -101,8 +117,8 @@ def measure_replacement(cluster: ModelCluster, dead_index: int, live_bytes: int)
     busy_seconds = measure_busy_seconds(cluster, range(len(cluster.nodes))[-1:])
     # The dead node's bytes alone are no lower bound: other voters' files can be smaller.
     new_bytes = get_live_bytes(cluster, cluster.nodes[-1].name)
-    floor_seconds = compute_transfer_seconds(
-        cluster, min(live_bytes, new_bytes) / cluster.hardware.get_node_bytes()
+    floor_seconds = cluster.hardware.compute_transfer_seconds(
+        min(live_bytes, new_bytes) / cluster.hardware.get_node_bytes()
     )
     return {
         "floor_ratio": seconds / floor_seconds,

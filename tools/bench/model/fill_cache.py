@@ -12,9 +12,13 @@ from tools.bench.model.load import ModelLoad
 
 def copy_directories(source: Path, destination: Path) -> None:
     """Copies the subdirectories of `source` in parallel, and waits until they are on the disk."""
-    directories = [path for path in source.iterdir() if path.is_dir()]
+    directories = [path for path in source.iterdir() if path.is_dir() and any(path.iterdir())]
     with ThreadPoolExecutor(len(directories)) as pool:
-        list(pool.map(lambda path: shutil.copytree(path, destination / path.name), directories))
+        list(
+            pool.map(
+                lambda path: shutil.copytree(path, destination / path.name, dirs_exist_ok=True), directories
+            )
+        )
     os.sync()
 
 

@@ -8,18 +8,23 @@ import time
 from pathlib import Path
 
 from tools.bench.model.cluster import ModelCluster
+from tools.bench.model.latency import compute_success_rate
 from tools.bench.system import REPLICATION_FACTOR
-from tools.bench.trial import DRIVER_TIMEOUT_SECONDS, check_answers
+from tools.bench.trial import DRIVER_TIMEOUT_SECONDS, Figures, check_answers
 from tools.demo.bench_process import BenchProcess, Record, count_failed_requests
 from tools.support.local_cluster import CommandError
 
 # The ratios of the reference cluster.
-LINK_BYTES_PER_SECOND_PER_CORE = 625e6 / 8
 WRITES_PER_SECOND_PER_CORE = 2083
 REPLICAS_PER_CORE = 100
 
 PAYLOAD_BYTES = 4096
 MAX_FILL_ROUND_COUNT = 8
+READ_FRACTION = 0.05
+LIVE_MIX: dict[str, object] = {"routing": True, "read_fraction": READ_FRACTION, "payload_fraction": 0}
+REQUESTS_IN_FLIGHT_PER_CORE = 256
+PEAK_SECONDS = 10
+PEAK_WARMUP_SECONDS = 2
 
 
 def compute_tablet_count(core_count: int) -> int:
@@ -27,14 +32,19 @@ def compute_tablet_count(core_count: int) -> int:
 
 
 class ModelLoad:
-    def __init__(self, state: Path, positions_options: str, payloads_options: str) -> None:
+    def __init__(
+        self, state: Path, positions_options: str, payloads_options: str, max_retry_count: int
+    ) -> None:
         self.failed_request_count = 0
+        self.retried_request_count = 0
+        self.table_options = (positions_options, payloads_options)
         self.state = state
         self.checkpoint = state.with_suffix(".checkpoint")
         self._client_options: dict[str, object] = {
             "state": state,
             "threads": max(1, len(os.sched_getaffinity(0)) - 1),
             "consistency": "QUORUM",
+            "retries": max_retry_count,
         }
         self._data_options: dict[str, object] = {
             "seed": int(time.time()),
@@ -51,7 +61,20 @@ class ModelLoad:
     def finish(self, process: BenchProcess) -> Record:
         summary = check_answers(process)
         self.failed_request_count += count_failed_requests(summary)
+        self.retried_request_count += summary["retry_count"]
         return summary
+
+    def get_figures(self) -> Figures:
+        return {"retried": self.retried_request_count, "failed": self.failed_request_count}
+
+    def measure_peak(self, cluster: ModelCluster, concurrency: int, **options: object) -> float:
+        """Returns the successes for each second at full load. Failures at that load are not counted."""
+        with self.start(cluster, concurrency=concurrency, duration=PEAK_SECONDS, **options) as process:
+            check_answers(process)
+        peak = compute_success_rate(process.list_records("window")[PEAK_WARMUP_SECONDS:PEAK_SECONDS])
+        logging.info("the peak is %.0f requests/s; waiting until the cluster is settled", peak)
+        cluster.run("wait", "--timeout", 120)
+        return peak
 
     def verify(self, cluster: ModelCluster, **options: object) -> None:
         """Reads back every acknowledged row."""
@@ -73,6 +96,7 @@ class ModelLoad:
                     "the disks are %.1f%% full; waiting until the cluster is settled", 100 * fraction
                 )
                 cluster.run("wait", "--timeout", 120)
+                cluster.wait_for_compactions()  # Those of the fill would raise the steady period's latency.
                 logging.info("the cluster is settled")
                 return
             # The estimate ignores keys and file overhead, so each round writes only a part of the remainder.

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from tools.bench.model.cluster import BRIDGE_HOST, CQL_PORT, get_host
+from tools.bench.model.cluster import BRIDGE_HOST, CQL_PORT, get_host, use_network_namespace
 
 PROBE_INTERVAL_SECONDS = 0.003
 CONNECT_INTERVAL_SECONDS = 0.1
@@ -27,11 +27,8 @@ def create_socket(node_index: int | None, kind: socket.SocketKind) -> socket.soc
     """In the network namespace of the node, or of the clients if `node_index` is None."""
     if node_index is None:
         return socket.socket(type=kind)
-    with Path("/proc/self/ns/net").open() as own, Path(f"/run/netns/node{node_index}").open() as other:
-        os.setns(other)
-        result = socket.socket(type=kind)
-        os.setns(own)
-    return result
+    with use_network_namespace(node_index):
+        return socket.socket(type=kind)
 
 
 def probe_link(sender_index: int | None, receiver_index: int | None) -> Iterator[float]:

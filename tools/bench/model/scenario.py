@@ -4,72 +4,56 @@ import contextlib
 import logging
 import math
 import os
-import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tools.bench.model import events
 from tools.bench.model.background import BackgroundWork
 from tools.bench.model.cluster import (
     BRIDGE_HOST,
-    RACK_COUNT,
     Hardware,
     ModelCluster,
-    create_links,
+    get_host,
     limit_link,
     remove_link_limit,
     use_cpus,
 )
+from tools.bench.model.faults import DEGRADED_NODE_INDEX, FAULT_SECONDS, inject_fault
 from tools.bench.model.fill_cache import start_filled_cluster
+from tools.bench.model.latency import STEADY_SECONDS, WARMUP_SECONDS, Period, compute_latency_figures
 from tools.bench.model.load import (
-    LINK_BYTES_PER_SECOND_PER_CORE,
+    LIVE_MIX,
+    READ_FRACTION,
+    REQUESTS_IN_FLIGHT_PER_CORE,
     WRITES_PER_SECOND_PER_CORE,
     ModelLoad,
     compute_tablet_count,
 )
 from tools.bench.model.probes import Probes, format_percentiles
 from tools.bench.model.settings import Variant
+from tools.bench.model.writes import sum_metric
+from tools.bench.resources import evict_page_cache, read_cpu_seconds
+from tools.bench.targets import format_figures
 from tools.bench.trial import KEYSPACE, Figures
-from tools.demo.bench_process import BenchProcess, Record
+from tools.demo.bench_process import BenchProcess
 from tools.demo.fill import format_tablets_option
 from tools.support.local_cluster import CommandError, pause_processes, wait_until
 from tools.support.minio_server import MinioServer
 
-FILL_FRACTION = 0.88
-READ_FRACTION = 0.05
 PAYLOAD_FRACTION = 0.002
 SLOW_FRACTION = 0.1  # Of the link rate, for a backup and for a slow source.
-DEGRADED_NODE_INDEX = 1  # The slow source, or the dead node.
-PROBED_SOURCE_INDEX = 2
+PROBED_SOURCE_INDEX = 1
 # For etcd, the object store and this tool, whose bursts would otherwise count as client latency.
 TOOL_CPU_FRACTION = 3 / 8
 LARGE_TABLET_FACTOR = 4
-WARMUP_SECONDS = 4
-STEADY_SECONDS = 8
+# The steady period precedes the event, so it lasts as long as an event with this ratio to the floor.
+EXPECTED_FLOOR_RATIO = 1.5
+FAULT_DELAY_FRACTION = 0.25  # Of the floor.
 BACKGROUND_LEAD_SECONDS = 3
 # With a split each time a link could carry this fraction of a disk, a scale-out has about ten.
 SPLIT_INTERVAL_LEVEL = 0.06
 BACKUP_TIMEOUT_SECONDS = 600
-
-
-def format_figures(figures: Figures) -> str:
-    return " ".join(f"{name}={value:{'.0f' if value >= 100 else '.3g'}}" for name, value in figures.items())
-
-
-def compute_latency_figures(windows: list[Record], start_time: float, end_time: float) -> Figures:
-    """Compares the worst second of the event with the median second before any background work."""
-    figures = {}
-    for kind in ("write", "read"):
-        p99s = [(window["end_time"], window[f"{kind}s"]["p99_ms"]) for window in windows]
-        steady_ms = statistics.median(
-            p99 for _, p99 in p99s[WARMUP_SECONDS : WARMUP_SECONDS + STEADY_SECONDS]
-        )
-        event_p99s = [p99 for window_end_time, p99 in p99s if start_time < window_end_time < end_time + 1]
-        logging.info("%s p99 of each second, ms: %s", kind, " ".join(f"{p99:.1f}" for p99 in event_p99s))
-        figures[f"{kind}_p99_ms"] = steady_ms
-        figures[f"{kind}_median_ratio"] = statistics.median(event_p99s) / steady_ms
-        figures[f"{kind}_worst_ratio"] = max(event_p99s) / steady_ms
-    return figures
 
 
 class Scenario:
@@ -77,22 +61,13 @@ class Scenario:
         self._variant = variant
         self._hardware = hardware
         self._directory = directory
-        self._racks = [index % RACK_COUNT for index in range(variant.node_count)]
-        added_counts = [
-            math.ceil(self._racks.count(rack) * ratio) for rack, ratio in enumerate(variant.added_ratios)
-        ]
-        self._added_racks = [
-            rack
-            for index in range(max(added_counts))
-            for rack in range(RACK_COUNT)
-            if index < added_counts[rack]
-        ]
-        self._link_count = variant.node_count + len(self._added_racks)
-        self._link_rate = hardware.shard_count * LINK_BYTES_PER_SECOND_PER_CORE
+        self._racks = variant.list_racks()
+        self._added_racks = variant.list_added_racks()
+        self._link_count = variant.count_nodes()
+        self._link_rate = hardware.shard_count * hardware.link_bytes_per_second_per_core
         self._core_count = variant.node_count * hardware.shard_count
         self._dead_node_bytes = 0
         self._backup_id = ""
-        create_links(self._link_count)
         self._client_cpus = hardware.get_client_cpus(self._link_count)
         load_cpu_count = len(self._client_cpus) - int(TOOL_CPU_FRACTION * len(self._client_cpus))
         self._load_cpus = self._client_cpus[:load_cpu_count]
@@ -106,6 +81,7 @@ class Scenario:
             format_tablets_option(count // LARGE_TABLET_FACTOR)
             if variant.has_large_tablets
             else f"tablets = {{'initial_count': {count}}}",
+            variant.retry_count,
         )
 
     def run(self) -> Figures:
@@ -116,7 +92,8 @@ class Scenario:
                 figures = self._measure_under_load(cluster)
                 logging.info("unverified figures: %s", format_figures(figures))
                 if not self._variant.has_verification:
-                    return figures | {"failed": self._load.failed_request_count}
+                    return figures | self._load.get_figures()
+                self._hardware.remove_disk_limits()
                 if self._variant.has_backup:
                     cluster.run("throttle", "--upload", 0)
                     wait_until(
@@ -130,19 +107,31 @@ class Scenario:
                     self._load.verify(cluster)
             if self._variant.has_backup:
                 self._verify_backup()
-        return figures | {"failed": self._load.failed_request_count}
+        return figures | self._load.get_figures()
 
     def _create_cluster(self, name: str) -> ModelCluster:
         return ModelCluster(self._directory / name, self._hardware, self._store.get_client_environment())
 
     def _get_cache_directory(self) -> Path | None:
         variant = self._variant
-        name = f"{variant.node_count}x{self._hardware.shard_count}x{variant.shard_mebibytes}"
+        sizes = (
+            variant.node_count,
+            self._hardware.shard_count,
+            variant.shard_mebibytes,
+            variant.fill_fraction,
+        )
+        name = "x".join(map(str, sizes))
         suffix = "-large-tablets" if variant.has_large_tablets else ""
         return variant.fill_cache / (name + suffix) if variant.fill_cache else None
 
     def _prepare_cluster(self, cluster: ModelCluster) -> None:
-        start_filled_cluster(cluster, self._racks, self._load, FILL_FRACTION, self._get_cache_directory())
+        self._hardware.remove_disk_limits()
+        start_filled_cluster(
+            cluster, self._racks, self._load, self._variant.fill_fraction, self._get_cache_directory()
+        )
+        for disk in self._hardware.disks:  # A real node's data is far larger than its memory.
+            evict_page_cache(disk.mount_point)
+        self._hardware.limit_disks()
         for index in range(self._link_count):
             is_slow = self._variant.has_slow_source and index == DEGRADED_NODE_INDEX
             limit_link(index, self._link_rate * (SLOW_FRACTION if is_slow else 1))
@@ -152,57 +141,91 @@ class Scenario:
             cluster.kill_process(name)
             cluster.wait_for_nodes()
 
-    def _start_load(self, cluster: ModelCluster) -> BenchProcess:
-        write_rate = self._variant.load_fraction * self._core_count * WRITES_PER_SECOND_PER_CORE
-        return self._load.start(
-            cluster,
-            threads=len(self._load_cpus),
-            routing=True,
-            rate=write_rate / (1 - READ_FRACTION),
-            read_fraction=READ_FRACTION,
-            payload_fraction=PAYLOAD_FRACTION,
-            checkpoint=self._load.checkpoint,
-        )
+    def _start_load(self, cluster: ModelCluster) -> tuple[BenchProcess, float]:
+        """Also returns its requests for each second."""
+        options = LIVE_MIX | {"threads": len(self._load_cpus)}
+        if self._variant.fault != "none":
+            hosts = [get_host(index) for index in range(self._link_count) if index != DEGRADED_NODE_INDEX]
+            options |= {"hosts": ",".join(hosts), "no_discovery": True}
+        if fraction := self._variant.peak_fraction:
+            concurrency = self._core_count * REQUESTS_IN_FLIGHT_PER_CORE
+            rate = fraction * self._load.measure_peak(cluster, concurrency, **options)
+        else:
+            write_rate = self._variant.load_fraction * self._core_count * WRITES_PER_SECOND_PER_CORE
+            rate = write_rate / (1 - READ_FRACTION)
+            options["payload_fraction"] = PAYLOAD_FRACTION
+        return self._load.start(cluster, rate=rate, checkpoint=self._load.checkpoint, **options), rate
 
     def _measure_under_load(self, cluster: ModelCluster) -> Figures:
         probes = None
         with use_cpus(self._load_cpus):
+            process, rate = self._start_load(cluster)
             if self._variant.has_probes:
-                probes = Probes(self._directory, PROBED_SOURCE_INDEX, len(self._racks))
-            process = self._start_load(cluster)
+                disks = self._hardware.disks
+                directory = disks[PROBED_SOURCE_INDEX].mount_point if disks else self._directory
+                probes = Probes(directory, PROBED_SOURCE_INDEX, len(self._racks))
         with process:
-            process.wait_for_records("window", WARMUP_SECONDS + STEADY_SECONDS)
-            steady_end_time = time.time()
+            process.wait_for_records("window", WARMUP_SECONDS)
+            floor_seconds = events.estimate_floor_seconds(cluster, self._added_racks)
+            compacted_bytes = sum_metric(cluster.get_nodes(), "compacted_bytes_total")
+            steady = self._wait_for_steady_period(floor_seconds)
+            compacted_bytes = sum_metric(cluster.get_nodes(), "compacted_bytes_total") - compacted_bytes
             if self._variant.has_backup:
                 self._start_backup(cluster, process)
             background = self._start_background_work(cluster)
             time.sleep(BACKGROUND_LEAD_SECONDS)
             with pause_processes([self._store.get_pid()] if self._variant.is_store_stalled else []):
-                start_time = time.time()
-                if self._variant.event == "replace":
-                    figures = events.measure_replacement(cluster, DEGRADED_NODE_INDEX, self._dead_node_bytes)
-                else:
-                    figures = events.measure_scale_out(cluster, self._added_racks)
-                end_time = time.time()
+                start_time, device_seconds = time.time(), self._read_device_cpu_seconds()
+                figures = self._measure_event(cluster, floor_seconds)
+                event = Period(start_time, time.time())
+            if self._hardware.disks:
+                device_seconds = self._read_device_cpu_seconds() - device_seconds
+                figures["device_cpus"] = device_seconds / (event.end_time - start_time)
             background.stop()
             process.wait_for_records("window", 2)
             process.process.terminate()
             self._load.finish(process)
         for name, samples in (probes.stop() if probes else {}).items():
-            steady = format_percentiles(samples, steady_end_time - STEADY_SECONDS, steady_end_time)
-            event = format_percentiles(samples, start_time, end_time)
-            logging.info("probe %s, p50/p99 in ms: steady %s, event %s", name, steady, event)
-        figures |= compute_latency_figures(process.list_records("window"), start_time, end_time)
-        return figures | background.summarize(start_time, end_time)
+            percentiles = (format_percentiles(samples, *period) for period in (steady, event))
+            logging.info("probe %s, p50/p99 in ms: steady %s, event %s", name, *percentiles)
+        figures |= {"rate": rate, "steady_compacted_mb": compacted_bytes / 1e6 / len(self._racks)}
+        figures |= compute_latency_figures(process.list_records("window"), steady, event)
+        return figures | background.summarize(*event)
+
+    def _read_device_cpu_seconds(self) -> float:
+        return sum(read_cpu_seconds(disk.process.pid) for disk in self._hardware.disks)
+
+    def _wait_for_steady_period(self, floor_seconds: float) -> Period:
+        seconds = EXPECTED_FLOOR_RATIO * floor_seconds + (self._variant.fault != "none") * FAULT_SECONDS
+        start_time = time.time()
+        time.sleep(math.ceil(max(seconds, STEADY_SECONDS)) + 2)
+        return Period(start_time, time.time())
+
+    def _measure_event(self, cluster: ModelCluster, floor_seconds: float) -> Figures:
+        if self._variant.event == "replace":
+            return events.measure_replacement(cluster, DEGRADED_NODE_INDEX, self._dead_node_bytes)
+        if self._variant.fault == "none":
+            return events.measure_scale_out(cluster, self._added_racks)
+        with ThreadPoolExecutor(1) as pool:
+            fault = pool.submit(
+                inject_fault, self._variant.fault, cluster, FAULT_DELAY_FRACTION * floor_seconds
+            )
+            figures = events.measure_scale_out(cluster, self._added_racks)
+            fault.result()
+        cluster.wait_for_nodes()
+        return figures
 
     def _start_background_work(self, cluster: ModelCluster) -> BackgroundWork:
         # A split rewrites its tablet. With a stalled store the old files stay, so splits of the large table
         # would raise every disk beyond the margin of relief, wherever those files are.
         splits_small_table = self._variant.has_large_tablets or self._variant.is_store_stalled
         table = "positions" if splits_small_table else "sensor_payloads"
-        interval_seconds = max(0.5, events.compute_transfer_seconds(cluster, SPLIT_INTERVAL_LEVEL))
+        interval_seconds = max(0.5, self._hardware.compute_transfer_seconds(SPLIT_INTERVAL_LEVEL))
         return BackgroundWork(
-            cluster, f"{KEYSPACE}.{table}" if self._variant.has_splits else None, interval_seconds
+            cluster,
+            f"{KEYSPACE}.{table}" if self._variant.has_splits else None,
+            interval_seconds,
+            None if self._variant.fault == "none" else cluster.nodes[DEGRADED_NODE_INDEX].name,
         )
 
     def _start_backup(self, cluster: ModelCluster, process: BenchProcess) -> None:
@@ -227,3 +250,7 @@ class Scenario:
             cluster.wait_for_nodes()
             cluster.run("restore", self._store.get_location("model"))
             self._load.verify(cluster, checkpoint=self._load.checkpoint)
+
+
+def measure_scenario(variant: Variant, hardware: Hardware, directory: Path) -> Figures:
+    return Scenario(variant, hardware, directory).run()

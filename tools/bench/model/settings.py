@@ -1,17 +1,40 @@
 """The variants of the model."""
 
+import math
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
+
+from tools.bench.model.cluster import RACK_COUNT
+from tools.bench.model.faults import DEGRADED_NODE_INDEX
 
 
 @dataclass(frozen=True)
 class Variant:
     event: Literal[
-        "scale-out", "replace", "writes", "overload", "java-driver", "hot-tablets", "degraded", "catch-up"
+        "scale-out",
+        "replace",
+        "writes",
+        "overload",
+        "java-driver",
+        "hot-tablets",
+        "degraded",
+        "catch-up",
+        "backfill",
+        "scan",
+        "soak",
+        "disk",
     ] = "scale-out"
     node_count: int = 18
     shard_mebibytes: int = 2048
+    disk: str = "shared"  # Or a key of DISK_PROFILES.
+    link_bytes_per_second_per_core: float = 625e6 / 8
+    fill_fraction: float = 0.88
+    peak_fraction: float | None = None  # Replaces the reference load.
+    retry_count: int = 0
+    fault: str = "none"  # Or a key of FAULTS.
+    seconds: float = 15
+    added_node_count: int | None = None  # Replaces added_ratios.
     load_fraction: float = 1  # Of the reference cluster's requests for each core.
     added_ratios: tuple[float, float, float] = (1 / 3, 1 / 3, 1 / 3)  # New over initial nodes, in each rack.
     has_backup: bool = False  # At a tenth of the link rate.
@@ -24,6 +47,22 @@ class Variant:
     has_verification: bool = True
     fill_cache: Path | None = None
 
+    def list_racks(self) -> list[int]:
+        """Of each initial node."""
+        return [index % RACK_COUNT for index in range(self.node_count)]
+
+    def list_added_racks(self) -> list[int]:
+        if self.event not in ("scale-out", "replace"):
+            return []
+        if self.added_node_count:  # A single new node relieves the degraded one.
+            return [(DEGRADED_NODE_INDEX + index) % RACK_COUNT for index in range(self.added_node_count)]
+        racks = self.list_racks()
+        counts = [math.ceil(racks.count(rack) * ratio) for rack, ratio in enumerate(self.added_ratios)]
+        return [rack for index in range(max(counts)) for rack in range(RACK_COUNT) if index < counts[rack]]
+
+    def count_nodes(self) -> int:
+        return self.node_count + len(self.list_added_racks())
+
 
 VARIANTS = {
     "relief": Variant(),
@@ -31,13 +70,19 @@ VARIANTS = {
     "stalled-store": Variant(has_backup=True, is_store_stalled=True),
     "slow-source": Variant(has_slow_source=True),
     "backup-slow-source": Variant(has_backup=True, has_slow_source=True),
+    # The peak and the steady period add a few points to the disks.
+    "busy": Variant(peak_fraction=0.65, fill_fraction=0.85),
     "unequal-racks": Variant(added_ratios=(1 / 2, 1 / 3, 1 / 6)),
     # Each new node needs 15 tablets. With 8, at most 3 could have left their sources at half of the time.
     "large-tablets": Variant(
         node_count=3, shard_mebibytes=18432, added_ratios=(1, 1, 1), has_large_tablets=True
     ),
     "replace": Variant(event="replace"),
-    "writes": Variant(event="writes", node_count=24, shard_mebibytes=8192),
+    "writes": Variant(event="writes", node_count=24),
+    "backfill": Variant(event="backfill", node_count=6, peak_fraction=0.3),
+    "scan": Variant(event="scan", node_count=6, peak_fraction=0.3),
+    "soak": Variant(event="soak", node_count=12, shard_mebibytes=5120, peak_fraction=0.8, seconds=1800),
+    "disk": Variant(event="disk", node_count=1, shard_mebibytes=64, disk="cloud"),
     "overload": Variant(event="overload", node_count=6, shard_mebibytes=8192),
     "java-driver": Variant(event="java-driver", node_count=24, shard_mebibytes=8192),
     "hot-tablets": Variant(event="hot-tablets", node_count=12, shard_mebibytes=8192),

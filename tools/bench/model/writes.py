@@ -11,15 +11,19 @@ import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
-from tools.bench.model.cluster import RACK_COUNT, Hardware, ModelCluster, create_links
-from tools.bench.model.load import WRITES_PER_SECOND_PER_CORE, ModelLoad, compute_tablet_count
+from tools.bench.model.cluster import RACK_COUNT, Hardware, ModelCluster
+from tools.bench.model.load import (
+    REQUESTS_IN_FLIGHT_PER_CORE,
+    WRITES_PER_SECOND_PER_CORE,
+    ModelLoad,
+    compute_tablet_count,
+)
 from tools.bench.model.settings import Variant
 from tools.bench.resources import read_cpu_seconds
 from tools.bench.throughput_cases import list_p99s
 from tools.bench.trial import Figures, Measurement
 from tools.support.local_cluster import REPOSITORY, Node
 
-REQUESTS_IN_FLIGHT_PER_CORE = 256
 OVERLOAD_FACTORS = (2, 5)
 OVERLOAD_SECONDS = 15  # Longer than the load generator's timeout.
 DRIVER_WARMUP_SECONDS = 15
@@ -40,18 +44,19 @@ def measure_load(cluster: ModelCluster, load: ModelLoad, **options: object) -> t
 
 
 def create_write_load(variant: Variant, hardware: Hardware, directory: Path) -> ModelLoad:
-    """Also creates the links, and moves this process to the CPUs of the clients."""
-    create_links(variant.node_count)
+    """Also moves this process to the CPUs of the clients."""
     os.sched_setaffinity(0, hardware.get_client_cpus(variant.node_count))
     core_count = variant.node_count * hardware.shard_count
-    options = (f"tablets = {{'initial_count': {count}}}" for count in (compute_tablet_count(core_count), 4))
-    return ModelLoad(directory / "load.state", *options)
+    positions, payloads = (
+        f"tablets = {{'initial_count': {count}}}" for count in (compute_tablet_count(core_count), 4)
+    )
+    return ModelLoad(directory / "load.state", positions, payloads, variant.retry_count)
 
 
 @contextlib.contextmanager
 def start_cluster(variant: Variant, hardware: Hardware, directory: Path) -> Iterator[ModelCluster]:
     with ModelCluster(directory / "cluster", hardware, {}) as cluster:
-        cluster.start_nodes([index % RACK_COUNT for index in range(variant.node_count)])
+        cluster.start_nodes(variant.list_racks())
         cluster.wait_for_nodes()
         yield cluster
 

@@ -1,0 +1,1 @@
+add_executable(model_disk model_disk.cc)
