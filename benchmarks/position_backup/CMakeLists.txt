@@ -1,3 +1,3 @@
-add_executable(position_backup position_backup.cc)
+add_executable(position_backup position_archive.cc position_backup.cc)
 target_include_directories(position_backup PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(position_backup PRIVATE tabletdb_cli)

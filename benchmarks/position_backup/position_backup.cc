@@ -1,6 +1,6 @@
 // Writes a backup of the table fleet.positions of `tabletdb bench`, as if its vehicles had reported for many
 // days and each day had been compacted. It uses the production SSTable writer, and is about ten times as fast
-// as inserts. tools/bench/tablet_sizes restores it to fill a cluster.
+// as inserts. tools/bench/tablet_sizes and tools/bench/model restore it to fill a cluster.
 
 #include <atomic>
 #include <filesystem>
@@ -10,103 +10,32 @@
 
 #include "backup/objects/backup_manifest.h"
 #include "backup/store/store_factory.h"
-#include "bench/write_history.h"
+#include "benchmarks/position_backup/position_archive.h"
 #include "cli/s3_client.h"
 #include "runtime/real_machine.h"
 #include "storage/table/sstable_writer.h"
-#include "tests/sstable/position_rows.h"
 
 namespace tabletdb {
 namespace {
 
-constexpr std::uint32_t key_column_count = 3;
-// The value columns have ids in the order of their names. This is the order of Workload::append_row().
-constexpr std::array value_column_indexes{2, 3, 5, 1, 0, 4};
-
 struct Options {
   std::string location;
   std::string state_path;
-  bench::Workload workload;
-  std::uint32_t state_vehicle_count = 0;
-  std::uint32_t day_count = 90;
+  ArchiveOptions archive;
+  std::uint32_t state_vehicle_count = std::numeric_limits<std::uint32_t>::max();
   std::uint32_t tablet_depth = 2;
+  std::uint64_t target_tablet_bytes = 4 * gibibyte;
   std::size_t thread_count = 1;
 };
-
-TableSchema create_positions_schema(const Options& options, Random& random) {
-  TableSchema schema{TableId::generate(random), "fleet", "positions"};
-  const auto add_column = [&](std::string name, TypeKind type, ColumnKind kind = ColumnKind::regular) {
-    schema.columns.push_back({ColumnId{schema.next_column_id++}, std::move(name), {type}, kind});
-  };
-  add_column("vehicle_id", TypeKind::bigint, ColumnKind::partition_key);
-  add_column("day", TypeKind::int32, ColumnKind::partition_key);
-  add_column("ts", TypeKind::timestamp, ColumnKind::clustering);
-  add_column("fuel", TypeKind::float32);
-  add_column("heading", TypeKind::smallint);
-  add_column("lat", TypeKind::float64);
-  add_column("lon", TypeKind::float64);
-  add_column("odometer", TypeKind::bigint);
-  add_column("speed", TypeKind::float32);
-  schema.options.compaction.strategy = CompactionStrategy::time_window;
-  schema.options.initial_tablet_count = 1U << options.tablet_depth;
-  schema.options.target_tablet_bytes = 4 * gibibyte;
-  return schema;
-}
-
-storage::RowSlice generate_partition_rows(const bench::Workload& workload, bench::RowKey first) {
-  const auto rows = std::make_shared<storage::RowColumns>();
-  for (std::uint32_t index = 0; index < value_column_indexes.size(); ++index) {
-    rows->columns.push_back({ColumnId{key_column_count + index}});
-  }
-  const DataType timestamp_type{TypeKind::timestamp};
-  Bytes values;
-  Bytes clustering_key;
-  for (bench::RowKey key = first; key.sequence < first.sequence + workload.rows_per_partition;
-       ++key.sequence) {
-    values.clear();
-    clustering_key.clear();
-    ByteWriter writer(values);
-    workload.append_row(writer, key);
-    workload.append_write_timestamp(writer, key);
-    ByteReader reader(values);
-    const auto read_value = [&] { return reader.read_raw(reader.read_big_endian<std::uint32_t>()); };
-    append_comparable(clustering_key, timestamp_type, read_value());
-    rows->clustering_keys.append(clustering_key);
-    for (const int index : value_column_indexes) {
-      rows->columns[index].values.append(read_value());
-    }
-    rows->markers.push_back({ByteReader(read_value()).read_big_endian<Timestamp>()});
-  }
-  return {rows, 0, workload.rows_per_partition};
-}
-
-// Returns nothing if no vehicle has its partition of that day in `range`. The tail is the whole file.
-std::optional<storage::FinishedSSTable> encode_day(const bench::Workload& workload, std::uint32_t day_index,
-                                                   TabletRange range, Random& random) {
-  std::map<PartitionKey, bench::RowKey> partitions;
-  for (std::uint32_t vehicle = 0; vehicle < workload.vehicle_count; ++vehicle) {
-    const bench::RowKey first{{.vehicle = vehicle}, day_index * workload.rows_per_partition};
-    Bytes values;
-    ByteWriter writer(values);
-    workload.append_partition_key(writer, first);
-    if (PartitionKey key = *encode_partition_key(storage::split_values(values)); range.contains(key.token)) {
-      partitions.emplace(std::move(key), first);
-    }
-  }
-  storage::SSTableWriter writer(FileId::generate(random), FileId::generate(random));
-  for (const auto& [key, first] : partitions) {
-    writer.add_chunk({{key}, std::nullopt, {generate_partition_rows(workload, first)}});
-  }
-  return writer.is_empty() ? std::nullopt : std::optional(writer.finish());
-}
 
 class BackupGenerator {
  public:
   BackupGenerator(RealMachine& machine, const Options& options)
       : machine_(machine),
         options_(options),
+        archive_(options.archive),
         s3_client_(cli::create_s3_client(machine.get_http_client())),
-        files_(std::size_t{options.day_count} << options.tablet_depth) {}
+        files_(std::size_t{options.archive.day_count} << options.tablet_depth) {}
 
   Result<> write_backup() {
     std::vector<std::future<Result<>>> results;
@@ -139,17 +68,26 @@ class BackupGenerator {
     return result;
   }
 
-  [[nodiscard]] TabletRange get_range(std::size_t file_index) const {
-    return {static_cast<std::uint8_t>(options_.tablet_depth), file_index / options_.day_count};
+  [[nodiscard]] TabletRange get_range(std::size_t tablet_index) const {
+    return {static_cast<std::uint8_t>(options_.tablet_depth), tablet_index};
   }
 
   Task<Result<>> write_files(Runtime& runtime, backup::ObjectStore& store) {
-    for (std::size_t index = next_file_index_++; index < files_.size(); index = next_file_index_++) {
-      if (auto file =
-              encode_day(options_.workload, index % options_.day_count, get_range(index), runtime.random)) {
-        files_[index] = file->info;
-        CO_RETURN_IF_ERROR(
-            co_await store.put_whole_object(backup::get_file_key(file->info.id), std::move(file->tail), {}));
+    const std::uint32_t day_count = options_.archive.day_count;
+    for (std::uint32_t day = next_day_++; day < day_count; day = next_day_++) {
+      const std::vector<PartitionWrite> writes = archive_.list_writes(day);
+      auto write = writes.begin();
+      for (std::size_t tablet = 0; write != writes.end(); ++tablet) {
+        storage::SSTableWriter writer(FileId::generate(runtime.random), FileId::generate(runtime.random));
+        for (; write != writes.end() && get_range(tablet).contains(write->key.token); ++write) {
+          writer.add_chunk(archive_.generate_chunk(*write));
+        }
+        if (!writer.is_empty()) {
+          storage::FinishedSSTable file = writer.finish();
+          files_[(tablet * day_count) + day] = file.info;
+          CO_RETURN_IF_ERROR(
+              co_await store.put_whole_object(backup::get_file_key(file.info.id), std::move(file.tail), {}));
+        }
       }
     }
     co_return {};
@@ -158,46 +96,37 @@ class BackupGenerator {
   Task<Result<>> write_manifest_and_state(Runtime& runtime, backup::ObjectStore& store) {
     backup::BackupManifest manifest{.id = BackupId::generate(runtime.random),
                                     .start_time = runtime.executor.get_wall_time()};
-    backup::TableBackup& table =
-        manifest.tables.emplace_back(create_positions_schema(options_, runtime.random));
+    backup::TableBackup& table = manifest.tables.emplace_back(archive_.create_schema(runtime.random));
+    table.schema.options.initial_tablet_count = 1U << options_.tablet_depth;
+    table.schema.options.target_tablet_bytes = options_.target_tablet_bytes;
+    if (table.schema.options.default_ttl > 0s) {
+      table.lifetime_bound = table.schema.options.default_ttl + 1s;
+    }
     manifest.keyspaces[table.schema.keyspace] = {
         .name = table.schema.keyspace,
         .replication_factor = 3,
         .replication = {{"class", "org.apache.cassandra.locator.SimpleStrategy"},
                         {"replication_factor", "3"}}};
-    for (std::size_t first = 0; first < files_.size(); first += options_.day_count) {
-      std::vector files(std::from_range, std::span(files_).subspan(first, options_.day_count));
+    const std::size_t day_count = options_.archive.day_count;
+    for (std::size_t tablet = 0; tablet < files_.size() / day_count; ++tablet) {
+      std::vector files(std::from_range, std::span(files_).subspan(tablet * day_count, day_count));
       std::erase(files, storage::FileInfo());
-      table.ranges.push_back(get_range(first));
-      table.captures.push_back({.range = get_range(first), .files = backup::FileList(files)});
+      table.ranges.push_back(get_range(tablet));
+      table.captures.push_back({.range = get_range(tablet), .files = backup::FileList(files)});
     }
     CO_RETURN_IF_ERROR(co_await backup::write_manifest(
         store, backup::get_manifest_key(manifest.id, manifest.start_time), manifest, {}));
-    const Bytes state = create_history().serialize();
+    const Bytes state = archive_.create_history(options_.state_vehicle_count).serialize();
     const std::string path = std::filesystem::absolute(options_.state_path);
     co_return co_await write_file_atomically(runtime.file_system, path, state);
   }
 
-  [[nodiscard]] bench::WriteHistory create_history() const {
-    bench::Workload workload = options_.workload;
-    workload.vehicle_count = std::min(workload.vehicle_count, options_.state_vehicle_count);
-    bench::WriteHistory history(workload);
-    for (std::uint32_t vehicle = 0; vehicle < workload.vehicle_count; ++vehicle) {
-      bench::SeriesHistory& series = history.get_series({.vehicle = vehicle});
-      series.reserve_rows(options_.day_count * workload.rows_per_partition);
-      for (std::uint32_t sequence = 0; sequence < series.get_end(); ++sequence) {
-        series.mark_sent(sequence);
-        series.mark_acknowledged(sequence);
-      }
-    }
-    return history;
-  }
-
   RealMachine& machine_;
   const Options& options_;
+  PositionArchive archive_;
   std::shared_ptr<HttpClient> s3_client_;
   std::vector<storage::FileInfo> files_;  // By tablet, then by day. Each is written by one thread.
-  std::atomic<std::size_t> next_file_index_ = 0;
+  std::atomic<std::uint32_t> next_day_ = 0;
 };
 
 Result<> generate_backup(const Options& options) {
@@ -215,10 +144,16 @@ int main(int argument_count, char** arguments) {
   app.add_option("--location", options.location, "Directory or S3 location of the backup")->required();
   app.add_option("--state", options.state_path, "State file to write for `tabletdb bench`")->required();
   app.add_option("--state-vehicles", options.state_vehicle_count, "The state covers only this many vehicles")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--vehicles", options.archive.workload.vehicle_count)
       ->required()
       ->check(CLI::PositiveNumber);
-  app.add_option("--vehicles", options.workload.vehicle_count)->required()->check(CLI::PositiveNumber);
-  app.add_option("--days", options.day_count)->check(CLI::Range(1, 10'000));
+  app.add_option("--days", options.archive.day_count)->check(CLI::Range(1, 10'000));
+  app.add_flag("--corrections", options.archive.has_corrections, "Adds 5% late rows, and some deletions");
+  app.add_option("--first-expiry", options.archive.first_expiry_seconds,
+                 "Sets a TTL, with which the first day has expired at this Unix time")
+      ->check(CLI::Range(std::int64_t{1'750'000'000}, std::int64_t{2'300'000'000}));
+  app.add_option("--target-tablet-bytes", options.target_tablet_bytes, "0 derives it from the disk capacity");
   app.add_option("--tablet-depth", options.tablet_depth, "There are 2^depth tablets")
       ->check(CLI::Range(0, 10));
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 256));

@@ -135,7 +135,14 @@ void add_data_options(CLI::App& command, Workload& workload, SchemaOptions& sche
       ->check(CLI::Range(1U, Workload::max_rows_per_partition));
   command.add_option("--payload-bytes", workload.payload_bytes, "Size of a sensor payload")
       ->check(CLI::Range(std::uint64_t{0}, 8 * mebibyte));
-  command.add_flag("--full-precision", workload.has_full_precision, "Do not round lat and lon");
+  CLI::Option* const full_precision = command.add_flag_callback(
+      "--full-precision", [&workload] { workload.position_kind = PositionKind::full_precision; },
+      "Do not round lat and lon");
+  command
+      .add_flag_callback(
+          "--untuned", [&workload] { workload.position_kind = PositionKind::untuned; },
+          "Add two text columns and a map to positions")
+      ->excludes(full_precision);
   command.add_option("--replication", schema.replication, "Replication map of a new keyspace");
   command.add_option("--positions-options", schema.table_options[std::to_underlying(Table::positions)],
                      "Text after WITH in CREATE TABLE positions");

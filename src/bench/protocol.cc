@@ -24,6 +24,7 @@ constexpr std::uint32_t rows_have_more_pages = 0x02;
 constexpr std::uint32_t rows_have_no_metadata = 0x04;
 constexpr std::uint16_t custom_type_id = 0x00;
 constexpr std::uint16_t list_type_id = 0x20;  // The first composite type.
+constexpr std::uint16_t map_type_id = 0x21;
 constexpr std::uint16_t set_type_id = 0x22;
 
 constexpr std::string_view tablet_routing_option = "TABLETS_ROUTING_V1";
@@ -61,19 +62,23 @@ BytesView read_frame_extensions(ByteReader& reader, std::uint8_t flags) {
 }
 
 void skip_column_metadata(ByteReader& reader, std::uint32_t flags, std::uint32_t column_count) {
+  const auto check_scalar_type = [&](std::uint16_t type) {
+    if (type == custom_type_id || type >= list_type_id) {
+      reader.set_failed();
+    }
+  };
   for (std::uint32_t column = 0; column < column_count && !reader.has_failed(); ++column) {
     if (column == 0 || (flags & rows_have_global_table) == 0) {
       read_short_bytes(reader);  // Keyspace.
       read_short_bytes(reader);  // Table.
     }
     read_short_bytes(reader);  // Column name.
-    auto type = reader.read_big_endian<std::uint16_t>();
-    if (type == list_type_id || type == set_type_id) {
-      type = reader.read_big_endian<std::uint16_t>();
+    const auto type = reader.read_big_endian<std::uint16_t>();
+    if (type == map_type_id) {
+      check_scalar_type(reader.read_big_endian<std::uint16_t>());
     }
-    if (type == custom_type_id || type >= list_type_id) {
-      reader.set_failed();
-    }
+    const bool is_collection = type == list_type_id || type == map_type_id || type == set_type_id;
+    check_scalar_type(is_collection ? reader.read_big_endian<std::uint16_t>() : type);
   }
 }
 
@@ -215,12 +220,12 @@ Bytes encode_batch(BytesView statement_id, const ExecuteParameters& parameters) 
   ByteWriter writer(body);
   writer.write_big_endian(unlogged_batch_type);
   writer.write_big_endian(parameters.batch_size);
-  const std::size_t part_bytes = parameters.values.bytes.size() / parameters.batch_size;
+  ByteReader reader(parameters.values.bytes);
   for (std::size_t index = 0; index < parameters.batch_size; ++index) {
     writer.write_big_endian(prepared_statement_kind);
     write_short_bytes(writer, statement_id);
     writer.write_big_endian(parameters.values.count);
-    writer.write_raw(parameters.values.bytes.substr(index * part_bytes, part_bytes));
+    writer.write_raw(read_encoded_values(reader, parameters.values.count));
   }
   writer.write_big_endian<std::uint16_t>(std::to_underlying(parameters.consistency));
   writer.write_big_endian<std::uint8_t>(0);

@@ -66,8 +66,8 @@ struct ExecuteParameters {
   Consistency consistency = Consistency::local_one;
   BoundValues values;
   BytesView paging_state;  // Empty for the first page.
-  // If not 0, an unlogged batch that runs the statement so often. `values.bytes` has that many parts of equal
-  // size.
+  // If not 0, an unlogged batch that runs the statement so often. `values.bytes` has `values.count` values
+  // for each run.
   std::uint16_t batch_size = 0;
 };
 
@@ -102,7 +102,7 @@ struct RowsPage {
   BytesView paging_state;  // Empty on the last page.
 };
 
-// Supports only columns of native scalar types, and lists and sets of them.
+// Supports only columns of native scalar types, and lists, sets and maps of them.
 Result<RowsPage> decode_rows(BytesView result);
 Result<Bytes> decode_statement_id(BytesView result);
 Result<> decode_void(BytesView result);

@@ -10,6 +10,7 @@ void ReadCheckResult::merge(const ReadCheckResult& other) {
   returned_row_count += other.returned_row_count;
   missing_row_count += other.missing_row_count;
   invalid_row_count += other.invalid_row_count;
+  speed_sum += other.speed_sum;
   if (first_error.empty()) {
     first_error = other.first_error;
   }
@@ -26,7 +27,8 @@ ReadChecker::ReadChecker(const WriteHistory& history, ReadRequest request)
 }
 
 void ReadChecker::check_page(BytesView rows, std::uint32_t row_count) {
-  const int value_column_count = get_table_definition(request_.first.series.table).value_column_count;
+  const int value_column_count =
+      get_table_definition(request_.first.series.table, workload_.position_kind).value_column_count;
   ByteReader reader(rows);
   for (; row_count > 0 && !reader.has_failed(); --row_count) {
     const BytesView row = read_encoded_values(reader, 1 + value_column_count);
@@ -68,6 +70,9 @@ std::optional<std::string_view> ReadChecker::check_row(std::int64_t timestamp_ms
   workload_.append_row(writer, {request_.first.series, *sequence});
   if (row != expected_row_) {
     return "has a wrong value";
+  }
+  if (request_.first.series.table == Table::positions) {
+    result_.speed_sum += read_speed(row);
   }
   return std::nullopt;
 }

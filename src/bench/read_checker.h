@@ -22,6 +22,7 @@ struct ReadCheckResult {
   std::uint64_t missing_row_count = 0;  // Acknowledged before the read was sent, and not returned.
   std::uint64_t invalid_row_count = 0;  // Never sent, out of range or order, repeated, or with a wrong value.
   std::string first_error;
+  double speed_sum = 0;  // Of the valid rows of positions.
 
   void merge(const ReadCheckResult& other);
 };

@@ -40,6 +40,7 @@ boost::json::object describe_period(std::string_view type, const Statistics& sta
           {"stale_read_count", statistics.stale_read_count},
           {"missing_row_count", statistics.missing_row_count},
           {"invalid_row_count", statistics.invalid_row_count},
+          {"speed_sum", statistics.speed_sum},
           {"first_failure", statistics.first_failure},
           {"first_wrong_answer", statistics.first_wrong_answer}};
 }

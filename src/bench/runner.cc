@@ -124,7 +124,7 @@ class Runner {
     if (!options_.schema.uses_existing_tables) {
       RETURN_IF_ERROR(run_on_shard(0, [&] {
         return create_schema(*runtimes_[0], options_.worker.session, options_.worker.keyspace,
-                             options_.schema);
+                             options_.schema, options_.workload.position_kind);
       }));
     }
     WriteHistory history(options_.workload);

@@ -11,11 +11,12 @@ namespace {
 constexpr Duration min_schema_timeout = 60s;
 constexpr Duration agreement_poll_interval = 100ms;
 
-std::vector<std::string> list_schema_statements(std::string_view keyspace, const SchemaOptions& options) {
+std::vector<std::string> list_schema_statements(std::string_view keyspace, const SchemaOptions& options,
+                                                PositionKind kind) {
   std::vector<std::string> statements{
       fmt::format("CREATE KEYSPACE IF NOT EXISTS {} WITH replication = {}", keyspace, options.replication)};
   for (const Table table : all_tables) {
-    const TableDefinition& definition = get_table_definition(table);
+    const TableDefinition& definition = get_table_definition(table, kind);
     const std::string& table_options = options.table_options[std::to_underlying(table)];
     statements.push_back(
         fmt::format("CREATE TABLE {}.{} (vehicle_id bigint, day int, ts timestamp, {}, "
@@ -57,10 +58,10 @@ Task<Result<>> run_schema_statements(CqlSession& session, const Clock& clock,
 
 }  // namespace
 
-std::vector<std::string> list_statements(std::string_view keyspace) {
+std::vector<std::string> list_statements(std::string_view keyspace, PositionKind kind) {
   std::vector<std::string> statements;
   for (const Table table : all_tables) {
-    const TableDefinition& definition = get_table_definition(table);
+    const TableDefinition& definition = get_table_definition(table, kind);
     const std::string select = fmt::format("SELECT ts, {} FROM {}.{} WHERE vehicle_id = ? AND day = ?",
                                            definition.value_columns, keyspace, definition.name);
     statements.push_back(fmt::format("INSERT INTO {}.{} (vehicle_id, day, ts, {}) VALUES (?, ?, ?, {})",
@@ -77,8 +78,8 @@ std::size_t get_statement_index(Table table, StatementKind kind) {
   return (std::to_underlying(table) * statement_kind_count) + std::to_underlying(kind);
 }
 
-std::string format_scan_statement(std::string_view keyspace) {
-  const TableDefinition& definition = get_table_definition(Table::positions);
+std::string format_scan_statement(std::string_view keyspace, PositionKind kind) {
+  const TableDefinition& definition = get_table_definition(Table::positions, kind);
   return fmt::format(
       "SELECT vehicle_id, day, ts, {} FROM {}.{} "
       "WHERE token(vehicle_id, day) >= ? AND token(vehicle_id, day) <= ?",
@@ -86,11 +87,11 @@ std::string format_scan_statement(std::string_view keyspace) {
 }
 
 Task<Result<>> create_schema(Runtime& runtime, SessionOptions session_options, std::string keyspace,
-                             SchemaOptions options) {
+                             SchemaOptions options, PositionKind kind) {
   session_options.timeout = std::max(session_options.timeout, min_schema_timeout);
   CqlSession session(runtime, session_options, {});
   Result<> result = co_await run_schema_statements(
-      session, runtime.executor, list_schema_statements(keyspace, options), session_options.timeout);
+      session, runtime.executor, list_schema_statements(keyspace, options, kind), session_options.timeout);
   co_await session.close();
   co_return result;
 }

@@ -42,6 +42,7 @@ void Statistics::merge(const Statistics& other) {
   stale_read_count += other.stale_read_count;
   missing_row_count += other.missing_row_count;
   invalid_row_count += other.invalid_row_count;
+  speed_sum += other.speed_sum;
   if (first_failure.empty()) {
     first_failure = other.first_failure;
   }

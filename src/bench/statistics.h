@@ -38,6 +38,7 @@ struct Statistics {
   std::uint64_t stale_read_count = 0;  // Reads that lacked an acknowledged row.
   std::uint64_t missing_row_count = 0;
   std::uint64_t invalid_row_count = 0;
+  double speed_sum = 0;  // Of the valid rows of positions that were returned, to check an aggregate.
   std::string first_failure;
   std::string first_wrong_answer;
 

@@ -37,7 +37,8 @@ ScanRange TableScan::take_range(std::size_t max_partition_count) {
 }
 
 void ScanChecker::check_page(BytesView rows, std::uint32_t row_count) {
-  const int value_count = 1 + get_table_definition(Table::positions).value_column_count;
+  const int value_count =
+      1 + get_table_definition(Table::positions, history_.get_workload().position_kind).value_column_count;
   ByteReader reader(rows);
   for (; row_count > 0; --row_count) {
     const BytesView key = read_encoded_values(reader, partition_key_value_count);

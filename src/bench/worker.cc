@@ -14,10 +14,10 @@ constexpr Duration min_wakeup_interval = 100us;
 // cache.
 constexpr std::uint64_t request_burst_count = 64;
 
-std::vector<std::string> list_worker_statements(const WorkerOptions& options) {
-  std::vector<std::string> statements = list_statements(options.keyspace);
+std::vector<std::string> list_worker_statements(const WorkerOptions& options, PositionKind kind) {
+  std::vector<std::string> statements = list_statements(options.keyspace, kind);
   if (options.scan_partition_count > 0) {
-    statements.push_back(format_scan_statement(options.keyspace));
+    statements.push_back(format_scan_statement(options.keyspace, kind));
   }
   return statements;
 }
@@ -32,7 +32,8 @@ Worker::Worker(Runtime& runtime, WriteHistory& history, WorkerOptions options, s
       worker_count_(worker_count),
       owned_series_(history.list_series(worker_index, worker_count)),
       generator_(history, options_.mix, worker_index, worker_count),
-      session_(runtime, options_.session, list_worker_statements(options_)),
+      session_(runtime, options_.session,
+               list_worker_statements(options_, history.get_workload().position_kind)),
       requests_(runtime.executor) {
   if (options_.scan_partition_count > 0) {
     scan_.emplace(history, worker_index, worker_count);
@@ -150,9 +151,9 @@ Task<> Worker::run_write(WriteRequest request, TimePoint intended_time) {
       workload.append_write_timestamp(writer, key);
     }
   }
-  const auto value_count =
-      static_cast<std::uint16_t>(partition_key_value_count + 1 +
-                                 get_table_definition(series.table).value_column_count + (is_batch ? 1 : 0));
+  const auto value_count = static_cast<std::uint16_t>(
+      partition_key_value_count + 1 +
+      get_table_definition(series.table, workload.position_kind).value_column_count + (is_batch ? 1 : 0));
   const ExecuteParameters parameters{options_.consistency,
                                      {value_count, values},
                                      {},
@@ -216,6 +217,7 @@ Task<> Worker::read_pages(std::size_t statement_index, BoundValues values, std::
   statistics_.stale_read_count += result.missing_row_count > 0 ? 1 : 0;
   statistics_.missing_row_count += result.missing_row_count;
   statistics_.invalid_row_count += result.invalid_row_count;
+  statistics_.speed_sum += result.speed_sum;
   if (statistics_.first_wrong_answer.empty()) {
     statistics_.first_wrong_answer = result.first_error;
   }

@@ -1,6 +1,7 @@
 #include "bench/workload.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 #include <utility>
 
@@ -96,14 +97,44 @@ void append_position(ByteWriter& writer, const RowLocation& row, const Workload&
                                 static_cast<std::int64_t>((row.row_hash >> 32) % 15);
   Generator fraction_generator(row.row_hash);
   for (const std::int64_t microdegrees : {latitude, longitude}) {
-    const double fraction =
-        workload.has_full_precision ? static_cast<double>(fraction_generator() >> 32) * 0x1p-32 : 0;
+    const double fraction = workload.position_kind == PositionKind::full_precision
+                                ? static_cast<double>(fraction_generator() >> 32) * 0x1p-32
+                                : 0;
     append_value(writer, std::bit_cast<std::uint64_t>((static_cast<double>(microdegrees) + fraction) / 1e6));
   }
   append_value(writer, std::bit_cast<std::uint32_t>(static_cast<float>(speed_tenths) / 10.0F));
   append_value(writer, static_cast<std::int16_t>(heading));
   append_value(writer, std::bit_cast<std::uint32_t>(static_cast<float>(fuel_tenths) / 10.0F));
   append_value(writer, odometer);
+}
+
+void append_text_and_map(ByteWriter& writer, const RowLocation& row) {
+  static constexpr std::array<std::string_view, 4> statuses{"driving", "idle", "loading", "parked"};
+  static constexpr std::array<std::string_view, 8> sensor_names{"axle_load", "battery", "brake_wear", "cabin",
+                                                                "coolant",   "door",    "oil",        "tire"};
+  const auto append_bytes = [](ByteWriter& output, BytesView bytes) {
+    output.write_big_endian(static_cast<std::uint32_t>(bytes.size()));
+    output.write_raw(bytes);
+  };
+  Generator generator(~row.row_hash);
+  append_bytes(writer, statuses[combine_hash(row.partition_hash, row.index / 50) % statuses.size()]);
+  std::string note = fmt::format("event {:x}", generator() >> 40);
+  for (std::uint64_t count = generator() % 4; count > 0; --count) {
+    note.append(", check ").append(sensor_names[generator() % sensor_names.size()]);
+  }
+  append_bytes(writer, note);
+  const auto sensor_mask = static_cast<std::uint8_t>(generator() | 1);
+  Bytes sensors;
+  ByteWriter sensor_writer(sensors);
+  sensor_writer.write_big_endian<std::int32_t>(std::popcount(sensor_mask));
+  for (std::size_t index = 0; index < sensor_names.size(); ++index) {
+    if (((sensor_mask >> index) & 1) != 0) {
+      append_bytes(sensor_writer, sensor_names[index]);
+      append_value(sensor_writer,
+                   std::bit_cast<std::uint32_t>(static_cast<float>(generator() % 1000) / 10.0F));
+    }
+  }
+  append_bytes(writer, sensors);
 }
 
 void append_payload(ByteWriter& writer, std::uint64_t row_hash, std::uint32_t payload_bytes) {
@@ -119,13 +150,24 @@ void append_payload(ByteWriter& writer, std::uint64_t row_hash, std::uint32_t pa
 
 }  // namespace
 
-const TableDefinition& get_table_definition(Table table) {
+const TableDefinition& get_table_definition(Table table, PositionKind kind) {
   static constexpr std::array<TableDefinition, all_tables.size()> definitions{{
       {"positions", "lat double, lon double, speed float, heading smallint, fuel float, odometer bigint",
        "lat, lon, speed, heading, fuel, odometer", 6},
       {"sensor_payloads", "payload blob", "payload", 1},
   }};
-  return definitions[std::to_underlying(table)];
+  static constexpr TableDefinition untuned_positions{
+      "positions",
+      "lat double, lon double, speed float, heading smallint, fuel float, odometer bigint, status text, "
+      "note text, sensors map<text, float>",
+      "lat, lon, speed, heading, fuel, odometer, status, note, sensors", 9};
+  return table == Table::positions && kind == PositionKind::untuned ? untuned_positions
+                                                                    : definitions[std::to_underlying(table)];
+}
+
+float read_speed(BytesView row) {
+  constexpr std::size_t offset = (3 * (sizeof(std::int32_t) + sizeof(double))) + sizeof(std::int32_t);
+  return std::bit_cast<float>(ByteReader(row.substr(offset)).read_big_endian<std::uint32_t>());
 }
 
 void Workload::append_partition_key(ByteWriter& writer, RowKey key) const {
@@ -138,6 +180,9 @@ void Workload::append_row(ByteWriter& writer, RowKey key) const {
   append_value(writer, row.get_timestamp_ms());
   if (key.series.table == Table::positions) {
     append_position(writer, row, *this);
+    if (position_kind == PositionKind::untuned) {
+      append_text_and_map(writer, row);
+    }
   } else {
     append_payload(writer, row.row_hash, payload_bytes);
   }

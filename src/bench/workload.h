@@ -25,7 +25,17 @@ struct TableDefinition {
   int value_column_count = 0;
 };
 
-[[nodiscard]] const TableDefinition& get_table_definition(Table table);
+// The values in the table positions.
+enum class PositionKind : std::uint8_t {
+  rounded,
+  full_precision,  // Of lat and lon.
+  untuned,         // Also two text columns and a map, so rows differ in size and in their cells.
+};
+
+[[nodiscard]] const TableDefinition& get_table_definition(Table table,
+                                                          PositionKind kind = PositionKind::rounded);
+// `row` has the values of Workload::append_row() for the table positions.
+[[nodiscard]] float read_speed(BytesView row);
 
 struct SeriesKey {
   Table table = Table::positions;
@@ -46,7 +56,7 @@ struct Workload {
   std::uint32_t vehicle_count = 100'000;
   std::uint32_t rows_per_partition = 400;
   std::uint32_t payload_bytes = 1024;
-  bool has_full_precision = false;  // Of lat and lon.
+  PositionKind position_kind = PositionKind::rounded;
   std::uint32_t first_vehicle_id = 0;
 
   [[nodiscard]] std::int64_t get_vehicle_id(SeriesKey key) const {

@@ -132,7 +132,7 @@ Opcode FakeCqlServer::execute_statement(ByteReader& request, ByteWriter& respons
     return interval != 0 && count % interval == 0;
   };
   if (!is_due(cluster_.lost_write_interval)) {
-    ByteWriter row(partition[decode_bigint(values[2])]);
+    ByteWriter row(partition.insert_or_assign(decode_bigint(values[2]), Bytes()).first->second);
     for (const BytesView value : std::span(values).subspan(2)) {
       write_value(row, value);
     }

@@ -102,6 +102,17 @@ TEST_F(WorkerTest, OffersFixedRateAndReadsEveryRowBack) {
   EXPECT_EQ(history.count_acknowledged_rows(), cluster.write_count);
 }
 
+TEST_F(WorkerTest, RetriesFailedRequests) {
+  cluster.failed_write_interval = 100;
+  options.max_retry_count = 2;
+  start_load();
+  const Statistics load = finish_load();
+  expect_success(load);
+  EXPECT_EQ(count_requests(load), 10'000);
+  EXPECT_EQ(load.retry_count, cluster.write_count / cluster.failed_write_interval);
+  EXPECT_EQ(history.count_acknowledged_rows(), load.write_latency.get_count());
+}
+
 TEST_F(WorkerTest, RunsAsFastAsPossibleForRequestCount) {
   options.requests_per_second.reset();
   options.request_count = 5000;

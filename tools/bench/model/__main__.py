@@ -13,12 +13,15 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
+from tools.bench.model.amplification import measure_amplification
+from tools.bench.model.archive import GENERATOR_PROGRAM
 from tools.bench.model.cluster import MAX_NODE_COUNT, RACK_COUNT, Hardware, create_links
 from tools.bench.model.degraded import measure_degraded_node
 from tools.bench.model.disk_check import measure_disk
 from tools.bench.model.disks import DEVICE_PROGRAM, DISK_PROFILES, create_disks
 from tools.bench.model.faults import FAULTS
 from tools.bench.model.neighbors import measure_neighbor
+from tools.bench.model.operations import OPERATIONS, measure_operation
 from tools.bench.model.scenario import measure_scenario
 from tools.bench.model.settings import VARIANTS, Variant
 from tools.bench.model.soak import measure_soak
@@ -41,6 +44,8 @@ MEASUREMENTS: dict[str, Callable[[Variant, Hardware, Path], Figures]] = {
     "scan": measure_neighbor,
     "soak": measure_soak,
     "disk": measure_disk,
+    "amplification": measure_amplification,
+    **dict.fromkeys(OPERATIONS, measure_operation),
     **WRITE_MEASUREMENTS,
 }
 
@@ -58,9 +63,13 @@ def create_parser() -> argparse.ArgumentParser:
     """An option whose destination is a field of Variant overrides that field."""
     parser = argparse.ArgumentParser(prog="python -m tools.bench.model", description=__doc__)
     add, count, number = parser.add_argument, parse_positive(int), parse_positive(float)
-    add("variants", nargs="+", choices=VARIANTS, help="each runs with each --disk and each --fault")
-    add("--disk", nargs="+", dest="disks", choices=["shared", *DISK_PROFILES])
+    add("variants", nargs="+", choices=VARIANTS, help="each runs with each --disk, --fault and --schema")
+    add("--disk", nargs="+", dest="disks", choices=["shared", "memory", *DISK_PROFILES])
     add("--fault", nargs="+", dest="faults", choices=["none", *FAULTS], help="of one node, in a scale-out")
+    add("--schema", nargs="+", dest="schemas", choices=["positions", "untuned"], help="of a per-core variant")
+    add("--rows", type=count, dest="row_count", help="of a per-core variant; a tenth of it if untuned")
+    add("--future-row", dest="has_future_row", action="store_true", help="for the write amplification")
+    add("--fill-seconds", type=number, help="the time allowed for generating and restoring small rows")
     add("--binary", type=Path, default=BINARY, help="of the nodes; the load generator is this tree's")
     add("--nodes", type=int, dest="node_count", help="initial nodes")
     add("--added-nodes", type=count, dest="added_node_count", help="default: a third of each rack")
@@ -90,14 +99,22 @@ def list_runs(arguments: argparse.Namespace) -> list[tuple[str, Variant]]:
     runs = []
     for name in arguments.variants:
         default = VARIANTS[name]
-        for disk, fault in itertools.product(arguments.disks or [default.disk], arguments.faults or ["none"]):
-            label = f"{name} {disk}" + ("" if fault == "none" else f" {fault}")
-            runs.append((label, dataclasses.replace(default, disk=disk, fault=fault, **overrides)))
+        for disk, fault, schema in itertools.product(
+            arguments.disks or [default.disk],
+            arguments.faults or [default.fault],
+            arguments.schemas or [default.schema],
+        ):
+            label = " ".join(
+                word for word in (name, disk, fault, schema) if word not in (default.fault, default.schema)
+            )
+            runs.append(
+                (label, dataclasses.replace(default, disk=disk, fault=fault, schema=schema, **overrides))
+            )
     return runs
 
 
 def find_usage_error(variant: Variant, arguments: argparse.Namespace) -> str | None:
-    is_shared = variant.disk == "shared"
+    is_shared = variant.disk not in DISK_PROFILES
     if not arguments.binary.is_file():
         return f"--binary must be a file, got {arguments.binary}"
     if arguments.node_count is not None and not RACK_COUNT <= variant.node_count <= MAX_NODE_COUNT // 2:
@@ -106,6 +123,10 @@ def find_usage_error(variant: Variant, arguments: argparse.Namespace) -> str | N
         return f"--nodes and --added-nodes must be below {MAX_NODE_COUNT} together"
     if variant.fault != "none" and variant.event != "scale-out":
         return f"--fault needs a scale-out, got the event {variant.event}"
+    if variant.schema != "positions" and variant.event not in (*OPERATIONS, "amplification"):
+        return f"--schema needs a per-core variant, got the event {variant.event}"
+    if variant.has_small_rows and not GENERATOR_PROGRAM.is_file():
+        return f"small rows need {GENERATOR_PROGRAM} from `make build TARGET=position_backup`"
     if is_shared and (variant.fault == "slow-disk" or variant.event == "disk"):
         return "--fault slow-disk and the variant disk need a private --disk"
     if not is_shared and variant.event == "degraded":
@@ -130,6 +151,7 @@ def create_hardware(variant: Variant, arguments: argparse.Namespace) -> Hardware
     create_links(node_count + 1)  # The last one is for a second client.
     if variant.disk != "shared":
         mount_tmpfs(arguments.directory)  # For etcd, the object store and the logs.
+    if variant.disk in DISK_PROFILES:
         device_cpus = hardware.get_client_cpus(node_count)
         disks = create_disks(arguments.directory, node_count, hardware.get_node_bytes(), device_cpus)
         hardware = dataclasses.replace(hardware, disk_profile=DISK_PROFILES[variant.disk], disks=disks)

@@ -67,7 +67,7 @@ class BackgroundWork:
         return {
             "splits": samples[-1].tablet_count - samples[0].tablet_count,
             "compactions": samples[-1].compaction_count - samples[0].compaction_count,
-            # A split waits for all replicas of its tablet, and a restart resets the count of compactions.
+            # A split waits for all replicas of its tablet, so a fault may stall it.
             "stalls": 0 if self._faulty_node else stall_count,
             "unreachable": sum(sample.unreachable_count for sample in samples),
         }
@@ -76,7 +76,8 @@ class BackgroundWork:
         status = self._cluster.run("status")
         up_nodes = {node["name"] for node in status["nodes"] if node["is_up"]}
         self._started_nodes |= up_nodes - {self._faulty_node}
-        shards = [shard for node in status["nodes"] for shard in node["shards"]]
+        nodes = [node for node in status["nodes"] if node["name"] != self._faulty_node]
+        shards = [shard for node in nodes for shard in node["shards"]]
         compaction_count = sum(shard["storage"]["compaction_count"] for shard in shards)
         self._samples.append(
             StatusSample(

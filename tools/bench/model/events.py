@@ -53,11 +53,16 @@ def estimate_floor_seconds(cluster: ModelCluster, added_racks: list[int]) -> flo
     return cluster.hardware.compute_transfer_seconds(max(relief.moved_level for relief in reliefs.values()))
 
 
-def measure_scale_out(cluster: ModelCluster, added_racks: list[int]) -> Figures:
-    """Without relief after 30 s and six times the floor, it ends with the figure `unrelieved`."""
+def measure_scale_out(cluster: ModelCluster, added_racks: list[int], expiring_level: float) -> Figures:
+    """`expiring_level` of each disk expires meanwhile, and counts in neither the floor nor the final level.
+
+    Without relief after 30 s and six times the floor, it ends with the figure `unrelieved`.
+    """
     node_count = len(cluster.nodes)
     initial_levels = measure_levels(cluster, node_count)
-    reliefs = compute_reliefs(initial_levels, cluster.racks, added_racks)
+    reliefs = compute_reliefs(
+        [level - expiring_level for level in initial_levels], cluster.racks, added_racks
+    )
     floors = {
         rack: cluster.hardware.compute_transfer_seconds(relief.moved_level)
         for rack, relief in reliefs.items()

@@ -16,7 +16,6 @@ from tools.support.local_cluster import CommandError
 
 # The ratios of the reference cluster.
 WRITES_PER_SECOND_PER_CORE = 2083
-REPLICAS_PER_CORE = 100
 
 PAYLOAD_BYTES = 4096
 MAX_FILL_ROUND_COUNT = 8
@@ -27,8 +26,8 @@ PEAK_SECONDS = 10
 PEAK_WARMUP_SECONDS = 2
 
 
-def compute_tablet_count(core_count: int) -> int:
-    return 1 << round(math.log2(core_count * REPLICAS_PER_CORE / REPLICATION_FACTOR))
+def compute_tablet_count(replica_count: int) -> int:
+    return 1 << round(math.log2(replica_count / REPLICATION_FACTOR))
 
 
 class ModelLoad:
@@ -76,12 +75,14 @@ class ModelLoad:
         cluster.run("wait", "--timeout", 120)
         return peak
 
-    def verify(self, cluster: ModelCluster, **options: object) -> None:
-        """Reads back every acknowledged row."""
+    def verify(self, cluster: ModelCluster, **options: object) -> Record:
+        """Reads back every acknowledged row, and returns the summary."""
         logging.info("reading back the rows")
         with self._start_bench(cluster, "verify", timeout=DRIVER_TIMEOUT_SECONDS, **options) as process:
-            if failure := check_answers(process)["first_failure"]:
-                raise CommandError(f"the verification is incomplete: {failure}")
+            summary = check_answers(process)
+        if summary["first_failure"]:
+            raise CommandError(f"the verification is incomplete: {summary['first_failure']}")
+        return summary
 
     def fill_disks(self, cluster: ModelCluster, target_fraction: float) -> None:
         logging.info("filling the disks")
@@ -100,17 +101,16 @@ class ModelLoad:
                 logging.info("the cluster is settled")
                 return
             # The estimate ignores keys and file overhead, so each round writes only a part of the remainder.
-            row_count = (
-                0.96 * (target_fraction - fraction) * capacity_bytes / REPLICATION_FACTOR / PAYLOAD_BYTES
-            )
-            # At QUORUM the slowest replica would be skipped, and its catch-up can take minutes.
-            mix = {"read_fraction": 0, "late_fraction": 0, "payload_fraction": 1, "consistency": "ALL"}
-            with self.start(
-                cluster, round_robin=True, routing=True, requests=round(row_count), **mix
-            ) as process:
-                check_answers(process)
-            cluster.run("flush")
+            self.write_blobs(cluster, 0.96 * (target_fraction - fraction) * capacity_bytes)
         raise CommandError(f"the disks are {fraction:.0%} full after {MAX_FILL_ROUND_COUNT} rounds of writes")
+
+    def write_blobs(self, cluster: ModelCluster, replicated_bytes: float) -> None:
+        # At QUORUM the slowest replica would be skipped, and its catch-up can take minutes.
+        mix = {"read_fraction": 0, "late_fraction": 0, "payload_fraction": 1, "consistency": "ALL"}
+        row_count = round(replicated_bytes / REPLICATION_FACTOR / PAYLOAD_BYTES)
+        with self.start(cluster, round_robin=True, routing=True, requests=row_count, **mix) as process:
+            check_answers(process)
+        cluster.run("flush")
 
     def _start_bench(self, cluster: ModelCluster, *subcommand: str, **options: object) -> BenchProcess:
         if cluster.get_nodes() != cluster.nodes:

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tools.bench.model import events
+from tools.bench.model.archive import PositionArchive
 from tools.bench.model.background import BackgroundWork
 from tools.bench.model.cluster import (
     BRIDGE_HOST,
@@ -74,13 +75,15 @@ class Scenario:
         self._tool_cpus = self._client_cpus[load_cpu_count:] or self._client_cpus
         os.sched_setaffinity(0, self._client_cpus)
         self._store = MinioServer(directory / "minio", BRIDGE_HOST)
-        count = compute_tablet_count(self._core_count)
+        count = compute_tablet_count(self._core_count * variant.replicas_per_core)
+        self._archive = PositionArchive(directory, count) if variant.has_small_rows else None
+        payload_count = count // 4 if self._archive else count
         self._load = ModelLoad(
             directory / "load.state",
             f"tablets = {{'initial_count': {count // 4}}}",
             format_tablets_option(count // LARGE_TABLET_FACTOR)
             if variant.has_large_tablets
-            else f"tablets = {{'initial_count': {count}}}",
+            else f"tablets = {{'initial_count': {payload_count}}}",
             variant.retry_count,
         )
 
@@ -105,6 +108,8 @@ class Scenario:
                     remove_link_limit(index)
                 with use_cpus(self._client_cpus):
                     self._load.verify(cluster)
+                    if self._archive:
+                        figures |= self._archive.verify(cluster, self._load)
             if self._variant.has_backup:
                 self._verify_backup()
         return figures | self._load.get_figures()
@@ -126,9 +131,13 @@ class Scenario:
 
     def _prepare_cluster(self, cluster: ModelCluster) -> None:
         self._hardware.remove_disk_limits()
-        start_filled_cluster(
-            cluster, self._racks, self._load, self._variant.fill_fraction, self._get_cache_directory()
-        )
+        if self._archive:
+            cluster.start_nodes(self._racks)
+            cluster.wait_for_nodes()
+            self._archive.fill_disks(cluster, self._load, self._variant)
+        else:
+            fraction = self._variant.fill_fraction
+            start_filled_cluster(cluster, self._racks, self._load, fraction, self._get_cache_directory())
         for disk in self._hardware.disks:  # A real node's data is far larger than its memory.
             evict_page_cache(disk.mount_point)
         self._hardware.limit_disks()
@@ -167,8 +176,12 @@ class Scenario:
         with process:
             process.wait_for_records("window", WARMUP_SECONDS)
             floor_seconds = events.estimate_floor_seconds(cluster, self._added_racks)
+            steady_seconds = self._compute_steady_seconds(floor_seconds)
+            if self._archive:
+                self._archive.sleep_until_expiry(steady_seconds + BACKGROUND_LEAD_SECONDS + floor_seconds / 2)
             compacted_bytes = sum_metric(cluster.get_nodes(), "compacted_bytes_total")
-            steady = self._wait_for_steady_period(floor_seconds)
+            steady = Period(time.time(), time.time() + steady_seconds)
+            time.sleep(steady_seconds)
             compacted_bytes = sum_metric(cluster.get_nodes(), "compacted_bytes_total") - compacted_bytes
             if self._variant.has_backup:
                 self._start_backup(cluster, process)
@@ -190,27 +203,28 @@ class Scenario:
             logging.info("probe %s, p50/p99 in ms: steady %s, event %s", name, *percentiles)
         figures |= {"rate": rate, "steady_compacted_mb": compacted_bytes / 1e6 / len(self._racks)}
         figures |= compute_latency_figures(process.list_records("window"), steady, event)
+        if self._archive:
+            figures |= self._archive.summarize(event)
         return figures | background.summarize(*event)
 
     def _read_device_cpu_seconds(self) -> float:
         return sum(read_cpu_seconds(disk.process.pid) for disk in self._hardware.disks)
 
-    def _wait_for_steady_period(self, floor_seconds: float) -> Period:
+    def _compute_steady_seconds(self, floor_seconds: float) -> int:
         seconds = EXPECTED_FLOOR_RATIO * floor_seconds + (self._variant.fault != "none") * FAULT_SECONDS
-        start_time = time.time()
-        time.sleep(math.ceil(max(seconds, STEADY_SECONDS)) + 2)
-        return Period(start_time, time.time())
+        return math.ceil(max(seconds, STEADY_SECONDS)) + 2
 
     def _measure_event(self, cluster: ModelCluster, floor_seconds: float) -> Figures:
         if self._variant.event == "replace":
             return events.measure_replacement(cluster, DEGRADED_NODE_INDEX, self._dead_node_bytes)
+        expiring_level = self._archive.get_expiring_level() if self._archive else 0
         if self._variant.fault == "none":
-            return events.measure_scale_out(cluster, self._added_racks)
+            return events.measure_scale_out(cluster, self._added_racks, expiring_level)
         with ThreadPoolExecutor(1) as pool:
             fault = pool.submit(
                 inject_fault, self._variant.fault, cluster, FAULT_DELAY_FRACTION * floor_seconds
             )
-            figures = events.measure_scale_out(cluster, self._added_racks)
+            figures = events.measure_scale_out(cluster, self._added_racks, expiring_level)
             fault.result()
         cluster.wait_for_nodes()
         return figures
@@ -219,7 +233,7 @@ class Scenario:
         # A split rewrites its tablet. With a stalled store the old files stay, so splits of the large table
         # would raise every disk beyond the margin of relief, wherever those files are.
         splits_small_table = self._variant.has_large_tablets or self._variant.is_store_stalled
-        table = "positions" if splits_small_table else "sensor_payloads"
+        table = "positions" if splits_small_table or self._archive else "sensor_payloads"
         interval_seconds = max(0.5, self._hardware.compute_transfer_seconds(SPLIT_INTERVAL_LEVEL))
         return BackgroundWork(
             cluster,

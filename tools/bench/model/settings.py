@@ -1,7 +1,7 @@
 """The variants of the model."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
 
@@ -24,14 +24,27 @@ class Variant:
         "scan",
         "soak",
         "disk",
+        "split",
+        "compaction",
+        "repair",
+        "repair-difference",
+        "average",
+        "amplification",
     ] = "scale-out"
     node_count: int = 18
     shard_mebibytes: int = 2048
-    disk: str = "shared"  # Or a key of DISK_PROFILES.
+    disk: str = "shared"  # Or "memory", or a key of DISK_PROFILES.
     link_bytes_per_second_per_core: float = 625e6 / 8
     fill_fraction: float = 0.88
     peak_fraction: float | None = None  # Replaces the reference load.
     retry_count: int = 0
+    replicas_per_core: int = 100
+    has_small_rows: bool = False  # The disks are filled with positions instead of blobs.
+    fill_seconds: float | None = None  # Of small rows. The oldest window expires soon after this time.
+    is_dense: bool = False
+    schema: str = "positions"  # Or "untuned".
+    row_count: int = 20_000_000
+    has_future_row: bool = False
     fault: str = "none"  # Or a key of FAULTS.
     seconds: float = 15
     added_node_count: int | None = None  # Replaces added_ratios.
@@ -64,6 +77,7 @@ class Variant:
         return self.node_count + len(self.list_added_racks())
 
 
+PER_CORE = Variant(node_count=3, disk="memory", shard_mebibytes=65536)
 VARIANTS = {
     "relief": Variant(),
     "backup": Variant(has_backup=True),
@@ -77,6 +91,26 @@ VARIANTS = {
     "large-tablets": Variant(
         node_count=3, shard_mebibytes=18432, added_ratios=(1, 1, 1), has_large_tablets=True
     ),
+    "small-rows": Variant(has_small_rows=True, disk="nvme"),
+    # Few nodes with large disks, since at this link rate a disk of 2 GiB has relief after three seconds.
+    "dense": Variant(
+        has_small_rows=True,
+        is_dense=True,
+        disk="nvme-array",
+        node_count=9,
+        shard_mebibytes=4096,
+        link_bytes_per_second_per_core=3.1e9 / 8,
+        load_fraction=4340 / 2083,
+        replicas_per_core=234,
+    ),
+    "split": replace(PER_CORE, event="split"),
+    "compaction": replace(PER_CORE, event="compaction"),
+    "repair": replace(PER_CORE, event="repair"),
+    "repair-difference": replace(PER_CORE, event="repair-difference"),
+    "average": replace(PER_CORE, event="average"),
+    "amplification-90": replace(PER_CORE, event="amplification", fill_fraction=0.9),
+    # At 96% a node refuses writes.
+    "amplification-96": replace(PER_CORE, event="amplification", fill_fraction=0.957),
     "replace": Variant(event="replace"),
     "writes": Variant(event="writes", node_count=24),
     "backfill": Variant(event="backfill", node_count=6, peak_fraction=0.3),

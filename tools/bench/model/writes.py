@@ -35,11 +35,10 @@ RATE_SAMPLE_SECONDS = 5
 
 def measure_load(cluster: ModelCluster, load: ModelLoad, **options: object) -> tuple[Measurement, float]:
     """Also returns the p99 of the median second, in milliseconds."""
-    pids = [node.pid for node in cluster.nodes]
-    start_cpu_seconds = sum(map(read_cpu_seconds, pids))
+    start_cpu_seconds = cluster.read_cpu_seconds()
     with load.start(cluster, read_fraction=0, payload_fraction=0, late_fraction=0, **options) as process:
         summary = load.finish(process)
-    measurement = Measurement(summary, sum(map(read_cpu_seconds, pids)) - start_cpu_seconds)
+    measurement = Measurement(summary, cluster.read_cpu_seconds() - start_cpu_seconds)
     return measurement, statistics.median(list_p99s(process.list_records("window")))
 
 
@@ -48,7 +47,8 @@ def create_write_load(variant: Variant, hardware: Hardware, directory: Path) -> 
     os.sched_setaffinity(0, hardware.get_client_cpus(variant.node_count))
     core_count = variant.node_count * hardware.shard_count
     positions, payloads = (
-        f"tablets = {{'initial_count': {count}}}" for count in (compute_tablet_count(core_count), 4)
+        f"tablets = {{'initial_count': {count}}}"
+        for count in (compute_tablet_count(core_count * variant.replicas_per_core), 4)
     )
     return ModelLoad(directory / "load.state", positions, payloads, variant.retry_count)
 
@@ -112,7 +112,7 @@ def measure_java_driver(variant: Variant, hardware: Hardware, directory: Path) -
             samples = []
             for seconds in (DRIVER_WARMUP_SECONDS, DRIVER_SECONDS):
                 time.sleep(seconds)
-                cpu_seconds = sum(read_cpu_seconds(node.pid) for node in cluster.nodes)
+                cpu_seconds = cluster.read_cpu_seconds()
                 samples.append(
                     (
                         time.monotonic(),

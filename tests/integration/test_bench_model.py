@@ -1,0 +1,47 @@
+"""The arithmetic of tools.bench.model. No cluster is started."""
+
+import pytest
+
+from tools.bench.model.events import compute_reliefs
+from tools.bench.model.latency import Period, compute_latency_figures
+from tools.bench.model.operations import check_average
+from tools.bench.model.soak import compute_growth
+from tools.bench.targets import Target, format_targets
+from tools.bench.trial import WrongAnswerError
+
+
+def test_event_is_compared_with_a_steady_period_of_its_length() -> None:
+    p99s = [50, 50, 1, 2, 4, 99, 3, 6, 10, 99]
+    windows = [
+        {"end_time": end_time, "writes": {"p99_ms": p99}, "reads": {"p99_ms": 1}}
+        for end_time, p99 in enumerate(p99s, 1)
+    ]
+    figures = compute_latency_figures(windows, Period(0, 5), Period(6.5, 8.5))
+    assert figures["steady_seconds"] == 3
+    assert figures["write_median_ratio"] == 6 / 2
+    assert figures["write_worst_vs_worst"] == 10 / 4
+    assert figures["read_worst_vs_worst"] == 1
+
+
+def test_only_racks_with_new_nodes_have_a_floor() -> None:
+    reliefs = compute_reliefs([0.9, 0.8, 0.5, 0.9, 1.0, 0.5], [0, 1, 2, 0, 1, 2], added_racks=[1])
+    assert list(reliefs) == [1]
+    assert reliefs[1].node_indexes == [1, 4]
+    assert reliefs[1].level == pytest.approx(0.63)
+    assert reliefs[1].moved_level == pytest.approx(0.54)
+
+
+def test_misses_are_marked_for_maximums_and_minimums() -> None:
+    targets = [Target("failed", 0), Target("lost", 0), Target("ms", 2), Target("rate", 90, is_minimum=True)]
+    text = format_targets({"failed": 3, "lost": 0, "ms": 1, "rate": 45}, targets)
+    assert text == "failed=3! lost=0 ms=1(0.50x) rate=45(2.00x)!"
+
+
+def test_growth_ignores_the_first_third() -> None:
+    assert compute_growth([0, 1, 4, 4, 6, 6]) == 1.5
+
+
+def test_wrong_average_is_rejected() -> None:
+    check_average(60.000001, speed_sum=6000, row_count=100)
+    with pytest.raises(WrongAnswerError):
+        check_average(60.0001, speed_sum=6000, row_count=100)
