@@ -30,7 +30,7 @@ INITIAL_MARGIN = 0.12  # Of the disk, for the rows.
 TABLET_COUNT = 4
 VEHICLE_COUNT = 200
 WRITES_PER_SECOND = {"positions": 30_000, "untuned": 3000}
-ESTIMATED_ROW_BYTES = {"positions": 10, "untuned": 50}
+ESTIMATED_ROW_BYTES = {"positions": 10, "untuned": 40}
 MIXES: dict[str, dict[str, object]] = {
     "positions": {},
     "untuned": {"untuned": True, "overwrite_fraction": 0.2},

@@ -22,7 +22,7 @@ ESTIMATED_ROW_BYTES = 8.6
 BLOB_FRACTION = 0.02  # Blobs make up for the error of that estimate.
 # The time of the expiry is written into the rows, so it must be chosen before the fill. These are slow rates.
 GENERATED_ROWS_PER_CORE_SECOND = 2.5e6
-RESTORED_BYTES_PER_CORE_SECOND = 20e6
+RESTORED_BYTES_PER_CORE_SECOND = 15e6
 FIXED_FILL_SECONDS = 15
 LOAD_SECONDS = 30  # From the end of the fill until the middle of the event.
 
