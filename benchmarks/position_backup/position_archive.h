@@ -5,7 +5,7 @@
 #include "bench/write_history.h"
 #include "model/schema.h"
 #include "runtime/random.h"
-#include "storage/read/partition_stream.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb {
 
