@@ -25,7 +25,7 @@ separately, and cannot add latency. The 37 ms that compaction was found to cost 
 
 ## Choice
 
-FUSE. It costs 0.1 ms more for each operation than a loop device over tmpfs, and 0.04 CPUs for each node during a scale-out. It speaks the kernel's protocol
+FUSE. It costs 0.1 ms more for each operation than a loop device over tmpfs, and 0.04 to 0.09 CPUs for each node during a scale-out. It speaks the kernel's protocol
 directly, because it needs five opcodes and libfuse is not in the toolchain.
 
 - The devices run with `SCHED_FIFO` on the clients' CPUs. On a node's own CPU they would lower its peak. That placement was not measured.
@@ -40,3 +40,18 @@ compactions, and those of the fill were still running on the slow disk. The fill
 
 The steady period precedes the event, because afterwards the cluster is larger. So its length is a guess, 1.5 times the floor, and is then cut to the event's length.
 An event that takes longer is compared with a shorter period, which can only make its worst second look worse.
+
+## First results
+
+Single runs on an idle 32-core EPYC VM, with every row read back. The run of f53864a waited 251 CPU-seconds for the host, against 7, so its latencies are too high.
+
+| `relief --disk nvme`, 18 to 24 nodes | f53864a | 0aa8c9c | Target |
+|---|---|---|---|
+| Relief over the floor | 1.19 | 1.14 | 1.10 |
+| Steady write p99, ms | 8.2 | 2.8 | |
+| Write p99: median second; worst against worst | 3.2; 2.9 | 2.5; 4.4 | 1.5 |
+| Read p99: the same | 4.8; 3.9 | 2.9; 5.0 | 1.5 |
+| CPUs of the devices | 2.0 | 2.2 | |
+
+A run was expected to take 85 s, and took over 115, so a time limit ended the `cloud` runs. On 0aa8c9c, `backfill --disk nvme` failed 460,401 of the live client's requests, with a goodput of 0.53.
+The backfill could send only 1.8 times its peak.

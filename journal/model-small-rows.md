@@ -29,3 +29,13 @@ lets a node miss rows, and counts its boot and catch-up with the repair.
 
 Write amplification depends on the flushes in a window and on a window's share of the disk, and hardly on the number of old windows. Ninety windows of a second would each get one flush.
 So four windows of several seconds expire in turn, each gets up to 32 flushes, and blobs fill the rest. The price is that late rows reach no old window, and that the blobs' compactions count too.
+
+## First results
+
+f53864a on an idle 32-core EPYC VM, 4 million rows, single runs: for each core, a split 24 MB/s, a major compaction 23, a repair of equal replicas 11, and `avg` 0.96 million rows/s.
+On a busy machine, 0aa8c9c had a write amplification of 15 at 95% full with a future row, and of 21 on the untuned schema.
+
+`dense` with 3 to 4 nodes of 1 GiB took 7.5 times its floor of 1.2 s, and completed no split meanwhile. All 106 million rows were read back. With disks of 400 MiB there was never
+relief: the commit log does not move, and with the load's growth it exceeded the margin of 3 points. The load used to run while the tool waited for the expiry, which added 3 more.
+
+At full size the generator finished within 37 s, but f53864a failed the restore. Its message was cut off; by the code, it refuses the manifest's format version 3.

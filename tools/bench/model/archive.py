@@ -24,7 +24,7 @@ BLOB_FRACTION = 0.02  # Blobs make up for the error of that estimate.
 GENERATED_ROWS_PER_CORE_SECOND = 2.5e6
 RESTORED_BYTES_PER_CORE_SECOND = 15e6
 FIXED_FILL_SECONDS = 15
-LOAD_SECONDS = 30  # From the end of the fill until the middle of the event.
+LOAD_SECONDS = 45  # At least the time from the start of the load until the middle of the event.
 
 
 class PositionArchive:
@@ -63,7 +63,7 @@ class PositionArchive:
 
     def sleep_until_expiry(self, lead_seconds: float) -> None:
         seconds = self._expiry_time - lead_seconds - time.time()
-        logging.info("the fill has %.0f s left of its time; see --fill-seconds", seconds)
+        logging.info("waiting %.0f s for the expiry; see --fill-seconds", seconds)
         time.sleep(max(0, seconds))
 
     def summarize(self, event: Period) -> Figures:

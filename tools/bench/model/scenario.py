@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tools.bench.model import events
-from tools.bench.model.archive import PositionArchive
+from tools.bench.model.archive import LOAD_SECONDS, PositionArchive
 from tools.bench.model.background import BackgroundWork
 from tools.bench.model.cluster import (
     BRIDGE_HOST,
@@ -167,6 +167,8 @@ class Scenario:
 
     def _measure_under_load(self, cluster: ModelCluster) -> Figures:
         probes = None
+        if self._archive:  # A load that waited for the expiry would fill the disks further.
+            self._archive.sleep_until_expiry(LOAD_SECONDS)
         with use_cpus(self._load_cpus):
             process, rate = self._start_load(cluster)
             if self._variant.has_probes:
