@@ -14,3 +14,5 @@ so a full location without a reserve refuses the deletion and keeps the backup.
 **Rejected.** Only refusing: a deletion is how an operator frees that volume. Renaming a closed fence to reuse it: an NFS client addresses a directory by its handle, so a suspended rename would still succeed.
 
 **Not covered.** Another writer can take the freed blocks first. The deletion then waits for space, and says so.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

@@ -25,3 +25,5 @@ finds the result of either.
 
 **Retention is a deletion job that selects its own victims** from the manifests that it can read at that moment. A list
 made when the job was created could outlive an operator's deletion of the newer backups, and remove the last one.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

@@ -7,3 +7,5 @@
 **Not tried.** Smaller batches after that error. Freeing 256 KiB lets the deletion run.
 
 **Test.** An expected failure in `tests/known_bugs/test_backup_limits.py`.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

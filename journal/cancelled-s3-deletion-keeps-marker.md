@@ -11,3 +11,5 @@ Id: cancelled-s3-deletion-keeps-marker, a remainder of K134. **Found by** an ind
 **Test.** `test_backup_deletion.py::test_cancelled_deletion_waits_for_its_requests_and_removes_its_marker`.
 
 **Cost.** If S3 does not answer, cancelling a deletion or stopping its leader takes 3 s longer.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

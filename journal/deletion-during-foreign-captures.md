@@ -9,3 +9,5 @@
 **Fix.** It also waits while the backup has a [lease](backup-leases.md).
 
 **Test.** `backup_test SharedLocation.KeepsTheUploadsOfABackupThatAnotherClusterPrepares`.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

@@ -11,3 +11,5 @@
 **Test.** `backup_test BackupMaintenance.ADeletionThatFailsAndIsCancelledLeavesNoMarker`.
 
 **Not covered.** After a crash, or an unanswered request to S3, the marker must still expire.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

@@ -13,3 +13,5 @@ Id: gateway-503-delete-damages-backup. **Found by** an independent test of backu
 **Cost.** After such an error, a backup that needs one of the deletion's files waits 20 minutes.
 
 **Not covered.** A store that answers with its own error document, and still applies the request later.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

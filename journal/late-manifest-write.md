@@ -16,3 +16,5 @@
 
 **Not covered.** Another cluster deletes a backup whose lease has expired, and its leader then crashes between the write and the check.
 `tests/known_bugs/test_late_store_requests.py` shows that; it removes the objects itself, in place of the other cluster.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

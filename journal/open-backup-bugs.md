@@ -3,7 +3,6 @@
 | Id | Found by | State | Next step |
 |---|---|---|---|
 | K101 | A review of the documented limits | Only read. A shard releases its pins when the job has no record, and only the record has the location | Keep the id and location of running backups in the cluster record, which `metadata rebuild` restores, and continue from the pending manifest |
-| deletion-waits-for-foreign-backup: a deletion or retention frees no file while another cluster's backup is `preparing` | Reading | The wait [protects that backup's uploads](deletion-during-foreign-captures.md), and its message names the backup | Delete meanwhile only the files that the deleted manifests list, and only if that cluster cannot reuse them. The manifests go first, so their lists would have to be stored for a new leader |
 | K93, K122, K123 | Runs of the demo, and a review of its checks | The demo is unchanged; K122 and K123 have [separate tests](loosened-tests.md) | K123 needs the time of each upload's last chunk in the log |
 | U4 | The runs on [separate machines](separate-machines.md) | Not reproduced | A run on real machines |
 

@@ -25,3 +25,5 @@ That fix left out a paused process of another cluster or of a removed node, and 
 **Cost.** One rename for each deleted file. On S3, a backup waits 20 minutes instead of 10 for the marker of a crashed deletion.
 
 **Not covered.** A cluster time over 5 minutes ahead of S3, a store that ignores the time of a signature, and a deletion by an older version.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

@@ -14,3 +14,5 @@ Id: retried-manifest-revives-backup. **Found by** an independent test of backups
 **Rejected.** The same for all objects below `manifests/`: a deletion then never got past its tombstone in `test_every_job_outlasts_throttling_and_errors`.
 
 **Not covered.** A late PUT of a pending manifest can list a deleted backup as `incomplete`, until it is deleted again.
+
+**Since replaced** by [the catalog](backup-catalog.md), which has its own tests.

@@ -60,8 +60,8 @@ Task<Result<HttpResponse>> SimulatedBucket::respond(HttpRequest request) {
     const std::uint64_t last_offset = std::stoull(range.substr(range.find('-') + 1));
     CO_ASSIGN_OR_RETURN(response.body,
                         co_await objects_.read_object(key, first_offset, last_offset + 1 - first_offset, {}));
-  } else if (const auto file = backup::parse_file_key(key)) {
-    is_deleted_[GeneratedFiles::get_number(*file)] = true;
+  } else if (const auto object = backup::parse_file_key(key)) {
+    is_deleted_[GeneratedFiles::get_number(object->file)] = true;
   } else if (request.method == "DELETE" && !parameters.contains("uploadId")) {
     CO_RETURN_IF_ERROR(co_await objects_.delete_object(key, {}));
   } else if (request.method == "PUT") {

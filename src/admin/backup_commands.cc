@@ -107,6 +107,7 @@ CommandResult start_deletion(const Command& command) {
   backup::StartDeletionRequest request;
   CO_ASSIGN_OR_RETURN(request.location, command.get_string("location"));
   CO_ASSIGN_OR_RETURN(request.backup, get_id(command, "id"));
+  CO_ASSIGN_OR_RETURN(request.is_forced, command.get_flag("force"));
   co_return co_await call_backup_service(command, std::move(request));
 }
 

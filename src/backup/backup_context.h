@@ -26,11 +26,12 @@ struct BackupContext {
   rpc::RpcService& rpc;
   StoreFactory stores;
   JobStore jobs;
-  // By directory and key; see deletion_marker.h.
-  std::map<std::string, std::map<std::string, TimePoint>> marker_discovery_times;
   std::set<std::string> denied_locations;  // This shard's last upload to them was refused access.
   // The pinned files of spare captures. The driver sends them again after a restart or an adoption.
   std::map<BackupId, std::set<FileId>> spare_files;
+  // From AssignGenerationsRequest. A capture adds its backup, and removes its files, unless its generation is
+  // 0.
+  std::map<BackupId, GenerationMap> assigned_generations;
   // Called if the admission of a backup has failed, although its record may exist. Can be empty.
   std::function<void(const JobRecord&)> on_unconfirmed_backup;
   PartitionKeyCodec key_codec;  // For restores of selected partitions.

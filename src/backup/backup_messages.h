@@ -75,6 +75,7 @@ struct StartDeletionRequest {
 
   std::string location;
   BackupId backup;
+  bool is_forced = false;  // Also if a job of another cluster is registered for the backup.
 };
 
 // The job's state becomes `cancelled` once the leader has undone its work.

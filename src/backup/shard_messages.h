@@ -41,7 +41,8 @@ struct CaptureRequest {
   std::uint8_t slot = 0;
   bool is_spare = false;  // Its files are uploaded only if they are dropped.
   WallTime max_history_start_time = WallTime::max();
-  std::string location;  // If set, the memtables are uploaded to it instead of being flushed.
+  std::string location;       // If set, the memtables are uploaded to it instead of being flushed.
+  Generation generation = 0;  // JobRecord::generation.
 };
 
 struct BatchActivity {
@@ -71,6 +72,7 @@ struct OverwriteScanRequest {
   TabletRange range;
   std::vector<storage::FileInfo> snapshot_files;
   std::vector<storage::FileInfo> late_files;
+  GenerationMap generations;
 };
 
 // The counts leave out spare files.
@@ -85,6 +87,7 @@ struct UploadProgress {
   std::string read_error;             // Why the last unreadable file was abandoned.
   std::uint64_t adoption_number = 0;  // Changes when the shard adopts a pin or restarts.
   std::vector<FileId> pinned_files;   // If requested.
+  bool is_deferred = false;           // A pinned file waits for an AssignGenerationsRequest.
 };
 
 struct UploadProgressRequest {
@@ -104,6 +107,21 @@ struct ReleasePinsRequest {
   BackupId backup;
   std::optional<std::vector<FileId>> files;  // Sorted. Absent: all.
   std::vector<FileId> spare_files;           // The shard uploads all others.
+};
+
+struct DeferredFiles {
+  std::vector<FileId> files;  // The pinned ones that still have no generation.
+};
+
+// After a deletion, the objects of earlier backups have other generations than the backup's own. So the shard
+// uploads a live file only once it has been told its generation. It releases the file if that object is
+// intact, and otherwise replaces the object.
+struct AssignGenerationsRequest {
+  static constexpr std::string_view verb = "backup.assign_generations";
+  using Response = DeferredFiles;
+
+  BackupId backup;
+  GenerationMap generations;
 };
 
 struct AdoptedPins {
@@ -153,6 +171,7 @@ struct VerifyFileRequest {
   std::string location;
   std::string manifest_key;
   storage::FileInfo file;
+  Generation generation = 0;
   bool is_throttled = false;  // The reads get only what uploads leave of their limit.
 };
 

@@ -91,12 +91,11 @@ void add_backup_commands(CLI::App& app, Invocation& invocation) {
       .add_detach_flag()
       .add_argument("id", "Job id")
       ->required();
-  OperatorCommand(backup, invocation, "delete", "Delete a backup and the files that no other needs",
-                  follow_job("backup/delete"), format_fields)
-      .add_location()
-      .add_detach_flag()
-      .add_argument("id", "Backup id")
-      ->required();
+  OperatorCommand deletion(backup, invocation, "delete", "Delete a backup and the files that no other needs",
+                           follow_job("backup/delete"), format_fields);
+  deletion.add_location().add_detach_flag().add_argument("id", "Backup id")->required();
+  deletion.add_flag("--force",
+                    "Also if a job of another cluster uses the backup; for a cluster that is gone");
   add_pause_commands(backup, invocation, "the uploads of all backups");
   add_schedule_commands(backup, invocation);
   add_restore_command(app, invocation);

@@ -34,8 +34,8 @@ BackupId BackupCluster::start_restore(const std::string& target_keyspace) {
       .id;
 }
 
-BackupId BackupCluster::start_deletion(BackupId backup) {
-  return require(call_operator(StartDeletionRequest{test_location, backup})).id;
+BackupId BackupCluster::start_deletion(BackupId backup, bool is_forced) {
+  return require(call_operator(StartDeletionRequest{test_location, backup, is_forced})).id;
 }
 
 JobStatus BackupCluster::verify_backup(BackupId backup) {
@@ -54,6 +54,12 @@ std::vector<BackupId> BackupCluster::list_backups(StoredBackupState state) {
 
 std::vector<std::string> BackupCluster::list_stored_files() {
   return get_store_disk().list_files(test_location + "/files");
+}
+
+std::vector<std::string> BackupCluster::list_stored_objects() {
+  std::vector<std::string> paths = get_store_disk().list_files(test_location);
+  std::erase_if(paths, [](const std::string& path) { return path.starts_with(test_location + "/catalog"); });
+  return paths;
 }
 
 JobStatus BackupCluster::get_job(BackupId id) {
@@ -150,7 +156,22 @@ void BackupCluster::copy_store_from(BackupCluster& other) {
   });
 }
 
-std::string BackupCluster::get_object_path(FileId file) { return test_location + "/" + get_file_key(file); }
+std::string BackupCluster::get_object_path(FileId file, Generation generation) {
+  return test_location + "/" + get_file_key(file, generation);
+}
+
+std::set<std::string> BackupCluster::list_newest_object_paths() {
+  const BackupManifest manifest = read_newest_manifest();
+  std::set<std::string> paths;
+  for (const Capture& capture :
+       manifest.tables | std::views::transform(&TableBackup::captures) | std::views::join) {
+    const GenerationMap generations = capture.files.decode_generations();
+    for (const storage::FileInfo& file : capture.files.decode_files()) {
+      paths.insert(get_object_path(file.id, find_generation(generations, file.id)));
+    }
+  }
+  return paths;
+}
 
 std::vector<storage::FileInfo> BackupCluster::list_newest_files() {
   const BackupManifest manifest = read_newest_manifest();
@@ -170,8 +191,9 @@ BackupManifest BackupCluster::read_newest_manifest(std::optional<BackupId> runni
   DirectoryStore store(get_process(node_index).mount_disk(get_store_disk()), test_location, writer);
   return run_on_shard(get_shard(node_index), [&](server::Shard&) -> Task<BackupManifest> {
     if (running_backup) {
+      const BackupCatalog catalog = require(co_await read_catalog(store, {}));
       co_return require(
-          co_await read_manifest(store, get_pending_manifest_key(*running_backup), nullptr, {}));
+          co_await read_manifest(store, catalog.backups.at(*running_backup).manifest_key, nullptr, {}));
     }
     const std::string key = require(co_await find_manifest_key(store, std::nullopt, {}));
     co_return require(co_await read_manifest(store, key, nullptr, {}));

@@ -5,7 +5,7 @@
 
 #include <gmock/gmock.h>
 
-#include "backup/objects/backup_manifest.h"
+#include "backup/objects/backup_catalog.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::backup {
@@ -41,11 +41,13 @@ class BackupCluster : public test::SimulatedCluster {
   }
   BackupId start_backup(const std::string& location = test_location);
   BackupId start_restore(const std::string& target_keyspace = "restored");
-  BackupId start_deletion(BackupId backup);
+  BackupId start_deletion(BackupId backup, bool is_forced = false);
   // Returns the finished job.
   JobStatus verify_backup(BackupId backup);
   [[nodiscard]] std::vector<BackupId> list_backups(StoredBackupState state = StoredBackupState::complete);
   [[nodiscard]] std::vector<std::string> list_stored_files();
+  // All but those of the catalog, which outlast the backups.
+  [[nodiscard]] std::vector<std::string> list_stored_objects();
   [[nodiscard]] JobStatus get_job(BackupId id);
   // These two abort the test program on a timeout.
   JobStatus run_until_job(BackupId id, const std::function<bool(const JobStatus&)>& is_satisfied,
@@ -65,10 +67,11 @@ class BackupCluster : public test::SimulatedCluster {
   void set_store_down(bool is_down);
   // REQUIRES: the seeds differ, or the two clusters generate the same file ids.
   void copy_store_from(BackupCluster& other);
-  [[nodiscard]] static std::string get_object_path(FileId file);
-  // With `running_backup`, its pending manifest.
+  [[nodiscard]] static std::string get_object_path(FileId file, Generation generation = 0);
+  // With `running_backup`, its list of captures.
   [[nodiscard]] BackupManifest read_newest_manifest(std::optional<BackupId> running_backup = std::nullopt);
   [[nodiscard]] std::vector<storage::FileInfo> list_newest_files();
+  [[nodiscard]] std::set<std::string> list_newest_object_paths();
 
   [[nodiscard]] std::vector<server::Shard*> list_serving_shards();
   [[nodiscard]] std::vector<storage::DurablePin> list_pins();

@@ -404,7 +404,7 @@ TEST_P(BackupRandomized, EveryListedBackupIsIntactAfterConcurrentBackupsDeletion
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupRandomized, testing::Range<std::uint64_t>(1, 21));
 
-TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeKeepsThePendingManifestAndTheLease) {
+TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeKeepsTheEntryOfTheBackup) {
   cluster.set_upload_rate(stalled_rate);
   topology::SimulatedMetadataServer& metadata = cluster.get_metadata_server();
   const auto has_job = [&] {
@@ -431,7 +431,6 @@ TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeKeepsThePendingManifestAndThe
   ASSERT_THAT(get_error_message(status), testing::HasSubstr("is unknown"));
   ASSERT_TRUE(has_job());
   cluster.set_metadata_reachable(2, true);
-  EXPECT_EQ(cluster.get_store_disk().list_files(test_location + "/leases").size(), 1);
   const std::vector<BackupId> backups = cluster.list_backups(StoredBackupState::incomplete);
   ASSERT_EQ(backups.size(), 1);
   expect_restorable(backups[0]);
@@ -451,7 +450,7 @@ TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeAndNoRecordLeavesNoObject) {
   // outcome.
   const TimePoint deadline = cluster.get_time() + 10min;
   for (bool is_outcome_unknown = false; !is_outcome_unknown;) {
-    ASSERT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
+    ASSERT_THAT(cluster.list_stored_objects(), testing::IsEmpty());
     cluster.set_metadata_reachable(2, true);
     points.hold(commit_point);
     const auto status =
@@ -472,7 +471,7 @@ TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeAndNoRecordLeavesNoObject) {
   ASSERT_EQ(cluster.list_backups(StoredBackupState::incomplete).size(), 1);
   cluster.set_metadata_reachable(2, true);
   cluster.get_simulation().run_for(10s);
-  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
+  EXPECT_THAT(cluster.list_stored_objects(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ TEST(Backup, RestoresFlushedAndUnflushedWritesAndDeletions) {
 
   EXPECT_EQ(cluster.restore_rows("events"), rows);
   EXPECT_EQ(cluster.read_table("restored", "empty"), RowMap());
-  EXPECT_THAT(cluster.get_store_disk().list_files(test_location),
+  EXPECT_THAT(cluster.list_stored_objects(),
               testing::Each(testing::AnyOf(HasSubstr("/files/"), HasSubstr("/manifests/"))));
 }
 
@@ -187,7 +187,7 @@ TEST(Backup, FailsAndEndsItsPinsIfEveryTableIsDroppedBeforeItsCapture) {
   EXPECT_THAT(job.message, HasSubstr("test_rf1.events can no longer be captured"));
   cluster.get_simulation().run_for(1s);
   EXPECT_EQ(cluster.list_pins().size(), 0);
-  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
+  EXPECT_THAT(cluster.list_stored_objects(), testing::IsEmpty());
 }
 
 // The fence of a TRUNCATE sends only the dropped record, which can overtake the responses of etcd.

@@ -1,5 +1,4 @@
 // List, verify, cancel, delete and the schedule.
-#include "backup/objects/deletion_marker.h"
 #include "storage/files/file_registry.h"
 #include "tests/backup/backup_fixture.h"
 
@@ -26,18 +25,10 @@ class BackupMaintenance : public BackupFixture {
     }
   }
 
-  std::vector<std::string> list_files_of_newest_backup() {
-    std::vector<std::string> paths;
-    for (const storage::FileInfo& file : cluster.list_newest_files()) {
-      paths.push_back(BackupCluster::get_object_path(file.id));
-    }
-    return paths;
-  }
-
   void expect_only_newest_backup(BackupId backup) {
     EXPECT_THAT(cluster.list_backups(), ElementsAre(backup));
     EXPECT_THAT(cluster.list_stored_files(),
-                testing::UnorderedElementsAreArray(list_files_of_newest_backup()));
+                testing::UnorderedElementsAreArray(cluster.list_newest_object_paths()));
     EXPECT_EQ(cluster.restore_rows("events"), rows);
   }
 
@@ -60,6 +51,8 @@ TEST_F(BackupMaintenance, AFreshClusterListsCompleteIncompleteAndUnreadableBacku
   const BackupId corrupt_backup = take_backup();
   cluster.get_store_disk().flip_bit(cluster.get_store_disk().list_files(test_location + "/manifests").at(0),
                                     30);
+  // The listing reads a manifest only after a job has found it corrupt.
+  ASSERT_FALSE(cluster.call_operator(StartVerificationRequest{test_location, corrupt_backup}));
   const JobStatus job = cluster.get_job(take_backup());
   replace_all_files();
   cluster.set_upload_rate(stalled_rate);
@@ -108,7 +101,7 @@ TEST_F(BackupMaintenance, DeletionRemovesTheMarkerOfADamagedObject) {
   EXPECT_EQ(cluster.run_until_finished(cluster.start_restore()).state, JobState::failed);
   EXPECT_EQ(cluster.get_store_disk().list_files(test_location + "/damaged").size(), 1);
   cluster.expect_complete(cluster.start_deletion(backup));
-  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), IsEmpty());
+  EXPECT_THAT(cluster.list_stored_objects(), IsEmpty());
 }
 
 TEST_F(BackupMaintenance, VerificationOutlastsAnOutageAndANodeCrash) {
@@ -136,7 +129,7 @@ TEST_F(BackupMaintenance, CancellingABackupDuringAnOutageFreesItsPinsAndDeletion
   cluster.set_store_down(false);
   EXPECT_THAT(cluster.list_backups(), IsEmpty());
   cluster.expect_complete(cluster.start_deletion(backup));
-  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), IsEmpty());
+  EXPECT_THAT(cluster.list_stored_objects(), IsEmpty());
 }
 
 TEST_F(BackupMaintenance, ABackupThatIsCancelledAtItsLastCheckGetsNoManifest) {
@@ -198,12 +191,13 @@ TEST_F(BackupMaintenance, DeletionRemovesNoFileWhileAnotherManifestIsUnreadable)
   const BackupId corrupt_backup = take_backup();
   cluster.get_store_disk().flip_bit(cluster.get_store_disk().list_files(test_location + "/manifests").at(0),
                                     30);
+  const BackupId backup = take_backup();
   const std::vector<std::string> files = cluster.list_stored_files();
-  EXPECT_THAT(cluster.run_until_finished(cluster.start_deletion(take_backup())).message,
+  EXPECT_THAT(cluster.run_until_finished(cluster.start_deletion(backup)).message,
               HasSubstr(fmt::format("until backup {} is deleted", corrupt_backup)));
   EXPECT_EQ(cluster.list_stored_files(), files);
   cluster.expect_complete(cluster.start_deletion(corrupt_backup));
-  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), IsEmpty());
+  EXPECT_THAT(cluster.list_stored_objects(), IsEmpty());
 }
 
 TEST_F(BackupMaintenance, DeletionSparesTheFilesOfARunningBackup) {
@@ -221,103 +215,41 @@ TEST_F(BackupMaintenance, DeletionSparesTheFilesOfARunningBackup) {
   expect_only_newest_backup(backup);
 }
 
-TEST_F(BackupMaintenance, DeletionSparesABackupThatCompletesAfterItsFirstListing) {
-  const BackupId old_backup = take_backup();
-  cluster.hold_everywhere("backup.garbage_listed");
-  const BackupId deletion = cluster.start_deletion(old_backup);
-  cluster.run_until_held("backup.garbage_listed");
-  const BackupId backup = take_backup();
-  cluster.release_everywhere("backup.garbage_listed");
-  EXPECT_EQ(cluster.expect_complete(deletion).total_bytes, 0);
-  expect_only_newest_backup(backup);
-}
+// The parameter is the step at which a deletion of the only backup is suspended during a whole new backup.
+class SuspendedDeletion : public BackupMaintenance, public testing::WithParamInterface<std::string> {};
 
-TEST_F(BackupMaintenance, ABackupWaitsForADeletionOfTheFilesThatItFoundInTheStore) {
-  const BackupId old_backup = take_backup();
-  cluster.hold_everywhere("backup.garbage_confirmed");
-  const BackupId deletion = cluster.start_deletion(old_backup);
-  cluster.run_until_held("backup.garbage_confirmed");
-  const BackupId backup = cluster.start_backup();
-  cluster.run_until_job(backup,
-                        [](const JobStatus& job) { return job.message.contains("a deletion may be"); });
-  cluster.release_everywhere("backup.garbage_confirmed");
-  EXPECT_GT(cluster.expect_complete(deletion).total_bytes, 0);
-  cluster.expect_complete(backup);
-  expect_only_newest_backup(backup);
-}
+INSTANTIATE_TEST_SUITE_P(Steps, SuspendedDeletion,
+                         testing::Values("backup.deletion_selected", "backup.manifests_deleted",
+                                         "backup.garbage_confirmed"));
 
-TEST_F(BackupMaintenance, ABackupKeepsThePinsOfFilesThatAreBeingDeleted) {
-  const BackupId old_backup = take_backup();
-  cluster.hold_everywhere("backup.garbage_confirmed");
-  cluster.start_deletion(old_backup);
-  cluster.run_until_held("backup.garbage_confirmed");
-  const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
+TEST_P(SuspendedDeletion, NeitherDelaysNorDamagesABackup) {
+  cluster.hold_everywhere(GetParam());
+  const BackupId deletion = cluster.start_deletion(take_backup());
+  cluster.run_until_held(GetParam());
+  const TimePoint start_time = cluster.get_time();
+  const BackupId backup = start_stalled_backup();
   // After these overwrites, the loss of any capture fails the backup.
   cluster.write_rows(schema, generate_rows(0, 200, 8));
-  cluster.get_simulation().run_for(10s);
-  cluster.release_everywhere("backup.garbage_confirmed");
-  ASSERT_EQ(cluster.expect_complete(backup).message, "");
+  cluster.set_upload_rate(0);
+  EXPECT_EQ(cluster.expect_complete(backup).message, "");
+  EXPECT_LT(cluster.get_time() - start_time, 30s);
+  cluster.get_simulation().run_for(30min);
+  cluster.release_everywhere(GetParam());
+  cluster.expect_complete(deletion);
   expect_only_newest_backup(backup);
 }
 
-TEST_F(BackupMaintenance, AClockThatIsAheadDoesNotExpireTheMarkerOfARunningDeletion) {
-  const BackupId old_backup = take_backup();
-  cluster.hold_everywhere("backup.garbage_confirmed");
-  const BackupId deletion = cluster.start_deletion(old_backup);
-  cluster.get_process(cluster.run_until_held("backup.garbage_confirmed")).set_wall_clock_offset(1h);
-  const BackupId backup = cluster.start_backup();
-  cluster.get_simulation().run_for(deletion_window / 2);
-  cluster.release_everywhere("backup.garbage_confirmed");
-  cluster.expect_complete(deletion);
-  cluster.expect_complete(backup);
-  EXPECT_EQ(cluster.verify_backup(backup).state, JobState::complete);
-}
-
-TEST_F(BackupMaintenance, AnotherLeaderFinishesADeletionAndTheOldMarkerExpires) {
-  const BackupId old_backup = take_backup();
-  cluster.hold_everywhere("backup.garbage_confirmed");
-  const BackupId deletion = cluster.start_deletion(old_backup);
-  const std::size_t leader = cluster.run_until_held("backup.garbage_confirmed");
-  cluster.crash_node(leader);
-  cluster.release_everywhere("backup.garbage_confirmed");
-  cluster.expect_complete(deletion);
-  EXPECT_THAT(cluster.list_stored_files(), IsEmpty());
-  cluster.restart_node(leader);
-  const BackupId backup = cluster.start_backup();
-  cluster.run_until_job(backup, &JobStatus::is_finished, deletion_marker_lifetime);
-  EXPECT_THAT(cluster.get_store_disk().list_files(test_location + "/deletions"), IsEmpty());
-  expect_only_newest_backup(backup);
-}
-
-// An open bug; see tests/known_bugs.
-TEST_F(BackupMaintenance, DISABLED_ACrashedDeletionDoesNotDelayABackup) {
-  cluster.hold_everywhere("backup.garbage_confirmed");
+TEST_P(SuspendedDeletion, IsFinishedByAnotherLeaderAndDelaysNoBackup) {
+  cluster.hold_everywhere(GetParam());
   const BackupId deletion = cluster.start_deletion(take_backup());
-  const std::size_t leader = cluster.run_until_held("backup.garbage_confirmed");
+  const std::size_t leader = cluster.run_until_held(GetParam());
   cluster.crash_node(leader);
-  cluster.restart_node(leader);
-  cluster.release_everywhere("backup.garbage_confirmed");
+  cluster.release_everywhere(GetParam());
   cluster.expect_complete(deletion);
-  const BackupId backup = cluster.start_backup();
-  cluster.get_simulation().run_for(2min);
-  const JobStatus job = cluster.get_job(backup);
-  EXPECT_EQ(job.state, JobState::complete) << job.message;
-}
-
-TEST_F(BackupMaintenance, TheMarkerOfAPausedLeaderDoesNotExpire) {
-  cluster.hold_everywhere("backup.garbage_confirmed");
-  const BackupId deletion = cluster.start_deletion(take_backup());
-  const std::size_t leader = cluster.run_until_held("backup.garbage_confirmed");
-  // The other nodes cannot tell this from a pause just before a request to delete a file.
-  cluster.kill_node(leader);
-  cluster.release_everywhere("backup.garbage_confirmed");
-  cluster.run_until_finished(deletion);
-  const BackupId backup = cluster.start_backup();
-  cluster.get_simulation().run_for(deletion_marker_lifetime + 1min);
-  EXPECT_EQ(cluster.get_job(backup).state, JobState::transferring);
-  EXPECT_EQ(cluster.get_store_disk().list_files(test_location + "/deletions").size(), 1);
+  EXPECT_THAT(cluster.list_stored_objects(), IsEmpty());
   cluster.restart_node(leader);
-  cluster.expect_complete(backup);
+  const BackupId backup = cluster.start_backup();
+  cluster.run_until_job(backup, &JobStatus::is_finished, 1min);
   expect_only_newest_backup(backup);
 }
 
@@ -397,60 +329,19 @@ TEST_F(BackupMaintenance, RetentionKeepsTheLastCompleteBackupWhileLaterOnesFail)
   expect_only_newest_backup(schedule.last_complete_backup.value());
 }
 
-TEST_F(BackupMaintenance, ADeletionThatOutlastsItsMarkerRemovesNoFile) {
-  cluster.hold_everywhere("backup.deletion_deadline_checked");
-  const BackupId deletion = cluster.start_deletion(take_backup());
-  cluster.run_until_held("backup.deletion_deadline_checked");
-  const BackupId backup = cluster.start_backup();
-  cluster.run_until_job(backup, &JobStatus::is_finished, deletion_marker_lifetime + 1min);
-  cluster.release_everywhere("backup.deletion_deadline_checked");
-  cluster.expect_complete(deletion);
-  expect_only_newest_backup(backup);
-}
-
-TEST_F(BackupMaintenance, ALateWriteOfTheManifestDoesNotReviveADeletedBackup) {
-  cluster.get_store_disk().set_fault_hook([](std::string_view operation, const std::string& path) {
-    return operation == "rename" && path.contains("/manifests/") ? make_error(ErrorCode::io, "injected")
-                                                                 : Result<>();
-  });
-  const BackupId backup = cluster.start_backup();
-  cluster.run_until_job(backup, [](const JobStatus& job) { return job.message.contains("injected"); });
-  for (std::size_t node_index = 0; node_index < 3; ++node_index) {
-    cluster.restart_node(node_index);
-  }
-  cluster.set_store_down(false);
-  const std::string path =
-      test_location + "/" + get_manifest_key(backup, cluster.expect_complete(backup).start_time);
-  const Bytes manifest = require(cluster.get_store_disk().get_file_contents(path));
-  cluster.expect_complete(cluster.start_deletion(backup));
-  FileSystem& file_system = cluster.get_process(0).mount_disk(cluster.get_store_disk());
-  require(cluster.run([&](server::Shard&) { return write_file_atomically(file_system, path, manifest); }));
-  EXPECT_THAT(cluster.list_backups(), IsEmpty());
-}
-
-TEST_F(BackupMaintenance, ABackupFailsIfAnotherClusterDeletesItAfterItsLastCheck) {
-  cluster.hold_everywhere("backup.files_verified");
-  const BackupId backup = cluster.start_backup();
-  cluster.run_until_held("backup.files_verified");
-  remove_object(test_location + "/" + get_pending_manifest_key(backup));
-  remove_object(cluster.list_stored_files().at(0));
-  cluster.release_everywhere("backup.files_verified");
-  EXPECT_EQ(cluster.run_until_finished(backup).state, JobState::failed);
-  EXPECT_THAT(cluster.list_backups(), IsEmpty());
-}
-
-TEST_F(BackupMaintenance, ADeletionThatFailsAndIsCancelledLeavesNoMarker) {
+TEST_F(BackupMaintenance, TheNextDeletionRemovesTheFilesThatACancelledOneHasLeft) {
   const BackupId old_backup = take_backup();
-  cluster.get_store_disk().set_fault_hook([](std::string_view, const std::string& path) {
-    return path.contains("/fences/") && path.ends_with(".sst") ? make_error(ErrorCode::io, "injected")
-                                                               : Result<>();
+  cluster.get_store_disk().set_fault_hook([](std::string_view operation, const std::string& path) {
+    return operation == "remove" && path.ends_with(".sst") ? make_error(ErrorCode::io, "injected")
+                                                           : Result<>();
   });
   const BackupId deletion = cluster.start_deletion(old_backup);
   cluster.run_until_job(deletion, [](const JobStatus& job) { return job.message.contains("injected"); });
   expect_cancelled(deletion);
   cluster.set_store_down(false);
-  ASSERT_THAT(cluster.get_store_disk().list_files(test_location + "/deletions"), IsEmpty());
-  expect_only_newest_backup(take_backup());
+  const BackupId backup = take_backup();
+  cluster.expect_complete(cluster.start_deletion(old_backup));
+  expect_only_newest_backup(backup);
 }
 
 }  // namespace

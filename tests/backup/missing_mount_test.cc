@@ -40,18 +40,18 @@ TEST_F(MissingMount, DelaysTheImportsOfARestore) {
 
 TEST_F(MissingMount, DelaysADeletion) {
   expect_wait_for_mount(cluster.start_deletion(take_backup()), [] {});
-  EXPECT_THAT(cluster.get_store_disk().list_files(test_location), testing::IsEmpty());
+  EXPECT_THAT(cluster.list_stored_objects(), testing::IsEmpty());
 }
 
 TEST_F(MissingMount, ThatReturnsDuringADeletionCostsNoFileOfAnotherBackup) {
-  cluster.hold_everywhere("backup.garbage_listed");
+  cluster.hold_everywhere("backup.manifests_deleted");
   cluster.hold_everywhere("backup.garbage_confirmed");
   const BackupId deletion = cluster.start_deletion(take_backup());
-  cluster.run_until_held("backup.garbage_listed");
+  cluster.run_until_held("backup.manifests_deleted");
   const BackupId backup = take_backup();
   const auto image = cluster.get_store_disk().create_image();
   cluster.get_store_disk().erase();
-  cluster.release_everywhere("backup.garbage_listed");
+  cluster.release_everywhere("backup.manifests_deleted");
   cluster.get_simulation().run_for(2s);
   cluster.get_store_disk().restore_image(image);
   cluster.release_everywhere("backup.garbage_confirmed");

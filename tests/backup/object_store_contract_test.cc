@@ -121,21 +121,6 @@ TEST_P(ObjectStoreContract, ListsOneDirectoryAcrossPagesAndDeletes) {
   EXPECT_EQ(require(run(store->list_objects("files", {}))), expected_listing);
 }
 
-TEST_P(ObjectStoreContract, DeletesOnlyWhileTheFenceIsOpen) {
-  DeletionFence fence{"fence",
-                      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) - 2min};
-  require(run(store->put_whole_object("files/a", "x", {})));
-  require(run(store->put_whole_object("files/b", "x", {})));
-  require(run(store->open_fence(fence.name, {})));
-  require(run(store->delete_fenced_object("files/a", fence, {})));
-  require(run(store->delete_fenced_object("files/a", fence, {})));
-  require(run(store->close_fence(fence.name, {})));
-  require(run(store->close_fence(fence.name, {})));
-  fence.time -= std::chrono::floor<std::chrono::seconds>(store->get_fence_duration());
-  std::ignore = run(store->delete_fenced_object("files/b", fence, {}));
-  EXPECT_EQ(require(run(store->list_objects("files", {}))), ObjectListing({{"files/b", 1}}));
-}
-
 TEST_P(ObjectStoreContract, AMissingObjectIsNotFound) {
   for (const Error& error : {run(store->read_object("files/a", 0, 1, {})).error_or(Error{}),
                              run(store->get_object_size("files/a", {})).error_or(Error{})}) {

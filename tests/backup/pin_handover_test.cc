@@ -59,7 +59,7 @@ TEST_F(PinHandover, FreesTheSourceOfAMoveWhileTheStoreIsDown) {
 }
 
 TEST_F(PinHandover, ANodeThatIsDeniedAccessAdoptsPinsOnlyIfTheSenderIsDeniedToo) {
-  // Of the two uploaders, only the receiver asks for the pending manifest.
+  // Of the two uploaders, only the receiver asks for the probe object.
   std::string denied_path = "/pending/";
   cluster.get_store_disk().set_fault_hook([&](std::string_view, const std::string& path) -> Result<> {
     return make_error(ErrorCode::io, "HEAD failed: HTTP {}", path.contains(denied_path) ? 403 : 503);

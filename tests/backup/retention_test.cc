@@ -16,10 +16,7 @@ class Retention : public BackupFixture {
 };
 
 TEST_F(Retention, RefusesARestoreOfTheBackupThatItIsDeleting) {
-  cluster.get_store_disk().set_fault_hook([](std::string_view operation, const std::string& path) {
-    return operation == "remove" && path.contains("/manifests/") ? make_error(ErrorCode::io, "injected")
-                                                                 : Result<>();
-  });
+  cluster.hold_everywhere("backup.deletion_selected");
   cluster.get_simulation().run_for(20s);
   EXPECT_THAT(get_error_message(cluster.call_operator(request)),
               testing::HasSubstr("is removed by deletion"));

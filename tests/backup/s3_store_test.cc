@@ -85,27 +85,6 @@ TEST_F(S3StoreScripted, AbortsAnUploadWhoseCompletionFailsWithStatus200) {
   EXPECT_EQ(client.requests.back().url, "http://127.0.0.1:1/bucket/files/a?uploadId=a%2Bb");
 }
 
-// The first request could remove an object that is uploaded after the second has succeeded.
-TEST_F(S3StoreScripted, ReportsADeletionThatMayStillBeApplied) {
-  const auto delete_after = [&](Result<HttpResponse> first_response) {
-    client.responses = {std::move(first_response)};
-    return simulation.run(simulation.get_executor(), [&] { return store.delete_object("files/a", {}); });
-  };
-  EXPECT_FALSE(delete_after(make_error(ErrorCode::timeout, "timeout")));
-  EXPECT_FALSE(delete_after(make_error(ErrorCode::connection_lost, "reset")));
-  EXPECT_FALSE(delete_after(HttpResponse{.status = 502}));
-  EXPECT_FALSE(delete_after(HttpResponse{.status = 504}));
-  for (const int status : {408, 500, 503}) {
-    const Result<> result = delete_after(HttpResponse{.status = status, .body = "upstream reset"});
-    EXPECT_TRUE(!result && result.error().may_be_applied()) << status;
-  }
-  EXPECT_EQ(delete_after(HttpResponse{.status = 502}).error().outcome, RequestOutcome::unknown);
-  EXPECT_FALSE(delete_after(make_error_response(403, "AccessDenied")).error().may_be_applied());
-  EXPECT_EQ(delete_after(make_error_response(403, "AccessDenied")).error().code, ErrorCode::io);
-  EXPECT_TRUE(delete_after(make_refusal(ErrorCode::unavailable, "refused")));
-  EXPECT_TRUE(delete_after(make_error_response(503, "SlowDown")));
-}
-
 TEST_F(S3StoreScripted, NamesTheRegionOfTheBucketAfterARedirect) {
   client.responses = {HttpResponse{.status = 301, .headers = {{"x-amz-bucket-region", "test-2"}}}};
   EXPECT_THAT(get_error_message(put_object(store, "abc")), HasSubstr("region=test-2"));

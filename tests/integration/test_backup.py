@@ -223,7 +223,7 @@ def test_incremental_backups_are_listed_verified_and_deleted(minio, start_cluste
     with pytest.raises(CommandError, match=f"{missing_key} is missing"):
         target.run("backup", "verify", location)
     target.run("backup", "delete", location, third["id"])
-    assert minio.list_objects() == {}
+    assert {key.split("/")[1] for key in minio.list_objects()} == {"catalog", "catalog-epochs"}
 
 
 def test_every_job_outlasts_throttling_and_errors(minio, proxy, start_cluster, connect):

@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import threading
-import time
 
 import pytest
 
@@ -13,7 +12,6 @@ from tests.integration.test_backup import (  # noqa: F401
     list_backups,
     minio,
     proxy,
-    wait_until_state,
 )
 from tests.integration.test_commands import create_rows
 from tests.integration.test_full_disks import fill_file_system
@@ -86,25 +84,29 @@ def test_backup_completes_if_the_connections_of_a_deletion_are_stale(s3_cluster,
     assert failed_paths
 
 
-def test_cancelled_deletion_waits_for_its_requests_and_removes_its_marker(s3_cluster, minio, proxy):  # noqa: F811
-    is_received, is_released = threading.Event(), threading.Event()
+def test_deletion_that_the_store_applies_after_an_error_removes_no_file_of_a_later_backup(s3_cluster, proxy):  # noqa: F811
+    delayed_requests = []
 
-    class HoldingHandler(FaultyProxyHandler):
+    class FailingHandler(FaultyProxyHandler):
         def do_DELETE(self):
-            if self.path.endswith(".sst"):
-                is_received.set()
-                is_released.wait(60)
-            self.handle_request()
+            is_first = self.path.endswith(".sst") and all(self.path != sent[1] for sent in delayed_requests)
+            if not is_first:
+                self.handle_request()
+                return
+            delayed_requests.append((self.command, self.path, b"", dict(self.headers)))
+            error = b"<Error><Code>InternalError</Code></Error>"
+            self.send_answer(500, [("Content-Length", len(error))], error)
 
-    proxy.RequestHandlerClass = HoldingHandler
-    backup = s3_cluster.run("backup", "create", proxy.location)
-    deletion = s3_cluster.run("backup", "delete", proxy.location, backup["id"], "--detach")
-    assert is_received.wait(60)
-    s3_cluster.run("backup", "cancel", deletion["id"], "--detach")
-    time.sleep(0.5)  # The leader reads the job's record every 250 ms.
-    is_released.set()
-    wait_until_state(s3_cluster, deletion, "cancelled")
-    assert [key for key in minio.list_objects() if key.endswith(".marker")] == []
+    proxy.RequestHandlerClass = FailingHandler
+    old_backup = s3_cluster.run("backup", "create", proxy.location)
+    s3_cluster.run("backup", "delete", proxy.location, old_backup["id"])
+    s3_cluster.run("backup", "create", proxy.location)
+    assert delayed_requests
+    for request in delayed_requests:
+        with contextlib.closing(http.client.HTTPConnection(HOST, proxy.minio_port)) as connection:
+            connection.request(*request)
+            assert connection.getresponse().status == 204
+    assert s3_cluster.run("backup", "verify", proxy.location)["state"] == "complete"
 
 
 def mount_ext4_location(tmp_path):
@@ -122,15 +124,20 @@ def test_deletion_on_a_full_volume_completes_or_is_refused(request, tmp_path, st
     create_rows(connect(cluster), replication_factor=1)
     cluster.run("backup", "delete", location, cluster.run("backup", "create", location)["id"])
     backup_id = cluster.run("backup", "create", location)["id"]
+    for index in range(600):  # The files that a cancelled backup leaves.
+        (location / "files" / f"{index:032x}.sst").touch()
+    (location.parent / "reserve").mkdir()
+    older_versions = sorted(location.glob("catalog/*.version"))[:-1]
+    assert older_versions
     fill_file_system(location.parent / "filler")
 
-    reserve = location / "fences" / "reserve"
-    if reserve.exists():  # A location of release 0.1.0 has none.
-        reserve.rename(location.parent / "reserve")
+    for path in older_versions:
+        path.rename(location.parent / "reserve" / path.name)
     with pytest.raises(CommandError, match="No space left"):
         cluster.run("backup", "delete", location, backup_id, "--detach")
     assert list_backups(cluster, location) == [(backup_id, "complete")]
 
-    (location.parent / "reserve").rename(reserve)
+    for path in older_versions:
+        (location.parent / "reserve" / path.name).rename(path)
     cluster.run("backup", "delete", location, backup_id, timeout_seconds=60)
     assert list(location.glob("files/*")) == []

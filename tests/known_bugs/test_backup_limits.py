@@ -42,7 +42,7 @@ def test_a_backup_continues_after_a_loss_of_etcd(tmp_path, start_cluster, connec
 
 
 @pytest.mark.known_bug("K17")
-def test_a_backup_is_kept_for_a_cluster_that_cannot_write_a_lease(tmp_path, start_cluster, connect):
+def test_a_backup_is_kept_for_a_cluster_that_cannot_write_to_the_location(tmp_path, start_cluster, connect):
     source, target = (start_cluster(node_count=1, shard_count=1) for _ in range(2))
     create_rows(connect(source), replication_factor=1)
     location, read_only_location = tmp_path / "backups", tmp_path / "read-only"
@@ -59,55 +59,16 @@ def test_a_backup_is_kept_for_a_cluster_that_cannot_write_a_lease(tmp_path, star
     check_promise(list_backups(source, location), "a backup was deleted during its restore")
 
 
-@pytest.mark.known_bug("deletion-waits-for-foreign-backup")
-def test_a_deletion_frees_files_while_another_cluster_prepares_a_backup(tmp_path, start_cluster, connect):
-    cluster, other = (start_cluster(node_count=count, shard_count=1) for count in (1, 2))
-    for current in (cluster, other):
-        create_rows(connect(current), replication_factor=1)
-    location = tmp_path / "backups"
-    backup = cluster.run("backup", "create", location)
-    stored_files = list(location.glob("files/*"))
-    assert stored_files
-    other.kill_nodes("node2")
-    other_backup = other.run("backup", "create", location, "--detach")
-    cluster.run("backup", "delete", location, backup["id"], "--detach")
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not any(map(os.path.exists, stored_files)), "the files are deleted", 3)
-    assert other.run("backup", "status", other_backup["id"])["state"] == "preparing"
-    check_promise(not any(map(os.path.exists, stored_files)), "the files of the deleted backup remain")
-
-
 @pytest.mark.known_bug("old-full-location-refuses-deletion")
 def test_the_first_deletion_on_a_full_volume_of_an_earlier_release_starts(tmp_path, start_cluster, connect):
     location = mount_ext4_location(tmp_path)
     cluster = start_cluster(node_count=1, shard_count=1)
     create_rows(connect(cluster), replication_factor=1)
     backup = cluster.run("backup", "create", location)
-    shutil.rmtree(location / "fences")
+    shutil.rmtree(location / "catalog")
     fill_file_system(location.parent / "filler")
     try:
         cluster.run("backup", "delete", location, backup["id"], "--detach")
     except CommandError as error:
         check_promise("No space left" not in str(error), str(error))
         raise
-
-
-@pytest.mark.known_bug("cancelled-backup-blocks-full-volume")
-def test_a_deletion_on_a_full_volume_frees_the_files_of_a_failed_backup(tmp_path, start_cluster, connect):
-    location = mount_ext4_location(tmp_path)
-    cluster = start_cluster(node_count=1, shard_count=1)
-    create_rows(connect(cluster), replication_factor=1)
-    backup = cluster.run("backup", "create", location)
-    (location / "deletions").mkdir()  # As after an earlier deletion.
-    stored_file = next(location.glob("files/*"))
-    for index in range(600):  # The files that a cancelled backup leaves.
-        stored_file.with_stem(f"{index:032x}").touch()
-    fill_file_system(location.parent / "filler")
-    deletion = cluster.run("backup", "delete", location, backup["id"], "--detach")
-
-    def has_ended_or_stalled():
-        deletion.update(cluster.run("backup", "status", deletion["id"]))
-        return deletion["state"] == "complete" or "No space left" in deletion["message"]
-
-    wait_until(has_ended_or_stalled, "the deletion ends or waits for space")
-    check_promise(deletion["state"] == "complete", deletion["message"])

@@ -30,11 +30,6 @@ def test_damaged_parent_of_a_split_is_rebuilt():
     run_disabled_test("server_test", "*DISABLED_ADamagedParent*/0", "the damaged parent was not replaced")
 
 
-@pytest.mark.known_bug("K134")
-def test_crashed_deletion_does_not_delay_a_backup():
-    run_disabled_test("backup_test", "*.DISABLED_ACrashedDeletion*", "a deletion may be removing files")
-
-
 @pytest.mark.known_bug("unreadable-object-stalls-jobs")
 def test_restore_ends_if_an_object_stays_unreadable():
     run_disabled_test("backup_test", "*.DISABLED_EndsARestore*", "waits for the unreadable object")

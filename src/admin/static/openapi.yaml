@@ -1008,7 +1008,7 @@ paths:
             schema:
               type: object
               required: [location, id]
-              properties: {location: *location, id: *id}
+              properties: {location: *location, id: *id, force: {type: boolean}}
       responses:
         default: *error
         "200":

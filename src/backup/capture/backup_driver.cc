@@ -1,12 +1,11 @@
 #include "backup/capture/backup_driver.h"
 
 #include "backup/capture/capture_collector.h"
+#include "backup/capture/catalog_writer.h"
 #include "backup/capture/late_capture_check.h"
 #include "backup/capture/upload_monitor.h"
-#include "backup/maintenance/abandoned_uploads.h"
 #include "backup/maintenance/file_verifier.h"
 #include "backup/objects/backup_listing.h"
-#include "backup/objects/deletion_marker.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::backup {
@@ -31,7 +30,7 @@ class BackupDriver {
         stop_(job.get_stop_token()),
         spool_(context.runtime, context.storage, &job),
         collector_(context, job, spool_),
-        uploads_(context, job, files_, spare_files_) {}
+        uploads_(context, job, files_, spare_files_, objects_) {}
 
   Task<> run();
   // The destructor would stall the shard.
@@ -40,14 +39,15 @@ class BackupDriver {
     co_await files_.clear();
     co_await spare_files_.clear();
     co_await reused_files_.clear();
+    co_await objects_.clear();
     co_await spool_.close();
   }
 
  private:
   Task<Result<>> write_backup();
   Task<Result<BackupManifest>> load_pending_manifest();
-  Task<Result<>> write_final_manifest(bool has_earlier_writer);
-  Task<Result<>> check_not_deleted();
+  Task<> release_reused_files_during_captures(std::stop_token stop);
+  Task<Result<>> complete_backup();
   Task<Result<>> upload_captures();
   Task<Result<>> replace_lost_captures();
   // Returns false if a capture is lost: no reachable shard pins one of its files, and the store lacks it.
@@ -58,15 +58,14 @@ class BackupDriver {
   Task<Result<>> list_stored_files(std::stop_token stop);
   Task<Result<bool>> check_stored_files();
   Task<Result<>> verify_reused_files();
-  Task<Result<std::uint64_t>> compute_manifest_bytes() const;
+  Task<Result<>> check_late_captures();
+  Task<Result<BackupSummary>> summarize_captures() const;
   Task<Result<std::optional<FileId>>> find_missing_file(const Capture& capture) const;
 
   BackupContext& context_;
   RunningJob& job_;
   BackupId id_;
   std::stop_token stop_;
-  bool has_final_manifest_ = false;
-  bool has_sent_manifest_ = false;
   std::unique_ptr<ObjectStore> store_;
   Spool spool_;
   CaptureCollector collector_;
@@ -76,6 +75,10 @@ class BackupDriver {
   FileIndex reused_files_;
   bool has_listed_reused_files_ = false;  // Since the last captures.
   bool has_listed_store_ = false;
+  bool has_first_captures_ = false;
+  BackupSummary summary_;  // Of the last captures.
+  ReusableObjects objects_;
+  std::optional<CatalogWriter> catalog_;
   UploadMonitor uploads_;
 };
 
@@ -99,10 +102,6 @@ Task<> BackupDriver::run() {
     co_return;
   }
   co_await uploads_.release_all_pins(stop_);
-  if (store_) {
-    std::ignore = co_await store_->delete_object(get_pending_manifest_key(id_), stop_);
-    co_await abort_abandoned_uploads(*store_, context_.runtime.logger, stop_);
-  }
 }
 
 Task<Result<>> BackupDriver::write_backup() {
@@ -112,64 +111,55 @@ Task<Result<>> BackupDriver::write_backup() {
   if (job_.get_record().outcome == JobOutcome::abort) {
     co_return {};
   }
+  catalog_.emplace(context_, job_, *store_, objects_);
+  if (job_.get_record().outcome == JobOutcome::commit) {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await job_.retry([this] { return catalog_->confirm_entry(); }));
+    if (entry.is_complete()) {
+      co_return {};
+    }
+  }
   CO_ASSIGN_OR_RETURN(BackupManifest manifest,
                       co_await job_.retry([this] { return load_pending_manifest(); }));
-  if (job_.get_record().outcome == JobOutcome::commit) {
-    // The earlier driver may only be suspended.
-    CO_RETURN_IF_ERROR(co_await job_.retry([this] { return mark_manifest_contended(*store_, id_, stop_); }));
-  }
-  if (has_final_manifest_) {
-    co_return {};
-  }
   co_await collector_.load_manifest(std::move(manifest));
-  CO_RETURN_IF_ERROR(co_await upload_captures());
-  co_await context_.runtime.sync_points.reach("backup.files_verified", stop_);
-  co_await collector_.discard_spare_captures();
-  bool has_earlier_writer = false;
-  CO_RETURN_IF_ERROR(co_await job_.update_record([&](JobRecord& record) {
-    has_earlier_writer = record.outcome != JobOutcome::undecided;
-    record.outcome = has_earlier_writer ? record.outcome : JobOutcome::commit;
-  }));
-  if (job_.get_record().outcome != JobOutcome::commit) {
-    co_return {};
-  }
-  CO_RETURN_IF_ERROR(
-      co_await job_.retry([&] { return write_final_manifest(std::exchange(has_earlier_writer, true)); }));
-  if (!has_sent_manifest_) {
-    co_return {};
-  }
-  co_return co_await job_.retry([this] { return check_not_deleted(); });
+  TaskGroup reuse_tasks(co_await get_task_context());
+  reuse_tasks.spawn(release_reused_files_during_captures(reuse_tasks.get_stop_token()));
+  const Result<> result = co_await complete_backup();
+  co_await reuse_tasks.close();
+  co_return result;
 }
 
-Task<Result<>> BackupDriver::write_final_manifest(bool has_earlier_writer) {
-  if (has_earlier_writer) {
-    CO_RETURN_IF_ERROR(co_await mark_manifest_contended(*store_, id_, stop_));
-    // Fails if the job has finished, and so a deletion may have missed the mark.
-    CO_RETURN_IF_ERROR(co_await job_.update_record([](JobRecord&) {}));
-  }
-  CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(files_directory), stop_));
-  // A complete backup never changes, whatever the job's record says.
-  const std::string key = get_manifest_key(id_, job_.get_record().status.start_time);
-  if (const auto size_bytes = co_await store_->get_object_size(key, stop_);
-      size_bytes || size_bytes.error().code != ErrorCode::not_found) {
-    co_return size_bytes.transform([](std::uint64_t) {});
-  }
-  has_sent_manifest_ = true;
-  co_return co_await write_manifest(*store_, key, collector_.get_manifest(), stop_);
+Task<> BackupDriver::release_reused_files_during_captures(std::stop_token stop) {
+  const auto report_error = [this](const Error& error) {
+    uploads_.set_deferral_cause(error.message);
+    return true;
+  };
+  Retry retry(context_.runtime.random, {RunningJob::retry_delay}, stop);
+  std::ignore = co_await retry.run([&] { return catalog_->load_objects(stop); }, report_error);
+  co_await uploads_.assign_generations_while(
+      [this] { return !has_first_captures_ && job_.get_record().generation > 0; }, stop);
 }
 
-// Another cluster can delete a backup whose lease has expired. It removes the pending manifest before any
-// file, and keeps the files of a manifest that exists by then.
-Task<Result<>> BackupDriver::check_not_deleted() {
-  if (const auto size_bytes = co_await store_->get_object_size(get_pending_manifest_key(id_), stop_);
-      size_bytes || size_bytes.error().code != ErrorCode::not_found) {
-    co_return size_bytes.transform([](std::uint64_t) {});
+Task<Result<>> BackupDriver::complete_backup() {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await upload_captures());
+    co_await context_.runtime.sync_points.reach("backup.files_verified", stop_);
+    co_await collector_.discard_spare_captures();
+    CO_RETURN_IF_ERROR(co_await job_.decide_outcome({}));
+    if (job_.get_record().outcome != JobOutcome::commit) {
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_complete,
+                        co_await catalog_->commit_backup(collector_.get_manifest(), summary_));
+    if (is_complete) {
+      co_return {};
+    }
+    catalog_->invalidate_captures();
   }
-  // Fails if another driver has finished the job, and has removed the pending manifest for that reason.
-  const std::string message = "the backup was deleted before it was complete";
-  CO_RETURN_IF_ERROR(
-      co_await job_.update_record([&](JobRecord& record) { record.notes[NoteKind::failure] = message; }));
-  co_return co_await store_->delete_object(get_manifest_key(id_, job_.get_record().status.start_time), stop_);
+}
+
+Task<Result<>> BackupDriver::check_late_captures() {
+  return scan_late_captures(context_, job_, collector_.get_manifest(),
+                            std::bind_front(&FileIndex::get_generation, &files_));
 }
 
 Task<Result<>> BackupDriver::upload_captures() {
@@ -177,7 +167,7 @@ Task<Result<>> BackupDriver::upload_captures() {
   for (Duration unreachable_timeout = unreachable_shard_timeout;; unreachable_timeout = Duration::max()) {
     CO_ASSIGN_OR_RETURN(const bool is_stored, co_await upload_files(unreachable_timeout));
     if (is_stored) {
-      co_return co_await scan_late_captures(context_, job_, collector_.get_manifest());
+      co_return co_await check_late_captures();
     }
     if (!uploads_.has_unreachable_shard()) {
       co_return co_await replace_lost_captures();
@@ -188,6 +178,7 @@ Task<Result<>> BackupDriver::upload_captures() {
     }
     // Only the pins of an unreachable node still have the data, so wait until it returns or is removed.
     context_.runtime.sync_points.mark("backup.late_captures_discarded");
+    catalog_->invalidate_captures();
     co_await collector_.load_manifest(std::move(first_manifest));
   }
 }
@@ -207,10 +198,13 @@ Task<Result<>> BackupDriver::replace_lost_captures() {
     CO_ASSIGN_OR_RETURN(const LossCounts counts, co_await collector_.remove_captures_if(is_lost));
     totals.replaced_count += counts.replaced_count;
     totals.missing_count += counts.missing_count;
+    catalog_->invalidate_captures();
+    // The new captures need the generation of the unsealed entry.
+    CO_RETURN_IF_ERROR(co_await job_.retry([this] { return catalog_->load_objects(stop_); }));
     CO_RETURN_IF_ERROR(co_await collector_.capture_missing_ranges());
     CO_ASSIGN_OR_RETURN(is_stored, co_await upload_files(unreachable_shard_timeout));
   }
-  CO_RETURN_IF_ERROR(co_await scan_late_captures(context_, job_, collector_.get_manifest()));
+  CO_RETURN_IF_ERROR(co_await check_late_captures());
   job_.set_note(
       NoteKind::repeated_captures,
       totals.missing_count > 0
@@ -223,16 +217,21 @@ Task<Result<>> BackupDriver::replace_lost_captures() {
 Task<Result<BackupManifest>> BackupDriver::load_pending_manifest() {
   const JobRecord record = job_.get_record();
   if (record.has_pending_manifest || record.snapshot_time || record.outcome == JobOutcome::commit) {
-    const auto size_bytes =
-        co_await store_->get_object_size(get_manifest_key(id_, record.status.start_time), stop_);
-    has_final_manifest_ = size_bytes.has_value();
-    if (!size_bytes && size_bytes.error().code != ErrorCode::not_found) {
-      co_return std::unexpected(size_bytes.error());
+    CO_ASSIGN_OR_RETURN(const CatalogEntry entry, co_await catalog_->confirm_entry());
+    CO_RETURN_IF_ERROR(co_await write_probe(*store_, id_, stop_));  // An earlier release has written none.
+    Result<BackupManifest> manifest;
+    if (!entry.manifest_key.empty()) {
+      manifest = co_await read_manifest(*store_, entry.manifest_key, &spool_, stop_);
     }
-    auto manifest = co_await read_manifest(*store_, get_pending_manifest_key(id_), &spool_, stop_);
+    if (manifest && !manifest->tables.empty() &&
+        list_table_names(*manifest).size() == manifest->tables.size()) {
+      catalog_->resume_captures(entry);
+    }
     if (manifest ? !manifest->tables.empty() : !is_permanent_error(manifest.error())) {
       co_return manifest;
     }
+  } else if (record.generation == 0) {
+    objects_.set_loaded();
   }
   if (record.snapshot_time) {
     context_.runtime.sync_points.mark("backup.capture_list_lost");
@@ -251,9 +250,9 @@ Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
   };
   CO_RETURN_IF_ERROR(co_await visit_captures(collector_.get_manifest(), add_files));
   has_listed_reused_files_ = false;
-  std::uint64_t total_bytes = files_.get_total_bytes();
+  summary_ = make_summary(collector_.get_manifest(), files_.get_file_count(), files_.get_total_bytes());
   if (has_lost_files) {
-    CO_ASSIGN_OR_RETURN(total_bytes, co_await compute_manifest_bytes());
+    CO_ASSIGN_OR_RETURN(summary_, co_await summarize_captures());
   }
   CO_RETURN_IF_ERROR(co_await uploads_.estimate_remaining_bytes(collector_.get_manifest()));
   CO_RETURN_IF_ERROR(co_await review_pins());
@@ -279,40 +278,44 @@ Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
   co_await save_ended.wait_until([&] { return is_saved || has_save_failed; }, stop_,
                                  start_time + slow_pending_manifest_timeout);
   job_.set_transferring();
+  has_first_captures_ = true;
   // An unreachable shard may have no pins, so the store is checked before any wait for one.
-  const Result<> result = co_await uploads_.wait_for_uploads(total_bytes, Duration());
+  const Result<> result = co_await uploads_.wait_for_uploads(summary_.total_bytes, Duration());
   co_await store_tasks.close();
   CO_RETURN_IF_ERROR(result);
   CO_ASSIGN_OR_RETURN(const bool is_stored, co_await job_.retry([this] { return check_stored_files(); }));
   if (is_stored || !uploads_.has_unreachable_shard()) {
     co_return is_stored;
   }
-  CO_RETURN_IF_ERROR(co_await uploads_.wait_for_uploads(total_bytes, unreachable_timeout));
+  CO_RETURN_IF_ERROR(co_await uploads_.wait_for_uploads(summary_.total_bytes, unreachable_timeout));
   co_return co_await job_.retry([this] { return check_stored_files(); });
 }
 
 // Counts each file once. Several passes avoid a second index of all files.
-Task<Result<std::uint64_t>> BackupDriver::compute_manifest_bytes() const {
+Task<Result<BackupSummary>> BackupDriver::summarize_captures() const {
   constexpr std::uint64_t files_per_pass = 1'000'000;
   const std::uint64_t pass_count = (files_.get_file_count() / files_per_pass) + 1;
-  std::uint64_t total_bytes = 0;
+  BackupSummary summary = make_summary(collector_.get_manifest(), 0, 0);
   for (std::uint64_t pass = 0; pass < pass_count; ++pass) {
     FileIndex index;
     const auto add_files = [&](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
       for (const storage::FileInfo& file : files) {
-        total_bytes += file.id.low % pass_count == pass && index.add_file(file) ? file.size_bytes : 0;
+        if (file.id.low % pass_count == pass) {
+          index.add_file(file);
+        }
       }
     };
     CO_RETURN_IF_ERROR(co_await visit_captures(collector_.get_manifest(), add_files));
+    summary.file_count += index.get_file_count();
+    summary.total_bytes += index.get_total_bytes();
     co_await index.clear();
   }
-  co_return total_bytes;
+  co_return summary;
 }
 
 Task<Result<>> BackupDriver::save_pending_manifest(std::stop_token stop) {
   co_await context_.runtime.sync_points.reach("backup.before_pending_manifest", stop);
-  CO_RETURN_IF_ERROR(
-      co_await write_manifest(*store_, get_pending_manifest_key(id_), collector_.get_manifest(), stop));
+  CO_RETURN_IF_ERROR(co_await catalog_->save_captures(collector_.get_manifest(), summary_, stop));
   co_await context_.runtime.sync_points.reach("backup.pending_manifest_written", stop);
   co_return co_await job_.update_record([](JobRecord& record) { record.has_pending_manifest = true; });
 }
@@ -322,7 +325,9 @@ Task<> BackupDriver::watch_stored_files(std::stop_token stop) {
   while (!stop.stop_requested()) {
     const TimePoint start_time = context_.get_time();
     Duration delay = RunningJob::retry_delay;
-    if (co_await list_stored_files(stop)) {
+    if (const Result<> listed = co_await list_stored_files(stop); !listed) {
+      uploads_.set_deferral_cause(listed.error().message);
+    } else {
       // After a failure no more pins are released early, and check_stored_files() reports it.
       std::ignore = co_await review_pins();
       delay = std::max(min_listing_interval, (context_.get_time() - start_time) * listing_pause_factor);
@@ -344,8 +349,21 @@ Task<Result<>> BackupDriver::review_pins() {
 
 Task<Result<>> BackupDriver::list_stored_files(std::stop_token stop) {
   const BackupManifest& manifest = collector_.get_manifest();
-  CO_RETURN_IF_ERROR(co_await check_deletion_markers(
-      context_, *store_, std::bind_front(&FileIndex::contains, &files_), MarkerExpiry::apply, stop));
+  CO_RETURN_IF_ERROR(co_await catalog_->load_objects(stop));
+  if (const Result<> sealed = co_await catalog_->save_captures(manifest, summary_, stop); !sealed) {
+    has_listed_reused_files_ = false;  // The objects may be loaded again.
+    co_return sealed;
+  }
+  const auto set_generations = [this](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
+    for (const storage::FileInfo& file : files) {
+      if (files_.set_generation(file.id, objects_.get_generation(file.id))) {
+        reused_files_.add_file(file);
+      }
+    }
+  };
+  if (!has_listed_reused_files_) {
+    CO_RETURN_IF_ERROR(co_await visit_captures(manifest, set_generations));
+  }
   CO_RETURN_IF_ERROR(co_await files_.find_stored_files(*store_, manifest.start_time, stop));
   const auto add_reused_files = [this](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
     for (const storage::FileInfo& file : files) {
@@ -379,7 +397,8 @@ Task<Result<>> BackupDriver::verify_reused_files() {
     co_await uploads_.poll_shards();
   }
   report_progress(0);
-  FileVerifier verifier(context_, job_, get_pending_manifest_key(id_), reused_files_, report_progress);
+  FileVerifier verifier(context_, job_, get_probe_key(id_), reused_files_, report_progress,
+                        std::bind_front(&FileIndex::get_generation, &files_));
   Result<> result = co_await verifier.verify_files(collector_.get_manifest());
   if (!result) {
     result.error().code = ErrorCode::unavailable;
@@ -387,10 +406,10 @@ Task<Result<>> BackupDriver::verify_reused_files() {
   co_return result;
 }
 
-// No deletion removes a captured file that this listing shows; see deletion_marker.h.
+// No deletion removes an object that this listing accepts, unless it makes the commit fail.
 Task<Result<bool>> BackupDriver::check_stored_files() {
   const BackupManifest& manifest = collector_.get_manifest();
-  CO_RETURN_IF_ERROR(co_await write_manifest(*store_, get_pending_manifest_key(id_), manifest, stop_));
+  CO_RETURN_IF_ERROR(co_await catalog_->check_entry());
   CO_RETURN_IF_ERROR(co_await list_stored_files(stop_));
   bool is_stored = true;
   const auto check_files = [&](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {

@@ -154,7 +154,7 @@ Task<Result<>> CaptureCollector::take_first_captures() {
       snapshot_time_ = std::min(snapshot_time_, context_.runtime.cluster_clock.get_upper_bound());
       job_.set_snapshot_time(snapshot_time_);
       manifest_.snapshot_time = snapshot_time_;
-      if (std::string note = describe_late_snapshot(manifest_); !note.empty()) {
+      if (std::string note = describe_late_snapshot(manifest_.start_time, snapshot_time_); !note.empty()) {
         job_.set_note(NoteKind::late_snapshot, std::move(note));
       }
       co_return {};
@@ -596,8 +596,12 @@ Task<Result<CaptureResponse>> CaptureCollector::send_capture_request(ShardKey sh
 
 Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCapture& planned) {
   const bool needs_history = !has_only_expired_data(planned.table_index, planned.tablet->range);
-  const CaptureRequest request{manifest_.id, *planned.tablet, planned.slot, planned.is_spare,
-                               needs_history ? snapshot_time_ : WallTime::max()};
+  const CaptureRequest request{.backup = manifest_.id,
+                               .tablet = *planned.tablet,
+                               .slot = planned.slot,
+                               .is_spare = planned.is_spare,
+                               .max_history_start_time = needs_history ? snapshot_time_ : WallTime::max(),
+                               .generation = job_.get_record().generation};
   CO_ASSIGN_OR_RETURN(CaptureResponse response, co_await send_capture_request(shard, request));
   if (response.capture) {
     CO_RETURN_IF_ERROR(co_await wait_for_clock());

@@ -97,7 +97,8 @@ Task<Result<>> check_late_capture(const topology::Topology& topology, const Tabl
   co_return {};
 }
 
-Task<Result<>> scan_late_captures(BackupContext& context, RunningJob& job, const BackupManifest& manifest) {
+Task<Result<>> scan_late_captures(BackupContext& context, RunningJob& job, const BackupManifest& manifest,
+                                  GenerationLookup get_generation) {
   for (const TableBackup& table : manifest.tables) {
     if (std::ranges::all_of(table.captures,
                             [](const Capture& capture) { return capture.late_file_indexes.empty(); })) {
@@ -111,6 +112,11 @@ Task<Result<>> scan_late_captures(BackupContext& context, RunningJob& job, const
         co_return {};
       }
       request->location = job.get_record().status.location;
+      for (const auto* files : {&request->snapshot_files, &request->late_files}) {
+        for (const storage::FileInfo& file : *files) {
+          request->generations[file.id] = get_generation(file.id);
+        }
+      }
       CO_ASSIGN_OR_RETURN(const OverwriteScan scan, co_await job.retry([&] {
         return request_overwrite_scan(context, *request, job.get_stop_token());
       }));
@@ -135,7 +141,8 @@ Task<Result<OverwriteScan>> scan_for_overwrites(BackupContext& context, Overwrit
   }
   CO_ASSIGN_OR_RETURN(const auto store, context.stores.open_store(request.location));
   const StopScope scope(context.runtime.executor, call.stop, call.deadline);
-  ObjectReader objects(*store, {&context.runtime.executor, SchedulingClass::backup}, scope.get_token());
+  ObjectReader objects(*store, request.generations, {&context.runtime.executor, SchedulingClass::backup},
+                       scope.get_token());
   auto scan =
       co_await run_in_class(SchedulingClass::backup, [&] { return merge_stored_files(objects, request); });
   co_await objects.close();

@@ -21,7 +21,8 @@ Task<Result<>> check_late_capture(const topology::Topology& topology, const Tabl
                                   const Capture& capture, WallTime snapshot_time);
 
 // Retries while the store or the nodes fail. REQUIRES: the store has every file of `manifest`.
-Task<Result<>> scan_late_captures(BackupContext& context, RunningJob& job, const BackupManifest& manifest);
+Task<Result<>> scan_late_captures(BackupContext& context, RunningJob& job, const BackupManifest& manifest,
+                                  GenerationLookup get_generation);
 
 // The shard's side of scan_late_captures().
 Task<Result<OverwriteScan>> scan_for_overwrites(BackupContext& context, OverwriteScanRequest request,

@@ -55,7 +55,8 @@ Task<Result<std::vector<storage::FileInfo>>> MemtableUploader::upload_memtables(
         get_time_window(info.min_timestamp, options) != get_time_window(info.max_timestamp, options);
     info.flush_time = get_guaranteed_upper_bound(runtime);
     info.overwrite_time = memtables.has_overwrites() ? info.flush_time : WallTime();
-    CO_RETURN_IF_ERROR(co_await upload_file(*store, get_file_key(id), std::move(file->tail), stop));
+    CO_RETURN_IF_ERROR(
+        co_await upload_file(*store, get_file_key(id, request.generation), std::move(file->tail), stop));
   }
 }
 

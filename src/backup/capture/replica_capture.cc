@@ -74,6 +74,9 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
     } else {
       spare_files.erase(file.get_info().id);
     }
+    if (request.generation > 0) {
+      context.assigned_generations[request.backup].erase(file.get_info().id);
+    }
   }
   CO_RETURN_IF_ERROR(
       co_await context.storage.get_durable_pins().add_pins(request.backup, tablet.table, snapshot.files));

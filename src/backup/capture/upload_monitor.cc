@@ -12,6 +12,10 @@ constexpr Duration poll_interval_for_each_shard = 200us;
 constexpr Duration poll_timeout = 5s;
 constexpr Duration unresponsive_poll_timeout = 500ms;
 
+Duration get_poll_interval(std::size_t shard_count) {
+  return min_poll_interval + (shard_count * poll_interval_for_each_shard);
+}
+
 }  // namespace
 
 UploadMonitor::ShardUploads& UploadMonitor::get_or_add_shard(ShardKey shard) {
@@ -51,7 +55,7 @@ Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Durati
       // A node that has just joined can have adopted pins. Without etcd, none can have joined.
       std::ignore = co_await context_.catalog.refresh_schema(stop);
     } else {
-      co_await sleep_for(min_poll_interval + (shards_.size() * poll_interval_for_each_shard), stop);
+      co_await sleep_for(get_poll_interval(shards_.size()), stop);
     }
   }
   co_return check_stop(stop);
@@ -97,9 +101,48 @@ Task<Result<UploadProgress>> UploadMonitor::request_progress(ShardKey shard, Sha
         progress.pinned_files.size() - release.spare_files.size() - release.files->size();
   }
   // After an adoption or a restart, the shard does not know which of its files are spare.
-  uploads.review_number =
-      request.lists_files || progress.adoption_number == uploads.adoption_number ? review_number : 0;
+  const bool needs_review = progress.adoption_number != uploads.adoption_number;
+  uploads.review_number = request.lists_files || !needs_review ? review_number : 0;
+  review_slot = {};
+  if (progress.is_deferred) {
+    CO_RETURN_IF_ERROR(co_await assign_generations(shard, job_.get_stop_token()));
+  }
   co_return progress;
+}
+
+Task<Result<>> UploadMonitor::assign_generations(ShardKey shard, std::stop_token stop) {
+  if (!objects_.is_loaded()) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const auto review_slot, co_await review_slots_.acquire(1, stop));
+  AssignGenerationsRequest request{job_.get_record().status.id};
+  const rpc::CallOptions options = get_call_options(shard.first, stop);
+  CO_ASSIGN_OR_RETURN(const DeferredFiles deferred,
+                      co_await context_.call_shard(shard.first, shard.second, request, options));
+  for (const FileId file : deferred.files) {
+    if (objects_.is_loaded()) {
+      request.generations.emplace(file, objects_.get_generation(file));
+    }
+    co_await maybe_yield();
+  }
+  if (!request.generations.empty()) {
+    CO_RETURN_IF_ERROR(co_await context_.call_shard(shard.first, shard.second, request, options));
+  }
+  co_return {};
+}
+
+Task<> UploadMonitor::assign_generations_while(std::function<bool()> is_capturing, std::stop_token stop) {
+  const auto assign_on_shard = [&](ShardKey shard) -> Task<Result<>> {
+    if (context_.rpc.is_responsive(shard.first)) {
+      std::ignore = co_await assign_generations(shard, stop);  // The next round repeats it.
+    }
+    co_return {};
+  };
+  while (is_capturing() && !stop.stop_requested()) {
+    const std::vector<ShardKey> shards = context_.list_shards();
+    std::ignore = co_await for_each_concurrently(shards, poll_concurrency, assign_on_shard);
+    co_await sleep_for(get_poll_interval(shards.size()), stop);
+  }
 }
 
 Task<Result<>> UploadMonitor::poll_shard(ShardKey shard, ShardUploads& uploads) {
@@ -147,7 +190,7 @@ void UploadMonitor::report_progress(std::uint64_t total_bytes) {
                                    static_cast<double>(total_bytes));
   }
   job_.set_byte_counts(total_bytes, total_bytes - std::min(total_bytes, missing_bytes));
-  job_.set_wait_cause(std::move(wait_cause));
+  job_.set_wait_cause(wait_cause.empty() && !objects_.is_loaded() ? deferral_cause_ : wait_cause);
 }
 
 bool UploadMonitor::has_unreachable_shard() const {

@@ -4,6 +4,7 @@
 // Runs on the leader's shard 0.
 #pragma once
 
+#include "backup/capture/reusable_objects.h"
 #include "backup/jobs/running_job.h"
 #include "backup/objects/file_index.h"
 #include "backup/shard_messages.h"
@@ -13,13 +14,18 @@ namespace tabletdb::backup {
 class UploadMonitor {
  public:
   // The backup needs the files of `index` that are not stored, and may need those of `spare_index`.
-  UploadMonitor(BackupContext& context, RunningJob& job, const FileIndex& index, const FileIndex& spare_index)
-      : context_(context), job_(job), index_(index), spare_index_(spare_index) {}
+  UploadMonitor(BackupContext& context, RunningJob& job, const FileIndex& index, const FileIndex& spare_index,
+                const ReusableObjects& objects)
+      : context_(context), job_(job), index_(index), spare_index_(spare_index), objects_(objects) {}
 
   // Call after new captures. Sets the progress of the shards that have not answered yet.
   Task<Result<>> estimate_remaining_bytes(const BackupManifest& manifest);
   // The next poll of each shard releases the pins that the backup does not need.
   void request_pin_review() { ++review_number_; }
+  // Says why the objects are not loaded, for which the uploads of live files can wait.
+  void set_deferral_cause(std::string cause) { deferral_cause_ = std::move(cause); }
+  // Repeats only this part of a poll, which needs no index, while `is_capturing()`.
+  Task<> assign_generations_while(std::function<bool()> is_capturing, std::stop_token stop);
   Task<> poll_shards();
   // Goes on without a shard that has not answered for `unreachable_timeout`.
   Task<Result<>> wait_for_uploads(std::uint64_t total_bytes, Duration unreachable_timeout);
@@ -47,6 +53,7 @@ class UploadMonitor {
   ShardUploads& get_or_add_shard(ShardKey shard);
   Task<Result<>> poll_shard(ShardKey shard, ShardUploads& uploads);
   Task<Result<UploadProgress>> request_progress(ShardKey shard, ShardUploads& uploads);
+  Task<Result<>> assign_generations(ShardKey shard, std::stop_token stop);
   [[nodiscard]] rpc::CallOptions get_call_options(NodeId node, std::stop_token stop) const;
   void report_progress(std::uint64_t total_bytes);
 
@@ -54,11 +61,13 @@ class UploadMonitor {
   RunningJob& job_;
   const FileIndex& index_;
   const FileIndex& spare_index_;
+  const ReusableObjects& objects_;
   std::map<ShardKey, ShardUploads> shards_;
   std::uint64_t review_number_ = 0;
   Semaphore review_slots_{32};        // Each review has all pins of a shard in memory.
   std::uint64_t captured_bytes_ = 0;  // Counts a file once for each capture that has it.
   std::string read_error_;
+  std::string deferral_cause_ = "the manifests of earlier backups are being read";
 };
 
 }  // namespace tabletdb::backup

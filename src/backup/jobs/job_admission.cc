@@ -4,9 +4,9 @@
 
 #include <fmt/ranges.h>
 
-#include "backup/objects/backup_lease.h"
+#include "backup/jobs/job_registration.h"
+#include "backup/objects/backup_catalog.h"
 #include "backup/objects/backup_listing.h"
-#include "backup/objects/deletion_marker.h"
 #include "backup/objects/manifest_roles.h"
 #include "backup/restore/restore_placement.h"
 #include "backup/restore/restore_plan.h"
@@ -178,12 +178,14 @@ Task<Result<>> check_restore_fits(BackupContext& context, const BackupManifest& 
 TimePoint get_check_deadline(const rpc::CallContext& call) { return call.deadline - response_margin; }
 
 // Selects and reads the backup that a restore or a verification works on.
-Task<Result<BackupManifest>> select_backup(ObjectStore& store, std::optional<BackupId> backup, JobRecord& job,
+Task<Result<BackupManifest>> select_backup(BackupContext& context, ObjectStore& store,
+                                           std::optional<BackupId> backup, JobRecord& job,
                                            std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(job.manifest_key,
                       describe_location_error(co_await find_manifest_key(store, backup, stop)));
   job.source_backup = parse_manifest_key(job.manifest_key);
-  co_return describe_location_error(co_await scan_manifest(store, job.manifest_key, nullptr, stop));
+  co_return describe_location_error(
+      co_await scan_cataloged_manifest(store, context.runtime.random, job.manifest_key, nullptr, stop));
 }
 
 // A restore that names neither a backup nor tables must not silently leave out the tables of a wider backup.
@@ -241,10 +243,8 @@ Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, Star
   const StopScope check_scope(context.runtime.executor, call.stop,
                               std::min(get_check_deadline(call), context.get_time() + probe_timeout));
   const std::stop_token stop = check_scope.get_token();
-  const CheckLocationRequest probe{job.status.location, get_pending_manifest_key(job.status.id)};
-  const BackupManifest empty_manifest{.id = job.status.id, .start_time = job.status.start_time};
-  CO_RETURN_IF_ERROR(
-      describe_location_error(co_await write_manifest(*store, probe.key, empty_manifest, stop)));
+  const CheckLocationRequest probe{job.status.location, get_probe_key(job.status.id)};
+  CO_RETURN_IF_ERROR(describe_location_error(co_await write_probe(*store, job.status.id, stop)));
   // The backup cannot complete without the permission to list.
   const auto listing = co_await store->list_objects(std::string(pending_directory), stop);
   Result<> result = describe_location_error(listing.transform([](const ObjectListing&) {}));
@@ -254,13 +254,17 @@ Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, Star
   if (result) {
     result = describe_location_error(co_await store->create_location(stop));
   }
-  bool is_manifest_needed = false;
-  if (result) {
-    result = co_await create_leased_job(context, *store, job, stop, call.stop);
-    is_manifest_needed = may_job_exist(result);
-  }
-  if (!is_manifest_needed) {
+  if (!result) {
     std::ignore = co_await store->delete_object(probe.key, stop);
+    co_return std::unexpected(result.error());
+  }
+  const auto generation = describe_location_error(co_await register_backup(context, *store, job, stop));
+  result = generation.transform([&](Generation value) { job.generation = value; });
+  if (result) {
+    result = co_await context.jobs.create_job(job, call.stop);
+  }
+  if (!generation || (!result && !result.error().may_be_applied())) {
+    std::ignore = co_await unregister_job(context, *store, job, stop);
   } else if (!result && context.on_unconfirmed_backup) {
     context.on_unconfirmed_backup(job);
   }
@@ -274,7 +278,8 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
   job.target_keyspace = request.target_keyspace;
   const StopScope check_scope(context.runtime.executor, call.stop, get_check_deadline(call));
   const std::stop_token stop = check_scope.get_token();
-  CO_ASSIGN_OR_RETURN(BackupManifest manifest, co_await select_backup(*store, request.backup, job, stop));
+  CO_ASSIGN_OR_RETURN(BackupManifest manifest,
+                      co_await select_backup(context, *store, request.backup, job, stop));
   CO_RETURN_IF_ERROR(co_await check_newest_backup_suffices(*store, request, manifest, stop));
   CO_ASSIGN_OR_RETURN(job.selection, parse_selection(request, manifest, context.key_codec));
   CO_RETURN_IF_ERROR(apply_selection(manifest, job.selection, job.target_keyspace));
@@ -290,7 +295,8 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
     job.notes[NoteKind::summary] = fmt::format(
         "the grants of {} roles are in the backup, but are not restored without --roles", role_count);
   }
-  if (const std::string note = describe_late_snapshot(manifest); !note.empty()) {
+  if (const std::string note = describe_late_snapshot(manifest.start_time, manifest.snapshot_time);
+      !note.empty()) {
     job.notes[NoteKind::late_snapshot] = fmt::format("backup {} was captured late: {}", manifest.id, note);
   }
   job.status.message = fmt::to_string(fmt::join(job.notes | std::views::values, "; "));
@@ -298,7 +304,7 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
   co_await clear_captures(manifest);
   const CheckLocationRequest probe{request.location, job.manifest_key};
   CO_RETURN_IF_ERROR(co_await check_location_on_all_nodes(context, probe, stop));
-  CO_RETURN_IF_ERROR(co_await create_leased_job(context, *store, job, stop, call.stop));
+  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
   co_return job.status;
 }
 
@@ -308,10 +314,10 @@ Task<Result<JobStatus>> start_verification(BackupContext& context, StartVerifica
   JobRecord job = make_job(context, JobKind::verification, request.location);
   const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
   CO_ASSIGN_OR_RETURN(BackupManifest manifest,
-                      co_await select_backup(*store, request.backup, job, scope.get_token()));
+                      co_await select_backup(context, *store, request.backup, job, scope.get_token()));
   job.status.tables = list_table_names(manifest);
   co_await clear_captures(manifest);
-  CO_RETURN_IF_ERROR(co_await create_leased_job(context, *store, job, scope.get_token(), call.stop));
+  CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
   co_return job.status;
 }
 
@@ -319,8 +325,8 @@ Task<Result<JobStatus>> start_deletion(BackupContext& context, StartDeletionRequ
                                        rpc::CallContext call) {
   CO_ASSIGN_OR_RETURN(const auto store, open_location(context, request.location));
   const StopScope scope(context.runtime.executor, call.stop, get_check_deadline(call));
-  CO_ASSIGN_OR_RETURN(const auto keys,
-                      describe_location_error(co_await list_all_manifest_keys(*store, scope.get_token())));
+  CO_ASSIGN_OR_RETURN(const BackupCatalog catalog,
+                      describe_location_error(co_await read_catalog(*store, scope.get_token())));
   // A backup that failed, or whose deletion was interrupted, has left only files.
   CO_ASSIGN_OR_RETURN(const auto jobs, co_await context.jobs.list_jobs(call.stop));
   const auto is_about_backup = [&](const JobRecord& job) {
@@ -329,18 +335,19 @@ Task<Result<JobStatus>> start_deletion(BackupContext& context, StartDeletionRequ
            (job.kind == JobKind::backup || job.kind == JobKind::deletion) &&
            job.status.state != JobState::complete;
   };
-  if (!std::ranges::contains(keys, request.backup, parse_manifest_key) &&
-      std::ranges::none_of(jobs, is_about_backup)) {
+  if (!catalog.backups.contains(request.backup) && std::ranges::none_of(jobs, is_about_backup)) {
     co_return make_error(ErrorCode::not_found, "there is no backup {} in {}", request.backup,
                          store->describe_object(""));
   }
-  if (const Result<> access = co_await check_marker_access(*store, scope.get_token()); !access) {
+  if (const auto access = co_await confirm_catalog(*store, context.runtime.random, scope.get_token());
+      !access) {
     co_return make_error(ErrorCode::invalid_argument,
-                         "a deletion must write a small marker, which the store does not accept: {}",
+                         "a deletion must write a new version of the catalog, which fails: {}",
                          access.error());
   }
   JobRecord job = make_job(context, JobKind::deletion, request.location);
   job.source_backup = request.backup;
+  job.is_forced = request.is_forced;
   CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
   co_return job.status;
 }

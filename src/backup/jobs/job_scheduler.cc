@@ -2,9 +2,9 @@
 
 #include "backup/capture/backup_driver.h"
 #include "backup/jobs/backup_schedule.h"
+#include "backup/jobs/job_registration.h"
 #include "backup/maintenance/deletion_driver.h"
 #include "backup/maintenance/verification.h"
-#include "backup/objects/backup_lease.h"
 #include "backup/restore/abandoned_tables.h"
 #include "backup/restore/restore_driver.h"
 #include "runtime/run_on.h"
@@ -18,6 +18,8 @@ constexpr Duration election_poll_interval = 100ms;
 constexpr Duration watch_lifetime = 10s;
 constexpr Duration store_probe_interval = 3s;
 constexpr Duration store_probe_timeout = 6s;
+// A store that does not answer delays the end of a restore or a verification this long.
+constexpr Duration reader_unregistration_timeout = 1s;
 
 Task<> create_driver_task(BackupContext& context, RunningJob& job) {
   switch (job.get_record().kind) {
@@ -68,7 +70,7 @@ Task<Result<>> check_resumable(BackupContext& context, RunningJob& job) {
 Task<> report_hung_mounts(BackupContext& context, RunningJob& job, std::stop_token stop) {
   const JobRecord& record = job.get_record();
   const CheckLocationRequest request{record.status.location, record.manifest_key.empty()
-                                                                 ? get_pending_manifest_key(record.status.id)
+                                                                 ? get_probe_key(record.status.id)
                                                                  : record.manifest_key};
   const rpc::CallOptions options{.timeout = store_probe_timeout, .stop = stop};
   std::uint64_t transferred_bytes = 0;
@@ -91,6 +93,25 @@ Task<> report_hung_mounts(BackupContext& context, RunningJob& job, std::stop_tok
                             : fmt::format("the mount of {} does not answer on {} nodes, including {}",
                                           request.location, node_names.size(), *node_names.begin()));
   }
+}
+
+// Another cluster can usually delete the backup as soon as the job has finished. Otherwise clean_up_job()
+// unregisters it.
+Task<> drive_registered_reader(BackupContext& context, RunningJob& job) {
+  TaskGroup registration(context.runtime.executor);
+  registration.spawn(register_reader(context, job.get_record(), registration.get_stop_token()));
+  job.set_finish_hook([&]() -> Task<> {
+    co_await registration.close();
+    const JobRecord& record = job.get_record();
+    const StopScope scope(context.runtime.executor, job.get_driver_stop_token(),
+                          context.get_time() + reader_unregistration_timeout);
+    if (const auto store = context.stores.open_store(record.status.location)) {
+      std::ignore = co_await unregister_job(context, **store, record, scope.get_token());
+    }
+  });
+  co_await drive_job(context, job);
+  job.set_finish_hook(nullptr);
+  co_await registration.close();
 }
 
 }  // namespace
@@ -149,12 +170,17 @@ Task<> JobScheduler::run_job(JobRecord record, std::stop_token stop) {
     if (job.get_record().status.location.starts_with('/')) {
       publisher.spawn(report_hung_mounts(context_, job, publisher.get_stop_token()));
     }
-    TaskGroup lease_holder(context_.runtime.executor);
-    lease_holder.spawn(hold_backup_lease(context_, job, lease_holder.get_stop_token()));
-    job.set_finish_hook([&] { return lease_holder.close(); });
-    co_await drive_job(context_, job);
-    co_await lease_holder.close();
+    const JobKind kind = job.get_record().kind;
+    if (kind == JobKind::restore || kind == JobKind::verification) {
+      co_await drive_registered_reader(context_, job);
+    } else {
+      co_await drive_job(context_, job);
+    }
     co_await publisher.close();
+  }
+  if (job.get_record().is_finished()) {
+    co_await run_in_class(SchedulingClass::backup,
+                          [&] { return clean_up_job(context_, job.get_record(), stop); });
   }
   running_jobs_.erase(id);
 }

@@ -69,6 +69,8 @@ struct JobRecord {
 
   // Of a backup: BackupContext::count_removed_nodes() at its start.
   std::uint64_t removed_node_count = 0;
+  Generation generation = 0;  // Of a backup: that of its entry in the location's catalog.
+  bool is_forced = false;     // Of a deletion: see StartDeletionRequest.
 
   static constexpr std::array earlier_field_counts{13, 18};
 

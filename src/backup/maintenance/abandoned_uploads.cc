@@ -1,6 +1,6 @@
 #include "backup/maintenance/abandoned_uploads.h"
 
-#include "backup/objects/backup_manifest.h"
+#include "backup/objects/backup_catalog.h"
 
 namespace tabletdb::backup {
 
@@ -15,8 +15,8 @@ bool is_backup_key(std::string_view key) {
 
 // A backup that starts after the check repeats any upload that it loses.
 Task<Result<>> abort_uploads_if_idle(ObjectStore& store, std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto pending_keys, co_await list_manifest_keys(store, pending_directory, stop));
-  if (!pending_keys.empty()) {
+  CO_ASSIGN_OR_RETURN(const BackupCatalog catalog, co_await read_catalog(store, stop));
+  if (catalog.has_running_backup()) {
     co_return {};
   }
   co_return co_await store.abort_uploads(is_backup_key, stop);

@@ -3,10 +3,9 @@
 #include <set>
 
 #include "backup/maintenance/abandoned_uploads.h"
-#include "backup/objects/backup_lease.h"
+#include "backup/objects/backup_catalog.h"
 #include "backup/objects/backup_listing.h"
 #include "backup/objects/damage_marker.h"
-#include "backup/objects/deletion_marker.h"
 #include "backup/objects/file_index.h"
 #include "runtime/task_group.h"
 
@@ -15,11 +14,6 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr std::size_t deletion_concurrency = 32;
-constexpr std::size_t max_marker_file_count = 2000;
-constexpr Duration marker_removal_timeout = 1s;
-constexpr Duration request_drain_timeout = 3s;
-// The index of one pass takes about an eighth of the shard's memory.
-constexpr std::uint64_t shard_memory_bytes_for_each_indexed_file = 128;
 
 // The files of one pass: those whose id has a low half in this inclusive range.
 struct FileIdRange {
@@ -31,13 +25,42 @@ struct FileIdRange {
   [[nodiscard]] FileIdRange get_successor() const { return {last + 1, last + 1 + (last - first)}; }
 };
 
-Result<BackupManifest> describe_unreadable_manifest(const std::string& key, Result<BackupManifest> manifest) {
-  if (!manifest && manifest.error().code != ErrorCode::not_found && is_permanent_error(manifest.error())) {
-    return make_error(manifest.error().code, "no file can be deleted until backup {} is deleted: {}",
-                      *parse_manifest_key(key), manifest.error());
-  }
-  return manifest;
+// A FileIndex of these ids tells the objects of one file apart.
+FileId compute_object_index_id(ObjectId object) {
+  return {object.file.high ^ object.generation, object.file.low};
 }
+
+// Returns a job of another cluster that writes or reads `backup`, and that cluster.
+std::optional<std::pair<BackupId, ClusterId>> find_foreign_job(const BackupCatalog& catalog, BackupId backup,
+                                                               ClusterId own_cluster) {
+  if (const auto entry = catalog.backups.find(backup); entry != catalog.backups.end()) {
+    for (const auto& [job, cluster] : entry->second.jobs) {
+      if (cluster != own_cluster) {
+        return std::pair(job, cluster);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// The manifests whose objects a deletion may not condemn.
+std::set<std::string> list_retained_keys(const CatalogEntry& entry) {
+  return entry.is_complete() ? std::set{entry.manifest_key} : entry.source_keys;
+}
+
+// What one change of the catalog removes.
+struct CatalogRemovals {
+  std::set<BackupId> backups;
+  std::set<BackupId> ended_jobs;       // Of this cluster.
+  std::set<std::string> missing_keys;  // As after a lifecycle rule.
+};
+
+// What one change of the catalog leaves to the backups.
+struct RetainedObjects {
+  Generation first_generation = 0;  // It and all later ones.
+  std::map<Generation, BackupId> unsealed_generations;
+  std::set<std::string> manifest_keys;  // The objects that these list.
+};
 
 class DeletionDriver {
  public:
@@ -45,22 +68,23 @@ class DeletionDriver {
       : context_(context), job_(job), stop_(job.get_stop_token()) {}
 
   Task<Result<>> run();
-  // Removes the marker of a failed or stopped run(), if the store permits it.
-  Task<> close();
 
  private:
-  Task<Result<>> delete_manifests();
+  Task<Result<std::set<BackupId>>> select_backups();
+  Task<Result<RetainedObjects>> remove_backups();
+  Task<Result<std::set<BackupId>>> find_ended_jobs(const BackupCatalog& catalog);
+  Task<Result<std::set<std::string>>> find_missing_manifests(const LocationState& location);
+  [[nodiscard]] Result<> remove_entries(BackupCatalog& catalog, const CatalogRemovals& removals) const;
   Task<Result<std::vector<std::string>>> select_expired_manifests();
   // Removes the manifests of backups in use from `keys`. The others go to the job's record, after which no
   // job that reads them is admitted.
   Task<Result<>> announce_unused_backups(std::vector<std::string>& keys, WallTime newest_start_time);
   Task<Result<>> index_listed_files();
   Task<Result<>> delete_unlisted_files();
-  Task<Result<>> delete_garbage();
+  Task<Result<BackupManifest>> scan_retained_manifest(std::string key, FileVisitor visit);
   // Ends early once more than `max_file_count` files are indexed.
-  Task<Result<>> exclude_listed_files(std::uint64_t max_file_count = UINT64_MAX);
-  Task<Result<>> exclude_manifest_files(std::string key, std::uint64_t max_file_count);
-  Task<Result<>> delete_batch();
+  Task<Result<>> index_manifests(std::uint64_t max_file_count);
+  [[nodiscard]] bool is_condemned(std::string_view key) const;
   Task<Result<>> delete_temporary_objects();
 
   BackupContext& context_;
@@ -68,19 +92,20 @@ class DeletionDriver {
   std::stop_token stop_;
   std::unique_ptr<ObjectStore> store_;
   FileIdRange range_;
-  FileIndex listed_files_;           // Those of `range_` in the manifests that were read.
-  ObjectListing garbage_;            // Found, and not deleted yet.
+  std::optional<RetainedObjects> retained_;
+  FileIndex listed_files_;           // The objects of `range_` in the retained manifests.
   ObjectListing temporary_objects_;  // At the start of the job.
-  std::map<std::string, Bytes>
-      indexed_manifests_;                  // By key. A pending one, which can change, has its header.
-  std::optional<std::string> marker_key_;  // Of a marker under which no deletion has an unknown outcome.
   std::uint64_t deleted_file_count_ = 0;
   std::uint64_t deleted_bytes_ = 0;
 };
 
 Task<Result<>> DeletionDriver::run() {
-  CO_RETURN_IF_ERROR(co_await job_.retry([this] { return delete_manifests(); }));
-  co_await context_.runtime.sync_points.reach("backup.manifests_deleted", stop_);
+  CO_ASSIGN_OR_RETURN(store_, co_await job_.retry([this]() -> Task<Result<std::unique_ptr<ObjectStore>>> {
+    co_return context_.stores.open_store(job_.get_record().status.location);
+  }));
+  CO_ASSIGN_OR_RETURN(temporary_objects_, co_await job_.retry([this] {
+    return store_->list_objects(std::string(temporary_directory), stop_);
+  }));
   do {
     CO_RETURN_IF_ERROR(co_await job_.retry([this] { return index_listed_files(); }));
     CO_RETURN_IF_ERROR(co_await job_.retry([this] { return delete_unlisted_files(); }));
@@ -91,73 +116,147 @@ Task<Result<>> DeletionDriver::run() {
   co_await abort_abandoned_uploads(*store_, context_.runtime.logger, stop_);
   co_await listed_files_.clear();
   job_.set_byte_counts(deleted_bytes_, deleted_bytes_);
-  job_.set_note(NoteKind::summary, fmt::format("{} files were deleted", deleted_file_count_));
+  std::string summary = fmt::format("{} files were deleted", deleted_file_count_);
+  for (const BackupId backup : retained_->unsealed_generations | std::views::values) {
+    summary += fmt::format("; others may stay, because backup {} has not listed its files", backup);
+  }
+  job_.set_note(NoteKind::summary, std::move(summary));
   co_return {};
 }
 
-Task<> DeletionDriver::close() {
-  if (marker_key_) {
-    const StopScope scope(context_.runtime.executor, std::stop_token(),
-                          context_.get_time() + marker_removal_timeout);
-    std::ignore = co_await remove_deletion_marker(*store_, *marker_key_, scope.get_token());
+Task<Result<std::set<BackupId>>> DeletionDriver::select_backups() {
+  const JobRecord record = job_.get_record();
+  std::set<BackupId> backups;
+  if (record.series) {
+    CO_ASSIGN_OR_RETURN(const auto keys, co_await select_expired_manifests());
+    for (const std::string& key : keys) {
+      backups.insert(*parse_manifest_key(key));
+    }
+    co_return backups;
   }
+  backups.insert(*record.source_backup);
+  co_return backups;
 }
 
-Task<Result<>> DeletionDriver::delete_manifests() {
-  const JobRecord record = job_.get_record();
-  CO_ASSIGN_OR_RETURN(store_, context_.stores.open_store(record.status.location));
-  CO_ASSIGN_OR_RETURN(temporary_objects_,
-                      co_await store_->list_objects(std::string(temporary_directory), stop_));
+// REQUIRES: `catalog` was read before the call.
+Task<Result<std::set<BackupId>>> DeletionDriver::find_ended_jobs(const BackupCatalog& catalog) {
   CO_ASSIGN_OR_RETURN(const auto jobs, co_await context_.jobs.list_jobs(stop_));
-  std::set<std::optional<BackupId>> finished_jobs;
-  for (const JobRecord& job : jobs | std::views::filter(&JobRecord::is_finished)) {
-    finished_jobs.insert(job.status.id);
+  std::set<BackupId> ended_jobs;
+  // A reader has a record before it registers. A backup without one can be in its admission.
+  for (const CatalogEntry& entry : catalog.backups | std::views::values) {
+    for (const auto& [job, cluster] : entry.jobs) {
+      if (entry.is_complete() && cluster == context_.get_topology()->get_cluster().id) {
+        ended_jobs.insert(job);
+      }
+    }
   }
-  CO_ASSIGN_OR_RETURN(auto keys, co_await list_all_manifest_keys(*store_, stop_));
-  // A pending manifest without a job record can belong to a running backup of another cluster.
-  std::erase_if(keys, [&](const std::string& key) {
-    const std::optional<BackupId> backup = parse_manifest_key(key);
-    return backup != record.source_backup &&
-           !(key.starts_with(pending_directory) && finished_jobs.contains(backup));
+  for (const JobRecord& job : jobs) {
+    if (job.is_finished()) {
+      ended_jobs.insert(job.status.id);
+    } else {
+      ended_jobs.erase(job.status.id);
+    }
+  }
+  co_return ended_jobs;
+}
+
+Task<Result<std::set<std::string>>> DeletionDriver::find_missing_manifests(const LocationState& location) {
+  const std::set<std::string> retained_keys(std::from_range, location.catalog.backups | std::views::values |
+                                                                 std::views::transform(list_retained_keys) |
+                                                                 std::views::join);
+  std::set<std::string> missing_keys;
+  for (const std::string& key : retained_keys) {
+    if (location.manifest_keys.contains(key)) {
+      continue;
+    }
+    const auto size_bytes = co_await store_->get_object_size(key, stop_);
+    if (!size_bytes && size_bytes.error().code != ErrorCode::not_found) {
+      co_return std::unexpected(size_bytes.error());
+    }
+    if (!size_bytes) {
+      missing_keys.insert(key);
+    }
+  }
+  co_return missing_keys;
+}
+
+Result<> DeletionDriver::remove_entries(BackupCatalog& catalog, const CatalogRemovals& removals) const {
+  const JobRecord& record = job_.get_record();
+  for (const BackupId backup : removals.backups) {
+    const auto job = find_foreign_job(catalog, backup, context_.get_topology()->get_cluster().id);
+    if (!job || record.is_forced) {
+      catalog.backups.erase(backup);
+    } else if (!record.series) {
+      return make_error(
+          ErrorCode::already_exists,
+          "backup {} is in use by another cluster; wait for the end of job {} of cluster {}, or "
+          "use --force if that cluster is gone",
+          backup, job->first, job->second);
+    }
+  }
+  std::erase_if(catalog.backups, [&](const auto& backup) {
+    const auto& [id, entry] = backup;
+    const bool has_only_manifest = entry.is_complete() || entry.manifest_key == get_pending_manifest_key(id);
+    return (has_only_manifest && removals.missing_keys.contains(entry.manifest_key)) ||
+           (!entry.is_complete() && removals.ended_jobs.contains(id));
   });
-  if (record.series) {
-    CO_ASSIGN_OR_RETURN(const auto expired_keys, co_await select_expired_manifests());
-    keys.append_range(expired_keys);
-  } else {
-    CO_ASSIGN_OR_RETURN(const auto leased_backups, co_await list_leased_backups(context_, *store_, stop_));
-    if (leased_backups.contains(*record.source_backup)) {
-      co_return make_error(ErrorCode::already_exists,
-                           "backup {} is in use by another cluster; wait for the end of that job, or for 10 "
-                           "minutes if the cluster is gone",
-                           *record.source_backup);
+  for (CatalogEntry& entry : catalog.backups | std::views::values) {
+    std::erase_if(entry.jobs, [&](const auto& job) { return removals.ended_jobs.contains(job.first); });
+    std::erase_if(entry.source_keys,
+                  [&](const std::string& key) { return removals.missing_keys.contains(key); });
+  }
+  ++catalog.generation;
+  return {};
+}
+
+Task<Result<RetainedObjects>> DeletionDriver::remove_backups() {
+  CatalogRemovals removals;
+  CO_ASSIGN_OR_RETURN(removals.backups, co_await select_backups());
+  co_await context_.runtime.sync_points.reach("backup.deletion_selected", stop_);
+  CO_ASSIGN_OR_RETURN(const LocationState location, co_await read_location(*store_, stop_));
+  CO_ASSIGN_OR_RETURN(removals.ended_jobs, co_await find_ended_jobs(location.catalog));
+  CO_ASSIGN_OR_RETURN(removals.missing_keys, co_await find_missing_manifests(location));
+  const auto change = [&](BackupCatalog& catalog) { return remove_entries(catalog, removals); };
+  CO_ASSIGN_OR_RETURN(const BackupCatalog catalog,
+                      co_await update_catalog(*store_, context_.runtime.random, change, stop_));
+  RetainedObjects retained{.first_generation = catalog.generation};
+  for (const auto& [id, entry] : catalog.backups) {
+    if (entry.state == EntryState::unsealed) {
+      retained.unsealed_generations.emplace(entry.generation, id);
+    }
+    retained.manifest_keys.merge(list_retained_keys(entry));
+  }
+  // These were listed before the change, so a backup that has written one, and is not running, has ended.
+  for (const std::string& key : location.manifest_keys) {
+    const BackupId backup = *parse_manifest_key(key);
+    const auto entry = catalog.backups.find(backup);
+    const bool may_be_running = entry != catalog.backups.end()
+                                    ? !entry->second.is_complete()
+                                    : key == get_probe_key(backup) && !removals.backups.contains(backup) &&
+                                          !removals.ended_jobs.contains(backup);
+    if (!may_be_running && !retained.manifest_keys.contains(key)) {
+      CO_RETURN_IF_ERROR(co_await store_->delete_object(key, stop_));
+      context_.runtime.logger.info("deleted {}", store_->describe_object(key));
     }
   }
-  if (record.source_backup) {
-    CO_RETURN_IF_ERROR(co_await write_manifest_tombstone(*store_, *record.source_backup, stop_));
-  }
-  for (const std::string& key : keys) {
-    if (record.series && key.starts_with(manifests_directory)) {
-      CO_RETURN_IF_ERROR(co_await write_manifest_tombstone(*store_, *parse_manifest_key(key), stop_));
-    }
-    CO_RETURN_IF_ERROR(co_await store_->delete_object(key, stop_));
-    context_.runtime.logger.info("deleted {}", store_->describe_object(key));
-  }
-  // A manifest must not come back after a power loss once its files are gone.
-  CO_RETURN_IF_ERROR(co_await store_->sync_objects(std::string(pending_directory), stop_));
-  co_return co_await store_->sync_objects(std::string(manifests_directory), stop_);
+  co_return retained;
 }
 
 Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests() {
   const JobRecord record = job_.get_record();
-  CO_ASSIGN_OR_RETURN(const auto keys, co_await list_manifest_keys(*store_, manifests_directory, stop_));
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await confirm_catalog(*store_, context_.runtime.random, stop_));
+  const std::vector<std::string> keys = catalog.list_complete_manifest_keys();
   std::vector<std::string> expired_keys;
   std::uint64_t newer_count = 0;
   WallTime newest_start_time;
   std::set<std::string> unseen_tables(std::from_range, record.series->tables);
   for (const std::string& key : keys | std::views::reverse) {
-    CO_ASSIGN_OR_RETURN(
-        BackupManifest manifest,
-        describe_unreadable_manifest(key, co_await scan_manifest(*store_, key, nullptr, stop_)));
+    // A summary does not show that the manifest of a retained backup is still readable.
+    auto result = co_await scan_retained_manifest(key, nullptr);
+    if (!result && result.error().code == ErrorCode::not_found) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(BackupManifest manifest, std::move(result));
     co_await clear_captures(manifest);
     if (manifest.series != record.series) {
       continue;
@@ -171,9 +270,9 @@ Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(
       expired_keys.push_back(key);
     }
   }
-  CO_ASSIGN_OR_RETURN(const auto leased_backups, co_await list_leased_backups(context_, *store_, stop_));
-  std::erase_if(expired_keys,
-                [&](const std::string& key) { return leased_backups.contains(*parse_manifest_key(key)); });
+  std::erase_if(expired_keys, [&](const std::string& key) {
+    return find_foreign_job(catalog, *parse_manifest_key(key), record.series->cluster).has_value();
+  });
   // The second call finds the jobs that were admitted before the first had changed the record.
   CO_RETURN_IF_ERROR(co_await announce_unused_backups(expired_keys, newest_start_time));
   CO_RETURN_IF_ERROR(co_await announce_unused_backups(expired_keys, newest_start_time));
@@ -206,13 +305,15 @@ Task<Result<>> DeletionDriver::announce_unused_backups(std::vector<std::string>&
 
 // Narrows `range_` until its index is small enough.
 Task<Result<>> DeletionDriver::index_listed_files() {
-  CO_RETURN_IF_ERROR(co_await check_deletion_markers(context_, *store_, nullptr, MarkerExpiry::apply, stop_));
+  if (!retained_) {
+    CO_ASSIGN_OR_RETURN(retained_, co_await remove_backups());
+    co_await context_.runtime.sync_points.reach("backup.manifests_deleted", stop_);
+  }
   const std::uint64_t max_file_count =
       context_.storage.get_memory_limit_bytes() / shard_memory_bytes_for_each_indexed_file;
   for (;; range_ = range_.get_lower_half()) {
     co_await listed_files_.clear();
-    indexed_manifests_.clear();
-    CO_RETURN_IF_ERROR(co_await exclude_listed_files(max_file_count));
+    CO_RETURN_IF_ERROR(co_await index_manifests(max_file_count));
     if (listed_files_.get_file_count() <= max_file_count) {
       co_return {};
     }
@@ -220,153 +321,74 @@ Task<Result<>> DeletionDriver::index_listed_files() {
   }
 }
 
-Task<Result<>> DeletionDriver::delete_unlisted_files() {
-  const auto visit_page = [this](ObjectListing page) -> Task<Result<>> {
-    co_await maybe_yield();
-    std::erase_if(page, [this](const auto& object) {
-      const std::optional<FileId> file = parse_file_key(object.first);
-      return !file || !range_.contains(*file) || listed_files_.contains(*file);
-    });
-    co_await maybe_yield();
-    Result<> result;
-    if (garbage_.size() + page.size() > max_marker_file_count) {
-      result = co_await delete_garbage();
-      // That can have read further manifests.
-      std::erase_if(
-          page, [this](const auto& object) { return listed_files_.contains(*parse_file_key(object.first)); });
-    }
-    garbage_.merge(page);
-    co_return result;
-  };
-  CO_RETURN_IF_ERROR(co_await store_->visit_listing(std::string(files_directory), visit_page, stop_));
-  co_return co_await delete_garbage();
-}
-
-Task<Result<>> DeletionDriver::delete_garbage() {
-  job_.set_transferring();
-  const std::uint64_t total_bytes =
-      std::ranges::fold_left(garbage_ | std::views::values, deleted_bytes_, std::plus());
-  while (!garbage_.empty() || marker_key_) {
-    job_.set_byte_counts(total_bytes, deleted_bytes_);
-    CO_RETURN_IF_ERROR(co_await job_.retry([this] { return delete_batch(); }));
-  }
-  co_return {};
-}
-
-// A backup writes its manifest before it deletes the pending one, so this order misses none.
-Task<Result<>> DeletionDriver::exclude_listed_files(std::uint64_t max_file_count) {
-  for (const std::string_view directory : {pending_directory, manifests_directory}) {
-    CO_ASSIGN_OR_RETURN(const auto keys, co_await list_manifest_keys(*store_, directory, stop_));
-    for (const std::string& key : keys) {
-      const Result<> result = co_await exclude_manifest_files(key, max_file_count);
-      if (!result && result.error().code != ErrorCode::not_found) {
-        co_return result;
-      }
-      if (listed_files_.get_file_count() > max_file_count) {
-        co_return {};
-      }
-    }
-  }
-  co_return {};
-}
-
-Task<Result<>> DeletionDriver::exclude_manifest_files(std::string key, std::uint64_t max_file_count) {
-  const auto read_version = [&]() -> Task<Result<Bytes>> {
-    if (key.starts_with(manifests_directory)) {
-      co_return Bytes();
-    }
-    co_return co_await read_manifest_header(*store_, key, stop_);
-  };
-  CO_ASSIGN_OR_RETURN(const Bytes version, co_await read_version());
-  if (const auto indexed = indexed_manifests_.find(key);
-      indexed != indexed_manifests_.end() && indexed->second == version) {
-    co_return {};
-  }
-  const auto exclude_file = [&](const storage::FileInfo& file, bool /*is_spare*/) {
-    if (range_.contains(file.id) && listed_files_.get_file_count() <= max_file_count &&
-        listed_files_.add_file(file) && !garbage_.empty()) {
-      garbage_.erase(get_file_key(file.id));
-    }
-  };
+Task<Result<BackupManifest>> DeletionDriver::scan_retained_manifest(std::string key, FileVisitor visit) {
   auto manifest =
-      describe_unreadable_manifest(key, co_await scan_manifest(*store_, key, exclude_file, stop_));
-  if (!manifest) {
-    co_return std::unexpected(manifest.error());
+      co_await scan_cataloged_manifest(*store_, context_.runtime.random, key, std::move(visit), stop_);
+  if (!manifest && manifest.error().code != ErrorCode::not_found && is_permanent_error(manifest.error())) {
+    co_return make_error(manifest.error().code, "no file can be deleted until backup {} is deleted: {}",
+                         *parse_manifest_key(key), manifest.error());
   }
-  if (manifest->tables.empty()) {
-    // Its shards may already upload files, or count on stored ones, that it has not listed yet.
-    CO_ASSIGN_OR_RETURN(const auto job, co_await context_.jobs.find_job(manifest->id, stop_));
-    CO_ASSIGN_OR_RETURN(const auto leased_backups, co_await list_leased_backups(context_, *store_, stop_));
-    if ((job && !job->is_finished()) || leased_backups.contains(manifest->id)) {
-      co_return make_error(ErrorCode::unavailable, "backup {} has not listed its files yet", manifest->id);
+  co_return manifest;
+}
+
+Task<Result<>> DeletionDriver::index_manifests(std::uint64_t max_file_count) {
+  const auto add_object = [&](const storage::FileInfo& file, Generation generation, bool /*is_spare*/) {
+    if (range_.contains(file.id) && listed_files_.get_file_count() <= max_file_count) {
+      listed_files_.add_file({.id = compute_object_index_id({file.id, generation})});
     }
-  }
-  co_await clear_captures(*manifest);
-  CO_ASSIGN_OR_RETURN(const Bytes later_version, co_await read_version());
-  if (later_version == version) {
-    indexed_manifests_[key] = version;
+  };
+  const std::set<std::string> keys = retained_->manifest_keys;
+  for (const std::string& key : keys) {
+    auto manifest = co_await scan_retained_manifest(key, add_object);
+    if (!manifest && manifest.error().code == ErrorCode::not_found) {
+      // A later backup may have taken over its objects, which only a newer catalog shows.
+      context_.runtime.sync_points.mark("backup.retained_manifest_missing");
+      retained_.reset();
+      co_return make_error(ErrorCode::unavailable, "the manifest {} is missing",
+                           store_->describe_object(key));
+    }
+    CO_RETURN_IF_ERROR(manifest);
+    co_await clear_captures(*manifest);
+    if (listed_files_.get_file_count() > max_file_count) {
+      break;
+    }
   }
   co_return {};
 }
 
-Task<Result<>> DeletionDriver::delete_batch() {
-  if (marker_key_) {
-    CO_RETURN_IF_ERROR(co_await remove_deletion_marker(*store_, *marker_key_, stop_));
-    marker_key_.reset();
-  }
-  const std::vector<std::string> keys(std::from_range,
-                                      garbage_ | std::views::keys | std::views::take(max_marker_file_count));
-  if (keys.empty()) {
-    co_return {};
-  }
-  const TimePoint deadline = context_.get_time() + deletion_window;
-  const std::string marker_key =
-      get_deletion_marker_key(context_.get_wall_time(), BackupId::generate(context_.runtime.random));
-  marker_key_ = marker_key;
-  // The cluster time hides one fast clock, and the local clock a wide bound.
-  const DeletionFence fence{
-      get_fence_name(marker_key),
-      std::min(context_.runtime.executor.get_wall_time(), context_.runtime.cluster_clock.get_upper_bound())};
-  co_await context_.runtime.sync_points.reach("backup.garbage_listed", stop_);
-  CO_RETURN_IF_ERROR(co_await write_deletion_marker(*store_, marker_key, keys, stop_));
-  CO_RETURN_IF_ERROR(co_await exclude_listed_files());
-  co_await context_.runtime.sync_points.reach("backup.garbage_confirmed", stop_);
-  // A cancelled request to S3 keeps the marker until it expires, so a stop lets the sent requests finish.
-  const bool has_timed_fence = store_->get_fence_duration() > Duration();
-  std::stop_source request_stop_source;
-  std::optional<ScopedTimer> drain_timer;
-  const std::stop_callback start_drain(stop_, [&] {
-    drain_timer.emplace(context_.runtime.executor, context_.get_time() + request_drain_timeout,
-                        [&] { request_stop_source.request_stop(); });
-  });
-  const std::stop_token request_stop = has_timed_fence ? request_stop_source.get_token() : stop_;
-  const auto delete_file = [&](const std::string& key) -> Task<Result<>> {
-    if (!garbage_.contains(key) || context_.get_time() > deadline) {
-      co_return {};
-    }
-    co_await context_.runtime.sync_points.reach("backup.deletion_deadline_checked", stop_);
-    CO_RETURN_IF_ERROR(check_stop(stop_));
-    if (const Result<> result = co_await store_->delete_fenced_object(key, fence, request_stop); !result) {
-      if (has_timed_fence && result.error().may_be_applied()) {
-        // The store may still apply the request, so the marker stays until it expires.
-        marker_key_.reset();
-      }
-      co_return result;
-    }
+bool DeletionDriver::is_condemned(std::string_view key) const {
+  const std::optional<ObjectId> object = parse_file_key(key);
+  return object && range_.contains(object->file) && object->generation < retained_->first_generation &&
+         !retained_->unsealed_generations.contains(object->generation) &&
+         !listed_files_.contains(compute_object_index_id(*object));
+}
+
+Task<Result<>> DeletionDriver::delete_unlisted_files() {
+  job_.set_transferring();
+  const auto delete_file = [this](const ObjectListing::value_type& object) -> Task<Result<>> {
+    co_await context_.runtime.sync_points.reach("backup.garbage_confirmed", stop_);
+    CO_RETURN_IF_ERROR(co_await store_->delete_object(object.first, stop_));
     ++deleted_file_count_;
-    deleted_bytes_ += garbage_.extract(key).mapped();
+    deleted_bytes_ += object.second;
     co_return {};
   };
-  co_return co_await for_each_concurrently(keys, deletion_concurrency, delete_file);
+  const auto visit_page = [&](ObjectListing page) -> Task<Result<>> {
+    co_await maybe_yield();
+    std::erase_if(page, [this](const auto& object) { return !is_condemned(object.first); });
+    co_await maybe_yield();
+    job_.set_byte_counts(std::ranges::fold_left(page | std::views::values, deleted_bytes_, std::plus()),
+                         deleted_bytes_);
+    co_return co_await for_each_concurrently(page, deletion_concurrency, delete_file);
+  };
+  co_return co_await store_->visit_listing(std::string(files_directory), visit_page, stop_);
 }
 
 // An upload that loses its temporary object is repeated, so this only avoids the running ones.
 Task<Result<>> DeletionDriver::delete_temporary_objects() {
-  CO_ASSIGN_OR_RETURN(const auto pending_keys,
-                      co_await list_manifest_keys(*store_, pending_directory, stop_));
+  CO_ASSIGN_OR_RETURN(const BackupCatalog catalog, co_await read_catalog(*store_, stop_));
   for (const std::string& key : temporary_objects_ | std::views::keys) {
     const std::string name = key.substr(temporary_directory.size() + 1);
-    if (pending_keys.empty() && NodeId::parse(name.substr(0, name.find('-')))) {
+    if (!catalog.has_running_backup() && NodeId::parse(name.substr(0, name.find('-')))) {
       CO_RETURN_IF_ERROR(co_await store_->delete_object(key, stop_));
     }
   }
@@ -378,7 +400,6 @@ Task<Result<>> DeletionDriver::delete_temporary_objects() {
 Task<> drive_deletion(BackupContext& context, RunningJob& job) {
   DeletionDriver driver(context, job);
   const Result<> result = co_await driver.run();
-  co_await driver.close();
   co_await job.finish_with(result);
 }
 

@@ -1,6 +1,6 @@
-// Drives one deletion on the leader's shard 0: removes the manifests of one backup, or of those that
-// exceed the retention, and then the files that no manifest lists. Every step can be repeated, and the
-// backups that stay listed are whole after any of them.
+// Drives one deletion on the leader's shard 0: removes one backup from the catalog, or those that
+// exceed the retention, and then deletes the objects that this condemns (objects/backup_catalog.h). Every
+// step can be repeated, and the backups that stay listed are whole after any of them.
 #pragma once
 
 #include "backup/jobs/running_job.h"

@@ -67,21 +67,33 @@ Task<Result<>> FileVerifier::verify_remaining_files() {
     }
   }
   co_await workers.join();
-  co_return queued_files_.empty() && unqueued_captures_.empty() ? Result<>() : std::unexpected(last_error_);
+  if (queued_files_.empty() && unqueued_captures_.empty()) {
+    co_return {};
+  }
+  // If another cluster has deleted the backup, no retry can succeed.
+  CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(job_.get_record().status.location));
+  const auto size_bytes = co_await store->get_object_size(manifest_key_, stop_);
+  const bool is_deleted = !size_bytes && size_bytes.error().code == ErrorCode::not_found;
+  co_return std::unexpected(is_deleted ? size_bytes.error() : last_error_);
 }
 
-Task<Result<std::optional<storage::FileInfo>>> FileVerifier::take_next_file() {
+Task<Result<std::optional<FileVerifier::StoredFile>>> FileVerifier::take_next_file() {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await queue_mutex_.acquire(1, stop_));
   for (; queued_files_.empty(); unqueued_captures_.pop_back()) {
     if (unqueued_captures_.empty()) {
       co_return std::nullopt;
     }
-    CO_ASSIGN_OR_RETURN(const auto files, co_await unqueued_captures_.back()->files.read_files());
-    std::ranges::copy_if(files, std::back_inserter(queued_files_),
-                         std::bind_front(&FileIndex::remove_file, &unqueued_files_));
+    CO_ASSIGN_OR_RETURN(const FileList list, co_await unqueued_captures_.back()->files.copy_to_memory());
+    const GenerationMap generations = list.decode_generations();
+    for (const storage::FileInfo& file : list.decode_files()) {
+      if (unqueued_files_.remove_file(file)) {
+        queued_files_.emplace_back(
+            file, get_generation_ ? get_generation_(file.id) : find_generation(generations, file.id));
+      }
+    }
     co_await maybe_yield();
   }
-  const storage::FileInfo file = queued_files_.back();
+  const StoredFile file = queued_files_.back();
   queued_files_.pop_back();
   co_return file;
 }
@@ -98,10 +110,10 @@ bool FileVerifier::record_read_failure(FileId file, NodeId node, const Error& er
          failures.nodes.size() >= required_node_count_;
 }
 
-Task<Result<std::string>> FileVerifier::request_verification(ShardKey shard, storage::FileInfo file) {
-  const VerifyFileRequest request{job_.get_record().status.location, manifest_key_, file,
-                                  job_.get_record().kind == JobKind::backup};
-  const rpc::CallOptions options{.timeout = compute_download_timeout(file.size_bytes), .stop = stop_};
+Task<Result<std::string>> FileVerifier::request_verification(ShardKey shard, StoredFile file) {
+  const VerifyFileRequest request{job_.get_record().status.location, manifest_key_, file.info,
+                                  file.generation, job_.get_record().kind == JobKind::backup};
+  const rpc::CallOptions options{.timeout = compute_download_timeout(file.info.size_bytes), .stop = stop_};
   TimePoint start_time;
   FileVerification verification{.is_unfinished = true};
   while (verification.is_unfinished) {
@@ -113,14 +125,15 @@ Task<Result<std::string>> FileVerifier::request_verification(ShardKey shard, sto
   }
   // A store with checksums of its own lists a corrupt object, but fails every read of it.
   if (const std::optional<Error> error = verification.read_error) {
-    if (!record_read_failure(file.id, shard.first, *error, start_time)) {
+    if (!record_read_failure(file.info.id, shard.first, *error, start_time)) {
       co_return std::unexpected(*error);
     }
     CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
-    const Error damage = co_await mark_object_corrupt(*store, file.id, *error, stop_);
+    const ObjectId object{file.info.id, file.generation};
+    const Error damage = co_await mark_object_corrupt(*store, object, *error, stop_);
     verification.damage = damage.message;
   }
-  read_failures_.erase(file.id);
+  read_failures_.erase(file.info.id);
   co_return verification.damage;
 }
 
@@ -154,10 +167,10 @@ Task<> FileVerifier::verify_on_shard(NodeId node, ShardIndex shard) {
     if (!damage->empty()) {
       record_damage(*damage);
       if (job_.get_record().kind == JobKind::backup) {
-        unqueued_files_.add_file(**file);
+        unqueued_files_.add_file((*file)->info);
       }
     }
-    verified_bytes_ += (*file)->size_bytes;
+    verified_bytes_ += (*file)->info.size_bytes;
     if (report_progress_) {
       report_progress_(verified_bytes_);
     }

@@ -12,20 +12,26 @@ class FileVerifier {
   using ProgressCallback = std::function<void(std::uint64_t verified_bytes)>;
 
   // Takes the files out of `files`, except the damaged ones of a backup. `report_progress` can be empty.
+  // `get_generation` is for a manifest whose file lists have no generations.
   FileVerifier(BackupContext& context, RunningJob& job, std::string manifest_key, FileIndex& files,
-               ProgressCallback report_progress)
+               ProgressCallback report_progress, GenerationLookup get_generation = nullptr)
       : context_(context),
         job_(job),
         stop_(job.get_stop_token()),
         manifest_key_(std::move(manifest_key)),
         unqueued_files_(files),
-        report_progress_(std::move(report_progress)) {}
+        report_progress_(std::move(report_progress)),
+        get_generation_(std::move(get_generation)) {}
 
   // Skips the files that `manifest` does not list. Retries while the store or the nodes fail. Fails with
   // `corruption`, and names the objects, if any is missing or corrupt.
   Task<Result<>> verify_files(const BackupManifest& manifest);
 
  private:
+  struct StoredFile {
+    storage::FileInfo info;
+    Generation generation = 0;
+  };
   struct ReadFailures {
     std::size_t count = 0;
     Duration duration{};  // Of the failed reads and their retry delays, without outages between them.
@@ -36,10 +42,10 @@ class FileVerifier {
   // Returns true if the object now counts as damaged.
   [[nodiscard]] bool record_read_failure(FileId file, NodeId node, const Error& error, TimePoint start_time);
   // Returns a description of the damage, or an empty string.
-  Task<Result<std::string>> request_verification(ShardKey shard, storage::FileInfo file);
+  Task<Result<std::string>> request_verification(ShardKey shard, StoredFile file);
   Task<Result<>> verify_remaining_files();
   // Returns nothing if no file remains.
-  Task<Result<std::optional<storage::FileInfo>>> take_next_file();
+  Task<Result<std::optional<StoredFile>>> take_next_file();
   void record_damage(std::string damage);
   // Ends when no file remains, or with the first failure.
   Task<> verify_on_shard(NodeId node, ShardIndex shard);
@@ -50,8 +56,9 @@ class FileVerifier {
   std::string manifest_key_;
   FileIndex& unqueued_files_;  // Several captures can have one file.
   ProgressCallback report_progress_;
+  GenerationLookup get_generation_;
   std::vector<const Capture*> unqueued_captures_;
-  std::vector<storage::FileInfo> queued_files_;
+  std::vector<StoredFile> queued_files_;
   // Of the files whose last read has failed, by the timeout for the kind of error.
   std::map<FileId, std::map<Duration, ReadFailures>> read_failures_;
   std::size_t round_count_ = 0;

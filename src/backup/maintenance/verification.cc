@@ -59,12 +59,13 @@ Task<Result<bool>> ObjectVerifier::continue_read(ObjectStore& store, const Verif
     if (scope.get_token().stop_requested()) {
       co_return false;
     }
-    CO_ASSIGN_OR_RETURN(const Bytes chunk,
-                        co_await read_file_range(store, request.file, offset, end_offset - offset, stop));
+    CO_ASSIGN_OR_RETURN(const Bytes chunk, co_await read_file_range(store, request.file, request.generation,
+                                                                    offset, end_offset - offset, stop));
     read.checksum.update(chunk);
   }
   if (const Result<> result = read.checksum.verify(request.file); !result) {
-    co_return std::unexpected(co_await mark_object_corrupt(store, request.file.id, result.error(), stop));
+    const ObjectId object{request.file.id, request.generation};
+    co_return std::unexpected(co_await mark_object_corrupt(store, object, result.error(), stop));
   }
   co_return true;
 }
@@ -74,7 +75,7 @@ Task<Result<FileVerification>> ObjectVerifier::verify_file(VerifyFileRequest req
   const StopScope scope(context_.runtime.executor, call.stop, call.deadline);
   // A node that lacks the mount of a directory must not report the files as missing.
   CO_RETURN_IF_ERROR(co_await store->get_object_size(request.manifest_key, scope.get_token()));
-  const std::tuple key(request.location, request.manifest_key, request.file.id);
+  const std::tuple key(request.location, request.manifest_key, ObjectId{request.file.id, request.generation});
   auto earlier_read = partial_reads_.extract(key);
   PartialRead read = earlier_read ? std::move(earlier_read.mapped()) : PartialRead();
   const Result<bool> result = co_await run_in_class(

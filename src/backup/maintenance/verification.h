@@ -31,7 +31,7 @@ class ObjectVerifier {
 
   BackupContext& context_;
   Uploader& uploader_;
-  std::map<std::tuple<std::string, std::string, FileId>, PartialRead> partial_reads_;  // Between two calls.
+  std::map<std::tuple<std::string, std::string, ObjectId>, PartialRead> partial_reads_;  // Between two calls.
 };
 
 }  // namespace tabletdb::backup

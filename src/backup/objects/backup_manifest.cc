@@ -1,6 +1,7 @@
 #include "backup/objects/backup_manifest.h"
 
 #include <algorithm>
+#include <charconv>
 #include <generator>
 
 #include <fmt/chrono.h>
@@ -18,14 +19,6 @@ constexpr std::size_t manifest_header_bytes = manifest_magic.size() + sizeof(std
 constexpr std::size_t manifest_chunk_bytes = mebibyte;
 constexpr std::size_t id_digit_count = 32;
 constexpr std::string_view manifest_extension = ".manifest";
-
-std::string get_contention_key(BackupId backup) {
-  return fmt::format("{}/{}.contended", manifests_directory, backup);
-}
-
-std::string get_tombstone_key(BackupId backup) {
-  return fmt::format("{}/{}.deleted", manifests_directory, backup);
-}
 
 Result<> check_tables(const BackupManifest& manifest) {
   for (const TableBackup& table : manifest.tables) {
@@ -61,13 +54,23 @@ Bytes encode_values(const Values&... values) {
 // A capture is encoded later, because its file list must be read first.
 using ManifestPiece = std::variant<Bytes, const Capture*>;
 
-Task<Result<Bytes>> encode_piece(ManifestPiece piece) {
+Task<Result<Bytes>> encode_piece(ManifestPiece piece, const GenerationLookup& get_generation) {
   co_await maybe_yield();
   if (auto* bytes = std::get_if<Bytes>(&piece)) {
     co_return std::move(*bytes);
   }
   Capture capture = *std::get<const Capture*>(piece);
   CO_ASSIGN_OR_RETURN(capture.files, co_await capture.files.copy_to_memory());
+  if (get_generation) {
+    const std::vector<storage::FileInfo> files = capture.files.decode_files();
+    GenerationMap generations;
+    for (const storage::FileInfo& file : files) {
+      if (const Generation generation = get_generation(file.id); generation != 0) {
+        generations.emplace(file.id, generation);
+      }
+    }
+    capture.files = FileList(files, generations);
+  }
   co_return encode(capture);
 }
 
@@ -130,7 +133,7 @@ class ManifestReader {
       CO_RETURN_IF_ERROR(co_await download_chunk());
     }
     if (!has_magic || checksum_.get_value() != expected_checksum) {
-      // A pending manifest can be replaced between two range requests.
+      // An earlier release can replace its pending manifest between two range requests.
       CO_ASSIGN_OR_RETURN(const Bytes current_header, co_await read_manifest_header(store_, key_, stop_));
       if (current_header != first_header) {
         co_return make_error(ErrorCode::conflict, "the manifest {} was replaced during its download",
@@ -255,9 +258,8 @@ Task<Result<BackupManifest>> download_manifest(ObjectStore& store, std::string k
 
 }  // namespace
 
-std::string describe_late_snapshot(const BackupManifest& manifest) {
-  const auto delay = std::chrono::ceil<std::chrono::seconds>(
-      manifest.snapshot_time.value_or(manifest.start_time) - manifest.start_time);
+std::string describe_late_snapshot(WallTime start_time, std::optional<WallTime> snapshot_time) {
+  const auto delay = std::chrono::ceil<std::chrono::seconds>(snapshot_time.value_or(start_time) - start_time);
   return delay <= 1min
              ? ""
              : fmt::format("it can have writes and deletions from up to {} s after its start", delay.count());
@@ -267,21 +269,27 @@ std::string get_qualified_name(const TableSchema& schema) {
   return fmt::format("{}.{}", schema.keyspace, schema.name);
 }
 
-std::string get_file_key(FileId file) { return fmt::format("{}/{}.sst", files_directory, file); }
-
 std::string get_manifest_key(BackupId backup, WallTime start_time) {
   return fmt::format("{}/{:%Y%m%dT%H%M%S}Z-{}{}", manifests_directory, start_time, backup,
                      manifest_extension);
+}
+
+std::string get_cataloged_manifest_key(BackupId backup, WallTime start_time, Generation generation,
+                                       std::uint64_t nonce) {
+  return fmt::format("{}/{:%Y%m%dT%H%M%S}Z-{}-{:016x}-{}{}", manifests_directory, start_time, generation,
+                     nonce, backup, manifest_extension);
 }
 
 std::string get_pending_manifest_key(BackupId backup) {
   return fmt::format("{}/{}{}", pending_directory, backup, manifest_extension);
 }
 
-std::optional<FileId> parse_file_key(std::string_view key) {
-  const auto file =
-      FileId::parse(key.substr(std::min(key.size(), files_directory.size() + 1), id_digit_count));
-  return file && get_file_key(*file) == key ? file : std::nullopt;
+std::string get_capture_list_key(BackupId backup, std::uint64_t nonce) {
+  return fmt::format("{}/{:016x}-{}{}", pending_directory, nonce, backup, manifest_extension);
+}
+
+std::string get_probe_key(BackupId backup) {
+  return fmt::format("{}/probe-{}{}", pending_directory, backup, manifest_extension);
 }
 
 std::optional<BackupId> parse_manifest_key(std::string_view key) {
@@ -290,6 +298,16 @@ std::optional<BackupId> parse_manifest_key(std::string_view key) {
     return std::nullopt;
   }
   return BackupId::parse(key.substr(key.size() - suffix_size, id_digit_count));
+}
+
+std::optional<Generation> parse_manifest_generation(std::string_view key) {
+  if (std::ranges::count(key, '-') != 3) {
+    return std::nullopt;
+  }
+  const std::string_view digits = key.substr(key.find('-') + 1);
+  Generation generation = 0;
+  std::from_chars(digits.begin(), digits.end(), generation);
+  return generation;
 }
 
 Task<> clear_captures(BackupManifest& manifest) {
@@ -328,11 +346,11 @@ bool is_ring_tiled(const std::vector<TabletRange>& ranges) {
 }
 
 Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupManifest& manifest,
-                              std::stop_token stop) {
+                              std::stop_token stop, GenerationLookup get_generation) {
   ManifestChecksum checksum;
   std::uint64_t size_bytes = manifest_header_bytes;
   for (ManifestPiece&& piece : generate_pieces(manifest)) {
-    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(std::move(piece)));
+    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(std::move(piece), get_generation));
     checksum.add_bytes(bytes);
     size_bytes += bytes.size();
   }
@@ -342,12 +360,17 @@ Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupM
   auto next_piece = pieces.begin();
   const auto encode_chunk = [&]() -> Task<Result<Bytes>> {
     for (; next_piece != pieces.end() && chunk.size() < manifest_chunk_bytes; ++next_piece) {
-      CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(*next_piece));
+      CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(*next_piece, get_generation));
       chunk += bytes;
     }
     co_return std::exchange(chunk, {});
   };
   co_return co_await store.put_object(std::move(key), size_bytes, encode_chunk, std::move(stop));
+}
+
+Task<Result<>> write_probe(ObjectStore& store, BackupId backup, std::stop_token stop) {
+  const BackupManifest manifest{.id = backup};
+  co_return co_await write_manifest(store, get_probe_key(backup), manifest, std::move(stop));
 }
 
 Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, Spool* spool,
@@ -362,14 +385,14 @@ Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, 
   return download_manifest(store, std::move(key), move_to_spool, std::move(stop));
 }
 
-Task<Result<BackupManifest>> scan_manifest(ObjectStore& store, std::string key,
-                                           std::function<void(const storage::FileInfo&, bool is_spare)> visit,
+Task<Result<BackupManifest>> scan_manifest(ObjectStore& store, std::string key, FileVisitor visit,
                                            std::stop_token stop) {
   const auto visit_and_discard = [visit = std::move(visit)](FileList& files,
                                                             bool is_spare) -> Task<Result<>> {
     if (visit) {
+      const GenerationMap generations = files.decode_generations();
       for (const storage::FileInfo& file : files.decode_files()) {
-        visit(file, is_spare);
+        visit(file, find_generation(generations, file.id), is_spare);
       }
     }
     files = files.copy_summary();
@@ -382,40 +405,12 @@ Task<Result<Bytes>> read_manifest_header(ObjectStore& store, std::string key, st
   return store.read_object(std::move(key), 0, manifest_header_bytes, std::move(stop));
 }
 
-Task<Result<>> mark_manifest_contended(ObjectStore& store, BackupId backup, std::stop_token stop) {
-  return store.put_whole_object(get_contention_key(backup), Bytes(), std::move(stop));
-}
-
-Task<Result<>> write_manifest_tombstone(ObjectStore& store, BackupId backup, std::stop_token stop) {
-  if (const auto size_bytes = co_await store.get_object_size(get_contention_key(backup), stop); !size_bytes) {
-    co_return size_bytes.error().code == ErrorCode::not_found ? Result<>()
-                                                              : std::unexpected(size_bytes.error());
-  }
-  CO_RETURN_IF_ERROR(co_await store.put_whole_object(get_tombstone_key(backup), Bytes(), stop));
-  co_return co_await store.delete_object(get_contention_key(backup), stop);
-}
-
 Task<Result<std::vector<std::string>>> list_manifest_keys(ObjectStore& store, std::string_view directory,
                                                           std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const auto listing, co_await store.list_objects(std::string(directory), stop));
   std::vector<std::string> keys(std::from_range, listing | std::views::keys);
-  std::erase_if(keys, [&](const std::string& key) {
-    const std::optional<BackupId> backup = parse_manifest_key(key);
-    return !backup || listing.contains(get_tombstone_key(*backup));
-  });
+  std::erase_if(keys, [](const std::string& key) { return !parse_manifest_key(key); });
   co_return keys;
-}
-
-Task<Result<std::string>> find_manifest_key(ObjectStore& store, std::optional<BackupId> backup,
-                                            std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto keys, co_await list_manifest_keys(store, manifests_directory, stop));
-  for (const std::string& key : keys | std::views::reverse) {
-    if (!backup || parse_manifest_key(key) == backup) {
-      co_return key;
-    }
-  }
-  co_return make_error(ErrorCode::not_found, "there is no complete backup {}in {}",
-                       backup ? fmt::format("{} ", *backup) : "", store.describe_object(manifests_directory));
 }
 
 }  // namespace tabletdb::backup

@@ -1,11 +1,11 @@
 // The description of one backup, and the layout of a location:
-//   files/FILE_ID.sst                  SSTables, shared by all backups
-//   manifests/START_TIME-ID.manifest   written last; a backup exists if and only if its manifest does
-//   manifests/ID.contended             a suspended leader or request may still write the manifest
-//   manifests/ID.deleted               replaces that at the backup's deletion, and hides such a manifest
-//   pending/ID.manifest                the captures of a running backup, for a new leader and for deletions
-//   deletions/TIME-ID.marker           the files that a deletion is about to remove (deletion_marker.h)
-//   leases/BACKUP-CLUSTER-JOB          a job uses the backup (backup_lease.h)
+//   catalog/BALLOT.version                     says which backups exist (backup_catalog.h)
+//   files/FILE_ID[.GENERATION].sst             SSTables, shared by all backups
+//   manifests/START_TIME-GENERATION-NONCE-ID.manifest   of a complete backup, if the catalog names it
+//   pending/NONCE-ID.manifest                  the captures of a running backup, if the catalog names it
+//   pending/probe-ID.manifest                  lets a node check that it sees the location of that backup
+//   manifests/START_TIME-ID.manifest, pending/ID.manifest   of format version 1 or 2; the catalog adopts them
+// A key with a nonce is written with only one content.
 #pragma once
 
 #include <algorithm>
@@ -96,23 +96,28 @@ struct BackupManifest {
 };
 
 using CaptureVisitor = std::function<void(const Capture&, std::span<const storage::FileInfo> files)>;
+using FileVisitor = std::function<void(const storage::FileInfo&, Generation, bool is_spare)>;
 
 // Skips the spare captures. REQUIRES: `manifest` does not change until the task ends.
 Task<Result<>> visit_captures(const BackupManifest& manifest, CaptureVisitor visit);
 
 // For the operator. Empty unless the first captures have ended over a minute after the start.
-[[nodiscard]] std::string describe_late_snapshot(const BackupManifest& manifest);
+[[nodiscard]] std::string describe_late_snapshot(WallTime start_time, std::optional<WallTime> snapshot_time);
 
 // "keyspace.table"
 [[nodiscard]] std::string get_qualified_name(const TableSchema& schema);
 
-[[nodiscard]] std::string get_file_key(FileId file);
+[[nodiscard]] std::string get_cataloged_manifest_key(BackupId backup, WallTime start_time,
+                                                     Generation generation, std::uint64_t nonce);
+[[nodiscard]] std::string get_capture_list_key(BackupId backup, std::uint64_t nonce);
+[[nodiscard]] std::string get_probe_key(BackupId backup);
+// The keys of format versions 1 and 2.
 [[nodiscard]] std::string get_manifest_key(BackupId backup, WallTime start_time);
 [[nodiscard]] std::string get_pending_manifest_key(BackupId backup);
-// Returns nothing for an object that no backup wrote.
-[[nodiscard]] std::optional<FileId> parse_file_key(std::string_view key);
-// Returns nothing unless the key is that of a complete or a pending manifest.
+// Returns nothing unless the key has one of those five forms.
 [[nodiscard]] std::optional<BackupId> parse_manifest_key(std::string_view key);
+// Returns nothing unless the key is from get_cataloged_manifest_key().
+[[nodiscard]] std::optional<Generation> parse_manifest_generation(std::string_view key);
 
 // Frees the memory of the captures without stalling the shard.
 Task<> clear_captures(BackupManifest& manifest);
@@ -121,28 +126,24 @@ Task<> clear_captures(BackupManifest& manifest);
 // True if the ranges are valid, in token order, and cover every token once.
 [[nodiscard]] bool is_ring_tiled(const std::vector<TabletRange>& ranges);
 
-// REQUIRES: `manifest` does not change until the task ends.
+// If `get_generation` is set, it gives the generations of the files.
+// REQUIRES: neither its results nor `manifest` change until the task ends.
 Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupManifest& manifest,
-                              std::stop_token stop);
+                              std::stop_token stop, GenerationLookup get_generation = nullptr);
+// Writes a manifest without tables under get_probe_key().
+Task<Result<>> write_probe(ObjectStore& store, BackupId backup, std::stop_token stop);
 // Fails with `corruption` or `unsupported`, and a message that names the object, if it cannot be used.
 // The file lists go to `spool`, or stay in memory if that is null.
 Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, Spool* spool,
                                            std::stop_token stop);
 // The same, but passes each file to `visit`, if that is set, and keeps only the summaries of the file lists.
-Task<Result<BackupManifest>> scan_manifest(ObjectStore& store, std::string key,
-                                           std::function<void(const storage::FileInfo&, bool is_spare)> visit,
+// If it fails, `visit` may have received wrong values.
+Task<Result<BackupManifest>> scan_manifest(ObjectStore& store, std::string key, FileVisitor visit,
                                            std::stop_token stop);
 // Reads a few bytes, which differ between any two manifests.
 Task<Result<Bytes>> read_manifest_header(ObjectStore& store, std::string key, std::stop_token stop);
-Task<Result<>> mark_manifest_contended(ObjectStore& store, BackupId backup, std::stop_token stop);
-// Call before the deletion of a backup. Does nothing unless its manifest is marked as contended.
-Task<Result<>> write_manifest_tombstone(ObjectStore& store, BackupId backup, std::stop_token stop);
-// The keys of the manifests in `directory`, in ascending order. Skips other objects, and manifests with a
-// tombstone.
+// The keys of the manifests in `directory`, in ascending order. Skips other objects.
 Task<Result<std::vector<std::string>>> list_manifest_keys(ObjectStore& store, std::string_view directory,
                                                           std::stop_token stop);
-// Returns the key of the manifest of `backup`, or without one of the backup that started last.
-Task<Result<std::string>> find_manifest_key(ObjectStore& store, std::optional<BackupId> backup,
-                                            std::stop_token stop);
 
 }  // namespace tabletdb::backup

@@ -13,6 +13,15 @@ Task<CaptureSet> build_capture_set(const std::vector<Capture>& captures) {
   co_return set;
 }
 
+Task<Result<GenerationMap>> read_generations(const CaptureSet& captures, TabletRange range) {
+  GenerationMap generations;
+  for (const Capture* capture : captures.find_overlapping(range)) {
+    CO_ASSIGN_OR_RETURN(const FileList files, co_await capture->files.copy_to_memory());
+    generations.merge(files.decode_generations());
+  }
+  co_return generations;
+}
+
 void CaptureSet::add_capture(Capture capture) {
   std::vector<Key> replaced_keys;
   for (const Capture* other : find_overlapping(capture.range)) {

@@ -40,5 +40,7 @@ class CaptureSet {
 
 // REQUIRES: `captures` does not change until the task ends.
 Task<CaptureSet> build_capture_set(const std::vector<Capture>& captures);
+// Of the files of the captures that overlap `range`.
+Task<Result<GenerationMap>> read_generations(const CaptureSet& captures, TabletRange range);
 
 }  // namespace tabletdb::backup

@@ -8,8 +8,8 @@ namespace tabletdb::backup {
 
 namespace {
 
-// Exact for sizes below about 1 GiB. The modulus is a prime.
-std::uint32_t hash_file_size(std::uint64_t size_bytes) { return size_bytes % ((1U << 30U) - 35); }
+// Exact for sizes below about 256 MiB. The modulus is a prime.
+std::uint32_t hash_file_size(std::uint64_t size_bytes) { return size_bytes % ((1U << 28U) - 57); }
 
 }  // namespace
 
@@ -35,7 +35,7 @@ bool FileIndex::add_file(const storage::FileInfo& file) {
     partition.reserve(partition.size() + (partition.size() / 8) + 4);
   }
   partition.insert(partition.begin() + position.entry_index,
-                   {position.fingerprint, hash_file_size(file.size_bytes)});
+                   {position.fingerprint, 0, hash_file_size(file.size_bytes)});
   ++file_count_;
   total_bytes_ += file.size_bytes;
   return true;
@@ -60,22 +60,45 @@ Task<Result<>> FileIndex::add_files(const BackupManifest& manifest) {
 }
 
 Task<Result<>> FileIndex::find_stored_files(ObjectStore& store, WallTime start_time, std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto damaged_files, co_await list_damaged_files(store, stop));
+  CO_ASSIGN_OR_RETURN(const auto damaged_objects, co_await list_damaged_objects(store, stop));
   co_await visit_partitions([](std::vector<Entry>& partition) {
-    std::ranges::for_each(partition, [](Entry& entry) { entry.is_stored = 0; });
+    for (Entry& entry : partition) {
+      entry.is_listed = 0;
+    }
   });
-  const auto mark_stored = [&](std::string_view key, std::uint64_t size_bytes) {
-    const std::optional<FileId> file = parse_file_key(key);
-    if (!file || damaged_files.contains(*file)) {
+  const auto mark_listed = [&](std::string_view key, std::uint64_t size_bytes) {
+    const std::optional<ObjectId> object = parse_file_key(key);
+    if (!object || damaged_objects.contains(*object)) {
       return;
     }
-    if (const Position position = find_position(*file); position.is_found) {
+    if (const Position position = find_position(object->file); position.is_found) {
       Entry& entry = partitions_[position.partition_index][position.entry_index];
-      entry.is_stored = entry.size_hash == hash_file_size(size_bytes) ? 1 : 0;
+      if (entry.size_hash == hash_file_size(size_bytes) && entry.generation == object->generation) {
+        entry.is_listed = 1;
+      }
     }
   };
-  co_return co_await store.visit_reusable_objects(std::string(files_directory), start_time, mark_stored,
-                                                  stop);
+  CO_RETURN_IF_ERROR(
+      co_await store.visit_reusable_objects(std::string(files_directory), start_time, mark_listed, stop));
+  co_await visit_partitions([](std::vector<Entry>& partition) {
+    for (Entry& entry : partition) {
+      entry.is_stored = entry.is_listed;
+    }
+  });
+  co_return {};
+}
+
+bool FileIndex::set_generation(FileId file, Generation generation) {
+  const Position position = find_position(file);
+  if (!position.is_found) {
+    return false;
+  }
+  Entry& entry = partitions_[position.partition_index][position.entry_index];
+  if (std::exchange(entry.generation, generation) == generation) {
+    return false;
+  }
+  entry.is_stored = 0;
+  return true;
 }
 
 Task<> FileIndex::visit_partitions(std::function<void(std::vector<Entry>&)> visit) {
@@ -103,6 +126,11 @@ Task<> FileIndex::clear() {
   co_await visit_partitions([](std::vector<Entry>& partition) { partition = std::vector<Entry>(); });
   file_count_ = 0;
   total_bytes_ = 0;
+}
+
+Generation FileIndex::get_generation(FileId file) const {
+  const Position position = find_position(file);
+  return position.is_found ? partitions_[position.partition_index][position.entry_index].generation : 0;
 }
 
 bool FileIndex::is_stored(FileId file) const {

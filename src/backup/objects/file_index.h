@@ -1,4 +1,5 @@
-// The distinct files of a backup, and which of them the store has, in 12 bytes for each file. Single shard.
+// The distinct files of a backup, their objects, and which of those the store has, in 16 bytes for each file.
+// Single shard.
 //
 // It compares 76 bits of a hash of each id. Among 3 million files, two are confused with a probability below
 // 1e-10.
@@ -9,6 +10,9 @@
 #include "backup/objects/backup_manifest.h"
 
 namespace tabletdb::backup {
+
+// An index of the files of many manifests is limited to about a seventh of the shard's memory.
+inline constexpr std::uint64_t shard_memory_bytes_for_each_indexed_file = 128;
 
 class FileIndex {
  public:
@@ -22,6 +26,10 @@ class FileIndex {
   // and can be reused by a backup that started at `start_time`.
   Task<Result<>> find_stored_files(ObjectStore& store, WallTime start_time, std::stop_token stop);
 
+  // A file has generation 0 until this is called. Returns false if the index lacks the file, or it has that
+  // generation already. Otherwise the file is then not stored.
+  bool set_generation(FileId file, Generation generation);
+
   // Removes the files that `add_files` does not add again. Meanwhile the index has the old and the new ones,
   // and needs no second copy. get_total_bytes() still counts the removed files.
   Task<Result<>> replace_files(std::function<Task<Result<>>()> add_files);
@@ -30,6 +38,7 @@ class FileIndex {
 
   [[nodiscard]] bool contains(FileId file) const { return find_position(file).is_found; }
   [[nodiscard]] bool is_stored(FileId file) const;
+  [[nodiscard]] Generation get_generation(FileId file) const;
   [[nodiscard]] std::uint64_t get_file_count() const { return file_count_; }
   [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
 
@@ -38,11 +47,13 @@ class FileIndex {
 
   struct Entry {
     Fingerprint fingerprint;
-    std::uint32_t size_hash : 30 = 0;
+    Generation generation = 0;
+    std::uint32_t size_hash : 28 = 0;
+    std::uint32_t is_listed : 1 = 0;    // During find_stored_files().
     std::uint32_t is_obsolete : 1 = 0;  // During replace_files().
     std::uint32_t is_stored : 1 = 0;
   };
-  static_assert(sizeof(Entry) == 12);
+  static_assert(sizeof(Entry) == 16);
 
   // Where the entry of a file is, or belongs.
   struct Position {

@@ -2,17 +2,44 @@
 
 namespace tabletdb::backup {
 
-FileList::FileList(const std::vector<storage::FileInfo>& files) {
+namespace {
+
+constexpr std::uint32_t first_format_version_with_generations = 3;
+
+GenerationMap decode_generations_of(ByteReader& reader, const std::vector<storage::FileInfo>& files) {
+  std::vector<Generation> generations;
+  if (reader.get_format_version() >= first_format_version_with_generations) {
+    decode_value(reader, generations);
+  }
+  if (!generations.empty() && generations.size() != files.size()) {
+    reader.set_failed();
+  }
+  GenerationMap generations_by_file;
+  for (const auto& [file, generation] : std::views::zip(files, generations)) {
+    if (generation != 0) {
+      generations_by_file.emplace(file.id, generation);
+    }
+  }
+  return generations_by_file;
+}
+
+}  // namespace
+
+FileList::FileList(const std::vector<storage::FileInfo>& files, const GenerationMap& generations) {
   if (files.empty()) {
     return;
   }
   Summary summary{.file_count = files.size()};
+  std::vector<Generation> ordered_generations;
   for (const storage::FileInfo& file : files) {
+    if (!generations.empty()) {
+      ordered_generations.push_back(find_generation(generations, file.id));
+    }
     summary.total_bytes += file.size_bytes;
     summary.allocated_bytes += storage::round_up_to_blocks(file.size_bytes);
     summary.max_expiry_time = std::max(summary.max_expiry_time, file.max_expiry_time);
   }
-  Bytes entries = encode(files);
+  Bytes entries = encode(files) + encode(ordered_generations);
   entries.shrink_to_fit();
   contents_ = std::make_shared<Contents>(summary, std::move(entries));
 }
@@ -31,6 +58,16 @@ std::vector<storage::FileInfo> FileList::decode_files() const {
     decode_value(reader, files);
   }
   return files;
+}
+
+GenerationMap FileList::decode_generations() const {
+  if (empty()) {
+    return {};
+  }
+  ByteReader reader(std::get<Bytes>(contents_->entries));
+  std::vector<storage::FileInfo> files;
+  decode_value(reader, files);
+  return decode_generations_of(reader, files);
 }
 
 FileList FileList::copy_to_spool(Spool& spool) const {
@@ -59,13 +96,16 @@ void encode_custom(ByteWriter& writer, const FileList& list) {
     writer.write_raw(std::get<Bytes>(list.contents_->entries));
   } else {
     encode_value(writer, list.decode_files());
+    if (writer.get_format_version() >= first_format_version_with_generations) {
+      encode_value(writer, std::vector<Generation>());
+    }
   }
 }
 
 void decode_custom(ByteReader& reader, FileList& list) {
   std::vector<storage::FileInfo> files;
   decode_value(reader, files);
-  list = FileList(files);
+  list = FileList(files, decode_generations_of(reader, files));
 }
 
 }  // namespace tabletdb::backup

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "backup/objects/object_id.h"
 #include "backup/objects/spool.h"
 #include "base/codec.h"
 #include "storage/table/file_info.h"
@@ -22,13 +23,15 @@ class FileList {
   };
 
   FileList() = default;
-  explicit FileList(const std::vector<storage::FileInfo>& files);
+  explicit FileList(const std::vector<storage::FileInfo>& files, const GenerationMap& generations = {});
 
   [[nodiscard]] Summary get_summary() const { return contents_ ? contents_->summary : Summary(); }
   [[nodiscard]] bool empty() const { return !contents_; }
 
-  // REQUIRES for these two, and for the encoding: the entries are in memory.
+  // REQUIRES for these three, and for the encoding: the entries are in memory.
   [[nodiscard]] std::vector<storage::FileInfo> decode_files() const;
+  // Only the lists of complete manifests and of sealed capture lists have generations.
+  [[nodiscard]] GenerationMap decode_generations() const;
   // REQUIRES: `spool` outlives every read of the result.
   [[nodiscard]] FileList copy_to_spool(Spool& spool) const;
   [[nodiscard]] FileList copy_summary() const;
@@ -47,7 +50,8 @@ class FileList {
   };
   struct Contents {
     Summary summary;
-    std::variant<std::monostate, Bytes, SpooledEntries> entries;  // In the newest format version.
+    // In the newest format version: the files, and their generations unless all are 0.
+    std::variant<std::monostate, Bytes, SpooledEntries> entries;
   };
 
   [[nodiscard]] FileList replace_entries(decltype(Contents::entries) entries) const;

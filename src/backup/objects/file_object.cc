@@ -15,9 +15,9 @@ Duration compute_download_timeout(std::uint64_t byte_count) {
   return base_download_timeout + std::chrono::seconds(byte_count / min_download_bytes_per_second);
 }
 
-Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, std::uint64_t offset,
-                                    std::size_t size, std::stop_token stop) {
-  const std::string key = get_file_key(file.id);
+Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, Generation generation,
+                                    std::uint64_t offset, std::size_t size, std::stop_token stop) {
+  const std::string key = get_file_key(file.id, generation);
   Result<Bytes> bytes = co_await store.read_object(key, offset, size, stop);
   if (!bytes && bytes.error().code == ErrorCode::not_found) {
     co_return make_error(ErrorCode::not_found, "the object {} is missing", store.describe_object(key));
@@ -30,10 +30,11 @@ Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, 
   co_return bytes;
 }
 
-Task<Error> mark_object_corrupt(ObjectStore& store, FileId file, Error cause, std::stop_token stop) {
-  std::ignore = co_await store.put_whole_object(get_damage_marker_key(file), {}, stop);
-  co_return Error{ErrorCode::corruption, fmt::format("the object {} is corrupt: {}",
-                                                     store.describe_object(get_file_key(file)), cause)};
+Task<Error> mark_object_corrupt(ObjectStore& store, ObjectId object, Error cause, std::stop_token stop) {
+  std::ignore = co_await store.put_whole_object(get_damage_marker_key(object), {}, stop);
+  co_return Error{ErrorCode::corruption,
+                  fmt::format("the object {} is corrupt: {}",
+                              store.describe_object(get_file_key(object.file, object.generation)), cause)};
 }
 
 }  // namespace tabletdb::backup

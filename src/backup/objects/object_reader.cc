@@ -81,7 +81,8 @@ class ObjectReader::ObjectSource final : public storage::ByteSource {
 
   static Task<Result<Bytes>> download(ObjectReader& reader, storage::FileInfo file, std::uint64_t offset,
                                       std::size_t size) {
-    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await read_file_range(reader.store_, file, offset, size,
+    const Generation generation = find_generation(reader.generations_, file.id);
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await read_file_range(reader.store_, file, generation, offset, size,
                                                               reader.tasks_.get_stop_token()));
     reader.downloaded_bytes_ += size;
     co_return bytes;
@@ -97,8 +98,10 @@ class ObjectReader::ObjectSource final : public storage::ByteSource {
   std::map<std::uint64_t, std::shared_ptr<Block>> blocks_;  // By index.
 };
 
-ObjectReader::ObjectReader(ObjectStore& store, TaskContext context, const std::stop_token& stop)
+ObjectReader::ObjectReader(ObjectStore& store, GenerationMap generations, TaskContext context,
+                           const std::stop_token& stop)
     : store_(store),
+      generations_(std::move(generations)),
       tasks_(context),
       stop_callback_(stop, [this] { tasks_.begin_close(); }),
       buffer_bytes_(max_buffered_object_bytes) {}
@@ -120,7 +123,8 @@ Task<Error> ObjectReader::describe_failure(Error error) {
   if (!corrupt_file_) {
     co_return error;
   }
-  co_return co_await mark_object_corrupt(store_, *corrupt_file_, std::move(error), tasks_.get_stop_token());
+  const ObjectId object{*corrupt_file_, find_generation(generations_, *corrupt_file_)};
+  co_return co_await mark_object_corrupt(store_, object, std::move(error), tasks_.get_stop_token());
 }
 
 }  // namespace tabletdb::backup

@@ -2,6 +2,7 @@
 // Single shard.
 #pragma once
 
+#include "backup/objects/object_id.h"
 #include "backup/store/object_store.h"
 #include "runtime/semaphore.h"
 #include "runtime/task_group.h"
@@ -12,7 +13,8 @@ namespace tabletdb::backup {
 // REQUIRES: outlives its files; close() has completed before destruction.
 class ObjectReader {
  public:
-  ObjectReader(ObjectStore& store, TaskContext context, const std::stop_token& stop);
+  ObjectReader(ObjectStore& store, GenerationMap generations, TaskContext context,
+               const std::stop_token& stop);
   Task<> close() { return tasks_.close(); }
 
   [[nodiscard]] std::vector<storage::SourceFile> open_files(std::span<const storage::FileInfo> files);
@@ -24,6 +26,7 @@ class ObjectReader {
   class ObjectSource;
 
   ObjectStore& store_;
+  GenerationMap generations_;
   TaskGroup tasks_;
   std::stop_callback<std::function<void()>> stop_callback_;
   Semaphore buffer_bytes_;

@@ -147,7 +147,7 @@ Task<Result<>> Importer::fill_replica(const ImportRequest& request, Import& impo
   CO_RETURN_IF_ERROR(co_await context_.runtime.background_throttle.wait_for_job(BackgroundJob::import, stop));
   co_await context_.runtime.sync_points.reach("backup.import_started", stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
-  ObjectReader objects(*store, co_await get_task_context(), stop);
+  ObjectReader objects(*store, request.files.decode_generations(), co_await get_task_context(), stop);
   import.objects = &objects;
   Result<> result = co_await merge_objects(request, objects, *replica, stop);
   import.objects = nullptr;

@@ -440,7 +440,8 @@ Task<Result<>> RestoreDriver::start_import(const ReplicaImport& import) {
       .rows = job_.get_record().selection.rows,
       .slot_count = static_cast<std::uint32_t>(captured_slots.size())};
   CO_ASSIGN_OR_RETURN(const auto files, co_await list_files_of_range(captures, import.range, request.rows));
-  request.files = FileList(files);
+  CO_ASSIGN_OR_RETURN(const auto generations, co_await read_generations(captures, import.range));
+  request.files = FileList(files, generations);
   CO_RETURN_IF_ERROR(co_await context_.call_shard(node, shard, request, options));
   co_return {};
 }

@@ -8,8 +8,6 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr std::size_t listing_concurrency = 16;
-// An empty directory beside the fences. On a full volume, its removal frees the block that a fence needs.
-constexpr std::string_view fence_reserve_directory = "fences/reserve";
 
 // A failed write says nothing about the existence of the object or about the node's own disk.
 template <typename T>
@@ -45,9 +43,7 @@ FileSystemOpener create_fixed_opener(FileSystem& file_system) {
 
 Task<Result<>> DirectoryStore::create_location(std::stop_token stop) {
   const auto file_system = open_file_system_(root_, stop);
-  CO_RETURN_IF_ERROR(co_await file_system->create_directories(get_path(files_directory)));
-  std::ignore = co_await file_system->create_directories(get_path(fence_reserve_directory));
-  co_return {};
+  co_return co_await file_system->create_directories(get_path(files_directory));
 }
 
 Task<Result<>> DirectoryStore::check_presence(FileSystem& file_system) {
@@ -196,40 +192,6 @@ Task<Result<>> DirectoryStore::delete_object(std::string key, std::stop_token st
   const auto file_system = open_file_system_(root_, stop);
   co_return ignore_not_found(
       co_await confirm_absence(*file_system, [&] { return file_system->remove_file(get_path(key)); }));
-}
-
-Task<Result<>> DirectoryStore::open_fence(std::string name, std::stop_token stop) {
-  const auto file_system = open_file_system_(root_, stop);
-  CO_RETURN_IF_ERROR(co_await check_presence(*file_system));
-  std::ignore = co_await file_system->remove_file(get_path(fence_reserve_directory) + "/");
-  co_return convert_to_io_error(co_await file_system->create_directories(get_fence_path(name)));
-}
-
-// The rename fails once close_fence() has removed its target directory.
-Task<Result<>> DirectoryStore::delete_fenced_object(std::string key, DeletionFence fence,
-                                                    std::stop_token stop) {
-  CO_RETURN_IF_ERROR(check_stop(stop));
-  const auto file_system = open_file_system_(root_, stop);
-  const std::string fenced_path = get_fence_path(fence.name) + key.substr(key.rfind('/'));
-  CO_RETURN_IF_ERROR(ignore_not_found(co_await confirm_absence(
-      *file_system, [&] { return file_system->rename_file(get_path(key), fenced_path); })));
-  co_return ignore_not_found(co_await file_system->remove_file(fenced_path));
-}
-
-Task<Result<>> DirectoryStore::close_fence(std::string name, std::stop_token stop) {
-  const auto file_system = open_file_system_(root_, stop);
-  const std::string directory = get_fence_path(name) + "/";
-  const auto remove_directory = [&]() -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(const auto file_names, co_await file_system->list_directory(directory));
-    for (const std::string& file_name : file_names) {
-      CO_RETURN_IF_ERROR(ignore_not_found(co_await file_system->remove_file(directory + file_name)));
-    }
-    co_return co_await file_system->remove_file(directory);
-  };
-  CO_RETURN_IF_ERROR(
-      convert_to_io_error(ignore_not_found(co_await confirm_absence(*file_system, remove_directory))));
-  std::ignore = co_await file_system->create_directories(get_path(fence_reserve_directory));
-  co_return ignore_not_found(co_await file_system->sync_directory(get_fence_path("")));
 }
 
 }  // namespace tabletdb::backup

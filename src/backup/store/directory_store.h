@@ -42,16 +42,10 @@ class DirectoryStore final : public ObjectStore {
                                std::stop_token stop) override;
   Task<Result<>> sync_objects(std::string directory, std::stop_token stop) override;
   Task<Result<>> delete_object(std::string key, std::stop_token stop) override;
-  Task<Result<>> open_fence(std::string name, std::stop_token stop) override;
-  Task<Result<>> delete_fenced_object(std::string key, DeletionFence fence, std::stop_token stop) override;
-  Task<Result<>> close_fence(std::string name, std::stop_token stop) override;
   [[nodiscard]] std::string describe_object(std::string_view key) const override { return get_path(key); }
 
  private:
   [[nodiscard]] std::string get_path(std::string_view key) const { return fmt::format("{}/{}", root_, key); }
-  [[nodiscard]] std::string get_fence_path(const std::string& name) const {
-    return get_path("fences/" + name);
-  }
   Task<Result<>> check_presence(FileSystem& file_system);
   // Returns `operation()`, but `not_found` only if the location is present.
   template <typename Operation>

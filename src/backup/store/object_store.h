@@ -1,4 +1,5 @@
-// Named objects at one backup location. An object appears whole or not at all. Single shard.
+// Named objects at one backup location. An object appears whole or not at all, and a listing has every object
+// that exists throughout it. Single shard.
 //
 // A key is "directory/name". Only a missing object is `not_found`, and an archived one `unsupported`. Every
 // other failure of the store is `unavailable`, `io` or `timeout`, and can be retried. Messages name the
@@ -25,6 +26,7 @@ using ObjectVisitor = std::function<void(std::string_view key, std::uint64_t siz
 using ObjectListing = std::map<std::string, std::uint64_t>;
 using ListingPageVisitor = std::function<Task<Result<>>(ObjectListing page)>;
 
+inline constexpr std::string_view catalog_directory = "catalog";
 inline constexpr std::string_view files_directory = "files";
 inline constexpr std::string_view manifests_directory = "manifests";
 inline constexpr std::string_view pending_directory = "pending";
@@ -34,12 +36,6 @@ inline constexpr std::string_view temporary_directory = "temporary";
 // A directory that is not mounted looks like a location without objects. If the location is `required`, and
 // has neither files_directory nor manifests_directory, every operation fails with a transient error.
 enum class LocationPresence : std::uint8_t { optional, required };
-
-// Lets the store itself refuse a deletion whose sender or request was suspended.
-struct DeletionFence {
-  std::string name;  // Unique, and without '/'.
-  WallTime time;     // No later than the start of open_fence().
-};
 
 class ObjectStore {
  public:
@@ -76,16 +72,8 @@ class ObjectStore {
   }
   // Makes the visible objects of `directory` durable, also one whose writer crashed before it returned.
   virtual Task<Result<>> sync_objects(std::string directory, std::stop_token stop) = 0;
-  // Succeeds if the object is missing.
+  // Succeeds if the object is missing. The store may apply the request again, at any later time.
   virtual Task<Result<>> delete_object(std::string key, std::stop_token stop) = 0;
-  virtual Task<Result<>> open_fence(std::string /*name*/, std::stop_token /*stop*/) { co_return {}; }
-  // delete_object() that has no effect once close_fence() has succeeded, on any machine, and
-  // get_fence_duration() has passed since open_fence(). If that duration is not zero, only `timeout` and
-  // `cancelled` leave the outcome unknown.
-  virtual Task<Result<>> delete_fenced_object(std::string key, DeletionFence fence, std::stop_token stop) = 0;
-  // Succeeds if the fence is not open.
-  virtual Task<Result<>> close_fence(std::string /*name*/, std::stop_token /*stop*/) { co_return {}; }
-  [[nodiscard]] virtual Duration get_fence_duration() const { return {}; }
   // Discards the parts of the unfinished uploads whose key `is_selected`; one that still runs fails. A
   // directory has them in `temporary_directory` instead.
   virtual Task<Result<>> abort_uploads(KeyPredicate /*is_selected*/, std::stop_token /*stop*/) {

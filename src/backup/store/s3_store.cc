@@ -6,7 +6,6 @@
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
-#include <fmt/chrono.h>
 #include <openssl/evp.h>
 #include <pugixml.hpp>
 
@@ -27,8 +26,6 @@ constexpr Duration abort_timeout = 2s;
 constexpr std::size_t digest_slice_bytes = 64 * kibibyte;
 // S3 refuses a request whose time differs more from its own.
 constexpr std::chrono::minutes max_store_clock_offset(15);
-// A fence holds if the cluster time is at most this far ahead of the store's clock.
-constexpr std::chrono::minutes fence_clock_margin(5);
 // Intelligent-Tiering archives no younger object.
 constexpr std::chrono::days min_archive_tier_age(89);
 constexpr std::size_t metadata_concurrency = 32;
@@ -36,8 +33,6 @@ constexpr int request_timeout_status = 408;
 constexpr int range_not_satisfiable = 416;
 constexpr int internal_server_error = 500;
 constexpr int not_implemented = 501;
-constexpr int bad_gateway = 502;
-constexpr int gateway_timeout = 504;
 
 std::string encode_query_value(std::string_view text) {
   return boost::urls::encode(text, boost::urls::unreserved_chars);
@@ -122,21 +117,13 @@ Result<> check_response(const std::string& method, const HttpResponse& response)
   return make_error(code, "HTTP {}{}", response.status, details);
 }
 
-// True if the server itself has not answered, and may still apply the request.
-bool may_be_in_flight(const Result<HttpResponse>& response) {
+// A gateway can report an error although it has forwarded the request, and the server after the change.
+bool may_have_effect(const Result<HttpResponse>& response) {
   if (!response) {
     return response.error().may_be_applied();
   }
-  // An error without S3's document comes from a gateway, which may have forwarded the request.
-  return response->status == bad_gateway || response->status == gateway_timeout ||
-         ((response->status >= 500 || response->status == request_timeout_status) &&
-          !parse_xml(response->body).child("Error"));
-}
-
-// An internal error of the server can follow the change.
-bool may_have_effect(const Result<HttpResponse>& response) {
-  return may_be_in_flight(response) ||
-         (response && (response->status / 100 == 2 || response->status == internal_server_error));
+  return response->status / 100 == 2 || response->status >= internal_server_error ||
+         response->status == request_timeout_status;
 }
 
 }  // namespace
@@ -199,11 +186,6 @@ Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest re
     request.bulk_bytes_per_second = max_send_rate_;
   }
   const Bytes body = std::exchange(request.body, {});
-  // A successful second DELETE would hide that the first can still remove a later upload of the key.
-  // Likewise, the first PUT of a manifest can still create it after the deletion of its backup.
-  const bool is_manifest_put =
-      request.method == "PUT" && key.starts_with(manifests_directory) && request.url.ends_with(".manifest");
-  bool may_repeat = true;
   const auto attempt = [&]() -> Task<Result<HttpResponse>> {
     HttpRequest copy = request;
     copy.body = co_await copy_in_slices(body);
@@ -214,13 +196,12 @@ Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest re
       co_return response;
     }
     CO_RETURN_IF_ERROR(check_stop(stop));
-    may_repeat = (request.method != "DELETE" && !is_manifest_put) || !may_be_in_flight(response);
     checked.error().set_may_be_applied(may_have_effect(response));
     co_return add_context(std::move(checked).error(), "{} {} failed", request.method, describe_object(key));
   };
   Retry retry(random_, s3_retry_policy, stop);
-  co_return co_await retry.run(
-      attempt, [&](const Error& error) { return may_repeat && error.code == ErrorCode::unavailable; });
+  co_return co_await retry.run(attempt,
+                               [](const Error& error) { return error.code == ErrorCode::unavailable; });
 }
 
 Task<Result<>> S3Store::put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
@@ -471,19 +452,8 @@ Task<Result<>> S3Store::delete_object(std::string key, std::stop_token stop) {
   return send_delete(key, get_object_url(key), std::move(stop));
 }
 
-Task<Result<>> S3Store::delete_fenced_object(std::string key, DeletionFence fence, std::stop_token stop) {
-  return send_delete(key, get_object_url(key), std::move(stop), fence.time);
-}
-
-Duration S3Store::get_fence_duration() const { return max_store_clock_offset + fence_clock_margin; }
-
-Task<Result<>> S3Store::send_delete(std::string key, std::string url, std::stop_token stop,
-                                    std::optional<WallTime> signature_time) {
+Task<Result<>> S3Store::send_delete(std::string key, std::string url, std::stop_token stop) {
   HttpRequest request{.method = "DELETE", .url = std::move(url), .timeout = base_request_timeout};
-  if (signature_time) {
-    request.headers["X-Amz-Date"] =
-        fmt::format("{:%Y%m%dT%H%M%S}Z", std::chrono::floor<std::chrono::seconds>(*signature_time));
-  }
   const auto response = co_await send_request(key, std::move(request), stop);
   if (!response && response.error().code != ErrorCode::not_found) {
     co_return std::unexpected(response.error());

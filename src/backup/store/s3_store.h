@@ -37,8 +37,6 @@ class S3Store final : public ObjectStore {
                                         std::stop_token stop) override;
   Task<Result<>> sync_objects(std::string /*directory*/, std::stop_token /*stop*/) override { co_return {}; }
   Task<Result<>> delete_object(std::string key, std::stop_token stop) override;
-  Task<Result<>> delete_fenced_object(std::string key, DeletionFence fence, std::stop_token stop) override;
-  [[nodiscard]] Duration get_fence_duration() const override;
   Task<Result<>> abort_uploads(KeyPredicate is_selected, std::stop_token stop) override;
   Task<Result<>> check_credentials(std::stop_token stop) override {
     return client_.check_credentials(std::move(stop));
@@ -75,8 +73,7 @@ class S3Store final : public ObjectStore {
   // Retries transient failures. Returns a response with a 2xx status or with 416 (past the end).
   Task<Result<HttpResponse>> send_request(std::string key, HttpRequest request, std::stop_token stop);
   // Succeeds if the object or upload at `url` is missing.
-  Task<Result<>> send_delete(std::string key, std::string url, std::stop_token stop,
-                             std::optional<WallTime> signature_time = std::nullopt);
+  Task<Result<>> send_delete(std::string key, std::string url, std::stop_token stop);
   Task<Result<>> upload_parts(std::string key, std::string upload_id, PartReader& parts,
                               std::stop_token stop);
 

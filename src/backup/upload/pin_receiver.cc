@@ -80,8 +80,7 @@ Task<Result<>> PinReceiver::check_store_access(const AdoptPinsRequest& request, 
   }
   CO_RETURN_IF_ERROR(co_await store->check_credentials(stop));
   const StopScope scope(context_.runtime.executor, stop, context_.get_time() + store_check_timeout);
-  const auto size_bytes =
-      co_await store->get_object_size(get_pending_manifest_key(request.backup), scope.get_token());
+  const auto size_bytes = co_await store->get_object_size(get_probe_key(request.backup), scope.get_token());
   if (!size_bytes && (size_bytes.error().code == ErrorCode::not_found ||
                       (is_store_access_denied(size_bytes.error()) && !request.is_sender_denied))) {
     co_return std::unexpected(size_bytes.error());

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "backup/objects/deletion_marker.h"
 #include "backup/upload/pin_receiver.h"
 #include "storage/files/file_checksum.h"
 #include "storage/files/file_registry.h"
@@ -24,7 +23,6 @@ constexpr std::uint64_t throttled_windows_per_second = 10;
 constexpr std::uint64_t send_rate_factor = 2;
 constexpr Duration min_retry_delay = 100ms;
 constexpr Duration max_retry_delay = 3s;
-constexpr Duration marker_poll_interval = 250ms;
 constexpr Duration read_retry_timeout = 20s;
 constexpr Duration hung_store_timeout = 1min;
 constexpr std::size_t max_read_error_count = 4096;
@@ -52,7 +50,10 @@ void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
   for (auto& [id, upload] : uploads_) {
     auto file = files.extract(id);
     upload.is_obsolete = file.empty();
-    if (file) {
+    if (file && file.mapped().generation != upload.file.generation) {
+      // The running upload ends for its own backups, and a later call starts the one of the other object.
+      upload.file.rank = file.mapped().rank;
+    } else if (file) {
       upload.file = std::move(file.mapped());
     } else if (upload.sent_bytes < upload.file.info.size_bytes) {
       upload.stop_source.request_stop();
@@ -63,8 +64,9 @@ void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
   std::map<UploadRank, std::vector<PendingFile*>, std::greater<>> files_by_rank;
   for (auto& [id, file] : files) {
     files_by_rank[file.rank].push_back(&file);
-    if (checked_files_.contains(id)) {
-      still_checked_files.insert(id);
+    if (const auto checked = checked_files_.find(id);
+        checked != checked_files_.end() && checked->second == file.generation) {
+      still_checked_files.insert(*checked);
     }
   }
   checked_files_ = std::move(still_checked_files);
@@ -79,52 +81,22 @@ void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
   }
 }
 
-// A deletion that writes its marker after the start of a backup waits for that backup's list of files.
-Task<Result<StoredFileState>> UploadQueue::read_file_state(PendingFile file, std::stop_token stop) {
-  const auto is_checked = [this](BackupId backup) { return backups_without_markers_.contains(backup); };
-  Semaphore::Permit polling_lock;
-  while (!std::ranges::all_of(file.backups, is_checked)) {
-    bool has_marker = false;
-    bool is_marked = false;
-    const auto is_needed = [&](FileId marked_file) {
-      has_marker = true;
-      is_marked = marked_file == file.info.id;
-      return is_marked;
-    };
-    const Result<> result =
-        co_await check_deletion_markers(context_, **store_, is_needed, MarkerExpiry::ignore, stop);
-    if (!is_marked) {
-      CO_RETURN_IF_ERROR(result);
-      if (!has_marker) {
-        backups_without_markers_.insert_range(file.backups);
-      }
-      break;
-    }
-    store_error_ = result.error().message;
-    if (polling_lock) {
-      co_await sleep_for(marker_poll_interval, stop);
-    } else {
-      CO_ASSIGN_OR_RETURN(polling_lock, co_await marker_polling_mutex_.acquire(1, stop));
-    }
-    CO_RETURN_IF_ERROR(check_stop(stop));
-  }
-  polling_lock.reset();
-  co_return co_await get_stored_file_state(**store_, file.info, file.start_time, stop);
-}
-
 Task<> UploadQueue::release_stored_files() {
   const std::stop_token stop = tasks_.get_stop_token();
   for (bool has_checked = true; has_checked;) {
     co_await uploads_changed_.wait_until([this] { return waiting_files_.empty(); }, stop,
                                          context_.get_time() + stored_file_check_delay);
     std::vector<PendingFile> files = waiting_files_;
-    std::erase_if(files,
-                  [this](const PendingFile& file) { return !checked_files_.insert(file.info.id).second; });
+    std::erase_if(files, [this](const PendingFile& file) {
+      return !checked_files_.emplace(file.info.id, file.generation).second;
+    });
     has_checked = !files.empty();
     // After an error, the remaining files are checked at their turn.
     std::ignore = co_await for_each_concurrently(
         files, stored_file_check_concurrency, [&](const PendingFile& file) -> Task<Result<>> {
-          CO_ASSIGN_OR_RETURN(const auto state, co_await read_file_state(file, stop));
+          CO_ASSIGN_OR_RETURN(
+              const auto state,
+              co_await get_stored_file_state(**store_, file.info, file.generation, file.start_time, stop));
           if (state == StoredFileState::intact) {
             context_.runtime.sync_points.mark("backup.waiting_file_was_stored");
             co_return co_await release_file(file);
@@ -272,7 +244,9 @@ Task<Result<bool>> UploadQueue::store_file(Upload& upload) {
   }
   const std::stop_token stop = upload.stop_source.get_token();
   const storage::FileInfo info = upload.file.info;
-  CO_ASSIGN_OR_RETURN(const auto state, co_await read_file_state(upload.file, stop));
+  const Generation generation = upload.file.generation;
+  CO_ASSIGN_OR_RETURN(const auto state, co_await get_stored_file_state(**store_, info, generation,
+                                                                       upload.file.start_time, stop));
   if (state == StoredFileState::intact) {
     co_return false;
   }
@@ -292,10 +266,10 @@ Task<Result<bool>> UploadQueue::store_file(Upload& upload) {
     }
     co_return chunk;
   };
-  CO_RETURN_IF_ERROR(
-      co_await (*store_)->put_object(get_file_key(info.id), info.size_bytes, read_verified_chunk, stop));
+  CO_RETURN_IF_ERROR(co_await (*store_)->put_object(get_file_key(info.id, generation), info.size_bytes,
+                                                    read_verified_chunk, stop));
   if (state == StoredFileState::damaged) {
-    CO_RETURN_IF_ERROR(co_await (*store_)->delete_object(get_damage_marker_key(info.id), stop));
+    CO_RETURN_IF_ERROR(co_await (*store_)->delete_object(get_damage_marker_key({info.id, generation}), stop));
   }
   co_return true;
 }

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "backup/backup_context.h"
@@ -29,6 +30,7 @@ struct PendingFile {
   std::vector<BackupId> backups;  // Those of this location that pin the file.
   WallTime start_time;            // Of the newest of them.
   bool is_adopted = false;        // Another shard has handed its pin over. Only for the log.
+  Generation generation = 0;      // Of the object that `backups` need.
 };
 
 // What the queues of one shard share.
@@ -76,9 +78,7 @@ class UploadQueue {
   void start_uploads();
   [[nodiscard]] bool can_start(UploadRank rank) const;
   [[nodiscard]] bool is_preempted(const Upload& upload) const;
-  // Waits while a deletion may remove the object.
-  Task<Result<StoredFileState>> read_file_state(PendingFile file, std::stop_token stop);
-  // Releases the waiting files that an earlier backup has stored, without waiting for their turn.
+  // Releases the waiting files whose objects the store has, without waiting for their turn.
   Task<> release_stored_files();
   // REQUIRES: upload.read_error is set.
   [[nodiscard]] bool should_abandon(const Upload& upload);
@@ -100,14 +100,12 @@ class UploadQueue {
   std::vector<PendingFile> waiting_files_;  // The most urgent last.
   std::map<FileId, Upload> uploads_;
   std::uint64_t ranked_cleanup_count_ = 0;  // FileRegistry::get_pinned_cleanup_count() at set_files().
-  boost::unordered_flat_set<FileId> checked_files_;  // By release_stored_files().
+  boost::unordered_flat_map<FileId, Generation> checked_files_;  // By release_stored_files().
   bool is_checking_ = false;
   Condition uploads_changed_;
   std::uint64_t credit_bytes_ = 0;  // Acquired from the limiter and not used yet.
   bool is_accumulating_credit_ = false;
-  TimePoint activity_time_;                     // The last start of an upload or a chunk.
-  std::set<BackupId> backups_without_markers_;  // The location had no deletion marker after their start.
-  Semaphore marker_polling_mutex_{1};
+  TimePoint activity_time_;  // The last start of an upload or a chunk.
   std::string store_error_;
   Retry retry_;
   TaskGroup tasks_;

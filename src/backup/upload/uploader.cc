@@ -136,12 +136,20 @@ void Uploader::rank_pins(const std::vector<storage::DurablePin>& pins) {
       // The pins of one backup are in the order of their ids.
       auto& files = files_by_location[job.location];
       PendingFile& file = files.try_emplace(files.end(), pin.file.id)->second;
-      file.info = pin.file;
-      file.rank =
-          std::min(file.backups.empty() ? UploadRank::spare : file.rank, compute_rank(*topology, pin));
-      file.backups.push_back(pin.owner);
-      file.is_adopted = pin_receiver_.is_adopted(pin.file.id);
-      file.start_time = std::max(file.start_time, job.start_time);
+      const UploadRank rank = compute_rank(*topology, pin);
+      const Generation generation = find_pin_generation(pin).value_or(job.generation);
+      // If backups need different objects of the file, the more urgent one gets its object first.
+      if (file.backups.empty() || (generation != file.generation && rank < file.rank)) {
+        file = {.info = pin.file,
+                .rank = rank,
+                .is_adopted = pin_receiver_.is_adopted(pin.file.id),
+                .generation = generation};
+      }
+      if (generation == file.generation) {
+        file.rank = std::min(file.rank, rank);
+        file.backups.push_back(pin.owner);
+        file.start_time = std::max(file.start_time, job.start_time);
+      }
       if (pin.state != storage::FileState::live) {
         held_pins.push_back({pin, job.location});
       }
@@ -158,6 +166,16 @@ void Uploader::rank_pins(const std::vector<storage::DurablePin>& pins) {
   pins_ranked_.notify_all();
 }
 
+std::optional<Generation> Uploader::find_pin_generation(const storage::DurablePin& pin) const {
+  const auto assigned = context_.assigned_generations.find(pin.owner);
+  if (assigned == context_.assigned_generations.end()) {
+    const auto job = jobs_.find(pin.owner);
+    return job == jobs_.end() || job->second.generation == 0 ? std::optional(Generation()) : std::nullopt;
+  }
+  const auto file = assigned->second.find(pin.file.id);
+  return file == assigned->second.end() ? std::nullopt : std::optional(file->second);
+}
+
 UploadRank Uploader::compute_rank(const topology::Topology& topology, const storage::DurablePin& pin) const {
   if (pin.state == storage::FileState::cleaned_up) {
     return UploadRank::cleaned_up;
@@ -165,7 +183,8 @@ UploadRank Uploader::compute_rank(const topology::Topology& topology, const stor
   if (pin.state == storage::FileState::compacted) {
     return UploadRank::compacted;
   }
-  if (context_.is_spare(pin) || pin_receiver_.may_sender_be_uploading(pin.file.id)) {
+  if (context_.is_spare(pin) || !find_pin_generation(pin) ||
+      pin_receiver_.may_sender_be_uploading(pin.file.id)) {
     return UploadRank::spare;
   }
   const topology::TabletPointer tablet = topology.find_tablet(pin.table, pin.file.first_token);
@@ -190,6 +209,7 @@ Task<> Uploader::run_job_checks() {
       co_await pins_ranked_.wait(stop, job == jobs_.end() ? no_deadline : job->second.check_time);
     } else if (!job->second.has_pins && (job->second.is_released || !job->second.has_dropped_pins)) {
       context_.spare_files.erase(job->first);
+      context_.assigned_generations.erase(job->first);
       jobs_.erase(job);
     } else {
       job->second.check_time = context_.get_time() + job_check_interval;
@@ -214,6 +234,7 @@ Task<Result<>> Uploader::check_job(BackupId backup) {
   }
   jobs_[backup].location = record->status.location;
   jobs_[backup].start_time = record->status.start_time;
+  jobs_[backup].generation = record->generation;
   request_ranking();
   // The driver does not poll during the captures, and a restart would lose the cause of the backup's failure.
   if (jobs_[backup].has_dropped_pins && !record->notes.contains(NoteKind::dropped_pins)) {
@@ -239,11 +260,31 @@ Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rp
         co_await context_.storage.get_durable_pins().release_pins(request.backup, std::move(files)));
   }
   context_.spare_files.erase(request.backup);
+  if (!request.files) {
+    context_.assigned_generations.erase(request.backup);
+  }
   if (!request.spare_files.empty()) {
     context_.spare_files[request.backup].insert_range(request.spare_files);
   }
   request_ranking();
   co_return ReleasedPins{};
+}
+
+Task<Result<DeferredFiles>> Uploader::assign_generations(AssignGenerationsRequest request,
+                                                         rpc::CallContext /*call*/) {
+  DeferredFiles deferred;
+  for (const storage::DurablePin& pin : context_.storage.get_durable_pins().list_pins()) {
+    if (pin.owner != request.backup) {
+      continue;
+    }
+    if (const auto assigned = request.generations.find(pin.file.id); assigned != request.generations.end()) {
+      context_.assigned_generations[pin.owner][pin.file.id] = assigned->second;
+      request_ranking();
+    } else if (!find_pin_generation(pin)) {
+      deferred.files.push_back(pin.file.id);
+    }
+  }
+  co_return deferred;
 }
 
 Task<> Uploader::run_space_checks() {
@@ -310,6 +351,7 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
     if (pin.owner == request.backup && request.lists_files) {
       progress.pinned_files.push_back(pin.file.id);
     }
+    progress.is_deferred |= pin.owner == request.backup && !find_pin_generation(pin);
     if (pin.owner == request.backup && !context_.is_spare(pin)) {
       ++progress.pinned_file_count;
       progress.remaining_bytes +=

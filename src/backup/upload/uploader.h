@@ -1,6 +1,6 @@
 // Ends every backup pin of one shard: by an upload or a handover, because its job is over or does not need
-// it, or because the disk is nearly full. The durable pins are its only state, so it resumes after a restart
-// and needs no leader. Single shard.
+// it, or because the disk is nearly full. The durable pins are its only state, so it resumes after a restart,
+// and needs no leader for the files that hold disk space. Single shard.
 #pragma once
 
 #include "backup/shard_messages.h"
@@ -18,6 +18,7 @@ class Uploader {
 
   Task<Result<UploadProgress>> get_progress(UploadProgressRequest request, rpc::CallContext call);
   Task<Result<ReleasedPins>> release_pins(ReleasePinsRequest request, rpc::CallContext call);
+  Task<Result<DeferredFiles>> assign_generations(AssignGenerationsRequest request, rpc::CallContext call);
   // For an upload of data that has no pin. It shares the limit with the queues.
   Task<Result<>> acquire_bandwidth(std::uint64_t byte_count, std::stop_token stop) {
     return resources_.limiter.acquire(byte_count, std::move(stop));
@@ -30,6 +31,7 @@ class Uploader {
   struct PinningJob {
     std::string location;  // Empty until the job's record has been read.
     WallTime start_time;
+    Generation generation = 0;
     TimePoint check_time;  // When to read the record, unless the job's driver calls before.
     bool has_pins = false;
     bool has_dropped_pins = false;
@@ -43,6 +45,8 @@ class Uploader {
   Task<> watch_pins();
   Task<> run_ranking();
   void rank_pins(const std::vector<storage::DurablePin>& pins);
+  // Returns nothing while the file waits for an AssignGenerationsRequest.
+  [[nodiscard]] std::optional<Generation> find_pin_generation(const storage::DurablePin& pin) const;
   [[nodiscard]] UploadRank compute_rank(const topology::Topology& topology,
                                         const storage::DurablePin& pin) const;
   Task<> run_job_checks();
