@@ -12,3 +12,5 @@
 A batch whose timestamps lie in several time windows, if files are copied.
 
 **Tests.** `ReplicaPull.NeverShowsAPartOfABatch` and `MutationJoin`. `tests/known_bugs/test_large_batch_repair.py` shows the size limit, which read repair shares.
+
+**Later.** [whole-writes.md](whole-writes.md) replaces this.

@@ -5,3 +5,5 @@
 **Cause.** `HashedPage::add_decoded_partition` makes one item of all static cells, while it splits rows.
 
 **Open.** No fix was tried. One must also bound the piece into which `append_page_pieces` merges them. `tests/known_bugs/test_large_static_row.py` shows it.
+
+**Later.** [whole-writes.md](whole-writes.md) replaces this.

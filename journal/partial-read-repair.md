@@ -17,3 +17,5 @@ so it first polls the lagging replica for 6 ms, and then writes nothing. Otherwi
 A row above 16 MiB keeps its omitted cells unrepaired. [Catch-up and repair](catch-up-splits-batch.md) have similar limits. An exact fix needs a write id in every row.
 
 **Tests.** `CoordinatorTest.ReadOfOneRowRepairsItsWholeBatch` and `ReadRepairStoresTheValuesThatTheReadOmitted`.
+
+**Later.** [whole-writes.md](whole-writes.md) replaces this.

@@ -29,10 +29,6 @@ class QuorumSnapshot {
   [[nodiscard]] bool needs_all_replicas() const { return needs_all_replicas_; }
   [[nodiscard]] bool is_open() const { return !holders_.empty(); }
   [[nodiscard]] int get_loss_count() const { return loss_count_; }
-  // True if a fence may have been raised, and tombstones purged, since the snapshot was opened.
-  [[nodiscard]] bool is_older_than(const topology::TabletRecord& tablet) const {
-    return is_open() && tablet_->version != tablet.version;
-  }
   // The slots of the replicas that hold the snapshot. Fails unless they are a responsive quorum.
   [[nodiscard]] Result<ReplicaRanking::SlotList> find_slots(const Quorum& quorum) const;
 

@@ -4,11 +4,10 @@
 #include <bitset>
 #include <ranges>
 
+#include "coordinator/partition_repair.h"
 #include "coordinator/reconcile_responses.h"
 #include "coordinator/replica_writes.h"
 #include "model/dead_data.h"
-#include "model/dropped_columns.h"
-#include "model/partition_split.h"
 #include "runtime/cluster_clock_wait.h"
 
 namespace tabletdb::coordinator {
@@ -50,6 +49,12 @@ bool covers_partition(const messages::PackedReadRequest& request, const std::opt
          std::ranges::contains(command.clustering_ranges, ClusteringRange{});
 }
 
+// True if a repair has given all of `difference` to every replica, so that one lacks it only after a purge.
+bool is_purgeable(Partition difference, const PurgeLimits& limits) {
+  compact_partition(difference, limits);
+  return difference.is_empty();
+}
+
 }  // namespace
 
 struct ReadCoordinator::Round {
@@ -58,7 +63,6 @@ struct ReadCoordinator::Round {
   TimePoint deadline;
   QuorumSnapshot* snapshot = nullptr;  // Valid only until run_round() returns.
   bool has_lost_snapshot = false;
-  bool is_snapshot_stale = false;  // Its data must not be written.
   ReadPeriod period;
   Slots pending_slots;
   // Cancels the reads that lost, which would otherwise keep the round in memory while a replica is paused.
@@ -83,7 +87,9 @@ struct ReadCoordinator::Round {
 };
 
 ReadCoordinator::ReadCoordinator(const RequestContext& context)
-    : context_(context), senders_(context.runtime.executor) {}
+    : context_(context),
+      senders_(context.runtime.executor),
+      pull_permits_(PartitionRepair::max_concurrency) {}
 
 Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& schema,
                                                           const ReadCommand& command, Consistency consistency,
@@ -104,7 +110,6 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
     round->asks_all_replicas = asks_all_replicas;
     if (snapshot != nullptr) {
       round->snapshot = snapshot;
-      round->is_snapshot_stale = snapshot->is_older_than(tablet);
       round->request.snapshot = snapshot->begin_round(round->quorum.tablet);
     }
     Result<ReconciledRead> read = co_await run_round(round);
@@ -437,45 +442,37 @@ Task<Result<>> ReadCoordinator::write_differences(Round& round, std::size_t slot
     differences =
         list_differences(round.merged, held, context_.runtime.cluster_clock.get_lower_bound_seconds());
   }
-  std::vector<Bytes> mutations;
-  PartitionRepair repair{context_,       senders_, comparison_permits_,
-                         round.quorum,   {slot},   round.request.command.omitted_column_ids,
-                         round.deadline, stop};
-  std::ranges::remove_copy(round.responding_slots, std::back_inserter(repair.slots), slot);
   CO_RETURN_IF_ERROR(check_stop(stop));
-  const std::optional<ReadPosition> end = round.merged.stopped_at;
+  const PurgeLimits limits{context_.runtime.cluster_clock.get_lower_bound_seconds(), tablet.purge_horizon};
+  std::vector<Bytes> mutations;
+  std::vector<Partition> incomplete_differences;
   for (Partition& difference : *differences) {
-    if (!covers_partition(round.request, end, difference.key)) {
-      round.comparing_slots.set(slot);
-      CO_ASSIGN_OR_RETURN(std::optional<Partition> whole, co_await repair.complete_difference(difference));
-      round.comparing_slots.reset(slot);
-      if (whole) {
-        difference = *std::move(whole);
-      } else if (round.is_snapshot_stale) {
-        round.has_lost_snapshot = true;
-        co_return make_error(ErrorCode::closed,
-                             "tablet {} changed during the read repair of a large partition", tablet.range);
-      } else {
-        remove_dropped_cells(difference, round.request.command.omitted_column_ids);
-      }
-    }
-    if (!difference.is_empty()) {
+    if (covers_partition(round.request, round.merged.stopped_at, difference.key) ||
+        is_purgeable(difference, limits)) {
       mutations.push_back(encode(difference));
+    } else {
+      incomplete_differences.push_back(std::move(difference));
     }
   }
   differences.reset();
   const Result<> written = co_await write_to_replica(
       context_, tablet, slot, mutations, messages::WriteOrigin::read_repair, round.deadline, stop);
-  if (written || written.error().code != ErrorCode::invalid_argument) {
+  if (!written && written.error().code != ErrorCode::invalid_argument) {
     co_return written;
   }
-  // A partition is repaired atomically unless it exceeds the replica's largest write.
-  for (const Bytes& mutation : std::exchange(mutations, {})) {
-    mutations.append_range(split_partition(*decode<Partition>(mutation)) |
-                           std::views::transform(encode<Partition>));
+  if (!written) {  // A difference exceeds the replica's largest write.
+    for (const Bytes& mutation : mutations) {
+      incomplete_differences.push_back(*decode<Partition>(mutation));
+    }
   }
-  co_return co_await write_to_replica(context_, tablet, slot, mutations, messages::WriteOrigin::read_repair,
-                                      round.deadline, stop);
+  PartitionRepair repair{
+      context_,       pull_permits_, round.quorum, slot, {}, round.request.command.omitted_column_ids,
+      round.deadline, stop};
+  std::ranges::remove_copy(round.responding_slots, std::back_inserter(repair.source_slots), slot);
+  round.comparing_slots.set(slot);
+  const Result<> repaired = co_await repair.run(std::move(incomplete_differences));
+  round.comparing_slots.reset(slot);
+  co_return repaired;
 }
 
 Task<> ReadCoordinator::repair_replica(std::shared_ptr<Round> round, std::size_t slot,

@@ -2,8 +2,8 @@
 // A client's read returns only what a quorum holds, so no later read contradicts it. Single shard.
 #pragma once
 
-#include "coordinator/partition_repair.h"
-#include "coordinator/replica_ranking.h"
+#include "coordinator/quorum_snapshot.h"
+#include "runtime/semaphore.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::coordinator {
@@ -66,7 +66,7 @@ class ReadCoordinator {
   const RequestContext& context_;
   ReplicaRanking ranking_{context_};
   TaskGroup senders_;
-  Semaphore comparison_permits_{PartitionRepair::max_concurrency};
+  Semaphore pull_permits_;          // See PartitionRepair.
   Duration average_latency_ = 1ms;  // Exponentially weighted; sets the delay before a hedged request.
 };
 

@@ -1,7 +1,6 @@
 #include "repair/repair_service.h"
 
 #include "repair/range_repair.h"
-#include "repair/replica_pull.h"
 #include "repair/tablet_sync.h"
 #include "runtime/retry.h"
 
@@ -24,23 +23,14 @@ RepairService::RepairService(coordinator::Coordinator& coordinator, topology::Ca
       storage_(storage),
       start_time_(context_.runtime.executor.get_time()),
       tablets_(context_.runtime.executor, context_.view, context_.rpc.get_local_address()),
-      sync_source_(context_.runtime, context_.rpc, replicas, storage.get_memory_limit_bytes()),
+      pull_server_(context_, replicas, storage, tablets_),
       backlog_reporter_(coordinator, tablets_, replicas.get_recent_writes()),
       catch_up_runner_(context_, replicas, tablets_),
-      tasks_(context_.runtime.executor, SchedulingClass::compaction) {
-  context_.rpc.register_handler<PullPageRequest>(
-      [this, &replicas](PullPageRequest request, rpc::CallContext call) {
-        const SchedulingClass scheduling_class =
-            std::min(request.scheduling_class, SchedulingClass::catch_up);
-        return run_in_class(scheduling_class,
-                            pull_replica_page(context_, replicas, storage_.get_max_write_bytes(),
-                                              std::move(request), std::move(call)));
-      },
-      SchedulingClass::streaming);
-}
+      tasks_(context_.runtime.executor, SchedulingClass::compaction) {}
 
 void RepairService::start() {
   tablets_.start();
+  pull_server_.start(tasks_);
   tasks_.spawn(backlog_reporter_.run(tasks_.get_stop_token()), SchedulingClass::foreground);
   tasks_.spawn(catch_up_runner_.run(tasks_.get_stop_token()), SchedulingClass::streaming);
   tasks_.spawn(run_schedule());

@@ -4,7 +4,7 @@
 
 #include "repair/catch_up/backlog_reporter.h"
 #include "repair/catch_up/catch_up_runner.h"
-#include "replica/sync/sync_source.h"
+#include "repair/pull_server.h"
 
 namespace tabletdb::repair {
 
@@ -31,7 +31,7 @@ class RepairService {
   storage::ShardStorage& storage_;
   TimePoint start_time_;
   LocalTablets tablets_;
-  replica::SyncSource sync_source_;
+  PullServer pull_server_;
   BacklogReporter backlog_reporter_;
   CatchUpRunner catch_up_runner_;
   TaskGroup tasks_;

@@ -1,4 +1,5 @@
-// The step that catch-up and repair share: one voter pulls what it lacks from another. Single shard.
+// The step that catch-up, repair and read repair share: one voter pulls what it lacks from another. Single
+// shard.
 #pragma once
 
 #include "coordinator/quorum.h"
@@ -23,14 +24,14 @@ struct PullPageRequest {
   std::vector<FileId> copied_files;  // See replica::PullOptions.
 };
 
-// Runs on the shard of the destination, whose largest write is `max_write_bytes`. Goes on to the end of a
-// partition that differs, and applies each partition as one write, within a size and a time limit.
+// Runs on the shard of the destination, whose largest write is `max_write_bytes`. Applies the
+// difference in each partition atomically: as one write, or if it is too large for that, as files.
 Task<Result<replica::PullProgress>> pull_replica_page(const coordinator::RequestContext& context,
                                                       replica::ReplicaService& replicas,
                                                       std::uint64_t max_write_bytes, PullPageRequest request,
                                                       rpc::CallContext call);
 
-// Sends `request` to the shard of its destination.
+// Sends `request` to the shard of its destination, and waits for as long as that node responds.
 Task<Result<replica::PullProgress>> request_page_pull(const coordinator::RequestContext& context,
                                                       const PullPageRequest& request, std::stop_token stop);
 

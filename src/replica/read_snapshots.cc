@@ -17,16 +17,17 @@ ReadSnapshots::ReadSnapshots(ReplicaContext shard) : shard_(shard) {
   shard.register_handler(this, &ReadSnapshots::handle_release);
 }
 
-Result<ReadSnapshots::SnapshotPointer> ReadSnapshots::find_or_open(const messages::PackedReadRequest& request,
-                                                                   const ReplicaPointer& replica) {
-  if (!request.snapshot) {
+Result<ReadSnapshots::SnapshotPointer> ReadSnapshots::find_or_open(
+    std::optional<messages::ReadSnapshotReference> reference, const ReadCommand& command,
+    const ReplicaPointer& replica) {
+  if (!reference) {
     return nullptr;
   }
-  const auto [id, is_new] = *request.snapshot;
-  if (!request.command.partition_key) {
+  const auto [id, is_new] = *reference;
+  if (!command.partition_key) {
     return make_error(ErrorCode::invalid_argument, "the read of snapshot {} has no partition_key", id);
   }
-  const PartitionKey key{request.command.first_token, *request.command.partition_key};
+  const PartitionKey key{command.first_token, *command.partition_key};
   if (is_new) {
     ASSIGN_OR_RETURN(storage::ReadSnapshot snapshot, replica->take_read_snapshot(key));
     TaskGroup& tasks = shard_.storage.get_tasks();
@@ -47,9 +48,13 @@ Result<ReadSnapshots::SnapshotPointer> ReadSnapshots::find_or_open(const message
   return entry->snapshot;
 }
 
+void ReadSnapshots::release(std::uint64_t id) {
+  entries_.remove_if([&](const Entry& entry) { return entry.id == id; });
+}
+
 Task<Result<Acknowledgement>> ReadSnapshots::handle_release(messages::ReleaseReadSnapshotRequest request,
                                                             rpc::CallContext /*context*/) {
-  entries_.remove_if([&](const Entry& entry) { return entry.id == request.id; });
+  release(request.id);
   co_return Acknowledgement{};
 }
 

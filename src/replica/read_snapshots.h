@@ -1,5 +1,5 @@
-// The partition snapshots that a shard keeps between the rounds of a read. Any of them may be dropped at any
-// time; its coordinator then reads the partition again. Single shard.
+// The partition snapshots that a shard keeps between the rounds of a read or pull. Any of them may be dropped
+// at any time; its user then reads the partition again. Single shard.
 #pragma once
 
 #include <list>
@@ -16,9 +16,11 @@ class ReadSnapshots {
   // Registers the handler of ReleaseReadSnapshotRequest.
   explicit ReadSnapshots(ReplicaContext shard);
 
-  // Returns null if `request` names no snapshot. Fails with `not_found` if its snapshot has been dropped.
-  [[nodiscard]] Result<SnapshotPointer> find_or_open(const messages::PackedReadRequest& request,
+  // Returns null without a `reference`. Fails with `not_found` if its snapshot has been dropped.
+  [[nodiscard]] Result<SnapshotPointer> find_or_open(std::optional<messages::ReadSnapshotReference> reference,
+                                                     const ReadCommand& command,
                                                      const ReplicaPointer& replica);
+  void release(std::uint64_t id);
 
  private:
   struct Entry {

@@ -120,6 +120,10 @@ void ReplicaService::set_creation_hook(CreationHook hook) {
   components_->reconciler.set_creation_hook(std::move(hook));
 }
 
+void ReplicaService::set_file_copy_filter(FileCopyFilter filter) {
+  components_->file_sync.set_filter(std::move(filter));
+}
+
 void ReplicaService::stop_serving() { components_->admission.close(); }
 
 Task<> ReplicaService::close() {
@@ -154,6 +158,12 @@ Task<std::vector<FileId>> ReplicaService::copy_missed_files(topology::TabletPoin
 }
 
 RecentWrites& ReplicaService::get_recent_writes() { return components_->request_handler.get_recent_writes(); }
+
+ReadSnapshots& ReplicaService::get_read_snapshots() {
+  return components_->request_handler.get_read_snapshots();
+}
+
+const Admission& ReplicaService::get_admission() const { return components_->admission; }
 
 ActivityRecorder& ReplicaService::get_activity() { return components_->admission.get_activity(); }
 

@@ -5,6 +5,7 @@
 #include "messages/replica_messages.h"
 #include "model/dirty_ranges.h"
 #include "replica/move_report.h"
+#include "replica/sync/file_copy_filter.h"
 #include "replica/sync/recent_writes.h"
 #include "replica/transfer/delay_window.h"
 #include "rpc/rpc_service.h"
@@ -14,6 +15,8 @@
 namespace tabletdb::replica {
 
 class ActivityRecorder;
+class Admission;
+class ReadSnapshots;
 
 struct ReplicaStatus {
   std::vector<MoveReport> moves;  // Those in flight, and a bounded number of the most recent others.
@@ -44,6 +47,8 @@ class ReplicaService {
   void set_cleanup_hook(CleanupHook hook);
   // REQUIRES: before start().
   void set_creation_hook(CreationHook hook);
+  // REQUIRES: before RpcNode::start().
+  void set_file_copy_filter(FileCopyFilter filter);
   // Admits no further request.
   void stop_serving();
   // REQUIRES: RpcNode::close() has completed.
@@ -52,6 +57,8 @@ class ReplicaService {
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] ActivityRecorder& get_activity();
   [[nodiscard]] RecentWrites& get_recent_writes();
+  [[nodiscard]] ReadSnapshots& get_read_snapshots();
+  [[nodiscard]] const Admission& get_admission() const;
 
   // Copies any file that the shard `source` has, within this node's receive window, unless this shard has it
   // too. The result is finished. Fails with `not_found` once the source has deleted the file.

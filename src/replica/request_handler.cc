@@ -45,7 +45,7 @@ Task<Result<PackedReadResponse>> RequestHandler::handle_read(messages::PackedRea
     co_return redirect_or_fail<PackedReadResponse>(query, std::move(serving).error());
   }
   admission_.count_request(*serving->replica);
-  const auto snapshot = read_snapshots_.find_or_open(request, serving->replica);
+  const auto snapshot = read_snapshots_.find_or_open(request.snapshot, request.command, serving->replica);
   if (!snapshot) {
     co_return redirect_or_fail<PackedReadResponse>(query, snapshot.error());
   }

@@ -16,6 +16,7 @@ class RequestHandler {
   RequestHandler(ReplicaContext shard, Admission& admission, Reconciler& reconciler);
 
   [[nodiscard]] RecentWrites& get_recent_writes() { return recent_writes_; }
+  [[nodiscard]] ReadSnapshots& get_read_snapshots() { return read_snapshots_; }
 
  private:
   Task<Result<messages::PackedReadResponse>> handle_read(messages::PackedReadRequest request,

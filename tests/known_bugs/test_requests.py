@@ -1,21 +1,16 @@
 """Open bugs of statements, values and batches."""
 
-import contextlib
-import os
-import shutil
-import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cassandra import ConsistencyLevel, DriverException
-from cassandra.cluster import EXEC_PROFILE_DEFAULT, ExecutionProfile, NoHostAvailable
+from cassandra import ConsistencyLevel
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, ExecutionProfile
 from cassandra.policies import RoundRobinPolicy
 from cassandra.query import SimpleStatement
 
 from tests.integration.test_cql_schema_changes import create_keyspace, execute_all
 from tests.known_bugs.promise import check_promise
-from tools.support.local_cluster import kill_processes, open_driver_session, pause_processes, wait_until
+from tools.support.local_cluster import open_driver_session, pause_processes, wait_until
 
 ONE_TABLET = "tablets = {'initial_count': 1}"
 
@@ -40,41 +35,6 @@ def split_nodes(cluster, table):
     """Returns the nodes that have a replica of the table's one tablet, and the others."""
     names = {replica["node"] for replica in get_tablet(cluster, table)["replicas"]}
     return [[node for node in cluster.get_nodes() if (node.name in names) == has] for has in (True, False)]
-
-
-@pytest.mark.known_bug("K35", is_race=True)
-def test_an_unlogged_batch_on_one_partition_survives_whole_or_not_at_all(start_keyspace, connect):
-    cluster, session = start_keyspace(3, 3)
-    first, *others = cluster.get_nodes()
-    session.execute("CREATE TABLE t (p int, c int, PRIMARY KEY (p, c)) WITH tablets = {'initial_count': 64}")
-    batch = session.prepare(
-        "BEGIN UNLOGGED BATCH INSERT INTO t (p, c) VALUES (:p, 0) USING TIMEOUT 1s;"
-        " INSERT INTO t (p, c) VALUES (:p, 1) APPLY BATCH"
-    )
-    read = session.prepare("SELECT * FROM t WHERE p = :p AND c = 0")
-    host = session.cluster.metadata.get_host(first.host)
-
-    def count_successes(statement):
-        success_count = 0
-        for future in [session.execute_async(statement, {"p": key}, host=host) for key in range(64)]:
-            with contextlib.suppress(DriverException, NoHostAvailable):
-                future.result()
-                success_count += 1
-        return success_count
-
-    for node in others:
-        os.kill(node.pid, signal.SIGSTOP)
-    assert count_successes(batch) == 0
-    cluster.kill_nodes(*(node.name for node in others))
-    with ThreadPoolExecutor() as executor:
-        executor.submit(cluster.restart_nodes, others[0].name)
-        wait_until(lambda: count_successes(read), "a quorum answers")
-        kill_processes([first.pid])  # Before the catch-up has copied the second rows.
-    shutil.rmtree(first.data_directory)
-    cluster.restart_nodes()
-    rows = connect(cluster).execute("SELECT p, count(*) FROM fleet.t GROUP BY p")
-    keys = [key for key, row_count in rows if row_count == 1]
-    check_promise(not keys, f"only one of two rows is left of the batches for the keys {keys}")
 
 
 class PreferredHostPolicy(RoundRobinPolicy):

@@ -7,15 +7,8 @@ from cassandra import ReadFailure
 
 from tests.integration.test_huge_row import write_huge_row
 from tests.integration.test_memory_bounds import create_table
-from tests.integration.test_partial_read_repair import list_torn_reads
 from tests.known_bugs.promise import check_promise
 from tools.support.local_cluster import CommandError
-
-
-@pytest.mark.known_bug("K35", is_race=True)
-def test_read_of_one_row_does_not_spread_half_of_a_batch_with_distant_timestamps(start_cluster, connect):
-    results = list_torn_reads(start_cluster, connect, timestamp_gap=10**9, other_row_bytes=2**18)
-    check_promise(not results, f"the reads returned {results}")
 
 
 @pytest.mark.known_bug("N38")

@@ -5,13 +5,13 @@
 #include "coordinator/replica_writes.h"
 #include "model/partition_split.h"
 #include "model/reconcile.h"
-#include "repair/mutation_join.h"
+#include "replica/sync/mutation_join.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::test {
 namespace {
 
-TEST(MutationJoin, RestoresEachPartitionThatIsWithinTheLimit) {
+TEST(MutationJoin, RestoresEachPartition) {
   Partition partition{.deletion = {1}, .range_tombstones = {{{"x", "y"}, {2}}}};
   for (const Bytes path : {"a", "b", "c"}) {
     partition.static_cells.push_back({.liveness = {3}, .path = path, .value = Bytes(max_piece_bytes, 'v')});
@@ -24,18 +24,22 @@ TEST(MutationJoin, RestoresEachPartitionThatIsWithinTheLimit) {
     pieces.append_range(split_partition(partition) | std::views::transform(encode<Partition>));
     expected.push_back(encode(partition));
   }
-  EXPECT_TRUE(require(repair::join_mutations(pieces, mebibyte)) == expected);
-  EXPECT_TRUE(require(repair::join_mutations(pieces, 2 * max_piece_bytes)) == pieces);
+  std::vector<Bytes> joined;
+  for (const std::span<const Bytes> run : replica::group_by_partition(pieces)) {
+    joined.push_back(require(replica::join_partition(run)));
+  }
+  EXPECT_TRUE(joined == expected);
 }
 
 // The first batch fits one page, and the second needs two. The third has a static value in each of its pages.
+// The fourth is too large for one write.
 TEST(ReplicaPull, NeverShowsAPartOfABatch) {
   SimulatedCluster cluster({.disk_capacity_bytes = 4 * gibibyte, .shard_memory_bytes = 32 * mebibyte});
   const TableSchema schema = cluster.create_table("table", 3, 1);
   const topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
   server::Shard& shard = cluster.get_shard(tablet.replicas[1]);
   const auto& context = shard.coordinator->get_context();
-  for (const std::int64_t row_count : {100, 400, 600}) {
+  for (const std::int64_t row_count : {100, 400, 600, 2000}) {
     Partition batch = make_row_write(schema, row_count, 0, "value", 1);
     if (row_count == 600) {
       batch.static_cells = batch.rows.front().cells;
@@ -46,7 +50,7 @@ TEST(ReplicaPull, NeverShowsAPartOfABatch) {
     }
     const std::array mutations{encode(batch)};
     ReadCommand command{schema.id, batch.key.token, batch.key.token, batch.key.bytes};
-    command.byte_limit = 4 * mebibyte;
+    command.byte_limit = 16 * mebibyte;
     repair::PullPageRequest request{tablet, 1, 0, make_dirty_range(tablet.range)};
     std::set<std::int64_t> seen_row_counts;
     cluster.run_on_shard(shard, [&](server::Shard&) -> Task<> {

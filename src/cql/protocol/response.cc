@@ -139,7 +139,7 @@ Response encode_rows_result(std::span<const ColumnSpecification> columns, Page p
   ByteWriter writer(response.body);
   write_result_metadata(writer, columns, page.paging_state, skips_metadata);
   writer.write_big_endian(page.row_count);
-  // The rows can take 64 MiB, and their buffer usually has spare capacity.
+  // The rows can take 128 MiB, and their buffer usually has spare capacity.
   page.rows.insert(0, response.body);
   response.body = std::move(page.rows);
   return response;

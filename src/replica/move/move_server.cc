@@ -1,10 +1,18 @@
 #include "replica/move/move_server.h"
 
+#include "storage/core/replica_state.h"
+
 namespace tabletdb::replica {
 
 namespace {
 
 constexpr Duration max_forward_poll_duration = 1s;
+constexpr Duration pending_edit_poll_interval = 1ms;
+
+bool has_pending_edit(const storage::TabletReplica& replica) {
+  return std::ranges::any_of(replica.get_state().groups,
+                             [](const storage::GroupHolder& group) { return group->pending_edit_count > 0; });
+}
 
 }  // namespace
 
@@ -63,6 +71,12 @@ Task<Result<SnapshotInfo>> MoveServer::handle_begin_round(BeginRoundRequest requ
   co_await session_added_.wait_until([&] { return sessions_.contains(destination); }, context.stop,
                                      context.deadline);
   CO_ASSIGN_OR_RETURN(const auto session, find_session(destination));
+  // Without a snapshot the destination compares rows, which would miss the files that are being imported.
+  while (request.round != 0 && !request.scope && has_pending_edit(*session->replica)) {
+    co_await sleep_for(pending_edit_poll_interval, context.stop);
+    CO_RETURN_IF_ERROR(check_stop(context.stop));
+    CO_RETURN_IF_ERROR(find_session(destination));
+  }
   if (session->forwards.is_sealed() || (request.round != 0 && request.round <= session->round)) {
     co_return make_error(ErrorCode::unavailable, "the move is past round {}", request.round);
   }

@@ -1,8 +1,8 @@
 #include "replica/sync/file_sync.h"
 
 #include "replica/transfer/snapshot_io.h"
-#include "storage/files/file_registry.h"
 #include "runtime/retry.h"
+#include "storage/files/file_registry.h"
 #include "storage/tablet/replica_importer.h"
 
 namespace tabletdb::replica {
@@ -238,9 +238,13 @@ Task<Result<CopyableFiles>> FileSync::list_copyable_files(ListCopyableFilesReque
     const StopScope scope(executor, context.stop, executor.get_deadline(source_flush_timeout));
     std::ignore = co_await flushed.replica->flush(scope.get_token());
   }
-  CO_ASSIGN_OR_RETURN(const ServingReplica serving, co_await admission_.admit(query, std::move(context)));
-  co_return CopyableFiles{serving.replica->get_exporter().list_copyable_files(request.purge_horizon),
-                          serving.replica->get_purges().get_history().max_lifetime};
+  CO_ASSIGN_OR_RETURN(const ServingReplica serving, co_await admission_.admit(query, context));
+  std::vector<storage::FileInfo> files =
+      serving.replica->get_exporter().list_copyable_files(request.purge_horizon);
+  if (filter_) {
+    filter_(*serving.replica, context.caller, files);
+  }
+  co_return CopyableFiles{std::move(files), serving.replica->get_purges().get_history().max_lifetime};
 }
 
 }  // namespace tabletdb::replica

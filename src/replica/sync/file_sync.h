@@ -8,6 +8,7 @@
 
 #include "model/dirty_ranges.h"
 #include "replica/admission.h"
+#include "replica/sync/file_copy_filter.h"
 #include "replica/transfer/file_fetcher.h"
 
 namespace tabletdb::replica {
@@ -34,6 +35,8 @@ class FileSync {
   // Registers the RPC handler.
   FileSync(Receiver& receiver, Admission& admission);
 
+  void set_filter(FileCopyFilter filter) { filter_ = std::move(filter); }
+
   // See ReplicaService::copy_missed_files().
   Task<std::vector<FileId>> copy_missed_files(topology::TabletPointer tablet, std::size_t destination_slot,
                                               std::size_t source_slot, MissedRows missed,
@@ -44,6 +47,7 @@ class FileSync {
 
   Receiver& receiver_;
   Admission& admission_;
+  FileCopyFilter filter_;
   TimePoint space_deadline_ =
       no_deadline;  // Shared, so that a disk that stays full delays only a few tablets.
 };

@@ -139,7 +139,9 @@ Task<Result<>> HashedPage::add_packed_rows(const PackedPartition& partition) {
 void HashedPage::add_decoded_partition(Partition partition) {
   normalize_partition(partition);
   const PartitionKey& key = decoded_keys_.emplace_back(partition.key);
-  add_fragment(key, {}, {key, partition.deletion, std::move(partition.static_cells)});
+  for (Row& piece : split_row({.cells = std::move(partition.static_cells)})) {
+    add_fragment(key, {}, {key, std::exchange(partition.deletion, {}), std::move(piece.cells)});
+  }
   auto row = partition.rows.begin();
   for (const RangeTombstone& tombstone : partition.range_tombstones) {
     for (; row != partition.rows.end() && row->clustering_key < tombstone.range.start; ++row) {

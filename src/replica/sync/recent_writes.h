@@ -39,7 +39,30 @@ class RecentWrites {
         ++entry;
       }
     }
+    if (!timestamps.is_empty()) {
+      if (abandoned_timestamps_.size() == max_interval_count) {
+        abandoned_timestamps_[1].add(abandoned_timestamps_[0]);
+        abandoned_timestamps_.erase(abandoned_timestamps_.begin());
+      }
+      abandoned_timestamps_.push_back(timestamps);
+    }
     return timestamps;
+  }
+
+  // Cover all results of take_timestamps(). A catch-up from another replica does not spread those writes.
+  [[nodiscard]] const std::vector<TimestampRange>& get_abandoned_timestamps() const {
+    return abandoned_timestamps_;
+  }
+
+  // Each unfinished write is within one of these.
+  [[nodiscard]] std::vector<TimestampRange> list_timestamps() const {
+    std::vector<TimestampRange> ranges;
+    for (const auto& [sender, intervals] : intervals_) {
+      for (const Interval& interval : intervals) {
+        ranges.push_back(interval.timestamps);
+      }
+    }
+    return ranges;
   }
 
  private:
@@ -53,6 +76,7 @@ class RecentWrites {
 
   // By coordinator and WriteProgress::sender_id.
   boost::container::flat_map<std::pair<NodeId, std::uint64_t>, std::vector<Interval>> intervals_;
+  std::vector<TimestampRange> abandoned_timestamps_;
 };
 
 }  // namespace tabletdb::replica

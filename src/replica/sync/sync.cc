@@ -1,8 +1,11 @@
 #include "replica/sync/sync.h"
 
+#include <ranges>
 #include <set>
 
+#include "model/partition_codec.h"
 #include "replica/sync/hashed_page.h"
+#include "replica/sync/mutation_join.h"
 #include "replica/transfer/receive_scheduler.h"
 
 namespace tabletdb::replica {
@@ -10,6 +13,7 @@ namespace tabletdb::replica {
 namespace {
 
 constexpr Duration sync_call_timeout = 10s;
+constexpr Duration snapshot_release_timeout = 250ms;
 constexpr std::uint32_t sync_page_bytes = mebibyte;
 constexpr std::uint32_t sync_page_row_count = 16'384;
 // Bounds the memory where the destination has far more data than the source. Beyond it, the source may send
@@ -50,7 +54,7 @@ class BucketComparison {
       if (buckets_[index].hash != source.hash) {
         request.bucket_indexes.push_back(index);
         request.known_hashes += buckets_[index].item_hashes;
-        differing_ranges.add({first_token, source.end.token, summary_.min_timestamp});
+        differing_ranges.add({first_token, source.end.token, summary_.timestamps.min});
       }
       first_token = source.end.token;
     }
@@ -88,10 +92,15 @@ Task<Result<>> hash_local_data(storage::TabletReplica& replica, const SummarizeP
   }
 }
 
+rpc::CallOptions make_sync_call_options(const PullOptions& options) {
+  const bool is_foreground = options.scheduling_class == SchedulingClass::foreground;
+  return {sync_call_timeout, is_foreground ? rpc::Channel::foreground : rpc::Channel::bulk, options.stop};
+}
+
 // The rows go before all files, because the source keeps their page in memory.
 Task<Result<FetchedItems>> fetch_page_items(rpc::RpcService& rpc, const PullOptions& options,
                                             FetchItemsRequest request) {
-  const rpc::CallOptions call_options{sync_call_timeout, rpc::Channel::bulk, options.stop};
+  const rpc::CallOptions call_options = make_sync_call_options(options);
   if (options.scheduler == nullptr || request.bucket_indexes.empty()) {
     co_return co_await rpc.call(options.source, request, call_options);
   }
@@ -113,54 +122,165 @@ Task<Result<FetchedItems>> fetch_page_items(rpc::RpcService& rpc, const PullOpti
   }
 }
 
-}  // namespace
+SummarizePageRequest create_page_request(const Runtime& runtime, const PullOptions& options) {
+  return {.target = options.target,
+          .command = {.table = options.table,
+                      .first_token = options.range.first_token,
+                      .last_token = options.range.last_token,
+                      .row_limit = sync_page_row_count,
+                      .byte_limit = sync_page_bytes,
+                      .min_timestamp = options.range.min_timestamp},
+          .repaired_version = options.repaired_version,
+          .now = runtime.cluster_clock.get_lower_bound_seconds(),
+          .purge_horizon = options.purge_horizon,
+          .timestamp_limit = {options.range.max_timestamp, options.next_purge_horizon, options.copied_files},
+          .scheduling_class = options.scheduling_class,
+          .required_timestamp = options.required_timestamp};
+}
 
-Task<Result<>> pull_page(Runtime& runtime, rpc::RpcService& rpc, const PullOptions& options,
-                         const PullDestination& destination, PullProgress& progress) {
-  CO_RETURN_IF_ERROR(co_await runtime.background_throttle.wait_for_cpu(options.stop));
-  SummarizePageRequest request{
-      .target = options.target,
-      .command = {.table = options.table,
-                  .first_token = options.range.first_token,
-                  .resume_after = progress.position,
-                  .row_limit = sync_page_row_count,
-                  .byte_limit = sync_page_bytes,
-                  .min_timestamp = options.range.min_timestamp},
-      .repaired_version = options.repaired_version,
-      .now = runtime.cluster_clock.get_lower_bound_seconds(),
-      .purge_horizon = options.purge_horizon,
-      .timestamp_limit = {options.range.max_timestamp, options.next_purge_horizon, options.copied_files},
-      .scheduling_class = options.scheduling_class};
+struct FetchedPage {
+  FetchedItems items;
+  ReadPosition end;
+};
+
+// Sets the timestamps of `request` to those that the source has chosen.
+Task<Result<FetchedPage>> fetch_page(Runtime& runtime, rpc::RpcService& rpc, const PullOptions& options,
+                                     const PullDestination& destination, SummarizePageRequest& request,
+                                     PullProgress& progress) {
+  CO_RETURN_IF_ERROR(check_stop(options.stop));
+  // A client waits for a read repair.
+  if (options.scheduling_class != SchedulingClass::foreground) {
+    CO_RETURN_IF_ERROR(co_await runtime.background_throttle.wait_for_cpu(options.stop));
+  }
   ReadCommand& command = request.command;
   const Token start_token = command.get_start_token();
   CO_ASSIGN_OR_RETURN(const auto replica, co_await destination.find_replica(start_token));
-  command.last_token = std::min(options.range.last_token, replica->get_descriptor().range.get_last_token());
+  command.last_token = std::min(command.last_token, replica->get_descriptor().range.get_last_token());
   request.min_unrepaired_timestamp =
       replica->get_min_unrepaired_timestamp({start_token, command.last_token}, options.repaired_version);
-  const rpc::CallOptions call_options{sync_call_timeout, rpc::Channel::bulk, options.stop};
+  const rpc::CallOptions call_options = make_sync_call_options(options);
   CO_ASSIGN_OR_RETURN(const PageSummary summary, co_await rpc.call(options.source, request, call_options));
   if (summary.buckets.empty()) {
     co_return make_error(ErrorCode::corruption, "node {} sent a page summary without buckets",
                          options.source.node);
   }
 
-  command.min_timestamp = summary.min_timestamp;
+  request.set_timestamps(summary.timestamps);
+  FetchedPage page{.end = summary.buckets.back().end};
   BucketComparison comparison(summary);
   if (summary.page_id != 0 || options.finds_source_differences) {
-    CO_RETURN_IF_ERROR(co_await hash_local_data(*replica, request, summary.buckets.back().end, comparison));
+    CO_RETURN_IF_ERROR(co_await hash_local_data(*replica, request, page.end, comparison));
   }
   const FetchItemsRequest fetch = comparison.create_request(start_token, progress.differing_ranges);
   if (summary.page_id != 0) {
-    CO_ASSIGN_OR_RETURN(const FetchedItems items, co_await fetch_page_items(rpc, options, fetch));
-    if (!items.mutations.empty()) {
-      CO_RETURN_IF_ERROR(co_await destination.write_mutations(items.mutations));
-    }
-    progress.partition_count += items.partition_count;
-    for (const Bytes& mutation : items.mutations) {
-      progress.received_bytes += mutation.size();
+    CO_ASSIGN_OR_RETURN(page.items, co_await fetch_page_items(rpc, options, fetch));
+  }
+  for (const Bytes& mutation : page.items.mutations) {
+    progress.received_bytes += mutation.size();
+  }
+  co_return page;
+}
+
+// Returns false if the piece has nothing else.
+Result<bool> remove_repeated_header(Bytes& piece) {
+  ASSIGN_OR_RETURN(const EncodedPartition parsed, parse_partition(piece));
+  if (parsed.header.empty()) {
+    return true;
+  }
+  ASSIGN_OR_RETURN(Partition partition, decode<Partition>(piece));
+  partition.deletion = {};
+  partition.static_cells.clear();
+  piece = encode(partition);
+  return !partition.is_empty();
+}
+
+bool is_inside_partition(const std::optional<ReadPosition>& position, BytesView key) {
+  return position && position->clustering_bound && position->partition_key == key;
+}
+
+Task<Result<>> write_pulled_partition(const PullDestination& destination, PartitionPull& pull) {
+  if (destination.write_partition) {
+    co_return co_await destination.write_partition(pull);
+  }
+  while (!pull.has_finished()) {
+    CO_ASSIGN_OR_RETURN(const PartitionPull::Page page, co_await pull.fetch_next_page());
+    CO_RETURN_IF_ERROR(co_await destination.write_mutations(page.pieces));
+  }
+  co_return {};
+}
+
+}  // namespace
+
+PartitionPull::PartitionPull(Runtime& runtime, rpc::RpcService& rpc, const PullOptions& options,
+                             const PullDestination& destination, PullProgress& progress, PartitionKey key)
+    : runtime_(runtime),
+      rpc_(rpc),
+      options_(options),
+      destination_(destination),
+      progress_(progress),
+      key_(std::move(key)),
+      request_(create_page_request(runtime, options)) {
+  request_.command.first_token = request_.command.last_token = key_.token;
+  request_.command.partition_key = key_.bytes;
+  request_.snapshot = {.id = runtime.random(), .is_new = true};
+}
+
+Task<Result<PartitionPull::Page>> PartitionPull::fetch_next_page() {
+  CO_ASSIGN_OR_RETURN(FetchedPage fetched,
+                      co_await fetch_page(runtime_, rpc_, options_, destination_, request_, progress_));
+  const bool is_first = std::exchange(request_.snapshot->is_new, false);
+  Page page{.bound = fetched.end.clustering_bound};
+  for (Bytes& piece : fetched.items.mutations) {
+    CO_ASSIGN_OR_RETURN(const bool has_data, is_first ? Result<bool>(true) : remove_repeated_header(piece));
+    if (has_data) {
+      page.pieces.push_back(std::move(piece));
     }
   }
-  progress.position = summary.buckets.back().end;
+  has_finished_ = !page.bound;
+  request_.command.resume_after = std::move(fetched.end);
+  co_return page;
+}
+
+Task<> PartitionPull::release_snapshot() {
+  const messages::ReleaseReadSnapshotRequest request{request_.snapshot->id};
+  const rpc::CallOptions call_options{.timeout = snapshot_release_timeout, .stop = options_.stop};
+  std::ignore = co_await rpc_.call(options_.source, request, call_options);
+}
+
+Task<Result<>> pull_page(Runtime& runtime, rpc::RpcService& rpc, const PullOptions& options,
+                         const PullDestination& destination, PullProgress& progress) {
+  SummarizePageRequest request = create_page_request(runtime, options);
+  request.command.resume_after = progress.position;
+  CO_ASSIGN_OR_RETURN(FetchedPage page,
+                      co_await fetch_page(runtime, rpc, options, destination, request, progress));
+  std::vector<Bytes> mutations;
+  std::vector<PartitionKey> large_keys;
+  for (const std::span<Bytes> pieces : group_by_partition(page.items.mutations)) {
+    const auto [token, key] = read_mutation_key(pieces.front());
+    if (is_inside_partition(progress.position, key) || is_inside_partition(page.end, key) ||
+        sum_piece_bytes(pieces) > destination.max_write_bytes) {
+      large_keys.emplace_back(token, Bytes(key));
+    } else {
+      mutations.append_range(pieces | std::views::as_rvalue);
+    }
+  }
+  page.items.mutations.clear();
+  if (!mutations.empty()) {
+    CO_RETURN_IF_ERROR(co_await destination.write_mutations(mutations));
+  }
+  for (PartitionKey& key : large_keys) {
+    if (is_inside_partition(page.end, key.bytes)) {
+      page.end.clustering_bound.reset();
+    }
+    PartitionPull pull(runtime, rpc, options, destination, progress, std::move(key));
+    const Result<> written = co_await write_pulled_partition(destination, pull);
+    if (!pull.has_finished()) {
+      co_await pull.release_snapshot();
+    }
+    CO_RETURN_IF_ERROR(written);
+  }
+  progress.partition_count += page.items.partition_count;
+  progress.position = std::move(page.end);
   co_return {};
 }
 

@@ -15,8 +15,8 @@ struct HashBucket {
 struct PageSummary {
   std::uint64_t page_id =
       0;  // 0 if the page has no item. Otherwise the source keeps it for a FetchItemsRequest.
-  Timestamp min_timestamp = no_timestamp;  // Older data was left out.
-  std::vector<HashBucket> buckets;         // Not empty. The last one ends where the page does.
+  TimestampRange timestamps;        // The bounds that the source has applied instead of the requested ones.
+  std::vector<HashBucket> buckets;  // Not empty. The last one ends where the page does.
 };
 
 struct SummarizePageRequest {
@@ -31,6 +31,18 @@ struct SummarizePageRequest {
   WallSeconds purge_horizon;
   storage::TimestampLimit timestamp_limit;
   SchedulingClass scheduling_class = SchedulingClass::streaming;
+  Timestamp required_timestamp = max_timestamp;  // See PullOptions.
+  // Needs command.partition_key. Only its first page may change the timestamp bounds, and the last page
+  // releases it. The call fails with `overloaded` if the source has dropped it.
+  std::optional<messages::ReadSnapshotReference> snapshot;
+
+  [[nodiscard]] TimestampRange get_timestamps() const {
+    return {command.min_timestamp, timestamp_limit.max_timestamp};
+  }
+  void set_timestamps(TimestampRange timestamps) {
+    command.min_timestamp = timestamps.min;
+    timestamp_limit.max_timestamp = timestamps.max;
+  }
 };
 
 struct FetchedItems {

@@ -1,5 +1,6 @@
 #include "replica/sync/sync_source.h"
 
+#include "replica/read_snapshots.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::replica {
@@ -9,31 +10,39 @@ namespace {
 // After this, a page that was not fetched gives way to a waiting request.
 constexpr Duration kept_page_timeout = 2s;
 constexpr std::uint64_t shard_memory_bytes_per_page = 64 * mebibyte;
+constexpr std::size_t foreground_page_count = 4;
+constexpr int max_bounded_read_count = 2;
+// Up to this size a read repair compares all unrepaired data, which also cuts no write that is not tracked.
+constexpr std::uint32_t whole_comparison_bytes = 128 * kibibyte;
 
 }  // namespace
 
 SyncSource::SyncSource(Runtime& runtime, rpc::RpcService& rpc, ReplicaService& replicas,
-                       std::uint64_t shard_memory_bytes)
+                       std::uint64_t shard_memory_bytes, RangeWidener widen_range)
     : clock_(runtime.executor),
       throttle_(runtime.background_throttle),
       replicas_(replicas),
-      page_permits_(std::max<std::uint64_t>(shard_memory_bytes / shard_memory_bytes_per_page, 2)),
+      widen_range_(std::move(widen_range)),
+      background_limits_{
+          Semaphore(std::max<std::uint64_t>(shard_memory_bytes / shard_memory_bytes_per_page, 2))},
+      foreground_limits_{Semaphore(foreground_page_count)},
       last_page_id_(runtime.random() / 2) {
-  rpc.register_handler<SummarizePageRequest>(
-      [this](SummarizePageRequest request, rpc::CallContext context) {
-        const SchedulingClass scheduling_class =
-            std::min(request.scheduling_class, SchedulingClass::catch_up);
-        return run_in_class(scheduling_class, summarize_page(std::move(request), std::move(context)));
-      },
-      SchedulingClass::streaming);
-  rpc.register_handler<FetchItemsRequest>(std::bind_front(&SyncSource::fetch_items, this),
-                                          SchedulingClass::streaming);
+  rpc.register_handler<SummarizePageRequest>([this](SummarizePageRequest request, rpc::CallContext context) {
+    const SchedulingClass scheduling_class = std::min(request.scheduling_class, SchedulingClass::catch_up);
+    return run_in_class(scheduling_class, summarize_page(std::move(request), std::move(context)));
+  });
+  rpc.register_handler<FetchItemsRequest>([this](FetchItemsRequest request, rpc::CallContext context) {
+    const auto page = pages_.find(request.page_id);
+    return run_in_class(page != pages_.end() ? page->second.fetch_class : SchedulingClass::foreground,
+                        fetch_items(std::move(request), std::move(context)));
+  });
 }
 
-Task<Result<Semaphore::Permit>> SyncSource::acquire_permit(const rpc::CallContext& context) {
+Task<Result<Semaphore::Permit>> SyncSource::acquire_permit(PageLimits& limits,
+                                                           const rpc::CallContext& context) {
   while (true) {
     const TimePoint deadline = std::min(context.deadline, clock_.get_time() + (kept_page_timeout / 4));
-    auto permit = co_await page_permits_.acquire(1, context.stop, deadline);
+    auto permit = co_await limits.permits.acquire(1, context.stop, deadline);
     if (permit || context.stop.stop_requested() || deadline == context.deadline) {
       co_return permit;
     }
@@ -41,27 +50,96 @@ Task<Result<Semaphore::Permit>> SyncSource::acquire_permit(const rpc::CallContex
   }
 }
 
+TimestampRange SyncSource::choose_timestamps(const storage::TabletReplica& replica,
+                                             const SummarizePageRequest& request, NodeId caller) const {
+  const ReadCommand& command = request.command;
+  const storage::TokenInterval tokens{command.get_start_token(), command.last_token};
+  TimestampRange timestamps =
+      widen_range_(command.table, caller,
+                   {tokens.first, tokens.last, command.min_timestamp, request.get_timestamps().max});
+  timestamps.min = std::max(timestamps.min,
+                            std::min({replica.get_min_unrepaired_timestamp(tokens, request.repaired_version),
+                                      request.min_unrepaired_timestamp, request.required_timestamp}));
+  return timestamps;
+}
+
+// The read can see a write that arrives after its start, so it is repeated if the bounds may have cut one.
+// The last attempt has no bounds, since writes with descending timestamps would invalidate every other.
+Task<Result<PackedResult>> SyncSource::read_current_page(storage::TabletReplica& replica,
+                                                         SummarizePageRequest& request, NodeId caller) const {
+  if (request.scheduling_class == SchedulingClass::foreground && !request.command.resume_after &&
+      request.command.min_timestamp != no_timestamp) {
+    SummarizePageRequest whole = request;
+    whole.command.min_timestamp = no_timestamp;
+    whole.command.byte_limit = whole_comparison_bytes;
+    CO_ASSIGN_OR_RETURN(PackedResult result, co_await read_current_page(replica, whole, caller));
+    if (!result.stopped_at) {
+      request.set_timestamps(whole.get_timestamps());
+      co_return result;
+    }
+  }
+  request.set_timestamps(choose_timestamps(replica, request, caller));
+  for (int read_count = 1;; ++read_count) {
+    CO_ASSIGN_OR_RETURN(PackedResult result,
+                        co_await replica.read_packed(request.command, request.timestamp_limit));
+    CO_RETURN_IF_ERROR(replica.check_open());
+    const TimestampRange used = request.get_timestamps();
+    const TimestampRange needed = choose_timestamps(replica, request, caller);
+    if (needed.min >= used.min && needed.max <= used.max) {
+      co_return result;
+    }
+    request.set_timestamps(read_count < max_bounded_read_count ? needed
+                                                               : TimestampRange{no_timestamp, max_timestamp});
+  }
+}
+
+Task<Result<PackedResult>> SyncSource::read_snapshot_page(ReplicaPointer replica,
+                                                          SummarizePageRequest& request,
+                                                          NodeId caller) const {
+  if (request.snapshot->is_new) {
+    request.set_timestamps(choose_timestamps(*replica, request, caller));
+  }
+  ReadSnapshots& snapshots = replicas_.get_read_snapshots();
+  const auto opened = snapshots.find_or_open(request.snapshot, request.command, replica);
+  if (!opened) {
+    const Error& error = opened.error();
+    co_return make_error(error.code == ErrorCode::not_found ? ErrorCode::overloaded : error.code, "{}",
+                         error.message);
+  }
+  storage::ReadSnapshot snapshot = **opened;
+  std::erase_if(snapshot.files,
+                [&](const storage::SourceFile& file) { return request.timestamp_limit.excludes(file.info); });
+  Result<PackedResult> result = co_await replica->read_packed(request.command, {}, no_deadline, &snapshot);
+  if (!result || !result->stopped_at) {
+    snapshots.release(request.snapshot->id);
+  }
+  co_return result;
+}
+
 Task<Result<PageSummary>> SyncSource::summarize_page(SummarizePageRequest request, rpc::CallContext context) {
-  CO_RETURN_IF_ERROR(co_await throttle_.wait_for_cpu(context.stop));
-  CO_ASSIGN_OR_RETURN(Semaphore::Permit permit, co_await acquire_permit(context));
+  const bool is_foreground = request.scheduling_class == SchedulingClass::foreground;
+  if (!is_foreground) {
+    CO_RETURN_IF_ERROR(co_await throttle_.wait_for_cpu(context.stop));
+  }
+  PageLimits& limits = is_foreground ? foreground_limits_ : background_limits_;
+  CO_ASSIGN_OR_RETURN(Semaphore::Permit permit, co_await acquire_permit(limits, context));
   CO_ASSIGN_OR_RETURN(const auto read_permit,
-                      co_await read_mutex_.acquire(1, context.stop, context.deadline));
-  ReadCommand& command = request.command;
-  const Token start_token = command.get_start_token();
-  CO_ASSIGN_OR_RETURN(const auto replica, co_await replicas_.find_serving_replica(
-                                              command.table, request.target, start_token, context));
-  const Timestamp min_unrepaired_timestamp =
-      replica->get_min_unrepaired_timestamp({start_token, command.last_token}, request.repaired_version);
-  command.min_timestamp =
-      std::max(command.min_timestamp, std::min(min_unrepaired_timestamp, request.min_unrepaired_timestamp));
-  CO_ASSIGN_OR_RETURN(PackedResult result, co_await replica->read_packed(command, request.timestamp_limit));
+                      co_await limits.read_mutex.acquire(1, context.stop, context.deadline));
+  const ReadCommand& command = request.command;
+  CO_ASSIGN_OR_RETURN(const auto replica,
+                      co_await replicas_.find_serving_replica(command.table, request.target,
+                                                              command.get_start_token(), context));
+  Task<Result<PackedResult>> read = request.snapshot ? read_snapshot_page(replica, request, context.caller)
+                                                     : read_current_page(*replica, request, context.caller);
+  CO_ASSIGN_OR_RETURN(PackedResult result, co_await read);
   ReadPosition end = result.stopped_at.value_or(ReadPosition{command.last_token});
   CO_ASSIGN_OR_RETURN(auto page, co_await HashedPage::create(std::move(result), request));
-  PageSummary summary{.min_timestamp = command.min_timestamp,
+  PageSummary summary{.timestamps = request.get_timestamps(),
                       .buckets = page->create_buckets(std::move(end))};
   if (!page->get_items().empty()) {
     summary.page_id = ++last_page_id_;
-    pages_[summary.page_id] = {std::move(page), std::move(permit), clock_.get_time() + kept_page_timeout};
+    pages_[summary.page_id] = {std::move(page), std::move(permit), clock_.get_time() + kept_page_timeout,
+                               is_foreground ? SchedulingClass::foreground : SchedulingClass::streaming};
   }
   co_return summary;
 }

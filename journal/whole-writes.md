@@ -1,0 +1,34 @@
+# A replica holds each write whole or not at all
+
+**Problem.** [Read repair](partial-read-repair.md) and [catch-up](catch-up-splits-batch.md) copied a batch atomically only within limits on size, time and the distance of its timestamps, and wrote a part beyond them.
+A pull also took each page from another state of its source.
+
+**Decision.** There is one way to copy a partition that was not read whole: the lagging replica pulls it. The coordinator's own comparison, its five limits and its fallback to a partial write are deleted.
+
+1. A partition that differs and is not within one page is pulled again from a read snapshot. Equal replicas take no snapshot and read nothing twice.
+2. A difference above 4 MiB or half of the largest write is written as files, and added by one manifest edit under the same admission as a copied file. That also ends
+   [large-static-row-blocks-repair](large-static-row-blocks-repair.md); static cells are now compared one by one, like those of a large row.
+3. A pull is limited to a range of timestamps, which keeps a catch-up and the repair of a latest-position read cheap. The source widens the range so that it cuts no write that the destination may lack (`UnconfirmedWrites`).
+4. Time windows can divide a batch between files. The source offers no file that overlaps a write which a third replica may lack too, unless that write is in the last window. A part of a write that a quorum holds does no harm.
+
+| Option for the timestamps | Why it lost |
+|---|---|
+| Compare all unrepaired data of each differing partition | It is exact, but a catch-up of seconds would cost an hour's repair, and a latest-position read would be linear in its partition |
+| Record the widest write in each file and memtable | It changes the format and the write path, and one application with such batches would slow every catch-up |
+| A hidden marker in each batch with distant timestamps | Old data has none, and every reader must skip it |
+
+**Wrong guesses.** The first design used only backlogs and unfinished writes. But a coordinator that is also the only holder forgets both in a crash, and that is how such batches arise. So what a replica holds when it starts or arrives
+counts as unconfirmed until a repair. The first design also kept the upper bound. But if a later write has overwritten one row of a batch, the source no longer has that row, and the rest alone is half of a batch.
+
+**Cost.** Under load a catch-up also scans what was written after the missed writes. The part of a differing partition that ends a page is fetched twice. A source that has restarted or arrived since a missed write compares all
+unrepaired data of those tokens. While a replica is in the last round of a move or is damaged, a difference that needs files waits, and a read that depends on it can time out. Late rows that reach into an earlier time window make a catch-up pull rows instead of the overlapping files. None of these was measured.
+
+**Found by review.** The tracking has gaps, so removing the coordinator's old margins was a regression: a pull from timestamp T copied a replaced collection without its tombstone at T-1.
+A read repair again compares up to 128 KiB whole, and otherwise starts a second earlier. One gap was an ordinary crash: the destination drew the third replica as its source, and then released the backlog of the only holder.
+The source now keeps the timestamps of stopped coordinators; marking them as minority writes would have doubled the catch-up of every restarted node. A move's source refused files for the whole move, though only its last
+round cannot carry them. A failed pull kept its snapshot for a minute, abandoned pulls of reads queued for 5 s, and a backfill with descending timestamps made a source read one page for ever.
+
+**Still open.** A source does not know of a batch whose coordinator reported it only to another replica, because the source did not respond at that moment. Until the catch-up, a read repair from that source
+can cut the batch if its timestamps differ. At RF 5 the same holds for a second holder that got the batch by a pull, and for a holder whose log sync outlasts the write's timeout and the catch-up.
+
+**Tests.** `WholeBatch` and `ReplicaPull.NeverShowsAPartOfABatch`. Sixteen of their cases failed before.
