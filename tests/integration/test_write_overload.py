@@ -100,8 +100,10 @@ class FloodingClient:
             while True:
                 self.outcomes[self.read_response()] += 1
 
-    def close(self):
+    def disconnect(self):
         self.connection.shutdown(socket.SHUT_RDWR)
+
+    def close(self):
         for thread in self.threads:
             thread.join()
         self.reader.close()
@@ -167,10 +169,12 @@ def test_memory_is_bounded_under_a_flood_of_requests(start_cluster, connect):
             time.sleep(0.05)
         print(f"{name}: peaks of {peaks} MiB, {dict(count_outcomes())}")
 
-    with contextlib.ExitStack() as stack:
+    # All clients disconnect before any is joined, which can take a minute while the others flood.
+    with contextlib.ExitStack() as joins, contextlib.ExitStack() as stack:
 
         def add_client(node, client_frames):
-            clients.append(stack.enter_context(contextlib.closing(FloodingClient(node, client_frames))))
+            clients.append(joins.enter_context(contextlib.closing(FloodingClient(node, client_frames))))
+            stack.callback(clients[-1].disconnect)
 
         for node, kind, _ in itertools.product(nodes[:2], frames, range(CONNECTIONS_PER_KIND)):
             add_client(node, frames[kind])
