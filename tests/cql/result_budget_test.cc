@@ -1,7 +1,5 @@
 #include "cql/execution/result_budget.h"
 
-#include <list>
-
 #include <gtest/gtest.h>
 
 #include "runtime/task_group.h"
@@ -77,31 +75,6 @@ TEST_F(Budget, AllowanceServesSmallReadsWhileUnreadResponsesExhaustTheBudget) {
   }
   stalled.set_bytes(3 * capacity_bytes);
   EXPECT_FALSE(ResultBudget::Reservation(other).try_grow(1));
-}
-
-TEST_F(Budget, AdmitsFirstRoundsByTheSizeOfTheRecentRowsOfTheirTable) {
-  constexpr std::size_t requested_bytes = kibibyte;
-  ResultBudget::Output output(budget);
-  const auto count_admitted_statements = [&](TableId table) {
-    std::list<ResultBudget::Reservation> reservations;
-    do {
-      reservations.emplace_back(output).load_estimate(table);
-    } while (reservations.back().try_grow(requested_bytes));
-    return reservations.size() - 1;
-  };
-  const auto finish_first_round = [&](TableId table, std::size_t held_bytes) {
-    ResultBudget::Reservation memory(output);
-    memory.load_estimate(table);
-    memory.update_estimate(table, requested_bytes, held_bytes);
-  };
-  const TableId table{1, 1};
-  finish_first_round(table, capacity_bytes / 8);
-  EXPECT_EQ(count_admitted_statements(table), 8);
-  EXPECT_EQ(count_admitted_statements({2, 2}), 32);
-  for (int count = 0; count < 50; ++count) {
-    finish_first_round(table, requested_bytes);
-  }
-  EXPECT_EQ(count_admitted_statements(table), capacity_bytes / requested_bytes);
 }
 
 }  // namespace

@@ -7,9 +7,6 @@ namespace {
 // A connection with more waiting holders has no allowance. Each of its pipelined statements would load a
 // large row only to learn its size, and then wait as well.
 constexpr std::ptrdiff_t max_allowance_holder_count = 4;
-// Nothing is known of a table's rows at first, so this many of its statements fill the budget.
-constexpr std::size_t initial_statement_count = 32;
-constexpr std::size_t max_estimated_table_count = 4096;
 
 }  // namespace
 
@@ -74,23 +71,6 @@ void ResultBudget::Reservation::set_bytes(std::size_t bytes) {
   }
 }
 
-void ResultBudget::Reservation::load_estimate(TableId table) {
-  const auto estimate = budget_.first_round_estimates_.find(table);
-  estimated_bytes_ = estimate != budget_.first_round_estimates_.end()
-                         ? estimate->second
-                         : budget_.capacity_bytes_ / initial_statement_count;
-}
-
-void ResultBudget::Reservation::update_estimate(TableId table, std::size_t requested_bytes,
-                                                std::size_t held_bytes) {
-  if (budget_.first_round_estimates_.size() > max_estimated_table_count) {
-    budget_.first_round_estimates_.clear();
-  }
-  std::size_t& estimate =
-      budget_.first_round_estimates_.try_emplace(table, std::exchange(estimated_bytes_, 0)).first->second;
-  estimate = std::max(held_bytes > requested_bytes ? held_bytes : 0, estimate / 8 * 7);
-}
-
 bool ResultBudget::Reservation::can_grow(std::size_t added_bytes) const {
   // The overdraft is exclusive, so its owner never waits for a client.
   if (budget_.overdrawing_ == this) {
@@ -125,7 +105,7 @@ bool ResultBudget::Reservation::try_add_bytes(std::size_t added_bytes) {
   if (!can_grow(added_bytes)) {
     return false;
   }
-  set_bytes(std::max(bytes_ + added_bytes, estimated_bytes_));
+  set_bytes(bytes_ + added_bytes);
   if (budget_.is_exhausted() && budget_.overdrawing_ == nullptr &&
       output_.bytes_ + output_.reserved_bytes_ > budget_.allowance_bytes_) {
     budget_.overdrawing_ = this;

@@ -6,16 +6,10 @@
 // - Statements that each hold a part of their result could wait for each other, so one at a time overdraws.
 // - Clients that do not read can hold the whole budget, so each connection has a small allowance. One large
 //   page, whether it is being built or sent, takes nothing from the allowances.
-//
-// A round returns at least one row, whatever it has reserved. So that a burst of reads of large rows does not
-// exceed the budget many times, a first round is charged what recent ones of its table have needed.
 // Single shard.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "base/bytes.h"
-#include "model/ids.h"
 #include "runtime/condition.h"
 
 namespace tabletdb::cql {
@@ -77,10 +71,6 @@ class ResultBudget {
     Task<bool> grow(std::size_t added_bytes, std::stop_token stop, TimePoint deadline);
     // Records what the statement holds after a round. Never waits.
     void set_bytes(std::size_t bytes);
-    // Call these before the first reservation, and after the first round. They change what that round is
-    // charged, but not whether it can start.
-    void load_estimate(TableId table);
-    void update_estimate(TableId table, std::size_t requested_bytes, std::size_t held_bytes);
 
    private:
     friend Output;
@@ -91,7 +81,6 @@ class ResultBudget {
     ResultBudget& budget_;
     Output& output_;
     std::size_t bytes_ = 0;
-    std::size_t estimated_bytes_ = 0;
   };
 
   explicit ResultBudget(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
@@ -114,7 +103,6 @@ class ResultBudget {
   const Reservation* overdrawing_ = nullptr;
   const Output* overdrawn_output_ = nullptr;  // Of the latest overdraft.
   List<Output> waiting_outputs_;
-  boost::unordered_flat_map<TableId, std::size_t> first_round_estimates_;
 };
 
 }  // namespace tabletdb::cql

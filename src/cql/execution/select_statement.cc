@@ -87,7 +87,6 @@ class SelectStatement final : public Statement {
         }));
     // The builder is created only once there is memory, because it expands the IN lists.
     ResultBudget::Reservation memory(context.output);
-    memory.load_estimate(plan_.table->schema.id);
     std::size_t read_bytes = choose_read_bytes(context, PageBuilder::initial_min_read_bytes, 0);
     if (!memory.try_grow(read_bytes * reservation_factor)) {
       CO_RETURN_IF_ERROR(co_await wait_for_memory(context, memory, read_bytes, timeout));
@@ -101,10 +100,6 @@ class SelectStatement final : public Statement {
     for (bool is_first_round = true; !builder->is_complete(); is_first_round = false) {
       CO_RETURN_IF_ERROR(co_await read_round(context, *builder, snapshot, read_bytes, start_time,
                                              clock.get_deadline(timeout), is_first_round));
-      if (is_first_round) {
-        memory.update_estimate(plan_.table->schema.id, read_bytes * reservation_factor,
-                               builder->get_memory_bytes());
-      }
       if (builder->is_complete()) {
         break;
       }
