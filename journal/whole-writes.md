@@ -31,4 +31,18 @@ round cannot carry them. A failed pull kept its snapshot for a minute, abandoned
 **Still open.** A source does not know of a batch whose coordinator reported it only to another replica, because the source did not respond at that moment. Until the catch-up, a read repair from that source
 can cut the batch if its timestamps differ. At RF 5 the same holds for a second holder that got the batch by a pull, and for a holder whose log sync outlasts the write's timeout and the catch-up.
 
+**Memory.** With this design `test_write_overload.py` had [exceeded its 512 MiB](unmerged-designs.md), and the catch-up was suspected. A temporary `operator new` that recorded a backtrace for each large allocation refuted that:
+no allocation of a pull's pages or snapshots was among the largest on any node, and copied files had 3 MiB. The two fullest nodes are those that coordinate the writes, and their peak comes with the large reads. In MiB, at a peak of 451:
+
+| Use | Allocated |
+|---|---|
+| Rows of results, including unused capacity; their budget is 32 | 102; 98 to 162 in the other profiles of these nodes |
+| Client requests, their expanded mutations, and the copies for RPC and the commit log | about 140 |
+| Memtables and block cache | 62 |
+| Smaller uses | about 50 |
+| Resident but not allocated by `new`: the binary 28, glibc 14, and the rest in the allocator | about 95 |
+
+A first round reserves as little as 128 KiB, but returns a row of 1 MiB. Charging it the recent row size of its table was a wrong guess: results still had 102 to 132 MiB, and the peaks were 489 on two cores and 472 on three, against 462 on three without it.
+Each of those is one run. So the margin is still thin. Not tried: charging the capacity of a result's buffer, which doubles, and fewer copies of a write.
+
 **Tests.** `WholeBatch` and `ReplicaPull.NeverShowsAPartOfABatch`. Sixteen of their cases failed before.
