@@ -114,8 +114,9 @@ class BackupGenerator {
       table.ranges.push_back(get_range(tablet));
       table.captures.push_back({.range = get_range(tablet), .files = backup::FileList(files)});
     }
+    const VersionGate gate(2);  // So that the baseline release can restore it too.
     CO_RETURN_IF_ERROR(co_await backup::write_manifest(
-        store, backup::get_manifest_key(manifest.id, manifest.start_time), manifest, {}));
+        store, backup::get_manifest_key(manifest.id, manifest.start_time), manifest, gate, {}));
     const Bytes state = archive_.create_history(options_.state_vehicle_count).serialize();
     const std::string path = std::filesystem::absolute(options_.state_path);
     co_return co_await write_file_atomically(runtime.file_system, path, state);

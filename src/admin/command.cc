@@ -10,9 +10,9 @@ namespace tabletdb::admin {
 
 namespace {
 
-using topology::ClusterRecord;
+using topology::BackgroundWorkSettings;
 
-template <bool ClusterRecord::* Flag, bool Value>
+template <bool BackgroundWorkSettings::* Flag, bool Value>
 CommandResult set_flag(const Command& command) {
   return set_cluster_flag(command, Flag, Value);
 }
@@ -42,16 +42,17 @@ Result<CommandHandler> find_command(std::string_view name) {
       {"node/progress", get_removal_progress},
       {"tablet/repair", repair_tablet},
       {"metadata/rebuild", rebuild_metadata},
+      {"upgrade/finalize", finalize_upgrade},
       {"flush", flush_tables},
       {"compact/start", start_major_compaction},
       {"compact/status", count_major_compactions},
       {"throttle", set_throttles},
-      {"balancer/pause", set_flag<&ClusterRecord::is_balancer_paused, true>},
-      {"balancer/resume", set_flag<&ClusterRecord::is_balancer_paused, false>},
-      {"compaction/pause", set_flag<&ClusterRecord::is_compaction_paused, true>},
-      {"compaction/resume", set_flag<&ClusterRecord::is_compaction_paused, false>},
-      {"backup/pause", set_flag<&ClusterRecord::is_upload_paused, true>},
-      {"backup/resume", set_flag<&ClusterRecord::is_upload_paused, false>},
+      {"balancer/pause", set_flag<&BackgroundWorkSettings::is_balancer_paused, true>},
+      {"balancer/resume", set_flag<&BackgroundWorkSettings::is_balancer_paused, false>},
+      {"compaction/pause", set_flag<&BackgroundWorkSettings::is_compaction_paused, true>},
+      {"compaction/resume", set_flag<&BackgroundWorkSettings::is_compaction_paused, false>},
+      {"backup/pause", set_flag<&BackgroundWorkSettings::is_upload_paused, true>},
+      {"backup/resume", set_flag<&BackgroundWorkSettings::is_upload_paused, false>},
       {"backup/create", start_backup},
       {"backup/status", list_jobs},
       {"backup/list", list_backups},

@@ -136,12 +136,16 @@ CommandResult flush_tables(const Command& command);
 CommandResult start_major_compaction(const Command& command);
 CommandResult count_major_compactions(const Command& command);
 CommandResult set_throttles(const Command& command);
-CommandResult set_cluster_flag(const Command& command, bool topology::ClusterRecord::* flag, bool value);
+CommandResult set_cluster_flag(const Command& command, bool topology::BackgroundWorkSettings::* flag,
+                               bool value);
 
 // metadata_commands.cc
 CommandResult rebuild_metadata(const Command& command);
 // Empty unless etcd has lost changes.
 Task<std::string> get_freeze_reason(const Command& command);
+
+// upgrade_commands.cc
+CommandResult finalize_upgrade(const Command& command);
 
 // backup_commands.cc
 CommandResult start_backup(const Command& command);

@@ -77,8 +77,12 @@ json::value to_json(const T& value) {
 // Omits the backup schedule and the history, which are binary.
 inline json::object to_public_json(const topology::ClusterRecord& cluster) {
   json::object object = to_json_object(cluster);
-  object.stable_erase("backup_schedule");
-  object.stable_erase("history");
+  for (const std::string_view key : {"background_work", "backup_schedule", "history"}) {
+    object.stable_erase(key);
+  }
+  for (const auto& setting : to_json_object(cluster.background_work)) {
+    object.insert(setting);
+  }
   return object;
 }
 

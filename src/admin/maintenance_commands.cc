@@ -71,9 +71,10 @@ CommandResult set_throttles(const Command& command) {
     return describe_cluster(command);
   }
   return update_cluster(command, [&command](topology::ClusterRecord& cluster) -> Result<> {
-    for (const auto& [name, rate] : {std::pair{"compaction", &cluster.compaction_bytes_per_second},
-                                     {"stream", &cluster.stream_bytes_per_second},
-                                     {"upload", &cluster.upload_bytes_per_second}}) {
+    topology::BackgroundWorkSettings& settings = cluster.background_work;
+    for (const auto& [name, rate] : {std::pair{"compaction", &settings.compaction_bytes_per_second},
+                                     {"stream", &settings.stream_bytes_per_second},
+                                     {"upload", &settings.upload_bytes_per_second}}) {
       ASSIGN_OR_RETURN(const auto new_rate, command.get_number(name));
       *rate = new_rate.value_or(*rate);
     }
@@ -81,9 +82,10 @@ CommandResult set_throttles(const Command& command) {
   });
 }
 
-CommandResult set_cluster_flag(const Command& command, bool topology::ClusterRecord::* flag, bool value) {
+CommandResult set_cluster_flag(const Command& command, bool topology::BackgroundWorkSettings::* flag,
+                               bool value) {
   return update_cluster(command, [flag, value](topology::ClusterRecord& cluster) -> Result<> {
-    cluster.*flag = value;
+    cluster.background_work.*flag = value;
     return {};
   });
 }

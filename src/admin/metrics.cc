@@ -165,8 +165,13 @@ Task<Result<std::string>> format_metrics(const Command& command) {
   writer.add_metric("unresponsive_peers", count_nodes(command).unresponsive_count,
                     "Nodes that do not answer this node.");
   writer.add_metric("metadata_frozen", !freeze_reason.empty(), "1 while etcd has lost changes.");
-  writer.add_metric("balancer_paused", topology->get_cluster().is_balancer_paused,
+  writer.add_metric("balancer_paused", topology->get_cluster().background_work.is_balancer_paused,
                     "1 while the balancer is paused.");
+  const VersionGate& gate = command.context.runtime.version_gate;
+  writer.add_metric("active_format_version", gate.get_active_version(),
+                    "The format version in which this node writes.");
+  writer.add_metric("newest_format_version", gate.get_supported_range().newest,
+                    "The newest format version that this node's binary supports.");
   writer.add_metric("disk_capacity_bytes", node != nullptr ? node->capacity_bytes : 0,
                     "Capacity of the disk.");
   if (const auto& expiry_time = command.context.certificate_expiry_time) {

@@ -192,6 +192,7 @@ json::object describe_node(const NodeResponses<NodeReport>& entry, const TimeAxi
                       {"state", to_json(entry.node.state)},
                       {"is_up", entry.shards.has_value()},
                       {"capacity_bytes", entry.node.capacity_bytes}};
+  object["newest_format_version"] = entry.node.newest_format_version;
   if (!entry.shards) {
     return object;
   }

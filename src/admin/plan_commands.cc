@@ -147,8 +147,9 @@ CommandResult plan_scale_out(const Command& command) {
                           overhead.backup_bytes[node.id],
                           shards != loads.end() || topology->find_node(node.id) == nullptr});
     max_node_bytes = std::max({max_node_bytes, sent_bytes, received_bytes});
-    plan.duration = std::max({plan.duration, compute_duration(max_node_bytes, bandwidth.value_or(0)),
-                              compute_duration(sent_bytes, topology->get_cluster().stream_bytes_per_second)});
+    plan.duration = std::max(
+        {plan.duration, compute_duration(max_node_bytes, bandwidth.value_or(0)),
+         compute_duration(sent_bytes, topology->get_cluster().background_work.stream_bytes_per_second)});
   }
   if (!new_nodes.empty()) {
     plan.warning = topology::describe_new_rack(*topology, new_nodes.front().rack);

@@ -162,6 +162,7 @@ CommandResult get_status(const Command& command) {
     object["admin_port"] = node.node.admin_port;
     object["state"] = to_json(node.node.state);
     object["rack"] = node.node.rack;
+    object["newest_format_version"] = node.node.newest_format_version;
     object["disk_failure"] = get_disk_failure(node);
     object["clients"] = to_json(sum_over_shards(node, &ShardStatus::clients));
     object["shards"] = describe_shards(node);

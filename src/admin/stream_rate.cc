@@ -42,7 +42,7 @@ bool is_at_stream_limit(const topology::Topology& topology, const std::vector<Mo
   for (const MoveRoute& probe : probes) {
     sources.insert(probe.source.node);
   }
-  const std::uint64_t limit = topology.get_cluster().stream_bytes_per_second * sources.size();
+  const std::uint64_t limit = topology.get_cluster().background_work.stream_bytes_per_second * sources.size();
   // The last call of a probe is cancelled, and does not count.
   const std::uint64_t max_bytes = sent_bytes + (probes.size() * mebibyte);
   return limit > 0 && static_cast<double>(max_bytes) > 0.9 * probe_seconds * static_cast<double>(limit);

@@ -131,7 +131,7 @@ Task<std::string> describe_move_wait(const Command& command, topology::TabletPoi
   const auto report = std::ranges::find(*reports, move.id, &replica::MoveReport::id);
   co_return report == reports->end()
       ? "the source to start the move"
-      : describe_stage(*report, topology->get_cluster().stream_bytes_per_second);
+      : describe_stage(*report, topology->get_cluster().background_work.stream_bytes_per_second);
 }
 
 // Replaces the current record of the tablet by `update(record)`, and returns the replacement.
@@ -176,7 +176,7 @@ CommandResult show_tablet(const Command& command) {
   } else if (!tablet->has_only_voters()) {
     waiting_for = "the rebuild of a replica";
   } else if (tablet->is_splitting) {
-    waiting_for = command.get_topology()->get_cluster().is_compaction_paused
+    waiting_for = command.get_topology()->get_cluster().background_work.is_compaction_paused
                       ? "the split compactions, which are paused until `tabletdb compaction resume`"
                       : "the split compactions of all replicas";
   }

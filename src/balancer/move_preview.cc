@@ -108,7 +108,7 @@ class Previewer {
 Task<Result<MovePreview>> preview_moves(topology::Topology topology, ClusterLoads loads,
                                         std::vector<NodeRecord> new_nodes, std::stop_token stop) {
   topology::ClusterRecord cluster = topology.get_cluster();
-  cluster.is_balancer_paused = false;
+  cluster.background_work.is_balancer_paused = false;
   ++cluster.version;
   topology.apply({.cluster = std::move(cluster), .nodes = new_nodes});
   for (const auto& [id, node] : topology.get_nodes()) {

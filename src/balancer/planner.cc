@@ -155,7 +155,7 @@ Task<Plan> compute_plan(PlannerInput input, Random& random) {
   co_await advance_merges(draft);
   const std::size_t requested_move_count = draft.moves.size();
   const bool is_balanced = co_await plan_balance(draft);
-  const bool is_paused = input.topology.get_cluster().is_balancer_paused;
+  const bool is_paused = input.topology.get_cluster().background_work.is_balancer_paused;
   const std::size_t move_count = is_paused ? requested_move_count : draft.moves.size();
   for (const auto& [index, move] : std::views::enumerate(draft.moves)) {
     if (std::cmp_less(index, move_count)) {

@@ -95,8 +95,8 @@ void schedule_retries(ClusterModel& model) {
 }
 
 bool can_regroup(const PlanDraft& draft) {
-  return !draft.input.topology.get_cluster().is_balancer_paused && draft.model.is_fully_replicated &&
-         std::ranges::all_of(draft.model.nodes, [](const NodeModel& node) {
+  return !draft.input.topology.get_cluster().background_work.is_balancer_paused &&
+         draft.model.is_fully_replicated && std::ranges::all_of(draft.model.nodes, [](const NodeModel& node) {
            return node.is_counted || node.record->is_removed();
          });
 }

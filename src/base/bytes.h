@@ -7,6 +7,9 @@
 #include <cstring>
 #include <string>
 #include <string_view>
+#include <typeinfo>
+
+#include "base/format_version.h"
 
 namespace tabletdb {
 
@@ -20,18 +23,15 @@ inline constexpr std::uint64_t gibibyte = 1024 * mebibyte;
 
 static_assert(std::endian::native == std::endian::little);
 
-// The newest layout of encoded structs; see base/codec.h.
-inline constexpr std::uint32_t newest_format_version = 3;
-
 class ByteWriter {
  public:
-  explicit ByteWriter(Bytes& output, std::uint32_t format_version = newest_format_version)
+  explicit ByteWriter(Bytes& output, FormatVersion format_version = first_rolling_version)
       : output_(output), format_version_(format_version) {}
 
-  [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
-  // True if a value had a non-default field that the format version lacks.
-  [[nodiscard]] bool has_omitted_field() const { return has_omitted_field_; }
-  void set_omitted_field() { has_omitted_field_ = true; }
+  [[nodiscard]] FormatVersion get_format_version() const { return format_version_; }
+  // True if a value needs a newer format version, so that the output is unusable.
+  [[nodiscard]] bool has_newer_value() const { return has_newer_value_; }
+  void require_format_version(FormatVersion version) { has_newer_value_ |= version > format_version_; }
 
   void write_raw(BytesView bytes) { output_.append(bytes); }
   template <std::integral T>
@@ -60,23 +60,35 @@ class ByteWriter {
 
  private:
   Bytes& output_;
-  std::uint32_t format_version_;
-  bool has_omitted_field_ = false;
+  FormatVersion format_version_;
+  bool has_newer_value_ = false;
 };
 
 // Failure is sticky: a read past the end returns zero or an empty view, as does every later read.
 // The caller checks has_failed() once, before it uses what it has read.
 class ByteReader {
  public:
+  // A number that names no enumerator or alternative of `type`.
+  struct UnknownValue {
+    const std::type_info* type = nullptr;
+    std::uint64_t number = 0;
+  };
+
   explicit ByteReader(BytesView input) : input_(input) {}
 
-  [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
-  void set_format_version(std::uint32_t format_version) { format_version_ = format_version; }
+  [[nodiscard]] FormatVersion get_format_version() const { return format_version_; }
+  void set_format_version(FormatVersion format_version) { format_version_ = format_version; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] BytesView get_remaining() const { return input_; }
   void set_failed() {
     has_failed_ = true;
     input_ = {};
+  }
+  // The type is null unless an unknown value has caused the failure.
+  [[nodiscard]] const UnknownValue& get_unknown_value() const { return unknown_value_; }
+  void set_unknown_value(UnknownValue value) {
+    unknown_value_ = has_failed_ ? unknown_value_ : value;
+    set_failed();
   }
 
   BytesView read_raw(std::size_t size) {
@@ -132,8 +144,9 @@ class ByteReader {
 
  private:
   BytesView input_;
-  std::uint32_t format_version_ = newest_format_version;
+  FormatVersion format_version_ = first_rolling_version;
   bool has_failed_ = false;
+  UnknownValue unknown_value_;
 };
 
 }  // namespace tabletdb

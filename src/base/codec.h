@@ -1,9 +1,10 @@
 // Deterministic binary encoding of plain structs, for messages, metadata records and manifests.
 //
-// An aggregate is encoded as its fields in declaration order, without tags, so fields are only appended.
-// A stored struct that has gained fields declares how many it had in each earlier format version:
-//   static constexpr std::array earlier_field_counts{5};  // Format version 1 has the first five fields.
-// A message between nodes needs no declaration for its top-level fields; see decode_message().
+// An aggregate is encoded as its fields in declaration order, and the format version selects the fields at
+// every depth. Types only grow at their end, and declare in which version (docs/internals/formats.md):
+//   static constexpr std::array earlier_field_counts{5, 5, 6};  // The fields of versions 1, 2 and 3.
+//   static constexpr FormatVersion first_format_version = 4;    // A new message, record or alternative.
+//   constexpr FormatVersion get_first_format_version(Enum);     // Beside an enumeration that has grown.
 //
 // A type overrides its encoding by declaring, in its own namespace,
 //   void encode_custom(ByteWriter&, const T&);   void decode_custom(ByteReader&, T&);
@@ -22,15 +23,18 @@
 #include <boost/pfr/core.hpp>
 
 #include "base/bytes.h"
+#include "base/format_registry.h"
 #include "base/result.h"
 #include "base/type_traits.h"
 
 namespace tabletdb {
 
 inline constexpr int max_codec_depth = 128;
+// Bounds the memory that a corrupt element count can claim.
+inline constexpr std::size_t max_reserved_element_count = 64;
 
 template <typename T>
-[[nodiscard]] constexpr bool has_field(std::uint32_t format_version, std::size_t field_index) {
+[[nodiscard]] constexpr bool has_field(FormatVersion format_version, std::size_t field_index) {
   return format_version > T::earlier_field_counts.size() ||
          std::cmp_less(field_index, T::earlier_field_counts[format_version - 1]);
 }
@@ -38,9 +42,31 @@ template <typename T>
 template <typename T>
 [[nodiscard]] Bytes encode(const T& value);
 
+// The oldest version that has the type of `value`, or that enumerator.
+template <typename T>
+[[nodiscard]] constexpr FormatVersion get_declared_version([[maybe_unused]] const T& value) {
+  if constexpr (requires { T::first_format_version; }) {
+    return T::first_format_version;
+  } else if constexpr (std::is_enum_v<T> && requires { get_first_format_version(value); }) {
+    return get_first_format_version(value);
+  } else {
+    return 0;
+  }
+}
+
+template <typename T>
+[[nodiscard]] bool have_equal_encodings(const T& left, const T& right) {
+  if constexpr (std::integral<T> || std::is_enum_v<T> || std::same_as<T, Bytes>) {
+    return left == right;
+  } else {
+    return encode(left) == encode(right);
+  }
+}
+
 template <typename T>
 void encode_value(ByteWriter& writer, const T& value) {
-  if constexpr (requires { encode_custom(writer, value); }) {
+  writer.require_format_version(get_declared_version(value));
+  if constexpr (HasCustomEncoding<T>) {
     encode_custom(writer, value);
   } else if constexpr (std::is_enum_v<T>) {
     encode_value(writer, std::to_underlying(value));
@@ -76,8 +102,9 @@ void encode_value(ByteWriter& writer, const T& value) {
     boost::pfr::for_each_field(value, [&](const auto& field, auto index) {
       if (has_field<T>(writer.get_format_version(), index)) {
         encode_value(writer, field);
-      } else if (const T defaults{}; encode(field) != encode(boost::pfr::get<index>(defaults))) {
-        writer.set_omitted_field();
+      } else if (const T defaults{}; !writer.has_newer_value() &&
+                                     !have_equal_encodings(field, boost::pfr::get<index>(defaults))) {
+        writer.require_format_version(writer.get_format_version() + 1);
       }
     });
   } else {
@@ -85,15 +112,19 @@ void encode_value(ByteWriter& writer, const T& value) {
   }
 }
 
+// Does not register the format, so it is only for the decoders below and those of RPC messages.
 // REQUIRES: `value` is default-constructed.
 template <typename T>
-void decode_value(ByteReader& reader, T& value, int depth = 0) {
+void decode_member(ByteReader& reader, T& value, int depth = 0) {
   if constexpr (requires { decode_custom(reader, value); }) {
     decode_custom(reader, value);
   } else if constexpr (std::is_enum_v<T>) {
     std::underlying_type_t<T> number{};
-    decode_value(reader, number);
+    decode_member(reader, number);
     value = static_cast<T>(number);
+    if (!is_enum_value<T>(number) || get_declared_version(value) > reader.get_format_version()) {
+      reader.set_unknown_value({&typeid(T), static_cast<std::uint64_t>(number)});
+    }
   } else if constexpr (std::unsigned_integral<T>) {
     value = static_cast<T>(reader.read_varint());
   } else if constexpr (std::signed_integral<T>) {
@@ -104,122 +135,143 @@ void decode_value(ByteReader& reader, T& value, int depth = 0) {
     value = reader.read_length_prefixed();
   } else if constexpr (SpecializationOf<T, std::chrono::duration>) {
     typename T::rep count{};
-    decode_value(reader, count);
+    decode_member(reader, count);
     value = T(count);
   } else if constexpr (SpecializationOf<T, std::chrono::time_point>) {
     typename T::duration since_epoch{};
-    decode_value(reader, since_epoch);
+    decode_member(reader, since_epoch);
     value = T(since_epoch);
   } else if constexpr (SpecializationOf<T, std::optional>) {
     value.reset();
     if (reader.read_varint() != 0) {
-      decode_value(reader, value.emplace(), depth);
+      decode_member(reader, value.emplace(), depth);
     }
   } else if constexpr (SpecializationOf<T, std::variant>) {
     const std::uint64_t index = reader.read_varint();
     if (index >= std::variant_size_v<T>) {
-      return reader.set_failed();
+      return reader.set_unknown_value({&typeid(T), index});
     }
-    boost::mp11::mp_with_index<std::variant_size_v<T>>(
-        index, [&](auto alternative) { decode_value(reader, value.template emplace<alternative>(), depth); });
+    boost::mp11::mp_with_index<std::variant_size_v<T>>(index, [&](auto alternative) {
+      decode_member(reader, value.template emplace<alternative>(), depth);
+    });
   } else if constexpr (SpecializationOf<T, std::pair>) {
-    decode_value(reader, value.first, depth);
-    decode_value(reader, value.second, depth);
+    decode_member(reader, value.first, depth);
+    decode_member(reader, value.second, depth);
   } else if constexpr (std::ranges::sized_range<T>) {
     if (depth >= max_codec_depth) {
       return reader.set_failed();
     }
     value.clear();
-    for (std::size_t count = reader.read_element_count(); count > 0 && !reader.has_failed(); --count) {
+    std::size_t count = reader.read_element_count();
+    if constexpr (SpecializationOf<T, std::vector>) {
+      value.reserve(std::min(count, max_reserved_element_count));
+    }
+    for (; count > 0 && !reader.has_failed(); --count) {
       MutableElement<T> element{};
-      decode_value(reader, element, depth + 1);
+      decode_member(reader, element, depth + 1);
       value.insert(value.end(), std::move(element));
     }
   } else if constexpr (requires { T::earlier_field_counts; }) {
     boost::pfr::for_each_field(value, [&](auto& field, std::size_t index) {
       if (has_field<T>(reader.get_format_version(), index)) {
-        decode_value(reader, field, depth);
+        decode_member(reader, field, depth);
       }
     });
   } else {
-    boost::pfr::for_each_field(value, [&](auto& field) { decode_value(reader, field, depth); });
+    boost::pfr::for_each_field(value, [&](auto& field) { decode_member(reader, field, depth); });
   }
 }
 
+// For a hand-written encoding, which sets the format version of `reader`.
+// REQUIRES: `value` is default-constructed.
 template <typename T>
-[[nodiscard]] Bytes encode(const T& value) {
-  Bytes output;
-  ByteWriter writer(output);
-  encode_value(writer, value);
-  return output;
+void decode_value(ByteReader& reader, T& value) {
+  register_format<RegisteredFormat::Kind::part, T>();
+  decode_member(reader, value);
 }
 
+// Reads the version that encode_stored() writes, and applies it to `reader`.
+[[nodiscard]] Result<> read_format_version(ByteReader& reader);
+// Fails with `corruption` if `reader` has failed or has bytes left.
+[[nodiscard]] Result<> check_fully_decoded(const ByteReader& reader, std::size_t input_bytes);
+
 template <typename T>
-[[nodiscard]] Result<T> decode(BytesView input, std::uint32_t format_version = newest_format_version) {
-  ByteReader reader(input);
-  reader.set_format_version(format_version);
-  T value{};
-  decode_value(reader, value);
-  if (reader.has_failed() || !reader.get_remaining().empty()) {
-    return make_error(ErrorCode::corruption, "malformed encoding of {} bytes", input.size());
+[[nodiscard]] Result<T> decode_remainder(ByteReader reader) {
+  const std::size_t input_bytes = reader.get_remaining().size();
+  Result<T> value(std::in_place);
+  decode_member(reader, *value);
+  if (Result<> result = check_fully_decoded(reader, input_bytes); !result) {
+    value = std::unexpected(std::move(result).error());
   }
   return value;
 }
 
-// Decodes a message from a node of any release: fields that the sender lacks keep their defaults, and fields
-// that only the sender has are ignored. This applies only to the top-level fields of an aggregate.
+// Uses the oldest version from `min_version` on that can represent `value`.
+template <typename T>
+[[nodiscard]] Bytes encode_in_oldest_version(const T& value, FormatVersion min_version, bool writes_version) {
+  Bytes output;
+  // Saves the first reallocations of a large struct. A small one often needs no allocation at all.
+  if constexpr (!HasCustomEncoding<T> && sizeof(T) > 2 * sizeof(Bytes)) {
+    output.reserve(sizeof(T));
+  }
+  for (FormatVersion version = min_version;; ++version) {
+    ByteWriter writer(output, version);
+    if (writes_version) {
+      writer.write_varint(version);
+    }
+    encode_value(writer, value);
+    if (!writer.has_newer_value()) {
+      break;
+    }
+    output.clear();
+  }
+  return output;
+}
+
+// Has no format version, so it suits only digests, sizes and types that never change. All releases that can
+// represent a value give it the same bytes.
+template <typename T>
+[[nodiscard]] Bytes encode(const T& value) {
+  return encode_in_oldest_version(value, first_rolling_version, /*writes_version=*/false);
+}
+
+template <typename T>
+[[nodiscard]] Result<T> decode(BytesView input, FormatVersion format_version = first_rolling_version) {
+  register_format<RegisteredFormat::Kind::fixed, T>();
+  ByteReader reader(input);
+  reader.set_format_version(format_version);
+  return decode_remainder<T>(reader);
+}
+
+// Starts with the format version. With the default `min_version`, a value has one encoding in all releases,
+// which a compare-and-swap by value requires, and older nodes can read it until it uses a new field.
+template <typename T>
+[[nodiscard]] Bytes encode_stored(const T& value, FormatVersion min_version = 1) {
+  return encode_in_oldest_version(value, min_version, /*writes_version=*/true);
+}
+
+// As encode_stored() in the active version. Fails if `value` uses a feature that `gate` does not allow yet.
+template <typename T>
+[[nodiscard]] Result<Bytes> encode_gated(const T& value, const VersionGate& gate,
+                                         std::string_view description) {
+  Bytes output = encode_stored(value, gate.get_active_version());
+  RETURN_IF_ERROR(gate.check_writable(peek_format_version(output), description));
+  return output;
+}
+
+// As decode_stored(), for a type that is registered as a part of a call.
 template <typename T>
 [[nodiscard]] Result<T> decode_message(BytesView input) {
-  if constexpr (!std::is_aggregate_v<T> ||
-                requires(ByteReader reader, T value) { decode_custom(reader, value); }) {
-    return decode<T>(input);
-  } else {
-    ByteReader reader(input);
-    T value{};
-    boost::pfr::for_each_field(value, [&](auto& field) {
-      if (!reader.get_remaining().empty()) {
-        decode_value(reader, field);
-      }
-    });
-    if (reader.has_failed()) {
-      return make_error(ErrorCode::corruption, "malformed message of {} bytes", input.size());
-    }
-    return value;
-  }
-}
-
-// Uses the oldest format version that can represent `value`. A value therefore has one encoding in all
-// releases, which a compare-and-swap by value requires, and older nodes can read it until it uses a new
-// field.
-template <typename T>
-[[nodiscard]] Bytes encode_stored(const T& value) {
-  for (std::uint32_t format_version = 1;; ++format_version) {
-    Bytes output;
-    ByteWriter writer(output, format_version);
-    writer.write_varint(format_version);
-    encode_value(writer, value);
-    if (!writer.has_omitted_field()) {
-      return output;
-    }
-  }
-}
-
-// Reads the version that encode_stored() writes, and applies it to `reader`.
-[[nodiscard]] inline Result<> read_format_version(ByteReader& reader) {
-  const std::uint64_t version = reader.read_varint();
-  if (version < 1 || version > newest_format_version) {
-    return make_error(ErrorCode::unsupported, "format version is {}, but this release reads versions 1 to {}",
-                      version, newest_format_version);
-  }
-  reader.set_format_version(version);
-  return {};
-}
-
-template <typename T>
-[[nodiscard]] Result<T> decode_stored(BytesView input) {
   ByteReader reader(input);
   RETURN_IF_ERROR(read_format_version(reader));
-  return decode<T>(reader.get_remaining(), reader.get_format_version());
+  return decode_remainder<T>(reader);
+}
+
+// Fails with `unsupported` for a newer version, and so never drops a field that it does not know.
+template <typename T>
+[[nodiscard]] Result<T> decode_stored(BytesView input) {
+  register_format<RegisteredFormat::Kind::stored, T>();
+  return decode_message<T>(input);
 }
 
 // For a value that has a single layout: the encoding follows a version, and any other version is refused.

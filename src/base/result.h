@@ -8,8 +8,6 @@
 
 #include <fmt/format.h>
 
-#include "base/bytes.h"
-
 namespace tabletdb {
 
 // The cause of a failure. It does not say whether the request took effect; RequestOutcome does.
@@ -60,21 +58,6 @@ struct Error {
 };
 
 inline const std::string& format_as(const Error& error) { return error.message; }
-
-// The outcome is a bit of the code, so that a release without outcomes can read why its handshake failed.
-inline constexpr std::uint64_t not_applied_code_flag = 0x40;
-
-inline void encode_custom(ByteWriter& writer, const Error& error) {
-  writer.write_varint(std::to_underlying(error.code) | (error.may_be_applied() ? 0 : not_applied_code_flag));
-  writer.write_length_prefixed(error.message);
-}
-
-inline void decode_custom(ByteReader& reader, Error& error) {
-  const std::uint64_t number = reader.read_varint();
-  error.code = static_cast<ErrorCode>(number & ~not_applied_code_flag);
-  error.set_may_be_applied((number & not_applied_code_flag) == 0);
-  error.message = reader.read_length_prefixed();
-}
 
 template <typename T = void>
 using Result = std::expected<T, Error>;

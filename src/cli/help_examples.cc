@@ -41,6 +41,7 @@ constexpr auto examples = std::to_array<std::string_view>({
     "compact fleet.positions --directory /tmp/fleet",
     "repair fleet --directory /tmp/fleet",
     "metadata rebuild --directory /tmp/fleet",
+    "upgrade finalize --directory /tmp/fleet",
     "backup create s3://backups/fleet --directory /tmp/fleet",
     "backup status --directory /tmp/fleet",
     "backup list s3://backups/fleet --directory /tmp/fleet",

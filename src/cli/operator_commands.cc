@@ -119,6 +119,13 @@ void add_metadata_commands(CLI::App& app, Invocation& invocation) {
       .add_flag("--skip-unreachable", "Give up the records of nodes that do not answer");
 }
 
+void add_upgrade_commands(CLI::App& app, Invocation& invocation) {
+  const OperatorCommand finalize(add_group(app, "upgrade", "Complete a rolling upgrade"), invocation,
+                                 "finalize",
+                                 "Activate the formats of the new release; no node can go back afterwards",
+                                 call_command("upgrade/finalize"), format_fields);
+}
+
 }  // namespace
 
 void add_operator_commands(CLI::App& app, Invocation& invocation) {
@@ -127,6 +134,7 @@ void add_operator_commands(CLI::App& app, Invocation& invocation) {
   add_tablet_commands(app, invocation);
   add_maintenance_commands(app, invocation);
   add_metadata_commands(app, invocation);
+  add_upgrade_commands(app, invocation);
 }
 
 }  // namespace tabletdb::cli

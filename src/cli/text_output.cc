@@ -104,6 +104,28 @@ std::string format_limits(const json::value& cluster) {
   return text;
 }
 
+std::string format_versions(const json::object& status) {
+  const json::value& format = status.at("cluster").at("format");
+  const auto active_version = format.at("active_version").to_number<int>();
+  std::map<int, std::vector<std::string>> names_by_version;
+  for (const json::value& node : status.at("nodes").as_array()) {
+    names_by_version[node.at("newest_format_version").to_number<int>()].push_back(
+        format_value("", node.at("name")));
+  }
+  std::string text = fmt::format("Format version {} is active", active_version);
+  if (format.at("required_version").to_number<int>() > active_version) {
+    return text + "; `tabletdb upgrade finalize` has not completed";
+  }
+  for (const auto& [version, names] : names_by_version) {
+    if (names_by_version.size() > 1) {
+      text += fmt::format("; up to {} is supported by {}", version, fmt::join(names, ", "));
+    } else if (version > active_version) {
+      text += fmt::format("; all nodes support {}, which `tabletdb upgrade finalize` activates", version);
+    }
+  }
+  return text;
+}
+
 // A node that is down reports nothing, which must not look like an empty disk.
 json::value clear_unknown_figures(json::value nodes) {
   for (json::value& node : nodes.as_array()) {
@@ -214,14 +236,15 @@ std::string format_status(const json::object& status) {
     }
   }
   return fmt::format(
-      "{}{}\n{} tablets, {} moving, {} splitting, {} rebuilding{}{}\n{}", warning,
+      "{}{}\n{} tablets, {} moving, {} splitting, {} rebuilding{}{}\n{}\n{}", warning,
       format_table(nodes, {"name", "rack", "state", "disk", "live_bytes", "replica_count",
                            "incoming_move_count", "outgoing_move_count", "running_compaction_count"}),
       format_value("", status.at("tablet_count")), format_value("", status.at("moving_tablet_count")),
       format_value("", status.at("splitting_tablet_count")),
       format_value("", status.at("rebuilding_tablet_count")), format_paused_work(status.at("cluster")),
       format_limits(status.at("cluster")),
-      format_replication(status) + format_move_stages(status.at("moves").as_array()));
+      format_replication(status) + format_move_stages(status.at("moves").as_array()),
+      format_versions(status));
 }
 
 std::string format_background_work(const json::object& result) {

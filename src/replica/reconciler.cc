@@ -200,9 +200,10 @@ void Reconciler::apply_rate_limits() {
   const auto get_share = [&](std::uint64_t limit) {
     return std::max(limit / shard_count, std::min(limit, 1UL));
   };
-  shard_.storage.set_compaction_rate(get_share(topology.get_cluster().compaction_bytes_per_second));
-  shard_.storage.set_compaction_paused(topology.get_cluster().is_compaction_paused);
-  stream_limiter_.set_rate(get_share(topology.get_cluster().stream_bytes_per_second));
+  shard_.storage.set_compaction_rate(
+      get_share(topology.get_cluster().background_work.compaction_bytes_per_second));
+  shard_.storage.set_compaction_paused(topology.get_cluster().background_work.is_compaction_paused);
+  stream_limiter_.set_rate(get_share(topology.get_cluster().background_work.stream_bytes_per_second));
 }
 
 void Reconciler::mark_dirty(const Key& key, Entry& entry) {

@@ -55,6 +55,11 @@ Task<> Dispatcher::run_handler(Verb& verb, std::unique_ptr<IncomingCall> call) {
     call->message =
         make_error(ErrorCode::internal, "the {} response of {} bytes exceeds the limit of {} bytes",
                    verb.name, call->message->size(), max_message_bytes);
+  } else if (call->message) {
+    if (const Result<> result = version_gate_.check_writable(peek_format_version(*call->message), verb.name);
+        !result) {
+      call->message = make_error(result.error().code, "the response to {}", result.error());
+    }
   }
   return_result(std::move(call));
 }

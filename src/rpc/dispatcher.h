@@ -39,7 +39,10 @@ class Dispatcher {
  public:
   // `stop` is passed to the handlers. Once it is requested, calls are refused.
   Dispatcher(Runtime& runtime, std::stop_token stop)
-      : executor_(runtime.executor), throttle_(runtime.background_throttle), stop_(std::move(stop)) {}
+      : executor_(runtime.executor),
+        throttle_(runtime.background_throttle),
+        version_gate_(runtime.version_gate),
+        stop_(std::move(stop)) {}
 
   void register_handler(std::string_view verb, RawHandler handler, SchedulingClass scheduling_class);
   void limit_running_requests(std::string_view verb, std::size_t max_bytes) {
@@ -66,6 +69,7 @@ class Dispatcher {
 
   Executor& executor_;
   BackgroundThrottle& throttle_;
+  const VersionGate& version_gate_;
   std::stop_token stop_;
   PositionSource get_position_ = [] { return DurablePosition{}; };
   boost::unordered_flat_map<VerbId, std::unique_ptr<Verb>> verbs_;

@@ -22,6 +22,12 @@ struct WireHeader {
 static_assert(sizeof(WireHeader) == frame_header_bytes);
 static_assert(std::has_unique_object_representations_v<WireHeader>);
 
+// The error frame of format versions 1 and 2, whose nodes must understand why they are refused.
+struct HandshakeRefusal {
+  std::uint8_t error_code = 5;  // `unavailable`
+  std::string message;
+};
+
 std::uint32_t compute_payload_checksum(BytesView payload) {
   return XXH3_64bits(payload.data(), payload.size());
 }
@@ -84,7 +90,7 @@ Result<Bytes> decode_call_result(const Frame& frame) {
   if (frame.header.type != FrameType::error) {
     return make_unexpected_frame_error(frame);
   }
-  ASSIGN_OR_RETURN(Error error, decode<Error>(frame.payload));
+  ASSIGN_OR_RETURN(Error error, decode_stored<Error>(frame.payload));
   return std::unexpected(std::move(error));
 }
 
@@ -93,10 +99,26 @@ std::unexpected<Error> make_unexpected_frame_error(const Frame& frame) {
                     std::to_underlying(frame.header.type));
 }
 
-Bytes encode_handshake(const Handshake& handshake) { return encode_versioned(protocol_version, handshake); }
+Bytes encode_handshake(const Handshake& handshake, VersionRange versions) {
+  return encode(versions) + encode_stored(handshake, versions.oldest);
+}
 
-Result<Handshake> validate_handshake(BytesView payload, const NodeIdentity& server) {
-  ASSIGN_OR_RETURN(const auto handshake, decode_versioned<Handshake>(protocol_version, payload));
+Result<AcceptedHandshake> validate_handshake(BytesView payload, const NodeIdentity& server,
+                                             VersionRange versions) {
+  ByteReader reader(payload);
+  VersionRange offered;
+  decode_value(reader, offered);
+  if (offered.oldest < first_rolling_version) {
+    offered.newest = offered.oldest;  // These versions send one number.
+  }
+  const FormatVersion version = std::min(offered.newest, versions.newest);
+  if (version < std::max(offered.oldest, versions.oldest)) {
+    return make_error(ErrorCode::unsupported,
+                      "the caller has format versions {} to {}, but this release reads versions {} to {} "
+                      "from the nodes of its cluster",
+                      offered.oldest, offered.newest, versions.oldest, versions.newest);
+  }
+  ASSIGN_OR_RETURN(const auto handshake, decode_stored<Handshake>(reader.get_remaining()));
   if (handshake.cluster != server.cluster) {
     return make_error(ErrorCode::unavailable, "{} belongs to cluster {}, but the caller to cluster {}",
                       server.endpoint, server.cluster, handshake.cluster);
@@ -105,7 +127,23 @@ Result<Handshake> validate_handshake(BytesView payload, const NodeIdentity& serv
     return make_error(ErrorCode::unavailable, "{} is node {}, but the caller expected node {}",
                       server.endpoint, server.node, handshake.target);
   }
-  return handshake;
+  return AcceptedHandshake{handshake, version};
+}
+
+Bytes encode_handshake_reply(const Result<HandshakeReply>& reply) {
+  return reply ? encode_stored(*reply, reply->format_version)
+               : encode(HandshakeRefusal{.message = reply.error().message});
+}
+
+Result<HandshakeReply> decode_handshake_reply(const Frame& frame) {
+  if (frame.header.type == FrameType::response) {
+    return decode_stored<HandshakeReply>(frame.payload);
+  }
+  if (frame.header.type != FrameType::error) {
+    return make_unexpected_frame_error(frame);
+  }
+  ASSIGN_OR_RETURN(const auto refusal, decode<HandshakeRefusal>(frame.payload));
+  return make_error(ErrorCode::unavailable, "{}", refusal.message);
 }
 
 }  // namespace tabletdb::rpc

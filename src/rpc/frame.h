@@ -2,17 +2,18 @@
 //
 // A frame is a 40-byte little-endian header and a payload, each with its own checksum, so that a corrupt
 // size is detected before any memory is allocated for it. The client's first frame is a handshake, which
-// carries the protocol version; the server answers it with a response or an error frame. The layout of the
-// header and of the error frame is the same in every version.
+// carries its range of format versions. The server answers with a response in the newest version that both
+// support, or refuses with an error frame. The header, the range and the refusal are the same in every
+// version.
 #pragma once
 
 #include <optional>
 
+#include "base/format_version.h"
 #include "rpc/call.h"
 
 namespace tabletdb::rpc {
 
-inline constexpr std::uint32_t protocol_version = 3;
 inline constexpr std::size_t frame_header_bytes = 40;
 inline constexpr std::size_t max_handshake_bytes = 4 * kibibyte;
 inline constexpr Duration handshake_timeout = 10s;
@@ -52,8 +53,17 @@ struct Handshake {
   NodeId target;
   Channel channel = Channel::foreground;
   // Of a direct connection, which the server hands to this shard. Otherwise any shard serves the connection.
-  // The response is the index of the shard that does.
   std::optional<ShardIndex> shard;
+};
+
+struct AcceptedHandshake {
+  Handshake handshake;
+  FormatVersion format_version = 0;  // The newest that both ends support.
+};
+
+struct HandshakeReply {
+  ShardIndex shard = 0;              // Serves the connection.
+  FormatVersion format_version = 0;  // No message on the connection may be newer.
 };
 
 [[nodiscard]] VerbId get_verb_id(std::string_view verb);
@@ -66,8 +76,13 @@ void append_frame(Bytes& output, const FrameHeader& header, BytesView payload);
 [[nodiscard]] Result<Bytes> decode_call_result(const Frame& frame);
 [[nodiscard]] std::unexpected<Error> make_unexpected_frame_error(const Frame& frame);
 
-[[nodiscard]] Bytes encode_handshake(const Handshake& handshake);
-// Fails unless the version is supported and the client means to reach `server`.
-[[nodiscard]] Result<Handshake> validate_handshake(BytesView payload, const NodeIdentity& server);
+[[nodiscard]] Bytes encode_handshake(const Handshake& handshake, VersionRange versions);
+// Fails unless the client supports one of `versions`, and means to reach `server`.
+[[nodiscard]] Result<AcceptedHandshake> validate_handshake(BytesView payload, const NodeIdentity& server,
+                                                           VersionRange versions);
+// The payload of a response frame, or of an error frame if `reply` is an error.
+[[nodiscard]] Bytes encode_handshake_reply(const Result<HandshakeReply>& reply);
+// A refusal is `unavailable`.
+[[nodiscard]] Result<HandshakeReply> decode_handshake_reply(const Frame& frame);
 
 }  // namespace tabletdb::rpc

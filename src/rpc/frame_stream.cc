@@ -86,7 +86,7 @@ void FrameStream::send_call_result(CallId call_id, const Result<Bytes>& result) 
   if (result) {
     send_frame({.type = FrameType::response, .call_id = call_id}, *result);
   } else {
-    send_frame({.type = FrameType::error, .call_id = call_id}, encode(result.error()));
+    send_frame({.type = FrameType::error, .call_id = call_id}, encode_stored(result.error()));
   }
 }
 

@@ -38,27 +38,28 @@ Task<> InboundConnection::serve(const Handshake& handshake, ShardIndex local_sha
   co_await running_calls_.close();
 }
 
-Task<Result<Handshake>> accept_handshake(Executor& executor, FrameStream& stream,
-                                         const NodeIdentity& identity, ShardIndex local_shard,
-                                         std::size_t shard_count) {
+Task<Result<Handshake>> accept_handshake(Runtime& runtime, FrameStream& stream, const NodeIdentity& identity,
+                                         ShardIndex local_shard, std::size_t shard_count) {
+  Executor& executor = runtime.executor;
   const ScopedTimer timer(executor, executor.get_deadline(handshake_timeout), [&] { stream.shut_down(); });
-  Result<Handshake> handshake;
+  Result<AcceptedHandshake> accepted;
   CO_RETURN_IF_ERROR(co_await stream.read_first_frame([&](const Frame& frame) -> Result<> {
     if (frame.header.type != FrameType::handshake) {
       return make_unexpected_frame_error(frame);
     }
-    handshake = validate_handshake(frame.payload, identity);
+    accepted = validate_handshake(frame.payload, identity, runtime.version_gate.get_supported_range());
     return {};
   }));
-  if (handshake && handshake->shard >= shard_count) {
-    handshake =
-        make_error(ErrorCode::unavailable, "{} has no shard {}", identity.endpoint, *handshake->shard);
+  if (accepted && accepted->handshake.shard >= shard_count) {
+    accepted = make_error(ErrorCode::unavailable, "{} has no shard {}", identity.endpoint,
+                          *accepted->handshake.shard);
   }
-  stream.send_call_result(0, handshake.transform([&](const Handshake& accepted) {
-    return encode(accepted.shard.value_or(local_shard));
-  }));
+  const Result<HandshakeReply> reply = accepted.transform([&](const AcceptedHandshake& request) {
+    return HandshakeReply{request.handshake.shard.value_or(local_shard), request.format_version};
+  });
+  stream.send_frame({.type = reply ? FrameType::response : FrameType::error}, encode_handshake_reply(reply));
   CO_RETURN_IF_ERROR(co_await stream.flush());
-  co_return handshake;
+  co_return accepted.transform([](const AcceptedHandshake& request) { return request.handshake; });
 }
 
 Task<> InboundConnection::read_requests() {

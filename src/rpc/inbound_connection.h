@@ -17,9 +17,8 @@ struct UnsentResponses {
 };
 
 // Reads and answers the handshake on `local_shard`. No read or write is in flight afterwards.
-Task<Result<Handshake>> accept_handshake(Executor& executor, FrameStream& stream,
-                                         const NodeIdentity& identity, ShardIndex local_shard,
-                                         std::size_t shard_count);
+Task<Result<Handshake>> accept_handshake(Runtime& runtime, FrameStream& stream, const NodeIdentity& identity,
+                                         ShardIndex local_shard, std::size_t shard_count);
 void log_connection_failure(Logger& logger, const FrameStream& stream, const Error& error);
 
 class InboundConnection final : private ResultSink {

@@ -33,7 +33,7 @@ OutboundConnection::OutboundConnection(Executor& executor, CallQueue& unsent_cal
       seen_positions_(seen_positions),
       stream_(std::move(connection), stop) {}
 
-Task<Result<>> OutboundConnection::perform_handshake(Handshake handshake) {
+Task<Result<>> OutboundConnection::perform_handshake(Handshake handshake, VersionRange versions) {
   is_direct_ = handshake.shard.has_value();
   const TimePoint start_time = executor_.get_time();
   bool has_timed_out = false;
@@ -41,12 +41,11 @@ Task<Result<>> OutboundConnection::perform_handshake(Handshake handshake) {
     has_timed_out = true;
     stream_.shut_down();
   });
-  stream_.send_frame({.type = FrameType::handshake}, encode_handshake(handshake));
+  stream_.send_frame({.type = FrameType::handshake}, encode_handshake(handshake, versions));
   Result<> result = co_await stream_.flush();
   if (result) {
     result = co_await stream_.read_first_frame([this](const Frame& frame) -> Result<> {
-      ASSIGN_OR_RETURN(const Bytes response, decode_call_result(frame));
-      ASSIGN_OR_RETURN(server_shard_, decode<ShardIndex>(response));
+      ASSIGN_OR_RETURN(agreement_, decode_handshake_reply(frame));
       return {};
     });
   }
@@ -77,6 +76,12 @@ void OutboundConnection::send_queued_calls() {
          stream_.get_buffered_output_bytes() < max_buffered_request_bytes) {
     PendingCall& call = unsent_calls_.pop_call();
     const Bytes request = std::move(call.request);
+    if (const FormatVersion version = peek_format_version(request); version > agreement_.format_version) {
+      call.complete(make_refusal(ErrorCode::unavailable,
+                                 "the request has format version {}, but {} supports only up to {}", version,
+                                 stream_.get_peer(), agreement_.format_version));
+      continue;
+    }
     stream_.send_frame({FrameType::request, call.shard, sent_calls_.add_call(call), call.verb,
                         call.deadline - executor_.get_time(), call.has_late_requests},
                        request);

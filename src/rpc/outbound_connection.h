@@ -14,7 +14,7 @@ class OutboundConnection {
                      std::unique_ptr<Connection> connection, const std::stop_token& stop);
 
   // Fails with `timeout` if the server does not answer.
-  Task<Result<>> perform_handshake(Handshake handshake);
+  Task<Result<>> perform_handshake(Handshake handshake, VersionRange versions);
   // Returns when the connection has ended and its calls have results.
   Task<> run();
   // Waits until the connection breaks or stays silent for so long that it should be replaced, and returns
@@ -24,7 +24,7 @@ class OutboundConnection {
   // Sends as many of the unsent calls as the output buffer has space for.
   void send_queued_calls();
   [[nodiscard]] std::size_t get_sent_call_count() const { return sent_calls_.get_call_count(); }
-  [[nodiscard]] ShardIndex get_server_shard() const { return server_shard_; }
+  [[nodiscard]] ShardIndex get_server_shard() const { return agreement_.shard; }
   [[nodiscard]] bool is_responsive(Duration timeout) const;
 
  private:
@@ -42,7 +42,7 @@ class OutboundConnection {
   CallTable sent_calls_;
   FrameStream stream_;
   bool is_direct_ = false;
-  ShardIndex server_shard_ = 0;
+  HandshakeReply agreement_;
   TimePoint last_receive_time_;
   std::size_t unanswered_bytes_ = 0;  // Sent since then.
   std::optional<TimePoint> unanswered_ping_time_;

@@ -33,6 +33,7 @@ void RpcService::register_raw_handler(std::string_view verb, RawHandler handler,
 Task<Result<Bytes>> RpcService::call_raw(ShardAddress target, std::string_view verb, Bytes request,
                                          CallOptions options) {
   CO_RETURN_IF_ERROR(check_stop(options.stop));
+  CO_RETURN_IF_ERROR(version_gate_.check_writable(peek_format_version(request), verb));
   if (request.size() > max_message_bytes) {
     co_return make_refusal(ErrorCode::invalid_argument,
                            "the {} request of {} bytes exceeds the limit of {} bytes", verb, request.size(),

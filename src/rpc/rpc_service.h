@@ -1,6 +1,6 @@
 // Typed calls between shards, of this node or another. A request type is a plain struct (base/codec.h) with
 //   static constexpr std::string_view verb = "module.action";   using Response = ...;
-// Fields can be appended to a request or a response without a new protocol version.
+// A message is sent in the active format version, and fails with `invalid_argument` if it needs a newer one.
 // A call is delivered at most once, and calls are not ordered. A handler's Error reaches the caller.
 // Its outcome is then `unknown`, because it can stem from a later step of the handler, unless the request has
 //   static constexpr bool reports_outcome = true;
@@ -27,16 +27,18 @@ class RpcService {
  public:
   using RawHandler = rpc::RawHandler;
 
-  explicit RpcService(RpcShard& shard) : shard_(shard) {}
+  RpcService(RpcShard& shard, const VersionGate& version_gate) : shard_(shard), version_gate_(version_gate) {}
 
   // `handler(Request, CallContext)` returns Task<Result<Request::Response>>. Each call runs in its own task.
   // Beyond max_running_calls_per_verb or max_running_bytes_per_verb, calls fail with `overloaded`.
   // REQUIRES: the handler's object stays alive until RpcNode::close() has completed.
   template <typename Request, typename Handler>
   void register_handler(Handler handler, SchedulingClass scheduling_class = SchedulingClass::foreground) {
+    register_format<RegisteredFormat::Kind::call, Request>();
     register_raw_handler(
         Request::verb,
-        [handler = std::move(handler)](Bytes payload, CallContext context) -> Task<Result<Bytes>> {
+        [handler = std::move(handler), &gate = version_gate_](Bytes payload,
+                                                              CallContext context) -> Task<Result<Bytes>> {
           CO_ASSIGN_OR_RETURN(auto request, decode_message<Request>(payload));
           Bytes().swap(payload);
           auto response = co_await handler(std::move(request), std::move(context));
@@ -45,7 +47,7 @@ class RpcService {
                                                 response.error().may_be_applied());
             co_return std::unexpected(std::move(response).error());
           }
-          co_return encode(*response);
+          co_return encode_stored(*response, gate.get_active_version());
         },
         scheduling_class);
   }
@@ -62,7 +64,8 @@ class RpcService {
   Task<Result<typename Request::Response>> call(ShardAddress target, const Request& request,
                                                 CallOptions options = {}) {
     return decode_response<typename Request::Response>(
-        call_raw(std::move(target), Request::verb, encode(request), std::move(options)));
+        call_raw(std::move(target), Request::verb, encode_stored(request, version_gate_.get_active_version()),
+                 std::move(options)));
   }
 
   // False while the node refuses connections or leaves a heartbeat unanswered for `timeout`. A hint for
@@ -87,6 +90,7 @@ class RpcService {
   }
 
   RpcShard& shard_;
+  const VersionGate& version_gate_;
 };
 
 // The RPC system of one node. Its methods are called on shard 0.

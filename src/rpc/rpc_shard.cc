@@ -58,7 +58,7 @@ Task<> RpcShard::accept_connections() {
 Task<> RpcShard::route_connection(std::unique_ptr<Connection> connection) {
   std::optional<FrameStream> stream(std::in_place, std::move(connection), stop_);
   const Result<Handshake> handshake =
-      co_await accept_handshake(runtime_.executor, *stream, identity_, address_.shard, siblings_.size());
+      co_await accept_handshake(runtime_, *stream, identity_, address_.shard, siblings_.size());
   if (!handshake) {
     log_connection_failure(runtime_.logger, *stream, handshake.error());
     co_return;

@@ -60,7 +60,7 @@ class RpcShard final : private ResultSink {
   Runtime& runtime_;
   NodeIdentity identity_;
   ShardAddress address_;
-  RpcService service_{*this};
+  RpcService service_{*this, runtime_.version_gate};
   TaskGroup tasks_;
   std::stop_token stop_;
   Dispatcher dispatcher_;

@@ -2,6 +2,7 @@
 // network and randomness only from here, so that it also runs in the seeded simulator.
 #pragma once
 
+#include "base/format_version.h"
 #include "runtime/background_throttle.h"
 #include "runtime/cluster_clock.h"
 #include "runtime/executor.h"
@@ -24,6 +25,7 @@ struct Runtime {
   ClusterClock cluster_clock{executor};
   SendPacer send_pacer{executor};
   BackgroundThrottle background_throttle{executor};
+  VersionGate version_gate{newest_supported_version};
 };
 
 }  // namespace tabletdb

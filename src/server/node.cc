@@ -165,7 +165,8 @@ Task<Result<>> Node::connect_metadata() {
   record_files_ = std::make_unique<RecordFiles>(runtime_, shards_.front()->view, options_.data_directory);
   monitor_ = std::make_unique<MetadataMonitor>(shards_, guard_);
   witness_ = std::make_unique<BootWitness>(*shards_.front());
-  co_return {};
+  versions_ = std::make_unique<VersionTracker>(shards_, *record_files_);
+  co_return co_await versions_->start(options_.newest_format_version);
 }
 
 // Another shard's view can be ahead of the saved one, which is that of shard 0.
@@ -252,6 +253,7 @@ Task<Result<>> Node::create_services() {
   register_probe_handler(*first.rpc);
   monitor_->register_handlers(*first.rpc);
   witness_->register_handler(*first.rpc);
+  versions_->register_handler(*first.rpc);
   time_service_.register_handlers(*first.rpc, first.view);
   watch_relay_ = std::make_unique<WatchRelay>(runtime_, *first.metadata_store, first.view, *first.rpc);
   position_tracker_ = std::make_unique<PositionTracker>(shards_, *witness_, boot_id_);

@@ -17,6 +17,7 @@
 #include "server/position_tracker.h"
 #include "server/record_files.h"
 #include "server/replica_verifier.h"
+#include "server/version_tracker.h"
 #include "server/watch_relay.h"
 #include "topology/topology_watcher.h"
 
@@ -124,6 +125,7 @@ class Node {
   std::unique_ptr<topology::LeaderElection> election_;
   ShardList shards_;
   std::unique_ptr<RecordFiles> record_files_;
+  std::unique_ptr<VersionTracker> versions_;
   std::unique_ptr<MetadataMonitor> monitor_;
   std::unique_ptr<BootWitness> witness_;
   std::unique_ptr<PositionFile> position_file_;

@@ -78,6 +78,7 @@ Task<> Node::monitor_boot_reports(std::stop_token stop) {
 Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, std::stop_token stop) {
   if (stored) {
     CO_RETURN_IF_ERROR(co_await record_files_->load());
+    CO_RETURN_IF_ERROR(versions_->check_supported());
     CO_ASSIGN_OR_RETURN(SavedPositions saved,
                         co_await load_positions(runtime_.file_system, options_.data_directory, stored->node));
     witness_->load_reports(std::move(saved.peer_reports));
@@ -109,7 +110,7 @@ Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, 
                          "datacenter is '{}', but the only datacenter of the cluster is '{}'",
                          options_.datacenter, cluster.datacenter);
   }
-  co_return {};
+  co_return co_await versions_->apply_to_all_shards();
 }
 
 Task<Result<>> Node::open_trusted_storage(rpc::RpcService& rpc, std::stop_token stop) {
@@ -285,7 +286,8 @@ NodeRecord Node::create_record(NodeId id, std::uint64_t boot_count) const {
           .capacity_bytes = budget_->get_capacity_bytes(),
           .boot_count = boot_count,
           .resolved_address = options_.resolved_address,
-          .boot_id = boot_id_};
+          .boot_id = boot_id_,
+          .newest_format_version = options_.newest_format_version};
 }
 
 Result<> Node::check_own_record() const {
@@ -303,7 +305,7 @@ Result<> Node::check_own_record() const {
                       "{} was rolled back: {}. Start this node again to rebuild it", options_.data_directory,
                       stored_.rollback_evidence);
   }
-  return {};
+  return versions_->check_supported();
 }
 
 Task<Result<>> Node::register_node(std::stop_token stop) {

@@ -46,6 +46,8 @@ struct NodeOptions {
   Duration check_timeout = 30s;
   // See storage::StorageOptions. All nodes must agree, so only tests whose timestamps are counters change it.
   std::optional<std::int64_t> min_purged_write_time;
+  // Only simulated tests lower it, to stand for an older binary.
+  FormatVersion newest_format_version = newest_supported_version;
 
   [[nodiscard]] Endpoint get_listen_endpoint(std::uint16_t port) const {
     return {listen_address.empty() ? host : listen_address, port};

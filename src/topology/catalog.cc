@@ -267,6 +267,8 @@ Task<Result<ClusterRecord>> Catalog::initialize_cluster(std::string name, std::s
         ClusterRecord{.version = 1, .id = ClusterId::generate(runtime_.random), .name = name});
     if (!stored) {
       cluster.datacenter = datacenter.empty() ? cluster.datacenter : datacenter;
+      const FormatVersion newest_version = runtime_.version_gate.get_supported_range().newest;
+      cluster.format = {.required_version = newest_version, .active_version = newest_version};
       transaction.write(encode_entry(std::string(cluster_key), cluster));
       set_history(cluster, {});  // As the transaction does.
     }
@@ -294,6 +296,11 @@ Task<Result<>> Catalog::update_cluster(std::function<Result<>(ClusterRecord&)> u
 
 Task<Result<>> Catalog::register_node(NodeRecord node, std::stop_token stop, Registration registration) {
   const auto write_node = [&](TransactionBuilder& transaction) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const auto cluster,
+                        co_await transaction.read<ClusterRecord>(std::string(cluster_key)));
+    if (cluster) {
+      CO_RETURN_IF_ERROR(runtime_.version_gate.check_supported(cluster->format.required_version));
+    }
     const std::string key = format_key(node_prefix, node.id);
     CO_ASSIGN_OR_RETURN(const auto stored, co_await transaction.read<NodeRecord>(key));
     NodeRecord previous = stored.value_or(node);

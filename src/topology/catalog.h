@@ -55,9 +55,14 @@ class Catalog {
                                                  std::string datacenter = "");
   // The update functions are called again after a conflict; their error ends the call.
   Task<Result<>> update_cluster(std::function<Result<>(ClusterRecord&)> update, std::stop_token stop);
+  // Raises ClusterFormat::required_version. Fails with `invalid_argument` if a member has registered with an
+  // older binary, and with `conflict` if a node record changes meanwhile.
+  Task<Result<>> require_format_version(FormatVersion version, std::stop_token stop);
+  // REQUIRES: every member has saved a required_version of at least `version`.
+  Task<Result<>> activate_format_version(FormatVersion version, std::stop_token stop);
   // Adds the node, or updates its settings and keeps its state. Fails if it is removed, if another node has
-  // its name, or if its rack changes or its shard count decreases. Only a node that has a record may take the
-  // address of another.
+  // its name, if its rack changes or its shard count decreases, or if this binary is too old. Only a node
+  // that has a record may take the address of another.
   Task<Result<>> register_node(NodeRecord node, std::stop_token stop, Registration registration = {});
   // Fails with `not_found` for an unknown node. A removed node stays removed, and its name and address are
   // free for a new node. Fails with `conflict` if a check of the node's departure at `checked_revision` is

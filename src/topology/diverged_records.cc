@@ -29,6 +29,14 @@ KeyspaceRecord merge_keyspace(KeyspaceRecord winner, const KeyspaceRecord& loser
   return create_successor(std::move(winner), loser);
 }
 
+ClusterRecord merge_cluster(ClusterRecord winner, const ClusterRecord& loser) {
+  // Nodes of either branch may have written data in its format.
+  winner.format = std::ranges::max(winner.format, loser.format, {}, [](const ClusterFormat& format) {
+    return std::pair(format.required_version, format.active_version);
+  });
+  return create_successor(std::move(winner), loser);
+}
+
 TablePointer merge_table(TableRecord winner, TableRecord loser) {
   const auto get_priority = [](const TableRecord& table) {
     return std::tuple(table.state, table.schema.next_column_id, table.schema.dropped_column_ids.size());
@@ -48,8 +56,8 @@ TablePointer merge_table(TableRecord winner, TableRecord loser) {
 void merge_schema_branch(Topology& known, const TopologyUpdate& branch, bool is_from_etcd) {
   TopologyUpdate merged;
   if (const auto& cluster = branch.cluster) {
-    merged.cluster = is_from_etcd ? create_successor(*cluster, known.get_cluster())
-                                  : create_successor(known.get_cluster(), *cluster);
+    merged.cluster = is_from_etcd ? merge_cluster(*cluster, known.get_cluster())
+                                  : merge_cluster(known.get_cluster(), *cluster);
   }
   for (const KeyspaceRecord& keyspace : branch.keyspaces) {
     const KeyspaceRecord current = get_keyspace_record(known.list_keyspace_records(), keyspace.name);

@@ -31,6 +31,16 @@ struct Transaction {
   Revision checked_revision = 0;
 };
 
+// Fails if a node of the cluster may be unable to read a changed value. Every store checks this at a commit.
+[[nodiscard]] inline Result<> check_format_versions(const Transaction& transaction, const VersionGate& gate) {
+  for (const KeyValue& change : transaction.changes) {
+    if (change.value) {
+      RETURN_IF_ERROR(gate.check_writable(peek_format_version(*change.value), change.key));
+    }
+  }
+  return {};
+}
+
 struct Listing {
   Revision revision = 0;
   std::vector<KeyValue> entries;  // Sorted by key; one consistent snapshot.

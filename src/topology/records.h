@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format_version.h"
 #include "base/time.h"
 #include "model/lifetime.h"
 #include "model/schema.h"
@@ -29,23 +30,43 @@ struct RecordHistory {
   friend bool operator==(const RecordHistory&, const RecordHistory&) = default;
 };
 
-// Throughput limits are for each node, and 0 means unlimited.
-struct ClusterRecord {
-  static constexpr std::array earlier_field_counts{11, 12};
-
-  RecordVersion version = 0;
-  ClusterId id;
-  std::string name;
+// What the operator has paused or throttled. Throughput limits are for each node, and 0 means unlimited.
+struct BackgroundWorkSettings {
   bool is_balancer_paused = false;  // No new moves are planned; splits go on.
   bool is_compaction_paused = false;
   bool is_upload_paused = false;
   std::uint64_t compaction_bytes_per_second = 0;
   std::uint64_t stream_bytes_per_second = 0;
   std::uint64_t upload_bytes_per_second = 0;
+
+  friend bool operator==(const BackgroundWorkSettings&, const BackgroundWorkSettings&) = default;
+};
+
+// The versions of each node's VersionGate. They only rise.
+struct ClusterFormat {
+  static constexpr std::array earlier_field_counts{2, 2, 2};
+
+  FormatVersion required_version = first_rolling_version;  // A binary that lacks it does not serve.
+  // Rises to required_version once every node has saved that.
+  FormatVersion active_version = first_rolling_version;
+  std::optional<WallSeconds> activation_time;  // Absent if the cluster was never upgraded.
+
+  friend bool operator==(const ClusterFormat&, const ClusterFormat&) = default;
+};
+
+// The identity of the cluster, and the values of which it has one. They share a version and a history.
+struct ClusterRecord {
+  static constexpr std::array earlier_field_counts{6, 7};
+
+  RecordVersion version = 0;
+  ClusterId id;
+  std::string name;
+  BackgroundWorkSettings background_work;
   RoleMap roles;          // Empty unless a node with authentication has started.
   Bytes backup_schedule;  // An encoded backup::SetScheduleRequest, or empty.
   std::string datacenter = "datacenter1";
   RecordHistory history;
+  ClusterFormat format;
 
   friend bool operator==(const ClusterRecord&, const ClusterRecord&) = default;
 };
@@ -88,6 +109,8 @@ struct NodeRecord {
   std::string resolved_address;       // If `host` is a name: its IP address when the node started.
   std::uint64_t max_write_bytes = 0;  // The largest mutation that its commit logs take. 0: unknown.
   std::optional<BootId> boot_id;      // Absent if the disk was too full to store it.
+  // Of the binary with which the node last started.
+  FormatVersion newest_format_version = first_rolling_version - 1;
 
   [[nodiscard]] const std::string& get_ip_address() const {
     return resolved_address.empty() ? host : resolved_address;

@@ -146,6 +146,7 @@ class SimulatedMetadataStore final : public MetadataStore {
 
   Task<Result<Revision>> commit(Transaction transaction, std::stop_token stop) override {
     CO_RETURN_IF_ERROR(validate_transaction(transaction));
+    CO_RETURN_IF_ERROR(check_format_versions(transaction, runtime_.version_gate));
     if (!is_connected() || stop.stop_requested() ||
         !std::bernoulli_distribution(server_->commit_timeout_probability)(runtime_.random)) {
       co_return co_await call_server<Revision>([&] { return server_->commit(transaction); }, stop);

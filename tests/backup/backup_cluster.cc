@@ -131,8 +131,9 @@ RowMap BackupCluster::read_table(const std::string& keyspace, const std::string&
 }
 
 void BackupCluster::set_upload_rate(std::uint64_t bytes_per_second) {
-  update_cluster(
-      [&](topology::ClusterRecord& cluster) { cluster.upload_bytes_per_second = bytes_per_second; });
+  update_cluster([&](topology::ClusterRecord& cluster) {
+    cluster.background_work.upload_bytes_per_second = bytes_per_second;
+  });
 }
 
 simulation::SimulatedDisk& BackupCluster::get_store_disk() {

@@ -37,7 +37,9 @@ class LargeBackup : public testing::Test {
  protected:
   std::string store_manifest(const BackupManifest& manifest) {
     std::string key = get_manifest_key(manifest.id, manifest.start_time);
-    require(cluster.run([&](server::Shard&) { return write_manifest(store, key, manifest, {}); }));
+    require(cluster.run([&](server::Shard& shard) {
+      return write_manifest(store, key, manifest, shard.runtime.version_gate, {});
+    }));
     return key;
   }
   Result<BackupManifest> read_into_spool(const std::string& key) {
@@ -188,7 +190,9 @@ TEST_F(LargeBackup, OtherTasksRunDuringEachPassOverAManifest) {
   EXPECT_GT(count_steps([&] { return read_all_files(manifest); }), steps_per_pass * 3 / 4);
   EXPECT_GT(count_steps([&] { return read_manifest(store, key, nullptr, {}); }), steps_per_pass * 3 / 4);
   // One pass for the checksum, and one for the upload.
-  EXPECT_GT(count_steps([&] { return write_manifest(store, key, manifest, {}); }), steps_per_pass * 3 / 2);
+  const VersionGate gate(newest_format_version);
+  EXPECT_GT(count_steps([&] { return write_manifest(store, key, manifest, gate, {}); }),
+            steps_per_pass * 3 / 2);
 }
 
 TEST_F(LargeBackup, IndexKeepsItsOldFilesUntilTheirReplacementEnds) {

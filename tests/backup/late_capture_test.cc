@@ -155,7 +155,8 @@ TEST_F(LateCapture, FailsAfterAMajorityReplacedDamagedFilesAndThenMovedSplitAndR
 }
 
 TEST_F(LateCapture, FailsAfterAnOverwriteInAnotherFile) {
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_compaction_paused = true; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = true; });
   cluster.write_rows(schema, {{{7, 0}, "later"}});
   expect_failure_after_lost_pins("were overwritten or deleted");
 }

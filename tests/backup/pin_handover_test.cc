@@ -21,7 +21,8 @@ class PinHandover : public testing::Test {
   }
 
   void set_compaction_paused(bool is_paused) {
-    cluster.update_cluster([&](topology::ClusterRecord& record) { record.is_compaction_paused = is_paused; });
+    cluster.update_cluster(
+        [&](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = is_paused; });
   }
 
   [[nodiscard]] std::uint64_t get_held_bytes(std::size_t node_index) {
@@ -178,7 +179,8 @@ TEST_P(PinHandoverWithRacks, GivesNoPinToAnotherReplicaThatHasTheSameFile) {
   const TableSchema schema = cluster.create_table("events", 3, 8, make_unsplit_options());
   cluster.write_rows(schema, generate_rows(0, 200, 1000));
   cluster.flush_all_replicas();
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_compaction_paused = true; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = true; });
   // The rebuilt replicas share their files with the other nodes.
   cluster.replace_disk(0);
   cluster.restart_node(0);

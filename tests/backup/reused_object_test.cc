@@ -53,11 +53,13 @@ TEST_F(ReusedObject, IsReplacedIfItStaysUnreadable) {
 TEST_F(ReusedObject, IsNotReadWhileBackupsArePaused) {
   take_backup();
   const std::size_t expected_count = cluster.count_hits("backup.file_verified");
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_upload_paused = true; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_upload_paused = true; });
   const BackupId backup = cluster.start_backup();
   cluster.get_simulation().run_for(10s);
   EXPECT_EQ(cluster.count_hits("backup.file_verified"), expected_count);
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_upload_paused = false; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_upload_paused = false; });
   cluster.expect_complete(backup);
 }
 

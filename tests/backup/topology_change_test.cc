@@ -342,7 +342,8 @@ TEST(BackupAfterScaleOut, DropsNoPinAndRefusesNoWriteWhenBothThrottlesEnd) {
   const RowMap rows = fill_first_disk(cluster, schema, capacity_bytes / 10 * 9);
   const auto set_rates = [&](std::uint64_t rate) {
     cluster.update_cluster([=](topology::ClusterRecord& record) {
-      record.compaction_bytes_per_second = record.upload_bytes_per_second = rate;
+      record.background_work.compaction_bytes_per_second = record.background_work.upload_bytes_per_second =
+          rate;
     });
   };
   set_rates(stalled_rate);

@@ -109,7 +109,7 @@ TEST_F(UploadOrder, CleanedUpThenCompactedThenMovingThenLive) {
   cluster.compact_replica(tablets[2], 0);
   migrate_tablet(tablets[6]);
   cluster.update_cluster(
-      [](topology::ClusterRecord& record) { record.stream_bytes_per_second = stalled_rate; });
+      [](topology::ClusterRecord& record) { record.background_work.stream_bytes_per_second = stalled_rate; });
   cluster.begin_move(schema.id, tablets[4].range, 0, 1);
   cluster.get_simulation().run_for(100ms);
 

@@ -30,7 +30,8 @@ class BalancerServiceTest : public testing::TestWithParam<std::uint64_t> {
   }
 
   void set_stream_rate(std::uint64_t bytes_per_second) {
-    cluster.update_cluster([=](auto& record) { record.stream_bytes_per_second = bytes_per_second; });
+    cluster.update_cluster(
+        [=](auto& record) { record.background_work.stream_bytes_per_second = bytes_per_second; });
   }
 
   void set_target_tablet_bytes(std::uint64_t byte_count) {
@@ -143,13 +144,13 @@ TEST_P(BalancerServiceTest, StatusNamesWhatItWaitsFor) {
   fill_table();
   EXPECT_TRUE(get_status(0).is_settled);
   EXPECT_FALSE(get_status(1).is_leader);
-  cluster.update_cluster([](auto& record) { record.is_balancer_paused = true; });
+  cluster.update_cluster([](auto& record) { record.background_work.is_balancer_paused = true; });
   cluster.add_node();
   EXPECT_FALSE(get_status(0).is_settled);
   simulation.run_for(3s);
   EXPECT_THAT(get_status(0).waiting_for, HasSubstr("paused"));
   EXPECT_EQ(count_replicas(4), 0);
-  cluster.update_cluster([](auto& record) { record.is_balancer_paused = false; });
+  cluster.update_cluster([](auto& record) { record.background_work.is_balancer_paused = false; });
   expect_balanced_and_intact();
 }
 

@@ -131,7 +131,7 @@ void PlannedCluster::set_replication_factor(TableId table, std::uint32_t replica
 
 void PlannedCluster::set_paused(bool is_paused) {
   topology.apply({.cluster = topology::ClusterRecord{.version = topology.get_cluster().version + 1,
-                                                     .is_balancer_paused = is_paused}});
+                                                     .background_work = {.is_balancer_paused = is_paused}}});
 }
 
 void PlannedCluster::poll_loads() {

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/id.h"
 #include "base/time.h"
@@ -86,11 +86,75 @@ TEST(Codec, StoresTheOldestVersionThatRepresentsTheValue) {
   EXPECT_FALSE(decode_stored<SecondLayout>(encode_versioned(0, 7)));
 }
 
-TEST(Codec, DecodesMessagesWithFewerOrMoreFields) {
-  EXPECT_EQ(decode_message<SecondLayout>(encode(FirstLayout{3}))->label, "default");
-  const Bytes message = encode(SecondLayout{3, "text"});
-  EXPECT_EQ(decode_message<FirstLayout>(message)->count, 3);
-  EXPECT_FALSE(decode_message<SecondLayout>(message.substr(0, message.size() - 1)));
+enum class Color : std::uint8_t { red, green = 40, blue };
+
+constexpr FormatVersion get_first_format_version(Color color) { return color == Color::blue ? 4 : 1; }
+
+struct NewAlternative {
+  static constexpr FormatVersion first_format_version = 4;
+};
+
+struct GrownLeaf {
+  static constexpr std::array earlier_field_counts{1, 1, 1};
+
+  Color color = Color::red;
+  std::optional<int> weight;
+};
+
+struct GrownMessage {
+  std::map<int, std::vector<GrownLeaf>> leaves;
+  std::variant<int, NewAlternative> choice;
+  int trailer = 7;
+};
+
+struct PreviousMessage {
+  std::map<int, std::vector<Color>> leaves;
+  std::variant<int> choice;
+  int trailer = 0;
+};
+
+TEST(Codec, PreviousReleaseReadsAMessageWhoseNestedStructHasGrown) {
+  const GrownMessage message{.leaves = {{1, {{Color::green}, {}}}}};
+  const Bytes encoded = encode_gated(message, VersionGate(3), "message").value();
+  const auto previous = decode_stored<PreviousMessage>(encoded).value();
+  EXPECT_EQ(previous.leaves.at(1), std::vector({Color::green, Color::red}));
+  EXPECT_EQ(previous.trailer, 7);
+  EXPECT_EQ(encode_stored(previous, 3), encoded);
+  EXPECT_EQ(encode(previous), encode(message));
+}
+
+TEST(Codec, RefusesEachKindOfNewValueUntilItsVersionIsRequired) {
+  for (const GrownMessage& message :
+       {GrownMessage{.leaves = {{1, {{.weight = 0}}}}}, GrownMessage{.leaves = {{1, {{Color::blue}}}}},
+        GrownMessage{.choice = NewAlternative()}}) {
+    VersionGate gate(VersionRange{3, 4});
+    EXPECT_EQ(encode_gated(message, gate, "the message").error().message,
+              "the message needs format version 4, but the cluster is at version 3");
+    gate.raise_versions(4, 3);
+    EXPECT_FALSE(gate.is_active(4));
+    const Bytes encoded = encode_gated(message, gate, "the message").value();
+    EXPECT_EQ(peek_format_version(encoded), 4);
+    EXPECT_EQ(encode_stored(decode_stored<GrownMessage>(encoded).value()), encoded);
+  }
+}
+
+TEST(Codec, NamesAnUnknownEnumeratorOrAlternative) {
+  using testing::ContainsRegex;
+  EXPECT_EQ(decode<Color>(encode(40U)).value(), Color::green);
+  EXPECT_THAT(decode<Color>(encode(1U)).error().message, ContainsRegex("1 is no enumerator.*Color"));
+  EXPECT_THAT(decode<Color>(encode(104U)).error().message, ContainsRegex("104 is no enumerator"));
+  EXPECT_THAT(decode<Color>(encode(41U)).error().message, ContainsRegex("41 is no .* format version 3"));
+  EXPECT_THAT(decode<std::variant<int>>(encode(1U)).error().message, ContainsRegex("1 is no .*variant"));
+}
+
+TEST(VersionGate, OnlyRisesAndStaysWithinTheSupportedVersions) {
+  VersionGate gate(VersionRange{3, 4});
+  gate.raise_versions(3, 4);
+  EXPECT_EQ(gate.get_active_version(), 3);
+  gate.raise_versions(5, 5);
+  gate.raise_versions(3, 3);
+  EXPECT_EQ(gate.get_required_version(), 4);
+  EXPECT_EQ(gate.get_active_version(), 4);
 }
 
 }  // namespace

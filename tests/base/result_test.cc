@@ -21,10 +21,5 @@ TEST(Error, ContextAndEncodingKeepTheOutcome) {
   }
 }
 
-// Nodes of format 1 and 2 send and expect these bytes when a handshake fails.
-TEST(Error, UnknownOutcomeHasTheEncodingOfEarlierReleases) {
-  EXPECT_EQ(encode(Error{ErrorCode::unsupported, "why"}), "\x0C\x03why");
-}
-
 }  // namespace
 }  // namespace tabletdb

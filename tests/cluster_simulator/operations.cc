@@ -103,15 +103,17 @@ void update_cluster(RunState& state, const std::function<void(topology::ClusterR
 }
 
 void toggle_balancer(RunState& state) {
-  update_cluster(state, [](auto& cluster) { cluster.is_balancer_paused = !cluster.is_balancer_paused; });
+  update_cluster(state, [](auto& cluster) {
+    cluster.background_work.is_balancer_paused = !cluster.background_work.is_balancer_paused;
+  });
 }
 
 void set_throughput_limit(RunState& state) {
-  const auto limit = state.draw_value({&topology::ClusterRecord::compaction_bytes_per_second,
-                                       &topology::ClusterRecord::stream_bytes_per_second,
-                                       &topology::ClusterRecord::upload_bytes_per_second});
+  const auto limit = state.draw_value({&topology::BackgroundWorkSettings::compaction_bytes_per_second,
+                                       &topology::BackgroundWorkSettings::stream_bytes_per_second,
+                                       &topology::BackgroundWorkSettings::upload_bytes_per_second});
   const auto rate = state.draw_value<std::uint64_t>({0, 64 * kibibyte, mebibyte});
-  update_cluster(state, [=](auto& cluster) { cluster.*limit = rate; });
+  update_cluster(state, [=](auto& cluster) { cluster.background_work.*limit = rate; });
 }
 
 void add_node(RunState& state) {

@@ -184,7 +184,7 @@ void lift_limits(RunState& state) {
     const auto lift = [](server::Shard& shard) {
       return shard.catalog->update_cluster(
           [](topology::ClusterRecord& cluster) -> Result<> {
-            cluster = {.version = cluster.version, .id = cluster.id, .name = cluster.name};
+            cluster.background_work = {};
             return {};
           },
           {});

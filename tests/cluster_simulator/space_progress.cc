@@ -125,7 +125,7 @@ class SpaceProgressCheck {
     if (state_.draw_one_in(3)) {
       state_.count("checks.space_progress.with_stalled_backup");
       state_.cluster.update_cluster(
-          [](topology::ClusterRecord& cluster) { cluster.is_upload_paused = true; });
+          [](topology::ClusterRecord& cluster) { cluster.background_work.is_upload_paused = true; });
       start_backup(state_);
       run_for(3s);
     }

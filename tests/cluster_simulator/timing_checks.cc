@@ -207,8 +207,9 @@ void check_timing(RunState& state) {
   monitor.run_for(300ms);
   const std::uint64_t byte_count = flush_and_request_compactions(state);
   state.cluster.update_cluster([&](topology::ClusterRecord& cluster) {
-    cluster.is_balancer_paused = true;
-    cluster.upload_bytes_per_second = std::max(byte_count / state.nodes.size() / upload_seconds, 1UZ);
+    cluster.background_work.is_balancer_paused = true;
+    cluster.background_work.upload_bytes_per_second =
+        std::max(byte_count / state.nodes.size() / upload_seconds, 1UZ);
   });
   if (state.configuration.actions.contains("backup")) {
     start_backup(state, false);

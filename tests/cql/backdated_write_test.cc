@@ -114,7 +114,8 @@ TEST_F(BackdatedWrite, AnImportIsCheckedOnceForEachRecordVersion) {
 
 TEST_F(BackdatedWrite, IsRefusedByReplicasThatCouldPurgeItsDeletion) {
   create_table("gc_grace_seconds = 0");
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_compaction_paused = true; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = true; });
   run_statement("DELETE FROM k.b WHERE p = 1 AND c >= 0 AND c < 5");
   run_statement("DELETE s FROM k.b WHERE p = 1");
   repair_table();

@@ -382,7 +382,8 @@ TEST_F(Server, ALeavingNodeClosesItsConnectionsBeforeItIsRemoved) {
   };
   ASSERT_TRUE(
       cluster.run([&](server::Shard& shard) { return shard.catalog->update_node(node, decommission, {}); }));
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_balancer_paused = false; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_balancer_paused = false; });
   ASSERT_TRUE(simulation.run_until(
       [&] { return cluster.get_shard(0).view.get_snapshot()->find_node(node)->is_removed(); }));
   EXPECT_EQ(count_connections(), 0);

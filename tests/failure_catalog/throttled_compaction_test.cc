@@ -59,7 +59,8 @@ class ThrottledCompaction : public testing::TestWithParam<std::uint64_t> {
   }
 
   void set_compaction_rate(std::uint64_t bytes_per_second) {
-    cluster.update_cluster([&](auto& record) { record.compaction_bytes_per_second = bytes_per_second; });
+    cluster.update_cluster(
+        [&](auto& record) { record.background_work.compaction_bytes_per_second = bytes_per_second; });
   }
 
   void write_rows(std::size_t row_count, std::size_t value_bytes) {
@@ -102,7 +103,7 @@ class ThrottledCompaction : public testing::TestWithParam<std::uint64_t> {
     for (std::size_t index = 0; index < old_node_count; ++index) {
       initial_used_bytes[index] = cluster.get_disk(index).get_used_bytes();
     }
-    cluster.update_cluster([](auto& record) { record.is_balancer_paused = false; });
+    cluster.update_cluster([](auto& record) { record.background_work.is_balancer_paused = false; });
     for (int step = 0; step < 1000; ++step) {
       write_rows(1, 8);
       simulation.run_for(10ms);

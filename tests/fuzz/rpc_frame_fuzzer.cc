@@ -36,12 +36,13 @@ constexpr std::size_t message_count = mp11::mp_size<Messages>::value;
 
 template <typename Message>
 bool decode_message(BytesView payload) {
-  const Result<Message> message = decode<Message>(payload);
+  const Result<Message> message = decode<Message>(payload, newest_format_version);
   if (!message) {
     return false;
   }
-  const Bytes encoded = encode(*message);
-  check_property(decode<Message>(encoded).transform(encode<Message>) == encoded);
+  const Bytes encoded = encode_stored(*message);
+  const Result<Message> copy = decode_stored<Message>(encoded);
+  check_property(copy && encode_stored(*copy) == encoded);
   if constexpr (std::same_as<Message, Partition>) {
     const Partition merged = merge_copies(*message, *message);
     check_property(merge_copies(merged, *message) == merged);
@@ -55,7 +56,8 @@ bool read_frame(BytesView input) {
     return false;
   }
   check_property(decoded->size_bytes <= input.size());
-  std::ignore = rpc::validate_handshake(decoded->frame->payload, {});
+  std::ignore = rpc::validate_handshake(decoded->frame->payload, {}, {});
+  std::ignore = rpc::decode_handshake_reply(*decoded->frame);
   std::ignore = rpc::decode_call_result(*decoded->frame);
   return true;
 }
@@ -64,9 +66,10 @@ bool read_frame(BytesView input) {
 
 std::vector<Bytes> create_seeds() {
   std::vector<Bytes> seeds(1);
-  rpc::append_frame(seeds.front(), {}, rpc::encode_handshake({}));
+  rpc::append_frame(seeds.front(), {}, rpc::encode_handshake({}, {}));
   mp11::mp_for_each<mp11::mp_iota_c<message_count>>([&](auto index) {
-    seeds.push_back(static_cast<char>(index) + encode(mp11::mp_at_c<Messages, index>{}));
+    seeds.push_back(static_cast<char>(index) +
+                    encode_stored(mp11::mp_at_c<Messages, index>{}, newest_format_version).substr(1));
   });
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     seeds.push_back('\0' + encode(PartitionGenerator(seed).draw_partition()));

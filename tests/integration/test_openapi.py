@@ -147,6 +147,7 @@ def test_every_response_matches_its_schema(start_cluster, connect, tmp_path):
     for command in "status", "overview", "space", "settlement", "flush", "compact/start", "compact/status":
         call(command)
     call("metadata/rebuild")
+    call("upgrade/finalize")
     call("tablet/accept-data-loss")
     call("throttle", stream=1024)
     call("node/progress", id=call("node/decommission", name="node4")["id"])

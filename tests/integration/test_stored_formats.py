@@ -103,7 +103,9 @@ def test_stored_cluster_has_every_row_also_after_moves_and_compaction(directory,
             cluster.run("compaction", "resume")
             cluster.run("balancer", "resume")
             cluster.add_nodes(1)
-            for command in ("wait", "flush", "compact"):
+            cluster.run("wait")
+            assert cluster.run("upgrade", "finalize")["previous_version"] == 3
+            for command in ("flush", "compact"):
                 cluster.run(command)
             assert_contents(session, directory / "cluster-rows.json", format_version)
         # A node that cannot read its directory takes a new id, and the quorum would hide that.

@@ -82,7 +82,8 @@ TEST(CpuShortage, ScaleOutYieldsToLateWritesAndMakesProgress) {
     tasks.spawn(writers[index].run(endpoint, 40ms, tasks.get_stop_token()));
   }
   simulation.run_for(2s);
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_balancer_paused = false; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_balancer_paused = false; });
   simulation.run_for(20s);
   simulation.run(client.executor, [&] { return tasks.close(); });
   simulation.set_step_duration({});

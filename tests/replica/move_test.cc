@@ -17,8 +17,9 @@ void write_partition_and_wait(Scenario& scenario, const Partition& partition) {
 }
 
 void set_stream_rate(Scenario& scenario, std::uint64_t bytes_per_second) {
-  scenario.cluster.update_cluster(
-      [&](topology::ClusterRecord& cluster) { cluster.stream_bytes_per_second = bytes_per_second; });
+  scenario.cluster.update_cluster([&](topology::ClusterRecord& cluster) {
+    cluster.background_work.stream_bytes_per_second = bytes_per_second;
+  });
 }
 
 TEST(Move, ReportsWhatItSentAndDropped) {

@@ -234,13 +234,13 @@ TEST(Rebuild, ASnapshotThatIsNeverClosedEndsWhenItsDestinationVotes) {
 TEST(Rebuild, OutlastsTheIdleTimeoutWhenThrottled) {
   RebuildScenario scenario;
   scenario.cluster.update_cluster(
-      [](topology::ClusterRecord& cluster) { cluster.stream_bytes_per_second = 400; });
+      [](topology::ClusterRecord& cluster) { cluster.background_work.stream_bytes_per_second = 400; });
   scenario.begin_rebuild();
   const IncarnationId incarnation = scenario.read_tablet().replicas[0].incarnation;
   scenario.run_for(50s);
   ASSERT_FALSE(scenario.read_tablet().has_only_voters());
   scenario.cluster.update_cluster(
-      [](topology::ClusterRecord& cluster) { cluster.stream_bytes_per_second = 0; });
+      [](topology::ClusterRecord& cluster) { cluster.background_work.stream_bytes_per_second = 0; });
   scenario.verify_rebuild();
   EXPECT_EQ(scenario.read_tablet().replicas[0].incarnation, incarnation);
 }

@@ -236,7 +236,8 @@ TEST(MajorCompaction, StaysPendingAfterARestartOfTheDestination) {
   for (const MovePoint& point :
        {MovePoint{"replica.transfer.before_attach"}, MovePoint{"replica.move.before_commit"}}) {
     Scenario scenario;
-    scenario.cluster.update_cluster([](auto& cluster) { cluster.is_compaction_paused = true; });
+    scenario.cluster.update_cluster(
+        [](auto& cluster) { cluster.background_work.is_compaction_paused = true; });
     const MoveId move = scenario.hold_move(point);
     scenario.find_replica(scenario.origin)->get_compactions().request_major();
     scenario.release_move(point);

@@ -24,7 +24,8 @@ class StreamLimit : public testing::Test {
   }
 
   void limit_streams() {
-    cluster.update_cluster([](auto& record) { record.stream_bytes_per_second = bytes_per_second; });
+    cluster.update_cluster(
+        [](auto& record) { record.background_work.stream_bytes_per_second = bytes_per_second; });
   }
 
   Duration measure_wait(const std::function<bool()>& is_satisfied) {

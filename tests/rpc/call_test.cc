@@ -136,7 +136,7 @@ TEST_P(CallTest, ErrorsReachTheCaller) {
                   FailsWith(ErrorCode::disk_full, "the cause"));
       EXPECT_THAT(co_await service.call(target, UnregisteredRequest{}),
                   FailsWith(ErrorCode::unavailable, "no handler"));
-      EXPECT_THAT(co_await service.call_raw(target, EchoRequest::verb, "\xff", {}),
+      EXPECT_THAT(co_await service.call_raw(target, EchoRequest::verb, "\x03\xff", {}),
                   FailsWith(ErrorCode::corruption));
       target.shard = 7;
       EXPECT_THAT(co_await service.call(target, EchoRequest{}),

@@ -55,15 +55,41 @@ TEST(FrameTest, RandomPayloadsAreNeitherHandshakesNorSuccesses) {
     std::ranges::generate(input, [&] { return static_cast<char>(random() >> random() % 64); });
     const auto decoded = decode_frame(input, max_message_bytes);
     EXPECT_TRUE(!decoded || !decoded->frame);
-    EXPECT_FALSE(validate_handshake(input, {{random(), 1}, {1, 2}}));
+    EXPECT_FALSE(validate_handshake(input, {{random(), 1}, {1, 2}}, {}));
     EXPECT_FALSE(decode_call_result({{FrameType::error}, input}));
   }
 }
 
-TEST(FrameTest, HandshakeRejectsOtherVersion) {
-  EXPECT_TRUE(validate_handshake(encode_handshake({}), {}));
-  EXPECT_THAT(validate_handshake(encode_versioned(1, Handshake{}), {}),
-              FailsWith(ErrorCode::unsupported, "version is 1"));
+Result<FormatVersion> agree_on_version(VersionRange client, VersionRange server) {
+  ASSIGN_OR_RETURN(const auto accepted, validate_handshake(encode_handshake({}, client), {}, server));
+  return accepted.format_version;
+}
+
+TEST(FrameTest, HandshakeAgreesOnTheNewestCommonVersion) {
+  EXPECT_EQ(agree_on_version({3, 4}, {3, 4}).value(), 4);
+  EXPECT_EQ(agree_on_version({3, 3}, {3, 4}).value(), 3);
+  EXPECT_EQ(agree_on_version({3, 4}, {3, 3}).value(), 3);
+  EXPECT_EQ(agree_on_version({4, 9}, {3, 4}).value(), 4);
+}
+
+TEST(FrameTest, HandshakeWithoutACommonVersionNamesBothRanges) {
+  EXPECT_THAT(agree_on_version({3, 3}, {4, 4}),
+              FailsWith(ErrorCode::unsupported, "versions 3 to 3, but this release reads versions 4 to 4"));
+  EXPECT_THAT(agree_on_version({8, 9}, {3, 4}),
+              FailsWith(ErrorCode::unsupported, "versions 8 to 9, but this release reads versions 3 to 4"));
+}
+
+TEST(FrameTest, RefusesVersion2InTheErrorFrameOfThatVersion) {
+  const auto accepted =
+      validate_handshake(encode_versioned(2, Handshake{.cluster = {UINT64_MAX, 1}}), {}, {3, 4});
+  EXPECT_THAT(accepted,
+              FailsWith(ErrorCode::unsupported, "versions 2 to 2, but this release reads versions 3 to 4"));
+  const Bytes refusal = encode_handshake_reply(make_error(ErrorCode::unsupported, "cause"));
+  EXPECT_EQ(refusal,
+            "\x05\x05"
+            "cause");
+  EXPECT_THAT(decode_handshake_reply({{FrameType::error}, refusal}),
+              FailsWith(ErrorCode::unavailable, "cause"));
 }
 
 }  // namespace

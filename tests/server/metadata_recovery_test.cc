@@ -388,7 +388,8 @@ TEST_P(MetadataRecoveryTest, RebuildFindsALostChangeThatOnlyAPeerKnows) {
 
 TEST_P(MetadataRecoveryTest, RebuildFindsADivergedRecordOfAPeerWithoutEtcd) {
   const auto set_rate = [&](std::uint64_t rate) {
-    cluster_->update_cluster([rate](auto& cluster) { cluster.upload_bytes_per_second = rate; });
+    cluster_->update_cluster(
+        [rate](auto& cluster) { cluster.background_work.upload_bytes_per_second = rate; });
     run_for(1s);
   };
   create_cluster(2, 2);
@@ -409,7 +410,8 @@ TEST_P(MetadataRecoveryTest, RebuildFindsADivergedRecordOfAPeerWithoutEtcd) {
   cluster_->set_metadata_reachable(1, true);
   run_for(5s);
   expect_frozen(false);
-  EXPECT_EQ(cluster_->get_shard(1).view.get_snapshot()->get_cluster().upload_bytes_per_second, 2000);
+  EXPECT_EQ(cluster_->get_shard(1).view.get_snapshot()->get_cluster().background_work.upload_bytes_per_second,
+            2000);
 }
 
 TEST_P(MetadataRecoveryTest, NodeThatIsPausedDuringARestoreGetsTheLaterChanges) {
@@ -498,7 +500,8 @@ TEST_P(MetadataRecoveryTest, NodeThatIsRolledBackTogetherWithEtcdStops) {
 TEST_P(MetadataRecoveryTest, BranchesOfAnyLengthsAreDetectedAndTheLaterOneWins) {
   const auto set_rate = [&](int change_count, std::uint64_t rate) {
     for (int count = 0; count < change_count; ++count) {
-      cluster_->update_cluster([rate](auto& cluster) { cluster.upload_bytes_per_second = rate; });
+      cluster_->update_cluster(
+          [rate](auto& cluster) { cluster.background_work.upload_bytes_per_second = rate; });
     }
     run_for(1s);
   };
@@ -518,7 +521,10 @@ TEST_P(MetadataRecoveryTest, BranchesOfAnyLengthsAreDetectedAndTheLaterOneWins) 
                 testing::ElementsAre("cluster tabletdb"));
     expect_frozen(false);
     for (const std::size_t index : {0, 1}) {
-      EXPECT_EQ(cluster_->get_shard(index, 1).view.get_snapshot()->get_cluster().upload_bytes_per_second,
+      EXPECT_EQ(cluster_->get_shard(index, 1)
+                    .view.get_snapshot()
+                    ->get_cluster()
+                    .background_work.upload_bytes_per_second,
                 2000);
     }
   }

@@ -5,12 +5,13 @@ namespace tabletdb::test {
 
 namespace {
 
-// Answers each handshake as a node with the previous protocol version does.
+// Answers each handshake as a node with format version 2 does.
 Task<> refuse_handshakes(Listener& listener) {
   while (auto connection = co_await listener.accept()) {
     rpc::FrameStream stream(*std::move(connection), {});
     const auto send_refusal = [&](const rpc::Frame& frame) -> Result<> {
-      stream.send_call_result(0, decode_versioned<Bytes>(rpc::protocol_version - 1, frame.payload));
+      const Error refusal = decode_versioned<Bytes>(2, frame.payload).error();
+      stream.send_frame({.type = rpc::FrameType::error}, encode(std::pair(12U, refusal.message)));
       return {};
     };
     std::ignore = co_await stream.read_first_frame(send_refusal);

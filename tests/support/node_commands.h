@@ -14,4 +14,11 @@ inline Task<Result<>> run_decommission_command(server::Shard& shard, NodeId node
   co_return {};
 }
 
+inline Task<Result<>> run_finalize_command(server::Shard& shard) {
+  admin::AdminContext context{shard.runtime, *shard.catalog, *shard.rpc, *shard.coordinator};
+  const admin::Command command{context};
+  CO_RETURN_IF_ERROR(co_await admin::finalize_upgrade(command));
+  co_return {};
+}
+
 }  // namespace tabletdb::test

@@ -50,8 +50,9 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options) : options_(options), 
   for (std::size_t index = 0; index < machines_.size(); ++index) {
     require(wait_until_serving(index));
   }
-  update_cluster(
-      [&](topology::ClusterRecord& cluster) { cluster.is_balancer_paused = options.is_balancer_paused; });
+  update_cluster([&](topology::ClusterRecord& cluster) {
+    cluster.background_work.is_balancer_paused = options.is_balancer_paused;
+  });
 }
 
 SimulatedCluster::~SimulatedCluster() {
@@ -193,7 +194,8 @@ void SimulatedCluster::start_process(Machine& machine, const std::string& host, 
                                    .data_directory = std::string(data_directory),
                                    .disk_capacity_bytes = options_.disk_capacity_bytes,
                                    .shard_memory_bytes = options_.shard_memory_bytes,
-                                   .min_purged_write_time = options_.min_purged_write_time};
+                                   .min_purged_write_time = options_.min_purged_write_time,
+                                   .newest_format_version = options_.binary_version};
   if (machine.configure) {
     machine.configure(node_options);
   }
@@ -352,7 +354,7 @@ bool SimulatedCluster::is_settled() {
     }
   }
   simulation_.run_for(propagation_delay);
-  bool is_balanced = topology->get_cluster().is_balancer_paused;
+  bool is_balanced = topology->get_cluster().background_work.is_balancer_paused;
   for (std::size_t index = 0; index < machines_.size(); ++index) {
     for (std::size_t shard = 0; is_serving(index) && shard < options_.shard_count; ++shard) {
       const replica::ReplicaStatus status = get_shard(index, shard).replicas->get_status();

@@ -28,6 +28,7 @@ struct ClusterOptions {
   // Most tests use counters as timestamps, and expect their tombstones to be purged. Absent: as in
   // production.
   std::optional<Timestamp> min_purged_write_time = no_timestamp;
+  FormatVersion binary_version = newest_format_version;  // The newest that the nodes support.
 };
 
 class SimulatedCluster {
@@ -65,6 +66,8 @@ class SimulatedCluster {
   std::size_t begin_add_node(Configure configure = {});
   // Applies to the later processes of the node.
   void configure_node(std::size_t node_index, Configure configure);
+  // Applies to the later processes of all nodes.
+  void set_binary_version(FormatVersion version) { options_.binary_version = version; }
   // Starts a process from `image` on a machine that has no index, with the settings of the node but its own
   // host. Returns that host.
   std::string begin_clone(std::size_t node_index, const simulation::SimulatedDisk::Image& image,

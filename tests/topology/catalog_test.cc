@@ -307,7 +307,7 @@ TEST_P(CatalogRaceTest, ExactlyOneOfConcurrentCreationsSucceeds) {
 TEST_P(CatalogRaceTest, EveryUpdateIsAppliedExactlyOnce) {
   ASSERT_TRUE(run(client.catalog.initialize_cluster("test", {})));
   const auto increment = [](ClusterRecord& cluster) {
-    ++cluster.stream_bytes_per_second;
+    ++cluster.background_work.stream_bytes_per_second;
     return Result<>();
   };
   for (int round = 0; round < 15; ++round) {
@@ -318,7 +318,7 @@ TEST_P(CatalogRaceTest, EveryUpdateIsAppliedExactlyOnce) {
   }
   simulation.run_for(5s);
   ASSERT_TRUE(run(client.catalog.refresh({})));
-  EXPECT_EQ(client.get_topology().get_cluster().stream_bytes_per_second, 15 * clients.size());
+  EXPECT_EQ(client.get_topology().get_cluster().background_work.stream_bytes_per_second, 15 * clients.size());
   EXPECT_TRUE(std::ranges::any_of(clients, [](Client& updater) {
     return updater.runtime.sync_points.get_hit_count("topology.receipt_read") > 0;
   }));

@@ -44,6 +44,12 @@ components:
         compaction_bytes_per_second: *count
         stream_bytes_per_second: *count
         upload_bytes_per_second: *count
+        format:
+          type: object
+          properties:
+            required_version: *count
+            active_version: *count
+            activation_time: {type: [number, "null"]}
     ReplicaCounts: &counts
       type: object
       properties: &counts_fields
@@ -113,6 +119,7 @@ components:
         host: *text
         admin_port: *count
         rack: *text
+        newest_format_version: *count
         is_up: *flag
         capacity_bytes: *count
         used_bytes: *count
@@ -270,6 +277,7 @@ components:
         is_up: *flag
         capacity_bytes: *count
         state: *node_state
+        newest_format_version: *count
         lag:
           type: object
           properties: {lagging_replica_count: *count, missed_write_count: *count, lag_seconds: *number}
@@ -786,6 +794,18 @@ paths:
               schema:
                 type: object
                 properties: {was_frozen: *flag, record_count: *count, skipped_nodes: *texts, diverged_records: *texts}
+  /v1/upgrade/finalize:
+    post:
+      summary: Activates the newest format version once every node supports it
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {previous_version: *count, active_version: *count}
   /v1/flush:
     post:
       summary: Writes memtables to SSTables

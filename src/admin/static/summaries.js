@@ -93,6 +93,8 @@ export function renderAvailability({ overview, upNodes }) {
   const unsynchronizedNodes = upNodes.filter((node) => !node.clock.is_synchronized);
   const getSkew = (node) => Math.abs(node.clock.skew_seconds);
   const skewedNodes = sortDescending(upNodes.filter((node) => getSkew(node) > maxClockSkewSeconds + node.clock.uncertainty_seconds), getSkew);
+  const { active_version: activeVersion } = overview.cluster.format;
+  const upgradedNodes = overview.nodes.filter((node) => node.newest_format_version > activeVersion);
   const headline = unavailableCount > 0
     ? createHeadline(`No quorum for ${formatCount(unavailableCount, "tablet")}`, "critical")
     : createHeadline("Every tablet has a quorum", degradedCount + downNodes.length > 0 ? "warning" : "good");
@@ -103,6 +105,9 @@ export function renderAvailability({ overview, upNodes }) {
       `${formatCount(sumBy(laggingNodes, (node) => node.lag.lagging_replica_count), "replica")} on ${formatNames(laggingNodes)}.`, "warning"],
     [unsynchronizedNodes.length, `The cluster time is unknown on ${formatNames(unsynchronizedNodes)}.`, "critical"],
     [skewedNodes.length, `The clock is up to ${formatDuration(findMax(skewedNodes, getSkew))} off on ${formatNames(skewedNodes)}.`, "warning"],
+    [upgradedNodes.length, `An upgrade is not finalized: ${upgradedNodes.length} of ${formatCount(overview.nodes.length, "node")} ` +
+      "can use a newer format version.", "warning"],
+    [1, `Format version ${activeVersion} is active.`, "muted"],
   ];
   return [headline, ...lines.filter(([count]) => count > 0).map(([, text, severity]) => createParagraph(text, severity))];
 }

@@ -581,7 +581,7 @@ Task<Result<CaptureResponse>> CaptureCollector::send_capture_request(ShardKey sh
     co_return response;
   }
   // After its first failure the planner prefers the other replicas, so the round need not wait for the store.
-  if (context_.get_topology()->get_cluster().is_upload_paused || !failures_.contains(shard)) {
+  if (context_.get_topology()->get_cluster().background_work.is_upload_paused || !failures_.contains(shard)) {
     co_return std::unexpected(*response.space_error);
   }
   context_.runtime.sync_points.mark("backup.memtable_upload_requested");

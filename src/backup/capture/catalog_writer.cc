@@ -94,7 +94,7 @@ Task<Result<>> CatalogWriter::save_captures(const BackupManifest& manifest, cons
   if (const bool has_generations = objects_.is_loaded();
       !list_ || (has_generations && !list_->has_generations)) {
     const std::string key = get_capture_list_key(id_, context_.runtime.random());
-    CO_RETURN_IF_ERROR(co_await write_manifest(store_, key, manifest, stop,
+    CO_RETURN_IF_ERROR(co_await write_manifest(store_, key, manifest, context_.runtime.version_gate, stop,
                                                has_generations ? get_generation_lookup() : nullptr));
     list_ = CaptureList{key, has_generations};
     co_await context_.runtime.sync_points.reach("backup.capture_list_written", stop);
@@ -145,7 +145,8 @@ Task<Result<bool>> CatalogWriter::commit_backup(const BackupManifest& manifest,
                                                      job_.get_record().generation, context_.runtime.random());
   CO_RETURN_IF_ERROR(co_await job_.retry([&]() -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await store_.sync_objects(std::string(files_directory), stop));
-    co_return co_await write_manifest(store_, key, manifest, stop, get_generation_lookup());
+    co_return co_await write_manifest(store_, key, manifest, context_.runtime.version_gate, stop,
+                                      get_generation_lookup());
   }));
   co_await context_.runtime.sync_points.reach("backup.manifest_written", stop);
   const auto set_complete = [&](const BackupCatalog& /*catalog*/, CatalogEntry& entry) -> Result<> {

@@ -136,7 +136,7 @@ Task<Result<>> follow_backup(BackupContext& context, const Schedule& expected, B
 Bytes encode_settings(const std::optional<Schedule>& schedule) {
   Bytes bytes;
   if (schedule) {
-    ByteWriter writer(bytes, schedule->tables.empty() ? 1 : newest_format_version);
+    ByteWriter writer(bytes, schedule->tables.empty() ? 1 : first_rolling_version);
     encode_value(writer, SetScheduleRequest{schedule->location, schedule->keyspace, schedule->interval,
                                             schedule->retained_count, schedule->tables});
   }

@@ -280,6 +280,8 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
   const std::stop_token stop = check_scope.get_token();
   CO_ASSIGN_OR_RETURN(BackupManifest manifest,
                       co_await select_backup(context, *store, request.backup, job, stop));
+  CO_RETURN_IF_ERROR(context.runtime.version_gate.check_writable(manifest.stored_format_version,
+                                                                 fmt::format("backup {}", manifest.id)));
   CO_RETURN_IF_ERROR(co_await check_newest_backup_suffices(*store, request, manifest, stop));
   CO_ASSIGN_OR_RETURN(job.selection, parse_selection(request, manifest, context.key_codec));
   CO_RETURN_IF_ERROR(apply_selection(manifest, job.selection, job.target_keyspace));

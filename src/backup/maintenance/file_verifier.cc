@@ -154,7 +154,8 @@ Task<> FileVerifier::verify_on_shard(NodeId node, ShardIndex shard) {
       co_return;
     }
     while (job_.get_record().kind == JobKind::backup &&
-           context_.get_topology()->get_cluster().is_upload_paused && !stop_.stop_requested()) {
+           context_.get_topology()->get_cluster().background_work.is_upload_paused &&
+           !stop_.stop_requested()) {
       co_await sleep_for(RunningJob::retry_delay, stop_);
     }
     const Result<std::string> damage = co_await request_verification(ShardKey(node, shard), **file);

@@ -44,19 +44,24 @@ class ManifestChecksum {
 };
 
 template <typename... Values>
-Bytes encode_values(const Values&... values) {
+Result<Bytes> encode_values(FormatVersion version, const Values&... values) {
   Bytes bytes;
-  ByteWriter writer(bytes);
+  ByteWriter writer(bytes, version);
   (encode_value(writer, values), ...);
+  if (writer.has_newer_value()) {
+    return make_error(ErrorCode::invalid_argument, "the backup manifest needs a format version above {}",
+                      version);
+  }
   return bytes;
 }
 
 // A capture is encoded later, because its file list must be read first.
-using ManifestPiece = std::variant<Bytes, const Capture*>;
+using ManifestPiece = std::variant<Result<Bytes>, const Capture*>;
 
-Task<Result<Bytes>> encode_piece(ManifestPiece piece, const GenerationLookup& get_generation) {
+Task<Result<Bytes>> encode_piece(ManifestPiece piece, FormatVersion version,
+                                 const GenerationLookup& get_generation) {
   co_await maybe_yield();
-  if (auto* bytes = std::get_if<Bytes>(&piece)) {
+  if (auto* bytes = std::get_if<Result<Bytes>>(&piece)) {
     co_return std::move(*bytes);
   }
   Capture capture = *std::get<const Capture*>(piece);
@@ -71,35 +76,38 @@ Task<Result<Bytes>> encode_piece(ManifestPiece piece, const GenerationLookup& ge
     }
     capture.files = FileList(files, generations);
   }
-  co_return encode(capture);
+  co_return encode_values(version, capture);
 }
 
 // In small pieces, so that a large manifest is never in memory whole. The bindings fail to compile if a field
 // is added.
-std::generator<ManifestPiece> generate_pieces(const BackupManifest& manifest) {
+std::generator<ManifestPiece> generate_pieces(const BackupManifest& manifest, FormatVersion version) {
   const auto& [id, start_time, series, keyspaces, tables, roles, has_role_definitions, racks,
-               has_only_named_tables, snapshot_time] = manifest;
-  co_yield encode_values(newest_format_version, id, start_time, series, keyspaces, tables.size());
+               has_only_named_tables, snapshot_time, stored_format_version] = manifest;
+  co_yield encode_values(version, version, id, start_time, series, keyspaces, tables.size());
   for (const auto& [schema, ranges, captures, batch_partitions, replica_shards, spare_captures,
                     lifetime_bound] : tables) {
-    co_yield encode_values(schema, ranges, captures.size());
+    co_yield encode_values(version, schema, ranges, captures.size());
     for (const Capture& capture : captures) {
       co_yield &capture;
     }
-    co_yield encode(spare_captures.size());
+    co_yield encode_values(version, spare_captures.size());
     for (const Capture& capture : spare_captures) {
       co_yield &capture;
     }
-    co_yield encode_values(lifetime_bound, replica_shards.size());
+    co_yield encode_values(version, lifetime_bound, replica_shards.size());
     for (const auto& shards : replica_shards) {
-      co_yield encode(shards);
+      co_yield encode_values(version, shards);
     }
-    co_yield encode(batch_partitions.size());
+    co_yield encode_values(version, batch_partitions.size());
     for (const Partition& partition : batch_partitions | std::views::values) {
-      co_yield encode(partition);
+      co_yield encode_values(version, partition);
     }
   }
-  co_yield encode_values(roles, has_role_definitions, racks, has_only_named_tables, snapshot_time);
+  co_yield encode_values(version, roles, has_role_definitions, racks, has_only_named_tables);
+  if (version > 2) {
+    co_yield encode_values(version, snapshot_time);
+  }
 }
 
 // Decodes the object while it is downloaded.
@@ -120,7 +128,7 @@ class ManifestReader {
     BackupManifest manifest;
     Result<> result = read_format_version(header);
     if (result) {
-      format_version_ = header.get_format_version();
+      manifest.stored_format_version = format_version_ = header.get_format_version();
       position_ = buffer_.size() - header.get_remaining().size();
       result = co_await read_body(manifest);
     }
@@ -241,7 +249,7 @@ class ManifestReader {
   std::size_t position_ = 0;  // In `buffer_`.
   std::uint64_t downloaded_bytes_ = 0;
   bool is_at_end_ = false;
-  std::uint32_t format_version_ = 0;
+  FormatVersion format_version_ = 0;
 };
 
 Task<Result<BackupManifest>> download_manifest(ObjectStore& store, std::string key,
@@ -346,21 +354,24 @@ bool is_ring_tiled(const std::vector<TabletRange>& ranges) {
 }
 
 Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupManifest& manifest,
-                              std::stop_token stop, GenerationLookup get_generation) {
+                              const VersionGate& gate, std::stop_token stop,
+                              GenerationLookup get_generation) {
+  // Another node can already write files in the required version.
+  const FormatVersion version = gate.get_required_version();
   ManifestChecksum checksum;
   std::uint64_t size_bytes = manifest_header_bytes;
-  for (ManifestPiece&& piece : generate_pieces(manifest)) {
-    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(std::move(piece), get_generation));
+  for (ManifestPiece&& piece : generate_pieces(manifest, version)) {
+    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(std::move(piece), version, get_generation));
     checksum.add_bytes(bytes);
     size_bytes += bytes.size();
   }
   Bytes chunk(manifest_magic);
   ByteWriter(chunk).write_little_endian<std::uint64_t>(checksum.get_value());
-  std::generator<ManifestPiece> pieces = generate_pieces(manifest);
+  std::generator<ManifestPiece> pieces = generate_pieces(manifest, version);
   auto next_piece = pieces.begin();
   const auto encode_chunk = [&]() -> Task<Result<Bytes>> {
     for (; next_piece != pieces.end() && chunk.size() < manifest_chunk_bytes; ++next_piece) {
-      CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(*next_piece, get_generation));
+      CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await encode_piece(*next_piece, version, get_generation));
       chunk += bytes;
     }
     co_return std::exchange(chunk, {});
@@ -370,7 +381,8 @@ Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupM
 
 Task<Result<>> write_probe(ObjectStore& store, BackupId backup, std::stop_token stop) {
   const BackupManifest manifest{.id = backup};
-  co_return co_await write_manifest(store, get_probe_key(backup), manifest, std::move(stop));
+  const VersionGate gate(first_rolling_version);
+  co_return co_await write_manifest(store, get_probe_key(backup), manifest, gate, std::move(stop));
 }
 
 Task<Result<BackupManifest>> read_manifest(ObjectStore& store, std::string key, Spool* spool,

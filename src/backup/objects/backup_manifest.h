@@ -93,6 +93,8 @@ struct BackupManifest {
   // The end of the first captures. No later deletion or overwrite is in the backup. Absent before format
   // version 3.
   std::optional<WallTime> snapshot_time;
+  // Of the object from which it was read. No file of the backup has a newer format.
+  FormatVersion stored_format_version = 0;
 };
 
 using CaptureVisitor = std::function<void(const Capture&, std::span<const storage::FileInfo> files)>;
@@ -127,9 +129,10 @@ Task<> clear_captures(BackupManifest& manifest);
 [[nodiscard]] bool is_ring_tiled(const std::vector<TabletRange>& ranges);
 
 // If `get_generation` is set, it gives the generations of the files.
-// REQUIRES: neither its results nor `manifest` change until the task ends.
+// REQUIRES: neither its results nor `manifest` change until the task ends; `gate` has version 2 or later.
 Task<Result<>> write_manifest(ObjectStore& store, std::string key, const BackupManifest& manifest,
-                              std::stop_token stop, GenerationLookup get_generation = nullptr);
+                              const VersionGate& gate, std::stop_token stop,
+                              GenerationLookup get_generation = nullptr);
 // Writes a manifest without tables under get_probe_key().
 Task<Result<>> write_probe(ObjectStore& store, BackupId backup, std::stop_token stop);
 // Fails with `corruption` or `unsupported`, and a message that names the object, if it cannot be used.

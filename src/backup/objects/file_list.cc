@@ -23,6 +23,18 @@ GenerationMap decode_generations_of(ByteReader& reader, const std::vector<storag
   return generations_by_file;
 }
 
+// In the order of `files`, or empty if `generations` is.
+std::vector<Generation> list_generations(const std::vector<storage::FileInfo>& files,
+                                         const GenerationMap& generations) {
+  std::vector<Generation> ordered_generations;
+  for (const storage::FileInfo& file : files) {
+    if (!generations.empty()) {
+      ordered_generations.push_back(find_generation(generations, file.id));
+    }
+  }
+  return ordered_generations;
+}
+
 }  // namespace
 
 FileList::FileList(const std::vector<storage::FileInfo>& files, const GenerationMap& generations) {
@@ -30,16 +42,15 @@ FileList::FileList(const std::vector<storage::FileInfo>& files, const Generation
     return;
   }
   Summary summary{.file_count = files.size()};
-  std::vector<Generation> ordered_generations;
   for (const storage::FileInfo& file : files) {
-    if (!generations.empty()) {
-      ordered_generations.push_back(find_generation(generations, file.id));
-    }
     summary.total_bytes += file.size_bytes;
     summary.allocated_bytes += storage::round_up_to_blocks(file.size_bytes);
     summary.max_expiry_time = std::max(summary.max_expiry_time, file.max_expiry_time);
   }
-  Bytes entries = encode(files) + encode(ordered_generations);
+  Bytes entries;
+  ByteWriter writer(entries, newest_format_version);
+  encode_value(writer, files);
+  encode_value(writer, list_generations(files, generations));
   entries.shrink_to_fit();
   contents_ = std::make_shared<Contents>(summary, std::move(entries));
 }
@@ -55,6 +66,7 @@ std::vector<storage::FileInfo> FileList::decode_files() const {
   if (!empty()) {
     files.reserve(contents_->summary.file_count);
     ByteReader reader(std::get<Bytes>(contents_->entries));
+    reader.set_format_version(newest_format_version);
     decode_value(reader, files);
   }
   return files;
@@ -65,6 +77,7 @@ GenerationMap FileList::decode_generations() const {
     return {};
   }
   ByteReader reader(std::get<Bytes>(contents_->entries));
+  reader.set_format_version(newest_format_version);
   std::vector<storage::FileInfo> files;
   decode_value(reader, files);
   return decode_generations_of(reader, files);
@@ -93,12 +106,15 @@ Task<Result<std::vector<storage::FileInfo>>> FileList::read_files() const {
 
 void encode_custom(ByteWriter& writer, const FileList& list) {
   if (!list.empty() && writer.get_format_version() == newest_format_version) {
-    writer.write_raw(std::get<Bytes>(list.contents_->entries));
-  } else {
-    encode_value(writer, list.decode_files());
-    if (writer.get_format_version() >= first_format_version_with_generations) {
-      encode_value(writer, std::vector<Generation>());
-    }
+    return writer.write_raw(std::get<Bytes>(list.contents_->entries));
+  }
+  const std::vector<storage::FileInfo> files = list.decode_files();
+  const std::vector<Generation> generations = list_generations(files, list.decode_generations());
+  encode_value(writer, files);
+  if (writer.get_format_version() >= first_format_version_with_generations) {
+    encode_value(writer, generations);
+  } else if (!generations.empty()) {
+    writer.require_format_version(first_format_version_with_generations);
   }
 }
 

@@ -282,7 +282,7 @@ Task<Result<>> UploadQueue::acquire_bandwidth(const Upload& upload, std::size_t 
       co_await uploads_changed_.wait_until([&] { return !is_preempted(upload); }, stop);
     }
     CO_RETURN_IF_ERROR(check_stop(stop));
-    if (context_.get_topology()->get_cluster().is_upload_paused) {
+    if (context_.get_topology()->get_cluster().background_work.is_upload_paused) {
       credit_bytes_ = 0;
     }
     if (credit_bytes_ >= byte_count) {

@@ -78,11 +78,11 @@ void Uploader::apply_rate_limit() {
   const auto topology = context_.get_topology();
   const topology::NodeRecord* node = topology->find_node(context_.rpc.get_local_address().node);
   const std::uint64_t shard_count = node != nullptr ? node->shard_count : 1;
-  const std::uint64_t node_rate = topology->get_cluster().upload_bytes_per_second;
+  const std::uint64_t node_rate = topology->get_cluster().background_work.upload_bytes_per_second;
   resources_.bytes_per_second = node_rate == 0 ? 0 : std::max<std::uint64_t>(1, node_rate / shard_count);
   resources_.node_bytes_per_second = node_rate;
   resources_.limiter.set_rate(resources_.bytes_per_second);
-  resources_.limiter.set_paused(topology->get_cluster().is_upload_paused);
+  resources_.limiter.set_paused(topology->get_cluster().background_work.is_upload_paused);
 }
 
 Task<Result<std::uint64_t>> Uploader::acquire_spare_bandwidth(std::uint64_t max_bytes, std::stop_token stop) {

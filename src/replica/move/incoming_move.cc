@@ -104,7 +104,7 @@ Task<Result<>> IncomingMove::fetch_base() {
   std::vector<ReplicaLocation> voters = {source_};
   // Under the operator's limit every source is a bottleneck.
   if (base_ == Base::none && can_use_other_voters_ && source_.node != shard_.rpc.get_local_address().node &&
-      shard_.get_topology().get_cluster().stream_bytes_per_second == 0) {
+      shard_.get_topology().get_cluster().background_work.stream_bytes_per_second == 0) {
     voters = std::ranges::to<std::vector>(std::views::filter(tablet_->replicas, &ReplicaLocation::is_voter));
   }
   const auto open_files = [this](ReplicaLocation voter) {

@@ -154,7 +154,7 @@ Task<> Manifest::retry_until_consistent() {
 Task<Result<>> Manifest::write_batch(Batch& batch) {
   const ManifestFrame frame{edit_count_ + std::ranges::count(batch.edits, false, &ManifestEdit::is_empty),
                             std::move(batch.edits)};
-  const Bytes payload = encode_stored(frame);
+  CO_ASSIGN_OR_RETURN(const Bytes payload, encode_gated(frame, runtime_.version_gate, "the manifest edit"));
   const std::uint64_t reserved_bytes = slots_[active_slot_].get_size_bytes() - get_usable_bytes(true);
   Result<> result;
   if (!has_failed_edits_ && !is_shrink_due() &&
@@ -215,7 +215,9 @@ Task<Result<>> Manifest::write_checkpoint(const std::vector<ManifestEdit>& new_e
   }
   ManifestFrame frame{edit_count};
   frame.edits.push_back(state.create_checkpoint());
-  CO_ASSIGN_OR_RETURN(const Bytes payload, compress_checkpoint(encode_stored(frame)));
+  CO_ASSIGN_OR_RETURN(
+      const Bytes payload,
+      encode_gated(frame, runtime_.version_gate, "the manifest").and_then(compress_checkpoint));
 
   CO_RETURN_IF_ERROR(co_await extend_slots(payload.size(), state.count_entries() > state_.count_entries()));
   RecordFile& slot = slots_[1 - active_slot_];

@@ -130,6 +130,7 @@ class EtcdStore final : public MetadataStore {
   }
 
   Task<Result<Revision>> commit(Transaction transaction, std::stop_token stop) override {
+    CO_RETURN_IF_ERROR(check_format_versions(transaction, runtime_.version_gate));
     const Result<etcd::Response> response = co_await call_any_member(
         "kv/txn", etcd::format_transaction_request(transaction), Repetition::forbidden, stop);
     if (!response && response.error().code == ErrorCode::disk_full) {
