@@ -24,6 +24,7 @@ struct Options {
   std::pair<std::uint64_t, std::uint64_t> seeds{1, 100};
   std::size_t job_count = 1;
   std::set<std::string> disabled_actions;
+  bool is_upgrade = false;
   bool is_verbose = false;
 };
 
@@ -46,7 +47,7 @@ std::pair<pid_t, Child> start_child(std::uint64_t seed, const Options& options) 
     setrlimit(RLIMIT_CPU, &limit);
     const auto allocation_cache = std::make_unique<AllocationCache>();
     std::ofstream(get_descriptor_path(child.report_descriptor))
-        << encode(run_seed(seed, options.disabled_actions));
+        << encode(run_seed(seed, options.disabled_actions, options.is_upgrade));
     std::exit(0);
   }
   return {pid, child};
@@ -114,6 +115,7 @@ int run_program(int argument_count, char** arguments) {
   application.add_option("--disable", options.disabled_actions, "Operations and faults to leave out")
       ->delimiter(',')
       ->check(CLI::IsMember(list_action_names()));
+  application.add_flag("--upgrade", options.is_upgrade, "Mix two binary versions, and finalize the upgrade");
   application.add_flag("--verbose", options.is_verbose, "Also print the seeds that pass");
   CLI11_PARSE(application, argument_count, arguments);
   options.seeds = std::minmax(seeds.front(), seeds.back());

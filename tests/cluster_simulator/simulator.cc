@@ -6,6 +6,7 @@
 #include "tests/cluster_simulator/batch_workload.h"
 #include "tests/cluster_simulator/cluster_checks.h"
 #include "tests/cluster_simulator/operations.h"
+#include "tests/cluster_simulator/rolling_upgrade.h"
 #include "tests/cluster_simulator/scale_in.h"
 #include "tests/cluster_simulator/space_progress.h"
 #include "tests/cluster_simulator/staged_races.h"
@@ -174,6 +175,7 @@ void run_rounds(RunState& state) {
   state.may_requests_fail = state.configuration.has_faults;
   const std::size_t fault_period = state.draw_value({80, 160, 320});
   for (std::size_t round = 0; round < state.configuration.round_count; ++round) {
+    change_binary(state);
     run_steps(state, 200, state.draw_value<Duration>({300us, 1ms, 3ms}), fault_period);
     run_steps(state, 40, state.draw_value<Duration>({20ms, 50ms, 200ms}), fault_period);
   }
@@ -254,17 +256,20 @@ std::set<std::string> list_action_names() {
   return names;
 }
 
-SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_actions) {
-  RunState state(draw_configuration(seed, disabled_actions));
+SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_actions, bool is_upgrade) {
+  Configuration configuration = draw_configuration(seed, disabled_actions);
+  configuration.cluster.binary_version -= is_upgrade ? 1 : 0;
+  RunState state(std::move(configuration));
   state.report.configuration = describe_configuration(state.configuration);
   state.log_event(state.report.configuration);
   const TimePoint start_time = state.get_time();
   for (const auto run_phase :
-       {create_tables,        create_marker_table,  restore_metadata,     create_changing_table,
-        run_rounds,           end_faults,           check_settled,        check_schema_changes,
-        check_batches_atomic, check_replicas_equal, check_tables,         replace_scaled_in_node,
-        run_timing_phase,     check_settled,        run_staged_race,      restart_all_nodes,
-        check_settled,        check_tables,         restore_under_faults, check_space_progress}) {
+       {create_tables,        create_marker_table,  restore_metadata, create_changing_table,
+        run_rounds,           end_faults,           check_settled,    check_schema_changes,
+        check_batches_atomic, check_replicas_equal, check_tables,     replace_scaled_in_node,
+        run_timing_phase,     check_settled,        run_staged_race,  install_new_binary,
+        restart_all_nodes,    finalize_upgrade,     check_settled,    check_tables,
+        restore_under_faults, check_space_progress}) {
     if (!state.report.violation) {
       run_phase(state);
     }

@@ -21,6 +21,8 @@ struct SeedReport {
 [[nodiscard]] std::set<std::string> list_action_names();
 
 // Without `disabled_actions` a seed draws the same configuration, but its schedule differs.
-[[nodiscard]] SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_actions = {});
+// With `is_upgrade` the cluster starts at the previous format version; see rolling_upgrade.h.
+[[nodiscard]] SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_actions = {},
+                                  bool is_upgrade = false);
 
 }  // namespace tabletdb::simulator

@@ -6,9 +6,10 @@ namespace tabletdb::simulator {
 namespace {
 
 // Adds the counters of the seeds to `totals`.
-void run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, Counters& totals) {
+void run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, Counters& totals,
+               bool is_upgrade = false) {
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const SeedReport report = run_seed(seed);
+    const SeedReport report = run_seed(seed, {}, is_upgrade);
     ASSERT_FALSE(report.violation) << "seed " << seed << " violates " << report.violation->promise << ": "
                                    << report.violation->message << "\n"
                                    << report.configuration;
@@ -72,6 +73,14 @@ TEST_P(FixedSeeds, KeepEveryPromiseAndReachTheRaces) {
     }
     EXPECT_GT(totals[name], 0) << name;
   }
+}
+
+TEST(RollingUpgrade, MixedVersionsKeepEveryPromise) {
+  Counters totals;
+  ASSERT_NO_FATAL_FAILURE(run_seeds(1, batch_seed_count, totals, /*is_upgrade=*/true));
+  EXPECT_GT(totals["upgrades.mixed_rounds"], batch_seed_count);
+  EXPECT_GT(totals["upgrades.rollbacks"], 0);
+  EXPECT_EQ(totals["upgrades.finalized"], batch_seed_count);
 }
 
 TEST(Replay, SeedGivesOneHistory) {
