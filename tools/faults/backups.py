@@ -87,7 +87,9 @@ class BackupChecker:
         settings = environment.settings
         capacity_bytes = round(4 * settings.get_scale_factor()) * settings.get_capacity_bytes()
         try:
-            with LocalCluster(directory, environment.store.get_client_environment()) as cluster:
+            with LocalCluster(
+                directory, environment.cluster.environment, environment.cluster.binary
+            ) as cluster:
                 cluster.start(RESTORE_NODE_COUNT, settings.get_thread_count(), capacity_bytes)
                 cluster.run(
                     "restore", location, "--backup", backup_id, timeout_seconds=PROGRESS_TIMEOUT_SECONDS

@@ -1,6 +1,7 @@
 """The data that `tabletdb bench` writes before the faults, and reads during and after them."""
 
 import shutil
+from collections.abc import Sequence
 
 from tools.demo import settings as demo_settings
 from tools.demo.bench_process import BenchProcess, Record, count_failed_requests, run_bench
@@ -20,10 +21,10 @@ class BulkData:
         self._state = environment.scratch_directory / "bench.state"
         self._thread_count = environment.settings.get_thread_count()
 
-    def fill_disks(self) -> None:
+    def fill_disks(self, step_percents: Sequence[int] = FILL_STEP_PERCENTS) -> None:
         environment = self._environment
         capacity_bytes = environment.settings.get_capacity_bytes()
-        for min_percent in FILL_STEP_PERCENTS:
+        for min_percent in step_percents:
             percent = fill_cluster(
                 environment.cluster, capacity_bytes, self._state, self._thread_count, min_percent
             )
