@@ -13,8 +13,8 @@ export TABLETDB_BINARY := $(CURDIR)/build/$(PRESET)/bin/tabletdb
 CXX_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
 RUN_SUITES = @python -m tools.ci --jobs $(JOBS) $(if $(value ONLY),--only '$(value ONLY)')
 
-.PHONY: bench binary build configure costs demo differential driver-applications drivers format fuzz lint models
-.PHONY: monitoring mutants package soak soak-faults soak-simulator soak-tsan test toolchain
+.PHONY: bench binary build configure costs demo differential driver-applications drivers format freeze-format fuzz lint models
+.PHONY: monitoring mutants package soak soak-faults soak-simulator soak-tsan soak-upgrade test toolchain
 
 build: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) $(if $(TARGET),--target $(TARGET))
@@ -63,11 +63,12 @@ costs: toolchain
 
 # The campaigns that are too long for CI. They run in sequence, and each runs even if an earlier one fails.
 soak:
-	$(MAKE) --no-print-directory --keep-going --jobs 1 soak-simulator soak-faults soak-tsan
+	$(MAKE) --no-print-directory --keep-going --jobs 1 soak-simulator soak-faults soak-tsan soak-upgrade
 
 soak-simulator: toolchain
 	$(MAKE) --no-print-directory build PRESET=release TARGET=cluster_simulator
 	build/release/bin/cluster_simulator --seeds 1-2000 --jobs $(JOBS)
+	build/release/bin/cluster_simulator --seeds 1-200 --jobs $(JOBS) --upgrade
 
 soak-faults: binary
 	python -m tools.faults --duration 3600
@@ -75,6 +76,25 @@ soak-faults: binary
 soak-tsan: toolchain
 	$(MAKE) --no-print-directory binary PRESET=tsan
 	TABLETDB_BINARY=$(CURDIR)/build/tsan/bin/tabletdb python -m tools.faults --duration 120
+
+# The old binary is OLD_TARGET of OLD_COMMIT. By default it is the server of the commit that froze a version last,
+# limited to that version. For a release, OLD_TARGET is tabletdb.
+OLD_COMMIT ?= $(shell git log -1 --diff-filter=A --format=%H -- 'tests/formats/version-*.txt')
+OLD_TARGET ?= tabletdb_previous
+UPGRADE = python -m tools.upgrade --old-binary build/old/build/release/bin/$(OLD_TARGET) --new-binary $(TABLETDB_BINARY)
+
+soak-upgrade: binary
+	rm -rf build/old && mkdir build/old && ln -s $(CURDIR)/.toolchain build/old/.toolchain
+	git archive $(OLD_COMMIT) | tar -x -C build/old
+	$(MAKE) --no-print-directory --directory build/old build PRESET=release TARGET=$(OLD_TARGET)
+	$(UPGRADE) --nodes 6 --rate 1200
+	$(UPGRADE) --nodes 6 --rate 1200 --crashes
+
+# From then on, the tests fail if a format of VERSION changes. See docs/internals/formats.md.
+freeze-format:
+	$(MAKE) --no-print-directory build PRESET=release TARGET=describe_formats
+	build/release/bin/describe_formats $(VERSION) > build/release/formats.txt
+	set -o noclobber; cat build/release/formats.txt > tests/formats/version-$(VERSION).txt
 
 format: toolchain
 	clang-format -i $(CXX_FILES)

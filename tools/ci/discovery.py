@@ -20,6 +20,7 @@ EXCLUSIVE_CORE_COUNTS = {
     "tests/integration/test_faults_changes.py::test_promises_hold_during_changes_and_a_restore_of_etcd": 4,
     "tests/integration/test_scale_out.py::test_kill_of_every_node_during_scale_out": 8,
     "tests/integration/test_scale_out_demo.py::test_node_abort_fails_demo_and_leaves_only_logs": 8,
+    "tests/integration/test_upgrade.py::test_cluster_is_upgraded_rolled_back_and_finalized_under_crashes": 4,
 }
 SANITIZER_CORE_FACTOR = 1.5
 PYTEST_TIMEOUT_SECONDS = 1800
