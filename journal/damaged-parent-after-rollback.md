@@ -8,6 +8,6 @@
 
 **Failed attempt.** The shard reported such a parent as missing, so that the balancer rebuilt its halves. An independent test showed that this deleted its intact rows at RF 1 and 2, so it was undone.
 
-**Next step.** Salvage the parent in place, as an orphan is.
+**Fix.** The recovery after an accepted rollback discards the parent's damaged blocks in place, as it does for an orphan. The split then ends, and the full repair that is due restores those rows from the other replicas.
 
-**Test.** `test_damaged_parent_of_a_split_is_rebuilt`, an expected failure.
+**Test.** `ADamagedParentOfASplitIsRebuilt`, and `ADamagedParentThatIsTheOnlyCopyKeepsItsIntactFiles` for the failed attempt.

@@ -26,6 +26,15 @@ bool is_orphan(const topology::Topology& topology, const storage::ReplicaDescrip
       });
 }
 
+// A split commits only when every replica is ready, so only a rolled-back disk has such a replica.
+bool is_unready_parent(const topology::Topology& topology, const storage::TabletReplica& replica) {
+  const storage::ReplicaDescriptor& descriptor = replica.get_descriptor();
+  const topology::TabletPointer tablet =
+      topology.find_tablet(descriptor.table, descriptor.range.get_first_token());
+  return tablet && tablet->range.depth > descriptor.range.depth && !replica.is_split_ready() &&
+         !replica::is_obsolete(topology, descriptor);
+}
+
 bool is_on_discarded_branch(const topology::Topology& topology,
                             const storage::ReplicaDescriptor& descriptor) {
   return std::ranges::any_of(
@@ -125,15 +134,15 @@ Task<Result<replica::FetchedItems>> encode_mutations(PackedResult result) {
 }
 
 // Replaces one damaged file, and those that overlap it, by their intact blocks.
-Task<Result<>> salvage_orphan(Shard& shard, storage::TabletReplica& orphan, std::stop_token stop) {
-  const storage::ReplicaDescriptor& descriptor = orphan.get_descriptor();
+Task<Result<>> discard_damaged_blocks(Shard& shard, storage::TabletReplica& damaged, std::stop_token stop) {
+  const storage::ReplicaDescriptor& descriptor = damaged.get_descriptor();
   WallSeconds purge_horizon;
   for (const auto& tablet : shard.view.get_snapshot()->list_tablets(descriptor.table, descriptor.range)) {
     purge_horizon = std::max(purge_horizon, replica::get_max_purge_horizon(*tablet));
   }
-  orphan.get_compactions().set_paused(true);
-  CO_RETURN_IF_ERROR(co_await orphan.flush(stop));
-  storage::FileReplacer replacer(orphan);
+  damaged.get_compactions().set_paused(true);
+  CO_RETURN_IF_ERROR(co_await damaged.flush(stop));
+  storage::FileReplacer replacer(damaged);
   std::optional<storage::FileReplacement> plan = replacer.plan_file_replacement(purge_horizon);
   if (!plan) {
     co_return make_error(ErrorCode::corruption, "replica {} is unreadable, but has no damaged file",
@@ -187,7 +196,7 @@ Task<Result<>> copy_orphan(Shard& shard, storage::TabletReplica& orphan, std::ui
                   (page.error().code == ErrorCode::io && orphan.is_corrupt()))) {
       shard.runtime.logger.error("discarding the damaged blocks of replica {} from before the rollback: {}",
                                  descriptor.incarnation, page.error());
-      CO_RETURN_IF_ERROR(co_await salvage_orphan(shard, orphan, stop));
+      CO_RETURN_IF_ERROR(co_await discard_damaged_blocks(shard, orphan, stop));
       continue;
     }
     CO_RETURN_IF_ERROR(page);
@@ -263,9 +272,20 @@ void begin_orphan_recovery(Shard& shard, bool is_rolled_back) {
 
 Task<Result<>> end_orphan_recovery(Shard& shard, std::stop_token stop) {
   const auto is_pending = [&](const auto& replica) {
-    return is_orphan(*shard.view.get_snapshot(), replica->get_descriptor());
+    const topology::Topology& topology = *shard.view.get_snapshot();
+    return is_orphan(topology, replica->get_descriptor()) || is_unready_parent(topology, *replica);
   };
   while (std::ranges::any_of(shard.storage->list_replicas(), is_pending)) {
+    // No other replica has the parent's range to replace a file from, and its split waits for that file. The
+    // full repair that is due needs the children, so it follows, and restores the discarded rows.
+    for (const auto& parent : shard.storage->list_replicas()) {
+      if (parent->is_corrupt() && is_unready_parent(*shard.view.get_snapshot(), *parent)) {
+        const Result<> result = co_await discard_damaged_blocks(shard, *parent, stop);
+        shard.runtime.logger.error("replica {} from before the rollback is damaged and cannot split: {}",
+                                   parent->get_descriptor().incarnation,
+                                   result ? "its damaged blocks were discarded" : result.error().message);
+      }
+    }
     co_await sleep_for(recovery_retry_delay, stop);
     CO_RETURN_IF_ERROR(check_stop(stop));
   }

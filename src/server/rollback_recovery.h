@@ -17,7 +17,8 @@ Task<Result<>> require_full_repairs(Shard& shard, NodeId node, std::stop_token s
 // TabletRecord::diverged_incarnations is an orphan. REQUIRES: on that shard, before its ReplicaService
 // starts.
 void begin_orphan_recovery(Shard& shard, bool is_rolled_back);
-// Returns when the shard has no orphan left. REQUIRES: on that shard, whose view is current.
+// Returns when the shard has no orphan left, and no replica that has yet to repeat a split. Discards the
+// damaged blocks of the latter. REQUIRES: on that shard, whose view is current.
 Task<Result<>> end_orphan_recovery(Shard& shard, std::stop_token stop);
 
 }  // namespace tabletdb::server

@@ -25,9 +25,6 @@ def test_first_write_of_a_shard_is_unavailable_without_a_quorum():
     run_disabled_test("coordinator_test", "FirstWrite.DISABLED_*", "respond, but 2 are required")
 
 
-@pytest.mark.known_bug("rollback-damaged-parent-stuck")
-def test_damaged_parent_of_a_split_is_rebuilt():
-    run_disabled_test("server_test", "*DISABLED_ADamagedParent*/0", "the damaged parent was not replaced")
 
 
 @pytest.mark.known_bug("unreadable-object-stalls-jobs")

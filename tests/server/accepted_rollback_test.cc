@@ -586,7 +586,7 @@ TEST_P(AcceptedRollbackTest, TheIntactFilesOfAnOrphanWithABadSectorAreKept) {
   EXPECT_TRUE(cluster_->run_until_converged());
 }
 
-TEST_P(AcceptedRollbackTest, DISABLED_ADamagedParentOfASplitIsRebuilt) {
+TEST_P(AcceptedRollbackTest, ADamagedParentOfASplitIsRebuilt) {
   cluster_.emplace(ClusterOptions{.seed = GetParam(), .shard_count = 1});
   table_ = cluster_->create_table("rows", 3, 1);
   write_new_rows();
@@ -605,6 +605,22 @@ TEST_P(AcceptedRollbackTest, DISABLED_ADamagedParentOfASplitIsRebuilt) {
   const auto rows = cluster_->run_on_shard(cluster_->get_shard(1), read_table);
   ASSERT_TRUE(rows) << "the damaged parent was not replaced";
   EXPECT_EQ(*rows, rows_);
+}
+
+TEST_P(AcceptedRollbackTest, ADamagedParentThatIsTheOnlyCopyKeepsItsIntactFiles) {
+  const std::size_t index = create_sole_replica();
+  write_new_rows();
+  flush_shard(index, 0);
+  damage_first_sstable(index);
+  const DiskImage image = cluster_->get_disk(index).create_image();
+  damage_first_sstable(index);  // Restores the bit.
+  cluster_->begin_split(table_.id, {});
+  ASSERT_TRUE(cluster_->run_until_converged());
+  accept_rollback(index, image);
+  run_for(30s);
+  ASSERT_TRUE(cluster_->run_until_converged());
+  EXPECT_GE(cluster_->read_all_rows(table_).size(), rows_.size() / 2);
+  EXPECT_FALSE(cluster_->get_disk(index).has_file("/data/rolled-back"));
 }
 
 }  // namespace
