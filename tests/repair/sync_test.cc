@@ -135,10 +135,10 @@ TEST_F(SyncTest, ARepairSpreadsWhatTheFirstReplicaReceivesBetweenItsComparisons)
   write_partitions(2, missed);
   repair::TabletSync sync;
   const topology::TabletRecord tablet = get_tablet();
+  server::Shard& first = get_shard(0);  // The lookup can need the node that is paused below.
   const auto run_sync = [&] {
-    return cluster.run_on_shard(get_shard(0), [&](server::Shard& shard) {
-      return sync.run(shard.coordinator->get_context(), tablet, {});
-    });
+    return cluster.run_on_shard(
+        first, [&](server::Shard& shard) { return sync.run(shard.coordinator->get_context(), tablet, {}); });
   };
   auto& last_process = cluster.get_process(cluster.get_node_index(tablet.replicas[2].node));
   last_process.set_paused(true);
