@@ -60,8 +60,9 @@ std::string get_host(const LocalEtcd& etcd) { return boost::urls::url_view(etcd.
 
 class LocalCluster {
  public:
-  LocalCluster(filesystem::path directory, ClusterFile file)
-      : directory_(std::move(directory)), file_(std::move(file)) {}
+  // Only the nodes of a cluster that `is_new` create it in etcd.
+  LocalCluster(filesystem::path directory, ClusterFile file, bool is_new = false)
+      : directory_(std::move(directory)), file_(std::move(file)), is_new_(is_new) {}
 
   [[nodiscard]] const ClusterFile& get_file() const { return file_; }
 
@@ -247,6 +248,9 @@ class LocalCluster {
     if (file_.is_secure()) {
       arguments.push_back("--secrets=" + secrets_.get_node(node.host).path.string());
     }
+    if (!is_new_) {
+      arguments.emplace_back("--join-only");
+    }
     return arguments;
   }
 
@@ -283,6 +287,7 @@ class LocalCluster {
 
   filesystem::path directory_;
   ClusterFile file_;
+  bool is_new_;
   ClusterSecrets secrets_{directory_ / ClusterFile::secrets_directory_name};
 };
 
@@ -342,7 +347,7 @@ Result<json::object> create_cluster(const ClusterArguments& arguments) {
     return make_error(ErrorCode::already_exists,
                       "{} already holds a cluster; `tabletdb cluster start` starts it", directory.string());
   }
-  LocalCluster cluster(directory, create_cluster_file(directory, arguments));
+  LocalCluster cluster(directory, create_cluster_file(directory, arguments), /*is_new=*/true);
   ASSIGN_OR_RETURN(const auto names, cluster.define_nodes(arguments));
   if (Result<> started = cluster.start(names); !started) {
     std::ignore = cluster.stop();

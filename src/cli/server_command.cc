@@ -44,6 +44,7 @@ struct ServerArguments {
   std::optional<std::uint64_t> shard_memory_bytes;
   LogLevel log_level = LogLevel::info;
   bool is_check_only = false;
+  bool is_creation_only = false;
 };
 
 // Sets the shard count and the shard memory, unless they are given.
@@ -194,6 +195,46 @@ Result<json::object> check_settings(ServerArguments& arguments) {
                       {"shard_memory_bytes", node.shard_memory_bytes}};
 }
 
+Task<Result<topology::ClusterRecord>> store_cluster_record(Runtime& runtime, topology::MetadataStore& store,
+                                                           const server::NodeOptions& node) {
+  topology::MetadataClient client(runtime, store);
+  CO_ASSIGN_OR_RETURN(const auto marker, co_await client.get_value(std::string(topology::freeze_key), {}));
+  if (marker) {
+    co_return make_error(ErrorCode::already_exists,
+                         "the nodes of an existing cluster use this etcd; run `tabletdb metadata rebuild`");
+  }
+  topology::TopologyView view;
+  topology::Catalog catalog(runtime, store, view);
+  co_return co_await catalog.initialize_cluster(node.cluster_name, {}, node.datacenter);
+}
+
+// Also succeeds if etcd already holds a cluster of that name.
+Result<json::object> create_cluster_record(ServerArguments arguments) {
+  RETURN_IF_ERROR(check_settings(arguments));
+  std::signal(SIGPIPE, SIG_IGN);
+  arguments.machine.shard_count = 1;
+  arguments.machine.pinned_cpus.clear();
+  ASSIGN_OR_RETURN(const auto machine,
+                   RealMachine::create(arguments.machine, Logger::create_synchronous(arguments.log_level)));
+  const server::NodeEnvironment environment = create_environment(*machine, arguments);
+  Result<topology::ClusterRecord> cluster;
+  machine->run_blocking(0, [&]() -> Task<> {
+    Runtime& runtime = *environment.runtimes.front();
+    if (const auto store = environment.connect_metadata_store(runtime)) {
+      cluster = co_await store_cluster_record(runtime, **store, arguments.node);
+    } else {
+      cluster = std::unexpected(store.error());
+    }
+  });
+  RETURN_IF_ERROR(cluster);
+  if (cluster->name != arguments.node.cluster_name) {
+    return make_error(ErrorCode::already_exists, "cluster-name is '{}', but etcd holds the cluster '{}'",
+                      arguments.node.cluster_name, cluster->name);
+  }
+  return json::object{
+      {"id", cluster->id.to_string()}, {"cluster_name", cluster->name}, {"datacenter", cluster->datacenter}};
+}
+
 Result<json::object> run_server(ServerArguments arguments) {
   RETURN_IF_ERROR(check_settings(arguments));
   std::filesystem::create_directories(arguments.node.data_directory);
@@ -249,6 +290,14 @@ void add_server_command(CLI::App& app, Invocation& invocation) {
       ->configurable(false);
   command.add_flag("--check", arguments->is_check_only, "Check the settings and secrets, and start nothing")
       ->configurable(false);
+  command
+      .add_flag("--create-cluster", arguments->is_creation_only,
+                "Create a new cluster in etcd, and start nothing")
+      ->configurable(false)
+      ->excludes("--check");
+  const CLI::Option* join_only =
+      command.add_flag("--join-only", node.is_join_only,
+                       "Wait instead of creating a cluster in an empty etcd [on with --config]");
   command.add_option("--etcd", arguments->etcd_urls, "Client URLs of the etcd members")->delimiter(',');
   command.add_option("--data-directory", node.data_directory, "Holds this node's data")->check(check_path);
   command.add_option("--host", node.host, "IP address or DNS name at which others reach this node")
@@ -313,11 +362,16 @@ void add_server_command(CLI::App& app, Invocation& invocation) {
       ->transform(CLI::CheckedTransformer(log_levels, CLI::ignore_case).description(""))
       ->transform(CLI::IsMember(log_levels, CLI::ignore_case).description(""))
       ->default_str("info");
-  command.callback([&invocation, &command, arguments] {
+  command.callback([&invocation, &command, arguments, join_only] {
     const Result<> configured =
         arguments->config_file.empty() ? Result<>() : apply_config_file(command, arguments->config_file);
+    // A node with a settings file is a service, which also starts unattended on a replaced machine.
+    arguments->node.is_join_only |= join_only->empty() && !arguments->config_file.empty();
     if (arguments->is_check_only) {
       invocation.finish(configured.and_then([&] { return check_settings(*arguments); }), format_fields);
+    } else if (arguments->is_creation_only) {
+      invocation.finish(configured.and_then([&] { return create_cluster_record(*arguments); }),
+                        format_fields);
     } else {
       invocation.finish(configured.and_then([&] { return run_server(*arguments); }));
     }

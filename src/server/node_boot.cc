@@ -89,6 +89,12 @@ Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, 
         stored.transform([](const auto& identity) { return identity.cluster; }), stop));
     if (!stored) {
       CO_RETURN_IF_ERROR(guard_.check_usable());
+      if (options_.is_join_only && get_topology().get_cluster().version == 0) {
+        co_return make_error(ErrorCode::unavailable,
+                             "etcd holds no cluster. If it has lost its data, start the other nodes and run "
+                             "`tabletdb metadata rebuild`; for a new cluster, run this command once with "
+                             "--create-cluster");
+      }
       CO_RETURN_IF_ERROR(co_await shards_.front()->catalog->initialize_cluster(options_.cluster_name, stop,
                                                                                options_.datacenter));
     }

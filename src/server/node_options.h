@@ -42,6 +42,8 @@ struct NodeOptions {
   bool accept_rollback = false;
   bool accept_new_address = false;  // The operator confirms that no process serves at the old one.
   bool accept_new_rack = false;     // Joins without new_rack_delay.
+  // An empty node waits while etcd holds no cluster, because it cannot tell a wiped etcd from a new one.
+  bool is_join_only = false;
   // How long a node waits for enough other replicas, or for an address check, before it refuses to start.
   Duration check_timeout = 30s;
   // See storage::StorageOptions. All nodes must agree, so only tests whose timestamps are counters change it.

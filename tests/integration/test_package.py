@@ -15,7 +15,14 @@ from tests.integration.conftest import run_checked_cluster
 from tools.demo import bench_process
 from tools.demo.bench_process import BenchProcess, count_failed_requests
 from tools.demo.fill import fill_cluster
-from tools.support.local_cluster import BINARY, REPOSITORY, LocalCluster, run_json_command, wait_until
+from tools.support.local_cluster import (
+    BINARY,
+    REPOSITORY,
+    CommandError,
+    LocalCluster,
+    run_json_command,
+    wait_until,
+)
 
 DROP_PRIVILEGES = "setpriv --reuid 65534 --regid 65534 --clear-groups" if os.getuid() == 0 else ""
 
@@ -124,6 +131,11 @@ def test_deployment_sequence_of_the_manual(installation):
             "tabletdb", "server", "--config", settings, "--shards=1", "--disk-capacity=256MiB"
         )
 
+    def try_create_cluster():
+        with contextlib.suppress(CommandError):
+            return run_installed_command(installation, "server --config 1-tabletdb.yaml --create-cluster")
+        return None
+
     def count_replicas():
         return {node["name"]: node["replica_count"] for node in run_command("status")["nodes"]}
 
@@ -133,6 +145,7 @@ def test_deployment_sequence_of_the_manual(installation):
         nodes = [start_node(index) for index in (1, 2, 3)]
         for index in (1, 2, 3):
             start_server("etcd", "--config-file", write_settings(installation, "etcd.yaml", prefix, index))
+        wait_until(try_create_cluster, "etcd has a leader and holds the cluster")
         run_command("wait --nodes 3 --timeout 5m")
         run_installed_bench(
             installation, f"{client_options} --keyspace fleet --requests 2000 --concurrency 8"

@@ -215,14 +215,3 @@ def test_source_of_a_move_serves_while_frozen(start_cluster, connect):
         check_row_count(session, ROW_COUNT)
     except (NoHostAvailable, OperationTimedOut, RequestExecutionException) as error:
         check_promise(False, f"the table cannot be read: {error}")
-
-
-@pytest.mark.known_bug("K85")
-def test_empty_node_starts_first_after_a_wipe_of_etcd(start_cluster):
-    cluster = start_cluster(node_count=2, shard_count=1)
-    restore_etcd(cluster, None)
-    replace_directory(cluster.get_nodes()[0].data_directory)
-    get_start_error(cluster, "node1")
-    error = get_start_error(cluster, "node2")
-    check_promise("but etcd holds cluster" not in error, error)
-    assert not error
