@@ -22,7 +22,8 @@ using topology::VersionBound;
 constexpr Duration poll_interval = 500ms;
 constexpr Duration restore_check_interval_per_node = 2s;
 constexpr Duration fetch_timeout = 5s;
-// A longer time between two polls counts as an outage, because etcd can have been restored during it.
+// A longer pause of the process or of a poll counts as an outage, because etcd can have been restored during
+// it.
 constexpr Duration max_poll_gap = 3s;
 
 // A refused handshake has the code `unavailable`. Every release uses this text for another protocol version.
@@ -294,7 +295,28 @@ Task<Result<ListingPage>> MetadataMonitor::read_listing_page(ListingPageRequest 
   co_return listing_server_.read_page(call.caller, request.page_index);
 }
 
-void MetadataMonitor::start() { tasks_.spawn(run_polls()); }
+void MetadataMonitor::start() {
+  tasks_.spawn(run_polls());
+  // Separate from the polls, which can take long without a pause, and can be paused at any point.
+  last_run_time_ = runtime_.executor.get_time();
+  tasks_.spawn([this]() -> Task<> {
+    while (co_await sleep_for(poll_interval, tasks_.get_stop_token())) {
+      detect_pause();
+    }
+  });
+}
+
+void MetadataMonitor::detect_pause() {
+  if (const TimePoint now = runtime_.executor.get_time(); last_run_time_ != no_deadline) {
+    has_paused_ |= now - std::exchange(last_run_time_, now) > max_poll_gap;
+  }
+}
+
+void MetadataMonitor::record_outage() {
+  is_comparison_due_ = true;
+  verified_listing_.reset();
+  uncompared_state_.reset();
+}
 
 Task<> MetadataMonitor::close() {
   listing_server_.close();
@@ -309,8 +331,8 @@ Task<> MetadataMonitor::run_polls() {
     }
     if (const Result<> result = co_await poll(tasks_.get_stop_token()); !result) {
       runtime_.logger.debug("cannot poll etcd: {}", result.error());
+      record_outage();
     }
-    poll_deadline_ = std::min(poll_deadline_, runtime_.executor.get_deadline(max_poll_gap));
   }
 }
 
@@ -341,6 +363,7 @@ Task<> MetadataMonitor::run_role_fetches() {
 
 Task<Result<Listing>> MetadataMonitor::list_recovery_keys(std::stop_token stop) {
   const topology::Revision minimum = guard_.get_revision();
+  const TimePoint deadline = runtime_.executor.get_deadline(max_poll_gap);
   Result<Listing> listing = co_await store_.list_prefix(std::string(topology::recovery_prefix), stop);
   if (listing) {
     guard_.observe_revision(listing->revision, minimum);
@@ -348,10 +371,8 @@ Task<Result<Listing>> MetadataMonitor::list_recovery_keys(std::stop_token stop) 
   } else {
     restore_check_time_ = {};
   }
-  if (runtime_.executor.get_time() > std::exchange(poll_deadline_, no_deadline) || !listing) {
-    is_comparison_due_ = true;  // A restore may also set a higher revision.
-    verified_listing_.reset();
-    uncompared_state_.reset();
+  if (runtime_.executor.get_time() > deadline || !listing) {
+    record_outage();
   }
   co_return listing;
 }
@@ -359,6 +380,10 @@ Task<Result<Listing>> MetadataMonitor::list_recovery_keys(std::stop_token stop) 
 Task<Result<>> MetadataMonitor::poll(std::stop_token stop) {
   auto checkpoint = watcher_ != nullptr ? watcher_->get_checkpoint() : std::nullopt;
   CO_ASSIGN_OR_RETURN(Listing listing, co_await list_recovery_keys(stop));
+  detect_pause();
+  if (std::exchange(has_paused_, false)) {
+    record_outage();
+  }
   if (const KeyValue marker = find_entry(listing.entries, topology::freeze_key); marker.value) {
     set_freeze_reason(topology::decode_entry<std::string>(marker).value_or("the freeze marker is malformed"));
     diverged_peer_records_.clear();  // The rebuild fetches them again, unless it skips their node.
@@ -374,7 +399,6 @@ Task<Result<>> MetadataMonitor::poll(std::stop_token stop) {
   } else if (!is_comparison_due_) {
     checkpoint_ = std::move(checkpoint);
     if (runtime_.executor.get_time() >= restore_check_time_ && watcher_ != nullptr) {
-      poll_deadline_ = runtime_.executor.get_deadline(max_poll_gap);  // The check is part of the gap.
       co_return co_await accept_verified_restore(listing, stop);
     }
     co_return {};
@@ -441,6 +465,7 @@ Task<Result<bool>> MetadataMonitor::compare_mirror(std::stop_token stop) {
     known.revision = listing.revision;
     uncompared_state_ = std::move(known);
   }
+  co_await runtime_.sync_points.reach("server.mirror_rewound", stop);
   // The next heartbeat takes the mirror past that revision.
   const std::optional<Topology> stored = co_await watcher_->wait_for_records(
       uncompared_state_->revision, stop, runtime_.executor.get_deadline(poll_interval));

@@ -69,6 +69,9 @@ class MetadataMonitor {
   void update_majority_state();
   Task<> apply_to_views(topology::TopologyUpdate update);
   Task<> run_polls();
+  void detect_pause();
+  // Makes a comparison due, because etcd can have been restored unnoticed, also with a higher revision.
+  void record_outage();
   Task<> run_role_fetches();
   Task<Result<>> poll(std::stop_token stop);
   Task<Result<topology::Listing>> list_recovery_keys(std::stop_token stop);
@@ -116,9 +119,10 @@ class MetadataMonitor {
   TimePoint restore_check_time_;  // A failed poll and compare_records() reset it.
   bool has_consulted_majority_ = false;
   std::set<NodeId> consulted_peers_;
-  std::set<NodeId> informed_peers_;  // Have exchanged node records since the last freeze began.
-  TimePoint poll_deadline_ = no_deadline;
-  TimePoint role_fetch_time_;  // Each answer of etcd postpones it.
+  std::set<NodeId> informed_peers_;        // Have exchanged node records since the last freeze began.
+  TimePoint last_run_time_ = no_deadline;  // Of detect_pause(), once start() has been called.
+  bool has_paused_ = false;                // Since the last poll began.
+  TimePoint role_fetch_time_;              // Each answer of etcd postpones it.
   Semaphore poll_lock_{1};
   Condition changed_;
   TaskGroup tasks_;

@@ -432,6 +432,29 @@ TEST_P(MetadataRecoveryTest, NodeThatIsPausedDuringARestoreGetsTheLaterChanges) 
   EXPECT_TRUE(known->get_cluster().roles.contains("reader"));
 }
 
+TEST_P(MetadataRecoveryTest, PauseDuringAComparisonCausesAnother) {
+  create_cluster(1, 1);
+  Snapshot snapshot = create_snapshot();
+  require(set_upload_rate(0, 1000));
+  run_for(2s);
+  simulation::SimulatedProcess& process = cluster_->get_process(0);
+  SyncPoints& sync_points = process.get_runtime().sync_points;
+  sync_points.hold("server.mirror_rewound");
+  process.set_paused(true);
+  run_for(4s);
+  process.set_paused(false);
+  run_for(2s);
+  ASSERT_EQ(sync_points.get_held_count("server.mirror_rewound"), 1);
+  process.set_paused(true);
+  snapshot.revision = create_snapshot().revision + 1000;
+  restore_snapshot(snapshot);
+  run_for(4s);
+  process.set_paused(false);
+  sync_points.release("server.mirror_rewound");
+  run_for(2s);
+  expect_frozen(true);
+}
+
 TEST_P(MetadataRecoveryTest, DestinationSavesAMoveBeforeItTakesAWrite) {
   create_cluster(2, 1);
   const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
