@@ -18,7 +18,6 @@ The rollback in `test_repair_restores_the_rows_that_an_undetected_rollback_lost`
 **What cannot be fixed.** Let A and B take writes while C and etcd are down. Roll back B, and start B, C and etcd. Their disks are now bit for bit those of a run in which
 A and B lost power at the time of the image and took no write. In that run a quorum must serve although A never returns. So it serves in both, until A starts.
 
-**Still open.** Writes of the last half second before a crash of the node and its witnesses. The catch-up after the start repairs those, but reads do not wait for it.
-Untried: reading all responsive replicas until that catch-up has ended.
+**Later.** [returning-node](returning-node.md) gives up service in that run, and also covers the writes of the last half second before a crash.
 
 **Cost.** Format version 3. One more file sync and one more call to each peer at each start. The history covers 128 starts divided by the shard count, and at least 4.

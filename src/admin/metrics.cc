@@ -132,7 +132,7 @@ void add_replication_metrics(MetricWriter& writer, const ReplicationReport& repo
       "under_replicated_tablets", report.counts.under_replicated_tablet_count,
       "Tablets with a replica that is behind, down or without a vote. One node counts each tablet.");
   writer.add_metric("unavailable_tablets", report.counts.unavailable_tablet_count,
-                    "Tablets without a responding majority. One node counts each tablet.");
+                    "Tablets without a responding quorum. One node counts each tablet.");
   const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
     writer.start_family(name, "gauge", help);
     for (const auto& [node, lag] : report.lagging_nodes) {

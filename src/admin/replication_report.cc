@@ -4,6 +4,7 @@
 
 #include "repair/catch_up/catch_up_messages.h"
 #include "topology/batch_log_table.h"
+#include "topology/read_quorum.h"
 
 namespace tabletdb::admin {
 
@@ -26,6 +27,9 @@ class ReplicationReportBuilder {
       for (const auto& tablet : topology_->list_tablets(lag.table, lag.range)) {
         if (!std::ranges::contains(tablet->replicas, lag.node, &topology::ReplicaLocation::node)) {
           continue;  // The replica has moved, and its successor lists itself until it has caught up.
+        }
+        if (lag.lacks_witness) {
+          unconfirmed_nodes_[{lag.table, tablet->range}].insert(lag.node);
         }
         NodeLag& known = tablet_lags_[{lag.table, tablet->range}][lag.node];
         known = {1, std::max(known.missed_write_count, lag.missed_write_count),
@@ -68,13 +72,18 @@ class ReplicationReportBuilder {
     const std::size_t voter_count = std::ranges::count_if(live, &topology::ReplicaLocation::is_voter);
     const bool is_behind = tablet_lags_.contains({tablet.table, tablet.range});
     counts.under_replicated_tablet_count += is_behind || voter_count < tablet.replicas.size() ? 1 : 0;
-    counts.unavailable_tablet_count += voter_count < tablet.get_majority_count() ? 1 : 0;
+    const auto unconfirmed = unconfirmed_nodes_.find({tablet.table, tablet.range});
+    const std::size_t required_count = topology::get_required_response_count(
+        tablet, tablet.get_majority_count(),
+        unconfirmed == unconfirmed_nodes_.end() ? 0 : unconfirmed->second.size());
+    counts.unavailable_tablet_count += voter_count < required_count ? 1 : 0;
   }
 
   std::shared_ptr<const topology::Topology> topology_;
   std::set<NodeId> live_nodes_;
   std::map<NodeId, std::string> errors_;
   std::map<std::pair<TableId, TabletRange>, std::map<NodeId, NodeLag>> tablet_lags_;
+  std::map<std::pair<TableId, TabletRange>, std::set<NodeId>> unconfirmed_nodes_;
 };
 
 }  // namespace

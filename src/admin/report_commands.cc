@@ -164,6 +164,7 @@ CommandResult get_status(const Command& command) {
     object["rack"] = node.node.rack;
     object["newest_format_version"] = node.node.newest_format_version;
     object["disk_failure"] = get_disk_failure(node);
+    object["catch_up_error"] = replication.catch_up_errors[node.node.id];
     object["clients"] = to_json(sum_over_shards(node, &ShardStatus::clients));
     object["shards"] = describe_shards(node);
     nodes.emplace_back(std::move(object));

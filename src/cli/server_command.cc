@@ -20,6 +20,7 @@
 #include "runtime/real/host_resolver.h"
 #include "runtime/real/remote_file_system.h"
 #include "runtime/real/scrypt_hasher.h"
+#include "runtime/real/shared_memory.h"
 #include "runtime/real/socket_address.h"
 #include "runtime/real_machine.h"
 #include "server/node.h"
@@ -167,6 +168,7 @@ server::NodeEnvironment create_environment(RealMachine& machine, const ServerArg
           },
       .password_hasher = arguments.machine.tls ? std::make_shared<real::ScryptHasher>() : nullptr,
       .read_process_statistics = [&machine] { return machine.read_statistics(); },
+      .machine_memory = std::make_shared<real::SharedMemory>(),
   };
 }
 

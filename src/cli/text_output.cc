@@ -213,6 +213,9 @@ std::string format_replication(const json::object& status) {
           "{}: {} replicas are behind, by up to {:.0f} s and {} writes in total\n",
           format_value("", node.at("name")), format_value("", node.at("lagging_replica_count")),
           node.at("lag_seconds").to_number<double>(), format_value("", node.at("missed_write_count")));
+      if (const json::string& error = node.at("catch_up_error").as_string(); !error.empty()) {
+        text += fmt::format("{}: {}\n", format_value("", node.at("name")), std::string_view(error));
+      }
     }
   }
   return text;

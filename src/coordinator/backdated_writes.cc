@@ -2,6 +2,7 @@
 
 #include "messages/purge_messages.h"
 #include "runtime/task_group.h"
+#include "topology/read_quorum.h"
 
 namespace tabletdb::coordinator {
 
@@ -35,6 +36,7 @@ struct BackdatedWriteChecker::Horizons {
 struct BackdatedWriteChecker::Answers {
   std::size_t required_count = 0;
   std::size_t received_count = 0;
+  std::size_t unconfirmed_count = 0;  // Of the received ones.
   std::size_t pending_count = 0;
   bool is_redirected = false;
   std::optional<Timestamp> conflicting_write_time;
@@ -173,7 +175,11 @@ Task<BackdatedWriteChecker::Answers> BackdatedWriteChecker::ask_voters(const Quo
       answers.is_redirected = true;
     } else {
       ++answers.received_count;
-      answers.required_count = response->is_overwritten ? voter_count : answers.required_count;
+      answers.unconfirmed_count += response->is_confirmed ? 0 : 1;
+      const std::size_t quorum_count =
+          topology::get_required_response_count(tablet, quorum.required_count, answers.unconfirmed_count);
+      answers.required_count =
+          response->is_overwritten ? voter_count : std::max(answers.required_count, quorum_count);
       answers.conflicting_write_time =
           std::max(answers.conflicting_write_time, response->conflicting_write_time);
       answers.max_purgeable_write_time =

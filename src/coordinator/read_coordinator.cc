@@ -9,6 +9,7 @@
 #include "coordinator/replica_writes.h"
 #include "model/dead_data.h"
 #include "runtime/cluster_clock_wait.h"
+#include "topology/read_quorum.h"
 
 namespace tabletdb::coordinator {
 
@@ -24,6 +25,17 @@ constexpr Duration full_disk_retry_timeout = 1500ms;
 constexpr Duration full_disk_retry_delay = 250ms;
 
 using Slots = std::bitset<topology::max_replication_factor>;
+
+Slots find_unresponsive_voters(const RequestContext& context, const topology::TabletRecord& tablet,
+                               std::span<const NodeId> nodes) {
+  Slots slots;
+  for (std::size_t slot = 0; slot < tablet.replicas.size(); ++slot) {
+    const topology::ReplicaLocation& replica = tablet.replicas[slot];
+    slots[slot] =
+        replica.is_voter() && std::ranges::contains(nodes, replica.node) && !context.is_responsive(replica);
+  }
+  return slots;
+}
 
 Error make_redirect_error() { return {ErrorCode::closed, "the replicas redirected the read"}; }
 
@@ -69,6 +81,8 @@ struct ReadCoordinator::Round {
   std::stop_source collection_stop;
   std::vector<std::size_t> responding_slots;
   std::vector<PackedResult> responses;
+  std::size_t unconfirmed_count = 0;  // Of `responses`.
+  Slots unneeded_slots = ~Slots();    // Have not responded, and no unconfirmed response needs them.
   bool is_redirected = false;
   std::optional<Error> read_error;
   Slots repairing_slots;
@@ -82,7 +96,20 @@ struct ReadCoordinator::Round {
   bool asks_all_replicas = false;      // Because a replica could not store the repair of an earlier round.
   Condition changed;
 
-  [[nodiscard]] bool has_quorum() const { return responding_slots.size() >= quorum.required_count; }
+  [[nodiscard]] std::size_t get_required_count() const {
+    return topology::get_required_response_count(*quorum.tablet, quorum.required_count, unconfirmed_count,
+                                                 unneeded_slots.count());
+  }
+  [[nodiscard]] bool has_quorum() const { return responding_slots.size() >= get_required_count(); }
+  [[nodiscard]] Error describe_missing_quorum() const {
+    const Error cause = read_error.value_or(Error{ErrorCode::closed, "this node is shutting down"});
+    if (get_required_count() == quorum.required_count) {
+      return cause;
+    }
+    return {cause.code, fmt::format("{} replicas of tablet {} have yet to catch up after a restart, so the "
+                                    "read needs {} responses: {}",
+                                    unconfirmed_count, quorum.tablet->range, get_required_count(), cause)};
+  }
   [[nodiscard]] bool is_repaired() const { return holding_slots.count() >= quorum.required_count; }
 };
 
@@ -131,6 +158,9 @@ Task<RequestResult<ReconciledRead>> ReadCoordinator::read(const TableSchema& sch
     if (read) {
       read->period = snapshot != nullptr ? snapshot->complete_round(round->responding_slots, round->period)
                                          : round->period;
+      if (snapshot != nullptr && round->get_required_count() > round->quorum.required_count) {
+        snapshot->require_all_replicas();
+      }
       set_continuation(read->result, round->request.command.last_token, command.last_token);
       co_return *std::move(read);
     }
@@ -301,13 +331,12 @@ Task<Result<>> ReadCoordinator::collect_responses(const std::shared_ptr<Round>& 
     if (round->is_redirected) {
       co_return std::unexpected(make_redirect_error());
     }
-    for (; sent_count < slots.size() && get_possible_count() < round->quorum.required_count + hedge_count;
+    for (; sent_count < slots.size() && get_possible_count() < round->get_required_count() + hedge_count;
          ++sent_count) {
       round->pending_slots[slots[sent_count]] = senders_.spawn(read_from_replica(round, slots[sent_count]));
     }
-    if (get_possible_count() < round->quorum.required_count) {
-      co_return std::unexpected(
-          round->read_error.value_or(Error{ErrorCode::closed, "this node is shutting down"}));
+    if (get_possible_count() < round->get_required_count()) {
+      co_return std::unexpected(round->describe_missing_quorum());
     }
     const TimePoint hedge_time = sent_count < slots.size()
                                      ? start_time + hedge_delay * static_cast<int>(hedge_count + 1)
@@ -365,8 +394,7 @@ Task<Result<>> ReadCoordinator::collect_all_responses(const std::shared_ptr<Roun
     co_return std::unexpected(make_redirect_error());
   }
   if (!round->has_quorum()) {
-    co_return std::unexpected(
-        round->read_error.value_or(Error{ErrorCode::closed, "this node is shutting down"}));
+    co_return std::unexpected(round->describe_missing_quorum());
   }
   co_return {};
 }
@@ -391,7 +419,7 @@ Task<Result<messages::PackedReadResponse>> ReadCoordinator::send_read(const topo
   } else {
     ranking_.record_min_latency(tablet.replicas[slot], latency);
   }
-  if (!response && !stop.stop_requested()) {
+  if (response ? !response->is_confirmed : !stop.stop_requested()) {
     ranking_.record_lag(tablet.replicas[slot]);
   }
   co_return response;
@@ -420,6 +448,12 @@ Task<> ReadCoordinator::read_from_replica(std::shared_ptr<Round> round, std::siz
   } else if (response->redirect) {
     round->is_redirected = true;
   } else if (round->asks_all_replicas || !round->has_quorum()) {
+    if (!response->is_confirmed) {
+      ++round->unconfirmed_count;
+      round->unneeded_slots &=
+          find_unresponsive_voters(context_, *round->quorum.tablet, response->unneeded_nodes);
+    }
+    round->unneeded_slots.reset(slot);
     round->responding_slots.push_back(slot);
     round->responses.push_back(std::move(response->result));
   }

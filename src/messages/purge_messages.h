@@ -16,6 +16,7 @@ struct CheckWriteResponse {
   bool is_overwritten = false;
   // Bounds the write times of what the replica has purged in the tablet, or can purge behind the horizons.
   Timestamp max_purgeable_write_time = max_timestamp;
+  bool is_confirmed = false;  // See get_required_response_count().
 };
 
 // Writes nothing. No replica has used later horizons than these.
@@ -44,6 +45,8 @@ struct ReadPurgeHistoriesRequest {
 
   TableId table;
   std::vector<PurgeHistoryQuery> queries;
+  // If set, it is also absent while the voter is unconfirmed, since its history can lack acknowledged writes.
+  bool needs_confirmed_voter = false;
 };
 
 }  // namespace tabletdb::messages

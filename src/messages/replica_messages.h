@@ -120,6 +120,8 @@ template <typename Rows>
 struct BasicReadResponse {
   std::optional<Redirect> redirect;
   Rows result;  // With tombstones. A replica that ends before last_token stops at its own last token.
+  bool is_confirmed = true;            // See get_required_response_count().
+  std::vector<NodeId> unneeded_nodes;  // They have no write that this unconfirmed replica can have lost.
 };
 
 // Names a state of one partition that a replica keeps between reads.

@@ -1,6 +1,7 @@
 #include "repair/batch_log_pass.h"
 
 #include "coordinator/reconcile_responses.h"
+#include "topology/read_quorum.h"
 #include "topology/record_history.h"
 
 namespace tabletdb::repair {
@@ -121,16 +122,19 @@ Task<Result<>> BatchLogPass::replay_entries(ReadCommand command) {
 // Not any quorum: a replica that is not fenced can receive an entry after it has answered.
 Task<Result<ReadResult>> BatchLogPass::read_page(const ReadCommand& command) {
   std::vector<ReadResult> responses;
+  std::size_t unconfirmed_count = 0;
   CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       source_slots_, source_slots_.size(), [&](std::size_t slot) -> Task<Result<>> {
         messages::ReadRequest request{.command = command};
         auto response = co_await context_.call_replica(*tablet_, slot, request, get_deadline());
         if (response && !response->redirect) {
+          unconfirmed_count += response->is_confirmed ? 0 : 1;
           responses.push_back(std::move(response->result));
         }
         co_return {};
       }));
-  if (responses.size() < tablet_->get_majority_count()) {
+  if (responses.size() <
+      topology::get_required_response_count(*tablet_, tablet_->get_majority_count(), unconfirmed_count)) {
     co_return make_error(ErrorCode::unavailable, "{} replicas of tablet {} of the batch log served its scan",
                          responses.size(), tablet_->range);
   }

@@ -36,6 +36,16 @@ struct PeerBacklog {
   }
 };
 
+// The progress of ReplicaConfirmer with an unconfirmed voter.
+struct Confirmation {
+  TimePoint start_time;
+  std::string error;
+  bool lacks_witness = false;  // A node that it needs is down.
+  bool is_running = false;
+  TimePoint next_attempt_time = TimePoint::min();
+  std::size_t failure_count = 0;
+};
+
 struct LocalTablet {
   topology::TabletPointer record;  // Null once the tablet has left this shard, split or merged.
   std::size_t slot = 0;
@@ -47,6 +57,7 @@ struct LocalTablet {
   bool is_catching_up = false;
   TimePoint next_catch_up_time = TimePoint::min();
   std::size_t catch_up_failure_count = 0;
+  std::optional<Confirmation> confirmation;
 
   TimePoint next_repair_time = TimePoint::min();
   std::size_t repair_failure_count = 0;

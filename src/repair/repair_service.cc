@@ -9,6 +9,7 @@ namespace tabletdb::repair {
 namespace {
 
 constexpr RetryPolicy repair_retry_policy{2s, 60s};
+constexpr Duration max_confirmation_wait = 3s;
 constexpr Duration schedule_poll_interval = 2s;
 constexpr std::chrono::seconds min_repair_interval = 20s;
 constexpr std::chrono::seconds max_repair_interval = 1h;
@@ -26,15 +27,30 @@ RepairService::RepairService(coordinator::Coordinator& coordinator, topology::Ca
       pull_server_(context_, replicas, storage, tablets_),
       backlog_reporter_(coordinator, tablets_, replicas.get_recent_writes()),
       catch_up_runner_(context_, replicas, tablets_),
+      confirmer_(context_, replicas, tablets_),
       tasks_(context_.runtime.executor, SchedulingClass::compaction) {}
 
 void RepairService::start() {
   tablets_.start();
   pull_server_.start(tasks_);
   tasks_.spawn(backlog_reporter_.run(tasks_.get_stop_token()), SchedulingClass::foreground);
-  tasks_.spawn(catch_up_runner_.run(tasks_.get_stop_token()), SchedulingClass::streaming);
+  tasks_.spawn(confirmer_.run(tasks_.get_stop_token()), SchedulingClass::flush);
+  tasks_.spawn(run_catch_ups(), SchedulingClass::streaming);
   tasks_.spawn(run_schedule());
   tasks_.spawn(publish_repaired_versions());
+}
+
+Task<> RepairService::wait_for_confirmations() {
+  return confirmer_.wait_until_idle(tasks_.get_stop_token(),
+                                    context_.runtime.executor.get_deadline(max_confirmation_wait));
+}
+
+// After a restart of all nodes, the catch-ups compare all unrepaired data, which would delay the
+// confirmations.
+Task<> RepairService::run_catch_ups() {
+  co_await confirmer_.wait_until_confirmed(tasks_.get_stop_token(),
+                                           context_.runtime.executor.get_deadline(max_confirmation_wait));
+  co_await catch_up_runner_.run(tasks_.get_stop_token());
 }
 
 Task<> RepairService::run_schedule() {

@@ -5,6 +5,7 @@
 #include "repair/catch_up/backlog_reporter.h"
 #include "repair/catch_up/catch_up_runner.h"
 #include "repair/pull_server.h"
+#include "repair/catch_up/replica_confirmer.h"
 
 namespace tabletdb::repair {
 
@@ -15,11 +16,14 @@ class RepairService {
                 replica::ReplicaService& replicas, storage::ShardStorage& storage);
 
   void start();
+  // Returns when the replicas are confirmed as far as the running nodes allow, or after a few seconds.
+  Task<> wait_for_confirmations();
   Task<> close() { return tasks_.close(); }
 
   [[nodiscard]] std::vector<ReplicaLag> list_replica_lags() { return backlog_reporter_.list_replica_lags(); }
 
  private:
+  Task<> run_catch_ups();
   Task<> run_schedule();
   Task<> publish_repaired_versions();
   [[nodiscard]] bool is_due(const LocalTablet& local) const;
@@ -34,6 +38,7 @@ class RepairService {
   PullServer pull_server_;
   BacklogReporter backlog_reporter_;
   CatchUpRunner catch_up_runner_;
+  ReplicaConfirmer confirmer_;
   TaskGroup tasks_;
 };
 

@@ -108,6 +108,10 @@ Admission::Decision Admission::evaluate(const ReplicaQuery& query, ServingReplic
       decision != Decision::serving) {
     return decision;
   }
+  if (!shard_.unconfirmed.is_empty() &&
+      query.target.version < shard_.unconfirmed.get_min_version(query.table, query.token)) {
+    return Decision::redirected;
+  }
   for (const MoveKey& move : unresolved_moves_) {
     if (move.table == query.table && move.range.overlaps(serving.replica->get_descriptor().range)) {
       return Decision::not_ready;

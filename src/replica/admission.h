@@ -4,7 +4,7 @@
 // The view may be stale, and safety does not depend on it. In a move, a replica's requests are held from
 // before its shard requests the commit until the view has the outcome. A replica that a rebuild replaces
 // finds no quorum, because the others are fenced. A replica that is being rebuilt serves reads only once the
-// view shows its vote.
+// view shows its vote. An unconfirmed replica is admitted, and its user checks UnconfirmedReplicas.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

@@ -53,6 +53,7 @@ class VoterLifetimes {
           Call& call = calls_[{voter.node, voter.shard}];
           call.address = *address;
           call.request.table = tablet->table;
+          call.request.needs_confirmed_voter = true;
           call.request.queries.push_back({{voter.incarnation, tablet->version}, tablet->range});
         }
       }

@@ -103,7 +103,8 @@ Task<Result<CheckWriteResponse>> PurgeService::check_write(const CheckWriteReque
   const Timestamp write_time = get_min_live_write_time(write, clock.get_lower_bound_seconds());
   const Timestamp purgeable_write_time =
       replica->get_purges().get_max_purgeable_write_time(request.purge_horizon);
-  CheckWriteResponse response;
+  const bool is_confirmed = shard_.unconfirmed.is_confirmed(request.table, replica->get_descriptor().range);
+  CheckWriteResponse response{.is_confirmed = is_confirmed};
   if (request.lifetime_horizon || write_time <= purgeable_write_time) {
     CO_ASSIGN_OR_RETURN(const auto permit, co_await read_permits_.acquire(1, context.stop, context.deadline));
     ReadCommand command = create_check_read(request);
@@ -143,7 +144,10 @@ Task<Result<messages::ReadPurgeHistoriesRequest::Response>> PurgeService::handle
     messages::ReadPurgeHistoriesRequest request, rpc::CallContext /*context*/) {
   messages::ReadPurgeHistoriesRequest::Response histories;
   for (const messages::PurgeHistoryQuery& query : request.queries) {
-    histories.push_back(query.range.is_valid() ? find_history(request.table, query) : std::nullopt);
+    const bool can_answer =
+        query.range.is_valid() &&
+        (!request.needs_confirmed_voter || shard_.unconfirmed.is_confirmed(request.table, query.range));
+    histories.push_back(can_answer ? find_history(request.table, query) : std::nullopt);
   }
   co_return histories;
 }

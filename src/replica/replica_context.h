@@ -1,6 +1,7 @@
 // The services of one shard that the parts of this module use. Single shard.
 #pragma once
 
+#include "replica/unconfirmed_replicas.h"
 #include "rpc/rpc_service.h"
 #include "storage/shard_storage.h"
 #include "topology/catalog.h"
@@ -14,6 +15,7 @@ struct ReplicaContext {
   storage::ShardStorage& storage;
   topology::Catalog& catalog;
   rpc::RpcService& rpc;
+  UnconfirmedReplicas& unconfirmed;
 
   [[nodiscard]] topology::TopologyView& get_view() const { return catalog.get_view(); }
   // Valid until the next suspension or change of the view.

@@ -85,9 +85,10 @@ struct ReplicaService::Components {
 };
 
 ReplicaService::ReplicaService(Runtime& runtime, storage::ShardStorage& storage, topology::Catalog& catalog,
-                               rpc::RpcService& rpc, InboundLink& inbound_link)
-    : components_(
-          std::make_unique<Components>(ReplicaContext{runtime, storage, catalog, rpc}, inbound_link)) {
+                               rpc::RpcService& rpc, InboundLink& inbound_link,
+                               UnconfirmedReplicas& unconfirmed)
+    : components_(std::make_unique<Components>(ReplicaContext{runtime, storage, catalog, rpc, unconfirmed},
+                                               inbound_link)) {
   rpc.register_handler<messages::AwaitWritableRequest>(
       std::bind_front(await_writable, std::cref(components_->shard), std::ref(components_->admission)));
 }
@@ -164,6 +165,7 @@ ReadSnapshots& ReplicaService::get_read_snapshots() {
 }
 
 const Admission& ReplicaService::get_admission() const { return components_->admission; }
+UnconfirmedReplicas& ReplicaService::get_unconfirmed_replicas() { return components_->shard.unconfirmed; }
 
 ActivityRecorder& ReplicaService::get_activity() { return components_->admission.get_activity(); }
 

@@ -8,6 +8,7 @@
 #include "replica/sync/file_copy_filter.h"
 #include "replica/sync/recent_writes.h"
 #include "replica/transfer/delay_window.h"
+#include "replica/unconfirmed_replicas.h"
 #include "rpc/rpc_service.h"
 #include "storage/shard_storage.h"
 #include "topology/catalog.h"
@@ -36,7 +37,7 @@ class ReplicaService {
  public:
   // Registers the RPC handlers. Also applies the cluster's compaction and stream throughput limits.
   ReplicaService(Runtime& runtime, storage::ShardStorage& storage, topology::Catalog& catalog,
-                 rpc::RpcService& rpc, InboundLink& inbound_link);
+                 rpc::RpcService& rpc, InboundLink& inbound_link, UnconfirmedReplicas& unconfirmed);
   ~ReplicaService();
 
   // Restarts the outgoing moves of the previous run in etcd, then serves.
@@ -59,6 +60,7 @@ class ReplicaService {
   [[nodiscard]] RecentWrites& get_recent_writes();
   [[nodiscard]] ReadSnapshots& get_read_snapshots();
   [[nodiscard]] const Admission& get_admission() const;
+  [[nodiscard]] UnconfirmedReplicas& get_unconfirmed_replicas();
 
   // Copies any file that the shard `source` has, within this node's receive window, unless this shard has it
   // too. The result is finished. Fails with `not_found` once the source has deleted the file.
@@ -74,6 +76,7 @@ class ReplicaService {
   // The admission check of reads, for backup captures too: waits out a handoff, then returns the replica if
   // it is serving in the step in which the task completes. Fails with `closed` if the caller must be
   // redirected. The replica can be wider or narrower than the tablet until this shard has split or merged it.
+  // It can be unconfirmed.
   Task<Result<std::shared_ptr<storage::TabletReplica>>> find_serving_replica(TableId table,
                                                                              messages::ReplicaTarget target,
                                                                              Token token,

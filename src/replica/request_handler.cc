@@ -45,6 +45,13 @@ Task<Result<PackedReadResponse>> RequestHandler::handle_read(messages::PackedRea
     co_return redirect_or_fail<PackedReadResponse>(query, std::move(serving).error());
   }
   admission_.count_request(*serving->replica);
+  // Before the read, which a later confirmation does not cover.
+  const TabletRange range = serving->replica->get_descriptor().range;
+  PackedReadResponse response{.is_confirmed = shard_.unconfirmed.is_confirmed(query.table, range)};
+  if (!response.is_confirmed) {
+    response.unneeded_nodes =
+        shard_.unconfirmed.list_unneeded_nodes(shard_.get_topology(), query.table, range);
+  }
   const auto snapshot = read_snapshots_.find_or_open(request.snapshot, request.command, serving->replica);
   if (!snapshot) {
     co_return redirect_or_fail<PackedReadResponse>(query, snapshot.error());
@@ -56,7 +63,8 @@ Task<Result<PackedReadResponse>> RequestHandler::handle_read(messages::PackedRea
   read_limiter_.limit_result(request.command, *result);
   admission_.get_activity().record_read(serving->replica->get_descriptor(), request.command,
                                         result->estimated_bytes, start_time, shard_.get_time());
-  co_return PackedReadResponse{.result = *std::move(result)};
+  response.result = *std::move(result);
+  co_return response;
 }
 
 Task<Result<WriteResponse>> RequestHandler::handle_fence(messages::FenceRequest request,

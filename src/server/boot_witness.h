@@ -34,6 +34,10 @@ class BootWitness {
 
   // A pending peer must keep its report of this node.
   [[nodiscard]] bool is_pending(NodeId peer) const { return pending_peers_.contains(peer); }
+  // Adds evidence about this node from a witness that is no peer.
+  void add_own_report(NodeId local_node, messages::BootReport report) {
+    own_reports_[local_node] = {std::move(report)};
+  }
   void set_report(NodeId peer, messages::BootReport report);
   [[nodiscard]] const BootReports& get_reports() const { return peer_reports_; }
 

@@ -94,6 +94,9 @@ Task<> Node::close() {
   co_await background_tasks_.close();
   co_await close_if_created(position_tracker_);
   co_await close_if_created(monitor_);
+  if (position_file_) {
+    position_file_->freeze_window();
+  }
   co_await time_service_.close();
   co_await close_if_created(rpc_);
   // Before repair, whose reads would otherwise be retried until their deadline.
@@ -108,6 +111,7 @@ Task<> Node::close() {
   co_await close_on_all_shards(&Shard::storage);
   co_await time_service_.detach_clocks();
   co_await close_if_created(position_file_);
+  restart_check_.close();
 }
 
 template <typename Service>
@@ -221,9 +225,11 @@ Task<Result<>> Node::create_services() {
     shard.rpc = &rpc_->get_service(shard.index);
     const RequestMemoryLimits memory_limits{shard.storage->get_memory_limit_bytes()};
     shard.rpc->limit_unsent_responses(memory_limits.unsent_response_bytes);
-    shard.rpc->set_position_source([&shard] { return shard.get_reported_position(); });
     shard.replicas = std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog,
-                                                               *shard.rpc, inbound_link_);
+                                                               *shard.rpc, inbound_link_, shard.unconfirmed_replicas);
+    restart_check_.attach_shard(shard, [this] {
+      return run_on(runtime_.executor, [this] { return position_file_->save_now(); });
+    });
     // Otherwise a disk that is rolled back to before the table would create the replica again, empty.
     shard.replicas->set_creation_hook([this, &shard] {
       return run_on(runtime_.executor, [this, &shard, position = shard.get_reported_position()] {
@@ -281,6 +287,7 @@ Task<Result<>> Node::join_cluster() {
   CO_RETURN_IF_ERROR(co_await watcher_->start(stop, monitor_->take_verified_listing()));
   CO_RETURN_IF_ERROR(
       co_await watcher_->wait_until_published(*get_topology().find_node(identity_.node), stop));
+  co_await restart_check_.handle_registration(shards_);
   if (is_rolled_back_) {
     CO_RETURN_IF_ERROR(co_await require_full_repairs(first, identity_.node, stop));
     background_tasks_.spawn(finish_rollback_recovery(stop));
@@ -349,6 +356,8 @@ Task<Result<>> Node::start_services(std::stop_token stop) {
     shard.repair->start();
     shard.batch_replayer->start();
     shard.backup->start();
+    // A rolling restart goes on once this node serves, and must not stop the next node before that.
+    co_await shard.repair->wait_for_confirmations();
     const auto get_cql_server = [](const auto& entry) { return entry->cql.get(); };
     shard.cql->start({options_.get_listen_endpoint(options_.cql_port), options_.shard_aware_port,
                       environment_.password_hasher.get()},

@@ -18,6 +18,7 @@
 #include "server/record_files.h"
 #include "server/replica_verifier.h"
 #include "server/version_tracker.h"
+#include "server/restart_check.h"
 #include "server/watch_relay.h"
 #include "topology/topology_watcher.h"
 
@@ -30,6 +31,7 @@ struct NodeEnvironment {
   std::function<backup::StoreAccess(Runtime&)> get_store_access;
   std::shared_ptr<PasswordHasher> password_hasher;             // If set, CQL clients must log in.
   std::function<ProcessStatistics()> read_process_statistics;  // Empty in the simulator.
+  std::shared_ptr<MachineMemory> machine_memory;               // May be null.
 };
 
 class Node {
@@ -109,6 +111,7 @@ class Node {
   NodeOptions options_;
   Runtime& runtime_;
   cluster_time::TimeService time_service_{environment_.runtimes};
+  RestartCheck restart_check_{environment_.machine_memory, options_.data_directory};
   StoredIdentity stored_;
   std::optional<topology::NodeRecord> checked_record_;  // This node's record when the boot began.
   std::uint64_t boot_count_ = 0;

@@ -39,11 +39,13 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
   // While the records may be old, a higher count would hide a rollback from the peers that know the newest.
   is_boot_counted_ = !monitor_->is_frozen();
   boot_count_ += is_boot_counted_ ? 1 : 0;
-  CO_RETURN_IF_ERROR(co_await record_files_->save_boot_count(boot_count_));
+  restart_check_.start(runtime_.logger, stored_, boot_id_, /*is_record_current=*/is_boot_counted_);
+  co_await restart_check_.mark_unconfirmed_replicas(shards_);
   position_file_ =
       std::make_unique<PositionFile>(shards_, options_.data_directory, stored_.node, boot_count_, *witness_);
-  co_await position_file_->start();
-  co_return {};
+  // Before the saved records are replaced, from which the marks are derived.
+  co_await position_file_->start(restart_check_.get_window());
+  co_return co_await record_files_->save_boot_count(boot_count_);
 }
 
 // After the new shards have found space for their logs, and before a replica can be placed on them.
@@ -79,6 +81,7 @@ Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, 
   if (stored) {
     CO_RETURN_IF_ERROR(co_await record_files_->load());
     CO_RETURN_IF_ERROR(versions_->check_supported());
+    restart_check_.set_saved_records(shards_.front()->view.get_snapshot());
     CO_ASSIGN_OR_RETURN(SavedPositions saved,
                         co_await load_positions(runtime_.file_system, options_.data_directory, stored->node));
     witness_->load_reports(std::move(saved.peer_reports));
@@ -221,6 +224,7 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
     CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
     co_return "";
   }
+  restart_check_.inspect_last_process(stored_, saved, saved_boot_count, *witness_);
   std::string evidence = stored_.rollback_evidence;
   if (evidence.empty() && saved_boot_count < record.boot_count) {
     evidence = fmt::format("its boot count is {}, but etcd has {}", saved_boot_count, record.boot_count);
@@ -238,6 +242,12 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
       evidence = describe_position_gap(positions, seen);
       if (evidence.empty()) {
         evidence = witness_->describe_rollback(append_boot(stored_.boots, positions, runtime_.random));
+      }
+      CO_ASSIGN_OR_RETURN(
+          const bool is_rollback_accepted,
+          co_await has_marker(runtime_.file_system, options_.data_directory, rollback_marker_name));
+      if (evidence.empty() && !is_rollback_accepted) {
+        evidence = co_await describe_missed_repair(shards_, shards_.front()->view.get_snapshot());
       }
     } else {
       damage = loaded.error().message;
@@ -275,6 +285,7 @@ Task<Result<>> Node::replace_node(rpc::RpcService& rpc, NodeRecord node, NodeId 
 Task<Result<>> Node::adopt_successor() {
   CO_RETURN_IF_ERROR(co_await delete_shard_files(runtime_.file_system, options_.data_directory));
   runtime_.logger.warn("deleted the data of node {}; this node is now {}", stored_.node, *stored_.successor);
+  restart_check_.trust_disk();
   stored_ = {.cluster = stored_.cluster, .node = *stored_.successor, .shard_count = stored_.shard_count};
   CO_RETURN_IF_ERROR(co_await store_identity(runtime_.file_system, options_.data_directory, stored_));
   co_return co_await create_budget();

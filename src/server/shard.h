@@ -25,6 +25,7 @@ struct Shard {
   std::unique_ptr<topology::Catalog> catalog;
   std::unique_ptr<storage::ShardStorage> storage;
   DurablePosition position_offset;  // From StoredIdentity::accepted_positions.
+  replica::UnconfirmedReplicas unconfirmed_replicas;
   rpc::RpcService* rpc = nullptr;
   std::unique_ptr<replica::ReplicaService> replicas;
   std::unique_ptr<coordinator::Coordinator> coordinator;

@@ -81,7 +81,7 @@ TEST_F(BackupFault, CapturesOtherReplicasWhenANodeStaysDown) {
 
 TEST_F(BackupFault, WaitsForAQuorum) {
   cluster.crash_node(1);
-  cluster.crash_node(2);
+  cluster.crash_disk(2);
   const BackupId backup = cluster.start_backup();
   cluster.get_simulation().run_for(100s);
   const JobStatus job = cluster.get_job(backup);

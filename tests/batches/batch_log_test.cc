@@ -442,9 +442,9 @@ TEST_F(ThreeNodeBatchLogTest, AnEntryThatOnlyAMinorityHadIsNotReplayedAfterASeal
   cluster.get_process(2).set_paused(true);
   const auto result = begin_batch(cluster.get_shard(0), create_batch(0));
   simulation.run_for(100ms);
-  for (std::size_t index = 0; index < 3; ++index) {
-    cluster.crash_node(index);
-  }
+  cluster.crash_node(0);
+  cluster.crash_disk(1);
+  cluster.crash_disk(2);
   cluster.begin_restart_node(1);
   cluster.begin_restart_node(2);
   simulation.run_for(10s);

@@ -48,7 +48,7 @@ TEST_F(WrongClock, OnlyReadsOfExpiringRowsFailWithoutClusterTime) {
   write_expiring_row(0, 1, 1h);
   cluster.write_rows(schema, {{{2, 0}, "value"}});
   for (std::size_t node_index = 0; node_index < 3; ++node_index) {
-    cluster.crash_node(node_index);
+    cluster.crash_disk(node_index);
   }
   cluster.begin_restart_node(0);
   cluster.get_process(0).set_wall_clock_offset(48h);
@@ -66,7 +66,7 @@ TEST_F(WrongClock, OnlyReadsOfExpiringRowsFailWithoutClusterTime) {
 TEST_F(WrongClock, ReadSucceedsAsSoonAsAMajorityWithASmallSpreadHasRestarted) {
   write_expiring_row(0, 1, 1h);
   for (std::size_t node_index = 0; node_index < 3; ++node_index) {
-    cluster.crash_node(node_index);
+    cluster.crash_disk(node_index);
   }
   cluster.restart_node(0);
   cluster.get_process(0).set_wall_clock_offset(800ms);
@@ -77,7 +77,7 @@ TEST_F(WrongClock, ReadSucceedsAsSoonAsAMajorityWithASmallSpreadHasRestarted) {
 TEST_F(WrongClock, ReadWaitsForTheLastNodeIfTheClocksOfAMajorityDifferBySeconds) {
   write_expiring_row(0, 1, 1h);
   for (std::size_t node_index = 0; node_index < 3; ++node_index) {
-    cluster.crash_node(node_index);
+    cluster.crash_disk(node_index);
   }
   cluster.restart_node(0);
   cluster.get_process(0).set_wall_clock_offset(-4s);

@@ -414,7 +414,7 @@ void damage_log(RunState& state) {
   state.cluster.replace_disk(node, image);
 }
 
-// A rollback is always detectable once etcd has a position beyond the image (docs/guide/recovery.md). The
+// A rollback is always detectable once etcd has a position beyond the image. The
 // second position that changes after the image was sampled after it, so the third is beyond it.
 struct PendingRollback {
   RunState& state;
@@ -452,6 +452,31 @@ void roll_back_disk(RunState& state) {
         std::make_shared<simulation::SimulatedDisk::Image>(state.cluster.get_disk(node).create_image());
     PendingRollback{state, node, std::move(image)}();
   }
+}
+
+// No position reveals this rollback. The node cannot reach etcd, a second node is down so that writes need
+// the first, and then all nodes lose power and their `positions` files. They return in any order.
+void roll_back_without_witness(RunState& state) {
+  const std::size_t node = draw_node(state);
+  if (!state.cluster.is_serving(node) || !try_spend_loss(state)) {
+    return;
+  }
+  RebuildWatch{state, state.cluster.get_node_id(node)}();
+  state.cluster.set_metadata_reachable(node, false);
+  const auto roll_back = [&state, node](const simulation::SimulatedDisk::Image& old_image) {
+    state.log_event(fmt::format("all nodes lose power, and the disk of node {} is rolled back", node));
+    state.count("nodes.rolled_back_without_witness");
+    for (std::size_t index = 0; index < state.nodes.size(); ++index) {
+      cut_power(state, index);
+      auto image = index == node ? old_image : state.cluster.get_disk(index).create_image();
+      image.inode_numbers.erase(fmt::format("{}/positions", SimulatedCluster::data_directory));
+      state.cluster.replace_disk(index, image);
+    }
+    state.cluster.set_metadata_reachable(node, true);
+  };
+  cut_power(state, (node + 1 + state.draw(state.nodes.size() - 1)) % state.nodes.size());
+  state.add_timer(state.draw_duration(4s) + 100ms,
+                  std::bind_front(roll_back, state.cluster.get_disk(node).create_image()));
 }
 
 // Starts a copy of a node's disk, at once or when it is stale. The copy has another name, or advertises the
@@ -526,6 +551,7 @@ constexpr auto faults = std::to_array<Action>({
     {"remove_cut_off_node", 4, remove_cut_off_node},
     {"empty_disk", 3, empty_disk},
     {"roll_back_disk", 3, roll_back_disk},
+    {"roll_back_without_witness", 4, roll_back_without_witness},
     {"damage_log", 2, damage_log},
     {"clone_disk", 3, clone_disk},
     {"corrupt_file", 3, corrupt_file},

@@ -198,7 +198,7 @@ TEST_F(BackdatedWrite, ADeletionDatedInTheFutureIsKept) {
 
 TEST_F(BackdatedWrite, IsRefusedAfterThePurgeOfAnExpiredOverwrite) {
   create_table("default_time_to_live = 10");
-  cluster.crash_node(2);
+  cluster.kill_node(2);
   run_statement("UPDATE k.b SET v = 'new' WHERE p = 1 AND c = 0");
   simulation.run_for(20s);
   ASSERT_EQ(compact_node(0) + compact_node(1), 0);
@@ -265,6 +265,33 @@ TEST_F(BackdatedWrite, AnOverwrittenWriteOlderThanTheTtlNeedsEveryReplica) {
   simulation.run_for(3s);
   EXPECT_THAT(client.run_query(format_write(1, old_timestamp)),
               FailsWithCql(CqlErrorCode::unavailable, "must be checked by 3 replicas"));
+}
+
+// The disk of node 2 can have lost a deletion that it shares only with node 1.
+TEST_F(BackdatedWrite, NeedsEveryReplicaWhileOneIsUnconfirmed) {
+  create_table("gc_grace_seconds = 0");
+  repair_table();
+  cluster.crash_node(1);
+  cluster.restart_node(2);
+  simulation.run_for(5s);
+  EXPECT_THAT(client.run_query(format_write(1, old_timestamp / 2)),
+              FailsWithCql(CqlErrorCode::unavailable, "must be checked by 3 replicas"));
+  cluster.restart_node(1);
+  simulation.run_for(5s);
+  run_statement(format_write(1, old_timestamp / 2));
+  EXPECT_TRUE(has_old_value(1));
+}
+
+TEST_F(BackdatedWrite, AnUnconfirmedReplicaPermitsNoPurgeOfExpiredValues) {
+  create_table("default_time_to_live = 10");
+  run_statement("UPDATE k.b SET v = 'new' WHERE p = 1 AND c = 0");
+  cluster.crash_node(1);
+  cluster.restart_node(2);
+  simulation.run_for(20s);
+  EXPECT_EQ(compact_node(0), 1);
+  cluster.restart_node(1);
+  simulation.run_for(5s);
+  EXPECT_EQ(compact_node(0), 0);
 }
 
 TEST_F(BackdatedWrite, IsRefusedAfterEveryReplicaHasSplitMergedAndMoved) {

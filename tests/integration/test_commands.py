@@ -136,8 +136,8 @@ def test_lag_outlives_its_coordinator_and_wait_returns_after_the_catch_up(start_
     assert cluster.run("repair")["repaired_partition_count"] == 0
 
 
-def test_repair_restores_the_rows_that_an_undetected_rollback_lost(start_cluster, connect, tmp_path, request):
-    """No catch-up sends these rows, because every replica has acknowledged them."""
+def test_catch_up_restores_the_rows_of_an_undetected_rollback(start_cluster, connect, tmp_path, request):
+    """No backlog has these rows, because every replica has acknowledged them."""
     if rerun_isolated(request, tmp_path):
         return
     cluster = start_cluster()
@@ -156,13 +156,14 @@ def test_repair_restores_the_rows_that_an_undetected_rollback_lost(start_cluster
         for key in range(ROW_COUNT, 2 * ROW_COUNT):
             session.execute(insert, [key], host=coordinator)
         cluster.kill_nodes(node.name)
+    node.delete_machine_memory()
     shutil.rmtree(node.data_directory)
     shutil.move(tmp_path / "copy", node.data_directory)
     with pause_processes([peer.pid for peer in peers]):
         cluster.restart_nodes(node.name)
     cluster.run("wait", "--timeout", 60)
-    assert cluster.run("repair") == {"tablet_count": 2, "repaired_partition_count": ROW_COUNT}
-    assert cluster.run("repair")["repaired_partition_count"] == 0
+    assert cluster.run("repair") == {"tablet_count": 2, "repaired_partition_count": 0}
+    assert "was rolled back" not in node.log_file.read_text()
 
 
 def test_tablet_command_succeeds_beside_other_changes_of_its_tablet(start_cluster, connect):

@@ -59,6 +59,7 @@ def test_lost_disk_is_rebuilt_under_a_new_id(start_cluster, tmp_path, has_image)
         shutil.copytree(node.data_directory, tmp_path / "image")
     table.append_and_check_rows()
     cluster.kill_nodes(node.name)
+    node.delete_machine_memory()
     replace_directory(node.data_directory, tmp_path / "image" if has_image else None)
     cluster.restart_nodes(node.name)
     cluster.run("wait", "--timeout", 120)
@@ -82,6 +83,7 @@ def test_only_replica_is_kept_after_a_rollback(start_cluster, tmp_path):
     with open(f"/proc/{node.pid}/cmdline") as command_line:
         arguments = command_line.read().split("\0")[1:-1]
     cluster.kill_nodes()
+    node.delete_machine_memory()
     for image, message in [(None, "lacks the data"), (tmp_path / "image", "was rolled back")]:
         replace_directory(node.data_directory, image)
         with pytest.raises(CommandError, match=f"{message}.*has no other replica"):

@@ -59,21 +59,6 @@ def get_start_error(cluster, *names):
     return ""
 
 
-@pytest.mark.known_bug("K18")
-def test_rollback_whose_only_witness_is_down(start_cluster, connect, tmp_path):
-    cluster = start_cluster(shard_count=1)
-    create_rows(connect(cluster))
-    cluster.kill_nodes("node3")
-    kill_etcd(cluster)
-    node = cluster.get_nodes()[1]
-    image = create_image(node.pid, node.data_directory, tmp_path / "image")
-    append_rows(connect(cluster))
-    cluster.kill_nodes()
-    replace_directory(node.data_directory, image)
-    cluster.restart_nodes("node2", "node3")
-    check_row_count(connect(cluster))
-
-
 @pytest.mark.known_bug("K19")
 def test_rollback_of_etcd_and_all_disks(start_cluster, connect, tmp_path):
     cluster = start_cluster(node_count=1, shard_count=1)
@@ -85,6 +70,7 @@ def test_rollback_of_etcd_and_all_disks(start_cluster, connect, tmp_path):
     cluster.restart_nodes()
     append_rows(connect(cluster))
     restore_etcd(cluster, etcd_image)
+    node.delete_machine_memory()
     replace_directory(node.data_directory, image)
     cluster.restart_nodes()
     check_row_count(connect(cluster))

@@ -185,12 +185,18 @@ class ReplicatedTable {
   std::int64_t next_position_ = 0;
 };
 
-Traffic measure_catch_up(std::int64_t stored_row_count, bool is_compacted_during_outage = false) {
+Traffic measure_catch_up(std::int64_t stored_row_count, bool is_compacted_during_outage = false,
+                         bool is_power_lost = false) {
   // No tablet splits, because the totals would count split compactions and longer load reports.
   ReplicatedTable table({.target_tablet_bytes = gibibyte});
   table.append_rows(stored_row_count);
   table.compact_all_replicas();
-  table.cluster.crash_node(2);
+  if (is_power_lost) {
+    table.run_for(10s);  // Otherwise the stored rows count as recent.
+    table.cluster.crash_node(2);
+  } else {
+    table.cluster.crash_disk(2);
+  }
   for (int second = 0; second < 60; second += 2) {
     table.append_rows(1);
     table.run_for(2s);
@@ -215,6 +221,13 @@ TEST(CatchUp, CostDoesNotGrowWithTenTimesTheStoredData) {
   const Traffic large = measure_catch_up(2000);
   EXPECT_GT(small.sent_bytes, 30 * partition_count * 500);
   EXPECT_GT(small.read_bytes, 30 * partition_count * 500);
+  EXPECT_LE(large.sent_bytes, small.sent_bytes * 11 / 10);
+  EXPECT_LE(large.read_bytes, small.read_bytes * 11 / 10);
+}
+
+TEST(CatchUp, CostAfterAPowerLossDoesNotGrowWithTenTimesTheUnrepairedData) {
+  const Traffic small = measure_catch_up(200, false, /*is_power_lost=*/true);
+  const Traffic large = measure_catch_up(2000, false, /*is_power_lost=*/true);
   EXPECT_LE(large.sent_bytes, small.sent_bytes * 11 / 10);
   EXPECT_LE(large.read_bytes, small.read_bytes * 11 / 10);
 }
@@ -306,7 +319,7 @@ TEST(CatchUp, FindsWritesAtOneWhoseOnlyReplicaHasRestarted) {
 
 TEST(CatchUp, FollowsASplitAndSendsEachRowOnce) {
   ReplicatedTable table;
-  table.cluster.crash_node(2);
+  table.cluster.crash_disk(2);
   table.append_rows(30);
   table.cluster.restart_node(2);
   table.set_catch_up_held(2, true);
@@ -322,7 +335,7 @@ TEST(CatchUp, FollowsASplitAndSendsEachRowOnce) {
 TEST(CatchUp, AConcurrentRepairReturnsOnlyOnceTheReplicaHasEveryRow) {
   for (const bool is_released_first : {false, true}) {
     ReplicatedTable table({.target_tablet_bytes = gibibyte});
-    table.cluster.crash_node(2);
+    table.cluster.crash_disk(2);
     table.append_rows(30);
     table.cluster.restart_node(2);
     table.set_catch_up_held(2, true);
@@ -362,11 +375,27 @@ TEST(CatchUp, DoesNotBringBackARowThatWasDeletedAndPurgedSince) {
   }
 }
 
+TEST(CatchUp, ALargeBacklogIsCopiedAsFilesBeforeTheConfirmation) {
+  ReplicatedTable table({.target_tablet_bytes = gibibyte});
+  table.cluster.crash_node(2);
+  table.append_rows(2000);
+  table.flush_node(0);
+  table.flush_node(1);
+  table.run_for(1s);
+  table.cluster.restart_node(2);
+  ASSERT_TRUE(
+      table.cluster.get_simulation().run_until([&] { return list_lagging_nodes(table.cluster).empty(); }));
+  for (const std::size_t shard : {0, 1}) {
+    EXPECT_TRUE(table.cluster.get_shard(2, shard).unconfirmed_replicas.is_empty());
+    EXPECT_EQ(table.cluster.get_shard(2, shard).storage->get_statistics().memtable_bytes, 0);
+  }
+}
+
 // Node 2 has fetched the files with the rows that it missed, and is about to attach them.
 class FileCatchUpTest : public testing::Test {
  protected:
   FileCatchUpTest() {
-    table.cluster.crash_node(2);
+    table.cluster.crash_disk(2);
     table.append_rows(5);
     table.flush_node(0);
     table.flush_node(1);

@@ -347,7 +347,9 @@ TEST_F(PartialRebuildOfLargeTablet, SurvivesAPowerLossAfterEachFragment) {
     ASSERT_TRUE(cluster.get_simulation().run_until(
         [&] { return points.get_hit_count(publish_point) > edit_count || !get_replica(0)->is_corrupt(); },
         60s));
-    cluster.restart_node(get_node(0));
+    const std::size_t node = get_node(0);
+    cluster.begin_restart_node(node);
+    ASSERT_TRUE(cluster.get_simulation().run_until([&] { return cluster.is_serving(node); }));
   }
   EXPECT_GT(edit_count, 5);
   expect_rebuilt(0);

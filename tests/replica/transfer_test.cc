@@ -72,7 +72,8 @@ struct TransferCluster {
     const Partition partition = make_row_write(tables[table], key, 0, rows[{key, 0}] = value, 1);
     const std::vector<Bytes> mutations = {encode(partition)};
     require(cluster.run_on_shard(cluster.get_shard(location), [&](server::Shard& shard) -> Task<Result<>> {
-      const replica::ReplicaContext context{shard.runtime, *shard.storage, *shard.catalog, *shard.rpc};
+      const replica::ReplicaContext context{shard.runtime, *shard.storage, *shard.catalog, *shard.rpc,
+                                            shard.replicas->get_unconfirmed_replicas()};
       co_return co_await replica::write_mutations(
           context, *shard.storage->find_replica(location.incarnation, 0), mutations, no_deadline);
     }));

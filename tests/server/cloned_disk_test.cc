@@ -134,6 +134,9 @@ TEST_P(ClonedDiskTest, NodesSwapAddressesAfterAPowerLoss) {
   EXPECT_EQ(cluster_->get_node_id(2), ids[0]);
   run_for(5s);
   write_new_rows();
+  cluster_->restart_node(0);
+  run_for(3s);
+  cluster_->crash_node(0);  // The reads must use both nodes that have moved.
   expect_rows_on_every_node();
 }
 

@@ -398,13 +398,14 @@ class RollbackWitnessTest : public DiskRecoveryTest {
   void roll_back_without_etcd() {
     create_cluster(3, 3);
     old_id_ = cluster_->get_node_id(2);
-    cluster_->crash_node(0);
+    cluster_->crash_disk(0);
     cluster_->set_metadata_reachable(2, false);
     run_for(2s);
     const Image image = create_image(2);
     write_new_rows();
     run_for(1s);
-    crash_all_nodes();
+    cluster_->crash_disk(1);
+    cluster_->crash_node(2);
     cluster_->set_metadata_reachable(2, true);
     cluster_->replace_disk(2, image);
   }
@@ -443,6 +444,8 @@ TEST_P(RollbackWitnessTest, WitnessThatStartsAtTheSameTimeStopsTheNode) {
   }
   run_for(10s);
   EXPECT_TRUE(!cluster_->is_serving(2) || cluster_->get_node_id(2) != old_id_);
+  expect_rows_on_every_node();
+  cluster_->restart_node(2);
   expect_rows_on_every_node();
 }
 

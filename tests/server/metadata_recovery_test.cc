@@ -311,7 +311,9 @@ TEST_P(MetadataRecoveryTest, RolledBackNodeThatStartsFirstAfterAWipeIsRebuilt) {
   cluster_->restart_node(2);
   write_new_rows();
   run_for(1s);
-  crash_all_nodes();
+  cluster_->crash_disk(0);
+  cluster_->crash_disk(1);
+  cluster_->crash_node(2);
   restore_snapshot({});
   cluster_->replace_disk(2, image);
   expect_stale_node_to_stop();
@@ -504,9 +506,10 @@ TEST_P(MetadataRecoveryTest, NodeThatIsRolledBackTogetherWithEtcdStops) {
     const Snapshot snapshot = create_snapshot();
     cluster_->restart_node(2);
     run_for(1s);
-    cluster_->crash_node(0);
+    cluster_->crash_disk(0);
     write_new_rows();
-    crash_all_nodes();
+    cluster_->crash_disk(1);
+    cluster_->crash_node(2);
     restore_snapshot(snapshot);
     cluster_->replace_disk(2, image);
     for (int count = 0; count < start_count; ++count) {

@@ -31,7 +31,7 @@ TEST_P(MixedVersionsTest, NodeDoesNotStartBesideAPeerWithAnotherProtocol) {
   const topology::NodeRecord old_node = get_record(cluster_->get_node_id(1));
   const topology::NodeRecord new_node = get_record(cluster_->get_node_id(2));
   cluster_->crash_node(1);
-  cluster_->crash_node(2);
+  cluster_->crash_disk(2);
   simulation::Simulation& simulation = cluster_->get_simulation();
   Runtime& runtime = simulation.start_process(old_node.host).get_runtime();
   const auto listener = require(runtime.transport.listen(old_node.get_address(0).endpoint));

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "simulation/simulated_machine_memory.h"
 #include "topology/placement.h"
 
 namespace tabletdb::test {
@@ -41,6 +42,8 @@ struct SimulatedCluster::Machine {
   std::vector<std::unique_ptr<NodeProcess>> processes;  // The last is the newest.
   bool is_metadata_reachable = true;
   Configure configure;
+  std::shared_ptr<simulation::SimulatedMachineMemory> memory =
+      std::make_shared<simulation::SimulatedMachineMemory>();
 };
 
 SimulatedCluster::SimulatedCluster(ClusterOptions options) : options_(options), simulation_(options.seed) {
@@ -187,6 +190,7 @@ void SimulatedCluster::start_process(Machine& machine, const std::string& host, 
           [backup_store](Runtime&) {
             return backup::StoreAccess{.open_file_system = backup::create_fixed_opener(*backup_store)};
           },
+      .machine_memory = machine.memory,
   };
   server::NodeOptions node_options{.name = fmt::format("node{}", node_index),
                                    .rack = fmt::format("rack{}", node_index % options_.rack_count),
@@ -205,12 +209,22 @@ void SimulatedCluster::start_process(Machine& machine, const std::string& host, 
 }
 
 void SimulatedCluster::crash_node(std::size_t node_index) {
+  if (!get_process(node_index).has_crashed()) {
+    machines_.at(node_index)->memory = std::make_shared<simulation::SimulatedMachineMemory>();
+  }
   machines_.at(node_index)->processes.back()->crash();
 }
 
 void SimulatedCluster::kill_node(std::size_t node_index) {
+  machines_.at(node_index)->memory = machines_.at(node_index)->memory->create_copy();
   get_process(node_index).kill();
   crash_node(node_index);
+}
+
+void SimulatedCluster::crash_disk(std::size_t node_index) {
+  const auto memory = machines_.at(node_index)->memory->create_copy();
+  crash_node(node_index);
+  machines_.at(node_index)->memory = memory;
 }
 
 void SimulatedCluster::replace_disk(std::size_t node_index, const simulation::SimulatedDisk::Image& image) {
@@ -238,6 +252,14 @@ std::size_t SimulatedCluster::add_node() {
   const std::size_t index = begin_add_node();
   require(wait_until_serving(index));
   return index;
+}
+
+void SimulatedCluster::stop_node(std::size_t node_index) {
+  NodeProcess& process = *machines_.at(node_index)->processes.back();
+  process.request_stop();
+  if (!simulation_.run_until([&] { return process.is_closed; })) {
+    abort_test(Error{.message = fmt::format("node {} did not stop", node_index)});
+  }
 }
 
 void SimulatedCluster::restart_node(std::size_t node_index) { require(try_restart_node(node_index)); }

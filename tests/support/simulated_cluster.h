@@ -78,12 +78,16 @@ class SimulatedCluster {
   void begin_restart_node(std::size_t node_index);
   // A power loss. The old process closes in isolation.
   void crash_node(std::size_t node_index);
-  // SIGKILL: unsynced changes stay readable.
+  // SIGKILL: unsynced changes stay readable, and the machine keeps its memory.
   void kill_node(std::size_t node_index);
+  // A power loss of the disk alone: unsynced changes are lost, and the machine keeps its memory.
+  void crash_disk(std::size_t node_index);
   // Crashes the node. `image` is from get_disk().create_image(); the default is an empty disk.
   void replace_disk(std::size_t node_index, const simulation::SimulatedDisk::Image& image = {});
 
   std::size_t add_node();
+  // SIGTERM. Returns when the process has ended.
+  void stop_node(std::size_t node_index);
   // Crashes the node unless it is down, and returns when it serves again.
   void restart_node(std::size_t node_index);
   // The same, but a failed start is returned and does not abort the test program.

@@ -38,6 +38,8 @@ def _are_all_replicas_voters(
 def _change_stopped_disk(injector: Injector, change_disk: Callable[[Disk], None]) -> IsRebuilt:
     environment, name = injector.environment, injector.target_node.name
     with injector.kill_and_restart([injector.target_node]):
+        # Otherwise that file would reveal every loss, and the evidence of etcd and the peers go untested.
+        injector.target_node.delete_machine_memory()
         change_disk(environment.disks[name])
         injector.hold_fault()
         replicas = _list_replicas(environment.retry_command("tablet", "list"))

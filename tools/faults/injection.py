@@ -61,6 +61,7 @@ def _kill_nodes(injector: Injector, nodes: list[Node], is_power_loss: bool) -> N
         if is_power_loss:
             for node in nodes:
                 injector.environment.disks[node.name].drop_unsynced_writes()
+                node.delete_machine_memory()
         injector.hold_fault()
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import ssl
 import subprocess
@@ -41,6 +42,11 @@ class Node:
         arguments = Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")
         settings = dict(argument[2:].split("=", 1) for argument in arguments if "=" in argument)
         return settings | {"data-directory": str(self.data_directory)}
+
+    def delete_machine_memory(self) -> None:
+        """Deletes the node's file in /dev/shm, as a restart of its machine would. Requires a killed node."""
+        for node_id in re.findall(r"\((\w{32})\) serves CQL", self.log_file.read_text(errors="replace")):
+            Path(f"/dev/shm/tabletdb-{node_id}").unlink(missing_ok=True)
 
 
 def build_server_command(settings: Mapping[str, object]) -> list[str]:

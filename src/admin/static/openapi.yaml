@@ -127,6 +127,7 @@ components:
         lagging_replica_count: *count
         missed_write_count: *count
         lag_seconds: *number
+        catch_up_error: *text
         clients: *clients
         disk_failure: *text
         shards: {type: array, items: *shard}

@@ -176,6 +176,10 @@ Task<Result<Partition>> BatchRecorder::read_replica(const topology::TabletRecord
     if (response.redirect) {
       co_return make_error(ErrorCode::closed, "the record of tablet {} has changed", tablet.range);
     }
+    if (!response.is_confirmed) {
+      co_return make_error(ErrorCode::unavailable, "a replica of tablet {} has yet to catch up",
+                           tablet.range);
+    }
     for (Partition& page : response.result.partitions) {
       merge_partition(merged, std::move(page));
     }

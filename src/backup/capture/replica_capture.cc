@@ -26,6 +26,11 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
   CO_ASSIGN_OR_RETURN(const auto replica, co_await context.replicas.find_serving_replica(
                                               tablet.table, {location.incarnation, tablet.version},
                                               tablet.range.get_first_token(), call));
+  if (!context.replicas.get_unconfirmed_replicas().is_confirmed(tablet.table,
+                                                                replica->get_descriptor().range)) {
+    co_return make_error(ErrorCode::unavailable, "replica {} has yet to catch up after a restart",
+                         location.incarnation);
+  }
   // A crash or an unsynchronized clock can leave no bound. A voter without damage has ended its last copy.
   if (replica->get_descriptor().history_start_time == WallTime::max()) {
     CO_RETURN_IF_ERROR(co_await wait_for_synchronization(context.runtime));

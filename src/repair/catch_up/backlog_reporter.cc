@@ -202,6 +202,10 @@ std::vector<ReplicaLag> BacklogReporter::list_replica_lags() {
       lags.push_back({record.table, record.range, record.replicas[tablet->slot].node, 0,
                       now - *tablet->catch_up_due_time, tablet->catch_up_error});
     }
+    if (const std::optional<Confirmation>& confirmation = tablet->confirmation) {
+      lags.push_back({record.table, record.range, record.replicas[tablet->slot].node, 0,
+                      now - confirmation->start_time, confirmation->error, confirmation->lacks_witness});
+    }
     for (const auto& [replica, peer] : std::views::zip(record.replicas, tablet->peers)) {
       if (Backlog backlog = peer.claimed; !peer.is_empty()) {
         backlog.add(peer.unclaimed);

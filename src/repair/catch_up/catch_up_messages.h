@@ -59,6 +59,7 @@ struct ReplicaLag {
   std::uint64_t missed_write_count = 0;  // 0 if the replica has yet to find out what it lacks.
   Duration duration{};                   // Since it fell behind.
   std::string error;                     // Of its last attempt to catch up, from its own shard.
+  bool lacks_witness = false;  // From its own shard: it is unconfirmed, and a node that it needs is down.
 };
 
 // The replicas that one shard knows to be behind. Several shards can list the same one.

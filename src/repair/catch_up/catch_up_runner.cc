@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "repair/replica_pull.h"
+#include "repair/catch_up/range_pull.h"
 #include "runtime/retry.h"
 
 namespace tabletdb::repair {
@@ -16,7 +16,6 @@ constexpr Duration catch_up_poll_interval = 250ms;
 constexpr Duration min_catch_up_interval = 1s;
 constexpr Duration backlog_call_timeout = 2s;
 constexpr RetryPolicy catch_up_retry_policy{20ms, 20s};
-constexpr RetryPolicy page_retry_policy{.min_delay = 20ms, .max_delay = 1s, .max_attempt_count = 6};
 
 // The number of other voters of which at least one has each write that a quorum has acknowledged.
 std::size_t get_required_peer_count(const topology::TabletRecord& tablet) {
@@ -193,29 +192,8 @@ Task<Result<>> CatchUpRunner::pull_backlog(const LocalTablet& tablet, std::size_
   }
   for (const DirtyRange& range : plan.writes.ranges.ranges) {
     request.range = range;
-    CO_RETURN_IF_ERROR(co_await pull_range(tablet, request, stop));
-  }
-  co_return {};
-}
-
-Task<Result<>> CatchUpRunner::pull_range(const LocalTablet& tablet, PullPageRequest request,
-                                         std::stop_token stop) {
-  const auto pull_page = [&]() -> Task<Result<>> {
-    if (!tablet.record) {
-      co_return make_error(ErrorCode::closed, "the tablet has left this shard, split or merged");
-    }
-    request.tablet = *tablet.record;
-    CO_ASSIGN_OR_RETURN(auto progress, co_await request_page_pull(context_, request, stop));
-    request.resume_after = std::move(progress.position);
-    co_return {};
-  };
-  const auto is_retryable = [&](const Error& error) {
-    return tablet.record && is_transient(error.code) &&
-           context_.is_responsive(request.tablet.replicas[request.source_slot]);
-  };
-  while (request.resume_after != ReadPosition{request.range.last_token}) {
-    Retry retry(context_.runtime.random, page_retry_policy, stop);
-    CO_RETURN_IF_ERROR(co_await retry.run(pull_page, is_retryable));
+    CO_RETURN_IF_ERROR(
+        co_await pull_range(context_, tablet, request, /*includes_repaired_data=*/false, stop));
   }
   co_return {};
 }

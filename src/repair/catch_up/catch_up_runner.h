@@ -33,7 +33,6 @@ class CatchUpRunner {
   Task<Result<Plan>> claim_backlogs(LocalTablet& tablet, BacklogKey key, std::stop_token stop);
   Task<Result<>> pull_backlog(const LocalTablet& tablet, std::size_t source_slot, const Plan& plan,
                               std::stop_token stop);
-  Task<Result<>> pull_range(const LocalTablet& tablet, PullPageRequest request, std::stop_token stop);
 
   const coordinator::RequestContext& context_;
   replica::ReplicaService& replicas_;

@@ -159,6 +159,11 @@ Task<Result<>> IncomingMove::run_last_round() {
   };
   CO_RETURN_IF_ERROR(
       co_await for_each_until_failure(1 + forward_concurrency, 1 + forward_concurrency, scope, run_worker));
+  if (source_window_) {
+    CO_RETURN_IF_ERROR(co_await shard_.unconfirmed.inherit_range(*tablet_, *source_window_));
+  } else {
+    shard_.unconfirmed.confirm_range(key_.table, key_.range);
+  }
   CO_RETURN_IF_ERROR(co_await update_source(MoveAction::confirm_handoff, stop_));
   co_return {};
 }
@@ -203,6 +208,9 @@ Task<Result<>> IncomingMove::apply_forwards(std::stop_token stop) {
       // The source offers its pins after the commit, and must keep each file that is no longer here by then.
       constexpr Duration pin_offer_timeout = 2s;
       shard_.storage.delay_rewrites(*replica_, pin_offer_timeout);
+    }
+    if (batch.loss_window) {
+      source_window_ = batch.loss_window;
     }
     is_last = batch.is_last;
   }

@@ -58,6 +58,7 @@ class IncomingMove {
   ReplicaPointer replica_;
   Base base_ = Base::none;
   ForwardRound round_ = 0;
+  std::optional<LossWindow> source_window_;  // Set if the source was unconfirmed at its handoff.
   bool can_use_other_voters_ = true;
   std::optional<StopScope> throttle_wait_;  // Set during wait_for_last_round().
 };

@@ -2,6 +2,7 @@
 // names the move by the incarnation of its destination, which changes when either side restarts.
 #pragma once
 
+#include "replica/loss_window.h"
 #include "replica/transfer/transfer_messages.h"
 
 namespace tabletdb::replica {
@@ -29,6 +30,7 @@ struct ForwardBatch {
   bool is_major_compaction_pending = false;
   bool is_last = false;  // The handoff has begun, and no later batch has a mutation.
   bool has_backup_pins = false;
+  std::optional<LossWindow> loss_window;  // In the last batch of an unconfirmed source.
 };
 
 // Takes the oldest queued writes, so the round is of no use after a failure. Calls may be concurrent.

@@ -83,6 +83,8 @@ Task<Result<>> Rebuild::update_slot(std::stop_token stop) {
   }
   if (!is_filled()) {
     transfer_.retain_files();
+  } else {
+    shard_.unconfirmed.confirm_range(tablet->table, tablet->range);
   }
   TabletRecord replacement = *tablet;
   ReplicaLocation& location = *std::ranges::find(replacement.replicas, replica_->get_descriptor().incarnation,

@@ -85,12 +85,15 @@ Task<Result<std::vector<RemoteSnapshot>>> open_voter_snapshots(Receiver& receive
   std::erase_if(voters, [&](const auto& voter) { return !shard.rpc.is_responsive(voter.node); });
   std::string reason = fmt::format("only {} respond", voters.size());
   std::vector<RemoteSnapshot> snapshots;
-  // Stops as soon as the untried voters cannot make up the count.
-  for (std::size_t index = 0, intact_count = 0; intact_count < required_count; ++index) {
+  // Stops as soon as the untried voters cannot make up the count. Unconfirmed voters count only if all voters
+  // are sources.
+  for (std::size_t index = 0, intact_count = 0, confirmed_count = 0; confirmed_count < required_count;
+       ++index) {
     const std::size_t untried_count = voters.size() - index;
-    const bool can_open_all =
-        request.tablet.is_data_loss_accepted && snapshots.size() + untried_count == voter_count;
-    if (intact_count + untried_count < required_count && !can_open_all) {
+    const bool are_all_voters_enough =
+        snapshots.size() + untried_count == voter_count &&
+        (request.tablet.is_data_loss_accepted || intact_count + untried_count >= required_count);
+    if (confirmed_count + untried_count < required_count && !are_all_voters_enough) {
       shard.runtime.sync_points.mark("replica.rebuild.too_few_sources");
       co_return make_error(ErrorCode::unavailable, "the rebuild needs the data of {} voters: {}",
                            required_count, reason);
@@ -99,7 +102,9 @@ Task<Result<std::vector<RemoteSnapshot>>> open_voter_snapshots(Receiver& receive
       break;
     }
     if (auto snapshot = co_await RemoteSnapshot::open(receiver, voters[index], request, stop)) {
-      intact_count += snapshot->get_info().damage.files.empty() ? 1 : 0;
+      const bool is_intact = snapshot->get_info().damage.files.empty();
+      intact_count += is_intact ? 1 : 0;
+      confirmed_count += is_intact && snapshot->get_info().is_confirmed ? 1 : 0;
       snapshots.push_back(*std::move(snapshot));
     } else {
       reason = snapshot.error().message;

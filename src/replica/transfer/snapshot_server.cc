@@ -95,7 +95,8 @@ SnapshotInfo SnapshotServer::add_snapshot(ReplicaPointer replica, storage::Repli
                     .disk_used_permille = static_cast<std::uint32_t>(budget.get_used_bytes() /
                                                                      (budget.get_capacity_bytes() / 1000)),
                     .history_start_time = source.history_start_time,
-                    .purge_history = snapshot.purge_history};
+                    .purge_history = snapshot.purge_history,
+                    .is_confirmed = shard_.unconfirmed.is_confirmed(source.table, source.range)};
   for (const storage::FilePin& file : snapshot.files) {
     info.files.push_back(file.get_info());
     if (caller == shard_.rpc.get_local_address().node) {

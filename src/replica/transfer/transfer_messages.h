@@ -36,6 +36,7 @@ struct SnapshotInfo {
   std::uint32_t disk_used_permille = 0;  // Of the voter's node.
   WallTime history_start_time;
   PurgeHistory purge_history;
+  bool is_confirmed = false;  // See UnconfirmedReplicas.
 };
 
 // Pins the voter's data for `tokens`. For a rebuild it first raises its fence to tablet.version, durably.

@@ -1,6 +1,7 @@
 #include "storage/compaction/compaction_job.h"
 
 #include <ranges>
+#include <set>
 
 #include "storage/compaction/purge_rules.h"
 #include "storage/compaction/shadow_merge.h"
@@ -110,6 +111,7 @@ class CompactionJob {
          .overwrite_time = std::ranges::max(inputs_, {}, &FileInfo::overwrite_time).overwrite_time,
          .flush_time = plan_.shadows.empty() ? std::ranges::max(inputs_, {}, &FileInfo::flush_time).flush_time
                                              : WallTime::max(),
+         .flush_bounds = list_flush_bounds(),
          .min_unrepaired_timestamp = get_min_unrepaired_timestamp(),
          .dropped_column_ids = group_->policy.dropped_column_ids});
     for (const std::span<const TabletRange> step : steps) {
@@ -164,6 +166,29 @@ class CompactionJob {
     space_->shrink_working_space(kept_bytes);
     co_await shard_.registry.wait_for_deletions();
     co_return {};
+  }
+
+  // The files of one flush differ in their flush_time, so the bounds are spaced by doubling ages.
+  [[nodiscard]] std::vector<FlushBound> list_flush_bounds() const {
+    constexpr std::size_t max_bound_count = 4;
+    constexpr WallTime::duration min_spacing = 4s;
+    std::set<WallTime, std::greater<>> times;
+    for (const FileInfo& file : inputs_) {
+      times.insert(file.flush_time);
+      times.insert_range(file.flush_bounds | std::views::transform(&FlushBound::time));
+    }
+    times.erase(WallTime::max());
+    std::vector<FlushBound> bounds;
+    for (const WallTime time : times) {
+      const bool is_spaced =
+          bounds.empty() ||
+          bounds.back().time - time >= std::max(min_spacing, bounds.front().time - bounds.back().time);
+      if (is_spaced && bounds.size() < max_bound_count) {
+        const auto get_bound = [time](const FileInfo& file) { return file.get_min_timestamp_since(time); };
+        bounds.push_back({time, std::ranges::min(inputs_ | std::views::transform(get_bound))});
+      }
+    }
+    return bounds;
   }
 
   [[nodiscard]] Timestamp get_min_unrepaired_timestamp() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "model/ids.h"
 #include "model/partition.h"
@@ -28,9 +29,17 @@ struct ContentSummary {
   friend bool operator==(const ContentSummary&, const ContentSummary&) = default;
 };
 
+// The data of a file that was flushed after `time` has at least `min_timestamp`.
+struct FlushBound {
+  WallTime time;
+  Timestamp min_timestamp = 0;
+
+  friend bool operator==(const FlushBound&, const FlushBound&) = default;
+};
+
 // What the manifest and other nodes know of an SSTable without opening it.
 struct FileInfo {
-  static constexpr std::array earlier_field_counts{13};
+  static constexpr std::array earlier_field_counts{13, 17};
 
   FileId id;
   FileId run;  // Files with the same run id are disjoint in key order.
@@ -58,7 +67,16 @@ struct FileInfo {
   // Every write in the file, or that a merge has applied to it, had been flushed by this time. Not stored in
   // the file.
   WallTime flush_time = WallTime::max();
+  std::vector<FlushBound> flush_bounds;  // Set by a compaction, for the last few flushes among its inputs.
 
+  // A lower bound of the data that was flushed after `time`; the greatest timestamp if there is none.
+  [[nodiscard]] Timestamp get_min_timestamp_since(WallTime time) const {
+    Timestamp timestamp = flush_time <= time ? std::numeric_limits<Timestamp>::max() : min_timestamp;
+    for (const FlushBound& bound : flush_bounds) {
+      timestamp = bound.time <= time ? std::max(timestamp, bound.min_timestamp) : timestamp;
+    }
+    return timestamp;
+  }
   // A lower bound of the data that the repairs up to TabletRecord::repaired_version have not covered. Version
   // 0 has covered nothing, also of a file that was restored from another table.
   [[nodiscard]] Timestamp get_min_unrepaired_timestamp(std::uint64_t repaired_version) const {

@@ -193,6 +193,17 @@ Timestamp TabletReplica::get_min_unrepaired_timestamp(TokenInterval tokens,
   return timestamp;
 }
 
+Timestamp TabletReplica::get_min_timestamp_since(WallTime time) const {
+  Timestamp timestamp = max_timestamp;
+  for (const GroupContents& group : state_->get_groups()) {
+    timestamp = std::min(timestamp, group.memtables.get_min_timestamp());
+    for (const FilePin& file : group.files) {
+      timestamp = std::min(timestamp, file.get_info().get_min_timestamp_since(time));
+    }
+  }
+  return timestamp;
+}
+
 template <typename Predicate>
 Task<Result<>> TabletReplica::flush_groups(Predicate needs_flush, bool is_running_flush_enough,
                                            std::stop_token stop) {

@@ -188,6 +188,10 @@ Task<Result<>> FragmentWriter::finish_file(OpenFile file, bool may_mix_windows) 
   const WallTime now = get_guaranteed_upper_bound(shard_.runtime);
   table.info.overwrite_time = source_->has_overwrites() ? now : options_.overwrite_time;
   table.info.flush_time = std::min(now, options_.flush_time);
+  std::ranges::copy_if(
+      options_.flush_bounds, std::back_inserter(table.info.flush_bounds), [&](const FlushBound& bound) {
+        return bound.time < table.info.flush_time && bound.min_timestamp > table.info.min_timestamp;
+      });
   if (options_.min_unrepaired_timestamp > table.info.min_timestamp) {
     table.info.min_unrepaired_timestamp = options_.min_unrepaired_timestamp;
   }

@@ -33,6 +33,7 @@ struct FragmentOptions {
   WallTime overwrite_time;
   // The latest FileInfo::flush_time, if all sources are files.
   WallTime flush_time = WallTime::max();
+  std::vector<FlushBound> flush_bounds;
   std::optional<Timestamp> min_unrepaired_timestamp;
   std::vector<ColumnId> dropped_column_ids;       // Sorted. Their cells are not written.
   std::function<void()> report_progress = [] {};  // Called after each chunk and each file.
