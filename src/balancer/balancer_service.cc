@@ -193,6 +193,10 @@ class BalancerService::Term {
     if (topology::count_node_replicas(*view_.get_snapshot(), node) > 0) {
       co_return {};
     }
+    // A removal needs no quorum of nodes, but this change does. So it finds a cancellation that etcd has
+    // lost.
+    const auto keep_record = [](topology::NodeRecord&) -> Result<> { return {}; };
+    CO_RETURN_IF_ERROR(co_await catalog_.update_node(node, keep_record, stop));
     if (service_.rpc_.is_responsive(node)) {
       const rpc::CallOptions options{.timeout = client_drain_timeout, .stop = stop};
       const messages::DrainClientsRequest request{*view_.get_snapshot()->find_node(node)};

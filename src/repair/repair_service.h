@@ -4,8 +4,8 @@
 
 #include "repair/catch_up/backlog_reporter.h"
 #include "repair/catch_up/catch_up_runner.h"
-#include "repair/pull_server.h"
 #include "repair/catch_up/replica_confirmer.h"
+#include "repair/pull_server.h"
 
 namespace tabletdb::repair {
 

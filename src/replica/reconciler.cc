@@ -26,10 +26,12 @@ double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
-// True if no other node can save the records.
-bool has_single_member(const topology::Topology& topology) {
-  return std::ranges::count_if(topology.get_nodes(),
-                               [](const auto& entry) { return !entry.second.is_removed(); }) == 1;
+// Precedes each action that an older record could not undo. Without a copy on any disk, a restored etcd would
+// name replicas that are gone. Only the files of a dropped table may go in any case, which frees a full disk.
+Task<Result<>> save_tablet_records(const ReplicaContext& shard, TableId table, TabletRange range,
+                                   std::stop_token stop) {
+  return shard.catalog.save_records(table, range, std::move(stop),
+                                    /*is_required=*/!is_table_dropped(shard.get_topology(), table));
 }
 
 // False if the shard has no data for a part of the slot's range. Only halves can be merged, so the smaller
@@ -255,9 +257,7 @@ Task<Result<>> Reconciler::reconcile(const Key& key, Entry& entry) {
   }
   if (entry.incoming_move && !is_move_pending(shard_.get_topology(), *entry.incoming_move)) {
     // If etcd lost a commit that no node has saved, the source would serve again, without the later writes.
-    const bool is_required = !is_obsolete(shard_.get_topology(), entry.replica->get_descriptor());
-    Result<> saved =
-        co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token(), is_required);
+    Result<> saved = co_await save_tablet_records(shard_, key.table, key.range, tasks_.get_stop_token());
     const TabletPointer newest = shard_.get_topology().find_tablet(key.table, key.range.get_first_token());
     if (saved) {
       entry.incoming_move.reset();
@@ -416,7 +416,7 @@ Task<Result<>> Reconciler::finish_split(Entry& entry) {
     co_return {};  // A record of the other child wakes this replica again.
   }
   CO_RETURN_IF_ERROR(
-      co_await shard_.catalog.save_records(parent.table, parent.range, tasks_.get_stop_token()));
+      co_await save_tablet_records(shard_, parent.table, parent.range, tasks_.get_stop_token()));
   CO_RETURN_IF_ERROR(co_await shard_.storage.finish_split(entry.replica, *version));
   release_replica(entry);
   for (const std::size_t side : {0, 1}) {
@@ -433,10 +433,7 @@ Task<Result<>> Reconciler::finish_split(Entry& entry) {
 Task<Result<>> Reconciler::merge_halves(Entry& lower, TabletPointer tablet) {
   const std::stop_token stop = tasks_.get_stop_token();
   co_await shard_.runtime.sync_points.reach("replica.merge.before_merge", stop);
-  // Without a saved merge, a restored etcd names the upper half, which would be created again, empty. In a
-  // larger cluster, a wait would block the move that relieves the full disk.
-  const bool is_required = has_single_member(shard_.get_topology());
-  CO_RETURN_IF_ERROR(co_await shard_.catalog.save_records(tablet->table, tablet->range, stop, is_required));
+  CO_RETURN_IF_ERROR(co_await save_tablet_records(shard_, tablet->table, tablet->range, stop));
   const ReplicaLocation& location = *find_location(*tablet, lower.replica->get_descriptor());
   const IncarnationId upper_incarnation = location.merged_incarnation.value_or(location.incarnation);
   const Key upper_key{tablet->table, tablet->range.get_child(1), upper_incarnation};
@@ -515,17 +512,7 @@ Task<Result<>> Reconciler::clean_up(const Key& key, Entry& entry) {
     CO_RETURN_IF_ERROR(co_await hook(*entry.replica, tasks_.get_stop_token()));
   }
   co_await shard_.runtime.sync_points.reach("replica.cleanup.before_remove", tasks_.get_stop_token());
-  // Without a saved commit, a restored etcd names only the source. After a move between shards, its removal
-  // frees no space for as long as this node has the tablet. A restart forgets `last_move`, so a node
-  // without peers waits in any case.
-  const NodeId local_node = shard_.rpc.get_local_address().node;
-  const TabletPointer newest = shard_.get_topology().find_tablet(key.table, key.range.get_first_token());
-  const bool is_local_move = entry.last_move && entry.last_move->stage == MoveStage::cleanup &&
-                             entry.last_move->destination_node == local_node;
-  const bool is_required = (is_local_move || has_single_member(shard_.get_topology())) && newest &&
-                           std::ranges::contains(newest->replicas, local_node, &ReplicaLocation::node);
-  CO_RETURN_IF_ERROR(
-      co_await shard_.catalog.save_records(key.table, key.range, tasks_.get_stop_token(), is_required));
+  CO_RETURN_IF_ERROR(co_await save_tablet_records(shard_, key.table, key.range, tasks_.get_stop_token()));
   CO_ASSIGN_OR_RETURN(const auto removal, co_await shard_.storage.remove_replica(entry.replica));
   release_replica(entry);
   if (!entry.last_move || entry.last_move->stage != MoveStage::cleanup) {

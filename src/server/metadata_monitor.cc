@@ -67,10 +67,11 @@ std::string find_diverged_peer_record(const std::map<NodeId, TopologyUpdate>& pe
 
 }  // namespace
 
-MetadataMonitor::MetadataMonitor(const ShardList& shards, topology::MetadataGuard& guard)
+MetadataMonitor::MetadataMonitor(const ShardList& shards, topology::TopologyView& known,
+                                 topology::MetadataGuard& guard)
     : shards_(shards),
       runtime_(shards.front()->runtime),
-      view_(shards.front()->view),
+      view_(known),
       store_(*shards.front()->unguarded_metadata_store),
       guard_(guard),
       tasks_(runtime_.executor) {}
@@ -329,6 +330,7 @@ Task<> MetadataMonitor::run_polls() {
     if (!permit) {
       break;
     }
+    co_await fetch_requested_records();
     if (const Result<> result = co_await poll(tasks_.get_stop_token()); !result) {
       runtime_.logger.debug("cannot poll etcd: {}", result.error());
       record_outage();
@@ -336,12 +338,37 @@ Task<> MetadataMonitor::run_polls() {
   }
 }
 
+Task<Result<>> MetadataMonitor::learn_peer_records(NodeId peer, std::stop_token stop) {
+  const topology::NodeRecord record = view_.get_snapshot()->get_nodes().at(peer);
+  const rpc::CallOptions options{.timeout = fetch_timeout, .stop = std::move(stop)};
+  CO_ASSIGN_OR_RETURN(const auto bounds, co_await fetch_peer_records(
+                                             *shards_.front()->rpc, record.get_address(0), options, nullptr));
+  if (!bounds) {
+    co_return make_error(ErrorCode::unavailable, "{} has not sent its records", record.name);
+  }
+  co_return {};
+}
+
+Task<> MetadataMonitor::fetch_requested_records() {
+  std::set<NodeId> nodes = std::exchange(nodes_to_compare_, {});
+  if (nodes.empty() || is_frozen()) {
+    co_return;
+  }
+  nodes.erase(shards_.front()->rpc->get_local_address().node);
+  if (!nodes.empty()) {
+    // One peer's records are enough for a freeze. After a failure, the next commit requests them again.
+    std::ignore = co_await learn_peer_records(*nodes.begin(), tasks_.get_stop_token());
+  }
+  is_comparison_due_ = true;
+  checkpoint_.reset();
+}
+
 // Otherwise a node without etcd would honour revoked rights for as long as it reaches a quorum.
 Task<> MetadataMonitor::run_role_fetches() {
   rpc::RpcService& rpc = *shards_.front()->rpc;
   const rpc::CallOptions options{.timeout = boot_call_timeout, .stop = tasks_.get_stop_token()};
   while (co_await sleep_for(poll_interval, options.stop)) {
-    const std::shared_ptr<const Topology> known = view_.get_snapshot();
+    const std::shared_ptr<const Topology> known = shards_.front()->view.get_snapshot();
     if (known->get_cluster().roles.empty() || runtime_.executor.get_time() < role_fetch_time_) {
       continue;
     }
@@ -585,7 +612,7 @@ Task<> MetadataMonitor::broadcast_view() {
   const std::shared_ptr<const Topology> model = view_.get_snapshot();
   const TopologyUpdate records = topology::list_records(*model);
   TaskGroup appliers(runtime_.executor);
-  for (const auto& shard : shards_ | std::views::drop(1)) {
+  for (const auto& shard : shards_) {
     appliers.spawn(run_on(shard->runtime.executor, [&]() -> Task<> {
       shard->view.apply(records, model.get());
       co_return;
@@ -594,25 +621,35 @@ Task<> MetadataMonitor::broadcast_view() {
   co_await appliers.join();
 }
 
+Task<Result<std::optional<std::vector<VersionBound>>>> MetadataMonitor::fetch_peer_records(
+    rpc::RpcService& rpc, ShardAddress peer, rpc::CallOptions options, topology::BranchMerger* merger) {
+  auto known = co_await rpc.call(peer, messages::KnownRecordsRequest{}, options);
+  if (!known) {
+    co_return std::nullopt;
+  }
+  TopologyUpdate update;
+  CO_RETURN_IF_ERROR(co_await topology::append_records({.entries = std::move(known->entries)}, update));
+  view_.apply(update);
+  if (merger != nullptr) {
+    merger->add_records(*view_.get_snapshot(), update, peer.node);
+  }
+  TopologyUpdate diverged = topology::list_diverged_records(*view_.get_snapshot(), std::move(update));
+  if (!topology::list_record_names(diverged).empty()) {
+    diverged_peer_records_[peer.node] = std::move(diverged);
+  }
+  co_return std::move(known->bounds);
+}
+
 Task<Result<std::vector<std::string>>> MetadataMonitor::fetch_records(rpc::RpcService& rpc, NodeId local_node,
                                                                       rpc::CallOptions options,
                                                                       std::vector<VersionBound>& bounds,
                                                                       topology::BranchMerger* merger) {
   std::set<NodeId> responding_peers;
   const auto fetch_from_peer = [&](const topology::NodeRecord& peer) -> Task<Result<>> {
-    auto known = co_await rpc.call(peer.get_address(0), messages::KnownRecordsRequest{}, options);
-    if (known) {
-      TopologyUpdate update;
-      CO_RETURN_IF_ERROR(co_await topology::append_records({.entries = std::move(known->entries)}, update));
-      view_.apply(update);
-      if (merger != nullptr) {
-        merger->add_records(*view_.get_snapshot(), update, peer.id);
-      }
-      TopologyUpdate diverged = topology::list_diverged_records(*view_.get_snapshot(), std::move(update));
-      if (!topology::list_record_names(diverged).empty()) {
-        diverged_peer_records_[peer.id] = std::move(diverged);
-      }
-      std::ranges::move(known->bounds, std::back_inserter(bounds));
+    CO_ASSIGN_OR_RETURN(auto peer_bounds,
+                        co_await fetch_peer_records(rpc, peer.get_address(0), options, merger));
+    if (peer_bounds) {
+      std::ranges::move(*peer_bounds, std::back_inserter(bounds));
       responding_peers.insert(peer.id);
     }
     co_return {};

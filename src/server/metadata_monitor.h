@@ -20,7 +20,8 @@ namespace tabletdb::server {
 
 class MetadataMonitor {
  public:
-  MetadataMonitor(const ShardList& shards, topology::MetadataGuard& guard);
+  // `known` has all records that the node knows, which include those of the view of shard 0.
+  MetadataMonitor(const ShardList& shards, topology::TopologyView& known, topology::MetadataGuard& guard);
 
   // The monitor restarts its watch whenever etcd's revisions may have changed. REQUIRES: it outlives close().
   void set_watcher(topology::TopologyWatcher& watcher);
@@ -39,6 +40,13 @@ class MetadataMonitor {
   [[nodiscard]] std::optional<topology::Listing> take_verified_listing() {
     return std::exchange(verified_listing_, std::nullopt);
   }
+
+  // The next poll compares the records of `node` with etcd.
+  void request_comparison(NodeId node) { nodes_to_compare_.insert(node); }
+  // Learns all records of `peer`, without changing a view. Fails if it does not answer.
+  Task<Result<>> learn_peer_records(NodeId peer, std::stop_token stop);
+  // Applies the known records to the views of all shards.
+  Task<> broadcast_view();
 
   void register_handlers(rpc::RpcService& rpc);
   void start();
@@ -72,6 +80,7 @@ class MetadataMonitor {
   void detect_pause();
   // Makes a comparison due, because etcd can have been restored unnoticed, also with a higher revision.
   void record_outage();
+  Task<> fetch_requested_records();
   Task<> run_role_fetches();
   Task<Result<>> poll(std::stop_token stop);
   Task<Result<topology::Listing>> list_recovery_keys(std::stop_token stop);
@@ -85,10 +94,11 @@ class MetadataMonitor {
                                      std::stop_token stop);
   void set_freeze_reason(std::string reason);
   Task<std::vector<topology::VersionBound>> list_bounds();
-  // Applies the views of all shards to that of shard 0, and returns the bounds of their manifests.
+  // Applies the views of all shards to the known records, and returns the bounds of their manifests.
   Task<std::vector<topology::VersionBound>> merge_shard_views();
-  // Applies the view of shard 0 to all others.
-  Task<> broadcast_view();
+  // Adds them to the known records. Returns nothing if `peer` does not answer.
+  Task<Result<std::optional<std::vector<topology::VersionBound>>>> fetch_peer_records(
+      rpc::RpcService& rpc, ShardAddress peer, rpc::CallOptions options, topology::BranchMerger* merger);
   // Also asks the nodes that the responses name. Returns the names of those that did not answer.
   Task<Result<std::vector<std::string>>> fetch_records(rpc::RpcService& rpc, NodeId local_node,
                                                        rpc::CallOptions options,
@@ -99,7 +109,7 @@ class MetadataMonitor {
 
   const ShardList& shards_;
   Runtime& runtime_;
-  topology::TopologyView& view_;
+  topology::TopologyView& view_;    // The known records.
   topology::MetadataStore& store_;  // Not guarded.
   topology::MetadataGuard& guard_;
   topology::TopologyWatcher* watcher_ = nullptr;
@@ -110,6 +120,7 @@ class MetadataMonitor {
   // The records of each peer that the view has refused as diverged, until they are compared with etcd or it
   // has a freeze marker.
   std::map<NodeId, topology::TopologyUpdate> diverged_peer_records_;
+  std::set<NodeId> nodes_to_compare_;
   std::string freeze_reason_;
   std::optional<Bytes> rebuild_id_;
   std::optional<Bytes> raft_offset_;  // As stored in etcd at the last poll.

@@ -6,6 +6,7 @@
 #include "server/address_checks.h"
 #include "server/file_system_monitor.h"
 #include "server/node_replacement.h"
+#include "server/quorum_store.h"
 #include "server/rollback_recovery.h"
 #include "server/superuser.h"
 
@@ -57,13 +58,11 @@ Task<Result<>> Node::start(std::stop_token stop) {
         monitor(runtime_.file_system, options_.data_directory, *budget_, background_tasks_.get_stop_token()));
   }
   CO_RETURN_IF_ERROR(co_await create_services());
-  monitor_->start();
   record_files_->start(*budget_);
-  CO_RETURN_IF_ERROR(co_await run_until_frozen(join_cluster(), stop));
-  if (environment_.password_hasher) {
-    CO_RETURN_IF_ERROR(co_await run_until_frozen(
-        create_superuser(shards_, options_.superuser, background_tasks_.get_stop_token()), stop));
-  }
+  // A full etcd refuses the registration.
+  const Duration join_timeout = is_offline_ ? 0s : start_step_timeout;
+  CO_RETURN_IF_ERROR(co_await run_until_frozen(
+      join_cluster(), stop, may_start_offline_ ? runtime_.executor.get_deadline(join_timeout) : no_deadline));
   CO_RETURN_IF_ERROR(co_await start_services(stop));
   runtime_.logger.info("node {} ({}) serves CQL on {} with {} shards", options_.name, identity_.node,
                        Endpoint{options_.host, options_.cql_port}, shards_.size());
@@ -89,6 +88,7 @@ Task<Result<>> Node::wait_until_removed(std::stop_token stop) {
 Task<> Node::close() {
   co_await close_if_created(admin_server_);
   co_await close_on_all_shards(&Shard::cql);
+  co_await close_if_created(quorum_);
   co_await close_if_created(balancer_);
   co_await close_if_created(election_);
   co_await background_tasks_.close();
@@ -122,7 +122,7 @@ Task<> Node::close_on_all_shards(std::unique_ptr<Service> Shard::* service) {
   });
 }
 
-Task<Result<>> Node::run_until_frozen(Task<Result<>> task, std::stop_token stop) {
+Task<Result<>> Node::run_until_frozen(Task<Result<>> task, std::stop_token stop, TimePoint deadline) {
   const auto outcome = std::make_shared<std::optional<Result<>>>();
   background_tasks_.spawn([this, outcome, task = std::move(task)]() mutable -> Task<> {
     *outcome = co_await task;
@@ -133,7 +133,7 @@ Task<Result<>> Node::run_until_frozen(Task<Result<>> task, std::stop_token stop)
     }
   });
   co_await monitor_->get_change_condition().wait_until([&] { return *outcome || monitor_->is_frozen(); },
-                                                       stop);
+                                                       stop, deadline);
   co_return outcome->value_or(check_stop(stop));
 }
 
@@ -157,31 +157,27 @@ Task<Result<>> Node::create_budget() {
 }
 
 Task<Result<>> Node::connect_metadata() {
+  Shard& first = *shards_.front();
+  known_records_subscription_ = first.view.subscribe([this, &first](const topology::TopologyUpdate& update) {
+    known_records_.apply(update, first.view.get_snapshot().get());
+  });
+  record_files_ = std::make_unique<RecordFiles>(runtime_, known_records_, options_.data_directory);
+  quorum_ = std::make_unique<RecordQuorum>(first, known_records_, *record_files_,
+                                           [this](NodeId node) { monitor_->request_comparison(node); });
   CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(shard.unguarded_metadata_store, environment_.connect_metadata_store(shard.runtime));
-    shard.metadata_store = guard_.wrap_store(*shard.unguarded_metadata_store);
+    shard.metadata_store =
+        create_quorum_store(*shard.unguarded_metadata_store, guard_, *quorum_, runtime_.executor);
     shard.catalog = std::make_unique<topology::Catalog>(shard.runtime, *shard.metadata_store, shard.view);
     shard.catalog->set_record_saver([this](auto topology, TableId table, TabletRange range) {
-      return run_on(runtime_.executor, [=, this] { return save_records(topology, table, range); });
+      return run_on(runtime_.executor, [=, this] { return quorum_->save_tablets(topology, table, range); });
     });
     co_return {};
   }));
-  record_files_ = std::make_unique<RecordFiles>(runtime_, shards_.front()->view, options_.data_directory);
-  monitor_ = std::make_unique<MetadataMonitor>(shards_, guard_);
+  monitor_ = std::make_unique<MetadataMonitor>(shards_, known_records_, guard_);
   witness_ = std::make_unique<BootWitness>(*shards_.front());
   versions_ = std::make_unique<VersionTracker>(shards_, *record_files_);
   co_return co_await versions_->start(options_.newest_format_version);
-}
-
-// Another shard's view can be ahead of the saved one, which is that of shard 0.
-Task<Result<>> Node::save_records(std::shared_ptr<const topology::Topology> topology, TableId table,
-                                  TabletRange range) {
-  topology::TopologyUpdate update{.tablets = topology->list_tablets(table, range)};
-  if (const topology::TablePointer record = topology->find_table(table)) {
-    update.tables = {record};
-  }
-  shards_.front()->view.apply(get_topology().find_table(table) ? update : topology::list_records(*topology));
-  return record_files_->save_view(/*is_required=*/true);
 }
 
 Task<Result<>> Node::load_storage(std::size_t existing_shard_count) {
@@ -225,11 +221,10 @@ Task<Result<>> Node::create_services() {
     shard.rpc = &rpc_->get_service(shard.index);
     const RequestMemoryLimits memory_limits{shard.storage->get_memory_limit_bytes()};
     shard.rpc->limit_unsent_responses(memory_limits.unsent_response_bytes);
-    shard.replicas = std::make_unique<replica::ReplicaService>(runtime, *shard.storage, *shard.catalog,
-                                                               *shard.rpc, inbound_link_, shard.unconfirmed_replicas);
-    restart_check_.attach_shard(shard, [this] {
-      return run_on(runtime_.executor, [this] { return position_file_->save_now(); });
-    });
+    shard.replicas = std::make_unique<replica::ReplicaService>(
+        runtime, *shard.storage, *shard.catalog, *shard.rpc, inbound_link_, shard.unconfirmed_replicas);
+    restart_check_.attach_shard(
+        shard, [this] { return run_on(runtime_.executor, [this] { return position_file_->save_now(); }); });
     // Otherwise a disk that is rolled back to before the table would create the replica again, empty.
     shard.replicas->set_creation_hook([this, &shard] {
       return run_on(runtime_.executor, [this, &shard, position = shard.get_reported_position()] {
@@ -258,6 +253,7 @@ Task<Result<>> Node::create_services() {
   }));
   register_probe_handler(*first.rpc);
   monitor_->register_handlers(*first.rpc);
+  register_exchange_handler(runtime_, *first.rpc, known_records_, *record_files_);
   witness_->register_handler(*first.rpc);
   versions_->register_handler(*first.rpc);
   time_service_.register_handlers(*first.rpc, first.view);
@@ -274,6 +270,10 @@ Task<Result<>> Node::create_services() {
 Task<Result<>> Node::join_cluster() {
   const std::stop_token stop = background_tasks_.get_stop_token();
   Shard& first = *shards_.front();
+  if (is_offline_) {
+    CO_RETURN_IF_ERROR(co_await finish_offline_boot(stop));
+  }
+  monitor_->start();
   CO_RETURN_IF_ERROR(co_await register_node(stop));
   background_tasks_.spawn(revoke_loss_acceptances(first, identity_.node, stop));
   std::vector<topology::TopologyWatcher::Shard> views;
@@ -339,15 +339,23 @@ Task<> Node::stop_replicas() {
 }
 
 Task<Result<>> Node::start_services(std::stop_token stop) {
-  // A shard that needs etcd to settle its moves must not keep the node from taking part in a rebuild of etcd.
-  CO_RETURN_IF_ERROR(co_await run_until_frozen(start_replicas(background_tasks_.get_stop_token()), stop));
+  // The next steps can change records, so nodes that start together must answer each other meanwhile.
   CO_RETURN_IF_ERROR(co_await rpc_->start());
+  co_await monitor_->start_exchanges();
+  CO_RETURN_IF_ERROR(co_await wait_for_current_records(stop));
+  const TimePoint deadline = runtime_.executor.get_deadline(start_step_timeout);
+  if (environment_.password_hasher) {
+    CO_RETURN_IF_ERROR(co_await run_until_frozen(
+        create_superuser(shards_, options_.superuser, background_tasks_.get_stop_token()), stop, deadline));
+  }
+  // A shard that cannot settle its moves must not keep the operator from rebuilding etcd or removing nodes.
+  CO_RETURN_IF_ERROR(
+      co_await run_until_frozen(start_replicas(background_tasks_.get_stop_token()), stop, deadline));
   background_tasks_.spawn(monitor_boot_reports(background_tasks_.get_stop_token()));
   // Nodes that boot at the same time have not answered each other.
   background_tasks_.spawn(
       witness_->finish_exchanges(*shards_.front()->rpc, background_tasks_.get_stop_token()));
   position_tracker_->start();
-  co_await monitor_->start_exchanges();
   co_await time_service_.start();
   co_await witness_->wait_for_first_round(stop);
   background_tasks_.spawn(repair::lower_future_horizons(runtime_, *shards_.front()->catalog, identity_.node,

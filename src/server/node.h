@@ -15,10 +15,10 @@
 #include "server/node_options.h"
 #include "server/position_file.h"
 #include "server/position_tracker.h"
-#include "server/record_files.h"
+#include "server/record_quorum.h"
 #include "server/replica_verifier.h"
-#include "server/version_tracker.h"
 #include "server/restart_check.h"
+#include "server/version_tracker.h"
 #include "server/watch_relay.h"
 #include "topology/topology_watcher.h"
 
@@ -50,6 +50,9 @@ class Node {
   [[nodiscard]] Shard& get_shard(std::size_t index) { return *shards_.at(index); }
 
  private:
+  // After this, a step of the start that waits for etcd or for other nodes goes on in the background.
+  static constexpr Duration start_step_timeout = 5s;
+
   // A data directory never loses a shard, so there can be more shards than runtimes.
   void add_shards(std::size_t shard_count);
   // Runs `function` on every shard concurrently, and returns the first error.
@@ -59,8 +62,10 @@ class Node {
 
   template <typename Service>
   Task<> close_on_all_shards(std::unique_ptr<Service> Shard::* service);
-  // Runs `task` in the background and returns its result, or success as soon as the metadata is frozen.
-  Task<Result<>> run_until_frozen(Task<Result<>> task, std::stop_token stop);
+  // Runs `task` in the background and returns its result, or success at `deadline` or as soon as the metadata
+  // is frozen.
+  Task<Result<>> run_until_frozen(Task<Result<>> task, std::stop_token stop,
+                                  TimePoint deadline = no_deadline);
   [[nodiscard]] const topology::Topology& get_topology() const {
     return *shards_.front()->view.get_snapshot();
   }
@@ -69,8 +74,6 @@ class Node {
   }
   Task<Result<>> create_budget();
   Task<Result<>> connect_metadata();
-  Task<Result<>> save_records(std::shared_ptr<const topology::Topology> topology, TableId table,
-                              TabletRange range);
   // Changes no file. The first `existing_shard_count` shards are damaged if they are missing.
   Task<Result<>> load_storage(std::size_t existing_shard_count);
   Task<Result<>> make_storage_writable();
@@ -86,7 +89,18 @@ class Node {
 
   // In node_boot.cc.
   Task<Result<>> boot(const std::optional<StoredIdentity>& stored, std::stop_token stop);
-
+  // Repeats a step of the boot that needs etcd. A node that may start offline gives up after a while, and
+  // then skips all later ones.
+  Task<Result<>> run_etcd_step(std::function<Task<Result<>>()> step, std::stop_token stop);
+  Task<Result<>> load_etcd_records(std::optional<ClusterId> cluster, std::stop_token stop);
+  // For an offline node: waits for etcd, and loads its records.
+  Task<Result<>> wait_for_etcd(std::stop_token stop);
+  // Makes up for the steps that an offline boot has skipped.
+  Task<Result<>> finish_offline_boot(std::stop_token stop);
+  // Returns when the views have the records of etcd, or the newest that a quorum has.
+  Task<Result<>> wait_for_current_records(std::stop_token stop);
+  // The highest positions of this node's disk that etcd or a peer knows.
+  Task<Result<PositionList>> fetch_own_positions(rpc::RpcService& rpc, std::stop_token stop);
   Task<Result<>> load_metadata(const std::optional<StoredIdentity>& stored, std::stop_token stop);
   Task<Result<>> open_trusted_storage(rpc::RpcService& rpc, std::stop_token stop);
 
@@ -117,7 +131,9 @@ class Node {
   std::uint64_t boot_count_ = 0;
   std::optional<topology::BootId> boot_id_;  // Set once it is durable.
   bool is_boot_counted_ = false;
-  bool is_rolled_back_ = false;               // The data directory had rollback_marker_name at the start.
+  bool may_start_offline_ = false;  // The saved records show this node at its present address.
+  bool is_offline_ = false;         // The boot has given up on etcd, whose records are not loaded yet.
+  bool is_rolled_back_ = false;     // The data directory had rollback_marker_name at the start.
   std::optional<Error> delayed_start_error_;  // Of a step that run_until_frozen() did not wait for.
   rpc::NodeIdentity identity_;
   topology::MetadataGuard guard_;
@@ -127,8 +143,12 @@ class Node {
   cql::PreparedStatementRegistry prepared_statements_;
   std::unique_ptr<topology::LeaderElection> election_;
   ShardList shards_;
+  // The records of the view of shard 0, and those that peers have sent to be saved. Nothing acts on them.
+  topology::TopologyView known_records_;
+  topology::TopologyView::Subscription known_records_subscription_;
   std::unique_ptr<RecordFiles> record_files_;
   std::unique_ptr<VersionTracker> versions_;
+  std::unique_ptr<RecordQuorum> quorum_;
   std::unique_ptr<MetadataMonitor> monitor_;
   std::unique_ptr<BootWitness> witness_;
   std::unique_ptr<PositionFile> position_file_;

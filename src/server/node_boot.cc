@@ -5,7 +5,9 @@
 #include "server/boot_retry.h"
 #include "server/node.h"
 #include "server/node_replacement.h"
+#include "server/peer_calls.h"
 #include "server/rollback_recovery.h"
+#include "server/unverified_positions.h"
 #include "topology/rack_warning.h"
 
 namespace tabletdb::server {
@@ -34,10 +36,9 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
                                                            rollback_marker_name));
   CO_RETURN_IF_ERROR(co_await store_boot());
   identity_ = {stored_.cluster, stored_.node, options_.get_listen_endpoint(options_.rpc_port)};
-  CO_RETURN_IF_ERROR(
-      co_await retry_transient_errors(runtime_, stop, [&] { return monitor_->verify_manifests(stop); }));
+  CO_RETURN_IF_ERROR(co_await run_etcd_step([&] { return monitor_->verify_manifests(stop); }, stop));
   // While the records may be old, a higher count would hide a rollback from the peers that know the newest.
-  is_boot_counted_ = !monitor_->is_frozen();
+  is_boot_counted_ = !monitor_->is_frozen() && !is_offline_;
   boot_count_ += is_boot_counted_ ? 1 : 0;
   restart_check_.start(runtime_.logger, stored_, boot_id_, /*is_record_current=*/is_boot_counted_);
   co_await restart_check_.mark_unconfirmed_replicas(shards_);
@@ -52,6 +53,12 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
 Task<Result<>> Node::store_boot() {
   const bool has_new_shards = std::exchange(stored_.shard_count, shards_.size()) != shards_.size();
   PositionList positions = co_await get_local_positions(shards_);
+  if (is_offline_) {
+    CO_RETURN_IF_ERROR(
+        co_await store_unverified_positions(runtime_.file_system, options_.data_directory, positions));
+  } else {
+    CO_RETURN_IF_ERROR(co_await delete_unverified_positions(runtime_.file_system, options_.data_directory));
+  }
   stored_.boots = append_boot(std::move(stored_.boots), std::move(positions), runtime_.random);
   const Result<> result = co_await store_identity(runtime_.file_system, options_.data_directory, stored_);
   if (result) {
@@ -77,33 +84,141 @@ Task<> Node::monitor_boot_reports(std::stop_token stop) {
   shards_.front()->view.get_change_condition().notify_all();
 }
 
+Task<Result<>> Node::run_etcd_step(std::function<Task<Result<>>()> step, std::stop_token stop) {
+  if (is_offline_) {
+    co_return {};
+  }
+  const TimePoint deadline =
+      may_start_offline_ ? runtime_.executor.get_deadline(start_step_timeout) : no_deadline;
+  Result<> result = co_await retry_transient_errors(runtime_, stop, std::move(step), deadline);
+  if (result || !is_transient(result.error().code) || stop.stop_requested()) {
+    co_return result;
+  }
+  runtime_.logger.warn("starting without etcd, from the records of this node and its peers: {}",
+                       result.error());
+  runtime_.sync_points.mark("server.boot.offline");
+  is_offline_ = true;
+  guard_.set_unverified();
+  co_return {};
+}
+
+// Without `cluster`, the data directory is new.
+Task<Result<>> Node::load_etcd_records(std::optional<ClusterId> cluster, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(co_await monitor_->verify_records(stop));
+  CO_RETURN_IF_ERROR(co_await monitor_->load_stored_records(cluster, stop));
+  if (cluster) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(guard_.check_usable());
+  if (options_.is_join_only && get_topology().get_cluster().version == 0) {
+    co_return make_error(ErrorCode::unavailable,
+                         "etcd holds no cluster. If it has lost its data, start the other nodes and run "
+                         "`tabletdb metadata rebuild`; for a new cluster, run this command once with "
+                         "--create-cluster");
+  }
+  CO_RETURN_IF_ERROR(co_await shards_.front()->catalog->initialize_cluster(options_.cluster_name, stop,
+                                                                           options_.datacenter));
+  co_return {};
+}
+
+Task<Result<>> Node::wait_for_etcd(std::stop_token stop) {
+  return retry_transient_errors(runtime_, stop,
+                                [this, stop] { return load_etcd_records(stored_.cluster, stop); });
+}
+
+Task<Result<>> Node::finish_offline_boot(std::stop_token stop) {
+  Shard& shard = *shards_.front();
+  // The guard keeps this process from overwriting its positions in etcd until the records are loaded.
+  const auto compare_positions = [&] {
+    return compare_unverified_positions(shard, options_.data_directory, stored_.node,
+                                        stored_.boots.back().start_positions, stop);
+  };
+  CO_ASSIGN_OR_RETURN(const std::string evidence,
+                      co_await retry_transient_errors(runtime_, stop, compare_positions));
+  if (!evidence.empty()) {
+    co_await stop_replicas();
+    co_return make_error(ErrorCode::invalid_argument,
+                         "{} was rolled back: {}. Start this node again to rebuild it",
+                         options_.data_directory, evidence);
+  }
+  CO_RETURN_IF_ERROR(co_await delete_unverified_positions(runtime_.file_system, options_.data_directory));
+  CO_RETURN_IF_ERROR(co_await wait_for_etcd(stop));
+  CO_RETURN_IF_ERROR(co_await retry_transient_errors(
+      runtime_, stop, [&] { return monitor_->consult_peers(*shard.rpc, stored_.node, stop); }));
+  is_offline_ = false;
+  monitor_->get_change_condition().notify_all();
+  runtime_.logger.info("this node has reached etcd");
+  co_return {};
+}
+
+// The previous process can have confirmed or committed changes that only other nodes have saved.
+Task<Result<>> Node::wait_for_current_records(std::stop_token stop) {
+  const auto learn_newer_records = [&]() -> Task<Result<>> {
+    if (delayed_start_error_) {
+      co_return make_error(ErrorCode::invalid_argument, "{}", *delayed_start_error_);
+    }
+    CO_RETURN_IF_ERROR(check_own_record());
+    if (!is_offline_) {
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(const auto schemas, co_await quorum_->fetch_schemas());
+    bool has_peer_tablets = false;
+    for (const auto& [node, schema] : schemas) {
+      if (node != identity_.node && (!std::exchange(has_peer_tablets, true) ||
+                                     !includes_records(*known_records_.get_snapshot(), schema))) {
+        CO_RETURN_IF_ERROR(co_await monitor_->learn_peer_records(node, stop));
+      }
+    }
+    co_await monitor_->broadcast_view();
+    co_await restart_check_.mark_unconfirmed_replicas(shards_);
+    co_return check_own_record();
+  };
+  if (is_offline_) {
+    CO_RETURN_IF_ERROR(co_await retry_transient_errors(runtime_, stop, learn_newer_records));
+  }
+  co_return {};
+}
+
+Task<Result<PositionList>> Node::fetch_own_positions(rpc::RpcService& rpc, std::stop_token stop) {
+  PositionList positions;
+  const auto fetch_positions = [&]() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(positions, co_await fetch_seen_positions(*shards_.front(), rpc, stored_.node, stop));
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_etcd_step(fetch_positions, stop));
+  if (is_offline_) {
+    const messages::ExchangePositionsRequest request{stored_.node};
+    const rpc::CallOptions options{.timeout = boot_call_timeout, .stop = stop};
+    const auto responses =
+        co_await call_peers(rpc, list_peers(get_topology(), stored_.node), request, options);
+    for (const PositionList& seen : responses) {
+      for (const auto& [index, position] : std::views::enumerate(seen)) {
+        advance_position(positions, index, position);
+      }
+    }
+  }
+  co_return positions;
+}
+
 Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, std::stop_token stop) {
   if (stored) {
     CO_RETURN_IF_ERROR(co_await record_files_->load());
+    restart_check_.set_saved_records(known_records_.get_snapshot());
+    co_await monitor_->broadcast_view();
     CO_RETURN_IF_ERROR(versions_->check_supported());
-    restart_check_.set_saved_records(shards_.front()->view.get_snapshot());
     CO_ASSIGN_OR_RETURN(SavedPositions saved,
                         co_await load_positions(runtime_.file_system, options_.data_directory, stored->node));
     witness_->load_reports(std::move(saved.peer_reports));
+    // An accepted rollback must be recorded in etcd before the replicas serve.
+    CO_ASSIGN_OR_RETURN(
+        const bool has_rollback_marker,
+        co_await has_marker(runtime_.file_system, options_.data_directory, rollback_marker_name));
+    const NodeRecord* record = get_topology().find_node(stored->node);
+    may_start_offline_ = record != nullptr && has_ip_address_of(options_, *record) && !stored->successor &&
+                         !options_.accept_rollback && !has_rollback_marker;
   }
-  const auto load_records = [&]() -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await monitor_->verify_records(stop));
-    CO_RETURN_IF_ERROR(co_await monitor_->load_stored_records(
-        stored.transform([](const auto& identity) { return identity.cluster; }), stop));
-    if (!stored) {
-      CO_RETURN_IF_ERROR(guard_.check_usable());
-      if (options_.is_join_only && get_topology().get_cluster().version == 0) {
-        co_return make_error(ErrorCode::unavailable,
-                             "etcd holds no cluster. If it has lost its data, start the other nodes and run "
-                             "`tabletdb metadata rebuild`; for a new cluster, run this command once with "
-                             "--create-cluster");
-      }
-      CO_RETURN_IF_ERROR(co_await shards_.front()->catalog->initialize_cluster(options_.cluster_name, stop,
-                                                                               options_.datacenter));
-    }
-    co_return {};
-  };
-  CO_RETURN_IF_ERROR(co_await retry_transient_errors(runtime_, stop, load_records));
+  const auto cluster_id = stored.transform([](const auto& identity) { return identity.cluster; });
+  CO_RETURN_IF_ERROR(co_await run_etcd_step([&] { return load_etcd_records(cluster_id, stop); }, stop));
   const topology::ClusterRecord& cluster = get_topology().get_cluster();
   if (stored && cluster.version == 0) {
     co_return make_error(ErrorCode::invalid_argument,
@@ -123,8 +238,16 @@ Task<Result<>> Node::load_metadata(const std::optional<StoredIdentity>& stored, 
 }
 
 Task<Result<>> Node::open_trusted_storage(rpc::RpcService& rpc, std::stop_token stop) {
-  CO_RETURN_IF_ERROR(co_await retry_transient_errors(
-      runtime_, stop, [&] { return monitor_->consult_peers(rpc, stored_.node, stop); }));
+  const auto consult_peers = [&] { return monitor_->consult_peers(rpc, stored_.node, stop); };
+  if (is_offline_) {
+    // Finds a peer with another protocol, before the directory is upgraded.
+    const Result<> result = co_await consult_peers();
+    guard_.set_unverified();
+    if (!result && !is_transient(result.error().code)) {
+      co_return result;
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await run_etcd_step(consult_peers, stop));
   const NodeRecord* successor = stored_.successor ? get_topology().find_node(*stored_.successor) : nullptr;
   const bool has_successor = successor != nullptr;
   if (const NodeRecord* record = has_successor ? successor : get_topology().find_node(stored_.node)) {
@@ -154,6 +277,11 @@ Task<Result<>> Node::open_trusted_storage(rpc::RpcService& rpc, std::stop_token 
   if (!defect.empty()) {
     runtime_.logger.warn("{}", defect);
     co_await close_storage();
+    may_start_offline_ = false;
+    if (std::exchange(is_offline_, false)) {
+      CO_RETURN_IF_ERROR(co_await wait_for_etcd(stop));
+      co_return co_await open_trusted_storage(rpc, stop);
+    }
     stored_.successor = stored_.successor.value_or(NodeId::generate(runtime_.random));
     CO_RETURN_IF_ERROR(co_await replace_node(rpc, *checked_record_, *stored_.successor, defect, stop));
     co_await runtime_.sync_points.reach("server.boot.before_delete", stop);
@@ -204,8 +332,7 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
   const NodeRecord& record = *checked_record_;
   TaskGroup exchanges(runtime_.executor);
   exchanges.spawn(witness_->begin_exchanges(rpc, stored_.node, stop));
-  Result<PositionList> fetched = co_await retry_transient_errors(
-      runtime_, stop, [&] { return fetch_seen_positions(*shards_.front(), rpc, stored_.node, stop); });
+  Result<PositionList> fetched = co_await fetch_own_positions(rpc, stop);
   co_await exchanges.join();
   CO_ASSIGN_OR_RETURN(const PositionList seen, std::move(fetched));
   CO_ASSIGN_OR_RETURN(const SavedPositions saved,
@@ -228,6 +355,15 @@ Task<Result<std::string>> Node::inspect_storage(rpc::RpcService& rpc, std::stop_
   std::string evidence = stored_.rollback_evidence;
   if (evidence.empty() && saved_boot_count < record.boot_count) {
     evidence = fmt::format("its boot count is {}, but etcd has {}", saved_boot_count, record.boot_count);
+  }
+  const auto compare_earlier_start = [&]() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(evidence,
+                        co_await compare_unverified_positions(*shards_.front(), options_.data_directory,
+                                                              stored_.node, PositionList(), stop));
+    co_return {};
+  };
+  if (evidence.empty()) {
+    CO_RETURN_IF_ERROR(co_await run_etcd_step(compare_earlier_start, stop));
   }
   std::string damage;
   if (evidence.empty()) {
@@ -339,8 +475,44 @@ Task<Result<>> Node::register_node(std::stop_token stop) {
   record.max_write_bytes = shards_.front()->storage->get_max_write_bytes();
   const topology::Registration registration{.checked_version =
                                                 checked_record_ ? checked_record_->version : 0};
-  co_return co_await retry_transient_errors(
-      runtime_, stop, [&] { return shards_.front()->catalog->register_node(record, stop, registration); });
+  // A new node or name changes what a quorum is, so a quorum of the earlier nodes must know it.
+  const NodeRecord* previous = get_topology().find_node(identity_.node);
+  const bool changes_quorum = previous == nullptr || previous->name != record.name;
+  // A taken name fails the registration at once.
+  if (changes_quorum &&
+      !std::ranges::contains(list_peers(get_topology(), record.id), record.name, &NodeRecord::name)) {
+    const auto check_schema = [&]() -> Task<Result<>> {
+      if (const Result<> result = co_await quorum_->check_schema(); !result) {
+        co_return add_context(result.error(),
+                              "a new node joins without a quorum only if its setting "
+                              "`replaces` names a lost node");
+      }
+      co_return {};
+    };
+    CO_RETURN_IF_ERROR(co_await retry_transient_errors(runtime_, stop, check_schema));
+  } else if (previous != nullptr && previous->boot_count == 0) {
+    // This replacement lacks the changes that its predecessor had saved for a quorum.
+    const auto check_schema = [&] {
+      std::set<NodeId> voters;
+      for (const NodeRecord& peer : list_peers(get_topology(), record.id)) {
+        if (peer.boot_count > 0 && !peer.is_data_loss_accepted) {
+          voters.insert(peer.id);
+        }
+      }
+      return quorum_->check_schema({.voters = std::move(voters), .has_lost_member = true});
+    };
+    CO_RETURN_IF_ERROR(co_await retry_transient_errors(runtime_, stop, check_schema));
+  }
+  const QuorumOptions earlier_nodes{.voters = known_records_.get_snapshot()->get_nodes() | std::views::keys |
+                                              std::ranges::to<std::set>()};
+  CO_RETURN_IF_ERROR(co_await retry_transient_errors(
+      runtime_, stop, [&] { return shards_.front()->catalog->register_node(record, stop, registration); }));
+  if (changes_quorum) {
+    const topology::TopologyUpdate change{.nodes = {*get_topology().find_node(identity_.node)}};
+    CO_RETURN_IF_ERROR(co_await retry_transient_errors(
+        runtime_, stop, [&] { return quorum_->confirm_schema(change, earlier_nodes); }));
+  }
+  co_return {};
 }
 
 Task<Result<>> Node::report_removal() {

@@ -104,8 +104,9 @@ void RestartCheck::start(const Logger& logger, const StoredIdentity& stored,
   }
   auto segment = memory_->create_segment(segment_name_, (1 + stored.shard_count) * record_word_count);
   if (!segment) {
-    logger.warn("after a crash of this process, its replicas will need the other replicas to count for reads: {}",
-                segment.error());
+    logger.warn(
+        "after a crash of this process, its replicas will need the other replicas to count for reads: {}",
+        segment.error());
     return;
   }
   segment_ = *std::move(segment);
@@ -137,10 +138,7 @@ replica::LossWindow RestartCheck::get_range_window(const ShardAddress& address, 
   return window;
 }
 
-void RestartCheck::mark_shard(Shard& shard) const {
-  if (is_confirmed_at_start_) {
-    return;
-  }
+void RestartCheck::mark_all_replicas(Shard& shard) const {
   const ShardAddress address{.node = node_, .shard = shard.index};
   const topology::Topology& topology = *shard.view.get_snapshot();
   const auto add_range = [&](TableId table, TabletRange range, topology::RecordVersion version) {
@@ -158,12 +156,35 @@ void RestartCheck::mark_shard(Shard& shard) const {
       }
     }
   }
-  shard.unconfirmed_replicas.drop_obsolete_ranges(topology, address);
+}
+
+// The last process can have committed such a move without saving that. If etcd has lost the commit, the
+// source serves again, and lacks the writes that the destination has acknowledged in its place.
+void RestartCheck::mark_move_sources(Shard& shard) const {
+  const ShardAddress address{.node = node_, .shard = shard.index};
+  for (const TableId table : saved_records_->get_tables() | std::views::keys) {
+    for (const topology::TabletPointer& tablet : saved_records_->list_tablets(table)) {
+      if (const topology::ReplicaLocation* source = replica::find_move_source(*tablet);
+          source != nullptr && source->is_on_shard(address)) {
+        const replica::LossWindow window = get_range_window(address, table, tablet->range);
+        const topology::RecordVersion version =
+            std::max(tablet->version,
+                     shard.unconfirmed_replicas.get_min_version(table, tablet->range.get_first_token()));
+        shard.unconfirmed_replicas.add_range(
+            {table, tablet->range, version, window, /*is_move_involved=*/true});
+      }
+    }
+  }
 }
 
 Task<> RestartCheck::mark_unconfirmed_replicas(const ShardList& shards) const {
   std::ignore = co_await run_on_shards(shards, [this](Shard& shard) -> Task<Result<>> {
-    mark_shard(shard);
+    if (!is_confirmed_at_start_) {
+      mark_all_replicas(shard);
+    }
+    mark_move_sources(shard);
+    shard.unconfirmed_replicas.drop_obsolete_ranges(*shard.view.get_snapshot(),
+                                                    {.node = node_, .shard = shard.index});
     co_return {};
   });
 }

@@ -1,8 +1,9 @@
-// Decides whether the replicas of a restarted node count for reads at once, or must be compared with the other
-// voters first. The comparison is short, but it cannot end while one of those voters is down. Two witnesses of
-// every acknowledgement of the last process spare it: the mark of a clean stop, and a segment of the
-// machine's memory, in which each shard stores its position before it responds. This class also keeps that
-// segment for the next process. See journal/returning-node.md. Runs on shard 0, unless a method takes a shard.
+// Decides whether the replicas of a restarted node count for reads at once, or must be compared with the
+// other voters first. The comparison is short, but it cannot end while one of those voters is down. Two
+// witnesses of every acknowledgement of the last process spare it: the mark of a clean stop, and a segment of
+// the machine's memory, in which each shard stores its position before it responds. This class also keeps
+// that segment for the next process. See journal/returning-node.md. Runs on shard 0, unless a method takes a
+// shard.
 #pragma once
 
 #include "runtime/machine_memory.h"
@@ -49,7 +50,8 @@ class RestartCheck {
  private:
   enum class Proof : std::uint8_t { none, clean_stop, exact };
 
-  void mark_shard(Shard& shard) const;
+  void mark_all_replicas(Shard& shard) const;
+  void mark_move_sources(Shard& shard) const;
   [[nodiscard]] replica::LossWindow get_range_window(const ShardAddress& address, TableId table,
                                                      TabletRange range) const;
   // Returns the position.

@@ -2,6 +2,8 @@
 
 #include "topology/batch_log_table.h"
 #include "topology/loss_markers.h"
+#include "topology/metadata_keys.h"
+#include "topology/quorum_weights.h"
 #include "topology/record_history.h"
 
 namespace tabletdb::topology {
@@ -53,20 +55,43 @@ TablePointer merge_table(TableRecord winner, TableRecord loser) {
   return std::make_shared<TableRecord>(create_successor(std::move(winner), loser));
 }
 
-void merge_schema_branch(Topology& known, const TopologyUpdate& branch, bool is_from_etcd) {
+// Calls `visit` with the key and the version of each cluster, keyspace and table record.
+template <typename Visitor>
+void visit_schema_records(const TopologyUpdate& records, Visitor visit) {
+  if (records.cluster) {
+    visit(std::string(cluster_key), records.cluster->version);
+  }
+  for (const KeyspaceRecord& keyspace : records.keyspaces) {
+    visit(format_key(keyspace_prefix, keyspace.name), keyspace.version);
+  }
+  for (const TablePointer& table : records.tables) {
+    visit(format_key(table_prefix, table->schema.id), table->version);
+  }
+}
+
+void merge_schema_branch(Topology& known, const TopologyUpdate& branch,
+                         const std::map<std::string, RecordVersion>& winning_versions) {
+  const auto is_winner = [&](const std::string& key, RecordVersion version) {
+    const auto entry = winning_versions.find(key);
+    return entry != winning_versions.end() && entry->second == version;
+  };
   TopologyUpdate merged;
   if (const auto& cluster = branch.cluster) {
-    merged.cluster = is_from_etcd ? merge_cluster(*cluster, known.get_cluster())
-                                  : merge_cluster(known.get_cluster(), *cluster);
+    merged.cluster = is_winner(std::string(cluster_key), cluster->version)
+                         ? merge_cluster(*cluster, known.get_cluster())
+                         : merge_cluster(known.get_cluster(), *cluster);
   }
   for (const KeyspaceRecord& keyspace : branch.keyspaces) {
     const KeyspaceRecord current = get_keyspace_record(known.list_keyspace_records(), keyspace.name);
-    merged.keyspaces.push_back(is_from_etcd ? merge_keyspace(keyspace, current)
-                                            : merge_keyspace(current, keyspace));
+    merged.keyspaces.push_back(is_winner(format_key(keyspace_prefix, keyspace.name), keyspace.version)
+                                   ? merge_keyspace(keyspace, current)
+                                   : merge_keyspace(current, keyspace));
   }
   for (const TablePointer& table : branch.tables) {
     const TablePointer current = known.find_table(table->schema.id);
-    merged.tables.push_back(is_from_etcd ? merge_table(*table, *current) : merge_table(*current, *table));
+    merged.tables.push_back(is_winner(format_key(table_prefix, table->schema.id), table->version)
+                                ? merge_table(*table, *current)
+                                : merge_table(*current, *table));
   }
   known.apply(merged);
 }
@@ -171,14 +196,37 @@ void BranchMerger::add_records(const Topology& known, const TopologyUpdate& reco
       tablet_branches_.push_back(tablet);
     }
   }
-  schema_branches_.push_back(std::move(diverged));
+  schema_branches_.push_back({source, std::move(diverged)});
+}
+
+std::map<std::string, RecordVersion> BranchMerger::find_winning_versions(const Topology& known) const {
+  std::set<NodeId> sources;
+  for (const SchemaBranch& branch : schema_branches_) {
+    if (branch.source) {
+      sources.insert(*branch.source);
+    }
+  }
+  const std::map<NodeId, std::size_t> weights = assign_quorum_weights(known, sources);
+  const std::size_t total_weight = std::ranges::fold_left(weights | std::views::values, 0UZ, std::plus());
+  std::map<std::string, std::size_t> branch_weights;
+  std::map<std::string, RecordVersion> versions;
+  for (const SchemaBranch& branch : schema_branches_) {
+    const auto weight = branch.source ? weights.find(*branch.source) : weights.end();
+    visit_schema_records(branch.records, [&](const std::string& key, RecordVersion version) {
+      branch_weights[key] += weight != weights.end() ? weight->second : 0;
+      versions[key] = std::max(versions[key], version);
+    });
+  }
+  std::erase_if(versions, [&](const auto& entry) { return 2 * branch_weights[entry.first] <= total_weight; });
+  return versions;
 }
 
 std::set<std::string> BranchMerger::merge_branches(Topology& known) const {
   std::set<std::string> names = list_record_names({.tablets = tablet_branches_});
-  for (const auto& [index, branch] : std::views::enumerate(schema_branches_)) {
-    names.merge(list_record_names(branch));
-    merge_schema_branch(known, branch, index == 0);
+  const std::map<std::string, RecordVersion> winning_versions = find_winning_versions(known);
+  for (const SchemaBranch& branch : schema_branches_) {
+    names.merge(list_record_names(branch.records));
+    merge_schema_branch(known, branch.records, winning_versions);
   }
   keep_keyspaces_with_tables(known, stored_schema_, names);
   rename_duplicate_tables(known, stored_schema_, names);

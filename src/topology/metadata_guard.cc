@@ -87,6 +87,7 @@ void MetadataGuard::set_verified(Revision revision) {
   revision_ = revision;
   has_revision_decreased_ = false;
   is_frozen_ = false;
+  is_verified_ = true;
 }
 
 Result<> MetadataGuard::check_usable() const {
@@ -94,6 +95,9 @@ Result<> MetadataGuard::check_usable() const {
     return make_refusal(ErrorCode::unavailable,
                         "etcd is older than the nodes' records, so the metadata is frozen until "
                         "`tabletdb metadata rebuild`");
+  }
+  if (!is_verified_) {
+    return make_refusal(ErrorCode::unavailable, "this node has not reached etcd since its start");
   }
   return {};
 }

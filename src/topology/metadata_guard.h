@@ -16,6 +16,8 @@ class MetadataGuard {
   [[nodiscard]] std::unique_ptr<MetadataStore> wrap_store(MetadataStore& store);
 
   void set_frozen() { is_frozen_ = true; }
+  // For a node that starts without etcd. Calls fail until set_verified().
+  void set_unverified() { is_verified_ = false; }
   // The records at `revision` are at least as new as all that this node knows.
   void set_verified(Revision revision);
   [[nodiscard]] Result<> check_usable() const;
@@ -33,6 +35,7 @@ class MetadataGuard {
  private:
   std::atomic<bool> is_frozen_ = false;
   std::atomic<bool> is_in_minority_ = false;
+  std::atomic<bool> is_verified_ = true;
   std::atomic<bool> has_revision_decreased_ = false;
   std::atomic<Revision> revision_ = 0;
 };

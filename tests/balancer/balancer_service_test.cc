@@ -220,7 +220,13 @@ TEST_P(BalancerServiceTest, ALeaderThatReachesOnlyEtcdResignsAndAbortsNoOtherMov
   simulation.run_for(20s);
   EXPECT_FALSE(get_status(0).is_leader);
   EXPECT_EQ(get_leader_sync_points().get_hit_count("balancer.move_aborted"), 0);
-  set_stream_rate(0);
+  const auto remove_limit = [](topology::ClusterRecord& record) {
+    record.background_work.stream_bytes_per_second = 0;
+    return Result<>();
+  };
+  test::require(cluster.run_on_shard(cluster.get_shard(1), [&](server::Shard& shard) {
+    return shard.catalog->update_cluster(remove_limit, {});
+  }));
   simulation.run_for(5s);
   EXPECT_GE(count_replicas(new_index), 50);
   set_isolated(false);

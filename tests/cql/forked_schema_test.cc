@@ -5,7 +5,7 @@
 namespace tabletdb::cql {
 namespace {
 
-// Node 0 alone commits the branch that etcd loses, and node 1 alone the later one.
+// Node 0 commits the branch that etcd loses, and node 1, which is no quorum, the later one.
 class ForkedSchema : public testing::TestWithParam<std::uint64_t> {
  protected:
   ForkedSchema() {
@@ -38,6 +38,29 @@ class ForkedSchema : public testing::TestWithParam<std::uint64_t> {
     cluster.restart_node(1);
   }
 
+  void commit_without_quorum(std::size_t node_index,
+                             const std::function<Task<Result<>>(topology::Catalog&)>& change) {
+    server::Shard& shard = cluster.get_shard(node_index);
+    topology::Catalog catalog(shard.runtime, *shard.unguarded_metadata_store, shard.view);
+    test::require(cluster.run_on_shard(shard, [&](server::Shard&) { return change(catalog); }));
+  }
+
+  // `statement` is refused. `change` then makes it like a commit that has passed its check before the
+  // restore.
+  void commit_later_branch(std::string_view statement,
+                           const std::function<Task<Result<>>(topology::Catalog&)>& change) {
+    EXPECT_THAT(run_query(1, statement), FailsWithCql(CqlErrorCode::unavailable, "needs most nodes"));
+    commit_without_quorum(1, change);
+  }
+
+  void create_later_table(const TableSchema& schema) {
+    commit_later_branch(
+        "CREATE TABLE k.t (p int PRIMARY KEY)", [&](topology::Catalog& catalog) -> Task<Result<>> {
+          CO_RETURN_IF_ERROR(co_await catalog.create_table(schema, topology::TableState::serving, {}, {}));
+          co_return {};
+        });
+  }
+
   std::vector<std::string> rebuild_metadata() {
     cluster.restart_node(0);
     simulation.run_for(2s);
@@ -67,6 +90,11 @@ class ForkedSchema : public testing::TestWithParam<std::uint64_t> {
     simulation.run_for(1s);
     snapshot = cluster.get_metadata_server().create_snapshot();
     set_metadata_reachable(false);
+    // A quorum that saved the raise would freeze the metadata after the restore.
+    commit_without_quorum(0, [&](topology::Catalog& catalog) {
+      return catalog.raise_lifetime_bound(get_table(0).id, 2000s, {});
+    });
+    simulation.run_for(100ms);
     run_statement(0, "INSERT INTO k.t (p, v) VALUES (1, 'value') USING TTL 1000");
     run_statement(0, "INSERT INTO k.t (p, v) VALUES (1, 'new')");  // Its marker must outlive that value.
     cluster.crash_node(0);
@@ -101,9 +129,10 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ForkedSchema, testing::Range<std::uint64_t>(1, 4
 TEST_P(ForkedSchema, DuplicateTableIsRenamed) {
   begin_lost_branch();
   run_statement(0, "CREATE TABLE k.t (p int PRIMARY KEY, v text)");
-  const std::string new_name = "t_diverged_" + get_table(0).id.to_string().substr(0, 8);
+  const TableSchema lost = get_table(0);
+  const std::string new_name = "t_diverged_" + lost.id.to_string().substr(0, 8);
   begin_later_branch();
-  run_statement(1, "CREATE TABLE k.t (p int PRIMARY KEY, v text)");
+  create_later_table(lost);
   const TableId later_id = get_table(1).id;
   EXPECT_THAT(rebuild_metadata(), testing::ElementsAre("table k.t, renamed to " + new_name));
   EXPECT_EQ(get_table(0).id, later_id);
@@ -130,7 +159,13 @@ TEST_P(ForkedSchema, DroppedColumnStaysDropped) {
   run_statement(0, "ALTER TABLE k.t DROP v");
   cluster.crash_node(third_index);
   begin_later_branch();
-  run_statement(1, "ALTER TABLE k.t WITH comment = 'later'");
+  const auto set_comment = [](topology::TableRecord& table) {
+    table.schema.options.comment = "later";
+    return Result<>();
+  };
+  commit_later_branch("ALTER TABLE k.t WITH comment = 'later'", [&](topology::Catalog& catalog) {
+    return catalog.update_table(get_table(1).id, set_comment, {});
+  });
   cluster.restart_node(third_index);
   EXPECT_THAT(rebuild_metadata(), testing::Contains("table k.t"));
   EXPECT_EQ(get_table(1).find_column("v"), nullptr);
@@ -140,9 +175,9 @@ TEST_P(ForkedSchema, LostDropOfAKeyspaceDoesNotDeleteALaterTable) {
   begin_lost_branch();
   run_statement(0, "DROP KEYSPACE k");
   begin_later_branch();
-  run_statement(1, "CREATE TABLE k.t (p int PRIMARY KEY)");
+  create_later_table(test::make_test_schema("k", "t"));
   EXPECT_THAT(rebuild_metadata(), testing::ElementsAre("keyspace k"));
-  run_statement(0, "SELECT p FROM k.t");
+  run_statement(0, "SELECT * FROM k.t");
 }
 
 TEST_P(ForkedSchema, NodeThatMissedARaiseOfTheLifetimeBoundPurgesNothing) {
@@ -152,14 +187,14 @@ TEST_P(ForkedSchema, NodeThatMissedARaiseOfTheLifetimeBoundPurgesNothing) {
 
 TEST_P(ForkedSchema, HalfOfTheNodesPurgeNothingAfterARestart) {
   lose_raise_of_lifetime_bound(4);
-  cluster.crash_node(1);
+  cluster.kill_node(1);
   cluster.restart_node(1);
   expect_marker_after_compaction();
 }
 
 TEST_P(ForkedSchema, MostNodesPurgeNothingAfterARestart) {
   lose_raise_of_lifetime_bound(3);
-  cluster.crash_node(1);
+  cluster.kill_node(1);
   cluster.restart_node(1);
   expect_marker_after_compaction();
 }
@@ -171,8 +206,8 @@ TEST_P(ForkedSchema, MostNodesPurgeNothingAfterAnAlter) {
 }
 
 TEST_P(ForkedSchema, NodesPurgeNothingAfterANewOneHasJoined) {
-  lose_raise_of_lifetime_bound(4);
-  cluster.crash_node(1);
+  lose_raise_of_lifetime_bound(3);
+  cluster.kill_node(1);
   cluster.restart_node(1);
   cluster.add_node();
   expect_marker_after_compaction();
@@ -189,7 +224,11 @@ TEST_P(ForkedSchema, ReplicaThatMissedTheOverwrittenValuePurgesNothing) {
   simulation.run_for(1s);
   snapshot = cluster.get_metadata_server().create_snapshot();
   cluster.set_metadata_reachable(1, false);
-  cluster.crash_node(third_index);
+  cluster.kill_node(third_index);
+  const TableId table = cluster.get_shard(0).view.get_snapshot()->find_table("k3", "t")->schema.id;
+  commit_without_quorum(
+      0, [&](topology::Catalog& catalog) { return catalog.raise_lifetime_bound(table, 2000s, {}); });
+  simulation.run_for(100ms);
   run_statement(0, "INSERT INTO k3.t (p, v) VALUES (1, 'value') USING TTL 1000");
   run_statement(0, "INSERT INTO k3.t (p, v) VALUES (1, 'new')");
   cluster.crash_node(0);

@@ -195,7 +195,8 @@ TEST_F(Server, ChangesThatAQuorumWouldMissAreRefused) {
   for (const char* statement :
        {"ALTER TABLE k.t DROP v", "ALTER TABLE k.t DROP IF EXISTS v", "ALTER TABLE k.t RENAME p TO q",
         "ALTER TABLE k.t ADD w int", "ALTER TYPE k.pair ADD b int",
-        "ALTER TABLE k.t WITH default_time_to_live = 5", "TRUNCATE k.t"}) {
+        "ALTER TABLE k.t WITH default_time_to_live = 5", "TRUNCATE k.t", "DROP TABLE k.t", "DROP KEYSPACE k",
+        "ALTER TABLE k.t WITH comment = 'changed'", "CREATE TABLE k.u (p int PRIMARY KEY)"}) {
     EXPECT_THAT(client.run_query(statement),
                 FailsWithCql(CqlErrorCode::unavailable, "2 nodes do not answer"));
     EXPECT_EQ(cluster.get_shard(0).view.get_snapshot()->get_schema_version(), schema_version) << statement;
@@ -203,14 +204,26 @@ TEST_F(Server, ChangesThatAQuorumWouldMissAreRefused) {
   run_statement("ALTER TABLE k.t WITH consistency_floor = 'ONE'");
 }
 
-TEST_F(Server, ColumnDropReportsAQuorumThatIsCutOffDuringIt) {
+// Node 0 and a node without replicas can change the metadata without the other two replicas of k.t.
+class IsolatedReplicas : public Server {
+ protected:
+  IsolatedReplicas() { cluster.add_node(); }
+
+  void set_links_blocked(bool is_blocked) {
+    for (const std::size_t node : {1, 2}) {
+      set_node_isolated(0, node, is_blocked);
+      set_node_isolated(3, node, is_blocked);
+    }
+  }
+};
+
+TEST_F(IsolatedReplicas, ColumnDropReportsAQuorumThatIsCutOffDuringIt) {
   SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
   points.hold("topology.keyspace_schema_read");
   client.send_query("ALTER TABLE k.t DROP v");
   ASSERT_TRUE(
       simulation.run_until([&] { return points.get_held_count("topology.keyspace_schema_read") > 0; }));
-  set_node_isolated(0, 1, true);
-  set_node_isolated(0, 2, true);
+  set_links_blocked(true);
   points.release("topology.keyspace_schema_read");
   EXPECT_THAT(client.receive_response(),
               FailsWithCql(CqlErrorCode::write_timeout, "is altered, but 2 nodes"));
@@ -286,21 +299,21 @@ TEST_F(Server, WithoutTheMetadataStoreOnlySchemaStatementsFail) {
   cluster.get_metadata_server().set_available(true);
 }
 
-TEST_F(Server, DropReportsReplicasThatMayStillAcceptWrites) {
-  set_node_isolated(0, 1, true);
-  set_node_isolated(0, 2, true);
+TEST_F(IsolatedReplicas, DropReportsReplicasThatMayStillAcceptWrites) {
+  set_links_blocked(true);
   EXPECT_THAT(client.run_query("DROP TABLE k.t"),
               FailsWithCql(CqlErrorCode::write_timeout, "2 nodes do not answer"));
 }
 
 // The first statement drops k.t, and the second needs that table to be fenced.
-class TimedOutDrop : public Server, public testing::WithParamInterface<std::pair<std::string, std::string>> {
+class TimedOutDrop : public IsolatedReplicas,
+                     public testing::WithParamInterface<std::pair<std::string, std::string>> {
  protected:
   void set_replicas_isolated(bool is_isolated) {
     for (const std::size_t node : {1, 2}) {
       cluster.set_metadata_reachable(node, !is_isolated);
-      set_node_isolated(0, node, is_isolated);
     }
+    set_links_blocked(is_isolated);
     simulation.run_for(10s);
   }
 

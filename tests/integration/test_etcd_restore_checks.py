@@ -35,19 +35,23 @@ CREATE_KEYSPACE = (
 )
 
 
+def build_driver_options(node: Node) -> dict:
+    """The driver uses no other node, and does not wait for any."""
+    return {
+        "load_balancing_policy": WhiteListRoundRobinPolicy([node.host]),
+        "max_schema_agreement_wait": 0,
+        "schema_metadata_enabled": False,
+    }
+
+
 def execute_statements(node: Node, *statements: str) -> list:
     """Runs the idempotent statements on node at QUORUM until all succeed. Returns the rows of the last."""
     rows = []
 
     def try_statements() -> bool:
-        options = {
-            "load_balancing_policy": WhiteListRoundRobinPolicy([node.host]),
-            "max_schema_agreement_wait": 0,
-            "schema_metadata_enabled": False,
-        }
         with (
             contextlib.suppress(DriverException, NoHostAvailable),
-            open_driver_session([node], **options) as session,
+            open_driver_session([node], **build_driver_options(node)) as session,
         ):
             for statement in statements:
                 query = SimpleStatement(statement, consistency_level=ConsistencyLevel.QUORUM)
@@ -138,6 +142,11 @@ class ProxiedNode:
         return next((line for line in lines if "the metadata is frozen until" in line), "")
 
 
+def start_proxies(cluster, stack: contextlib.ExitStack) -> list[ProxiedNode]:
+    """Of two nodes, only the first is a quorum by itself."""
+    return [ProxiedNode(cluster, node, stack) for node in cluster.get_nodes()]
+
+
 @pytest.fixture
 def stack(start_cluster):
     """Closes before the clusters stop."""
@@ -194,7 +203,7 @@ def test_restore_between_two_polls_freezes_the_metadata(start_cluster, stack):
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
 def test_restore_is_not_accepted_if_a_peer_knows_a_lost_change(start_cluster, stack, is_restarted):
     cluster = start_cluster(node_count=2, shard_count=1)
-    stale_node, peer = (ProxiedNode(cluster, node, stack) for node in cluster.get_nodes())
+    peer, stale_node = start_proxies(cluster, stack)
     restored_url = start_etcd_copy(cluster, stack, is_snapshot=True)
     stale_node.set_target(None)
     peer.create_keyspace()
@@ -233,7 +242,7 @@ def test_start_freezes_if_the_records_of_the_peers_time_out(request, tmp_path, s
     if rerun_isolated(request, tmp_path):
         return
     cluster = start_cluster(node_count=2, shard_count=1)
-    stale_node, peer = (ProxiedNode(cluster, node, stack) for node in cluster.get_nodes())
+    peer, stale_node = start_proxies(cluster, stack)
     create_table = f"CREATE TABLE IF NOT EXISTS ks.t (k int PRIMARY KEY) WITH comment = '{'x' * 4000}'"
     execute_statements(peer.node, CREATE_KEYSPACE % 2, create_table)
     stale_node.process.terminate()
@@ -250,18 +259,21 @@ def test_start_freezes_if_the_records_of_the_peers_time_out(request, tmp_path, s
     stale_node.wait_until_frozen("restored from a snapshot")
 
 
-def test_diverged_record_of_a_peer_freezes_the_metadata(request, tmp_path, start_cluster, stack):
+def test_isolated_node_does_not_fork_a_record_of_its_peer(request, tmp_path, start_cluster, stack):
     if rerun_isolated(request, tmp_path):
         return
     cluster = start_cluster(node_count=2, shard_count=1)
     execute_statements(cluster.get_nodes()[0], CREATE_KEYSPACE % 2)
-    stale_node, peer = (ProxiedNode(cluster, node, stack) for node in cluster.get_nodes())
+    peer, stale_node = start_proxies(cluster, stack)
     restored_url = start_etcd_copy(cluster, stack, is_snapshot=True)
     stale_node.set_target(None)
     with drop_packets([stale_node.node.host], [peer.node.host], is_one_way=False):
         execute_statements(peer.node, "CREATE TYPE IF NOT EXISTS ks.point (x int)")
         peer.set_target(None)
         stale_node.set_target(restored_url)
-        time.sleep(5)  # The node detects the restore, and its requests to the peer time out.
-        execute_statements(stale_node.node, "CREATE TYPE IF NOT EXISTS ks.other (name text)")
-    stale_node.wait_until_frozen("keyspace ks in etcd has diverged")
+        with (
+            open_driver_session([stale_node.node], **build_driver_options(stale_node.node)) as session,
+            pytest.raises(NoHostAvailable, match="needs most nodes"),
+        ):
+            session.execute("CREATE TYPE ks.other (name text)", timeout=FREEZE_TIMEOUT_SECONDS)
+    stale_node.wait_until_frozen("etcd lacks version 2 of the record of keyspace ks")

@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 from cassandra import OperationTimedOut, RequestExecutionException
@@ -15,7 +14,6 @@ from tests.integration.test_recovery import replace_directory, save_etcd_snapsho
 from tests.known_bugs.promise import check_promise
 from tools.support.local_cluster import (
     CommandError,
-    build_server_command,
     kill_processes,
     pause_processes,
 )
@@ -114,25 +112,6 @@ def test_removed_node_that_never_stopped_resumes_after_a_restore_of_etcd(start_c
 
 
 @pytest.mark.known_bug("K21")
-def test_both_halves_alter_a_table_around_an_image_of_etcd(start_cluster, connect, tmp_path):
-    cluster = start_cluster(node_count=2, shard_count=1)
-    create_rows(connect(cluster), replication_factor=2)
-    cluster.kill_nodes("node2")
-    etcd_image = create_etcd_image(cluster, tmp_path)
-    connect(cluster).execute("ALTER TABLE fleet.trucks WITH comment = 'first'")
-    cluster.stop()
-    replace_directory(cluster.get_etcd_members()[0]["data_directory"], etcd_image)
-    cluster.restart_nodes("node2")
-    session = connect(cluster)
-    session.execute("ALTER TABLE fleet.trucks WITH gc_grace_seconds = 1000")
-    cluster.restart_nodes()
-    assert "table fleet.trucks" in cluster.run("metadata", "rebuild")["diverged_records"]
-    table = session.execute("SELECT * FROM system_schema.tables WHERE keyspace_name = 'fleet'").one()
-    options = (table.comment, table.gc_grace_seconds)
-    check_promise(options == ("first", 1000), f"comment and gc_grace_seconds are {options}")
-
-
-@pytest.mark.known_bug("K21")
 def test_one_half_writes_to_a_table_whose_drop_etcd_has_lost(start_cluster, connect, tmp_path):
     cluster = start_cluster(node_count=2, shard_count=1)
     create_rows(connect(cluster), replication_factor=2)
@@ -150,36 +129,6 @@ def test_one_half_writes_to_a_table_whose_drop_etcd_has_lost(start_cluster, conn
     table = session.execute("SELECT * FROM system_schema.tables WHERE keyspace_name = 'fleet'").one()
     check_promise(table, "the earlier DROP TABLE has deleted the later rows")
     check_row_count(session)
-
-
-@pytest.mark.known_bug("K83")
-def test_node_starts_while_etcd_is_down(start_cluster):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    command = build_server_command(cluster.get_nodes()[0].read_settings())
-    cluster.stop()
-    check_start(command)
-
-
-@pytest.mark.known_bug("L19")
-def test_node_starts_while_etcd_is_over_its_quota(start_cluster):
-    cluster = start_cluster(node_count=1, shard_count=1)
-    command = build_server_command(cluster.get_nodes()[0].read_settings())
-    etcd_command = Path(f"/proc/{cluster.get_etcd_members()[0]['pid']}/cmdline").read_text().split("\0")[:-1]
-    cluster.stop()
-    with subprocess.Popen([*etcd_command, "--quota-backend-bytes=1"], stderr=subprocess.DEVNULL) as etcd:
-        try:
-            check_start(command, "database space exceeded")
-        finally:
-            etcd.kill()
-
-
-def check_start(command, expected_cause="waiting for etcd"):
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
-        try:
-            line = next(line for line in server.stderr if "serves CQL" in line or expected_cause in line)
-        finally:
-            server.kill()
-    check_promise("serves CQL" in line, line)
 
 
 @pytest.mark.known_bug("K84", is_race=True)

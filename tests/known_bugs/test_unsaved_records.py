@@ -6,12 +6,10 @@ from functools import partial
 
 import pytest
 
-from tests.integration.test_commands import ROW_COUNT, create_rows
+from tests.integration.test_commands import create_rows
 from tests.integration.test_unsaved_moves import (
-    count_rows,
     list_tablets,
     merge_first_tablets,
-    move_between_shards,
     run_full_node,
     wait_for_cleanup,
 )
@@ -55,32 +53,6 @@ def check_backup_prepared(cluster, location):
     check_promise(get_state() != "preparing", "the backup is still preparing after 20 s")
 
 
-def check_rows_after_restore(cluster, restore_etcd, connect):
-    wait_for_cleanup(cluster)
-    restore_etcd()
-    wait_for_cleanup(cluster)
-    row_count = count_rows(connect(cluster))
-    check_promise(row_count == ROW_COUNT, f"a scan returns {row_count} of {ROW_COUNT} rows")
-
-
-@pytest.mark.known_bug("restart-deletes-unsaved-source", is_race=True)
-def test_a_restart_keeps_the_source_of_a_move_that_no_peer_saved(tmp_path, connect):
-    with run_full_node(tmp_path, connect, shard_count=2, has_peer=True) as (cluster, restore_etcd):
-        cluster.kill_nodes("node2")
-        move_between_shards(cluster)
-        cluster.stop()
-        cluster.restart_nodes("node1")
-        check_rows_after_restore(cluster, restore_etcd, connect)
-
-
-@pytest.mark.known_bug("unsaved-merge-loses-rows", is_race=True)
-def test_a_merge_that_no_peer_saved_keeps_its_rows(tmp_path, connect):
-    with run_full_node(tmp_path, connect, shard_count=1, has_peer=True) as (cluster, restore_etcd):
-        cluster.kill_nodes("node2")
-        merge_first_tablets(cluster)
-        check_rows_after_restore(cluster, restore_etcd, connect)
-
-
 @pytest.mark.known_bug("unsaved-merge-blocks-move", is_race=True)
 def test_a_merge_across_the_shards_of_a_full_node_ends(tmp_path, connect):
     with run_full_node(tmp_path, connect, shard_count=2) as (cluster, _):
@@ -94,25 +66,6 @@ def test_a_merge_across_the_shards_of_a_full_node_ends(tmp_path, connect):
 def test_an_unsaved_merge_does_not_block_a_backup(tmp_path, connect):
     with run_full_node(tmp_path, connect, shard_count=1) as (cluster, _):
         merge_first_tablets(cluster)
-        check_backup_prepared(cluster, tmp_path / "backups")
-
-
-@pytest.mark.known_bug("unsaved-splits-block-backups", is_race=True)
-def test_two_lost_splits_do_not_block_a_backup(tmp_path, connect):
-    def create_empty_table(session, replication_factor):
-        create_rows(session, replication_factor=replication_factor)
-        session.execute("TRUNCATE fleet.trucks")
-
-    def split_first_tablet():
-        tablets = list_tablets(cluster)
-        cluster.run("tablet", "split", "fleet.trucks", tablets[0]["range"])
-        wait_until(lambda: len(list_tablets(cluster)) > len(tablets), "the split is committed")
-        wait_for_cleanup(cluster)
-
-    with run_full_node(tmp_path, connect, 1, create_data=create_empty_table) as (cluster, restore_etcd):
-        split_first_tablet()
-        split_first_tablet()
-        restore_etcd()
         check_backup_prepared(cluster, tmp_path / "backups")
 
 

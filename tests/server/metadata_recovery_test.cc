@@ -1,19 +1,13 @@
-#include "tests/server/recovery_fixture.h"
+#include "tests/server/metadata_loss_fixture.h"
 
 namespace tabletdb::test {
 
 namespace {
 
 using testing::HasSubstr;
-using Snapshot = topology::SimulatedMetadataServer::Snapshot;
 
-class MetadataRecoveryTest : public RecoveryFixture {
+class MetadataRecoveryTest : public MetadataLossFixture {
  protected:
-  Snapshot create_snapshot() { return cluster_->get_metadata_server().create_snapshot(); }
-  void restore_snapshot(const Snapshot& snapshot) {
-    cluster_->get_metadata_server().restore_snapshot(snapshot);
-  }
-
   // No node sees the revision decrease.
   void restore_during_outage(Snapshot snapshot) {
     cluster_->get_metadata_server().set_available(false);
@@ -22,24 +16,6 @@ class MetadataRecoveryTest : public RecoveryFixture {
     restore_snapshot(snapshot);
     cluster_->get_metadata_server().set_available(true);
     run_for(3s);
-  }
-
-  template <typename Request>
-  Result<typename Request::Response> call_node(std::size_t node_index, const Request& request) {
-    return cluster_->run_on_shard(cluster_->get_shard(node_index), [&](server::Shard& shard) {
-      return shard.rpc->call(shard.rpc->get_local_address(), request, {.timeout = 60s});
-    });
-  }
-
-  void expect_frozen(bool is_frozen) {
-    run_for(1500ms);
-    for (std::size_t index = 0; index < cluster_->get_node_count(); ++index) {
-      if (cluster_->is_serving(index)) {
-        EXPECT_EQ(!require(call_node(index, messages::MetadataStatusRequest{})).freeze_reason.empty(),
-                  is_frozen)
-            << index;
-      }
-    }
   }
 
   // Moves the first replica of a tablet to the next node that has none.
@@ -62,6 +38,15 @@ class MetadataRecoveryTest : public RecoveryFixture {
     ASSERT_TRUE(cluster_->run_until_converged());
     cluster_->create_table(fmt::format("table{}", rows_.size()), 1, 2);
     write_new_rows();
+  }
+
+  // Like a commit that has passed its check long ago, and whose confirmation then fails.
+  void commit_without_quorum(std::size_t node_index,
+                             const std::function<Task<Result<>>(topology::Catalog&)>& change) {
+    server::Shard& shard = cluster_->get_shard(node_index);
+    topology::Catalog catalog(shard.runtime, *shard.unguarded_metadata_store, shard.view);
+    require(cluster_->run_on_shard(shard, [&](server::Shard&) { return change(catalog); }));
+    run_for(200ms);
   }
 
   Result<> drop_table(TableId table) {
@@ -389,20 +374,15 @@ TEST_P(MetadataRecoveryTest, RebuildFindsALostChangeThatOnlyAPeerKnows) {
 }
 
 TEST_P(MetadataRecoveryTest, RebuildFindsADivergedRecordOfAPeerWithoutEtcd) {
-  const auto set_rate = [&](std::uint64_t rate) {
-    cluster_->update_cluster(
-        [rate](auto& cluster) { cluster.background_work.upload_bytes_per_second = rate; });
-    run_for(1s);
-  };
   create_cluster(2, 2);
   cluster_->crash_node(0);
   const Snapshot snapshot = create_snapshot();
-  set_rate(1000);
+  commit_without_quorum(1, [](topology::Catalog& catalog) { return set_upload_rate(catalog, 1000); });
   cluster_->set_metadata_reachable(1, false);
   cluster_->get_process(1).set_paused(true);
   restore_snapshot(snapshot);
   cluster_->restart_node(0);
-  set_rate(2000);
+  require(set_upload_rate(0, 2000));
   cluster_->get_process(1).set_paused(false);
   run_for(5s);
   EXPECT_THAT(require(call_node(0, messages::RebuildMetadataRequest{})).diverged_records,
@@ -412,8 +392,7 @@ TEST_P(MetadataRecoveryTest, RebuildFindsADivergedRecordOfAPeerWithoutEtcd) {
   cluster_->set_metadata_reachable(1, true);
   run_for(5s);
   expect_frozen(false);
-  EXPECT_EQ(cluster_->get_shard(1).view.get_snapshot()->get_cluster().background_work.upload_bytes_per_second,
-            2000);
+  EXPECT_EQ(get_upload_rate(1), 2000);
 }
 
 TEST_P(MetadataRecoveryTest, NodeThatIsPausedDuringARestoreGetsTheLaterChanges) {
@@ -523,35 +502,27 @@ TEST_P(MetadataRecoveryTest, NodeThatIsRolledBackTogetherWithEtcdStops) {
   }
 }
 
-TEST_P(MetadataRecoveryTest, BranchesOfAnyLengthsAreDetectedAndTheLaterOneWins) {
-  const auto set_rate = [&](int change_count, std::uint64_t rate) {
-    for (int count = 0; count < change_count; ++count) {
-      cluster_->update_cluster(
-          [rate](auto& cluster) { cluster.background_work.upload_bytes_per_second = rate; });
-    }
-    run_for(1s);
-  };
+TEST_P(MetadataRecoveryTest, BranchesOfAnyLengthsAreDetectedAndTheAcknowledgedOneWins) {
   for (const int later_change_count : {1, 2, 5}) {
     rows_.clear();
     create_cluster(2, 2);
     cluster_->crash_node(1);
     const Snapshot snapshot = create_snapshot();
-    set_rate(2, 1000);
+    require(set_upload_rate(0, 500));
+    require(set_upload_rate(0, 1000));
     crash_all_nodes();
     restore_snapshot(snapshot);
     cluster_->restart_node(1);
-    set_rate(later_change_count, 2000);
+    for (int count = 0; count < later_change_count; ++count) {
+      commit_without_quorum(1, [](topology::Catalog& catalog) { return set_upload_rate(catalog, 2000); });
+    }
     cluster_->restart_node(0);
     expect_frozen(true);
     EXPECT_THAT(require(call_node(GetParam() % 2, messages::RebuildMetadataRequest{})).diverged_records,
                 testing::ElementsAre("cluster tabletdb"));
     expect_frozen(false);
     for (const std::size_t index : {0, 1}) {
-      EXPECT_EQ(cluster_->get_shard(index, 1)
-                    .view.get_snapshot()
-                    ->get_cluster()
-                    .background_work.upload_bytes_per_second,
-                2000);
+      EXPECT_EQ(get_upload_rate(index), 1000);
     }
   }
 }
@@ -575,8 +546,8 @@ TEST_P(MetadataRecoveryTest, LongerBranchDoesNotDeleteTheDestinationOfALostMove)
   cluster_->restart_node(3);
   for (int round = 0; round < 6; ++round) {
     for (const topology::TabletRecord& tablet : cluster_->list_tablets(table_.id)) {
-      require(cluster_->run(
-          [&](server::Shard& shard) { return shard.catalog->change_tablets({{tablet, {tablet}}}, {}); }));
+      commit_without_quorum(
+          2, [&](topology::Catalog& catalog) { return catalog.change_tablets({{tablet, {tablet}}}, {}); });
     }
   }
   cluster_->restart_node(0);
@@ -592,15 +563,20 @@ TEST_P(MetadataRecoveryTest, WritesThatBothBranchesOfATabletTookAreKept) {
   cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2});
   table_ = cluster_->create_table("rows", 1, 1);
   write_new_rows();
+  // The source must forget the commit, or it could not fork the record.
+  const std::size_t source = 0;
+  if (cluster_->list_tablets(table_.id).front().replicas[0].node != cluster_->get_node_id(source)) {
+    cluster_->begin_move(table_.id, {}, 0, source);
+    ASSERT_TRUE(cluster_->run_until_converged());
+  }
   const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
-  const std::size_t source = cluster_->get_node_index(tablet.replicas[0].node);
   SyncPoints& sync_points = cluster_->get_shard(tablet.replicas[0]).runtime.sync_points;
   sync_points.hold("replica.move.before_commit");
   sync_points.hold("replica.cleanup.before_remove");
   begin_move(tablet);
   run_for(1s);
   const Snapshot snapshot = create_snapshot();
-  const auto image = cluster_->get_disk(source).create_image();  // As after a crash before the next save.
+  const auto image = cluster_->get_disk(source).create_image();
   sync_points.release("replica.move.before_commit");
   write_new_rows();
   crash_all_nodes();
@@ -635,25 +611,19 @@ TEST_P(MetadataRecoveryTest, NodeThatMissedItsRemovalStopsAtASecondFreeze) {
   EXPECT_FALSE(cluster_->is_serving(2));
 }
 
-TEST_P(MetadataRecoveryTest, DestinationThatCannotSaveAMoveTakesNoWrite) {
+TEST_P(MetadataRecoveryTest, DestinationTakesNoWriteUntilANodeHasSavedTheMove) {
   cluster_.emplace(ClusterOptions{.seed = GetParam(), .node_count = 2});
   table_ = cluster_->create_table("rows", 1, 1);
   const topology::TabletRecord tablet = cluster_->list_tablets(table_.id).front();
-  auto& disk = cluster_->get_disk(1 - cluster_->get_node_index(tablet.replicas[0].node));
-  const auto is_full = std::make_shared<bool>(true);
-  disk.set_fault_hook([is_full](std::string_view operation, const std::string& path) -> Result<> {
-    if (*is_full && operation == "write" && path.contains("/records-")) {
-      return make_error(ErrorCode::disk_full, "no space for {}", path);
-    }
-    return {};
-  });
+  set_record_files_full(0, true);
+  set_record_files_full(1, true);
   begin_move(tablet);
   run_for(2s);
   const auto write_value = [&](server::Shard& shard) { return write_row(shard, table_, 0, 0, "value"); };
   const auto refused = cluster_->run(write_value);
   ASSERT_FALSE(refused);
   EXPECT_EQ(refused.error().error.code, ErrorCode::disk_full);
-  *is_full = false;
+  set_record_files_full(GetParam() % 2, false);
   run_for(5s);
   EXPECT_TRUE(cluster_->run(write_value));
 }

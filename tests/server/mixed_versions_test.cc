@@ -42,6 +42,9 @@ TEST_P(MixedVersionsTest, NodeDoesNotStartBesideAPeerWithAnotherProtocol) {
   });
 
   EXPECT_THAT(get_error_message(cluster_->try_restart_node(2)), testing::HasSubstr("another protocol"));
+  cluster_->set_metadata_reachable(2, false);
+  EXPECT_THAT(get_error_message(cluster_->try_restart_node(2)), testing::HasSubstr("another protocol"));
+  cluster_->set_metadata_reachable(2, true);
   run_for(1s);
   EXPECT_EQ(get_record(new_node.id), new_node);
 

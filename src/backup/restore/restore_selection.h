@@ -4,8 +4,8 @@
 #include "backup/backup_messages.h"
 #include "backup/objects/backup_manifest.h"
 #include "backup/selection.h"
-#include "storage/table/partition_stream.h"
 #include "model/partition_key_codec.h"
+#include "storage/table/partition_stream.h"
 
 namespace tabletdb::backup {
 

@@ -94,9 +94,11 @@ Task<Result<>> OutgoingMove::wait_for_metadata_store() {
   CO_RETURN_IF_ERROR(check_stop(get_stop_token()));
   Retry retry(shard_.runtime.random, metadata_retry_policy, get_stop_token(),
               shard_.get_time() + metadata_store_timeout);
-  co_return co_await retry.run(
+  CO_RETURN_IF_ERROR(co_await retry.run(
       [this] { return shard_.catalog.refresh_tablets(key_.table, key_.range, get_stop_token()); },
-      is_any_error);
+      is_any_error));
+  // Otherwise this node could commit the move, restart without etcd, and serve the replica again.
+  co_return co_await shard_.catalog.save_records(key_.table, key_.range, get_stop_token());
 }
 
 Task<Result<>> OutgoingMove::hand_off() {
