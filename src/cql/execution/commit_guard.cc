@@ -19,14 +19,13 @@ StatementOrder build_statement_order(const ExecutionContext& context, const Comm
                                      BytesView challenge_key) {
   const Runtime& runtime = context.services.runtime;
   ClientSession& session = context.client_session;
-  // It is also the default timestamp of a request that has none.
   const Timestamp arrival_timestamp = context.evaluation.generator->get_default_timestamp();
   topology::StatementChange change{
       .request = {session.connection_id, arrival_timestamp},
       .max_send_time = get_guaranteed_upper_bound(runtime),
       .client_host = session.host,
       .kind = scope.is_removal ? topology::ChangeKind::removal : topology::ChangeKind::definition};
-  if (context.options.default_timestamp != arrival_timestamp) {
+  if (context.options.has_client_timestamp) {
     change.client_timestamp = context.options.default_timestamp;
   }
   std::optional<Challenge> challenge = context.services.challenges->find_challenge(

@@ -84,6 +84,7 @@ QueryOptions read_query_options(ByteReader& reader, BoundValues* bound) {
   }
   if ((flags & default_timestamp_flag) != 0) {
     options.default_timestamp = reader.read_big_endian<Timestamp>();
+    options.has_client_timestamp = true;
     if (options.default_timestamp == no_timestamp) {
       throw_error(CqlErrorCode::protocol, "The default timestamp {} is out of range", no_timestamp);
     }

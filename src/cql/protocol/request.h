@@ -27,6 +27,7 @@ struct QueryOptions {
   std::optional<std::uint32_t> page_size;  // Positive.
   std::optional<BytesView> paging_state;
   std::optional<Timestamp> default_timestamp;
+  bool has_client_timestamp = false;  // Otherwise the server sets default_timestamp.
 };
 
 struct BoundValues {
