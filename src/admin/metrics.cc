@@ -2,6 +2,7 @@
 
 #include "admin/counters.h"
 #include "admin/diagnostics/diagnostics_metrics.h"
+#include "admin/diagnostics/scheduler_metrics.h"
 #include "admin/node_monitor.h"
 #include "admin/replication_report.h"
 
@@ -188,6 +189,7 @@ Task<Result<std::string>> format_metrics(const Command& command) {
   }
   add_replication_metrics(writer, replication, *topology);
   CO_RETURN_IF_ERROR(co_await add_diagnostics_metrics(writer, command));
+  CO_RETURN_IF_ERROR(co_await add_scheduler_metrics(writer, command));
   co_return writer.take_text();
 }
 

@@ -61,6 +61,11 @@ int BackgroundThrottle::get_level() {
   return level_;
 }
 
+Duration BackgroundThrottle::get_active_time() {
+  update_level();
+  return active_time_;
+}
+
 Duration BackgroundThrottle::get_job_interval() {
   return get_level() == 0 ? Duration() : max_job_interval / (1 << (max_level - level_));
 }
@@ -83,6 +88,7 @@ void BackgroundThrottle::update_level() {
   const bool is_short_of_cpu =
       usage.total_delay - period_start_usage_.total_delay >
       max_mean_cpu_delay * (usage.delay_sample_count - period_start_usage_.delay_sample_count);
+  active_time_ += std::min<Duration>(now - period_start_time_, level_ * level_decrement_interval);
   period_start_time_ = now;
   period_start_usage_ = usage;
 

@@ -34,6 +34,8 @@ class BackgroundThrottle {
   void record_call(bool has_caller_late_requests);
 
   [[nodiscard]] int get_level();
+  // The time so far in which the level was above 0.
+  [[nodiscard]] Duration get_active_time();
   // The least time between two jobs of one kind. Periodic work should be no more frequent.
   [[nodiscard]] Duration get_job_interval();
 
@@ -62,6 +64,7 @@ class BackgroundThrottle {
 
   Executor& executor_;
   int level_ = 0;
+  Duration active_time_{};
   TimePoint level_change_time_;
   TimePoint period_start_time_;
   CpuUsage period_start_usage_;

@@ -45,6 +45,9 @@ class Executor : public Clock {
   // True when the running task has used up its time slice.
   [[nodiscard]] virtual bool should_yield() = 0;
   [[nodiscard]] virtual const CpuUsage& get_cpu_usage() const = 0;
+  // No later than the time at which the running task became runnable. A latency that ends here leaves out the
+  // wait in the run queue.
+  [[nodiscard]] virtual TimePoint get_ready_time() const { return get_time(); }
 };
 
 }  // namespace tabletdb

@@ -28,6 +28,13 @@ class File {
 
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) = 0;
+  // The bytes of the range that a read would take from the device. Does not block.
+  [[nodiscard]] virtual std::uint64_t count_uncached_bytes(std::uint64_t /*offset*/,
+                                                           std::uint64_t size) const {
+    return size;
+  }
+  // Starts to load the range into the cache. Nothing else reads ahead in a file of OpenMode::read.
+  virtual Task<> prefetch(std::uint64_t /*offset*/, std::uint32_t /*size*/) { co_return; }
   // Writes all of `bytes`.
   virtual Task<Result<>> write(std::uint64_t offset, BytesView bytes) = 0;
   // Appends `size` zeros, which take space but need not be written to the device.

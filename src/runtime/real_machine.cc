@@ -6,6 +6,7 @@
 
 #include <pthread.h>
 
+#include "runtime/disk/scheduled_file_system.h"
 #include "runtime/real/curl_http_client.h"
 #include "runtime/real/process_usage.h"
 #include "runtime/real/real_file_system.h"
@@ -56,14 +57,19 @@ class ScopedSignalBlock {
 class Shard {
  public:
   Shard(real::EndpointLocks& endpoint_locks, real::HostResolver& resolver,
-        real::BlockingThread& truncation_thread, const RealMachineOptions& options,
-        const std::optional<real::TlsContext>& tls, Logger logger)
+        real::BlockingThread& truncation_thread, DiskScheduler& disk_scheduler,
+        const RealMachineOptions& options, const std::optional<real::TlsContext>& tls, Logger logger)
       : file_system_(loop_.get_ring(), truncation_thread),
+        scheduled_file_system_(file_system_, disk_scheduler),
         transport_(loop_, endpoint_locks, resolver, options.source_host, logger),
         tls_transport_(
             tls ? std::make_unique<real::TlsTransport>(transport_, *tls, options.tls_client_ports, logger)
                 : nullptr),
-        runtime_{loop_, file_system_, tls ? *tls_transport_ : transport_, create_seeded_random(),
+        runtime_{loop_,
+                 scheduled_file_system_,
+                 disk_scheduler,
+                 tls ? *tls_transport_ : transport_,
+                 create_seeded_random(),
                  std::move(logger)} {}
 
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
@@ -94,6 +100,7 @@ class Shard {
  private:
   real::EventLoop loop_;
   real::RealFileSystem file_system_;
+  ScheduledFileSystem scheduled_file_system_;
   real::RealTransport transport_;
   std::unique_ptr<Transport> tls_transport_;
   Runtime runtime_;
@@ -110,6 +117,7 @@ Task<> run_and_signal(std::function<Task<>()>& function, std::promise<void> has_
 struct RealMachine::State {
   real::EndpointLocks endpoint_locks;
   real::HostResolver resolver;
+  DiskScheduler disk_scheduler;
   std::vector<std::unique_ptr<Shard>> shards;
   // These are destroyed first, because they post to the shards.
   real::CurlHttpClient http_client;
@@ -139,8 +147,8 @@ Result<std::unique_ptr<RealMachine>> RealMachine::create(const RealMachineOption
   for (std::size_t index = 0; index < options.shard_count; ++index) {
     const std::string name = fmt::format("shard-{}", index);
     state.shards.push_back(std::make_unique<Shard>(state.endpoint_locks, state.resolver,
-                                                   state.truncation_thread, options, tls,
-                                                   logger.create_child(name)));
+                                                   state.truncation_thread, state.disk_scheduler, options,
+                                                   tls, logger.create_child(name)));
     RETURN_IF_ERROR(state.shards.back()->start(
         name, is_pinned ? std::optional(options.pinned_cpus[index]) : std::nullopt, options.polls_when_idle));
   }

@@ -15,9 +15,12 @@
 
 namespace tabletdb {
 
+class DiskScheduler;
+
 struct Runtime {
   Executor& executor;  // Also the shard's Clock.
   FileSystem& file_system;
+  DiskScheduler& disk_scheduler;  // Of the node. The I/O of file_system goes through it.
   Transport& transport;
   Random random;
   Logger logger;

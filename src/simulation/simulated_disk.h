@@ -11,7 +11,7 @@
 
 #include "runtime/file_system.h"
 #include "runtime/random.h"
-#include "simulation/bandwidth_queue.h"
+#include "simulation/simulated_device.h"
 
 namespace tabletdb::simulation {
 
@@ -39,8 +39,9 @@ class SimulatedDisk {
   [[nodiscard]] Result<Bytes> get_file_contents(const std::string& path) const;
   [[nodiscard]] Result<FileStatus> get_file_status(const std::string& path) const;
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
-  // Shared by reads and writes. A read, sync or write-back waits for the bytes before it. 0 means unlimited.
-  void set_bandwidth(std::uint64_t bytes_per_second) { device_ = {bytes_per_second}; }
+  // Reads, syncs and write-backs wait for the device. Writes only dirty the page cache.
+  void set_speed(DeviceSpeed speed) { device_ = SimulatedDevice(speed); }
+  void set_bandwidth(std::uint64_t bytes_per_second) { set_speed({bytes_per_second}); }
   // REQUIRES: the file has a byte at `offset`.
   void flip_bit(const std::string& path, std::uint64_t offset);
   // Called before each operation ("open", "stat", "read", "write", "write_back", "sync", "remove", "rename",
@@ -107,7 +108,7 @@ class SimulatedDisk {
 
   std::map<std::string, std::unique_ptr<Directory>> directories_;
   std::uint64_t capacity_bytes_ = 1024 * gibibyte;
-  BandwidthQueue device_;
+  SimulatedDevice device_;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t read_bytes_ = 0;
   std::uint64_t next_inode_number_ = 1;

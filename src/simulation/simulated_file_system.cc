@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration minimum_access_latency = 10us;
 constexpr Duration minimum_sync_latency = 100us;
+constexpr std::size_t max_cached_range_count = 32;
+// The data, and a flush of the device's cache.
+constexpr std::uint64_t device_sync_operation_count = 2;
 
 }  // namespace
 
@@ -21,8 +24,10 @@ auto SimulatedFileSystem::execute(std::string path, Duration minimum_latency, Op
                                   DeviceUse device)
     -> Task<std::invoke_result_t<Operation&, const std::string&>> {
   const TimePoint now = (co_await get_task_context()).executor->get_time();
-  const TimePoint served_time = disk_.device_.add_bytes(device.byte_count, now);
-  co_await sleep_until((device.is_awaited ? served_time : now) + choose_latency(random_, minimum_latency));
+  const TimePoint served_time =
+      device.operation_count > 0 ? disk_.device_.add_request(device.byte_count, device.operation_count, now)
+                                 : now;
+  co_await sleep_until(served_time + choose_latency(random_, minimum_latency));
   if (!is_disconnected_) {
     auto result = operation(path);
     if (choose_one_in(random_, 4)) {
@@ -41,7 +46,28 @@ SimulatedFile::SimulatedFile(SimulatedFileSystem& file_system, std::string path,
   file_system_.open_files_.push_back(*this);
 }
 
+std::uint64_t SimulatedFile::count_uncached_bytes(std::uint64_t offset, std::uint64_t size) const {
+  const std::uint64_t file_bytes = inode_ ? inode_->get_contents().size() : 0;
+  const std::uint64_t byte_count = std::min(size, file_bytes - std::min(file_bytes, offset));
+  const bool is_cached = std::ranges::any_of(cached_ranges_, [&](const auto& range) {
+    return range.first <= offset && offset + byte_count <= range.second;
+  });
+  return is_cached ? 0 : byte_count;
+}
+
+Task<> SimulatedFile::prefetch(std::uint64_t offset, std::uint32_t size) {
+  if (SimulatedDevice& device = file_system_.disk_.device_; device.is_limited()) {
+    const TimePoint now = (co_await get_task_context()).executor->get_time();
+    co_await sleep_until(device.add_request(count_uncached_bytes(offset, size), 1, now));
+  }
+  cached_ranges_.emplace_back(offset, offset + size);
+  if (cached_ranges_.size() > max_cached_range_count) {
+    cached_ranges_.pop_front();
+  }
+}
+
 Task<Result<Bytes>> SimulatedFile::read(std::uint64_t offset, std::size_t size) {
+  const std::uint64_t uncached_bytes = count_uncached_bytes(offset, size);
   return file_system_.execute(path_, minimum_access_latency,
                               [=, this](const auto&) -> Result<Bytes> {
                                 RETURN_IF_ERROR(check_operation("read"));
@@ -50,24 +76,25 @@ Task<Result<Bytes>> SimulatedFile::read(std::uint64_t offset, std::size_t size) 
                                 file_system_.disk_.count_read_bytes(bytes.size());
                                 return bytes;
                               },
-                              {size, true});
+                              {uncached_bytes, uncached_bytes > 0 ? 1U : 0U});
 }
 
 Task<Result<>> SimulatedFile::write(std::uint64_t offset, BytesView bytes) {
-  return file_system_.execute(path_, minimum_access_latency,
-                              [=, this](const auto&) -> Result<> {
-                                RETURN_IF_ERROR(check_operation("write"));
-                                if (mode_ == OpenMode::read) {
-                                  return make_file_error(EBADF, "write", path_);
-                                }
-                                return file_system_.disk_.write_inode(*inode_, path_, offset, bytes);
-                              },
-                              {bytes.size(), false});
+  return file_system_.execute(path_, minimum_access_latency, [=, this](const auto&) -> Result<> {
+    RETURN_IF_ERROR(check_operation("write"));
+    if (mode_ == OpenMode::read) {
+      return make_file_error(EBADF, "write", path_);
+    }
+    dirty_bytes_ += bytes.size();
+    return file_system_.disk_.write_inode(*inode_, path_, offset, bytes);
+  });
 }
 
 Task<Result<>> SimulatedFile::allocate(std::uint64_t offset, std::uint64_t size) {
   const Bytes zeros(size, '\0');
-  co_return co_await write(offset, zeros);
+  CO_RETURN_IF_ERROR(co_await write(offset, zeros));
+  dirty_bytes_ -= std::min(dirty_bytes_, size);
+  co_return {};
 }
 
 Task<Result<>> SimulatedFile::truncate(std::uint64_t size) {
@@ -78,8 +105,10 @@ Task<Result<>> SimulatedFile::truncate(std::uint64_t size) {
   });
 }
 
-Task<Result<>> SimulatedFile::write_back(std::uint64_t /*offset*/, std::uint32_t /*size*/,
+Task<Result<>> SimulatedFile::write_back(std::uint64_t /*offset*/, std::uint32_t size,
                                          PageRetention /*retention*/) {
+  const std::uint64_t byte_count = std::min<std::uint64_t>(size, dirty_bytes_);
+  dirty_bytes_ -= byte_count;
   co_return co_await file_system_.execute(path_, minimum_access_latency,
                                           [&](const auto&) {
                                             Result<> result = check_operation("write_back");
@@ -88,7 +117,7 @@ Task<Result<>> SimulatedFile::write_back(std::uint64_t /*offset*/, std::uint32_t
                                             }
                                             return result;
                                           },
-                                          {0, true});
+                                          {byte_count, byte_count > 0 ? 1U : 0U});
 }
 
 Task<Result<>> SimulatedFile::sync() {
@@ -104,7 +133,7 @@ Task<Result<>> SimulatedFile::sync() {
                                             }
                                             return result;
                                           },
-                                          {0, true});
+                                          {std::exchange(dirty_bytes_, 0), device_sync_operation_count});
 }
 
 Task<> SimulatedFile::close() {

@@ -1,6 +1,8 @@
 // One shard's access to a SimulatedDisk: adds latency, fault injection and the effects of a process crash.
 #pragma once
 
+#include <deque>
+
 #include <boost/intrusive/list.hpp>
 
 #include "simulation/simulated_disk.h"
@@ -18,6 +20,9 @@ class SimulatedFile final
   ~SimulatedFile() override { release_inode(); }
 
   Task<Result<Bytes>> read(std::uint64_t offset, std::size_t size) override;
+  // Only the recently prefetched ranges of this descriptor count as cached.
+  [[nodiscard]] std::uint64_t count_uncached_bytes(std::uint64_t offset, std::uint64_t size) const override;
+  Task<> prefetch(std::uint64_t offset, std::uint32_t size) override;
   Task<Result<>> write(std::uint64_t offset, BytesView bytes) override;
   Task<Result<>> allocate(std::uint64_t offset, std::uint64_t size) override;
   Task<Result<>> truncate(std::uint64_t size) override;
@@ -34,6 +39,8 @@ class SimulatedFile final
   std::string path_;
   std::shared_ptr<Inode> inode_;  // Null once closed.
   OpenMode mode_;
+  std::uint64_t dirty_bytes_ = 0;
+  std::deque<std::pair<std::uint64_t, std::uint64_t>> cached_ranges_;  // Offsets of the start and the end.
 };
 
 class SimulatedFileSystem final : public FileSystem {
@@ -59,7 +66,7 @@ class SimulatedFileSystem final : public FileSystem {
 
   struct DeviceUse {
     std::uint64_t byte_count;
-    bool is_awaited;  // False for a write to the page cache.
+    std::uint64_t operation_count;  // 0 if the device is not used.
   };
 
   // Runs the fault hook, which can also crash the process.

@@ -1,18 +1,23 @@
 #include "simulation/simulated_process.h"
 
+#include "runtime/disk/scheduled_file_system.h"
 #include "simulation/simulated_file_system.h"
 #include "simulation/simulated_transport.h"
 
 namespace tabletdb::simulation {
 
 struct SimulatedProcess::Shard {
-  Shard(Scheduler& scheduler, FileSystem& file_system, Transport& transport, Logger logger)
+  Shard(Scheduler& scheduler, FileSystem& disk, DiskScheduler& disk_scheduler, Transport& transport,
+        Logger logger)
       : executor(scheduler),
-        runtime{executor, file_system, transport, Random(scheduler.get_random()()), std::move(logger)} {
+        file_system(disk, disk_scheduler),
+        runtime{executor,         file_system, disk_scheduler, transport, Random(scheduler.get_random()()),
+                std::move(logger)} {
     runtime.sync_points.enable();
   }
 
   SimulatedExecutor executor;
+  ScheduledFileSystem file_system;
   Runtime runtime;
 };
 
@@ -21,10 +26,11 @@ SimulatedProcess::SimulatedProcess(Scheduler& scheduler, Network& network, Simul
     : random_(scheduler.get_random()),
       disk_(disk),
       host_(std::move(host)),
-      transport_(std::make_unique<SimulatedTransport>(network, host_)) {
+      transport_(std::make_unique<SimulatedTransport>(network, host_)),
+      disk_scheduler_(std::make_unique<DiskScheduler>()) {
   FileSystem& file_system = mount_disk(disk);
   for (std::size_t index = 0; index < shard_count; ++index) {
-    shards_.push_back(std::make_unique<Shard>(scheduler, file_system, *transport_,
+    shards_.push_back(std::make_unique<Shard>(scheduler, file_system, *disk_scheduler_, *transport_,
                                               logger.create_child(fmt::format("{}/{}", host_, index))));
   }
 }

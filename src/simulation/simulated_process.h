@@ -49,6 +49,7 @@ class SimulatedProcess {
   std::string host_;
   std::unique_ptr<SimulatedTransport> transport_;
   std::vector<std::unique_ptr<SimulatedFileSystem>> file_systems_;
+  std::unique_ptr<DiskScheduler> disk_scheduler_;
   std::vector<std::unique_ptr<Shard>> shards_;
   bool has_crashed_ = false;
 };

@@ -123,6 +123,16 @@ TEST_F(BackgroundThrottleTest, DoesNotReachTheFloorAfterAShortStall) {
   }
 }
 
+TEST_F(BackgroundThrottleTest, CountsTheTimeInWhichItIsActive) {
+  start_requests();
+  simulation.run_for(5s);
+  EXPECT_EQ(throttle.get_active_time(), 0s);
+  start_neighbors();
+  simulation.run_for(5s);
+  EXPECT_GT(throttle.get_active_time(), 4s);
+  EXPECT_LT(throttle.get_active_time(), 5s);
+}
+
 TEST_F(BackgroundThrottleTest, KeepsTheFloorOfEachClass) {
   start_requests();
   start_neighbors();

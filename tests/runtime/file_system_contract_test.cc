@@ -1,6 +1,7 @@
 #include <filesystem>
 #include <ranges>
 
+#include "runtime/disk/disk_scheduler.h"
 #include "runtime/path.h"
 #include "runtime/task_group.h"
 #include "tests/runtime/environment.h"
@@ -53,6 +54,35 @@ TEST_P(FileSystemContractTest, RandomReadsAndWritesMatchModel) {
     EXPECT_TRUE(co_await file->sync());
     const Result<Bytes> whole_file = co_await read_whole_file(file_system, root + "/file");
     EXPECT_TRUE(whole_file == model);
+  });
+}
+
+TEST_P(FileSystemContractTest, BackgroundReadsReturnTheContentsAndAreFreeIfCached) {
+  run([&]() -> Task<> {
+    Random random(1);
+    Bytes contents((3 * mebibyte) + 100, '\0');
+    std::ranges::generate(contents, std::ref(random));
+    const auto output = co_await open_file("/file", OpenMode::create_new);
+    EXPECT_TRUE(co_await output->write(0, contents));
+    EXPECT_TRUE(co_await output->write_back(0, contents.size(), PageRetention::evict));
+    co_await output->close();
+    const auto file = co_await open_file("/file", OpenMode::read);
+    const auto check_read = [&](std::uint64_t offset, std::size_t size) -> Task<> {
+      const Result<Bytes> bytes = co_await run_in_class(SchedulingClass::backup, file->read(offset, size));
+      EXPECT_TRUE(bytes == contents.substr(std::min(offset, contents.size()), size)) << offset;
+    };
+    const auto get_charged_bytes = [&] {
+      return runtime.disk_scheduler.get_statistics()
+          .classes[std::to_underlying(SchedulingClass::backup)]
+          .cost.bytes;
+    };
+    co_await check_read(5000, 100);
+    const std::uint64_t charged_bytes = get_charged_bytes();
+    co_await check_read(5100, 1000);
+    EXPECT_EQ(get_charged_bytes(), charged_bytes);
+    co_await check_read(1, 4 * mebibyte);
+    co_await check_read(contents.size() - 1, 10);
+    co_await check_read(UINT64_MAX, 10);
   });
 }
 

@@ -110,6 +110,17 @@ struct ShardTotalsRequest {
   using Response = ShardTotals;
 };
 
+struct ThrottleStatus {
+  std::uint64_t level = 0;
+  Duration active_time{};
+};
+
+// Sent only to the shards of the same node.
+struct ThrottleStatusRequest {
+  static constexpr std::string_view verb = "admin.get_throttle_status";
+  using Response = ThrottleStatus;
+};
+
 struct RepairAgeRequest {
   static constexpr std::string_view verb = "admin.get_repair_age";
   using Response = Duration;  // The greatest of the shard's tablets.

@@ -36,6 +36,7 @@ DiagnosticsService::DiagnosticsService(const coordinator::RequestContext& contex
   register_method(&DiagnosticsService::list_slow_queries);
   register_method(&DiagnosticsService::list_clients);
   register_method(&DiagnosticsService::report_totals);
+  register_method(&DiagnosticsService::report_throttle);
   register_method(&DiagnosticsService::report_repair_age);
 }
 
@@ -134,6 +135,11 @@ Task<Result<ClientListRequest::Response>> DiagnosticsService::list_clients(Clien
 
 Task<Result<ShardTotals>> DiagnosticsService::report_totals(ShardTotalsRequest /*request*/) {
   co_return ShardTotals{activity_.get_table_totals(), cql_.get_slow_query_log().get_total_count()};
+}
+
+Task<Result<ThrottleStatus>> DiagnosticsService::report_throttle(ThrottleStatusRequest /*request*/) {
+  BackgroundThrottle& throttle = context_.runtime.background_throttle;
+  co_return ThrottleStatus{static_cast<std::uint64_t>(throttle.get_level()), throttle.get_active_time()};
 }
 
 Task<Result<Duration>> DiagnosticsService::report_repair_age(RepairAgeRequest /*request*/) {

@@ -20,6 +20,7 @@ class DiagnosticsService {
   Task<Result<SlowQueryRequest::Response>> list_slow_queries(SlowQueryRequest request);
   Task<Result<ClientListRequest::Response>> list_clients(ClientListRequest request);
   Task<Result<ShardTotals>> report_totals(ShardTotalsRequest request);
+  Task<Result<ThrottleStatus>> report_throttle(ThrottleStatusRequest request);
   Task<Result<Duration>> report_repair_age(RepairAgeRequest request);
 
   struct ExaminedFile {

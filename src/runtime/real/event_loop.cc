@@ -43,7 +43,7 @@ void EventLoop::run(bool polls_when_idle) {
     if (!run_queues_.has_tasks() && posted_callbacks_.begin_sleep()) {
       wait_for_events();
       posted_callbacks_.end_sleep();
-      start_time = update_time();
+      start_time = wake_up_time_ = update_time();
     } else {
       ring_.poll();
       update_time();
@@ -65,7 +65,15 @@ WallTime EventLoop::get_wall_time() const {
 }
 
 void EventLoop::schedule(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) {
+  if (!run_queues_.has_tasks(scheduling_class)) {
+    backlog_start_times_[std::to_underlying(scheduling_class)] = get_time();
+  }
   run_queues_.push_task(coroutine, scheduling_class);
+}
+
+// A task that ends a sleep is scheduled with the time from before the sleep.
+TimePoint EventLoop::get_ready_time() const {
+  return std::max(backlog_start_times_[std::to_underlying(running_class_)], wake_up_time_);
 }
 
 void EventLoop::post(Callback callback) {

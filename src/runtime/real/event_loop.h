@@ -34,6 +34,7 @@ class EventLoop final : public Executor {
   void cancel_timer(TimerId timer) override { timers_.erase(timer); }
   [[nodiscard]] bool should_yield() override;
   [[nodiscard]] const CpuUsage& get_cpu_usage() const override { return run_queues_.get_usage(); }
+  [[nodiscard]] TimePoint get_ready_time() const override;
 
  private:
   TimePoint update_time();
@@ -48,6 +49,8 @@ class EventLoop final : public Executor {
   std::map<TimerId, Callback> timers_;
   std::uint64_t next_timer_sequence_ = 1;
   std::atomic<TimePoint> time_;
+  TimePoint wake_up_time_;
+  std::array<TimePoint, scheduling_class_count> backlog_start_times_;  // When each run queue was last empty.
   TimePoint timer_check_time_;
   TimePoint slice_start_time_;
   SchedulingClass running_class_ = SchedulingClass::foreground;

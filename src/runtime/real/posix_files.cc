@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <unistd.h>
 
 #include "runtime/system_error.h"
 
@@ -36,6 +39,25 @@ Result<std::vector<std::string>> read_directory(const std::string& path,
   RETURN_IF_ERROR(check_status(-error.value(), "list directory", path));
   std::ranges::sort(names);
   return names;
+}
+
+// Not cachestat(), which needs Linux 6.5, and not a read with RWF_NOWAIT, which starts the I/O.
+std::uint64_t count_nonresident_bytes(int descriptor, std::uint64_t offset, std::uint64_t size) {
+  struct stat status{};
+  if (fstat(descriptor, &status) != 0 || std::cmp_greater_equal(offset, status.st_size)) {
+    return 0;
+  }
+  const auto page_bytes = static_cast<std::uint64_t>(getpagesize());
+  const std::uint64_t mapped_bytes = (offset % page_bytes) + std::min(size, status.st_size - offset);
+  std::vector<unsigned char> page_states((mapped_bytes + page_bytes - 1) / page_bytes);
+  if (void* address = mmap(nullptr, mapped_bytes, PROT_NONE, MAP_SHARED, descriptor,
+                           static_cast<off_t>(offset - (offset % page_bytes)));
+      address != MAP_FAILED) {
+    mincore(address, mapped_bytes, page_states.data());
+    munmap(address, mapped_bytes);
+  }
+  return page_bytes *
+         std::ranges::count_if(page_states, [](unsigned char state) { return (state & 1) == 0; });
 }
 
 Result<FileSystemSpace> read_file_system_space(const std::string& path) {

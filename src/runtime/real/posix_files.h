@@ -21,6 +21,8 @@ inline constexpr mode_t new_directory_mode = 0770;
 [[nodiscard]] Result<std::vector<std::string>> read_directory(
     const std::string& path, std::optional<std::filesystem::directory_iterator>& entry,
     std::size_t max_name_count);
+// The bytes of the range's pages that are in the file and not in the page cache.
+[[nodiscard]] std::uint64_t count_nonresident_bytes(int descriptor, std::uint64_t offset, std::uint64_t size);
 [[nodiscard]] Result<FileSystemSpace> read_file_system_space(const std::string& path);
 
 }  // namespace tabletdb::real

@@ -60,6 +60,15 @@ class RealFile final : public File {
     co_return bytes;
   }
 
+  [[nodiscard]] std::uint64_t count_uncached_bytes(std::uint64_t offset, std::uint64_t size) const override {
+    return count_nonresident_bytes(descriptor_.get_number(), offset, size);
+  }
+
+  Task<> prefetch(std::uint64_t offset, std::uint32_t size) override {
+    std::ignore = co_await ring_.execute(io_uring_prep_fadvise, descriptor_.get_number(),
+                                         clamp_offset(offset), size, POSIX_FADV_WILLNEED);
+  }
+
   Task<Result<>> write(std::uint64_t offset, BytesView bytes) override {
     return write_chunks(offset, bytes, 0);
   }
@@ -171,6 +180,10 @@ Task<Result<std::unique_ptr<File>>> RealFileSystem::open_file(std::string path, 
   const int status = co_await ring_.execute(io_uring_prep_openat, AT_FDCWD, path.c_str(),
                                             get_open_flags(mode), new_file_mode);
   CO_RETURN_IF_ERROR(check_status(status, "open", path));
+  if (mode == OpenMode::read) {
+    // The kernel's read-ahead would bypass the DiskScheduler, with up to megabytes at a time.
+    posix_fadvise(status, 0, 0, POSIX_FADV_RANDOM);
+  }
   co_return std::make_unique<RealFile>(ring_, blocking_thread_, FileDescriptor(status), std::move(path));
 }
 

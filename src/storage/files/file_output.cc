@@ -40,7 +40,6 @@ Task<Result<>> FileOutput::append(BytesView bytes, SpaceReservation& space) {
 
 Task<Result<>> FileOutput::write_back() {
   while (write_back_outcome_ && size_bytes_ - written_back_bytes_ >= write_back_bytes) {
-    CO_ASSIGN_OR_RETURN(const auto permit, co_await file_.entry_->registry.write_back_permits_.acquire());
     write_back_outcome_ = co_await descriptor_->write_back(written_back_bytes_, write_back_bytes, retention_);
     written_back_bytes_ += write_back_bytes;
   }

@@ -15,7 +15,6 @@ constexpr std::size_t recovery_concurrency = 32;
 // deleted files (journal/scale-out-speed.md).
 constexpr std::size_t deletion_concurrency = 4;
 constexpr std::uint64_t min_gradual_deletion_bytes = mebibyte;
-constexpr std::size_t write_back_concurrency = 2;
 
 Result<> ignore_not_found(Result<> result) {
   return result || result.error().code == ErrorCode::not_found ? Result<>() : std::move(result);
@@ -47,7 +46,6 @@ FileRegistry::FileRegistry(Runtime& runtime, DiskBudget& budget, Manifest& manif
       directory_(std::move(directory)),
       descriptors_(max_descriptor_count),
       deletion_permits_(deletion_concurrency),
-      write_back_permits_(write_back_concurrency),
       tasks_(runtime.executor),
       directory_syncs_(runtime.executor,
                        [this](std::monostate&) { return runtime_.file_system.sync_directory(directory_); }),

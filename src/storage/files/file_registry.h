@@ -90,7 +90,6 @@ class FileRegistry {
   std::set<std::uint64_t> pending_deletions_;
   std::uint64_t deletion_count_ = 0;
   Semaphore deletion_permits_;
-  Semaphore write_back_permits_;
   bool is_deletion_enabled_ = false;
   TaskGroup tasks_;  // Deletions and probes.
   GroupCommitter<std::monostate> directory_syncs_;

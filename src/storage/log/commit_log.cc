@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/codec.h"
+#include "runtime/disk/disk_scheduler.h"
 #include "storage/log/manifest.h"
 
 namespace tabletdb::storage {
@@ -20,8 +21,6 @@ constexpr std::uint64_t max_overhead_bytes = RecordFile::frame_header_bytes + ma
 static_assert(CommitLog::max_record_overhead_bytes >= max_entry_header_bytes + max_overhead_bytes);
 // A larger new log is only allocated before the node starts, which saves it up to a second.
 constexpr std::uint64_t max_immediate_prewrite_bytes = 32 * mebibyte;
-// Leaves most of the device to the moves that a new node receives, and stays ahead of small writes.
-constexpr Duration prewrite_interval = 3ms;
 
 // The annotation of a segment: what was durable when it was started.
 struct LogInventory {
@@ -68,7 +67,9 @@ CommitLog::CommitLog(Runtime& runtime, DiskBudget& budget, DiskHealth& health, c
       health_(health),
       manifest_(manifest),
       segment_bytes_(segment_bytes),
-      committer_(runtime.executor, [this](std::vector<Frame>& frames) { return write_frames(frames); }) {}
+      committer_(
+          runtime.executor, [this](std::vector<Frame>& frames) { return write_frames(frames); },
+          [this] { return runtime_.disk_scheduler.wait_for_commit(); }) {}
 
 Task<Result<>> CommitLog::load(std::string directory, ReplayRecord replay_record) {
   directory_ = std::move(directory);
@@ -151,7 +152,10 @@ Task<Result<>> CommitLog::make_writable() {
 Task<> CommitLog::prewrite_segments() {
   for (Segment& segment : segments_) {
     while (segment.file.needs_prewrite()) {
-      if (!co_await sleep_for(prewrite_interval, prewriter_.get_stop_token())) {
+      // A commit can wait for the mutex, so the wait for the disk comes before it.
+      co_await runtime_.disk_scheduler.wait_for_turn(SchedulingClass::backup,
+                                                     {DurableFile::prewrite_bytes, 1});
+      if (prewriter_.get_stop_token().stop_requested()) {
         co_return;
       }
       const auto permit = co_await prewrite_mutex_.acquire();

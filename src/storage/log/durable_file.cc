@@ -6,12 +6,6 @@
 
 namespace tabletdb::storage {
 
-namespace {
-
-constexpr std::uint64_t prewrite_bytes = 256 * kibibyte;
-
-}  // namespace
-
 Task<Result<>> DurableFile::open_if_present() {
   auto file = co_await runtime_->file_system.open_file(path_, OpenMode::read_write);
   if (!file && file.error().code == ErrorCode::not_found) {

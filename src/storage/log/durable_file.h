@@ -16,6 +16,8 @@ enum class Prewrite : std::uint8_t { immediate, deferred };
 
 class DurableFile {
  public:
+  static constexpr std::uint64_t prewrite_bytes = 256 * kibibyte;  // Of one prewrite_blocks().
+
   DurableFile(Runtime& runtime, std::string path) : runtime_(&runtime), path_(std::move(path)) {}
 
   [[nodiscard]] const std::string& get_path() const { return path_; }

@@ -14,8 +14,9 @@ class GroupCommitter {
  public:
   using WriteBatch = std::function<Task<Result<>>(Batch&)>;
 
-  GroupCommitter(Executor& executor, WriteBatch write_batch)
-      : write_batch_(std::move(write_batch)), writer_(executor) {}
+  // The batch stays open during `wait_for_write`, if that is set.
+  GroupCommitter(Executor& executor, WriteBatch write_batch, std::function<Task<>()> wait_for_write = {})
+      : write_batch_(std::move(write_batch)), wait_for_write_(std::move(wait_for_write)), writer_(executor) {}
 
   // REQUIRES: commit() is awaited in the same step.
   [[nodiscard]] Batch& get_open_batch() { return open_round_->batch; }
@@ -47,6 +48,9 @@ class GroupCommitter {
 
   Task<> write_batches() {
     while (open_round_->has_waiter) {
+      if (wait_for_write_) {
+        co_await wait_for_write_();
+      }
       const std::shared_ptr<Round> round = std::exchange(open_round_, std::make_shared<Round>());
       round->outcome = co_await write_batch_(round->batch);
       round->finished.notify_all();
@@ -55,6 +59,7 @@ class GroupCommitter {
   }
 
   WriteBatch write_batch_;
+  std::function<Task<>()> wait_for_write_;
   std::shared_ptr<Round> open_round_ = std::make_shared<Round>();
   bool is_writing_ = false;
   TaskGroup writer_;
