@@ -24,6 +24,7 @@ All in the simulator, whose disk has a latency tail of its own, so that the p99 
 | A request that was overtaken is no delay, and requests in the draining queue are ignored | 6.5 to 9.4; 42 to 45 on a throttle with both limits | A probe without a delay removed the limit, and a probe that ended left the throttle without an allowance |
 | Probes grow step by step, and 200 ms at 85% follow a delay | 7.0 to 7.3 on that throttle | |
 | A slower device was blamed on its operations first | 10.7 after it became fast again | The wrong limit made requests larger. A standing queue now counts against the bandwidth first |
+| A probe that was neither served nor ended by a delay changed nothing | | A device of 250 MB/s stayed limited to 119, below a probe of 358. Such a probe now sets the limit to what was served |
 
 The changes within one row were not measured separately.
 
@@ -55,6 +56,6 @@ The link is the bottleneck in that model, and is the likely cause. The lower thr
 
 ## Not done
 
-- A disk that becomes faster is followed only after 10 to 15 s.
+- A disk that becomes faster is followed only at the next probe, after 2 to 15 s.
 - A cancelled compaction waits for its queued request, which can take over 250 ms on a slow disk with many shards.
 - The new nodes of the real run learned limits on operations of a quarter to a half of the true one, so their commits waited for 1 s of 10.

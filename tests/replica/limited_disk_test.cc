@@ -51,7 +51,8 @@ TEST(LimitedDisk, ScaleOutYieldsToWrites) {
     cluster.add_node();
   }
   set_disk_speeds(cluster, 6, {.bytes_per_second = 20 * mebibyte});
-  cluster.update_cluster([](topology::ClusterRecord& record) { record.is_balancer_paused = false; });
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_balancer_paused = false; });
   EXPECT_LT(measure_write_latency(cluster, 5ms, 3s, 90) / 1ms, 80);
   EXPECT_TRUE(cluster.run_until_converged());
 }

@@ -215,7 +215,7 @@ TEST_P(DiskSchedulerTest, FollowsAChangeOfSpeed) {
   EXPECT_LT(slow.write_p99, max_write_p99);
   EXPECT_GT(slow.get_rate(SchedulingClass::streaming), 50);
   set_speed({250 * megabyte});
-  const auto fast = node.measure_after(15s, 3s);
+  const auto fast = node.measure_after(10s, 3s);
   EXPECT_LT(fast.write_p99, max_write_p99);
   EXPECT_GT(fast.get_rate(SchedulingClass::streaming), 225);
 }

@@ -29,6 +29,7 @@ constexpr Duration min_probe_ending_latency = 8ms;
 constexpr double ambient_latency_factor = 1.5;
 // A device that has served this fraction of a probe's excess has disproved the limit.
 constexpr double min_served_excess_fraction = 0.8;
+constexpr double served_rate_fraction = 0.96;
 constexpr double min_probe_wait_fraction = 0.25;
 // Waits that are closer together than this count as one.
 constexpr Duration max_wait_gap = 20ms;
@@ -147,6 +148,11 @@ void LearnedLimit::finish_probe(TimePoint now, std::uint64_t total) {
   const bool has_delayed_bursts =
       probe_size_ != ProbeSize::small && probe_->wait_time >= min_probe_wait_fraction * elapsed;
   if (served_factor - 1 < min_served_excess_fraction * (factor - 1) && !has_delayed_bursts) {
+    // The device is faster than the limit and slower than the probe, so what it has served is its new rate.
+    if (*rate_ > measured_rate_ && served_factor > 1) {
+      measured_rate_ = served_factor * *rate_;
+      *rate_ = served_rate_fraction * measured_rate_;
+    }
     schedule_probe(now + unconfirmed_probe_interval, std::max(probe_size_, ProbeSize::medium));
   } else if (probe_size_ == ProbeSize::last) {
     remove();
