@@ -59,7 +59,7 @@ void add_request_metrics(MetricWriter& writer, const ShardReport& report) {
                     "Responses that waited for the cluster time after their replication had ended.");
   writer.add_metric("client_connections", clients.connection_count, "Open CQL connections.");
   writer.add_metric("shed_requests_total", clients.shed_request_count,
-                    "Requests refused with Overloaded because too many were in flight.");
+                    "Requests refused with Overloaded because their client exceeded its share.");
   writer.add_metric("misrouted_requests_total", clients.misrouted_request_count,
                     "Routable requests that arrived at a shard without a replica of their partition.");
 }

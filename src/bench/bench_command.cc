@@ -55,6 +55,8 @@ void add_common_options(CLI::App& command, RunOptions& options) {
       ->trigger_on_parse();
   command.add_flag("--routing,!--no-routing", worker.session.uses_routing,
                    "Send each request to a shard that owns its token");
+  command.add_option("--application", worker.session.application,
+                     "The application name, by which the server tells the clients of one host apart");
   command.add_flag("!--no-discovery", worker.session.discovers_nodes, "Connect only to --hosts");
   command.add_option("--hosts", worker.session.hosts, "IP addresses of some nodes, separated by commas")
       ->delimiter(',')

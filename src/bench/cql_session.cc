@@ -171,7 +171,8 @@ Task<Result<Sharding>> CqlSession::initialize(CqlConnection& connection, std::si
   }
   CO_ASSIGN_OR_RETURN(
       const Bytes authenticator,
-      co_await connection.call(Opcode::startup, encode_startup(sharding.has_tablets), deadline));
+      co_await connection.call(Opcode::startup, encode_startup(sharding.has_tablets, options_.application),
+                               deadline));
   if (!authenticator.empty()) {  // READY has no body.
     if (options_.login.empty()) {
       co_return make_error(ErrorCode::invalid_argument, "the server requires authentication; pass --secrets");

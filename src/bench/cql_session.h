@@ -20,6 +20,7 @@ struct SessionOptions {
   bool uses_routing = false;
   bool discovers_nodes = true;
   Bytes login;  // The body of AUTH_RESPONSE; empty without credentials.
+  std::string application;
 };
 
 // Where a request is best sent.

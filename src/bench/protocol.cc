@@ -165,12 +165,14 @@ Bytes encode_login(std::string_view role, std::string_view password) {
   return body;
 }
 
-Bytes encode_startup(bool requests_tablet_payloads) {
+Bytes encode_startup(bool requests_tablet_payloads, std::string_view application) {
   Bytes body;
   ByteWriter writer(body);
-  writer.write_big_endian<std::uint16_t>(requests_tablet_payloads ? 2 : 1);
+  writer.write_big_endian<std::uint16_t>(requests_tablet_payloads ? 3 : 2);
   write_short_bytes(writer, "CQL_VERSION");
   write_short_bytes(writer, "3.0.0");
+  write_short_bytes(writer, "APPLICATION_NAME");
+  write_short_bytes(writer, application);
   if (requests_tablet_payloads) {
     write_short_bytes(writer, tablet_routing_option);
     write_short_bytes(writer, "");

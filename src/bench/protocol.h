@@ -72,7 +72,7 @@ struct ExecuteParameters {
 };
 
 // The bodies of requests.
-[[nodiscard]] Bytes encode_startup(bool requests_tablet_payloads);
+[[nodiscard]] Bytes encode_startup(bool requests_tablet_payloads, std::string_view application);
 [[nodiscard]] Bytes encode_login(std::string_view role, std::string_view password);
 [[nodiscard]] Bytes encode_prepare(std::string_view statement);
 [[nodiscard]] Bytes encode_query(std::string_view statement);

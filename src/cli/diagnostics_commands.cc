@@ -56,8 +56,9 @@ TextFormatter format_load_list(std::string list_key, std::vector<std::string> ke
 }
 
 std::string format_clients(const json::object& result) {
-  return format_load_table(result.at("clients"), {"host", "driver", "application", "role", "connection_count",
-                                                  "request_count", "requests_per_second"}) +
+  return format_load_table(result.at("clients"),
+                           {"host", "driver", "application", "role", "connection_count", "request_count",
+                            "requests_per_second", "queue_wait_seconds", "shed_per_second"}) +
          fmt::format("\n\n{} of {} clients", result.at("clients").as_array().size(),
                      result.at("client_count").to_number<std::uint64_t>()) +
          format_unresponsive_nodes(result);

@@ -167,6 +167,7 @@ server::NodeEnvironment create_environment(RealMachine& machine, const ServerArg
                                                        std::make_shared<real::RemoteFileSystems>())};
           },
       .password_hasher = arguments.machine.tls ? std::make_shared<real::ScryptHasher>() : nullptr,
+      .uses_tls = arguments.machine.tls.has_value(),
       .read_process_statistics = [&machine] { return machine.read_statistics(); },
       .machine_memory = std::make_shared<real::SharedMemory>(),
   };

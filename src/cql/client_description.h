@@ -15,9 +15,12 @@ struct ClientIdentity {
   friend auto operator<=>(const ClientIdentity&, const ClientIdentity&) = default;
 };
 
+// All but request_count are of the last 10 to 20 seconds.
 struct ClientLoad {
   std::uint64_t request_count = 0;
-  double requests_per_second = 0;
+  double requests_per_second = 0;  // Without the shed ones.
+  double shed_requests_per_second = 0;
+  double waiting_request_count = 0;  // The mean in the request queue.
 };
 
 }  // namespace tabletdb::cql

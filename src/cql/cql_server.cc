@@ -16,16 +16,19 @@ namespace tabletdb::cql {
 
 struct CqlServer::State {
   State(Runtime& runtime, topology::Catalog& catalog, coordinator::Coordinator& coordinator,
-        rpc::RpcService& rpc, PreparedStatementRegistry& registry, const RequestMemoryLimits& memory_limits)
+        rpc::RpcService& rpc, PreparedStatementRegistry& registry, const RequestMemoryLimits& memory_limits,
+        std::function<bool()> has_flush_backlog)
       : system_tables(rpc.get_local_address().node),
         schema_refresher(runtime, catalog),
         schema_publisher(runtime, catalog, rpc, schema_refresher),
         removals(runtime, catalog.get_view(), rpc),
         statements(catalog.get_view(), system_tables, registry),
+        queue(runtime.executor, memory_limits, std::move(has_flush_backlog)),
         result_budget(memory_limits.result_bytes),
         shard{{runtime, catalog, coordinator, schema_refresher, schema_publisher, removals, role_locks,
                system_tables},
               statements,
+              queue,
               result_budget,
               rpc.get_local_address(),
               memory_limits},
@@ -53,6 +56,7 @@ struct CqlServer::State {
   RoleStatementLocks role_locks;
   ChallengeRegistry challenges;  // All shards use that of the first.
   StatementCache statements;
+  RequestQueue queue;
   ResultBudget result_budget;
   ShardContext shard;
   std::list<ClientConnection> connections;
@@ -66,8 +70,9 @@ struct CqlServer::State {
 
 CqlServer::CqlServer(Runtime& runtime, topology::Catalog& catalog, coordinator::Coordinator& coordinator,
                      rpc::RpcService& rpc, PreparedStatementRegistry& registry,
-                     const RequestMemoryLimits& memory_limits)
-    : state_(std::make_unique<State>(runtime, catalog, coordinator, rpc, registry, memory_limits)) {
+                     const RequestMemoryLimits& memory_limits, std::function<bool()> has_flush_backlog)
+    : state_(std::make_unique<State>(runtime, catalog, coordinator, rpc, registry, memory_limits,
+                                     std::move(has_flush_backlog))) {
   rpc.register_handler<messages::DrainClientsRequest>(
       [this](messages::DrainClientsRequest request, const rpc::CallContext&) {
         return drain_all_shards(std::move(request.node));
@@ -77,8 +82,8 @@ CqlServer::CqlServer(Runtime& runtime, topology::Catalog& catalog, coordinator::
 CqlServer::~CqlServer() = default;
 
 void CqlServer::start(const ListenOptions& options, std::vector<CqlServer*> shard_servers) {
-  state_->shard.supported = encode_supported(
-      get_routing_options({state_->shard.address.shard, shard_servers.size(), options.shard_aware_port}));
+  state_->shard.supported = encode_supported(get_routing_options(
+      {state_->shard.address.shard, shard_servers.size(), options.shard_aware_port, options.uses_tls}));
   state_->shard.services.password_hasher = options.password_hasher;
   state_->shard.services.challenges = &shard_servers.front()->state_->challenges;
   state_->listen_options = options;

@@ -1,9 +1,11 @@
 // The CQL native protocol server of one shard.
 //
-// A request passes through server/ (connections, prepared statements), protocol/ (frames), parser/ (syntax),
-// analysis/ (checks against the schema, once for a prepared statement) and execution/ (reads and writes).
+// A request passes through server/ (connections, prepared statements), admission/ (the queue), protocol/
+// (frames), parser/ (syntax), analysis/ (checks against the schema, once for a prepared statement) and
+// execution/ (reads and writes).
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "coordinator/coordinator.h"
@@ -23,14 +25,16 @@ struct ListenOptions {
   // A connection to this port goes to the shard "source port modulo shard count". 0: no such port.
   std::uint16_t shard_aware_port = 0;
   PasswordHasher* password_hasher = nullptr;  // If set, every connection must log in.
+  bool uses_tls = false;
 };
 
 class CqlServer {
  public:
+  // For `has_flush_backlog`, see admission/concurrency_limit.h.
   // Registers RPC handlers. REQUIRES: RpcNode::start() was not yet called.
   CqlServer(Runtime& runtime, topology::Catalog& catalog, coordinator::Coordinator& coordinator,
             rpc::RpcService& rpc, PreparedStatementRegistry& registry,
-            const RequestMemoryLimits& memory_limits);
+            const RequestMemoryLimits& memory_limits, std::function<bool()> has_flush_backlog);
   ~CqlServer();
 
   // `shard_servers` has the server of each shard, which must outlive the close() of this one.

@@ -9,6 +9,7 @@
 #include "server/quorum_store.h"
 #include "server/rollback_recovery.h"
 #include "server/superuser.h"
+#include "storage/space/storage_sizes.h"
 
 namespace tabletdb::server {
 
@@ -21,6 +22,15 @@ Task<> close_if_created(const std::unique_ptr<Service>& service) {
   if (service) {
     co_await service->close();
   }
+}
+
+// Flushes start at 3/4 of the memtables' limit, and writes wait at the limit.
+std::function<bool()> create_flush_backlog_check(storage::ShardStorage& storage, std::size_t shard_count) {
+  const storage::StorageSizes sizes = storage::derive_storage_sizes(
+      storage.get_budget().get_capacity_bytes() / shard_count, storage.get_memory_limit_bytes());
+  return [&storage, backlog_bytes = sizes.memtable_limit_bytes / 16 * 15] {
+    return storage.get_statistics().memtable_bytes >= backlog_bytes;
+  };
 }
 
 }  // namespace
@@ -242,7 +252,8 @@ Task<Result<>> Node::create_services() {
         environment_.get_store_access(runtime), cql::create_json_key_codec(),
         shard.index == 0 ? election_.get() : nullptr);
     shard.cql = std::make_unique<cql::CqlServer>(runtime, *shard.catalog, *shard.coordinator, *shard.rpc,
-                                                 prepared_statements_, memory_limits);
+                                                 prepared_statements_, memory_limits,
+                                                 create_flush_backlog_check(*shard.storage, shards_.size()));
     shard.admin = std::make_unique<admin::ShardService>(
         *shard.storage, *shard.replicas, *shard.backup, shard.cql->get_statistics(),
         shard.cql->get_request_statistics(), runtime.cluster_clock, *shard.rpc);
@@ -368,7 +379,7 @@ Task<Result<>> Node::start_services(std::stop_token stop) {
     co_await shard.repair->wait_for_confirmations();
     const auto get_cql_server = [](const auto& entry) { return entry->cql.get(); };
     shard.cql->start({options_.get_listen_endpoint(options_.cql_port), options_.shard_aware_port,
-                      environment_.password_hasher.get()},
+                      environment_.password_hasher.get(), environment_.uses_tls},
                      shards_ | std::views::transform(get_cql_server) | std::ranges::to<std::vector>());
     co_return {};
   }));

@@ -30,6 +30,7 @@ struct NodeEnvironment {
   std::function<Result<std::unique_ptr<topology::MetadataStore>>(Runtime&)> connect_metadata_store;
   std::function<backup::StoreAccess(Runtime&)> get_store_access;
   std::shared_ptr<PasswordHasher> password_hasher;             // If set, CQL clients must log in.
+  bool uses_tls = false;                                       // The transports of the runtimes do.
   std::function<ProcessStatistics()> read_process_statistics;  // Empty in the simulator.
   std::shared_ptr<MachineMemory> machine_memory;               // May be null.
 };

@@ -156,8 +156,11 @@ TEST_F(Server, BatchWithAnOversizedPartWritesNothing) {
               SucceedsWithSuffix(serialize_integer<std::int64_t>(0)));
 }
 
+// About as many small requests as the memory of a shard admits from one connection.
+constexpr StreamId admitted_request_count = 4096;
+
 TEST_F(Server, FloodIsAnsweredUnderBackpressure) {
-  constexpr StreamId request_count = 3 * max_connection_request_count;
+  constexpr StreamId request_count = 2 * admitted_request_count;
   client.send_query("INSERT INTO k.t (p) VALUES (1)", {}, request_count);
   for (StreamId index = 0; index < request_count; ++index) {
     ASSERT_THAT(client.receive_response(), SucceedsWithSuffix("")) << index;
@@ -166,13 +169,13 @@ TEST_F(Server, FloodIsAnsweredUnderBackpressure) {
 }
 
 TEST_F(Server, RepeatedBurstsAreNotShedIfTheQueueEmptiesBetweenThem) {
-  constexpr StreamId request_count = max_connection_request_count + 500;
+  constexpr StreamId request_count = admitted_request_count + 500;
   for (int step = 0; step < 10; ++step) {
     client.send_query("INSERT INTO k.t (p) VALUES (1)", {}, request_count);
     for (const bool is_paused : {true, false}) {
       cluster.get_process(1).set_paused(is_paused);
       cluster.get_process(2).set_paused(is_paused);
-      simulation.run_for(70ms);
+      simulation.run_for(is_paused ? 200ms : 500ms);
     }
     for (StreamId index = 0; index < request_count; ++index) {
       ASSERT_THAT(client.receive_response(), SucceedsWithSuffix("")) << step;
@@ -182,31 +185,6 @@ TEST_F(Server, RepeatedBurstsAreNotShedIfTheQueueEmptiesBetweenThem) {
     }
   }
   EXPECT_GE(count_hits(0, "cql.connection_backpressure"), 10);
-}
-
-TEST_F(Server, LastingOverloadIsShedAndTheAdmittedRequestsSucceed) {
-  constexpr StreamId request_count = 12 * max_connection_request_count;
-  client.send_query("INSERT INTO k.t (p) VALUES (1)", {}, request_count);
-  // The other replicas run for a moment in every 100 ms.
-  const ClientStatistics& statistics = cluster.get_shard(0).cql->get_statistics();
-  for (int step = 0; step < 20; ++step) {
-    ASSERT_TRUE(step >= 10 || statistics.shed_request_count == 0) << "a burst was shed at step " << step;
-    for (const bool is_paused : {true, false}) {
-      cluster.get_process(1).set_paused(is_paused);
-      cluster.get_process(2).set_paused(is_paused);
-      simulation.run_for(is_paused ? 99ms : 1ms);
-    }
-  }
-  std::uint64_t overloaded_count = 0;
-  for (StreamId index = 0; index < request_count; ++index) {
-    if (const CqlResult<Bytes> response = client.receive_response(); !response) {
-      ASSERT_EQ(response.error().code, CqlErrorCode::overloaded) << response.error().message;
-      ++overloaded_count;
-    }
-  }
-  EXPECT_GT(overloaded_count, 0);
-  EXPECT_EQ(overloaded_count, statistics.shed_request_count);
-  run_statement("INSERT INTO k.t (p) VALUES (2)");
 }
 
 TEST_F(Server, ClientThatDoesNotReadHoldsUpNeitherOthersNorShutdown) {
@@ -231,24 +209,6 @@ TEST_F(Server, ClientThatDoesNotReadHoldsUpNeitherOthersNorShutdown) {
   const TimePoint start_time = simulation.get_executor().get_time();
   cluster.run([](server::Shard& shard) { return shard.cql->close(); });
   EXPECT_LT(simulation.get_executor().get_time() - start_time, 2s);
-}
-
-TEST_F(Server, UnreadRefusalsDoNotFillTheMemoryForResults) {
-  const Bytes body = encode_long_string("INSERT INTO k.t (p) VALUES (1)") + encode_parameters({});
-  Bytes frames;
-  for (int index = 0; index < 120'000; ++index) {
-    frames += encode_request_frame(0, Opcode::query, body);
-  }
-  client.send_bytes(frames);
-  for (const bool is_paused : {true, false}) {
-    cluster.get_process(1).set_paused(is_paused);
-    cluster.get_process(2).set_paused(is_paused);
-    simulation.run_for(1200ms);
-  }
-  // A refusal has 46 bytes, so 1 MiB holds fewer than 23,000.
-  const std::uint64_t shed_count = cluster.get_shard(0).cql->get_statistics().shed_request_count;
-  EXPECT_GT(shed_count, 0);
-  EXPECT_LT(shed_count, 23'000);
 }
 
 TEST_F(Server, PauseOfTheNodeDoesNotDisconnectAClientThatReads) {
@@ -277,7 +237,7 @@ TEST_P(StalledClients, DoNotDelayASmallSelect) {
   std::deque<SimulatedClient> stalled_clients;
   for (std::size_t step = 0; step < 40; ++step) {
     if (step < 20) {
-      stalled_clients.emplace_back(cluster, 0).send_query(GetParam(), {}, max_connection_request_count);
+      stalled_clients.emplace_back(cluster, 0).send_query(GetParam(), {}, 2048);
     }
     simulation.run_for(50ms);
     const TimePoint start_time = simulation.get_executor().get_time();

@@ -223,7 +223,9 @@ def test_cql_ports_require_tls(secure_cluster, port):
         ) as encrypted,
     ):
         encrypted.sendall(encode_frame(OPTIONS))
-        assert encrypted.recv(5) == expected_header
+        with encrypted.makefile("rb") as reader:
+            assert reader.read(5) == expected_header
+            assert b"SCYLLA_SHARD_AWARE_PORT_SSL" in reader.read(int.from_bytes(reader.read(4)))
         with contextlib.suppress(ConnectionError):
             plaintext.sendall(encode_frame(OPTIONS))
             assert plaintext.recv(5) != expected_header

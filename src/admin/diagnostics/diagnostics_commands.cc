@@ -239,12 +239,13 @@ CommandResult list_clients(const Command& command) {
   }
   json::array rows;
   for (const auto& [identity, totals] :
-       select_top_entries(clients, selection.limit,
-                          [](const ClientTotals& client) { return client.requests.thousandths; })) {
+       select_top_entries(clients, selection.limit, &ClientTotals::get_offered_rate)) {
     json::object& row = rows.emplace_back(to_json_object(identity)).get_object();
     row["connection_count"] = totals.connection_count;
     row["request_count"] = totals.request_count;
     row["requests_per_second"] = totals.requests.to_double();
+    row["shed_per_second"] = totals.shed_requests.to_double();
+    row["queue_wait_seconds"] = totals.compute_mean_wait_seconds();
   }
   co_return json::object{{"clients", std::move(rows)},
                          {"client_count", clients.size()},

@@ -93,6 +93,17 @@ struct ClientTotals {
   std::uint64_t connection_count = 0;
   std::uint64_t request_count = 0;
   Rate requests;
+  Rate shed_requests;
+  Rate queue_wait;  // In seconds, so this rate is the mean number of waiting requests.
+
+  static constexpr std::array earlier_field_counts{3, 3, 3};
+
+  [[nodiscard]] std::uint64_t get_offered_rate() const {
+    return requests.thousandths + shed_requests.thousandths;
+  }
+  [[nodiscard]] double compute_mean_wait_seconds() const {
+    return queue_wait.to_double() / std::max(Rate{get_offered_rate()}.to_double(), 0.001);
+  }
 };
 
 struct ClientListRequest {

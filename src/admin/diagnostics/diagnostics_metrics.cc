@@ -129,7 +129,21 @@ Task<Result<>> add_load_metrics(MetricWriter& writer, const Command& command) {
   co_return {};
 }
 
-Task<Result<>> add_driver_metrics(MetricWriter& writer, const Command& command) {
+void add_client_samples(MetricWriter& writer, const ClientListRequest::Response& clients,
+                        Rate ClientTotals::* rate) {
+  const auto get_rank = [rate](const ClientTotals& totals) { return (totals.*rate).thousandths; };
+  for (const auto& [identity, totals] : select_top_entries(clients, max_labeled_sample_count, get_rank)) {
+    if (get_rank(totals) > 0) {
+      writer.add_sample((totals.*rate).to_double(),
+                        fmt::format("{},{},{},{}", format_label("role", identity.role),
+                                    format_label("client", identity.host),
+                                    format_label("application", identity.application),
+                                    format_label("driver", identity.driver)));
+    }
+  }
+}
+
+Task<Result<>> add_client_metrics(MetricWriter& writer, const Command& command) {
   CO_ASSIGN_OR_RETURN(const auto shards,
                       co_await call_local_shards(command.context, ClientListRequest{}, command.stop));
   std::map<std::string, std::uint64_t> drivers;
@@ -140,6 +154,12 @@ Task<Result<>> add_driver_metrics(MetricWriter& writer, const Command& command) 
   for (const auto& [driver, count] : select_top_entries(drivers, max_labeled_sample_count, std::identity())) {
     writer.add_sample(count, format_label("driver", driver));
   }
+  const ClientListRequest::Response clients = sum_counters(shards);
+  writer.start_family("client_waiting_requests", "gauge",
+                      "Mean number of requests in the request queues, of the clients that wait most.");
+  add_client_samples(writer, clients, &ClientTotals::queue_wait);
+  writer.start_family("client_shed_requests_per_second", "gauge", "Of the clients that are shed most.");
+  add_client_samples(writer, clients, &ClientTotals::shed_requests);
   co_return {};
 }
 
@@ -162,7 +182,7 @@ Task<> add_backup_age_metrics(MetricWriter& writer, const Command& command) {
 
 Task<Result<>> add_diagnostics_metrics(MetricWriter& writer, const Command& command) {
   CO_RETURN_IF_ERROR(co_await add_load_metrics(writer, command));
-  CO_RETURN_IF_ERROR(co_await add_driver_metrics(writer, command));
+  CO_RETURN_IF_ERROR(co_await add_client_metrics(writer, command));
   CO_ASSIGN_OR_RETURN(const auto ages,
                       co_await call_local_shards(command.context, RepairAgeRequest{}, command.stop));
   writer.add_metric("repair_age_max_seconds", to_seconds(std::ranges::max(ages)),

@@ -66,9 +66,10 @@ export const renderSlowQueries = ({ overview, slowQueries }) => renderResponse(s
       query.error && createElement("span", "critical", ` ${query.error}`))]))]);
 
 export const renderClients = ({ clients }) => renderResponse(clients, () => [
-  createTable(["Client", "Connections", "Requests/s"], clients.clients.map((client) => [
+  createTable(["Client", "Connections", "Requests/s", "Queue wait", "Shed/s"], clients.clients.map((client) => [
     createElement("p", "", [client.host, client.role, client.application].filter(Boolean).join(" · "),
       createElement("span", "muted", ` ${client.driver}`)),
-    String(client.connection_count), formatRate(client.requests_per_second)])),
+    String(client.connection_count), formatRate(client.requests_per_second), formatLatency(client.queue_wait_seconds),
+    createElement("span", client.shed_per_second > 0 ? "critical" : "", formatRate(client.shed_per_second))])),
   ...(clients.client_count > clients.clients.length
     ? [createParagraph(`The busiest of ${formatCount(clients.client_count, "client")}`, "legend muted")] : [])]);

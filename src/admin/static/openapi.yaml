@@ -362,6 +362,8 @@ components:
         connection_count: *count
         request_count: *count
         requests_per_second: *number
+        shed_per_second: *number
+        queue_wait_seconds: *number
 
 paths:
   /healthz:

@@ -1,3 +1,4 @@
+#include "cql/admission/request_queue.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/page_builder.h"
 #include "cql/execution/result_memory.h"
@@ -19,6 +20,9 @@ constexpr Duration evaluation_slice = 10ms;
 // A round of reads reserves this multiple of its byte limits: for the answers of the replicas, and the page.
 constexpr std::size_t reservation_factor = 4;
 
+// Two replicas read each row, and the coordinator merges it.
+constexpr std::size_t read_cost_factor = 3;
+
 // A statement fails when it has lost this many snapshots of one partition.
 constexpr int max_snapshot_loss_count = 6;
 
@@ -35,6 +39,14 @@ Task<CqlResult<>> wait_for_memory(const ExecutionContext& context, ResultBudget:
                                   std::size_t read_bytes, Duration timeout) {
   context.services.runtime.sync_points.mark("cql.select_waited_for_memory");
   return reserve_result_memory(context, memory, read_bytes * reservation_factor, timeout);
+}
+
+std::size_t compute_read_cost(std::span<const ReadOutcome> outcomes) {
+  std::size_t cost = 0;
+  for (const ReadOutcome& outcome : outcomes) {
+    cost += request_overhead_bytes + (outcome ? read_cost_factor * outcome->result.estimated_bytes : 0);
+  }
+  return cost;
 }
 
 CqlResult<> check_scan_stop(const ExecutionContext& context, Duration elapsed) {
@@ -109,6 +121,10 @@ class SelectStatement final : public Statement {
         co_return std::unexpected(make_page_timeout_error(context, page_timeout));
       }
       memory.set_bytes(builder->get_memory_bytes());
+      // The running statements can wait for memory, so those that wait for them may hold only half of it.
+      if (context.output.get_budget().get_share_bytes() > 0) {
+        co_await context.permit.wait_for_turn(builder->get_memory_bytes() > request_overhead_bytes);
+      }
       read_bytes = choose_read_bytes(context, builder->get_min_read_bytes(), builder->get_memory_bytes());
       // Overload is shed before the first round. A statement that has begun waits for its turn.
       if (!memory.try_grow(read_bytes * reservation_factor)) {
@@ -166,6 +182,7 @@ class SelectStatement final : public Statement {
     } else {
       outcomes = co_await wait_for_all(std::move(reads));
     }
+    context.permit.set_cost(compute_read_cost(outcomes));
     for (const ReadOutcome& outcome : outcomes) {
       if (!outcome) {
         if (snapshot && snapshot->get_loss_count() > loss_count &&

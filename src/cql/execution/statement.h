@@ -16,6 +16,7 @@ namespace tabletdb::cql {
 
 class ChallengeRegistry;
 class RemovalRegistry;
+class RequestPermit;
 class SchemaPublisher;
 class SchemaRefresher;
 
@@ -50,10 +51,11 @@ struct ExecutionContext {
   const QueryOptions& options;  // Has a default timestamp.
   EvaluationContext evaluation;
   std::string& session_keyspace;
-  const std::stop_token& stop;           // Requested when the connection closes; does not end a write.
-  ResultBudget::Output& output;          // Of the connection.
-  ClientSession& client_session;         // Of the connection.
-  BytesView text_or_id;                  // Of the statement, as the request has it.
+  const std::stop_token& stop;    // Requested when the connection closes; does not end a write.
+  ResultBudget::Output& output;   // Of the connection.
+  ClientSession& client_session;  // Of the connection.
+  BytesView text_or_id;           // Of the statement, as the request has it.
+  RequestPermit& permit;
   const Principal* principal = nullptr;  // Null without authentication.
 };
 

@@ -1,6 +1,7 @@
 #include "cql/execution/write_execution.h"
 
 #include "coordinator/lifetime_admission.h"
+#include "cql/admission/request_queue.h"
 #include "cql/execution/list_edits.h"
 #include "cql/execution/schema_refresher.h"
 
@@ -23,6 +24,16 @@ Task<CqlResult<Semaphore::Permit>> wait_for_admission(const ShardServices& servi
 std::size_t get_running_bytes(const WriteSet& writes) {
   return writes.get_size_bytes() +
          (writes.get_mutations().size() * coordinator::WriteAdmission::partition_overhead_bytes);
+}
+
+// A partition with one row costs as much as a request, and each further row about a third of that.
+std::size_t compute_write_cost(const WriteSet& writes) {
+  constexpr std::size_t row_cost = request_overhead_bytes * 3 / 8;
+  std::size_t cost = writes.get_size_bytes();
+  for (const Mutation& mutation : writes.get_mutations()) {
+    cost += request_overhead_bytes + ((std::max(mutation.partition.rows.size(), 1UZ) - 1) * row_cost);
+  }
+  return cost;
 }
 
 // The Python drivers resend every request after Overloaded, and after a timeout with write type BATCH_LOG.
@@ -196,7 +207,7 @@ class ModificationStatement final : public Statement {
     WriteSet writes;
     CO_RETURN_IF_ERROR(catch_cql_error(
         [&] { plan_.add_mutations(context.evaluation, *context.options.default_timestamp, writes); }));
-    co_return co_await execute_writes(context.services, std::move(evaluation_permit), writes,
+    co_return co_await execute_writes(context.services, context.permit, std::move(evaluation_permit), writes,
                                       context.options.consistency, WriteType::simple);
   }
 
@@ -238,7 +249,7 @@ class BatchStatement final : public Statement {
         plan.add_mutations(context.evaluation, timestamp, writes);
       }
     }));
-    co_return co_await execute_writes(context.services, std::move(evaluation_permit), writes,
+    co_return co_await execute_writes(context.services, context.permit, std::move(evaluation_permit), writes,
                                       context.options.consistency, type_);
   }
 
@@ -265,7 +276,8 @@ Task<CqlResult<Semaphore::Permit>> acquire_evaluation_permit(const ShardServices
   co_return co_await wait_for_admission(services, permits, 1);
 }
 
-std::optional<SingleWrite> try_start_single_write(const ShardServices& services, const ModificationPlan& plan,
+std::optional<SingleWrite> try_start_single_write(const ShardServices& services, RequestPermit& permit,
+                                                  const ModificationPlan& plan,
                                                   const EvaluationContext& evaluation,
                                                   const QueryOptions& options) {
   coordinator::WriteAdmission& admission = services.coordinator.get_write_admission();
@@ -277,15 +289,16 @@ std::optional<SingleWrite> try_start_single_write(const ShardServices& services,
       !coordinator::is_within_lifetime_bound(services.catalog, writes.get_mutations().front())) {
     return std::nullopt;
   }
-  std::optional<Semaphore::Permit> permit = admission.running_bytes.try_acquire(get_running_bytes(writes));
-  if (!permit) {
+  std::optional<Semaphore::Permit> memory = admission.running_bytes.try_acquire(get_running_bytes(writes));
+  if (!memory) {
     return std::nullopt;
   }
+  permit.set_cost(compute_write_cost(writes));
   Mutation& mutation = writes.get_mutations().front();
   auto started = services.coordinator.get_write_coordinator().start_write(
       *mutation.table, mutation.partition, options.consistency,
       services.runtime.executor.get_deadline(writes.get_timeout()));
-  return SingleWrite{mutation.table, options.consistency, *std::move(permit), std::move(started),
+  return SingleWrite{mutation.table, options.consistency, *std::move(memory), std::move(started),
                      writes.is_idempotent()};
 }
 
@@ -295,13 +308,15 @@ Task<CqlResult<Response>> finish_single_write(const ShardServices& services, Sin
   co_return make_write_response(result, WriteType::simple, write.is_idempotent);
 }
 
-Task<CqlResult<Response>> execute_writes(const ShardServices& services, Semaphore::Permit evaluation_permit,
-                                         WriteSet& writes, Consistency consistency, WriteType type) {
+Task<CqlResult<Response>> execute_writes(const ShardServices& services, RequestPermit& permit,
+                                         Semaphore::Permit evaluation_permit, WriteSet& writes,
+                                         Consistency consistency, WriteType type) {
   Semaphore& running_bytes = services.coordinator.get_write_admission().running_bytes;
   const std::size_t byte_count = get_running_bytes(writes);
-  std::optional<Semaphore::Permit> permit = running_bytes.try_acquire(byte_count);
-  if (!permit) {
-    CO_ASSIGN_OR_RETURN(permit, co_await wait_for_admission(services, running_bytes, byte_count));
+  permit.set_cost(compute_write_cost(writes));
+  std::optional<Semaphore::Permit> memory = running_bytes.try_acquire(byte_count);
+  if (!memory) {
+    CO_ASSIGN_OR_RETURN(memory, co_await wait_for_admission(services, running_bytes, byte_count));
   }
   evaluation_permit.reset();
   if (writes.has_list_edits()) {

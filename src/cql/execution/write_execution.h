@@ -15,7 +15,7 @@ void check_batch_size(std::size_t statement_count);
 
 // Writes the partitions concurrently. A logged batch (`batch`) of more than one row goes through the batch
 // log. The caller must not use `writes` afterwards. REQUIRES: the arguments outlive the task.
-[[nodiscard]] Task<CqlResult<Response>> execute_writes(const ShardServices& services,
+[[nodiscard]] Task<CqlResult<Response>> execute_writes(const ShardServices& services, RequestPermit& permit,
                                                        Semaphore::Permit evaluation_permit, WriteSet& writes,
                                                        Consistency consistency, WriteType type);
 
@@ -31,6 +31,7 @@ struct SingleWrite {
 // The fast path of Statement::execute(). Returns nothing, and has sent nothing, unless `plan` gives one
 // mutation that is admitted at once.
 [[nodiscard]] std::optional<SingleWrite> try_start_single_write(const ShardServices& services,
+                                                                RequestPermit& permit,
                                                                 const ModificationPlan& plan,
                                                                 const EvaluationContext& evaluation,
                                                                 const QueryOptions& options);

@@ -43,6 +43,17 @@ CqlResult<Bytes> decompress_body(BytesView body) {
   return output;
 }
 
+BytesView decompress_prefix(BytesView body, std::span<char> buffer) {
+  if (body.size() <= compression_prefix_bytes) {
+    return {};
+  }
+  const BytesView block = body.substr(compression_prefix_bytes);
+  const int capacity = static_cast<int>(buffer.size());
+  const int output_bytes = LZ4_decompress_safe_partial(block.data(), buffer.data(),
+                                                       static_cast<int>(block.size()), capacity, capacity);
+  return {buffer.data(), static_cast<std::size_t>(std::max(output_bytes, 0))};
+}
+
 std::optional<Bytes> compress_body(BytesView body) {
   if (body.size() < min_compressed_body_bytes) {
     return std::nullopt;

@@ -2,6 +2,8 @@
 // safe on arbitrary input.
 #pragma once
 
+#include <span>
+
 #include "cql/protocol/frame.h"
 
 namespace tabletdb::cql {
@@ -14,6 +16,8 @@ inline constexpr std::size_t compression_prefix_bytes = sizeof(std::int32_t);
 [[nodiscard]] std::size_t get_decompression_bytes(BytesView prefix);
 // Fails with `invalid` past max_frame_body_bytes, and with `protocol` for a malformed body.
 [[nodiscard]] CqlResult<Bytes> decompress_body(BytesView body);
+// Returns as much of the decompressed body as fits `buffer`, or less if `body` is truncated or malformed.
+[[nodiscard]] BytesView decompress_prefix(BytesView body, std::span<char> buffer);
 // Returns nothing unless the result is smaller than `body`.
 [[nodiscard]] std::optional<Bytes> compress_body(BytesView body);
 

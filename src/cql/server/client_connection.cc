@@ -14,21 +14,11 @@ namespace {
 constexpr std::size_t min_read_buffer_bytes = 4 * kibibyte;
 constexpr std::size_t max_read_buffer_bytes = 64 * kibibyte;
 constexpr std::size_t max_burst_buffer_bytes = 512 * kibibyte;
-constexpr std::size_t max_small_request_bytes = max_read_buffer_bytes + request_overhead_bytes;
-// The second half of the memory for small frames is for connections with fewer requests in flight than this,
-// so the blocked requests of clients that do not read cannot exhaust it.
-constexpr std::size_t reserved_request_count = 16;
-// A backlog that lasts this long is no burst. It has ended when no request has waited for backlog_gap, or
-// for min_draining_read_count small reads in a row, which show that the client's queue is empty.
-constexpr Duration max_backlog_duration = 1s;
-constexpr Duration backlog_gap = 250ms;
-// A larger read may have emptied only a full TCP window, behind which the client has queued more.
-constexpr std::size_t max_draining_read_bytes = 32 * kibibyte;
-constexpr std::size_t min_draining_read_count = 3;
-// A connection with such a backlog is refused while the shard has more requests in flight than this. They
-// keep the shard busy, and more would only slow every response. A client with a usual concurrency limit stays
-// below.
-constexpr std::size_t max_overloaded_request_count = 1024;
+static_assert(RequestQueue::max_small_request_bytes == max_read_buffer_bytes + request_overhead_bytes);
+// A refusal in a packet of its own would cost almost as much as the request. So a connection that is shed
+// lets its input accumulate, for this time multiplied by the number of connections.
+constexpr Duration shedding_read_interval = 200us;
+constexpr Duration max_shedding_read_delay = 100ms;
 // Unsent refusals count against the memory for results, so shedding waits for the client above this.
 constexpr std::size_t max_shedding_output_bytes = 16 * kibibyte;
 constexpr Duration large_frame_timeout = 30s;
@@ -56,6 +46,12 @@ std::size_t get_memory_bytes(const FrameHeader& header, BytesView body_prefix) {
          (is_compressed ? get_decompression_bytes(body_prefix) : 0);
 }
 
+// Never shed or queued: a driver closes a connection whose heartbeat or handshake fails.
+bool is_control_request(Opcode opcode) {
+  return opcode != Opcode::execute && opcode != Opcode::query && opcode != Opcode::batch &&
+         opcode != Opcode::prepare;
+}
+
 // The error after which the driver repeats any request on another node.
 CqlError make_shutdown_error(DriverKind kind) {
   constexpr auto message = "The node is shutting down";
@@ -74,7 +70,8 @@ ClientConnection::ClientConnection(ShardContext& shard, std::unique_ptr<Connecti
       writer_(shard.services.runtime.executor, *socket_, shard.result_budget),
       handler_(shard, writer_, request_tasks_.get_stop_token(), socket_->get_peer().host),
       buffer_(min_read_buffer_bytes, '\0'),
-      overload_response_(encode_error({CqlErrorCode::overloaded, "Too many requests are in flight"})) {}
+      overload_response_(
+          encode_error({CqlErrorCode::overloaded, "The client exceeds its share of the shard"})) {}
 
 Task<> ClientConnection::run(std::stop_token stop) {
   Executor& executor = shard_.services.runtime.executor;
@@ -95,6 +92,7 @@ Task<> ClientConnection::run(std::stop_token stop) {
     co_await drain_client();
   }
   co_await request_tasks_.close();
+  co_await queued_requests_.close();
   writer_.pause_until(TimePoint::min());
   co_await writer_.get_progress_condition().wait_until([this] { return writer_.is_empty(); }, {},
                                                        executor.get_deadline(final_write_timeout));
@@ -109,6 +107,7 @@ Task<> ClientConnection::drain_client() {
   }
   if (get_driver_kind() != DriverKind::gocql) {
     co_await request_tasks_.close();
+    co_await queued_requests_.close();
   }
   if (!needs_paused_peers(get_driver_kind())) {
     // Without responses, a client soon has no request to send.
@@ -125,7 +124,8 @@ Task<> ClientConnection::wait_for_idle_input() {
   do {
     previous_count = request_count_;
     co_await sleep_for(idle_input_interval);
-  } while ((request_count_ != previous_count || request_tasks_.get_task_count() > 0) &&
+  } while ((request_count_ != previous_count || request_tasks_.get_task_count() > 0 ||
+            queued_requests_.get_holder_count() > 0) &&
            clock.get_time() < deadline);
 }
 
@@ -166,35 +166,35 @@ Task<Result<>> ClientConnection::read_frames() {
       writer_.send_response(header->stream, encode_error(error.error()));
       co_return make_error(ErrorCode::invalid_argument, "{}", error.error().message);
     }
-    if (memory_bytes > max_small_request_bytes || is_large) {
-      CO_RETURN_IF_ERROR(co_await read_large_frame(*header, memory_bytes));
-    } else if (should_shed_request(*header)) {
-      record_backlog();
-      ++shard_.statistics.shed_request_count;
-      writer_.send_refusal(header->stream, overload_response_);
-      unread_.remove_prefix(frame_header_bytes + body_bytes);
-      const auto can_shed = [this] { return writer_.get_unsent_bytes() < max_shedding_output_bytes; };
-      if (!can_shed()) {
-        co_await writer_.get_progress_condition().wait_until(can_shed, socket_tasks_.get_stop_token());
-        backlog_end_time_ = shard_.services.runtime.executor.get_deadline(backlog_gap);
-      }
-    } else {
-      auto permit = has_capacity() ? shard_.small_frame_bytes.try_acquire(memory_bytes) : std::nullopt;
-      if (!permit) {
-        record_backlog();
-        co_await wait_for_capacity();
-        CO_ASSIGN_OR_RETURN(
-            permit, co_await shard_.small_frame_bytes.acquire(memory_bytes, socket_tasks_.get_stop_token()));
-        backlog_end_time_ = shard_.services.runtime.executor.get_deadline(backlog_gap);
-      }
-      start_request(*header, Bytes(unread_.substr(frame_header_bytes, body_bytes)), *std::move(permit));
-      unread_.remove_prefix(frame_header_bytes + body_bytes);
+    if (writer_.is_congested()) {
+      co_await wait_for_output_below(max_connection_output_bytes);
     }
+    if (memory_bytes > RequestQueue::max_small_request_bytes || is_large) {
+      CO_RETURN_IF_ERROR(co_await read_large_frame(*header, memory_bytes));
+      continue;
+    }
+    const BytesView body = unread_.substr(frame_header_bytes, body_bytes);
+    const FlowPointer& flow = handler_.select_flow(*header, body);
+    std::optional<RequestPermit> permit = shard_.queue.try_acquire(flow, memory_bytes);
+    if (!permit) {
+      shard_.services.runtime.sync_points.mark("cql.connection_backpressure");
+      has_waited_for_permit_ = true;
+      CO_ASSIGN_OR_RETURN(permit, co_await wait_for_permit(*header, flow, memory_bytes));
+    }
+    if (permit) {
+      submit_request(*header, Bytes(body), *std::move(permit));
+    }
+    unread_.remove_prefix(frame_header_bytes + body_bytes);
   }
 }
 
 Task<Result<>> ClientConnection::fill_buffer() {
   co_await maybe_yield();
+  if (filled_bytes_ < buffer_.size() && std::exchange(has_shed_request_, false)) {
+    const Duration delay =
+        shedding_read_interval * static_cast<std::int64_t>(shard_.statistics.connection_count);
+    co_await sleep_for(std::min(delay, max_shedding_read_delay), socket_tasks_.get_stop_token());
+  }
   const std::size_t kept_bytes = unread_.size();
   if (const std::size_t buffer_bytes = choose_buffer_bytes(); buffer_bytes != buffer_.size()) {
     Bytes buffer(buffer_bytes, '\0');
@@ -207,11 +207,6 @@ Task<Result<>> ClientConnection::fill_buffer() {
   CO_ASSIGN_OR_RETURN(const std::size_t read_bytes,
                       co_await socket_->read_some(std::span(buffer_).subspan(kept_bytes)));
   filled_bytes_ = kept_bytes + read_bytes;
-  const bool is_draining = filled_bytes_ < buffer_.size() && read_bytes < max_draining_read_bytes;
-  draining_read_count_ = is_draining ? draining_read_count_ + 1 : 0;
-  if (draining_read_count_ >= min_draining_read_count) {
-    backlog_end_time_ = TimePoint::min();
-  }
   unread_ = BytesView(buffer_).substr(0, filled_bytes_);
   co_return {};
 }
@@ -220,6 +215,15 @@ std::size_t ClientConnection::choose_buffer_bytes() {
   const std::size_t share_bytes = std::clamp(
       std::bit_floor(shard_.memory_limits.socket_buffer_bytes / shard_.statistics.connection_count),
       min_read_buffer_bytes, max_read_buffer_bytes);
+  // The second half of that memory is for the connections within their share of the request queue.
+  if (std::exchange(has_waited_for_permit_, false) &&
+      shard_.burst_buffer_bytes.get_available() < shard_.memory_limits.socket_buffer_bytes) {
+    if (unread_.size() >= share_bytes) {
+      return buffer_.size();
+    }
+    burst_buffer_permit_.reset();
+    return share_bytes;
+  }
   if (filled_bytes_ == buffer_.size() && buffer_.size() >= share_bytes &&
       buffer_.size() < max_burst_buffer_bytes) {
     if (auto permit = shard_.burst_buffer_bytes.try_acquire(2 * buffer_.size())) {
@@ -237,7 +241,6 @@ std::size_t ClientConnection::choose_buffer_bytes() {
 Task<Result<>> ClientConnection::read_large_frame(FrameHeader header, std::size_t memory_bytes) {
   Executor& executor = shard_.services.runtime.executor;
   unread_.remove_prefix(frame_header_bytes);
-  co_await wait_for_capacity();
   LargeBody body{.missing_bytes = static_cast<std::size_t>(header.body_bytes)};
   TaskGroup stall_check(executor);
   if (body.missing_bytes > max_frame_body_bytes) {
@@ -245,11 +248,9 @@ Task<Result<>> ClientConnection::read_large_frame(FrameHeader header, std::size_
                                       body.missing_bytes, max_frame_body_bytes);
     writer_.send_response(header.stream, encode_error(error.error()));
   } else {
-    Semaphore& budget =
-        memory_bytes > max_small_request_bytes ? shard_.large_frame_bytes : shard_.small_frame_bytes;
-    CO_RETURN_IF_ERROR(co_await admit_body(body, budget, memory_bytes));
-    if (body.missing_bytes > 0) {
-      stall_check.spawn(refuse_if_stalled(header.stream, body, budget, stall_check.get_stop_token()));
+    CO_RETURN_IF_ERROR(co_await admit_body(header, body, memory_bytes));
+    if (body.permit && body.missing_bytes > 0) {
+      stall_check.spawn(refuse_if_stalled(header.stream, body, memory_bytes, stall_check.get_stop_token()));
     }
   }
   const ScopedTimer timer(executor, executor.get_deadline(large_frame_timeout),
@@ -257,12 +258,13 @@ Task<Result<>> ClientConnection::read_large_frame(FrameHeader header, std::size_
   const Result<> result = co_await read_missing_bytes(body);
   co_await stall_check.close();
   if (result && body.permit) {
-    start_request(header, std::move(body.bytes), std::move(body.permit));
+    submit_request(header, std::move(body.bytes), *std::move(body.permit));
   }
   co_return result;
 }
 
-Task<Result<>> ClientConnection::admit_body(LargeBody& body, Semaphore& budget, std::size_t memory_bytes) {
+Task<Result<>> ClientConnection::admit_body(const FrameHeader& header, LargeBody& body,
+                                            std::size_t memory_bytes) {
   Executor& executor = shard_.services.runtime.executor;
   const std::size_t body_bytes = body.missing_bytes;
   const TimePoint deadline = executor.get_deadline(large_frame_timeout);
@@ -279,7 +281,12 @@ Task<Result<>> ClientConnection::admit_body(LargeBody& body, Semaphore& budget, 
     CO_RETURN_IF_ERROR(co_await read_missing_bytes(piece));
     body.missing_bytes -= piece_bytes;
   }
-  CO_ASSIGN_OR_RETURN(body.permit, co_await budget.acquire(memory_bytes, socket_tasks_.get_stop_token()));
+  const FlowPointer flow =
+      handler_.select_flow(header, pieces.empty() ? unread_ : BytesView(pieces.front().bytes));
+  CO_ASSIGN_OR_RETURN(body.permit, co_await wait_for_permit(header, flow, memory_bytes));
+  if (!body.permit) {
+    co_return {};
+  }
   body.bytes.reserve(body_bytes);
   for (const LargeBody& piece : pieces) {
     body.bytes += piece.bytes;
@@ -293,7 +300,7 @@ Task<Result<>> ClientConnection::read_missing_bytes(LargeBody& body) {
       CO_RETURN_IF_ERROR(co_await fill_buffer());
     }
     const BytesView piece = unread_.substr(0, body.missing_bytes);
-    if (body.permit) {
+    if (body.permit || body.piece_permit) {
       body.bytes.append(piece);
     }
     unread_.remove_prefix(piece.size());
@@ -302,10 +309,11 @@ Task<Result<>> ClientConnection::read_missing_bytes(LargeBody& body) {
   co_return {};
 }
 
-Task<> ClientConnection::refuse_if_stalled(StreamId stream, LargeBody& body, const Semaphore& budget,
+Task<> ClientConnection::refuse_if_stalled(StreamId stream, LargeBody& body, std::size_t memory_bytes,
                                            std::stop_token stop) {
   std::size_t checked_bytes = body.bytes.size();
-  for (int stalled_count = 0; stalled_count < max_stalled_check_count || budget.get_waiter_count() == 0;) {
+  for (int stalled_count = 0;
+       stalled_count < max_stalled_check_count || !shard_.queue.has_memory_waiters(memory_bytes);) {
     co_await sleep_for(progress_check_interval, stop);
     if (stop.stop_requested()) {
       co_return;
@@ -325,48 +333,57 @@ Task<> ClientConnection::refuse_if_stalled(StreamId stream, LargeBody& body, con
   body.permit.reset();
 }
 
-// Every request ends with a response, so the writer's progress also signals that requests have ended.
-Task<> ClientConnection::wait_for_capacity() {
-  if (!has_capacity()) {
-    shard_.services.runtime.sync_points.mark("cql.connection_backpressure");
-    co_await writer_.get_progress_condition().wait_until([this] { return has_capacity(); },
-                                                         socket_tasks_.get_stop_token());
+Task<Result<std::optional<RequestPermit>>> ClientConnection::wait_for_permit(FrameHeader header,
+                                                                             FlowPointer flow,
+                                                                             std::size_t memory_bytes) {
+  CO_ASSIGN_OR_RETURN(
+      std::optional<RequestPermit> permit,
+      co_await shard_.queue.acquire(std::move(flow), memory_bytes, !is_control_request(header.opcode),
+                                    socket_tasks_.get_stop_token()));
+  if (!permit) {
+    has_shed_request_ = true;
+    shed_request(header.stream);
+    co_await wait_for_output_below(max_shedding_output_bytes);
+  }
+  co_return permit;
+}
+
+Task<> ClientConnection::wait_for_output_below(std::size_t byte_count) {
+  while (writer_.get_unsent_bytes() >= byte_count) {
+    if (const WaitStatus status =
+            co_await writer_.get_progress_condition().wait(socket_tasks_.get_stop_token());
+        status != WaitStatus::ready) {
+      co_return;
+    }
   }
 }
 
-bool ClientConnection::has_capacity() const {
-  const bool is_contended =
-      shard_.small_frame_bytes.get_available() < shard_.memory_limits.small_frame_bytes / 2 ||
-      shard_.running_requests.get_holder_count() >= max_shard_request_count;
-  return request_tasks_.get_task_count() <
-             (is_contended ? reserved_request_count : max_connection_request_count) &&
-         !writer_.is_congested();
+void ClientConnection::shed_request(StreamId stream) {
+  handler_.record_shed_request();
+  writer_.send_refusal(stream, overload_response_);
 }
 
-void ClientConnection::record_backlog() {
-  draining_read_count_ = 0;
-  const TimePoint now = shard_.services.runtime.executor.get_time();
-  if (now > std::exchange(backlog_end_time_, now + backlog_gap)) {
-    backlog_start_time_ = now;
-  }
-}
-
-bool ClientConnection::should_shed_request(const FrameHeader& header) const {
-  if (shard_.running_requests.get_holder_count() <= max_overloaded_request_count) {
-    return false;
-  }
-  const TimePoint now = shard_.services.runtime.executor.get_time();
-  // A driver closes a connection whose heartbeat fails.
-  const bool is_statement =
-      header.opcode == Opcode::execute || header.opcode == Opcode::query || header.opcode == Opcode::batch;
-  return is_statement && now <= backlog_end_time_ && now - backlog_start_time_ >= max_backlog_duration &&
-         !writer_.is_congested();
-}
-
-void ClientConnection::start_request(const FrameHeader& header, Bytes body, Semaphore::Permit memory_permit) {
+void ClientConnection::submit_request(const FrameHeader& header, Bytes body, RequestPermit permit) {
   ++request_count_;
-  if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(memory_permit),
-                                                    *shard_.running_requests.try_enter()))) {
+  if (is_control_request(header.opcode) || queued_requests_.is_closed() || permit.try_start()) {
+    start_request(header, std::move(body), std::move(permit));
+    return;
+  }
+  const Clock& clock = shard_.services.runtime.executor;
+  std::move(permit).start_later([this, &clock, header, body = std::move(body),
+                                 holder = *queued_requests_.try_enter(),
+                                 arrival_time = clock.get_time()](RequestPermit dequeued) mutable {
+    handler_.record_queue_wait(clock.get_time() - arrival_time);
+    if (dequeued.is_running()) {
+      start_request(header, std::move(body), std::move(dequeued));
+    } else {
+      shed_request(header.stream);
+    }
+  });
+}
+
+void ClientConnection::start_request(const FrameHeader& header, Bytes body, RequestPermit permit) {
+  if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(permit)))) {
     writer_.send_response(header.stream, encode_error(make_shutdown_error(get_driver_kind())));
   }
 }

@@ -1,7 +1,5 @@
-// One client's socket: cuts the input into frames, and runs each request in its own task. It stops reading
-// while the connection or the shard has too much in flight, which absorbs a burst. If that lasts, the client
-// offers more than the cluster can do, and its queue would grow until every request timed out; the excess is
-// then refused with Overloaded. Single shard.
+// One client's socket: cuts the input into frames, passes them through the shard's request queue, and runs
+// each request in its own task. It stops reading while the next request gets no permit. Single shard.
 #pragma once
 
 #include "cql/server/request_handler.h"
@@ -24,11 +22,12 @@ class ClientConnection {
   void pause_responses(TimePoint end_time) { writer_.pause_until(end_time); }
 
  private:
-  // The body of a frame that does not fit into the buffer. Without a permit, it is discarded as it arrives.
+  // The body of a frame that does not fit into the buffer, or a piece of it.
   struct LargeBody {
     std::size_t missing_bytes = 0;
     Bytes bytes;
-    Semaphore::Permit permit;
+    Semaphore::Permit piece_permit;
+    std::optional<RequestPermit> permit;  // Without either permit, the bytes are discarded as they arrive.
   };
 
   Task<> drain_client();
@@ -39,34 +38,35 @@ class ClientConnection {
   Task<Result<>> read_frames();
   Task<Result<>> fill_buffer();
   // This connection's share of the shard's socket buffers, and more while reads fill the buffer. A backlog
-  // then moves from the socket to the requests in flight, where it is counted.
+  // then moves from the socket to the request queue.
   [[nodiscard]] std::size_t choose_buffer_bytes();
   Task<Result<>> read_large_frame(FrameHeader header, std::size_t memory_bytes);
   // Reads as much as the shard's memory for incomplete frames allows, and then waits for the body's permit.
-  Task<Result<>> admit_body(LargeBody& body, Semaphore& budget, std::size_t memory_bytes);
+  Task<Result<>> admit_body(const FrameHeader& header, LargeBody& body, std::size_t memory_bytes);
   Task<Result<>> read_missing_bytes(LargeBody& body);
   // Runs while `body` arrives.
-  Task<> refuse_if_stalled(StreamId stream, LargeBody& body, const Semaphore& budget, std::stop_token stop);
-  Task<> wait_for_capacity();
-  [[nodiscard]] bool has_capacity() const;
-  // Call for each request that waits for capacity or is shed.
-  void record_backlog();
-  [[nodiscard]] bool should_shed_request(const FrameHeader& header) const;
-  void start_request(const FrameHeader& header, Bytes body, Semaphore::Permit memory_permit);
+  Task<> refuse_if_stalled(StreamId stream, LargeBody& body, std::size_t memory_bytes, std::stop_token stop);
+  // Returns nothing if it has shed the request.
+  Task<Result<std::optional<RequestPermit>>> wait_for_permit(FrameHeader header, FlowPointer flow,
+                                                             std::size_t memory_bytes);
+  Task<> wait_for_output_below(std::size_t byte_count);
+  void shed_request(StreamId stream);
+  void submit_request(const FrameHeader& header, Bytes body, RequestPermit permit);
+  void start_request(const FrameHeader& header, Bytes body, RequestPermit permit);
 
   ShardContext& shard_;
   std::unique_ptr<Connection> socket_;
   TaskGroup socket_tasks_;
   TaskGroup request_tasks_;
+  Gate queued_requests_;
   ResponseWriter writer_;
   RequestHandler handler_;
   Bytes buffer_;
   BytesView unread_;              // Points into buffer_.
   std::size_t filled_bytes_ = 0;  // Of buffer_, after the last read.
   Semaphore::Permit burst_buffer_permit_;
-  TimePoint backlog_start_time_;
-  TimePoint backlog_end_time_ = TimePoint::min();
-  std::size_t draining_read_count_ = 0;
+  bool has_waited_for_permit_ = false;  // Both since the last read.
+  bool has_shed_request_ = false;
   const Response overload_response_;
   std::uint64_t request_count_ = 0;
   bool has_input_ended_ = false;

@@ -28,7 +28,8 @@ SupportedOptions get_routing_options(const ShardingParameters& parameters) {
                            {"SCYLLA_SHARDING_IGNORE_MSB", "12"},
                            {tablet_routing_option, ""}};
   if (parameters.shard_aware_port != 0) {
-    options["SCYLLA_SHARD_AWARE_PORT"] = fmt::to_string(parameters.shard_aware_port);
+    options[parameters.uses_tls ? "SCYLLA_SHARD_AWARE_PORT_SSL" : "SCYLLA_SHARD_AWARE_PORT"] =
+        fmt::to_string(parameters.shard_aware_port);
   }
   return options;
 }

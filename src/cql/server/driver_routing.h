@@ -14,6 +14,7 @@ struct ShardingParameters {
   ShardIndex shard = 0;
   std::size_t shard_count = 1;
   std::uint16_t shard_aware_port = 0;  // 0: none.
+  bool uses_tls = false;
 };
 
 [[nodiscard]] SupportedOptions get_routing_options(const ShardingParameters& parameters);

@@ -56,8 +56,30 @@ struct RequestHandler::PreparedWrite {
   bool is_owned = false;  // By this shard.
 };
 
-Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore::Permit /*memory_permit*/,
-                                      Gate::Holder /*running_request*/) {
+RequestHandler::RequestHandler(ShardContext& shard, ResponseWriter& writer, std::stop_token stop,
+                               std::string client_host)
+    : shard_(shard), writer_(writer), stop_(std::move(stop)), client_{std::move(client_host)} {
+  create_flows();
+}
+
+void RequestHandler::create_flows() {
+  for (std::size_t index = 0; index < request_kind_count; ++index) {
+    flows_[index] = shard_.queue.create_flow(client_, static_cast<RequestKind>(index));
+  }
+}
+
+const FlowPointer& RequestHandler::select_flow(const FrameHeader& header, BytesView body_prefix) {
+  if (header.opcode != Opcode::execute) {
+    return flows_[std::to_underlying(RequestKind::other)];
+  }
+  std::array<char, sizeof(std::uint16_t) + sizeof(PreparedId)> buffer{};
+  ByteReader reader((header.flags & compression_flag) != 0 ? decompress_prefix(body_prefix, buffer)
+                                                           : body_prefix);
+  const bool is_read = shard_.statements.is_prepared_read(read_string(reader));
+  return flows_[std::to_underlying(is_read ? RequestKind::prepared_read : RequestKind::prepared_write)];
+}
+
+Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, RequestPermit permit) {
   CqlResult<Request> request = decode_frame(header, body);
   if (!request) {
     writer_.send_response(header.stream, encode_error(request.error()));
@@ -65,12 +87,12 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore:
   }
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
   ++total_request_count_;
-  ++recent_request_count_.get_current(start_time);
+  ++recent_counters_.get_current(start_time).request_count;
   ValueGenerator generator = assign_time(*request);
   const std::string keyspace = keyspace_;  // A later USE can run before this request ends.
   CqlResult<Response> response;
   // Such a write waits in this frame, because each further one would cost several cache misses.
-  if (std::optional<PreparedWrite> prepared = try_start_write(*request, generator)) {
+  if (std::optional<PreparedWrite> prepared = try_start_write(*request, generator, permit)) {
     while (prepared->write.started.is_waiting()) {
       co_await prepared->write.started.wait_for_replicas();
     }
@@ -82,20 +104,20 @@ Task<> RequestHandler::handle_request(FrameHeader header, Bytes body, Semaphore:
       report_routing(prepared->resolved, std::get<StatementRequest>(*request).call.bound.values, *response);
     }
   } else {
-    response = co_await dispatch_request(*request, keyspace, generator);
+    response = co_await dispatch_request(*request, keyspace, generator, permit);
   }
   const Runtime& runtime = shard_.services.runtime;
   if (!response && generator.is_time_refused()) {
     std::ignore = co_await wait_for_synchronization(runtime);
     generator = assign_time(*request, generator.get_default_timestamp());
-    response = co_await dispatch_request(*request, keyspace, generator);
+    response = co_await dispatch_request(*request, keyspace, generator, permit);
   }
   // A failed attempt that is repeated has written nothing to a table that still exists.
   for (SchemaRetry retry(shard_.services); !response;) {
     if (!co_await retry.prepare_retry(response.error())) {
       break;
     }
-    response = co_await dispatch_request(*request, keyspace, generator);
+    response = co_await dispatch_request(*request, keyspace, generator, permit);
   }
   // The commit wait: afterwards every coordinator's time is later. Replication has usually taken longer.
   if (const WallTime commit_time = generator.get_commit_time();
@@ -133,7 +155,8 @@ CqlResult<Request> RequestHandler::decode_frame(FrameHeader header, Bytes& body)
 }
 
 std::optional<RequestHandler::PreparedWrite> RequestHandler::try_start_write(Request& request,
-                                                                             ValueGenerator& generator) {
+                                                                             ValueGenerator& generator,
+                                                                             RequestPermit& permit) {
   auto* statement = std::get_if<StatementRequest>(&request);
   if (statement == nullptr || state_ != State::ready || !statement->call.is_prepared) {
     return std::nullopt;
@@ -147,7 +170,7 @@ std::optional<RequestHandler::PreparedWrite> RequestHandler::try_start_write(Req
   const EvaluationContext evaluation{
       .variables = statement->call.bound.values, .now = generator.get_seconds(), .generator = &generator};
   std::optional<SingleWrite> write =
-      try_start_single_write(shard_.services, *plan, evaluation, statement->options);
+      try_start_single_write(shard_.services, permit, *plan, evaluation, statement->options);
   if (!write) {
     return std::nullopt;
   }
@@ -157,13 +180,13 @@ std::optional<RequestHandler::PreparedWrite> RequestHandler::try_start_write(Req
 }
 
 Task<CqlResult<Response>> RequestHandler::dispatch_request(Request& request, std::string_view keyspace,
-                                                           ValueGenerator& generator) {
+                                                           ValueGenerator& generator, RequestPermit& permit) {
   if (auto* statement = std::get_if<StatementRequest>(&request);
       statement != nullptr && state_ == State::ready) {
-    return execute_statement(*statement, keyspace, generator);
+    return execute_statement(*statement, keyspace, generator, permit);
   }
   if (auto* batch = std::get_if<BatchRequest>(&request); batch != nullptr && state_ == State::ready) {
-    return execute_batch(*batch, keyspace, generator);
+    return execute_batch(*batch, keyspace, generator, permit);
   }
   return answer_immediately(request, keyspace);
 }
@@ -237,6 +260,7 @@ CqlResult<Response> RequestHandler::start_session(const StartupRequest& request)
   };
   client_.driver = join_options("DRIVER_NAME", "DRIVER_VERSION");
   client_.application = join_options("APPLICATION_NAME", "APPLICATION_VERSION");
+  create_flows();
   state_ = is_login_required() ? State::awaiting_login : State::ready;
   return is_login_required() ? encode_authenticate() : Response{Opcode::ready};
 }
@@ -253,6 +277,7 @@ Task<CqlResult<Response>> RequestHandler::log_in(const LoginRequest& request) {
   }
   principal_ = std::make_unique<Principal>(*std::move(principal));
   client_.role = make_display_text(principal_->role, max_client_name_bytes);
+  create_flows();
   state_ = State::ready;
   co_return encode_auth_success();
 }
@@ -270,7 +295,8 @@ CqlResult<> RequestHandler::authorize_and_bind(const Statement& statement, State
 
 Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& request,
                                                             std::string_view keyspace,
-                                                            ValueGenerator& generator) {
+                                                            ValueGenerator& generator,
+                                                            RequestPermit& permit) {
   CO_ASSIGN_OR_RETURN(
       const ResolvedStatement resolved,
       shard_.statements.resolve_statement(request.call, keyspace, can_rebind_values(driver_kind_)));
@@ -280,7 +306,7 @@ Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& re
       .variables = request.call.bound.values, .now = generator.get_seconds(), .generator = &generator};
   const ExecutionContext context{shard_.services, request.options,      evaluation, keyspace_,
                                  stop_,           writer_.get_memory(), session_,   request.call.text_or_id,
-                                 principal_.get()};
+                                 permit,          principal_.get()};
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
   CqlResult<Response> response = co_await statement->execute(context);
   if (statement->find_modification() != nullptr) {
@@ -318,7 +344,7 @@ void RequestHandler::report_routing(const ResolvedStatement& resolved, std::span
 }
 
 Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, std::string_view keyspace,
-                                                        ValueGenerator& generator) {
+                                                        ValueGenerator& generator, RequestPermit& permit) {
   CO_RETURN_IF_ERROR(catch_cql_error([&] { check_batch_size(request.calls.size()); }));
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
   CO_ASSIGN_OR_RETURN(auto evaluation_permit, co_await acquire_evaluation_permit(shard_.services));
@@ -344,7 +370,7 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
   }
   CO_RETURN_IF_ERROR(evaluated);
   CqlResult<Response> response = co_await execute_writes(
-      shard_.services, std::move(evaluation_permit), writes, request.options.consistency,
+      shard_.services, permit, std::move(evaluation_permit), writes, request.options.consistency,
       request.is_logged ? WriteType::batch : WriteType::unlogged_batch);
   record_request(shard_, shard_.requests.writes, start_time, response);
   co_return response;
@@ -365,12 +391,26 @@ CqlResult<> RequestHandler::evaluate_batch_member(const Statement& statement, Bo
   });
 }
 
+void RequestHandler::record_queue_wait(Duration duration) {
+  recent_counters_.get_current(shard_.services.runtime.executor.get_time()).queue_wait += duration;
+}
+
+void RequestHandler::record_shed_request() {
+  ++shard_.statistics.shed_request_count;
+  ++recent_counters_.get_current(shard_.services.runtime.executor.get_time()).shed_request_count;
+}
+
 std::pair<ClientIdentity, ClientLoad> RequestHandler::describe_client() {
   const TimePoint now = shard_.services.runtime.executor.get_time();
-  const auto& [current_count, previous_count] = recent_request_count_.list_periods(now);
-  return {
-      client_,
-      {total_request_count_, RecentWindow<std::uint64_t>::compute_rate(current_count + previous_count, now)}};
+  const auto& [current, previous] = recent_counters_.list_periods(now);
+  const auto compute_rate = [now](std::uint64_t count) {
+    return RecentWindow<RecentCounters>::compute_rate(count, now);
+  };
+  // By Little's law, the waiting time per second is the mean number of waiting requests.
+  return {client_,
+          {total_request_count_, compute_rate(current.request_count + previous.request_count),
+           compute_rate(current.shed_request_count + previous.shed_request_count),
+           compute_rate((current.queue_wait + previous.queue_wait) / 1ms) / 1000}};
 }
 
 void RequestHandler::record_slow_request(const Request& request, Duration duration,

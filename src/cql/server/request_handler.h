@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/request_memory_limits.h"
+#include "cql/admission/request_queue.h"
 #include "cql/client_description.h"
 #include "cql/client_statistics.h"
 #include "cql/functions/value_generator.h"
@@ -12,7 +13,6 @@
 #include "cql/server/response_writer.h"
 #include "cql/server/statement_cache.h"
 #include "cql/slow_query_log.h"
-#include "runtime/gate.h"
 #include "runtime/semaphore.h"
 
 namespace tabletdb::cql {
@@ -23,17 +23,14 @@ class WriteSet;
 struct ShardContext {
   ShardServices services;
   StatementCache& statements;
+  RequestQueue& queue;
   ResultBudget& result_budget;
   const ShardAddress& address;
   RequestMemoryLimits memory_limits;
   Response supported;  // The answer to OPTIONS.
   ClientStatistics statistics;
-  // A large frame holds its bytes while it arrives, so a slow sender must not hold up small frames.
-  Semaphore small_frame_bytes{memory_limits.small_frame_bytes};
-  Semaphore large_frame_bytes{memory_limits.large_frame_bytes};
   Semaphore incomplete_frame_bytes{memory_limits.large_frame_bytes};    // Never waited for.
   Semaphore burst_buffer_bytes{2 * memory_limits.socket_buffer_bytes};  // Never waited for.
-  Gate running_requests;                                                // Only counts them.
   RequestStatistics requests;
   SlowQueryLog slow_queries;
 };
@@ -41,13 +38,15 @@ struct ShardContext {
 class RequestHandler {
  public:
   // `stop` is requested when the connection begins to close.
-  RequestHandler(ShardContext& shard, ResponseWriter& writer, std::stop_token stop, std::string client_host)
-      : shard_(shard), writer_(writer), stop_(std::move(stop)), client_{std::move(client_host)} {}
+  RequestHandler(ShardContext& shard, ResponseWriter& writer, std::stop_token stop, std::string client_host);
 
+  // Valid until the next suspension. `body_prefix` is what has arrived of the body.
+  [[nodiscard]] const FlowPointer& select_flow(const FrameHeader& header, BytesView body_prefix);
   // Sends exactly one response.
-  Task<> handle_request(FrameHeader header, Bytes body, Semaphore::Permit memory_permit,
-                        Gate::Holder running_request);
+  Task<> handle_request(FrameHeader header, Bytes body, RequestPermit permit);
 
+  void record_queue_wait(Duration duration);
+  void record_shed_request();
   [[nodiscard]] std::pair<ClientIdentity, ClientLoad> describe_client();
   [[nodiscard]] bool is_login_required() const {
     return shard_.services.password_hasher != nullptr && !principal_;
@@ -60,24 +59,32 @@ class RequestHandler {
  private:
   enum class State : std::uint8_t { initial, awaiting_login, verifying_login, ready };
   struct PreparedWrite;
+  struct RecentCounters {
+    std::uint64_t request_count = 0;
+    std::uint64_t shed_request_count = 0;
+    Duration queue_wait{};
+  };
 
+  // Call whenever client_ has changed.
+  void create_flows();
   // Replaces a compressed `body`, into which the request points.
   CqlResult<Request> decode_frame(FrameHeader header, Bytes& body);
   // The checks that every way to execute a single statement shares.
   CqlResult<> authorize_and_bind(const Statement& statement, StatementRequest& request);
   // The fast path of dispatch_request(), for a prepared write of one partition.
-  std::optional<PreparedWrite> try_start_write(Request& request, ValueGenerator& generator);
+  std::optional<PreparedWrite> try_start_write(Request& request, ValueGenerator& generator,
+                                               RequestPermit& permit);
   // `keyspace` is that of the connection when the request arrived.
   Task<CqlResult<Response>> dispatch_request(Request& request, std::string_view keyspace,
-                                             ValueGenerator& generator);
+                                             ValueGenerator& generator, RequestPermit& permit);
   Task<CqlResult<Response>> answer_immediately(const Request& request, std::string_view keyspace);
   CqlResult<Response> start_session(const StartupRequest& request);
   Task<CqlResult<Response>> log_in(const LoginRequest& request);
   [[nodiscard]] CqlResult<> authorize_statement(const Statement& statement) const;
   Task<CqlResult<Response>> execute_statement(StatementRequest& request, std::string_view keyspace,
-                                              ValueGenerator& generator);
+                                              ValueGenerator& generator, RequestPermit& permit);
   Task<CqlResult<Response>> execute_batch(BatchRequest& request, std::string_view keyspace,
-                                          ValueGenerator& generator);
+                                          ValueGenerator& generator, RequestPermit& permit);
   CqlResult<> evaluate_batch_member(const Statement& statement, BoundValues& bound, Timestamp timestamp,
                                     ValueGenerator& generator, WriteSet& writes) const;
   void report_routing(const ResolvedStatement& resolved, std::span<const ValueView> values,
@@ -91,9 +98,10 @@ class RequestHandler {
   ResponseWriter& writer_;
   std::stop_token stop_;
   ClientIdentity client_;
+  std::array<FlowPointer, request_kind_count> flows_;
   ClientSession session_;
   std::uint64_t total_request_count_ = 0;
-  RecentWindow<std::uint64_t> recent_request_count_;
+  RecentWindow<RecentCounters> recent_counters_;
   State state_ = State::initial;
   std::unique_ptr<Principal> principal_;
   DriverKind driver_kind_ = DriverKind::other;

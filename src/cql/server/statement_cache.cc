@@ -119,6 +119,13 @@ CqlResult<ResolvedStatement> StatementCache::resolve_statement(const StatementCa
   return ResolvedStatement{std::move(statement)};
 }
 
+bool StatementCache::is_prepared_read(BytesView id_bytes) {
+  const Entry* entry = id_bytes.size() == sizeof(PreparedId)
+                           ? entries_.find_value(remove_type_digest(read_prepared_id(id_bytes)))
+                           : nullptr;
+  return entry != nullptr && entry->is_read;
+}
+
 PreparedSourcePointer StatementCache::find_source(BytesView id_bytes) {
   return id_bytes.size() == sizeof(PreparedId)
              ? registry_.find_source(remove_type_digest(read_prepared_id(id_bytes)))
@@ -176,8 +183,10 @@ ResolvedStatement StatementCache::cache_statement(PreparedId id, const PreparedS
       resolved.routing_table = table->schema.id;
     }
   }
-  entries_.insert_value(remove_type_digest(id), {resolved, schema_generation_, id},
-                        source.get_weight() + (analyzer.get_type_node_count() * type_node_bytes));
+  entries_.insert_value(
+      remove_type_digest(id),
+      {resolved, schema_generation_, id, !resolved.statement->metadata.result_columns.empty()},
+      source.get_weight() + (analyzer.get_type_node_count() * type_node_bytes));
   return resolved;
 }
 

@@ -28,6 +28,8 @@ class StatementCache {
   [[nodiscard]] CqlResult<ResolvedStatement> resolve_statement(const StatementCall& call,
                                                                std::string_view keyspace,
                                                                bool can_rebind = false);
+  // False also if this shard has yet to analyze the statement.
+  [[nodiscard]] bool is_prepared_read(BytesView id_bytes);
   // Null unless `id_bytes` is the id of a prepared statement.
   [[nodiscard]] PreparedSourcePointer find_source(BytesView id_bytes);
 
@@ -36,6 +38,7 @@ class StatementCache {
     ResolvedStatement resolved;
     std::uint64_t schema_generation = 0;
     PreparedId id;  // For the types of that generation.
+    bool is_read = false;
   };
 
   CqlResult<ResolvedStatement> resolve_prepared(const StatementCall& call, bool can_rebind);

@@ -1,0 +1,44 @@
+// The total cost of the requests that a shard runs at once. Once the shard is saturated, further running
+// requests add no throughput, and only lengthen the FIFO queues in which the requests of all clients wait:
+// the run queue, the RPC streams and the commit log. So the limit falls to a floor while the shard is
+// saturated, and rises otherwise. Latency is no input: a slow disk, a long path and a stalled replica need a
+// higher limit. journal/fair-admission.md has the measurements. Single shard.
+#pragma once
+
+#include <functional>
+
+#include "runtime/executor.h"
+
+namespace tabletdb::cql {
+
+class ConcurrencyLimit {
+ public:
+  static constexpr Duration control_period = std::chrono::milliseconds(20);
+
+  // `has_flush_backlog` tells whether the shard's memtables fill faster than they are flushed.
+  ConcurrencyLimit(const Executor& executor, std::size_t max_cost, std::function<bool()> has_flush_backlog);
+
+  // Does nothing until the control period has ended.
+  void update_limit(TimePoint now);
+  // Call for a request that follows one of another client. The floor is then lower, which trades throughput
+  // for the latency of the clients without a backlog.
+  void record_contention(bool has_client_backlog) {
+    has_contention_ = true;
+    has_client_without_backlog_ |= !has_client_backlog;
+  }
+  [[nodiscard]] std::size_t get_cost() const { return cost_; }
+
+ private:
+  const Executor& executor_;
+  std::size_t max_cost_;
+  std::function<bool()> has_flush_backlog_;
+  std::size_t cost_ = max_cost_;
+  TimePoint period_start_time_;
+  CpuUsage period_start_usage_;
+  bool has_contention_ = false;  // Both in this period.
+  bool has_client_without_backlog_ = false;
+  TimePoint contention_end_time_ = TimePoint::min();
+  TimePoint flush_backlog_end_time_ = TimePoint::min();
+};
+
+}  // namespace tabletdb::cql

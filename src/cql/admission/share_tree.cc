@@ -1,0 +1,75 @@
+#include "cql/admission/share_tree.h"
+
+namespace tabletdb::cql {
+
+ShareNode::~ShareNode() {
+  if (!name_.empty()) {
+    parent_->named_children_.erase(name_);
+  }
+}
+
+ShareNode::Pointer ShareNode::find_or_create_child(const Pointer& parent, const std::string& name) {
+  const std::string key = '/' + name;  // Never empty.
+  std::weak_ptr<ShareNode>& entry = parent->named_children_[key];
+  Pointer child = entry.lock();
+  if (!child) {
+    child = std::make_shared<ShareNode>(parent);
+    child->name_ = key;
+    entry = child;
+  }
+  return child;
+}
+
+void ShareNode::add_request() {
+  for (ShareNode* node = this; node != nullptr && ++node->active_count_ == 1;) {
+    node = node->parent_.get();
+  }
+}
+
+void ShareNode::remove_request() {
+  for (ShareNode* node = this; node != nullptr && --node->active_count_ == 0;) {
+    node = node->parent_.get();
+  }
+}
+
+void ShareNode::change_running_cost(std::size_t removed_cost, std::size_t added_cost) {
+  for (ShareNode* node = this; node != nullptr; node = node->parent_.get()) {
+    node->running_cost_ = node->running_cost_ - removed_cost + added_cost;
+    if (node->is_linked() && node->parent_->waiting_children_.size() > 1) {
+      auto& siblings = node->parent_->waiting_children_;
+      siblings.erase(siblings.iterator_to(*node));
+      siblings.insert(*node);
+    }
+  }
+}
+
+void ShareNode::set_waiting(bool should_wait) {
+  for (ShareNode* node = this; node->parent_ && node->is_linked() != should_wait;
+       node = node->parent_.get()) {
+    auto& siblings = node->parent_->waiting_children_;
+    if (should_wait) {
+      siblings.insert(*node);
+    } else {
+      siblings.erase(siblings.iterator_to(*node));
+      should_wait = !siblings.empty();
+    }
+  }
+}
+
+std::size_t ShareNode::compute_share_divisor() const {
+  std::size_t divisor = 1;
+  for (const ShareNode* node = this; node->parent_; node = node->parent_.get()) {
+    divisor *= node->parent_->active_count_ + (node->active_count_ == 0 ? 1 : 0);
+  }
+  return divisor;
+}
+
+ShareNode* ShareNode::find_next_leaf() {
+  ShareNode* node = this;
+  while (!node->waiting_children_.empty()) {
+    node = &*node->waiting_children_.begin();
+  }
+  return node != this ? node : nullptr;
+}
+
+}  // namespace tabletdb::cql

@@ -1,0 +1,56 @@
+// The hierarchy by which a shard divides its capacity: role, client, kind of request, connection. The active
+// children of a node have equal shares, so more connections give a client no larger share, and more clients
+// give a role none. A node exists while a connection or a request refers to it. Single shard.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include <boost/intrusive/set.hpp>
+
+namespace tabletdb::cql {
+
+class ShareNode : public boost::intrusive::set_base_hook<> {
+ public:
+  using Pointer = std::shared_ptr<ShareNode>;
+
+  ShareNode() = default;
+  explicit ShareNode(Pointer parent) : parent_(std::move(parent)) {}
+  ShareNode(const ShareNode&) = delete;
+  ShareNode& operator=(const ShareNode&) = delete;
+  ~ShareNode();
+
+  [[nodiscard]] static Pointer find_or_create_child(const Pointer& parent, const std::string& name);
+
+  // These are for leaves. A leaf is active while it has requests, whether they run or not.
+  void add_request();
+  void remove_request();
+  void change_running_cost(std::size_t removed_cost, std::size_t added_cost);
+  void set_waiting(bool should_wait);
+
+  // Of the subtree.
+  [[nodiscard]] bool is_waiting() const { return is_linked(); }
+  [[nodiscard]] std::size_t get_running_cost() const { return running_cost_; }
+  // The node's share is the capacity divided by this. An inactive node is counted as active.
+  [[nodiscard]] std::size_t compute_share_divisor() const;
+  // Follows the waiting child with the lowest running cost at each level; among equal ones, that whose cost
+  // changed longest ago. Null if no leaf waits.
+  [[nodiscard]] ShareNode* find_next_leaf();
+
+ private:
+  struct HasLowerCost {
+    bool operator()(const ShareNode& left, const ShareNode& right) const {
+      return left.running_cost_ < right.running_cost_;
+    }
+  };
+
+  Pointer parent_;
+  std::size_t active_count_ = 0;  // Of requests in a leaf, and otherwise of children.
+  std::size_t running_cost_ = 0;
+  boost::intrusive::multiset<ShareNode, boost::intrusive::compare<HasLowerCost>> waiting_children_;
+  std::string name_;  // Empty for the root and the leaves.
+  std::map<std::string, std::weak_ptr<ShareNode>> named_children_;
+};
+
+}  // namespace tabletdb::cql

@@ -1,0 +1,177 @@
+// Fairness and shedding, as the clients of a simulated cluster see them.
+#include <deque>
+
+#include "cql/admission/request_queue.h"
+#include "tests/cql/server_fixture.h"
+
+namespace tabletdb::cql {
+namespace {
+
+class Overload : public Server {
+ protected:
+  static constexpr std::string_view insert_text = "INSERT INTO k.t (p) VALUES (1)";
+  static constexpr Duration cycle_duration = 200ms;
+
+  Overload() : Server(512 * mebibyte) {}
+
+  SimulatedClient& add_connection(std::string_view application) {
+    return connections.emplace_back(cluster, 0,
+                                    serialize_integer<std::uint16_t>(2) + encode_short_string("CQL_VERSION") +
+                                        encode_short_string("3.0.0") +
+                                        encode_short_string("APPLICATION_NAME") +
+                                        encode_short_string(application));
+  }
+
+  static void send_inserts(SimulatedClient& sender, int count) {
+    const Bytes frame =
+        encode_request_frame(0, Opcode::query, encode_long_string(insert_text) + encode_parameters({}));
+    Bytes frames;
+    for (int index = 0; index < count; ++index) {
+      frames += frame;
+    }
+    sender.send_bytes(frames);
+  }
+
+  // The other replicas run for a moment at the end of the cycle, which completes the running requests once.
+  void run_slow_cycle() {
+    for (const bool is_paused : {true, false}) {
+      cluster.get_process(1).set_paused(is_paused);
+      cluster.get_process(2).set_paused(is_paused);
+      simulation.run_for(is_paused ? cycle_duration - 1ms : 1ms);
+    }
+  }
+
+  // Returns the number of those that are Overloaded. The others must succeed.
+  static std::uint64_t receive_responses(SimulatedClient& receiver, int count) {
+    std::uint64_t overloaded_count = 0;
+    for (int index = 0; index < count && !HasFailure(); ++index) {
+      if (const CqlResult<Bytes> response = receiver.receive_response(); !response) {
+        EXPECT_EQ(response.error().code, CqlErrorCode::overloaded) << response.error().message;
+        ++overloaded_count;
+      }
+    }
+    return overloaded_count;
+  }
+
+  std::uint64_t get_shed_count() { return cluster.get_shard(0).cql->get_statistics().shed_request_count; }
+  TimePoint get_time() { return simulation.get_executor().get_time(); }
+
+  // The longest of several executions by `client`.
+  Duration measure_latency(std::string_view text) {
+    Duration latency{};
+    for (int count = 0; count < 5; ++count) {
+      const TimePoint start_time = get_time();
+      run_statement(text);
+      latency = std::max(latency, get_time() - start_time);
+    }
+    return latency;
+  }
+
+  std::deque<SimulatedClient> connections;
+};
+
+TEST_F(Overload, BacklogThatTakesSecondsToDrainIsNotShed) {
+  constexpr int request_count = 30'000;
+  send_inserts(client, request_count);
+  for (int cycle = 0; cycle < 12; ++cycle) {
+    run_slow_cycle();
+  }
+  EXPECT_EQ(receive_responses(client, request_count), 0);
+}
+
+TEST_F(Overload, LastingOverloadIsShedAndTheAdmittedRequestsSucceed) {
+  constexpr int request_count = 120'000;
+  send_inserts(client, request_count);
+  const TimePoint shedding_time = get_time() + RequestQueue::max_wait;
+  while (get_time() < shedding_time + 1s) {
+    ASSERT_TRUE(get_time() >= shedding_time || get_shed_count() == 0) << "a burst was shed";
+    run_slow_cycle();
+  }
+  // Unread refusals must not fill the memory for results. 1 MiB holds fewer than 23,000.
+  EXPECT_GT(get_shed_count(), 0);
+  EXPECT_LT(get_shed_count(), 23'000);
+  const std::uint64_t overloaded_count = receive_responses(client, request_count);
+  EXPECT_EQ(overloaded_count, get_shed_count());
+  run_statement(insert_text);
+  for (const auto& [identity, load] : cluster.get_shard(0).cql->list_connections()) {
+    EXPECT_GT(load.shed_requests_per_second, 0);
+    EXPECT_GT(load.waiting_request_count, 100);
+  }
+}
+
+TEST_F(Overload, BackfillOnManyConnectionsTakesNothingFromAClientWithinItsShare) {
+  constexpr StreamId live_request_count = 300;
+  for (int count = 0; count < 32; ++count) {
+    add_connection("backfill");
+  }
+  for (SimulatedClient& connection : connections) {
+    send_inserts(connection, 1000);
+  }
+  for (int cycle = 0; cycle < 8; ++cycle) {
+    client.send_query("INSERT INTO k.t (p) VALUES (2)", {}, live_request_count);
+    run_slow_cycle();
+    const TimePoint resume_time = get_time();
+    ASSERT_EQ(receive_responses(client, live_request_count), 0) << cycle;
+    ASSERT_LT((get_time() - resume_time) / 1us, 3000) << cycle;
+  }
+}
+
+TEST_F(Overload, BackfillThatSaturatesTheCpuDelaysAnotherClientLittle) {
+  SimulatedClient& backfill = add_connection("backfill");
+  simulation.set_step_duration(400us);
+  send_inserts(backfill, 20'000);
+  for (const TimePoint end_time = get_time() + 3s; get_time() < end_time;) {
+    run_statement(insert_text);
+  }
+  EXPECT_LT(measure_latency(insert_text) / 1ms, 1);
+  EXPECT_LT(cluster.get_shard(0).cql->get_request_statistics().writes.get_request_count(), 20'000);
+  simulation.set_step_duration({});
+  EXPECT_EQ(receive_responses(backfill, 20'000), 0);
+}
+
+TEST_F(Overload, ConcurrentScansDelayAnotherClientLittle) {
+  constexpr StreamId scan_count = 100;
+  run_statement(
+      "CREATE TABLE k.large (p int, c int, v blob, PRIMARY KEY (p, c)) WITH tablets = {'initial_count': 16}");
+  for (int index = 0; index < 3000; ++index) {
+    run_statement(fmt::format("INSERT INTO k.large (p, c, v) VALUES ({}, {}, ?)", index % 100, index),
+                  {Bytes(1000, 'x')});
+  }
+  SimulatedClient& scanner = add_connection("scan");
+  simulation.set_step_duration(400us);
+  scanner.send_query("SELECT count(v) FROM k.large", {}, scan_count);
+  for (const TimePoint end_time = get_time() + 3s; get_time() < end_time;) {
+    run_statement(insert_text);
+  }
+  EXPECT_LT(measure_latency(insert_text) / 1ms, 1);
+  EXPECT_LT(cluster.get_shard(0).cql->get_request_statistics().reads.get_request_count(), scan_count);
+  simulation.set_step_duration({});
+  for (StreamId index = 0; index < scan_count; ++index) {
+    ASSERT_THAT(scanner.receive_response(), SucceedsWithSuffix(serialize_integer<std::int64_t>(3000)));
+  }
+}
+
+TEST_F(Overload, CloseAnswersTheWaitingRequests) {
+  constexpr StreamId request_count = 3000;
+  cluster.get_process(1).set_paused(true);
+  cluster.get_process(2).set_paused(true);
+  client.send_query(insert_text, {}, request_count);
+  simulation.run_for(50ms);
+  TaskGroup closer(cluster.get_shard(0).runtime.executor);
+  closer.spawn(cluster.get_shard(0).cql->close());
+  simulation.run_for(50ms);
+  cluster.get_process(1).set_paused(false);
+  cluster.get_process(2).set_paused(false);
+  int refused_count = 0;
+  for (StreamId index = 0; index < request_count; ++index) {
+    if (const CqlResult<Bytes> response = client.receive_response(); !response) {
+      ASSERT_THAT(response, FailsWithCql(CqlErrorCode::is_bootstrapping, "shutting down"));
+      ++refused_count;
+    }
+  }
+  EXPECT_GT(refused_count, 0);
+  EXPECT_TRUE(simulation.run_until([&] { return closer.get_task_count() == 0; }));
+}
+
+}  // namespace
+}  // namespace tabletdb::cql

@@ -1,0 +1,173 @@
+#include "cql/admission/request_queue.h"
+
+#include <deque>
+
+#include <gtest/gtest.h>
+
+#include "cql/limits.h"
+#include "simulation/simulation.h"
+
+namespace tabletdb::cql {
+namespace {
+
+class RequestQueueTest : public testing::Test {
+ protected:
+  // The concurrency limit of an idle shard, in requests.
+  static constexpr std::size_t max_running_count =
+      RequestMemoryLimits().running_write_bytes / request_overhead_bytes;
+
+  struct Sender {
+    FlowPointer flow;
+    std::size_t backlog_count = 0;  // Not yet read.
+    std::size_t cost = request_overhead_bytes;
+    std::size_t completed_count = 0;
+    std::size_t shed_count = 0;
+  };
+
+  void TearDown() override {
+    while (!running.empty()) {
+      complete_request();
+    }
+  }
+
+  Sender& add_sender(const ClientIdentity& client, RequestKind kind = RequestKind::prepared_write) {
+    return senders.emplace_back(queue.create_flow(client, kind));
+  }
+
+  void send_requests(Sender& sender, std::size_t count) {
+    for (sender.backlog_count += count; sender.backlog_count > 0; --sender.backlog_count) {
+      std::optional<RequestPermit> permit = queue.try_acquire(sender.flow, request_overhead_bytes);
+      if (!permit) {
+        return;
+      }
+      const auto start_request = [this, &sender](RequestPermit started) {
+        if (started.is_running()) {
+          started.set_cost(sender.cost);
+          running.emplace_back(&sender, std::move(started));
+        } else {
+          ++sender.shed_count;
+        }
+      };
+      if (permit->try_start()) {
+        start_request(*std::move(permit));
+      } else {
+        std::move(*permit).start_later(start_request);
+      }
+    }
+  }
+
+  // Requests complete in the order of their start.
+  void complete_request() {
+    const auto request = std::move(running.front());
+    running.pop_front();
+    ++request.first->completed_count;
+  }
+
+  // Gives every sender an endless backlog, and counts the completions of the steady state.
+  void run_saturated() {
+    for (int phase = 0; phase < 2; ++phase) {
+      for (Sender& sender : senders) {
+        sender.completed_count = 0;
+        sender.backlog_count = SIZE_MAX;
+      }
+      for (int count = 0; count < 30'000; ++count) {
+        for (Sender& sender : senders) {
+          send_requests(sender, 0);
+        }
+        complete_request();
+      }
+    }
+  }
+
+  simulation::Simulation simulation{1};
+  bool has_flush_backlog = false;
+  RequestQueue queue{simulation.get_executor(), {}, [this] { return has_flush_backlog; }};
+  std::deque<Sender> senders;
+  std::deque<std::pair<Sender*, RequestPermit>> running;
+};
+
+TEST_F(RequestQueueTest, MoreConnectionsGiveAClientNoLargerShare) {
+  for (int count = 0; count < 50; ++count) {
+    add_sender({.host = "backfill"});
+  }
+  const Sender& live = add_sender({.host = "live"});
+  run_saturated();
+  EXPECT_NEAR(live.completed_count, 15'000, 1000);
+  for (const Sender& sender : senders) {
+    EXPECT_GT(sender.completed_count, 200);
+  }
+}
+
+TEST_F(RequestQueueTest, MoreClientsGiveARoleNoLargerShare) {
+  for (int index = 0; index < 20; ++index) {
+    add_sender({.host = std::to_string(index), .role = "backfill"});
+  }
+  const Sender& live = add_sender({.host = "0", .role = "live"});
+  run_saturated();
+  EXPECT_NEAR(live.completed_count, 15'000, 1000);
+}
+
+TEST_F(RequestQueueTest, ReadsHaveAShareBesideTheWritesOfTheirClient) {
+  for (int count = 0; count < 20; ++count) {
+    add_sender({});
+  }
+  const Sender& reader = add_sender({}, RequestKind::prepared_read);
+  run_saturated();
+  EXPECT_NEAR(reader.completed_count, 15'000, 1000);
+}
+
+TEST_F(RequestQueueTest, ClientsAreChargedByCost) {
+  Sender& expensive = add_sender({.application = "scan"});
+  expensive.cost *= 9;
+  const Sender& cheap = add_sender({.application = "live"});
+  run_saturated();
+  EXPECT_NEAR(expensive.completed_count, 3000, 300);
+  EXPECT_NEAR(cheap.completed_count, 27'000, 300);
+}
+
+TEST_F(RequestQueueTest, ShedsOnlyTheRequestsThatHaveWaitedTooLong) {
+  Sender& backfill = add_sender({.host = "backfill"});
+  Sender& live = add_sender({.host = "live"});
+  send_requests(backfill, max_running_count + 100);
+  send_requests(live, 500);
+  EXPECT_EQ(running.size(), max_running_count + 500);
+  simulation.run_for(RequestQueue::max_wait - 100ms);
+  send_requests(backfill, 7);
+  EXPECT_EQ(backfill.shed_count, 0);
+  simulation.run_for(200ms);
+  EXPECT_EQ(backfill.shed_count, 100);
+  EXPECT_EQ(live.shed_count, 0);
+}
+
+TEST_F(RequestQueueTest, FlowsWhoseRequestsDoNotEndLeaveMemoryForOthers) {
+  for (int index = 0; index < 100; ++index) {
+    send_requests(add_sender({.host = "stalled"}), 10'000);
+  }
+  Sender& live = add_sender({.host = "live"});
+  send_requests(live, 80);
+  EXPECT_EQ(live.backlog_count, 0);
+}
+
+TEST_F(RequestQueueTest, FlushBacklogLowersTheLimitUntilItEnds) {
+  Sender& backfill = add_sender({.host = "backfill"});
+  Sender& live = add_sender({.host = "live"});
+  const auto run_cycles = [&] {
+    for (int cycle = 0; cycle < 40; ++cycle) {
+      send_requests(backfill, 4000);
+      send_requests(live, 1);
+      simulation.run_for(ConcurrencyLimit::control_period);
+      for (std::size_t count = running.size(); count > 0; --count) {
+        complete_request();
+      }
+    }
+  };
+  has_flush_backlog = true;
+  run_cycles();
+  EXPECT_NEAR(running.size(), max_running_count / 16, 2);
+  has_flush_backlog = false;
+  run_cycles();
+  EXPECT_GT(running.size(), max_running_count * 9 / 10);
+}
+
+}  // namespace
+}  // namespace tabletdb::cql
