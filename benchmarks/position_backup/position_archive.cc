@@ -79,7 +79,7 @@ storage::PartitionChunk PositionArchive::generate_chunk(const PartitionWrite& wr
   storage::PartitionChunk chunk{{write.key}};
   if (!write.is_correction || has_late_rows) {
     const auto rows = generate_rows(write, has_late_rows ? correction : Correction());
-    chunk.row_slices.push_back({rows, 0, rows->markers.size()});
+    chunk.row_slices.push_back({rows, 0, rows->get_row_count()});
     return chunk;
   }
   const Tombstone deletion{get_write_timestamp(write.first) + microseconds_per_day, deletion_time_};
@@ -141,9 +141,7 @@ PositionArchive::Correction PositionArchive::draw_correction(bench::RowKey first
 std::shared_ptr<storage::RowColumns> PositionArchive::generate_rows(const PartitionWrite& write,
                                                                     const Correction& late_rows) const {
   auto rows = std::make_shared<storage::RowColumns>();
-  for (std::uint32_t index = 0; index < value_column_indexes.size(); ++index) {
-    rows->columns.push_back({ColumnId{key_column_count + index}});
-  }
+  InsertedRow row{.values = std::vector<InsertedRow::Value>(value_column_indexes.size())};
   Bytes values;
   for (std::uint32_t index = 0; index < options_.workload.rows_per_partition; ++index) {
     if (late_rows.contains(index) != write.is_correction) {
@@ -155,13 +153,14 @@ std::shared_ptr<storage::RowColumns> PositionArchive::generate_rows(const Partit
     options_.workload.append_row(writer, key);
     ByteReader reader(values);
     const auto read_value = [&] { return reader.read_raw(reader.read_big_endian<std::uint32_t>()); };
-    rows->clustering_keys.append(encode_clustering_key(read_value()));
+    const Bytes clustering_key = encode_clustering_key(read_value());
     for (const int column_index : value_column_indexes) {
-      rows->columns[column_index].values.append(read_value());
+      row.values[column_index] = {ColumnId{key_column_count + column_index}, read_value()};
     }
     const Timestamp timestamp = get_write_timestamp(key) + (write.is_correction ? microseconds_per_day : 0);
-    rows->markers.push_back({timestamp, static_cast<std::uint32_t>(ttl_.count()),
-                             ttl_ > 0s ? convert_to_wall_seconds(timestamp) + ttl_ : WallSeconds()});
+    row.marker = {timestamp, static_cast<std::uint32_t>(ttl_.count()),
+                  ttl_ > 0s ? convert_to_wall_seconds(timestamp) + ttl_ : WallSeconds()};
+    std::ignore = rows->try_add_row(clustering_key, row);  // All rows have the same columns.
   }
   return rows;
 }

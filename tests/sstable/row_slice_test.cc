@@ -43,8 +43,9 @@ class RowSliceTest : public StreamFixture {
   std::shared_ptr<MemoryFile> write_both_ways(const CreateStream& create_stream) {
     const std::vector<PartitionChunk> expected = read_all_chunks(*create_stream());
     const std::unique_ptr<PartitionStream> stream = create_stream();
-    stream->enable_row_slices();
+    stream->set_chunk_format(ChunkFormat::blocks);
     std::vector<PartitionChunk> chunks = read_all_chunks(*stream);
+    std::erase_if(chunks, [](const PartitionChunk& chunk) { return chunk.offered_block != nullptr; });
     auto file = write_memory_file(chunks, ++file_count);
     for (PartitionChunk& chunk : chunks) {
       ++chunk_counts[std::min<std::size_t>(chunk.row_slices.size(), 2)];

@@ -17,6 +17,8 @@ constexpr std::uint64_t tier_size_ratio = 3;
 constexpr std::size_t min_merge_threshold = 4;
 constexpr std::size_t max_merge_threshold = 8;
 constexpr std::size_t max_input_run_count = 32;
+// Without a merge, a split copies the blocks of a run. For a smaller run, that saves less than a job costs.
+constexpr std::uint64_t min_separately_split_bytes = 256 * kibibyte;
 // A past window is merged into one run once the other runs add up to this fraction of its largest.
 constexpr std::uint64_t past_window_divisor = 4;
 
@@ -116,6 +118,9 @@ std::uint64_t choose_fragment_bytes(const std::vector<Run>& runs, const Compacti
 std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOptions& options,
                                    const StorageSizes& sizes) {
   runs = limit_inputs(std::move(runs), sizes);
+  while (runs.size() > 1 && runs.back().size_bytes >= min_separately_split_bytes) {
+    runs.pop_back();
+  }
   while (sum_sizes(runs) >= sizes.max_working_bytes &&
          get_max_window_bytes(runs, options) < sum_sizes(runs)) {
     runs.pop_back();

@@ -39,7 +39,8 @@ struct Run {
 // REQUIRES: `runs` is not empty.
 [[nodiscard]] std::uint64_t get_max_window_bytes(const std::vector<Run>& runs,
                                                  const CompactionOptions& options);
-// Takes several windows only if all their runs fit the working space. REQUIRES: `runs` is not empty.
+// Takes several runs only if they are small, and several windows only if those fit the working space.
+// REQUIRES: `runs` is not empty.
 [[nodiscard]] std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOptions& options,
                                                  const StorageSizes& sizes);
 

@@ -2,6 +2,7 @@
 
 #include "model/reconcile.h"
 #include "storage/read/filter_stream.h"
+#include "storage/write/copy_check.h"
 
 namespace tabletdb::storage {
 
@@ -29,19 +30,95 @@ void remove_newer_data(Partition& partition, Timestamp last_timestamp) {
   remove_empty_rows(partition);
 }
 
+// What an edit does to all data within some TimeBounds.
+enum class EditEffect : std::uint8_t { none, removal, unknown };
+
+// Edits each chunk of another stream. It builds the rows of a slice or block only if the effect is unknown.
+class TimeFilterStream final : public PartitionStream {
+ public:
+  TimeFilterStream(std::unique_ptr<PartitionStream> source, std::function<void(Partition&)> edit,
+                   std::function<EditEffect(const TimeBounds&)> predict_effect)
+      : source_(std::move(source)), edit_(std::move(edit)), predict_effect_(std::move(predict_effect)) {}
+
+  Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
+    while (true) {
+      CO_ASSIGN_OR_RETURN(std::optional<PartitionChunk> chunk, co_await source_->read_chunk());
+      if (!chunk) {
+        co_return chunk;
+      }
+      if (chunk->offered_block == nullptr) {
+        edit_chunk(*chunk);
+        co_return chunk;
+      }
+      CopyCheck check({});
+      check.add_block(*chunk->offered_block->outline);
+      const EditEffect effect = predict_effect_(check.get_bounds());
+      if (effect == EditEffect::none) {
+        co_return chunk;
+      }
+      if (effect == EditEffect::removal) {
+        // An empty chunk lets the consumer check for cancellation.
+        const DataBlock& block = *chunk->offered_block->outline;
+        PartitionChunk empty{{block.copy_key(block.get_piece_count() - 1)}};
+        if (block.get_bounds().end != ClusteringRange{}.end) {
+          empty.bound = block.get_bounds().end;
+        }
+        source_->skip_offered_block();
+        co_return empty;
+      }
+    }
+  }
+  void set_chunk_format(ChunkFormat format) override { source_->set_chunk_format(format); }
+  void skip_offered_block() override { source_->skip_offered_block(); }
+  [[nodiscard]] bool has_overwrites() const override { return source_->has_overwrites(); }
+
+ private:
+  void edit_chunk(PartitionChunk& chunk) const {
+    bool needs_rows = false;
+    for (RowSlice& slice : std::exchange(chunk.row_slices, {})) {
+      CopyCheck check({});
+      check.add_slice(slice);
+      const EditEffect effect = predict_effect_(check.get_bounds());
+      needs_rows |= effect == EditEffect::unknown;
+      if (effect != EditEffect::removal) {
+        chunk.row_slices.push_back(std::move(slice));
+      }
+    }
+    if (needs_rows) {
+      chunk.expand_row_slices();
+    }
+    edit_(chunk.partition);
+  }
+
+  std::unique_ptr<PartitionStream> source_;
+  std::function<void(Partition&)> edit_;
+  std::function<EditEffect(const TimeBounds&)> predict_effect_;
+};
+
 }  // namespace
 
 std::unique_ptr<PartitionStream> merge_with_shadows(std::vector<std::unique_ptr<PartitionStream>> inputs,
                                                     std::vector<std::unique_ptr<PartitionStream>> shadows,
                                                     Timestamp max_input_timestamp) {
+  const auto is_newer = [=](const TimeBounds& bounds) { return bounds.min_timestamp > max_input_timestamp; };
   for (std::unique_ptr<PartitionStream>& shadow : shadows) {
-    inputs.push_back(filter_stream(std::move(shadow), [=](Partition& partition) {
-      remove_values_if(partition,
-                       [=](const Liveness& liveness) { return liveness.timestamp <= max_input_timestamp; });
-    }));
+    inputs.push_back(std::make_unique<TimeFilterStream>(
+        std::move(shadow),
+        [=](Partition& partition) {
+          remove_values_if(
+              partition, [=](const Liveness& liveness) { return liveness.timestamp <= max_input_timestamp; });
+        },
+        [=](const TimeBounds& bounds) { return is_newer(bounds) ? EditEffect::none : EditEffect::unknown; }));
   }
-  return filter_stream(merge_streams_detecting_overwrites(std::move(inputs)),
-                       [=](Partition& partition) { remove_newer_data(partition, max_input_timestamp); });
+  return std::make_unique<TimeFilterStream>(
+      merge_streams_detecting_overwrites(std::move(inputs)),
+      [=](Partition& partition) { remove_newer_data(partition, max_input_timestamp); },
+      [=](const TimeBounds& bounds) {
+        if (is_newer(bounds)) {
+          return EditEffect::removal;
+        }
+        return bounds.max_timestamp <= max_input_timestamp ? EditEffect::none : EditEffect::unknown;
+      });
 }
 
 }  // namespace tabletdb::storage

@@ -56,9 +56,7 @@ class RunStream final : public PartitionStream {
         SourceFile& file = files_[next_index_++];
         current_ = reader_.create_stream(std::move(file.contents), file.info, command_, cache_policy_);
       }
-      if (has_row_slices()) {
-        current_->enable_row_slices();
-      }
+      current_->set_chunk_format(get_chunk_format());
       if (auto chunk = co_await current_->read_chunk(); !chunk || *chunk) {
         co_return chunk;
       }
@@ -66,6 +64,8 @@ class RunStream final : public PartitionStream {
     }
     co_return std::nullopt;
   }
+
+  void skip_offered_block() override { current_->skip_offered_block(); }
 
  private:
   SSTableReader& reader_;

@@ -31,7 +31,8 @@ class MemoryLimitedStream final : public PartitionStream {
     co_return chunk;
   }
 
-  void enable_row_slices() override { source_->enable_row_slices(); }
+  void set_chunk_format(ChunkFormat format) override { source_->set_chunk_format(format); }
+  void skip_offered_block() override { source_->skip_offered_block(); }
 
  private:
   std::shared_ptr<MergeMemory> memory_;

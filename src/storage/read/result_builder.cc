@@ -50,7 +50,7 @@ class ResultBuilder {
     return !is_end && !result_.stopped_at;
   }
 
-  // Slices cost a copy of each block, which a short read would not recover.
+  // Slices cost a memtable a copy of its rows, which a short read would not recover.
   [[nodiscard]] bool prefers_slices() const {
     return !command_.is_reversed && !filter_ && row_count_ >= min_row_count_for_slices;
   }
@@ -78,7 +78,7 @@ class ResultBuilder {
     for (const RowSlice& slice : std::exchange(chunk.row_slices, {})) {
       for (std::size_t first = slice.first; first < slice.last;) {
         std::size_t last = first;
-        while (last < slice.last && slice.rows->markers[last].timestamp >= command_.min_timestamp) {
+        while (last < slice.last && slice.rows->get_liveness(last).timestamp >= command_.min_timestamp) {
           ++last;
         }
         if (last > first) {

@@ -11,8 +11,19 @@ namespace {
 constexpr std::size_t element_overhead_bytes = 8;
 constexpr std::size_t max_bound_bytes = 64;
 
-std::uint64_t encode_cell_shape(ColumnId column, std::uint64_t flags) {
-  return (std::uint64_t{std::to_underlying(column)} << shape_flags::column_shift) | flags;
+std::size_t compute_run_bytes(const RowRun& run) {
+  return run.get_key_bytes() + run.get_cell_bytes() +
+         (run.get_row_count() * (element_overhead_bytes + run.shape.cell_count));
+}
+
+// `source` may have one element for all indexes.
+void append_integers(IntegerColumn& output, const IntegerColumn& source, std::size_t first,
+                     std::size_t last) {
+  if (source.size() == 1) {
+    output.insert(output.end(), last - first, source[0]);
+  } else {
+    output.append_range(std::span(source).subspan(first, last - first));
+  }
 }
 
 void flush_column(Bytes& output, IntegerColumn& column) {
@@ -38,39 +49,69 @@ void BlockBuilder::add_row(const Row& row) {
     add_liveness(row.marker);
   }
   add_cells(row);
-  add_shape_index();
+  add_shape_index(shape_);
   clustering_keys_.append(row.clustering_key);
   content_bytes_ += element_overhead_bytes + row.clustering_key.size() + row.cells.size();
   ++piece_row_count_;
 }
 
-std::size_t BlockBuilder::add_rows(const RowColumns& rows, std::size_t first, std::size_t last,
-                                   std::size_t limit_bytes) {
-  const auto compute_content_bytes = [&](std::size_t end) {
-    return content_bytes_ + rows.get_data_bytes(first, end) +
-           ((end - first) * (element_overhead_bytes + rows.columns.size()));
+std::size_t BlockBuilder::add_rows(const RowRun& run, std::size_t limit_bytes) {
+  const auto predict_content_bytes = [&](std::size_t end) {
+    return content_bytes_ + compute_run_bytes(run.get_part(run.first, end));
   };
-  if (compute_content_bytes(last) > limit_bytes) {
-    last = *std::ranges::lower_bound(std::views::iota(first + 1, last + 1), limit_bytes, {},
-                                     compute_content_bytes);
+  std::size_t last = run.last;
+  std::size_t content_bytes = predict_content_bytes(last);
+  if (content_bytes > limit_bytes) {
+    last = *std::ranges::lower_bound(std::views::iota(run.first + 1, last + 1), limit_bytes, {},
+                                     predict_content_bytes);
+    content_bytes = predict_content_bytes(last);
   }
-  shape_.clear();
-  ByteWriter shape_writer(shape_);
-  shape_writer.write_varint(shape_flags::has_marker);
-  for (const auto& [id, values] : rows.columns) {
-    shape_writer.write_varint(
-        encode_cell_shape(id, std::to_underlying(CellKind::value) | shape_flags::has_value));
-    find_or_add_column(id)->values.append_range(values, first, last);
-  }
-  add_shape_index();
-  shape_indexes_.insert(shape_indexes_.end(), last - first - 1, shape_indexes_.back());
-  for (std::size_t index = first; index < last; ++index) {
-    add_liveness(rows.markers[index]);
-  }
-  clustering_keys_.append_range(rows.clustering_keys, first, last);
-  content_bytes_ = compute_content_bytes(last);
-  piece_row_count_ += last - first;
+  content_bytes_ = content_bytes;
+  piece_row_count_ += last - run.first;
+  add_shape_index(run.get_encoded_shape());
+  shape_indexes_.insert(shape_indexes_.end(), last - run.first - 1, shape_indexes_.back());
+  clustering_keys_.append_range(run.rows.clustering_keys, run.first, last);
+  const std::size_t first_time = run.get_time_index(run.first);
+  const std::size_t last_time = run.get_time_index(last);
+  append_integers(timestamps_, run.rows.timestamps, first_time, last_time);
+  append_integers(ttls_, run.rows.ttls, first_time, last_time);
+  append_integers(expiry_offsets_, run.rows.expiry_offsets, first_time, last_time);
+  auto column = cell_columns_.begin();
+  run.get_part(run.first, last)
+      .visit_columns([&](const CellColumn& source, CellOffsets start, CellOffsets end) {
+        if (column == cell_columns_.end() || column->id != source.id) {
+          column = find_or_add_column(source.id);
+        }
+        column->paths.append_range(source.paths, start.path, end.path);
+        column++->values.append_range(source.values, start.value, end.value);
+      });
   return last;
+}
+
+void BlockBuilder::copy_block(const EncodedBlock& block, std::span<const Partition> headers) {
+  const DataBlock& outline = *block.outline;
+  for (const Partition& header : headers) {
+    extend_clustering_bounds(header);
+  }
+  const BytesColumn& keys = outline.get_rows().clustering_keys;
+  for (std::size_t piece = 0; piece < outline.get_piece_count(); ++piece) {
+    if (const auto [first, last] = outline.get_piece_rows(piece); first < last) {
+      extend_clustering_bounds(keys[first], keys[last - 1]);
+    }
+  }
+  ByteReader reader(block.contents);
+  reader.read_length_prefixed();
+  reader.read_length_prefixed();
+  copy_ = reader.get_remaining();
+  content_bytes_ = copy_.size();
+}
+
+std::size_t BlockBuilder::compute_content_bytes(const DataBlock& block) {
+  std::size_t content_bytes = block.get_piece_bytes() + (block.get_piece_count() * element_overhead_bytes);
+  const RowColumns& rows = block.get_rows();
+  rows.visit_runs(0, rows.get_row_count(),
+                  [&](const RowRun& run) { content_bytes += compute_run_bytes(run); });
+  return content_bytes;
 }
 
 std::vector<CellColumn>::iterator BlockBuilder::find_or_add_column(ColumnId id) {
@@ -81,8 +122,7 @@ std::vector<CellColumn>::iterator BlockBuilder::find_or_add_column(ColumnId id) 
 void BlockBuilder::add_liveness(const Liveness& liveness) {
   timestamps_.push_back(liveness.timestamp);
   ttls_.push_back(liveness.ttl_seconds);
-  expiry_offsets_.push_back(liveness.expiry_time.time_since_epoch().count() -
-                            predict_expiry_time(liveness.timestamp, liveness.ttl_seconds));
+  expiry_offsets_.push_back(compute_expiry_offset(liveness));
 }
 
 void BlockBuilder::add_cells(const Row& row) {
@@ -115,13 +155,13 @@ void BlockBuilder::add_cells(const Row& row) {
   }
 }
 
-void BlockBuilder::add_shape_index() {
-  if (!shape_indexes_.empty() && shapes_[shape_indexes_.back()] == shape_) {
+void BlockBuilder::add_shape_index(BytesView shape) {
+  if (!shape_indexes_.empty() && shapes_[shape_indexes_.back()] == shape) {
     return shape_indexes_.push_back(shape_indexes_.back());
   }
-  const auto [entry, is_new] = index_by_shape_.try_emplace(shape_, shapes_.get_count());
+  const auto [entry, is_new] = index_by_shape_.try_emplace(Bytes(shape), shapes_.get_count());
   if (is_new) {
-    shapes_.append(shape_);
+    shapes_.append(shape);
   }
   shape_indexes_.push_back(entry->second);
 }
@@ -136,13 +176,17 @@ void BlockBuilder::extend_clustering_bounds(BytesView first_key, BytesView last_
   }
 }
 
-void BlockBuilder::finish_piece(const Partition& header) {
+void BlockBuilder::extend_clustering_bounds(const Partition& header) {
   if (header.deletion.is_present() || !header.static_cells.empty()) {
     clustering_bounds_ = {};
   }
   if (const std::vector<RangeTombstone>& tombstones = header.range_tombstones; !tombstones.empty()) {
     extend_clustering_bounds(tombstones.front().range.start, tombstones.back().range.end);
   }
+}
+
+void BlockBuilder::finish_piece(const Partition& header) {
+  extend_clustering_bounds(header);
   if (const std::size_t end = clustering_keys_.get_count(); piece_row_count_ > 0) {
     extend_clustering_bounds(clustering_keys_[end - piece_row_count_], clustering_keys_[end - 1]);
   }
@@ -162,6 +206,11 @@ void BlockBuilder::finish_block(Bytes& output, const ClusteringRange& bounds) {
   ByteWriter writer(output);
   writer.write_length_prefixed(bounds.start);
   writer.write_length_prefixed(bounds.end);
+  content_bytes_ = 0;
+  if (is_copy()) {
+    output.append(copy_);
+    return copy_.clear();
+  }
   writer.write_varint(tokens_.size());
   writer.write_varint(shape_indexes_.size());
   writer.write_varint(shapes_.get_count());
@@ -180,7 +229,6 @@ void BlockBuilder::finish_block(Bytes& output, const ClusteringRange& bounds) {
     flush_column(output, column.values);
   }
   index_by_shape_.clear();
-  content_bytes_ = 0;
 }
 
 }  // namespace tabletdb::storage

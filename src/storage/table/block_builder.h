@@ -3,8 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "storage/table/block_format.h"
-#include "storage/table/row_columns.h"
+#include "storage/table/data_block.h"
 
 namespace tabletdb::storage {
 
@@ -12,13 +11,21 @@ class BlockBuilder {
  public:
   // REQUIRES: the rows of a piece ascend.
   void add_row(const Row& row);
-  // Adds the rows from `first` on until get_content_bytes() reaches `limit_bytes`, and at least one. Returns
-  // the index after the last one added. REQUIRES: first < last.
-  std::size_t add_rows(const RowColumns& rows, std::size_t first, std::size_t last, std::size_t limit_bytes);
+  // Adds the first rows of `run` until get_content_bytes() reaches `limit_bytes`, and at least one. Returns
+  // the index after the last one added.
+  std::size_t add_rows(const RowRun& run, std::size_t limit_bytes);
   // Ends a piece with the rows added since the previous one. The rows of `header` are ignored.
   // REQUIRES: the keys of the pieces ascend.
   void finish_piece(const Partition& header);
 
+  // Makes `block` the whole open block; finish_block() replaces only its bounds. `headers` are from
+  // DataBlock::read_headers(). REQUIRES: the open block is empty.
+  void copy_block(const EncodedBlock& block, std::span<const Partition> headers);
+  // True from copy_block() until finish_block(). Nothing can be added meanwhile.
+  [[nodiscard]] bool is_copy() const { return !copy_.empty(); }
+
+  // What get_content_bytes() was for `block`. REQUIRES: the sizes of its cells are decoded.
+  [[nodiscard]] static std::size_t compute_content_bytes(const DataBlock& block);
   // Approximate size before compression, of all rows and of the finished pieces.
   [[nodiscard]] std::size_t get_content_bytes() const { return content_bytes_; }
 
@@ -34,7 +41,8 @@ class BlockBuilder {
   void add_liveness(const Liveness& liveness);
   void add_cells(const Row& row);
   std::vector<CellColumn>::iterator find_or_add_column(ColumnId id);
-  void add_shape_index();
+  void add_shape_index(BytesView shape);
+  void extend_clustering_bounds(const Partition& header);
   void extend_clustering_bounds(BytesView first_key, BytesView last_key);
 
   IntegerColumn tokens_;
@@ -53,6 +61,7 @@ class BlockBuilder {
   IntegerColumn ttls_;
   IntegerColumn expiry_offsets_;
   std::vector<CellColumn> cell_columns_;  // Sorted by id. Kept across blocks for their capacity.
+  Bytes copy_;                            // A copied block, without its bounds.
   std::size_t content_bytes_ = 0;
   ClusteringRange clustering_bounds_{ClusteringRange{}.end, Bytes()};
 };

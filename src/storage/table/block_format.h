@@ -5,6 +5,8 @@
 // row (which cells it has, and of what kind) is its shape; a block stores each distinct shape once.
 #pragma once
 
+#include <utility>
+
 #include "model/partition.h"
 #include "storage/table/bytes_column.h"
 
@@ -24,6 +26,10 @@ inline constexpr int column_shift = 5;
 
 }  // namespace shape_flags
 
+[[nodiscard]] inline std::uint64_t encode_cell_shape(ColumnId column, std::uint64_t flags) {
+  return (std::uint64_t{std::to_underlying(column)} << shape_flags::column_shift) | flags;
+}
+
 // The non-empty paths and values of one table column.
 struct CellColumn {
   ColumnId id{};
@@ -34,6 +40,16 @@ struct CellColumn {
 // An expiry time is stored as its difference from this, which is 0 or close to it for wall-clock timestamps.
 [[nodiscard]] inline std::uint64_t predict_expiry_time(Timestamp timestamp, std::uint32_t ttl_seconds) {
   return ttl_seconds == 0 ? 0 : (timestamp / std::micro::den) + ttl_seconds;
+}
+
+[[nodiscard]] inline std::uint64_t compute_expiry_offset(const Liveness& liveness) {
+  return liveness.expiry_time.time_since_epoch().count() -
+         predict_expiry_time(liveness.timestamp, liveness.ttl_seconds);
+}
+
+template <typename... Elements>
+[[nodiscard]] std::size_t sum_capacity_bytes(const std::vector<Elements>&... vectors) {
+  return ((vectors.capacity() * sizeof(Elements)) + ...);
 }
 
 }  // namespace tabletdb::storage

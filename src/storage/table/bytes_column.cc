@@ -88,6 +88,16 @@ Bytes decode_lanes(ByteReader& reader, Encoding encoding, std::size_t count, std
   return data;
 }
 
+void skip_lanes(ByteReader& reader, Encoding encoding, std::size_t count, std::size_t value_size) {
+  for (std::size_t offset = 0; offset < value_size; offset += lane_bytes) {
+    if (encoding == Encoding::decimals) {
+      reader.read_varint();  // The exponent.
+      skip_integers(reader, count);
+    }
+    skip_integers(reader, count);
+  }
+}
+
 // Returns nothing if the frame would have more than `max_size` bytes.
 std::optional<Bytes> compress_data(BytesView data, std::size_t max_size) {
   Bytes frame;
@@ -111,22 +121,41 @@ Bytes decompress_data(ByteReader& reader, std::size_t size) {
 
 }  // namespace
 
-void BytesColumn::append_end(std::size_t value_size) {
+void BytesColumn::append_end(std::size_t end) {
   while (ends_.size() < count_) {
     ends_.push_back((ends_.size() + 1) * uniform_size_);
   }
-  ends_.push_back(data_.size() + value_size);
+  ends_.push_back(end);
 }
 
 void BytesColumn::append_range(const BytesColumn& source, std::size_t first, std::size_t last) {
-  for (; first < last; ++first) {
-    if (count_ > 0 && ends_.empty() && source.ends_.empty() && uniform_size_ == source.uniform_size_) {
-      data_.append(source.get_data(first, last));
-      count_ += last - first;
-      return;
-    }
-    append(source[first]);
+  if (first == last) {
+    return;
   }
+  if (count_ == 0) {
+    uniform_size_ = source.get_size(first, first + 1);
+  }
+  if (ends_.empty() && source.ends_.empty() && uniform_size_ == source.uniform_size_) {
+    count_ += last - first;
+  } else {
+    for (std::size_t index = first; index < last; ++index, ++count_) {
+      if (!ends_.empty() || source.get_size(index, index + 1) != uniform_size_) {
+        append_end(data_.size() + source.get_size(first, index + 1));
+      }
+    }
+  }
+  data_.append(source.get_data(first, last));
+}
+
+bool BytesColumn::has_equal_values(std::size_t first, std::size_t last, const BytesColumn& other,
+                                   std::size_t other_first) const {
+  const std::size_t count = last - first;
+  const auto has_equal_end = [&](std::size_t index) {
+    return get_size(first, first + index) == other.get_size(other_first, other_first + index);
+  };
+  return get_data(first, last) == other.get_data(other_first, other_first + count) &&
+         ((ends_.empty() && other.ends_.empty()) ||
+          std::ranges::all_of(std::views::iota(0UZ, count), has_equal_end));
 }
 
 void BytesColumn::clear() {
@@ -142,7 +171,7 @@ void BytesColumn::encode_sizes(Bytes& output) const {
   encode_integers(output, sizes);
 }
 
-std::size_t BytesColumn::decode_sizes(ByteReader& reader) {
+std::size_t BytesColumn::read_sizes(ByteReader& reader) {
   std::uint64_t total_size = 0;
   bool is_valid = true;
   if (const std::uint64_t size_code = reader.read_varint(); size_code != 0) {
@@ -196,7 +225,7 @@ void BytesColumn::encode(Bytes& output) const {
 BytesColumn BytesColumn::decode(ByteReader& reader, std::size_t count) {
   BytesColumn column;
   column.count_ = count;
-  const std::size_t total_size = count == 0 ? 0 : column.decode_sizes(reader);
+  const std::size_t total_size = count == 0 ? 0 : column.read_sizes(reader);
   if (total_size == 0 || reader.has_failed()) {
     return column;
   }
@@ -209,6 +238,26 @@ BytesColumn BytesColumn::decode(ByteReader& reader, std::size_t count) {
     column.data_ = decode_lanes(reader, encoding, count, column.uniform_size_);
   }
   if (column.data_.size() != total_size) {
+    reader.set_failed();
+  }
+  return column;
+}
+
+BytesColumn BytesColumn::decode_sizes(ByteReader& reader, std::size_t count) {
+  BytesColumn column;
+  column.count_ = count;
+  const std::size_t total_size = count == 0 ? 0 : column.read_sizes(reader);
+  if (total_size == 0 || reader.has_failed()) {
+    return column;
+  }
+  const auto encoding = static_cast<Encoding>(reader.read_little_endian<std::uint8_t>());
+  if (encoding == Encoding::raw) {
+    reader.read_raw(total_size);
+  } else if (encoding == Encoding::zstd) {
+    reader.read_length_prefixed();
+  } else if (encoding <= Encoding::decimals && column.uniform_size_ - 1 < max_lane_value_bytes) {
+    skip_lanes(reader, encoding, count, column.uniform_size_);
+  } else {
     reader.set_failed();
   }
   return column;

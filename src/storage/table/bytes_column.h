@@ -17,7 +17,7 @@ class BytesColumn {
       uniform_size_ = value.size();
     }
     if (value.size() != uniform_size_ || !ends_.empty()) {
-      append_end(value.size());
+      append_end(data_.size() + value.size());
     }
     data_.append(value);
     ++count_;
@@ -32,13 +32,16 @@ class BytesColumn {
     return data_.capacity() + (ends_.capacity() * sizeof(std::uint64_t));
   }
   [[nodiscard]] BytesView operator[](std::size_t index) const { return get_data(index, index + 1); }
-  // The concatenation of the values in [first, last). REQUIRES: first < last.
+  // The concatenation of the values in [first, last).
   [[nodiscard]] BytesView get_data(std::size_t first, std::size_t last) const {
-    if (ends_.empty()) {
-      return {data_.data() + (first * uniform_size_), (last - first) * uniform_size_};
-    }
-    return {data_.data() + (first == 0 ? 0 : ends_[first - 1]), data_.data() + ends_[last - 1]};
+    return {data_.data() + get_offset(first), data_.data() + get_offset(last)};
   }
+  [[nodiscard]] std::size_t get_size(std::size_t first, std::size_t last) const {
+    return get_offset(last) - get_offset(first);
+  }
+  // Compares the values in [first, last) with those of `other` from `other_first` on.
+  [[nodiscard]] bool has_equal_values(std::size_t first, std::size_t last, const BytesColumn& other,
+                                      std::size_t other_first) const;
 
   // The first index in [first, last) whose value is not less than `value`, or `last`.
   // REQUIRES: that part is sorted.
@@ -50,12 +53,17 @@ class BytesColumn {
   void encode(Bytes& output) const;
   // The result must not be used if the reader has failed.
   [[nodiscard]] static BytesColumn decode(ByteReader& reader, std::size_t count);
+  // The same without the data. The result has only get_count() and get_size().
+  [[nodiscard]] static BytesColumn decode_sizes(ByteReader& reader, std::size_t count);
 
  private:
-  void append_end(std::size_t value_size);
+  [[nodiscard]] std::size_t get_offset(std::size_t index) const {
+    return ends_.empty() || index == 0 ? index * uniform_size_ : ends_[index - 1];
+  }
+  void append_end(std::size_t end);
   void encode_sizes(Bytes& output) const;
   // Returns the total size.
-  std::size_t decode_sizes(ByteReader& reader);
+  std::size_t read_sizes(ByteReader& reader);
 
   Bytes data_;
   std::size_t count_ = 0;

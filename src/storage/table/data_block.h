@@ -1,96 +1,85 @@
 // A decoded SSTable data block (storage/table/block_format.h). It stays in columns, and builds Row objects
-// only for the rows that a read asks for. Immutable.
+// only for the rows that a read asks for.
+//
+// Decoding has two steps. The *outline* is everything but the paths and values of the rows' cells, and is
+// enough to tell whether a block can be copied or skipped. The cells are then decoded by table column.
 #pragma once
 
 #include <optional>
 
-#include <boost/container/small_vector.hpp>
-
-#include "storage/table/block_format.h"
 #include "storage/table/row_columns.h"
 
 namespace tabletdb::storage {
 
 class DataBlock {
  public:
-  // Returns nothing if `bytes` is malformed.
+  // These two return nothing if `bytes` is malformed.
   [[nodiscard]] static std::optional<DataBlock> decode(BytesView bytes);
+  [[nodiscard]] static std::optional<DataBlock> decode_outline(BytesView bytes);
+  // Returns false if `bytes` is malformed. A later call replaces the cells.
+  // REQUIRES: the outline was decoded from `bytes`.
+  [[nodiscard]] bool decode_cells(
+      BytesView bytes, const ColumnFilter& is_selected = [](ColumnId) { return true; });
 
   [[nodiscard]] std::size_t get_memory_bytes() const;
+  [[nodiscard]] const RowColumns& get_rows() const { return rows_; }
 
   [[nodiscard]] std::size_t get_piece_count() const { return tokens_.size(); }
   // The first piece whose key is not less than `key`, or get_piece_count().
   [[nodiscard]] std::size_t find_piece(const PartitionKey& key) const;
   [[nodiscard]] Token get_token(std::size_t piece) const { return static_cast<Token>(tokens_[piece]); }
   [[nodiscard]] BytesView get_partition_key(std::size_t piece) const { return partition_keys_[piece]; }
+  [[nodiscard]] PartitionKey copy_key(std::size_t piece) const {
+    return {get_token(piece), Bytes(get_partition_key(piece))};
+  }
+  // The start of the first piece and the end of the last.
+  [[nodiscard]] const ClusteringRange& get_bounds() const { return bounds_; }
   // The clustering keys for which the piece has all data of its file.
   [[nodiscard]] ClusteringRange get_piece_range(std::size_t piece) const;
+  // The indexes [first, last) of the piece's rows in get_rows().
+  [[nodiscard]] std::pair<std::size_t, std::size_t> get_piece_rows(std::size_t piece) const {
+    return {piece == 0 ? 0 : piece_end_rows_[piece - 1], piece_end_rows_[piece]};
+  }
+  // A clustering bound of the first piece before which the block has no data.
+  [[nodiscard]] BytesView get_data_start() const {
+    return has_header(0) || piece_end_rows_[0] == 0 ? BytesView(bounds_.start) : rows_.clustering_keys[0];
+  }
+  // True if the piece has a partition tombstone, static cells or range tombstones.
+  [[nodiscard]] bool has_header(std::size_t piece) const { return !headers_[piece].empty(); }
+  // The size of the partition keys and of the encoded headers.
+  [[nodiscard]] std::size_t get_piece_bytes() const {
+    return partition_keys_.get_data_bytes() + headers_.get_data_bytes();
+  }
+  // The pieces that have a header, without their rows. Returns nothing if one is malformed.
+  [[nodiscard]] std::optional<std::vector<Partition>> read_headers() const;
 
   // Returns the piece's data within `range`, up to `row_limit` rows from the start or, if reversed, from the
   // end. Shrinks `range` to exclude the other rows. Returns nothing if the piece is malformed.
+  // REQUIRES: all columns are decoded.
   [[nodiscard]] std::optional<Partition> read_piece(std::size_t piece, ClusteringRange& range,
                                                     std::size_t row_limit, bool is_reversed) const;
-
-  // Returns null unless the block has only rows, and those fit one RowColumns.
-  [[nodiscard]] std::shared_ptr<const RowColumns> copy_row_columns() const;
-  // As read_piece(), but returns only the indexes [first, last) of the rows in the block.
+  // As read_piece(), but returns only the indexes [first, last) of the rows in get_rows().
   [[nodiscard]] std::pair<std::size_t, std::size_t> select_rows(std::size_t piece, ClusteringRange& range,
                                                                 std::size_t row_limit,
                                                                 bool is_reversed) const;
 
  private:
-  struct CellShape {
-    ColumnId column{};
-    std::uint32_t column_index = 0;
-    std::uint8_t flags = 0;
-  };
-  struct RowShape {
-    std::uint64_t flags = 0;
-    std::size_t first_cell = 0;
-    std::size_t cell_count = 0;
-  };
-  struct ShapeRun {
-    std::size_t shape_index = 0;
-    std::size_t end_row = 0;
-  };
-  // The index of a row's first entry in each of the columns that do not have one entry for each row.
-  struct ColumnOffsets {
-    struct CellOffsets {
-      std::size_t path = 0;
-      std::size_t value = 0;
-    };
-    std::size_t liveness = 0;
-    boost::container::small_vector<CellOffsets, 16> cells;
-  };
-
   void decode_pieces(ByteReader& reader, std::size_t piece_count, std::size_t row_count);
-  void decode_shapes(ByteReader& reader, std::size_t shape_count);
-  void decode_shape_runs(ByteReader& reader, std::size_t row_count);
-  void decode_cells(ByteReader& reader, std::size_t row_count);
-
-  [[nodiscard]] std::span<const CellShape> get_cell_shapes(const RowShape& shape) const {
-    return std::span(cell_shapes_).subspan(shape.first_cell, shape.cell_count);
-  }
-  [[nodiscard]] ColumnOffsets compute_offsets(std::size_t row_index) const;
-  [[nodiscard]] Liveness read_liveness(std::size_t index) const;
-  void read_row(const RowShape& shape, ColumnOffsets& offsets, Row& row) const;
-  [[nodiscard]] std::vector<Row> read_rows(std::size_t first, std::size_t last) const;
+  [[nodiscard]] std::optional<Partition> read_header(std::size_t piece) const;
 
   ClusteringRange bounds_;
   IntegerColumn tokens_;
   BytesColumn partition_keys_;
   BytesColumn headers_;
   IntegerColumn piece_end_rows_;
+  RowColumns rows_;
+  std::size_t outline_bytes_ = 0;
+};
 
-  std::vector<CellShape> cell_shapes_;
-  std::vector<RowShape> row_shapes_;
-  std::vector<ShapeRun> shape_runs_;
-  BytesColumn clustering_keys_;
-  // Each of these three holds one element if all of its values are equal.
-  IntegerColumn timestamps_;
-  IntegerColumn ttls_;
-  IntegerColumn expiry_offsets_;
-  std::vector<CellColumn> cell_columns_;
+// A block whose checksum is verified, and whose outline is decoded.
+struct EncodedBlock {
+  std::shared_ptr<DataBlock> outline;
+  BytesView contents;
 };
 
 }  // namespace tabletdb::storage

@@ -291,6 +291,23 @@ bool is_constant_column(ByteReader reader) {
   return reader.read_varint() == 0;
 }
 
+void skip_integers(ByteReader& reader, std::size_t count) {
+  if (count == 0) {
+    return;
+  }
+  reader.read_varint();  // The first value.
+  if (const std::uint64_t divisor = reader.read_varint(); divisor == 0) {
+    return;
+  }
+  reader.read_varint();  // The order.
+  reader.read_varint();  // The base.
+  const std::uint64_t width = reader.read_varint();
+  reader.read_raw((((count - 1) * width) + 7) / 8);
+  while (reader.read_varint() != 0) {
+    reader.read_varint();
+  }
+}
+
 IntegerColumn decode_integers(ByteReader& reader, std::size_t count) {
   if (count == 0) {
     return {};

@@ -15,6 +15,8 @@ using IntegerColumn = std::vector<std::uint64_t>;
 void encode_integers(Bytes& output, std::span<const std::uint64_t> values);
 // Always returns `count` values. Sets the reader's failure flag on malformed input.
 [[nodiscard]] IntegerColumn decode_integers(ByteReader& reader, std::size_t count);
+// Moves past the column as decode_integers() does.
+void skip_integers(ByteReader& reader, std::size_t count);
 // True if the next column has one distinct value. Its encoding is then the same for every count above 0.
 [[nodiscard]] bool is_constant_column(ByteReader reader);
 

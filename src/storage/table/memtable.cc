@@ -425,7 +425,7 @@ class Memtable::Stream final : public PartitionStream {
       co_return std::nullopt;
     }
     std::optional<PartitionChunk> chunk =
-        has_row_slices() && !get_snapshot().header ? try_read_slice() : std::nullopt;
+        get_chunk_format() != ChunkFormat::rows && !get_snapshot().header ? try_read_slice() : std::nullopt;
     if (!chunk) {
       chunk = read_next_chunk();
     }
@@ -499,7 +499,7 @@ class Memtable::Stream final : public PartitionStream {
     for (std::size_t count = cursor_.get_chunk_row_limit(); count > 0 && prefetched < end; --count) {
       rows[std::exchange(prefetched, rows.get_next(prefetched))].prefetch();
     }
-    const std::size_t first_index = row_columns_->markers.size();
+    const std::size_t first_index = row_columns_->get_row_count();
     for (ChunkBudget budget(cursor_); next < end; next = rows.get_next(next)) {
       if (budget.is_exhausted()) {
         covered.end = rows[next].get_key();
@@ -514,7 +514,7 @@ class Memtable::Stream final : public PartitionStream {
       budget.consume(row.get_size_bytes());
       row_column_bytes_ += row.get_size_bytes();
     }
-    return cursor_.finish_chunk(RowSlice{row_columns_, first_index, row_columns_->markers.size()}, covered);
+    return cursor_.finish_chunk(RowSlice{row_columns_, first_index, row_columns_->get_row_count()}, covered);
   }
 
   PartitionChunk read_next_chunk() {

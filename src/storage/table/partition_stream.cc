@@ -12,43 +12,47 @@
 namespace tabletdb::storage {
 namespace {
 
-// REQUIRES: both have `row_count` rows or more.
-bool have_equal_first_rows(const RowSlice& left, const RowSlice& right, std::size_t row_count) {
-  const auto have_equal_values = [&](const BytesColumn& left_values, const BytesColumn& right_values) {
-    return std::ranges::all_of(std::views::iota(0UZ, row_count), [&](std::size_t index) {
-      return left_values[left.first + index] == right_values[right.first + index];
-    });
-  };
-  const auto are_columns_equal = [&](const auto& left_column, const auto& right_column) {
-    return left_column.id == right_column.id && have_equal_values(left_column.values, right_column.values);
-  };
-  return have_equal_values(left.rows->clustering_keys, right.rows->clustering_keys) &&
-         std::ranges::equal(left.get_markers().first(row_count), right.get_markers().first(row_count)) &&
-         std::ranges::equal(left.rows->columns, right.rows->columns, are_columns_equal);
+using RowSlices = decltype(PartitionChunk::row_slices);
+
+// Returns a number of leading rows that are equal in both slices, or 0 if the first rows differ.
+std::size_t count_equal_rows(const RowSlice& left, const RowSlice& right) {
+  const RowRun left_run = left.rows->get_run(left.first, left.last);
+  const RowRun right_run = right.rows->get_run(right.first, right.last);
+  std::size_t count = std::min(left_run.get_row_count(), right_run.get_row_count());
+  while (count > 0 && !left_run.get_part(left.first, left.first + count)
+                           .has_equal_rows(right_run.get_part(right.first, right.first + count))) {
+    count /= 2;
+  }
+  return count;
 }
 
-// Makes the slices ascending and disjoint. Fails unless they overlap only in equal rows, as the replicas that
-// a rebuild merges do. REQUIRES: none is empty.
-bool try_order_slices(auto& slices) {
+// Cuts `slices` into ascending, disjoint ones. A row that several have, as the replicas of a rebuild do, is
+// kept once. Fails if two rows with one key differ. REQUIRES: none is empty.
+bool try_merge_slices(std::span<RowSlice> slices, RowSlices& output) {
   std::ranges::sort(slices, {}, &RowSlice::get_first_key);
-  RowSlice furthest;  // The slice with the greatest last key so far, with the rows that were cut from it.
-  for (RowSlice& slice : slices) {
-    std::size_t duplicate_count = 0;
-    if (furthest.rows && furthest.get_last_key() >= slice.get_first_key()) {
-      furthest.first = furthest.rows->clustering_keys.find_lower_bound(slice.get_first_key(), furthest.first,
-                                                                       furthest.last);
-      duplicate_count = std::min(furthest.last - furthest.first, slice.last - slice.first);
-      if (!have_equal_first_rows(furthest, slice, duplicate_count)) {
-        return false;
-      }
+  output.reserve(slices.size());
+  while (!slices.empty()) {
+    RowSlice& least = slices[0];
+    std::size_t end = slices.size() == 1 ? least.last : least.find_lower_bound(slices[1].get_first_key());
+    if (end == least.last) {
+      output.push_back(std::move(least));
+      slices = slices.subspan(1);
+      continue;
     }
-    if (slice.first + duplicate_count < slice.last) {
-      furthest = slice;
+    if (end > least.first) {
+      output.push_back({least.rows, least.first, end});
+    } else if (end += count_equal_rows(least, slices[1]); end == least.first) {
+      return false;
     }
-    slice.first += duplicate_count;
+    least.first = end;
+    if (least.first == least.last) {
+      slices = slices.subspan(1);
+    } else {
+      std::ranges::rotate(
+          slices.begin(), slices.begin() + 1,
+          std::ranges::upper_bound(slices.subspan(1), least.get_first_key(), {}, &RowSlice::get_first_key));
+    }
   }
-  const auto is_empty = [](const RowSlice& slice) { return slice.first == slice.last; };
-  slices.erase(std::ranges::remove_if(slices, is_empty).begin(), slices.end());
   return true;
 }
 
@@ -63,6 +67,37 @@ struct MergeInput {
     chunk = std::move(next);
     rows = chunk.partition.rows;
     range = {};
+  }
+
+  // A clustering bound of the chunk's partition before which the input has no more data.
+  [[nodiscard]] BytesView get_data_start() const {
+    const Partition& partition = chunk.partition;
+    if (chunk.offered_block != nullptr) {
+      const DataBlock& block = *chunk.offered_block->outline;
+      return block.has_header(0) ? BytesView() : block.get_data_start();
+    }
+    if (partition.deletion.is_present() || !partition.static_cells.empty() ||
+        !partition.range_tombstones.empty()) {
+      return {};
+    }
+    if (!rows.empty()) {
+      return rows.front().clustering_key;
+    }
+    for (const RowSlice& slice : chunk.row_slices) {
+      if (slice.first < slice.last) {
+        return slice.get_first_key();
+      }
+    }
+    return chunk.bound ? BytesView(*chunk.bound) : BytesView(range.end);
+  }
+
+  // True unless all further chunks of the input end after `block`, and have no data within it.
+  [[nodiscard]] bool may_overlap(const DataBlock& block) const {
+    const std::size_t piece = block.get_piece_count() - 1;
+    const PartitionKey& key = chunk.partition.key;
+    const auto order = std::pair(key.token, BytesView(key.bytes)) <=>
+                       std::pair(block.get_token(piece), block.get_partition_key(piece));
+    return order < 0 || (order == 0 && get_data_start() <= block.get_bounds().end);
   }
 
   // REQUIRES: `bound` is not after chunk.bound.
@@ -128,18 +163,20 @@ class MergingStream final : public PartitionStream {
         }
       }
       consumed_.clear();
-    } while (try_open_deferred_source());
-    if (heap_.empty()) {
+    } while (try_open_deferred_source() || !try_activate_inputs());
+    if (active_.empty()) {
       co_return std::nullopt;
     }
-    co_return merge_next_chunk();
+    co_return consumed_.empty() ? merge_next_chunk() : consumed_.front()->chunk;
   }
 
-  void enable_row_slices() override {
-    PartitionStream::enable_row_slices();
+  void skip_offered_block() override { consumed_.front()->stream->skip_offered_block(); }
+
+  void set_chunk_format(ChunkFormat format) override {
+    PartitionStream::set_chunk_format(format);
     for (const auto* inputs : {&consumed_, &heap_}) {
       for (const MergeInput* input : *inputs) {
-        input->stream->enable_row_slices();
+        input->stream->set_chunk_format(format);
       }
     }
   }
@@ -169,9 +206,7 @@ class MergingStream final : public PartitionStream {
       return false;
     }
     MergeInput& input = deferred_inputs_.emplace_front(deferred_->open_next_source());
-    if (has_row_slices()) {
-      input.stream->enable_row_slices();
-    }
+    input.stream->set_chunk_format(get_chunk_format());
     consumed_.push_back(&input);
     return true;
   }
@@ -181,28 +216,59 @@ class MergingStream final : public PartitionStream {
     std::ranges::push_heap(heap_, std::greater(), get_key);
   }
 
-  // Takes the rows before merged.bound, if the active inputs have only slices, and those do not interleave.
-  bool try_concatenate_slices(PartitionChunk& merged) {
+  // Moves the inputs at the least partition key to active_. If one offers a block that no other input
+  // overlaps, it becomes the only element of consumed_. Returns false if offers were declined, whose inputs
+  // are then in consumed_.
+  bool try_activate_inputs() {
+    active_.clear();
+    while (!heap_.empty() && (active_.empty() || get_key(heap_.front()) == get_key(active_.front()))) {
+      std::ranges::pop_heap(heap_, std::greater(), get_key);
+      active_.push_back(heap_.back());
+      heap_.pop_back();
+    }
+    const auto has_offer = [](const MergeInput* input) { return input->chunk.offered_block != nullptr; };
+    if (std::ranges::none_of(active_, has_offer)) {
+      return true;
+    }
+    const auto is_disjoint = [&](const MergeInput* input) {
+      const auto overlaps_block = [&](const MergeInput* other) {
+        return other != input && other->may_overlap(*input->chunk.offered_block->outline);
+      };
+      return has_offer(input) && std::ranges::none_of(active_, overlaps_block) &&
+             std::ranges::none_of(heap_, overlaps_block);
+    };
+    const auto disjoint = std::ranges::find_if(active_, is_disjoint);
+    const bool can_forward = disjoint != active_.end();
+    for (MergeInput* input : active_) {
+      if (can_forward ? input == *disjoint : has_offer(input)) {
+        consumed_.push_back(input);
+      } else {
+        push_input(input);
+      }
+    }
+    return can_forward;
+  }
+
+  // Takes the rows before merged.bound, if the active inputs have only slices, and no row needs reconciling.
+  bool try_take_slices(PartitionChunk& merged) {
     if (std::ranges::any_of(active_,
                             [](const MergeInput* input) { return !input->chunk.partition.is_empty(); })) {
       return false;
     }
     const auto find_end = [&](const RowSlice& slice) {
-      return merged.bound
-                 ? slice.rows->clustering_keys.find_lower_bound(*merged.bound, slice.first, slice.last)
-                 : slice.last;
+      return merged.bound && slice.first < slice.last ? slice.find_lower_bound(*merged.bound) : slice.last;
     };
-    auto& slices = merged.row_slices;
-    slices.reserve(active_.size());
     for (const MergeInput* input : active_) {
       for (const RowSlice& slice : input->chunk.row_slices) {
         if (const std::size_t end = find_end(slice); end > slice.first) {
-          slices.push_back({slice.rows, slice.first, end});
+          slices_.push_back({slice.rows, slice.first, end});
         }
       }
     }
-    if (!try_order_slices(slices)) {
-      slices.clear();
+    const bool is_merged = try_merge_slices(slices_, merged.row_slices);
+    slices_.clear();
+    if (!is_merged) {
+      merged.row_slices.clear();
       return false;
     }
     for (MergeInput* input : active_) {
@@ -220,19 +286,15 @@ class MergingStream final : public PartitionStream {
     if (const Bytes* deferred_bound = find_deferred_bound()) {
       bound = *deferred_bound;
     }
-    active_.clear();
-    while (!heap_.empty() && (active_.empty() || get_key(heap_.front()) == get_key(active_.front()))) {
-      std::ranges::pop_heap(heap_, std::greater(), get_key);
-      active_.push_back(heap_.back());
-      heap_.pop_back();
-      if (is_before(active_.back()->chunk.bound, bound, is_reversed_)) {
-        bound = active_.back()->chunk.bound;
+    for (const MergeInput* input : active_) {
+      if (is_before(input->chunk.bound, bound, is_reversed_)) {
+        bound = input->chunk.bound;
       }
     }
     if (deferred_) {
       passed_bound_ = bound;
     }
-    if (!try_concatenate_slices(merged)) {
+    if (!try_take_slices(merged)) {
       for (MergeInput* input : active_) {
         pieces_.push_back(input->take_until(bound, is_reversed_));
         merged.hidden_bytes +=
@@ -261,7 +323,8 @@ class MergingStream final : public PartitionStream {
   bool has_overwrites_ = false;
   std::vector<MergeInput*> consumed_;  // Need their next chunk. It is read only when the caller goes on.
   std::vector<MergeInput*> heap_;
-  std::vector<MergeInput*> active_;  // These two are members only to reuse their capacity.
+  std::vector<MergeInput*> active_;
+  std::vector<RowSlice> slices_;  // These two are members only to reuse their capacity.
   std::vector<Partition> pieces_;
 };
 
@@ -287,7 +350,7 @@ void decode_custom(ByteReader& reader, PartitionChunk& chunk) {
 
 void PartitionChunk::expand_row_slices() {
   for (const RowSlice& slice : row_slices) {
-    slice.append_rows(partition.rows);
+    slice.rows->append_rows(slice.first, slice.last, partition.rows);
   }
   row_slices.clear();
 }

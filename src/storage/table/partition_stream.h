@@ -6,11 +6,13 @@
 #include <memory>
 #include <vector>
 
+#include <boost/container/small_vector.hpp>
+
 #include "base/result.h"
 #include "model/packed_result.h"
 #include "runtime/task.h"
+#include "storage/table/data_block.h"
 #include "storage/table/file_info.h"
-#include "storage/table/row_columns.h"
 
 namespace tabletdb::storage {
 
@@ -25,6 +27,10 @@ struct PartitionChunk {
   boost::container::small_vector<RowSlice, 1> row_slices;
   // The estimated size of the row data that was read for this chunk, but is deleted or overwritten.
   std::size_t hidden_bytes = 0;
+  // If set, the chunk is only an *offer*: it has the block's first partition key, and no data or bound. The
+  // stream's next data is exactly this block. The consumer either takes the block and calls
+  // skip_offered_block(), or ignores the offer and gets the same data in chunks. Valid until the next call.
+  const EncodedBlock* offered_block = nullptr;
 
   // Moves the rows of `row_slices` into `partition`.
   void expand_row_slices();
@@ -53,6 +59,13 @@ struct TimestampLimit {
   }
 };
 
+// What the chunks of a stream may have. Each value includes the previous ones.
+enum class ChunkFormat : std::uint8_t {
+  rows,
+  inserted_slices,  // Slices of RowColumns that have only inserted rows.
+  blocks,           // Any slices, and offers.
+};
+
 // Yields what a ReadCommand selects, in its order. The command's limits are only a hint for chunk size and
 // read-ahead. A chunk can be empty. Bounds advance strictly within a partition. If the source takes writes
 // meanwhile, the chunks of a partition have each of them whole or not at all.
@@ -62,17 +75,21 @@ class PartitionStream {
 
   // Returns nothing at the end. The stream must not be used after an error.
   virtual Task<Result<std::optional<PartitionChunk>>> read_chunk() = 0;
-  // Lets later chunks have row_slices. REQUIRES: the command is not reversed.
-  virtual void enable_row_slices() { has_row_slices_ = true; }
+  // Applies to later chunks. REQUIRES: the command is not reversed.
+  virtual void set_chunk_format(ChunkFormat format) { chunk_format_ = format; }
+  void enable_row_slices() { set_chunk_format(ChunkFormat::inserted_slices); }
+  // Continues after the block. A partition that ends in it gets no last chunk.
+  // REQUIRES: the last chunk was an offer.
+  virtual void skip_offered_block() {}
   // True if the chunks so far may lack a value that was written to the source; see model/overwrites.h. Only
   // memtables and merge_streams_detecting_overwrites() report it.
   [[nodiscard]] virtual bool has_overwrites() const { return false; }
 
  protected:
-  [[nodiscard]] bool has_row_slices() const { return has_row_slices_; }
+  [[nodiscard]] ChunkFormat get_chunk_format() const { return chunk_format_; }
 
  private:
-  bool has_row_slices_ = false;
+  ChunkFormat chunk_format_ = ChunkFormat::rows;
 };
 
 // Sources of a read of one partition that each have no data before a known clustering bound.

@@ -3,47 +3,239 @@
 #include "model/reconcile.h"
 
 namespace tabletdb::storage {
+namespace {
+
+constexpr std::uint8_t inserted_cell_flags = shape_flags::has_value | std::to_underlying(CellKind::value);
+
+std::size_t count_flag(std::uint64_t flags, std::uint64_t flag) { return (flags & flag) != 0 ? 1 : 0; }
+
+// Returns false if `encoded` is malformed. ColumnShape::column_index is not set.
+bool parse_shape(RowColumns& rows, BytesView encoded) {
+  ByteReader reader(encoded);
+  RowShape shape{.flags = reader.read_varint(),
+                 .first_cell = rows.cell_shapes.size(),
+                 .first_column = rows.column_shapes.size()};
+  shape.time_count =
+      count_flag(shape.flags, shape_flags::has_deletion) + count_flag(shape.flags, shape_flags::has_marker);
+  shape.is_inserted = shape.flags == shape_flags::has_marker;
+  for (; !reader.get_remaining().empty(); ++shape.cell_count) {
+    const std::uint64_t code = reader.read_varint();
+    const CellShape cell{static_cast<ColumnId>(code >> shape_flags::column_shift),
+                         static_cast<std::uint8_t>(code % (1U << shape_flags::column_shift))};
+    if (shape.cell_count == 0 || rows.cell_shapes.back().column != cell.column) {
+      rows.column_shapes.emplace_back();
+      ++shape.column_count;
+    }
+    rows.cell_shapes.push_back(cell);
+    ColumnShape& column = rows.column_shapes.back();
+    ++column.cell_count;
+    column.counts.path += count_flag(cell.flags, shape_flags::has_path);
+    column.counts.value += count_flag(cell.flags, shape_flags::has_value);
+    shape.time_count += count_flag(cell.flags, shape_flags::has_liveness);
+    shape.is_inserted = shape.is_inserted && cell.flags == inserted_cell_flags;
+  }
+  rows.row_shapes.push_back(shape);
+  return !reader.has_failed();
+}
+
+// Derives the shapes and the ids of the columns from rows.encoded_shapes. Returns false if one is malformed.
+bool parse_shapes(RowColumns& rows) {
+  const BytesColumn& encoded = rows.encoded_shapes;
+  rows.cell_shapes.reserve(encoded.get_data_bytes());
+  rows.column_shapes.reserve(encoded.get_count() == 1 ? encoded.get_data_bytes() : 0);
+  for (std::size_t index = 0; index < encoded.get_count(); ++index) {
+    if (!parse_shape(rows, encoded[index])) {
+      return false;
+    }
+  }
+  std::vector<ColumnId> ids;
+  ids.reserve(rows.column_shapes.size());
+  for (auto cell = rows.cell_shapes.begin(); const ColumnShape& column : rows.column_shapes) {
+    ids.push_back(cell->column);
+    cell += static_cast<std::ptrdiff_t>(column.cell_count);
+  }
+  std::vector<ColumnId> sorted_ids = ids;
+  std::ranges::sort(sorted_ids);
+  sorted_ids.erase(std::ranges::unique(sorted_ids).begin(), sorted_ids.end());
+  for (auto [column, id] : std::views::zip(rows.column_shapes, ids)) {
+    column.column_index = std::ranges::lower_bound(sorted_ids, id) - sorted_ids.begin();
+  }
+  rows.cell_columns.reserve(sorted_ids.size());
+  for (const ColumnId id : sorted_ids) {
+    rows.cell_columns.emplace_back(id);
+  }
+  rows.cell_counts.resize(sorted_ids.size());
+  return true;
+}
+
+std::size_t count_time_entries(const RowColumns& rows) {
+  if (rows.shape_runs.empty()) {
+    return 0;
+  }
+  const ShapeRun& run = rows.shape_runs.back();
+  return run.first_time + ((run.end_row - run.first_row) * rows.row_shapes[run.shape_index].time_count);
+}
+
+void add_shape_run(RowColumns& rows, std::size_t shape_index, std::size_t first_row, std::size_t end_row) {
+  rows.shape_runs.push_back(
+      {shape_index, first_row, end_row, count_time_entries(rows), rows.run_offsets.size()});
+  const RowShape& shape = rows.row_shapes[shape_index];
+  for (const ColumnShape& column :
+       std::span(rows.column_shapes).subspan(shape.first_column, shape.column_count)) {
+    CellOffsets& counts = rows.cell_counts[column.column_index];
+    rows.run_offsets.push_back(counts);
+    counts.path += (end_row - first_row) * column.counts.path;
+    counts.value += (end_row - first_row) * column.counts.value;
+  }
+}
+
+// Returns one element if all values are equal.
+IntegerColumn decode_compact_integers(ByteReader& reader, std::size_t count) {
+  return decode_integers(reader, is_constant_column(reader) ? std::min<std::size_t>(count, 1) : count);
+}
+
+void decode_shape_runs(RowColumns& rows, ByteReader& reader, std::size_t row_count) {
+  const IntegerColumn indexes = decode_compact_integers(reader, row_count);
+  for (auto run = indexes.begin(); run != indexes.end();) {
+    const std::uint64_t shape_index = *run;
+    if (shape_index >= rows.row_shapes.size()) {
+      return reader.set_failed();
+    }
+    const std::size_t first_row = run - indexes.begin();
+    run = std::find_if(run, indexes.end(), [=](std::uint64_t index) { return index != shape_index; });
+    add_shape_run(rows, shape_index, first_row, run == indexes.end() ? row_count : run - indexes.begin());
+  }
+}
+
+}  // namespace
 
 bool RowColumns::try_add_row(BytesView clustering_key, const InsertedRow& row) {
-  if (markers.empty()) {
+  if (shape_runs.empty()) {
+    Bytes shape;
+    ByteWriter writer(shape);
+    writer.write_varint(shape_flags::has_marker);
     for (const InsertedRow::Value& value : row.values) {
-      columns.emplace_back(value.column);
+      writer.write_varint(encode_cell_shape(value.column, inserted_cell_flags));
     }
-  } else if (!std::ranges::equal(columns, row.values, {}, &Column::id, &InsertedRow::Value::column)) {
+    encoded_shapes.append(shape);
+    parse_shapes(*this);
+    add_shape_run(*this, 0, 0, 0);
+  } else if (!std::ranges::equal(cell_columns, row.values, {}, &CellColumn::id,
+                                 &InsertedRow::Value::column)) {
     return false;
   }
+  ++shape_runs[0].end_row;
   clustering_keys.append(clustering_key);
-  markers.push_back(row.marker);
-  for (auto column = columns.begin(); const InsertedRow::Value& value : row.values) {
+  timestamps.push_back(row.marker.timestamp);
+  ttls.push_back(row.marker.ttl_seconds);
+  expiry_offsets.push_back(compute_expiry_offset(row.marker));
+  for (auto column = cell_columns.begin(); const InsertedRow::Value& value : row.values) {
     column++->values.append(value.bytes);
   }
   return true;
 }
 
-std::size_t RowColumns::get_data_bytes(std::size_t first, std::size_t last) const {
-  std::size_t byte_count = clustering_keys.get_data(first, last).size();
-  for (const Column& column : columns) {
-    byte_count += column.values.get_data(first, last).size();
+void RowColumns::decode_outline(ByteReader& reader, std::size_t row_count, std::size_t shape_count) {
+  // Each step relies on the checks of the previous ones.
+  encoded_shapes = BytesColumn::decode(reader, shape_count);
+  if (reader.has_failed() || !parse_shapes(*this)) {
+    return reader.set_failed();
   }
-  return byte_count;
+  decode_shape_runs(*this, reader, row_count);
+  if (reader.has_failed()) {
+    return;
+  }
+  clustering_keys = BytesColumn::decode(reader, row_count);
+  for (IntegerColumn* column : {&timestamps, &ttls, &expiry_offsets}) {
+    *column = decode_compact_integers(reader, count_time_entries(*this));
+  }
 }
 
-void RowSlice::append_rows(std::vector<Row>& output) const {
-  for (std::size_t index = first; index < last; ++index) {
-    Row& row = output.emplace_back(Bytes(rows->clustering_keys[index]), rows->markers[index]);
-    row.cells.reserve(rows->columns.size());
-    for (const RowColumns::Column& column : rows->columns) {
-      row.cells.emplace_back(column.id, CellKind::value, row.marker, Bytes(), Bytes(column.values[index]));
+void RowColumns::decode_cells(ByteReader& reader, const ColumnFilter& is_selected) {
+  for (auto [column, counts] : std::views::zip(cell_columns, cell_counts)) {
+    const auto decode = is_selected(column.id) ? &BytesColumn::decode : &BytesColumn::decode_sizes;
+    column.paths = decode(reader, counts.path);
+    column.values = decode(reader, counts.value);
+  }
+}
+
+std::size_t RowColumns::get_memory_bytes() const {
+  std::size_t size = clustering_keys.get_memory_bytes() + encoded_shapes.get_memory_bytes() +
+                     sum_capacity_bytes(timestamps, ttls, expiry_offsets, cell_columns, cell_shapes,
+                                        column_shapes, row_shapes, shape_runs, run_offsets, cell_counts);
+  for (const CellColumn& column : cell_columns) {
+    size += column.paths.get_memory_bytes() + column.values.get_memory_bytes();
+  }
+  return size;
+}
+
+void RowColumns::append_rows(std::size_t first, std::size_t last, std::vector<Row>& output) const {
+  visit_runs(first, last, [&](const RowRun& run) {
+    for (std::size_t index = run.first; index < run.last; ++index) {
+      Row& row = output.emplace_back(Bytes(clustering_keys[index]));
+      row.cells.reserve(run.shape.cell_count);
+      run.visit_cells(index, row, [&](const CellView& view) {
+        Cell& cell = row.cells.emplace_back(view.shape.column, view.shape.get_kind(), view.liveness);
+        if (view.shape.has_flag(shape_flags::has_path)) {
+          cell.path.append(view.column.paths[view.offsets.path]);
+        }
+        if (view.shape.has_flag(shape_flags::has_value)) {
+          cell.value.append(view.column.values[view.offsets.value]);
+        }
+      });
+    }
+  });
+}
+
+RowTimes RowRun::compute_times() const {
+  RowTimes times;
+  TimeBounds& bounds = times.bounds;
+  if (!shape.is_inserted) {
+    Row header;
+    for (std::size_t row = first; row < last; ++row) {
+      visit_cells(row, header, [&](const CellView& cell) { times.add_cell(cell.create_empty_cell()); });
+      bounds.add(compute_time_bounds(header));
+    }
+    return times;
+  }
+  const std::size_t end_index = get_time_index(last);
+  for (std::size_t index = get_time_index(first); index < end_index; ++index) {
+    const Liveness marker = rows.get_liveness(index);
+    bounds.add({marker.timestamp, marker.timestamp, marker.get_end_time(), marker.get_end_time()});
+  }
+  times.min_value_expiry_time = bounds.min_end_time;
+  return times;
+}
+
+bool RowRun::has_equal_rows(const RowRun& other) const {
+  if (get_encoded_shape() != other.get_encoded_shape() ||
+      !rows.clustering_keys.has_equal_values(first, last, other.rows.clustering_keys, other.first)) {
+    return false;
+  }
+  const std::size_t time_index = get_time_index(first);
+  const std::size_t other_time_index = other.get_time_index(other.first);
+  for (std::size_t index = 0; index < get_row_count() * shape.time_count; ++index) {
+    if (rows.get_liveness(time_index + index) != other.rows.get_liveness(other_time_index + index)) {
+      return false;
     }
   }
+  return std::ranges::all_of(std::views::iota(0UZ, shape.column_count), [&](std::size_t index) {
+    const CellOffsets start = get_offsets(index, first);
+    const CellOffsets end = get_offsets(index, last);
+    const CellOffsets other_start = other.get_offsets(index, other.first);
+    const CellColumn& column = get_column(index);
+    const CellColumn& other_column = other.get_column(index);
+    return column.paths.has_equal_values(start.path, end.path, other_column.paths, other_start.path) &&
+           column.values.has_equal_values(start.value, end.value, other_column.values, other_start.value);
+  });
 }
 
 void RowSlice::pack_rows(Bytes& output) const {
   ByteWriter writer(output);
-  InsertedRow row{.values = std::vector<InsertedRow::Value>(rows->columns.size())};
+  InsertedRow row{.values = std::vector<InsertedRow::Value>(rows->cell_columns.size())};
   for (std::size_t index = first; index < last; ++index) {
-    row.marker = rows->markers[index];
-    for (auto [value, column] : std::views::zip(row.values, rows->columns)) {
+    row.marker = rows->get_liveness(index);
+    for (auto [value, column] : std::views::zip(row.values, rows->cell_columns)) {
       value = {column.id, column.values[index]};
     }
     writer.write_length_prefixed(rows->clustering_keys[index]);
@@ -52,8 +244,13 @@ void RowSlice::pack_rows(Bytes& output) const {
 }
 
 std::size_t RowSlice::estimate_size() const {
-  const std::size_t element_count = (last - first) * (1 + rows->columns.size());
-  return rows->get_data_bytes(first, last) + (element_count * tabletdb::estimate_size(Row{}));
+  const std::size_t element_bytes = tabletdb::estimate_size(Row{});
+  std::size_t size = 0;
+  rows->visit_runs(first, last, [&](const RowRun& run) {
+    size += run.get_key_bytes() + run.get_cell_bytes() +
+            (run.get_row_count() * (1 + run.shape.cell_count) * element_bytes);
+  });
+  return size;
 }
 
 }  // namespace tabletdb::storage

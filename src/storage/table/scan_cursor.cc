@@ -81,4 +81,14 @@ PartitionChunk ScanCursor::finish_chunk(RowSlice slice, const ClusteringRange& c
   return chunk;
 }
 
+bool ScanCursor::selects_all_until(Token token) const {
+  return token <= command_.last_token && !command_.partition_key && command_.min_timestamp == no_timestamp &&
+         command_.clustering_ranges.size() == 1 && command_.clustering_ranges[0] == ClusteringRange{};
+}
+
+void ScanCursor::skip_to(Token token, BytesView key, const Bytes& bound) {
+  begin_partition(token, key);
+  std::ignore = finish_chunk(Partition{}, {.end = bound});
+}
+
 }  // namespace tabletdb::storage

@@ -30,6 +30,10 @@ class ScanCursor {
   // REQUIRES: `covered` is a prefix of get_range() in read order, and is not empty unless that is.
   [[nodiscard]] PartitionChunk finish_chunk(Partition partition, const ClusteringRange& covered);
   [[nodiscard]] PartitionChunk finish_chunk(RowSlice slice, const ClusteringRange& covered);
+  // True if the command selects all data from the cursor to the end of `token`.
+  [[nodiscard]] bool selects_all_until(Token token) const;
+  // Moves to `bound` in the given partition. REQUIRES: selects_all_until(token), and that is ahead.
+  void skip_to(Token token, BytesView key, const Bytes& bound);
 
  private:
   enum class State : std::uint8_t { between_partitions, in_partition, finished };

@@ -145,15 +145,26 @@ Task<Result<std::shared_ptr<const DataBlock>>> SectionLoader::load_block(Section
   if (statistics_ != nullptr) {
     ++statistics_->block_count;
   }
+  return load_section<DataBlock>(location, location.offset, plan_read_ahead(location));
+}
+
+Task<Result<EncodedBlock>> SectionLoader::load_encoded_block(SectionLocation location) {
+  CO_ASSIGN_OR_RETURN(const BytesView contents, co_await read_section(location, plan_read_ahead(location)));
+  std::optional<DataBlock> outline = DataBlock::decode_outline(contents);
+  if (!outline) {
+    co_return make_corruption_error("malformed section", location.offset);
+  }
+  co_return EncodedBlock{std::make_shared<DataBlock>(*std::move(outline)), contents};
+}
+
+std::uint64_t SectionLoader::plan_read_ahead(SectionLocation location) {
   is_backward_ = location.offset < previous_block_.offset;
   const std::uint64_t gap_bytes = is_backward_ ? previous_block_.offset - location.get_end()
                                                : location.offset - previous_block_.get_end();
   const bool is_sequential = previous_block_.size > 0 && gap_bytes <= max_sequential_gap_bytes;
   sequential_bytes_ = is_sequential ? sequential_bytes_ + previous_block_.size : 0;
   previous_block_ = location;
-  const std::uint64_t read_ahead_bytes =
-      std::clamp(sequential_bytes_, cache_ ? 0 : bulk_read_bytes, max_read_ahead_bytes);
-  return load_section<DataBlock>(location, location.offset, read_ahead_bytes);
+  return std::clamp(sequential_bytes_, cache_ ? 0 : bulk_read_bytes, max_read_ahead_bytes);
 }
 
 Task<Result<>> SectionLoader::fill_buffer(SectionLocation extent) {

@@ -32,6 +32,9 @@ class SectionLoader {
                                                               std::stop_token stop);
   Task<Result<std::shared_ptr<const IndexNode>>> load_leaf(SectionLocation location);
   Task<Result<std::shared_ptr<const DataBlock>>> load_block(SectionLocation location);
+  // Ignores the cache. The contents are valid until the next call of any function.
+  Task<Result<EncodedBlock>> load_encoded_block(SectionLocation location);
+  [[nodiscard]] bool has_cache() const { return cache_ != nullptr; }
 
   [[nodiscard]] std::unexpected<Error> make_corruption_error(std::string_view cause,
                                                              std::uint64_t offset) const;
@@ -43,6 +46,8 @@ class SectionLoader {
   Task<Result<std::shared_ptr<const T>>> load_section(SectionLocation location, std::uint64_t cache_offset,
                                                       std::uint64_t read_ahead_bytes = 0);
 
+  // Records that the stream moves to the block at `location`, and returns how far to read ahead.
+  std::uint64_t plan_read_ahead(SectionLocation location);
   // REQUIRES: `extent` is not wholly in the buffer.
   Task<Result<>> fill_buffer(SectionLocation extent);
   // Returns the verified contents, valid until the next read.

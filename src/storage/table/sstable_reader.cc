@@ -21,6 +21,9 @@ class SSTableStream final : public PartitionStream {
 
   Task<Result<std::optional<PartitionChunk>>> read_chunk() override {
     co_await maybe_yield();
+    if (encoded_block_) {
+      CO_RETURN_IF_ERROR(decode_cells());  // The caller has declined the offer.
+    }
     if (!cursor_.is_finished() && !root_) {
       CO_ASSIGN_OR_RETURN(root_, co_await loader_.load_root());
     }
@@ -43,14 +46,17 @@ class SSTableStream final : public PartitionStream {
     if (cursor_.is_finished()) {
       co_return std::nullopt;
     }
+    if (encoded_block_ && is_block_selected()) {
+      co_return PartitionChunk{.partition = {cursor_.get_key()}, .offered_block = &*encoded_block_};
+    }
+    if (encoded_block_) {
+      CO_RETURN_IF_ERROR(decode_cells());
+    }
     const ReadCommand& command = cursor_.get_command();
     ClusteringRange covered = cursor_.get_range().intersect(block_->get_piece_range(piece_));
-    if (has_row_slices() && !row_columns_) {
-      row_columns_ = block_->copy_row_columns();
-    }
-    if (row_columns_ && *row_columns_) {
+    if (can_yield_slice()) {
       const auto [first, last] = block_->select_rows(piece_, covered, cursor_.get_chunk_row_limit(), false);
-      co_return cursor_.finish_chunk(RowSlice{*row_columns_, first, last}, covered);
+      co_return cursor_.finish_chunk(RowSlice{{block_, &block_->get_rows()}, first, last}, covered);
     }
     // A merge takes a first chunk from every file, but one page of a scan reaches few of them.
     const bool is_scan_start = !command.partition_key && !std::exchange(has_read_piece_, true);
@@ -62,7 +68,32 @@ class SSTableStream final : public PartitionStream {
     co_return cursor_.finish_chunk(*std::move(partition), covered);
   }
 
+  void skip_offered_block() override {
+    const std::size_t piece = block_->get_piece_count() - 1;
+    cursor_.skip_to(block_->get_token(piece), block_->get_partition_key(piece), block_->get_bounds().end);
+    encoded_block_.reset();
+  }
+
  private:
+  [[nodiscard]] bool can_yield_slice() const {
+    return get_chunk_format() != ChunkFormat::rows && !block_->has_header(piece_) &&
+           (get_chunk_format() == ChunkFormat::blocks || block_->get_rows().has_only_inserted_rows());
+  }
+
+  // True if the cursor is at the start of block_, and selects all of it.
+  [[nodiscard]] bool is_block_selected() const {
+    return piece_ == 0 && cursor_.get_range() == ClusteringRange{block_->get_bounds().start} &&
+           cursor_.selects_all_until(block_->get_token(block_->get_piece_count() - 1));
+  }
+
+  Result<> decode_cells() {
+    const EncodedBlock block = *std::exchange(encoded_block_, std::nullopt);
+    if (!block.outline->decode_cells(block.contents)) {
+      return loader_.make_corruption_error("malformed section", block_location_.offset);
+    }
+    return {};
+  }
+
   // The keys that a read of one partition passes before it reaches the file's clustering bounds. They are an
   // empty chunk, so a merge that finds its rows in other files loads no block of this one.
   [[nodiscard]] std::optional<ClusteringRange> find_leading_gap() const {
@@ -180,10 +211,16 @@ class SSTableStream final : public PartitionStream {
     }
     if (!location || (cursor_.get_command().partition_key && !leaf_->may_contain(cursor_.get_key().token))) {
       block_ = nullptr;
+      encoded_block_.reset();
     } else if (!block_ || *location != block_location_) {
-      CO_ASSIGN_OR_RETURN(block_, co_await loader_.load_block(*location));
+      if (get_chunk_format() == ChunkFormat::blocks && !loader_.has_cache() &&
+          cursor_.selects_all_until(min_token)) {
+        CO_ASSIGN_OR_RETURN(encoded_block_, co_await loader_.load_encoded_block(*location));
+        block_ = encoded_block_->outline;
+      } else {
+        CO_ASSIGN_OR_RETURN(block_, co_await loader_.load_block(*location));
+      }
       block_location_ = *location;
-      row_columns_.reset();
     }
     co_return {};
   }
@@ -199,7 +236,7 @@ class SSTableStream final : public PartitionStream {
   SectionLocation leaf_location_{.offset = ~std::uint64_t{0}};
   std::shared_ptr<const DataBlock> block_;
   SectionLocation block_location_;
-  std::optional<std::shared_ptr<const RowColumns>> row_columns_;  // From block_->copy_row_columns().
+  std::optional<EncodedBlock> encoded_block_;  // Set while only the outline of block_ is decoded.
   std::size_t piece_ = 0;
   bool has_read_piece_ = false;
   bool has_skipped_blocks_ = false;  // In the last seek_block().

@@ -2,12 +2,10 @@
 
 #include <utility>
 
-#include <boost/random/splitmix64.hpp>
 #include <xxhash.h>
 
 #include "model/range_tombstones.h"
 #include "model/reconcile.h"
-#include "model/time_bounds.h"
 #include "model/timestamp_range.h"
 #include "storage/table/block_builder.h"
 #include "storage/table/content_summarizer.h"
@@ -18,47 +16,14 @@ namespace {
 
 // Before compression. A block ends between two partitions once it has half of this.
 constexpr std::size_t target_block_bytes = 32 * kibibyte;
+// A smaller block is not copied, and is not ended for the sake of a copy.
+constexpr std::size_t min_block_bytes_for_copy = target_block_bytes * 3 / 8;
 // Every piece repeats the key and the static cells; a block grows so that they stay a small part of it.
 constexpr std::size_t min_block_to_header_ratio = 8;
 // What follows a large value in its section fits this, and so does not reallocate the value.
 constexpr std::size_t section_slack_bytes = kibibyte;
 constexpr std::size_t max_leaf_entry_count = 128;
 constexpr std::size_t max_leaf_token_count = 4096;
-constexpr std::size_t expiry_sample_count = 127;
-
-class TimeStatistics {
- public:
-  // `item` is a row, a range tombstone or the header of a partition.
-  void add_item(const TimeBounds& item) {
-    if (item.is_empty()) {
-      return;
-    }
-    bounds_.add(item);
-    // Reservoir sampling.
-    ++item_count_;
-    if (end_times_.size() < expiry_sample_count) {
-      end_times_.push_back(item.max_end_time);
-    } else if (const std::uint64_t index = generator_() % item_count_; index < expiry_sample_count) {
-      end_times_[index] = item.max_end_time;
-    }
-  }
-
-  void write_to(FileInfo& info) {
-    info.min_timestamp = bounds_.min_timestamp;
-    info.max_timestamp = bounds_.max_timestamp;
-    info.min_expiry_time = bounds_.min_end_time;
-    info.max_expiry_time = bounds_.max_end_time;
-    std::ranges::sort(end_times_);
-    info.median_expiry_time =
-        end_times_.empty() ? WallSeconds::max() : end_times_[(end_times_.size() - 1) / 2];
-  }
-
- private:
-  TimeBounds bounds_;
-  std::uint64_t item_count_ = 0;
-  std::vector<WallSeconds> end_times_;
-  boost::random::splitmix64 generator_;  // With a fixed seed: the same data gives the same FileInfo.
-};
 
 }  // namespace
 
@@ -66,7 +31,7 @@ class TimeStatistics {
 // reaches to the end of the clustering keys.
 class SSTableWriter::Encoder {
  public:
-  Encoder(FileId id, FileId run) : info_{id, run} {
+  Encoder(FileId id, FileId run) : info_{id, run}, checksum_salt_(compute_checksum_salt(id)) {
     XXH3_INITSTATE(&file_hash_);
     XXH3_64bits_reset(&file_hash_);
   }
@@ -78,7 +43,8 @@ class SSTableWriter::Encoder {
     }
     if (!piece_ || piece_->key != partition.key) {
       begin_partition(partition);
-    } else if (piece_->deletion != partition.deletion || piece_->static_cells != partition.static_cells) {
+    } else if (block_.is_copy() || piece_->deletion != partition.deletion ||
+               piece_->static_cells != partition.static_cells) {
       split_partition(chunk_bound_);
       set_header(partition);
     }
@@ -90,10 +56,7 @@ class SSTableWriter::Encoder {
       }
       split_if_full(row.clustering_key);
       block_.add_row(row);
-      const TimeBounds bounds = compute_time_bounds(row);
-      statistics_.add_item(bounds);
-      summarizer_.add_row(row);
-      block_timestamps_.add(bounds.max_timestamp);
+      block_timestamps_.add(summarizer_.add_row(row));
     }
     for (; tombstone != partition.range_tombstones.end(); ++tombstone) {
       add_range_tombstone(*tombstone);
@@ -103,6 +66,33 @@ class SSTableWriter::Encoder {
     }
     info_.row_count += partition.rows.size();
     chunk_bound_ = chunk.bound.value_or(ClusteringRange{}.end);
+  }
+
+  bool try_copy_block(const EncodedBlock& block) {
+    DataBlock& outline = *block.outline;
+    const std::optional<std::vector<Partition>> headers = outline.read_headers();
+    if (!headers || !outline.decode_cells(block.contents, [](ColumnId) { return false; })) {
+      return false;
+    }
+    const std::size_t offered_bytes = BlockBuilder::compute_content_bytes(outline);
+    if (offered_bytes < min_block_bytes_for_copy) {
+      return false;
+    }
+    if (const std::size_t open_bytes = block_.get_content_bytes() + piece_range_bytes_;
+        piece_ && !block_.is_copy() && open_bytes < min_block_bytes_for_copy) {
+      // One block or two halves, so that the output can be cut where the offered block ends.
+      const std::size_t total_bytes = open_bytes + offered_bytes;
+      planned_block_bytes_ = total_bytes < target_block_bytes ? target_block_bytes
+                                                              : std::min(total_bytes / 2, target_block_bytes);
+      return false;
+    }
+    begin_copy(outline);
+    block_.copy_block(block, *headers);
+    summarize_copy(outline, *headers);
+    piece_ = Partition{outline.copy_key(outline.get_piece_count() - 1)};
+    info_.last_token = piece_->key.token;
+    chunk_bound_ = outline.get_bounds().end;
+    return true;
   }
 
   FinishedSSTable finish() {
@@ -119,8 +109,7 @@ class SSTableWriter::Encoder {
     section_ = encode_footer(root.size);
     write_section();
     info_.checksum = XXH3_64bits_digest(&file_hash_);
-    statistics_.write_to(info_);
-    info_.summary = summarizer_.finish();
+    summarizer_.finish(info_);
     return {std::move(output_), info_};
   }
 
@@ -129,17 +118,55 @@ class SSTableWriter::Encoder {
   [[nodiscard]] Bytes& get_output() { return output_; }
 
  private:
+  // Ends the open block.
+  void begin_copy(const DataBlock& outline) {
+    if (!piece_) {
+      info_.first_token = outline.get_token(0);
+    } else if (piece_->key == outline.copy_key(0)) {
+      split_partition(Bytes(outline.get_data_start()));
+    } else {
+      finish_piece();
+      finish_block_before(outline.get_token(0));
+    }
+  }
+
+  void summarize_copy(const DataBlock& outline, std::span<const Partition> headers) {
+    for (const Partition& header : headers) {
+      summarizer_.add_header(header);
+      for (const RangeTombstone& tombstone : header.range_tombstones) {
+        summarizer_.add_range_tombstone(tombstone);
+      }
+      block_timestamps_.add(header);
+    }
+    const RowColumns& rows = outline.get_rows();
+    rows.visit_runs(0, rows.get_row_count(), [&](const RowRun& run) { summarize_rows(run); });
+    for (std::size_t piece = 0; piece < outline.get_piece_count(); ++piece) {
+      block_tokens_.push_back(outline.get_token(piece));
+    }
+  }
+
+  void summarize_rows(const RowRun& run) {
+    block_timestamps_.add(summarizer_.add_rows(run));
+    info_.row_count += run.get_row_count();
+  }
+
+  // Ends the block between two partitions. `next_token` is that of the second.
+  void finish_block_before(Token next_token) {
+    const Bytes end = ClusteringRange{}.end;
+    finish_block(end, next_token == info_.last_token ? encode_position(piece_->key, end)
+                                                     : encode_position_after_token(info_.last_token));
+    block_start_.clear();
+  }
+
   void begin_partition(const Partition& partition) {
     const Token token = partition.key.token;
     if (!piece_) {
       info_.first_token = token;
     } else {
       finish_piece();
-      if (block_.get_content_bytes() >= target_block_bytes / 2) {
-        const Bytes end = ClusteringRange{}.end;
-        finish_block(end, token == info_.last_token ? encode_position(piece_->key, end)
-                                                    : encode_position_after_token(info_.last_token));
-        block_start_.clear();
+      if (block_.is_copy() ||
+          block_.get_content_bytes() >= planned_block_bytes_.value_or(target_block_bytes / 2)) {
+        finish_block_before(token);
       }
     }
     info_.last_token = token;
@@ -151,42 +178,38 @@ class SSTableWriter::Encoder {
   void set_header(const Partition& partition) {
     piece_->deletion = partition.deletion;
     piece_->static_cells = partition.static_cells;
-    block_limit_bytes_ =
-        std::max(target_block_bytes, min_block_to_header_ratio * estimate_header_size(partition));
-    statistics_.add_item(compute_time_bounds(partition.deletion, partition.static_cells));
-    summarizer_.add_tombstone(partition.deletion);
-    summarizer_.add_cells(partition.static_cells);
+    min_block_limit_bytes_ = min_block_to_header_ratio * estimate_header_size(partition);
+    summarizer_.add_header(partition);
+  }
+
+  [[nodiscard]] std::size_t get_block_limit_bytes() const {
+    return std::max(planned_block_bytes_.value_or(target_block_bytes), min_block_limit_bytes_);
   }
 
   void add_row_slice(const RowSlice& slice) {
-    for (std::size_t next = slice.first; next < slice.last;) {
-      split_if_full(Bytes(slice.rows->clustering_keys[next]));
-      const std::size_t first = next;
-      next = block_.add_rows(*slice.rows, next, slice.last,
-                             block_limit_bytes_ - std::min(block_limit_bytes_, piece_range_bytes_));
-      for (const Liveness& marker : std::span(slice.rows->markers).subspan(first, next - first)) {
-        block_timestamps_.add(marker.timestamp);
+    slice.rows->visit_runs(slice.first, slice.last, [&](const RowRun& run) {
+      for (std::size_t next = run.first; next < run.last;) {
+        split_if_full(run.rows.clustering_keys[next]);
+        const std::size_t limit_bytes = get_block_limit_bytes();
+        const std::size_t first = next;
+        next = block_.add_rows(run.get_part(first, run.last),
+                               limit_bytes - std::min(limit_bytes, piece_range_bytes_));
+        summarize_rows(run.get_part(first, next));
       }
-    }
-    summarizer_.add_row_slice(slice);
-    for (const Liveness& marker : slice.get_markers()) {
-      statistics_.add_item(
-          {marker.timestamp, marker.timestamp, marker.get_end_time(), marker.get_end_time()});
-    }
-    info_.row_count += slice.last - slice.first;
+    });
   }
 
   void add_range_tombstone(const RangeTombstone& tombstone) {
     split_if_full(tombstone.range.start);
     merge_range_tombstones(piece_->range_tombstones, {&tombstone, 1});
     piece_range_bytes_ += estimate_size(tombstone);
-    statistics_.add_item(compute_time_bounds(tombstone.deletion));
-    summarizer_.add_tombstone(tombstone.deletion);
+    summarizer_.add_range_tombstone(tombstone);
   }
 
-  void split_if_full(const Bytes& next_key) {
-    if (block_.get_content_bytes() + piece_range_bytes_ >= block_limit_bytes_ && next_key > piece_start_) {
-      split_partition(next_key);
+  void split_if_full(BytesView next_key) {
+    if (block_.get_content_bytes() + piece_range_bytes_ >= get_block_limit_bytes() &&
+        next_key > piece_start_) {
+      split_partition(Bytes(next_key));
     }
   }
 
@@ -202,6 +225,9 @@ class SSTableWriter::Encoder {
   }
 
   void finish_piece() {
+    if (block_.is_copy()) {
+      return;
+    }
     block_.finish_piece(*piece_);
     block_timestamps_.add(*piece_);
     block_tokens_.push_back(piece_->key.token);
@@ -219,6 +245,7 @@ class SSTableWriter::Encoder {
     leaf_separator_ = separator;
     leaf_tokens_.append_range(block_tokens_);
     block_tokens_.clear();
+    planned_block_bytes_.reset();
   }
 
   SectionLocation finish_leaf() {
@@ -231,7 +258,7 @@ class SSTableWriter::Encoder {
   }
 
   SectionLocation write_section() {
-    append_section_checksum(section_, info_.size_bytes + compute_checksum_salt(info_.id));
+    append_section_checksum(section_, info_.size_bytes + checksum_salt_);
     const SectionLocation location{info_.size_bytes, section_.size()};
     XXH3_64bits_update(&file_hash_, section_.data(), section_.size());
     info_.size_bytes += section_.size();
@@ -246,7 +273,7 @@ class SSTableWriter::Encoder {
 
   XXH3_state_t file_hash_;
   FileInfo info_;
-  TimeStatistics statistics_;
+  std::uint64_t checksum_salt_;
   ContentSummarizer summarizer_;
   Bytes section_;
   Bytes output_;
@@ -258,7 +285,8 @@ class SSTableWriter::Encoder {
 
   BlockBuilder block_;
   Bytes block_start_;
-  std::size_t block_limit_bytes_ = 0;
+  std::size_t min_block_limit_bytes_ = 0;
+  std::optional<std::size_t> planned_block_bytes_;  // Replaces the default sizes for the open block.
   std::vector<Token> block_tokens_;
   TimestampRange block_timestamps_;
 
@@ -275,6 +303,7 @@ SSTableWriter& SSTableWriter::operator=(SSTableWriter&&) noexcept = default;
 SSTableWriter::~SSTableWriter() = default;
 
 void SSTableWriter::add_chunk(const PartitionChunk& chunk) { encoder_->add_chunk(chunk); }
+bool SSTableWriter::try_copy_block(const EncodedBlock& block) { return encoder_->try_copy_block(block); }
 bool SSTableWriter::is_empty() const { return encoder_->is_empty(); }
 std::uint64_t SSTableWriter::get_size_bytes() const { return encoder_->get_size_bytes(); }
 std::size_t SSTableWriter::get_output_bytes() const { return encoder_->get_output().size(); }

@@ -25,6 +25,10 @@ class SSTableWriter {
   // REQUIRES: the chunks are in the order of a forward stream.
   void add_chunk(const PartitionChunk& chunk);
 
+  // Copies the block that a stream offers, in place of its chunks. Returns false if it is malformed, or if a
+  // copy would leave a small block; then the caller adds the chunks. Decodes the sizes of the block's cells.
+  [[nodiscard]] bool try_copy_block(const EncodedBlock& block);
+
   // True until a chunk with data has been added.
   [[nodiscard]] bool is_empty() const;
   // The bytes encoded so far, taken or not. It lags by the open block and the index.

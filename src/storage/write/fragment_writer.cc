@@ -54,7 +54,7 @@ FragmentWriter::FragmentWriter(ShardCore& shard, std::vector<std::unique_ptr<Par
       source_(merge_streams_detecting_overwrites(std::move(sources))),
       space_(space),
       options_(std::move(options)) {
-  source_->enable_row_slices();
+  source_->set_chunk_format(ChunkFormat::blocks);
 }
 
 Task<Result<std::vector<FilePin>>> FragmentWriter::write_fragments(std::span<const TabletRange> fragments,
@@ -79,8 +79,11 @@ Task<Result<>> FragmentWriter::write_fragment(Token last_token, const PurgeLimit
     if (!next_chunk_ || next_chunk_->partition.key.token > last_token) {
       break;
     }
-    if (PartitionChunk& chunk = *next_chunk_; can_copy_slices(chunk, limits.now)) {
-      CO_RETURN_IF_ERROR(co_await add_chunk(get_run(chunk.row_slices[0].get_markers()[0].timestamp), chunk));
+    if (PartitionChunk& chunk = *next_chunk_; chunk.offered_block != nullptr) {
+      CO_RETURN_IF_ERROR(co_await write_offered_block(*chunk.offered_block, last_token, limits));
+    } else if (OutputRun* const slice_run = find_run_for_slices(chunk, limits)) {
+      shard_.runtime.sync_points.mark("storage.output.copied_slices");
+      CO_RETURN_IF_ERROR(co_await add_chunk(*slice_run, chunk));
     } else {
       chunk.expand_row_slices();
       remove_dropped_cells(chunk.partition, options_.dropped_column_ids);
@@ -95,7 +98,7 @@ Task<Result<>> FragmentWriter::write_fragment(Token last_token, const PurgeLimit
     co_await maybe_yield();
   }
   for (auto& [window, run] : runs_) {
-    if (run.file) {
+    if (run.file && !run.file->writer.is_empty()) {
       CO_RETURN_IF_ERROR(co_await finish_file(*std::exchange(run.file, std::nullopt),
                                               !window || options_.windows_per_run > 1));
     }
@@ -103,22 +106,42 @@ Task<Result<>> FragmentWriter::write_fragment(Token last_token, const PurgeLimit
   co_return {};
 }
 
-// True if the chunk has row slices, and those are live, in one time window and without dropped columns.
-bool FragmentWriter::can_copy_slices(const PartitionChunk& chunk, WallSeconds now) const {
-  TimeBounds bounds;
-  for (const RowSlice& slice : chunk.row_slices) {
-    for (const ColumnId id : options_.dropped_column_ids) {
-      if (std::ranges::binary_search(slice.rows->columns, id, {}, &RowColumns::Column::id)) {
-        return false;
-      }
-    }
-    for (const Liveness& marker : slice.get_markers()) {
-      bounds.add(marker.timestamp, marker.get_end_time());
-    }
+// If the block is not copied, its chunks follow.
+Task<Result<>> FragmentWriter::write_offered_block(const EncodedBlock& block, Token last_token,
+                                                   const PurgeLimits& limits) {
+  if (block.outline->get_token(block.outline->get_piece_count() - 1) > last_token) {
+    co_return {};
   }
-  return !bounds.is_empty() && bounds.min_end_time > now &&
-         get_time_window(bounds.min_timestamp, options_.compaction) ==
-             get_time_window(bounds.max_timestamp, options_.compaction);
+  CopyCheck check(options_.dropped_column_ids);
+  check.add_block(*block.outline);
+  OutputRun* const run = find_run_for_copy(check, limits);
+  if (run == nullptr || !open_file(*run).writer.try_copy_block(block)) {
+    co_return {};
+  }
+  shard_.runtime.sync_points.mark("storage.output.copied_block");
+  source_->skip_offered_block();
+  co_return co_await append_output(*run->file);
+}
+
+FragmentWriter::OutputRun* FragmentWriter::find_run_for_copy(const CopyCheck& check,
+                                                             const PurgeLimits& limits) {
+  const TimeBounds& bounds = check.get_bounds();
+  const auto get_run_index = [&](Timestamp timestamp) {
+    return get_time_window(timestamp, options_.compaction) / options_.windows_per_run;
+  };
+  return check.is_unchanged(limits) &&
+                 get_run_index(bounds.min_timestamp) == get_run_index(bounds.max_timestamp)
+             ? &get_run(bounds.min_timestamp)
+             : nullptr;
+}
+
+FragmentWriter::OutputRun* FragmentWriter::find_run_for_slices(const PartitionChunk& chunk,
+                                                               const PurgeLimits& limits) {
+  CopyCheck check(options_.dropped_column_ids);
+  for (const RowSlice& slice : chunk.row_slices) {
+    check.add_slice(slice);
+  }
+  return find_run_for_copy(check, limits);
 }
 
 FragmentWriter::OutputRun& FragmentWriter::get_run(Timestamp timestamp) {
@@ -164,19 +187,28 @@ std::vector<std::pair<FragmentWriter::OutputRun*, PartitionChunk>> FragmentWrite
   return pieces;
 }
 
-Task<Result<>> FragmentWriter::add_chunk(OutputRun& run, const PartitionChunk& chunk) {
+FragmentWriter::OpenFile& FragmentWriter::open_file(OutputRun& run) {
   if (!run.file) {
     FileOutput output(shard_.runtime.file_system, shard_.registry.allocate_file(options_.holder));
     run.id = run.id.value_or(output.get_id());
     SSTableWriter writer(output.get_id(), *run.id);
     run.file.emplace(std::move(output), std::move(writer));
   }
-  run.file->writer.add_chunk(chunk);
-  if (run.file->writer.get_output_bytes() >= write_size_bytes) {
-    const Bytes bytes = run.file->writer.take_output();
-    CO_RETURN_IF_ERROR(co_await run.file->output.append(bytes, space_));
+  return *run.file;
+}
+
+Task<Result<>> FragmentWriter::append_output(OpenFile& file) {
+  if (file.writer.get_output_bytes() >= write_size_bytes) {
+    const Bytes bytes = file.writer.take_output();
+    CO_RETURN_IF_ERROR(co_await file.output.append(bytes, space_));
   }
   co_return {};
+}
+
+Task<Result<>> FragmentWriter::add_chunk(OutputRun& run, const PartitionChunk& chunk) {
+  OpenFile& file = open_file(run);
+  file.writer.add_chunk(chunk);
+  return append_output(file);
 }
 
 Task<Result<>> FragmentWriter::finish_file(OpenFile file, bool may_mix_windows) {

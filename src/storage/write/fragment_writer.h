@@ -11,6 +11,7 @@
 #include "model/schema.h"
 #include "storage/files/file_output.h"
 #include "storage/table/sstable_writer.h"
+#include "storage/write/copy_check.h"
 
 namespace tabletdb::storage {
 
@@ -64,9 +65,14 @@ class FragmentWriter {
   };
 
   Task<Result<>> write_fragment(Token last_token, const PurgeLimits& limits);
-  [[nodiscard]] bool can_copy_slices(const PartitionChunk& chunk, WallSeconds now) const;
+  Task<Result<>> write_offered_block(const EncodedBlock& block, Token last_token, const PurgeLimits& limits);
+  // Returns null if the data must be rewritten row by row.
+  OutputRun* find_run_for_copy(const CopyCheck& check, const PurgeLimits& limits);
+  OutputRun* find_run_for_slices(const PartitionChunk& chunk, const PurgeLimits& limits);
   OutputRun& get_run(Timestamp timestamp);
   [[nodiscard]] std::vector<std::pair<OutputRun*, PartitionChunk>> cut_by_window(PartitionChunk chunk);
+  OpenFile& open_file(OutputRun& run);
+  Task<Result<>> append_output(OpenFile& file);
   Task<Result<>> add_chunk(OutputRun& run, const PartitionChunk& chunk);
   Task<Result<>> finish_file(OpenFile file, bool may_mix_windows);
 

@@ -1,0 +1,149 @@
+// Compactions and splits that copy blocks and slices must store what the rules for rows give.
+#include "model/dropped_columns.h"
+#include "storage/files/file_stream.h"
+#include "tests/sstable/random_files.h"
+#include "tests/storage/test_node.h"
+
+namespace tabletdb::storage {
+namespace {
+
+class CopyingCompaction {
+ public:
+  explicit CopyingCompaction(std::uint64_t seed) : node({.seed = seed, .capacity_bytes = gibibyte}) {
+    node.run_for(1min);  // Lets the log be written.
+    RandomFileOptions options = choose_random_file_options(seed);
+    options.now = limits.now = node.get_wall_seconds();
+    for (const FileContents& file : RandomFiles(seed, options).draw_files()) {
+      get_value(node.run(for_each_concurrently(std::views::values(file), 64, [&](const Partition& partition) {
+        return node.write_partition(replica->get_descriptor().incarnation, partition);
+      })));
+      node.flush(replica);
+    }
+    // Some values expire between the flush and the compaction.
+    node.run_for(seed % 3 == 0 ? 1000s : 0s);
+    limits.now = node.get_wall_seconds();
+    expected = node.read_stored_data(replica);
+  }
+
+  void draw_policy() {
+    CompactionControl& compactions = replica->get_compactions();
+    const auto draw_chance = [&] { return node.get_random()() % 2 == 0; };
+    if (draw_chance()) {
+      compactions.set_options({CompactionStrategy::time_window, 1s});
+    }
+    if (draw_chance()) {
+      dropped_ids = {draw_chance() ? RandomFiles::rare_column : ColumnId{1}};
+      compactions.set_dropped_columns(dropped_ids);
+    }
+  }
+
+  void compact_expected_data() {
+    for (Partition& partition : std::views::values(expected)) {
+      remove_dropped_cells(partition, dropped_ids);
+      compact_partition(partition, limits, &expected_history);
+    }
+    std::erase_if(expected, [](const auto& entry) { return entry.second.is_empty(); });
+  }
+
+  std::size_t get_hit_count(const std::string& name) { return node.get_sync_points().get_hit_count(name); }
+
+  TestNode node;
+  ReplicaPointer replica = node.create_replica();
+  std::vector<ColumnId> dropped_ids;
+  PurgeLimits limits;
+  Dataset expected;
+  PurgeHistory expected_history;
+};
+
+// Reads leave out dropped columns, so this reads the files.
+Dataset read_live_files(TestNode& node, const std::vector<ReplicaPointer>& replicas) {
+  Dataset dataset;
+  SSTableReader reader(0);
+  for (const ReplicaPointer& replica : replicas) {
+    const CompactionOptions options = replica->get_compactions().get_options();
+    for (FilePin& file : get_value(replica->get_exporter().take_snapshot(FileHolder::reader)).files) {
+      const FileInfo info = file.get_info();
+      EXPECT_TRUE(is_within(info, replica->get_descriptor().range));
+      const auto stream = reader.create_stream(create_byte_source(std::move(file)), info, {});
+      std::set<std::int64_t> windows;
+      while (const std::optional<PartitionChunk> chunk = get_value(node.run(stream->read_chunk()))) {
+        merge_into(dataset, chunk->partition);
+        for (const Row& row : chunk->partition.rows) {
+          windows.insert(get_time_window(get_timestamp_range(row).max, options));
+        }
+      }
+      EXPECT_TRUE(windows.size() <= 1 || info.has_mixed_windows());
+    }
+  }
+  return dataset;
+}
+
+TEST(CopyingCompactionTest, AMajorCompactionStoresWhatTheRulesForRowsGive) {
+  std::map<std::string, std::size_t> hit_counts;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    CopyingCompaction test(seed);
+    test.draw_policy();
+    CompactionControl& compactions = test.replica->get_compactions();
+    if (seed % 7 < 3) {
+      compactions.set_purge_horizon(test.limits.purge_horizon = test.limits.now - 1000s);
+    } else if (seed % 7 < 5) {
+      test.limits.lifetime_horizon = {RandomFiles::timestamp_interval * 2, test.limits.now,
+                                      test.limits.now - 1000s};
+      compactions.set_lifetime_horizon(test.limits.lifetime_horizon);
+    }
+    test.node.run_major_compaction(test.replica);
+    test.compact_expected_data();
+    ASSERT_TRUE(read_live_files(test.node, {test.replica}) == test.expected);
+    const PurgeHistory history = test.replica->get_purges().get_history();
+    EXPECT_EQ(history.get_max_write_time(), test.expected_history.get_max_write_time());
+    for (const char* name :
+         {"storage.output.copied_block", "storage.output.copied_slices", "storage.compaction.purged"}) {
+      hit_counts[name] += test.get_hit_count(name);
+    }
+  }
+  EXPECT_THAT(hit_counts, testing::Each(testing::Pair(testing::_, testing::Gt(10))));
+}
+
+TEST(CopyingCompactionTest, ASplitStoresWhatTheRulesForRowsGive) {
+  std::size_t copy_count = 0;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    CopyingCompaction test(seed);
+    test.node.complete_split(test.replica);
+    // A split reassigns the files that lie in one half, with their expired values.
+    Dataset stored =
+        read_live_files(test.node, test.node.list_replicas(test.replica->get_descriptor().incarnation));
+    for (Partition& partition : std::views::values(stored)) {
+      compact_partition(partition, test.limits);
+    }
+    test.compact_expected_data();
+    ASSERT_TRUE(stored == test.expected);
+    copy_count += test.get_hit_count("storage.output.copied_block");
+  }
+  EXPECT_GT(copy_count, 100);
+}
+
+TEST(CopyingCompactionTest, ASplitCopiesTheBlocksOfOverlappingRuns) {
+  TestNode node({.capacity_bytes = gibibyte});
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 2, 1000, 1000);
+  node.complete_split(replica);
+  EXPECT_GT(node.get_sync_points().get_hit_count("storage.output.copied_block"), 100);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+TEST(CopyingCompactionTest, ASplitDoesNotCopyADamagedBlock) {
+  TestNode node({.capacity_bytes = gibibyte});
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 1, 1000, 1000);
+  node.get_disk().flip_bit(node.list_data_files().at(0), 300'000);
+  replica->get_compactions().set_paused(false);
+  get_value(node.run(replica->begin_split()));
+  ASSERT_TRUE(node.run_until([&] { return replica->is_corrupt(); }));
+  EXPECT_GT(node.get_sync_points().get_hit_count("storage.output.copied_block"), 0);
+  EXPECT_FALSE(replica->is_split_ready());
+}
+
+}  // namespace
+}  // namespace tabletdb::storage
