@@ -17,7 +17,7 @@ class AppendingReplica {
     for (std::uint64_t size_bytes = mebibyte; size_bytes > 0; compacted_bytes += size_bytes) {
       const FileId id = FileId::generate(random);
       files_.push_back({.id = id, .run = id, .size_bytes = size_bytes, .max_timestamp = timestamp});
-      const std::vector<Run> inputs = pick_regular_inputs(group_into_runs(files_), {}, sizes);
+      const std::vector<Run> inputs = pick_regular_inputs(group_into_runs(files_), {}, sizes, timestamp);
       for (const FileInfo& file : list_files(inputs)) {
         std::erase(files_, file);
       }

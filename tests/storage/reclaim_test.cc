@@ -87,15 +87,15 @@ TEST_F(ReclaimTest, ExpiredValuesAreDroppedBeforeThePurgeHorizon) {
   EXPECT_LT(get_used_percent(), 93.1);
 }
 
-TEST_F(ReclaimTest, AppendedRowsAreMergedFewTimesAndThenRefusedWithoutADelay) {
+TEST_F(ReclaimTest, AppendedRowsAreOnlySampledAndThenRefusedWithoutADelay) {
   write_initial_rows(200);
   occupy_until(920);
   while (node.run(for_each_concurrently(
       replicas, 32, [&](const ReplicaPointer& replica) { return append_row(replica); }))) {
     node.run_for(100ms);
   }
-  EXPECT_GT(get_hit_count("storage.compaction.reclaimed"), 0);
-  EXPECT_LE(get_hit_count("storage.compaction.reclaimed"), 3 * replicas.size());
+  EXPECT_GT(get_hit_count("storage.compaction.found_few_overwrites"), 0);
+  EXPECT_EQ(get_hit_count("storage.compaction.reclaimed"), 0);
   node.run_for(10s);
   occupy_until(965);
   const TimePoint start_time = node.get_time();

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "storage/compaction/overwrite_sampler.h"
 #include "storage/compaction/purge_rules.h"
 #include "storage/compaction/shadow_merge.h"
 #include "storage/core/shard_core.h"
@@ -37,6 +38,15 @@ class CompactionJob {
   Task<Result<>> run() {
     // The claim may have ended, and the inputs may have changed, before the first step.
     CO_RETURN_IF_ERROR(check_stop(claim_.stop.get_token()));
+    if (plan_.min_freed_bytes > 0) {
+      CO_ASSIGN_OR_RETURN(
+          const std::uint64_t freed_bytes,
+          co_await estimate_overwritten_bytes(shard_, group_, plan_.inputs, claim_.stop.get_token()));
+      CO_RETURN_IF_ERROR(check_stop(claim_.stop.get_token()));
+      if (freed_bytes < plan_.min_freed_bytes) {
+        co_return {};
+      }
+    }
     if (plan_.action == CompactionAction::rewrite) {
       co_return co_await rewrite_inputs();
     }

@@ -24,6 +24,7 @@ struct CompactionPlan {
   std::vector<Run> inputs;
   std::vector<FileInfo> shadows;  // Only read; see shadow_merge.h.
   CompactionGoal goal = CompactionGoal::fewer_runs;
+  std::uint64_t min_freed_bytes = 0;  // The job changes nothing if a sample of overwrites predicts less.
   bool is_urgent = false;  // Expected to free space on a nearly full disk, so refused writes are retried.
   std::optional<Timestamp> next_major_cursor;
   bool is_incremental = false;

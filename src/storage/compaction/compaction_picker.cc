@@ -129,11 +129,14 @@ std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOption
 }
 
 std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs, const CompactionOptions& options,
-                                     const StorageSizes& sizes) {
+                                     const StorageSizes& sizes, Timestamp now) {
   const auto windows = group_by_window(runs, options);
+  // The current window is the latest that has begun. If none has, the timestamps are not microseconds.
+  const auto future = windows.upper_bound(get_time_window(now, options));
+  const auto current_end = future == windows.begin() ? windows.end() : future;
   for (const auto& [window, window_runs] : std::views::reverse(windows)) {
     const std::uint64_t largest_bytes = window_runs.back().size_bytes;
-    const bool is_past = window != windows.rbegin()->first;
+    const bool is_past = window < std::prev(current_end)->first;
     if (is_past && (sum_sizes(window_runs) - largest_bytes) * past_window_divisor >= largest_bytes) {
       return limit_inputs(window_runs, sizes);
     }
@@ -145,11 +148,17 @@ std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs, const Compact
 }
 
 std::vector<Run> pick_reclaim_inputs(const std::vector<Run>& runs, const CompactionOptions& options,
-                                     const StorageSizes& sizes, std::uint64_t overwrite_divisor) {
+                                     const StorageSizes& sizes, std::uint64_t overwrite_divisor,
+                                     const std::set<FileId>& sampled_files) {
   for (const auto& [window, window_runs] : group_by_window(runs, options)) {
-    const std::uint64_t largest_bytes = window_runs.back().size_bytes;
-    if ((sum_sizes(window_runs) - largest_bytes) * overwrite_divisor >= largest_bytes) {
-      return limit_inputs(window_runs, sizes);
+    // A sample marks only the runs that one compaction can take.
+    std::vector<Run> inputs = limit_inputs(window_runs, sizes);
+    std::uint64_t new_bytes = 0;
+    for (const Run& run : std::views::take(inputs, std::ssize(window_runs) - 1)) {
+      new_bytes += sampled_files.contains(run.files.front().id) ? 0 : run.size_bytes;
+    }
+    if (new_bytes * overwrite_divisor >= window_runs.back().size_bytes) {
+      return inputs;
     }
   }
   return {};

@@ -2,6 +2,7 @@
 // is the run.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "model/schema.h"
@@ -47,14 +48,14 @@ struct Run {
 // Returns nothing if no compaction is due.
 [[nodiscard]] std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs,
                                                    const CompactionOptions& options,
-                                                   const StorageSizes& sizes);
+                                                   const StorageSizes& sizes, Timestamp now);
 
 // For a nearly full disk. Picks the runs of a window once the others, which may overwrite its largest, are
-// 1/`overwrite_divisor` of it.
+// 1/`overwrite_divisor` of it. The runs that start with one of `sampled_files` do not count towards that.
 [[nodiscard]] std::vector<Run> pick_reclaim_inputs(const std::vector<Run>& runs,
                                                    const CompactionOptions& options,
-                                                   const StorageSizes& sizes,
-                                                   std::uint64_t overwrite_divisor);
+                                                   const StorageSizes& sizes, std::uint64_t overwrite_divisor,
+                                                   const std::set<FileId>& sampled_files);
 
 struct MajorPass {
   std::vector<Run> inputs;

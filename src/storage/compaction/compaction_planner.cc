@@ -18,8 +18,6 @@ constexpr std::size_t max_purge_attempt_count = 16;
 // journal/reclaim-and-backpressure.md explains these.
 constexpr std::uint64_t overwrite_divisor = 32;
 constexpr std::uint64_t urgent_overwrite_divisor = 128;
-constexpr std::uint64_t appending_overwrite_divisor = 2;
-constexpr std::uint64_t min_reclaim_yield_divisor = 4;
 // Regular compactions leave this fraction of the disk to splits and major compactions of pinned files.
 constexpr std::uint64_t pinned_headroom_divisor = 12;
 
@@ -38,26 +36,15 @@ std::int64_t choose_windows_per_run(const std::vector<FileInfo>& files, const Co
   return static_cast<std::int64_t>(std::bit_ceil(static_cast<std::uint64_t>(window_span / run_count) + 1));
 }
 
-std::uint64_t sum_file_sizes(const std::vector<FileInfo>& files) {
-  return std::ranges::fold_left(std::views::transform(files, &FileInfo::size_bytes), std::uint64_t{0},
-                                std::plus());
-}
-
-// Appended rows look like overwrites until a merge with the largest run has shown that they free nothing.
-void record_overwrite_yield(GroupContents& group, const CompactionPlan& plan, const CompactionClaim& claim) {
-  std::uint64_t output_bytes = 0;
-  std::uint64_t other_bytes = 0;
-  for (const FileInfo& file : group.list_files()) {
-    (claim.files.contains(file.id) ? output_bytes : other_bytes) += file.size_bytes;
-  }
-  const std::uint64_t input_bytes = sum_file_sizes(list_files(plan.inputs));
-  const std::uint64_t smaller_bytes = input_bytes - sum_file_sizes(plan.inputs.back().files);
-  if (input_bytes >= other_bytes) {
-    group.compaction.was_reclaim_unproductive =
-        output_bytes +
-            std::min(smaller_bytes / min_reclaim_yield_divisor, input_bytes / urgent_overwrite_divisor) >=
-        input_bytes;
-  }
+// The inputs are still live if the sample has shown that a merge would free too little.
+void record_reclaim(const ShardCore& shard, GroupContents& group, const CompactionPlan& plan) {
+  CompactionState& state = group.compaction;
+  const std::set<FileId> live_ids = collect_ids(group.list_files());
+  state.was_reclaim_unproductive = live_ids.contains(plan.inputs.front().files.front().id);
+  shard.runtime.sync_points.mark(state.was_reclaim_unproductive ? "storage.compaction.found_few_overwrites"
+                                                                : "storage.compaction.reclaimed");
+  state.sampled_files.merge(collect_ids(list_files(plan.inputs)));
+  std::erase_if(state.sampled_files, [&](FileId id) { return !live_ids.contains(id); });
 }
 
 class CompactionPlanner {
@@ -234,7 +221,9 @@ class CompactionPlanner {
         !inputs.empty()) {
       return {{.inputs = std::move(inputs), .goal = CompactionGoal::expiry, .is_urgent = is_space_low}};
     }
-    if (auto inputs = pick_regular_inputs(runs, criteria.options, shard_.sizes); !inputs.empty()) {
+    if (auto inputs =
+            pick_regular_inputs(runs, criteria.options, shard_.sizes, convert_to_timestamp(criteria.now));
+        !inputs.empty()) {
       // Merging small files frees their last blocks.
       const bool has_small_files =
           list_files(inputs).size() * block_bytes * overwrite_divisor > 2 * sum_sizes(inputs);
@@ -244,8 +233,8 @@ class CompactionPlanner {
     if (auto inputs = pick_purged_runs(runs); !inputs.empty()) {
       return {{.inputs = std::move(inputs), .goal = CompactionGoal::purge, .is_urgent = is_space_low}};
     }
-    if (auto inputs = pick_overwritten_runs(runs, criteria.pressure); !inputs.empty()) {
-      return {{.inputs = std::move(inputs), .goal = CompactionGoal::overwrites, .is_urgent = true}};
+    if (std::optional<CompactionPlan> plan = plan_reclaim(runs, criteria.pressure)) {
+      return plan;
     }
     // The checksums of format version 1 do not detect a block of another file.
     for (const Run& run : runs) {
@@ -272,17 +261,28 @@ class CompactionPlanner {
     return std::move(pick.inputs);
   }
 
-  [[nodiscard]] std::vector<Run> pick_overwritten_runs(const std::vector<Run>& runs,
-                                                       SpacePressure pressure) const {
+  [[nodiscard]] std::optional<CompactionPlan> plan_reclaim(const std::vector<Run>& runs,
+                                                           SpacePressure pressure) {
+    // What was too little to free can be enough under more pressure.
+    if (std::exchange(state_.sampling_pressure, pressure) != pressure) {
+      state_.sampled_files.clear();
+    }
     if (pressure == SpacePressure::none) {
-      return {};
+      return std::nullopt;
     }
-    std::uint64_t divisor = state_.was_reclaim_unproductive ? appending_overwrite_divisor : overwrite_divisor;
-    // Close to refusing writes, allow for a workload that has changed from appends to overwrites.
-    if (pressure == SpacePressure::critical) {
-      divisor = urgent_overwrite_divisor;
+    const std::uint64_t divisor =
+        pressure == SpacePressure::critical ? urgent_overwrite_divisor : overwrite_divisor;
+    std::vector<Run> inputs =
+        pick_reclaim_inputs(runs, group_.policy.options, shard_.sizes, divisor, state_.sampled_files);
+    if (inputs.empty()) {
+      return std::nullopt;
     }
-    return pick_reclaim_inputs(runs, group_.policy.options, shard_.sizes, divisor);
+    // Half, because the estimate is rough.
+    const std::uint64_t min_freed_bytes = inputs.back().size_bytes / divisor / 2;
+    return {{.inputs = std::move(inputs),
+             .goal = CompactionGoal::overwrites,
+             .min_freed_bytes = min_freed_bytes,
+             .is_urgent = true}};
   }
 
   const ShardCore& shard_;
@@ -317,8 +317,7 @@ void record_completion(const ShardCore& shard, GroupContents& group, const Compa
   } else if (plan.goal == CompactionGoal::purge) {
     ++state.purge_attempt_count;
   } else if (plan.goal == CompactionGoal::overwrites) {
-    shard.runtime.sync_points.mark("storage.compaction.reclaimed");
-    record_overwrite_yield(group, plan, claim);
+    record_reclaim(shard, group, plan);
   } else if (plan.goal == CompactionGoal::expiry) {
     shard.runtime.sync_points.mark("storage.compaction.dropped_expired_values");
     const WallSeconds now = shard.runtime.cluster_clock.get_lower_bound_seconds();

@@ -73,7 +73,10 @@ struct CompactionState {
   bool is_blocked = false;                // The next periodic check schedules the group.
   // Flushes and compactions that were started only to purge, since the horizon last changed.
   std::size_t purge_attempt_count = 0;
-  bool was_reclaim_unproductive = false;  // The last merge that looked for overwrites found few.
+  bool was_reclaim_unproductive = false;  // The last sample of overwrites found few.
+  // The files in which a sample has found few, and the pressure at that time.
+  std::set<FileId> sampled_files;
+  SpacePressure sampling_pressure = SpacePressure::none;
   // The last second in which expired values were rewritten, and the files of those rewrites.
   WallSeconds last_expiry_time;
   std::set<FileId> expiry_outputs;
