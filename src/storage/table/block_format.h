@@ -47,6 +47,14 @@ struct CellColumn {
          predict_expiry_time(liveness.timestamp, liveness.ttl_seconds);
 }
 
+[[nodiscard]] inline Liveness decode_liveness(std::uint64_t timestamp, std::uint64_t ttl,
+                                              std::uint64_t expiry_offset) {
+  Liveness liveness{static_cast<Timestamp>(timestamp), static_cast<std::uint32_t>(ttl)};
+  liveness.expiry_time +=
+      std::chrono::seconds(expiry_offset + predict_expiry_time(liveness.timestamp, liveness.ttl_seconds));
+  return liveness;
+}
+
 template <typename... Elements>
 [[nodiscard]] std::size_t sum_capacity_bytes(const std::vector<Elements>&... vectors) {
   return ((vectors.capacity() * sizeof(Elements)) + ...);

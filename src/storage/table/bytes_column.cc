@@ -5,6 +5,7 @@
 #include <zstd.h>
 
 #include "storage/table/decimal_floats.h"
+#include "storage/table/vector_clones.h"
 
 namespace tabletdb::storage {
 namespace {
@@ -23,9 +24,25 @@ std::size_t get_lane_size(std::size_t value_size, std::size_t lane_offset) {
   return ((value_size - lane_offset - 1) % lane_bytes) + 1;
 }
 
-IntegerColumn read_lane(BytesView data, std::size_t value_size, std::size_t offset) {
-  const std::size_t lane_size = get_lane_size(value_size, offset);
+// Calls visit(Integer()) and returns true if values of `value_size` bytes are one Integer, which vectorizes.
+template <typename Visitor>
+bool visit_integer_type(std::size_t value_size, Visitor visit) {
+  const auto try_visit = [&](auto integer) { return sizeof integer == value_size && (visit(integer), true); };
+  return try_visit(std::int64_t()) || try_visit(std::int32_t()) || try_visit(std::int16_t());
+}
+
+VECTOR_CLONES IntegerColumn read_lane(BytesView data, std::size_t value_size, std::size_t offset) {
   IntegerColumn lane(data.size() / value_size);
+  const auto read_integers = [&](auto integer) {
+    for (const char* next = data.data(); std::uint64_t& value : lane) {
+      std::memcpy(&integer, std::exchange(next, next + sizeof integer), sizeof integer);
+      value = static_cast<std::int64_t>(std::byteswap(integer));
+    }
+  };
+  if (visit_integer_type(value_size, read_integers)) {
+    return lane;
+  }
+  const std::size_t lane_size = get_lane_size(value_size, offset);
   for (std::uint64_t& integer : lane) {
     std::int64_t word = 0;
     if (offset + lane_bytes <= data.size()) [[likely]] {
@@ -41,7 +58,17 @@ IntegerColumn read_lane(BytesView data, std::size_t value_size, std::size_t offs
 
 // Stores whole words, and so overwrites what follows a short lane.
 // REQUIRES: `data` has lane_bytes of padding; the lanes are written from the first to the last.
-void write_lane(Bytes& data, std::size_t value_size, std::size_t offset, const IntegerColumn& lane) {
+VECTOR_CLONES void write_lane(Bytes& data, std::size_t value_size, std::size_t offset,
+                              const IntegerColumn& lane) {
+  const auto write_integers = [&]<typename Integer>(Integer /*type*/) {
+    for (char* next = data.data(); const std::uint64_t value : lane) {
+      const Integer integer = std::byteswap(static_cast<Integer>(value));
+      std::memcpy(std::exchange(next, next + sizeof integer), &integer, sizeof integer);
+    }
+  };
+  if (visit_integer_type(value_size, write_integers)) {
+    return;
+  }
   const std::size_t shift = 8 * (lane_bytes - get_lane_size(value_size, offset));
   char* next = data.data() + offset;
   for (const std::uint64_t integer : lane) {

@@ -6,13 +6,21 @@
 #include <numeric>
 #include <utility>
 
+#include <boost/container/small_vector.hpp>
 #include <boost/mp11/algorithm.hpp>
+
+#include "storage/table/vector_clones.h"
 
 namespace tabletdb::storage {
 namespace {
 
 using Values = std::span<const std::uint64_t>;
 
+// Holds the column of a usual block without an allocation.
+template <typename T>
+using Scratch = boost::container::small_vector<T, 1024>;
+
+constexpr std::size_t group_size = 8;  // So many packed values take whole bytes.
 constexpr int max_order = 2;
 constexpr std::size_t max_sample_count = 27;
 // One unaligned 8-byte load reads a value of up to this width at any bit offset. Wider ones take 64 bits.
@@ -60,28 +68,56 @@ struct Packing {
 // An index byte and a varint.
 std::size_t estimate_exception_bits(int width) { return 8 * (2 + (width / 7)); }
 
+constexpr std::size_t code_vector_bytes = 64;
+
+// REQUIRES: the size of `codes` is a multiple of code_vector_bytes.
+std::size_t count_code(std::span<const std::uint8_t> codes, std::uint8_t code) {
+  constexpr std::size_t step_bytes = 3 * code_vector_bytes;  // The count of a step fits a byte.
+  std::size_t count = 0;
+  for (; !codes.empty(); codes = codes.subspan(std::min(step_bytes, codes.size()))) {
+    std::uint8_t step_count = 0;
+    for (const std::uint8_t other : codes.first(std::min(step_bytes, codes.size()))) {
+      step_count += other == code ? 1 : 0;
+    }
+    count += step_count;
+  }
+  return count;
+}
+
 // Finds the width at which transform(value) is smallest, counting wider and negative values as exceptions.
+// A histogram cannot be vectorized, so this stores a code for each value's width, and counts the few codes
+// that matter.
 template <typename Transform>
 Packing choose_width(Values values, Transform transform) {
-  std::array<std::uint32_t, 65> histogram{};
-  std::uint64_t all_bits = 0;
+  constexpr int negative_flag = 64;
+  Scratch<std::uint8_t> codes((values.size() / code_vector_bytes + 1) * code_vector_bytes, 0xFF);
+  std::uint8_t* const output = codes.data();
+  std::uint64_t widths = 0;  // Has bit i if a value has the width i.
+  std::uint64_t negative_widths = 0;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const std::uint64_t transformed = transform(values[index]);
+    const auto sign = static_cast<std::uint64_t>(to_signed(transformed) >> 63);
+    // The bit width, without a special case for 0.
+    const std::uint64_t width = 63 - std::countl_zero(((transformed ^ sign) << 1) | 1);
+    output[index] = static_cast<std::uint8_t>(width | (sign & negative_flag));
+    widths |= (~sign & 1) << width;
+    negative_widths |= (sign & 1) << width;
+  }
   std::size_t exception_bits = 0;
-  for (const std::uint64_t value : values) {
-    const std::uint64_t transformed = transform(value);
-    if (to_signed(transformed) < 0) [[unlikely]] {
-      exception_bits += estimate_exception_bits(std::bit_width(~transformed));
-    } else {
-      ++histogram[std::bit_width(transformed)];
-      all_bits |= transformed;
-    }
+  for (; negative_widths != 0; negative_widths &= negative_widths - 1) {
+    const int width = std::countr_zero(negative_widths);
+    exception_bits +=
+        count_code({output, codes.size()}, width | negative_flag) * estimate_exception_bits(width);
   }
   Packing best{64, 64 * values.size()};
-  for (int width = std::bit_width(all_bits); width >= 0; --width) {
+  for (widths |= 1; widths != 0 && exception_bits <= best.bit_count;) {
+    const int width = std::bit_width(widths) - 1;
+    widths ^= std::uint64_t{1} << width;
     if (const std::size_t bits = (width * values.size()) + exception_bits;
         width <= max_packed_width && bits <= best.bit_count) {
       best = {width, bits};
     }
-    exception_bits += histogram[width] * estimate_exception_bits(width);
+    exception_bits += count_code({output, codes.size()}, width) * estimate_exception_bits(width);
   }
   return best;
 }
@@ -155,48 +191,61 @@ Frame choose_frame(Values values, const Predictor& predictor) {
   return far.packing.bit_count < near.packing.bit_count ? far : near;
 }
 
-// Stores 0 for an exception, and returns true if there is one. Inlined, the loop has too few registers.
-// REQUIRES: `output` has 8 bytes of padding.
-[[gnu::noinline]] bool pack_offsets(char* output, Values values, std::uint64_t base, int width) {
-  const std::uint64_t mask = get_mask(width);
-  std::uint64_t all_bits = 0;
-  std::uint64_t pending = 0;
-  unsigned pending_bits = 0;
-  for (const std::uint64_t value : values) {
-    const std::uint64_t offset = value - base;
-    all_bits |= offset;
-    pending |= (offset > mask ? 0 : offset) << pending_bits;
-    pending_bits += width;
-    std::memcpy(output, &pending, sizeof pending);
-    output += pending_bits / 8;
-    pending = width == 64 ? 0 : pending >> (pending_bits & ~7U);
-    pending_bits %= 8;
+// Eight values take `width` whole bytes, so their shifts are constants.
+// REQUIRES: the values fit the width; `output` has 8 bytes of padding.
+template <std::size_t width>
+void pack_groups(char* output, Values values) {
+  for (; !values.empty(); values = values.subspan(group_size), output += width) {
+    std::array<std::uint64_t, (width / 8) + 2> words{};
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < group_size; ++index) {
+      const std::size_t shift = index * width % 64;
+      words[index * width / 64] |= values[index] << shift;
+      if (shift + width > 64) {
+        words[(index * width / 64) + 1] |= values[index] >> ((64 - shift) % 64);
+      }
+    }
+    std::memcpy(output, words.data(), (width + 7) / 8 * 8);
   }
-  return all_bits > mask;
 }
 
-void pack_values(Bytes& output, Values values, std::uint64_t base, int width) {
+// Not part of the clones of its caller, because it gains nothing there.
+[[gnu::noinline]] void pack_offsets(char* output, Values offsets, int width) {
+  boost::mp11::mp_with_index<65>(width,
+                                 [&](auto constant_width) { pack_groups<constant_width>(output, offsets); });
+}
+
+// `offsets` is scratch space for `values.size()` elements, rounded up to whole groups.
+void pack_values(Bytes& output, Values values, std::uint64_t base, int width, std::uint64_t* offsets) {
   ByteWriter writer(output);
   writer.write_signed_varint(to_signed(base));
   writer.write_varint(width);
 
-  const std::size_t start = output.size();
-  const std::size_t packed_bytes = ((values.size() * width) + 7) / 8;
-  output.resize(start + packed_bytes + sizeof(std::uint64_t));
-  const bool has_exceptions = pack_offsets(output.data() + start, values, base, width);
-  output.resize(start + packed_bytes);
   const std::uint64_t mask = get_mask(width);
-  for (std::size_t index = 0, exception_end = 0; has_exceptions && index < values.size(); ++index) {
-    if (const std::uint64_t offset = values[index] - base; offset > mask) {
-      writer.write_varint(index + 1 - std::exchange(exception_end, index + 1));
-      writer.write_signed_varint(to_signed(offset));
-    }
+  std::size_t exception_count = 0;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const std::uint64_t offset = values[index] - base;
+    offsets[index] = offset > mask ? 0 : offset;
+    exception_count += offset > mask ? 1 : 0;
+  }
+  const std::size_t group_count = (values.size() + group_size - 1) / group_size;
+  std::fill(offsets + values.size(), offsets + (group_count * group_size), 0);
+  const std::size_t start = output.size();
+  output.resize_and_overwrite(start + (group_count * width) + sizeof base,
+                              [&](char* data, std::size_t /*size*/) {
+                                pack_offsets(data + start, {offsets, group_count * group_size}, width);
+                                return start + (((values.size() * width) + 7) / 8);
+                              });
+  for (auto end = values.begin(); exception_count > 0; --exception_count) {
+    const auto exception =
+        std::find_if(end, values.end(), [=](std::uint64_t value) { return value - base > mask; });
+    writer.write_varint(exception + 1 - std::exchange(end, exception + 1));
+    writer.write_signed_varint(to_signed(*exception - base));
   }
   writer.write_varint(0);
 }
 
-// Eight values take `width` whole bytes, so their shifts are constants. Returns the number of values, which
-// leaves out those near the end of `packed`.
+// Returns the number of values, which leaves out those near the end of `packed`.
 template <std::size_t width>
 std::size_t unpack_groups(BytesView packed, std::uint64_t base, std::span<std::uint64_t> values) {
   std::size_t count = 0;
@@ -254,6 +303,33 @@ void restore_values(std::span<std::uint64_t> differences, std::uint64_t first, s
   }
 }
 
+// REQUIRES: `divisor` is not 0.
+VECTOR_CLONES void encode_varying_integers(Bytes& output, Values values, std::uint64_t divisor) {
+  const std::size_t count = values.size();
+  Scratch<std::uint64_t> residual_storage(count + group_size, boost::container::default_init);
+  Scratch<std::uint64_t> difference_storage(count + group_size, boost::container::default_init);
+  std::uint64_t* residuals = residual_storage.data();
+  std::uint64_t* differences = difference_storage.data();
+  const std::uint64_t first = values[0];
+  if (divisor > 1) {
+    std::ranges::transform(values, residuals, [=](std::uint64_t value) {
+      return to_signed(value - first) / to_signed(divisor);
+    });
+  } else {
+    std::ranges::transform(values, residuals, [=](std::uint64_t value) { return value - first; });
+  }
+  const Predictor predictor = choose_predictor({residuals, count});
+  ByteWriter(output).write_varint(predictor.order);
+  for (int order = 0; order < predictor.order; ++order) {
+    differences[0] = 0;
+    std::transform(residuals + 1, residuals + count, residuals, differences + 1, std::minus());
+    std::swap(residuals, differences);
+  }
+  const Values stored(residuals + 1, count - 1);  // The first is always 0.
+  const Frame frame = choose_frame(stored, predictor);
+  pack_values(output, stored, frame.base, frame.packing.width, differences);
+}
+
 }  // namespace
 
 void encode_integers(Bytes& output, Values values) {
@@ -261,29 +337,12 @@ void encode_integers(Bytes& output, Values values) {
     return;
   }
   ByteWriter writer(output);
-  const std::uint64_t first = values[0];
   const std::uint64_t divisor = compute_divisor(values);
-  writer.write_signed_varint(to_signed(first));
+  writer.write_signed_varint(to_signed(values[0]));
   writer.write_varint(divisor);
-  if (divisor == 0) {
-    return;
+  if (divisor != 0) {
+    encode_varying_integers(output, values, divisor);
   }
-  IntegerColumn residuals(values.begin(), values.end());
-  if (divisor > 1) {
-    std::ranges::transform(values, residuals.begin(), [=](std::uint64_t value) {
-      return to_signed(value - first) / to_signed(divisor);
-    });
-  } else {
-    std::ranges::transform(values, residuals.begin(), [=](std::uint64_t value) { return value - first; });
-  }
-  const Predictor predictor = choose_predictor(residuals);
-  writer.write_varint(predictor.order);
-  for (int order = 0; order < predictor.order; ++order) {
-    std::adjacent_difference(residuals.begin(), residuals.end(), residuals.begin());
-  }
-  const Values stored = Values(residuals).subspan(1);  // The first is always 0.
-  const Frame frame = choose_frame(stored, predictor);
-  pack_values(output, stored, frame.base, frame.packing.width);
 }
 
 bool is_constant_column(ByteReader reader) {

@@ -1,6 +1,7 @@
 #include "storage/table/row_columns.h"
 
 #include "model/reconcile.h"
+#include "storage/table/vector_clones.h"
 
 namespace tabletdb::storage {
 namespace {
@@ -107,6 +108,39 @@ void decode_shape_runs(RowColumns& rows, ByteReader& reader, std::size_t row_cou
   }
 }
 
+// Of the markers with the time entries [first, last). REQUIRES: first < last.
+VECTOR_CLONES TimeBounds compute_marker_bounds(const RowColumns& rows, std::size_t first, std::size_t last) {
+  const auto get_range = [&](const IntegerColumn& column) {
+    std::ranges::min_max_result range{std::numeric_limits<std::int64_t>::max(),
+                                      std::numeric_limits<std::int64_t>::min()};
+    for (const std::uint64_t value :
+         column.size() == 1 ? std::span(column) : std::span(column).subspan(first, last - first)) {
+      range.min = std::min(range.min, static_cast<std::int64_t>(value));
+      range.max = std::max(range.max, static_cast<std::int64_t>(value));
+    }
+    return range;
+  };
+  const auto timestamps = get_range(rows.timestamps);
+  TimeBounds bounds{timestamps.min, timestamps.max};
+  const auto add_end_time = [&](WallSeconds end_time) {
+    bounds.min_end_time = std::min(bounds.min_end_time, end_time);
+    bounds.max_end_time = std::max(bounds.max_end_time, end_time);
+  };
+  const auto ttls = get_range(rows.ttls);
+  const auto offsets = get_range(rows.expiry_offsets);
+  if (ttls.min == ttls.max && offsets.min == offsets.max) {
+    // The end time then rises with the timestamp.
+    for (const Timestamp timestamp : {timestamps.min, timestamps.max}) {
+      add_end_time(decode_liveness(timestamp, ttls.min, offsets.min).get_end_time());
+    }
+    return bounds;
+  }
+  for (std::size_t index = first; index < last; ++index) {
+    add_end_time(rows.get_liveness(index).get_end_time());
+  }
+  return bounds;
+}
+
 }  // namespace
 
 bool RowColumns::try_add_row(BytesView clustering_key, const InsertedRow& row) {
@@ -198,11 +232,7 @@ RowTimes RowRun::compute_times() const {
     }
     return times;
   }
-  const std::size_t end_index = get_time_index(last);
-  for (std::size_t index = get_time_index(first); index < end_index; ++index) {
-    const Liveness marker = rows.get_liveness(index);
-    bounds.add({marker.timestamp, marker.timestamp, marker.get_end_time(), marker.get_end_time()});
-  }
+  bounds = compute_marker_bounds(rows, get_time_index(first), get_time_index(last));
   times.min_value_expiry_time = bounds.min_end_time;
   return times;
 }

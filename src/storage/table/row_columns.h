@@ -94,10 +94,7 @@ struct RowColumns {
     const auto get_element = [=](const IntegerColumn& column) {
       return column[std::min(time_index, column.size() - 1)];
     };
-    const auto timestamp = static_cast<Timestamp>(get_element(timestamps));
-    const auto ttl_seconds = static_cast<std::uint32_t>(get_element(ttls));
-    const std::uint64_t expiry = get_element(expiry_offsets) + predict_expiry_time(timestamp, ttl_seconds);
-    return {timestamp, ttl_seconds, WallSeconds(std::chrono::seconds(expiry))};
+    return decode_liveness(get_element(timestamps), get_element(ttls), get_element(expiry_offsets));
   }
 
   // The rows of [first, last) up to the first change of shape. REQUIRES: first < last.
