@@ -30,6 +30,12 @@ std::string format_difference(const Description& left, const Description& right,
   return text;
 }
 
+TEST(Formats, EveryVersionButTheNewestIsFrozen) {
+  for (FormatVersion version = first_rolling_version; version < newest_format_version; ++version) {
+    EXPECT_TRUE(std::filesystem::exists(get_frozen_path(version))) << get_frozen_path(version);
+  }
+}
+
 TEST(Formats, FrozenVersionsAreUnchanged) {
   for (FormatVersion version = first_rolling_version; version <= newest_format_version; ++version) {
     if (std::filesystem::exists(get_frozen_path(version))) {
