@@ -126,11 +126,10 @@ Task<Result<SlowQueryRequest::Response>> DiagnosticsService::list_slow_queries(S
 }
 
 Task<Result<ClientListRequest::Response>> DiagnosticsService::list_clients(ClientListRequest /*request*/) {
-  const bool has_version_4 = true;
   ClientListRequest::Response clients;
   for (const auto& [identity, load] : cql_.list_connections()) {
     ClientTotals totals{1, load.request_count, Rate::from_double(load.requests_per_second)};
-    if (has_version_4) {
+    if (context_.runtime.version_gate.is_active(4)) {
       totals.shed_requests = Rate::from_double(load.shed_requests_per_second);
       totals.queue_wait = Rate::from_double(load.waiting_request_count);
     }
