@@ -28,8 +28,6 @@ inline constexpr std::size_t max_shard_connection_count = 2048;
 inline constexpr std::chrono::seconds max_ttl{630'720'000};
 
 // Past one of these limits the server stops reading the socket, or queues the request.
-inline constexpr std::size_t max_connection_request_count = 2048;
-inline constexpr std::size_t max_shard_request_count = 16384;
 inline constexpr std::size_t max_connection_output_bytes = 4 * mebibyte;
 inline constexpr std::size_t request_overhead_bytes = 4 * kibibyte;  // Charged in addition to the body.
 
