@@ -1,5 +1,5 @@
 /*
- * Changes of the metadata while etcd is restored (docs/internals/architecture.md). Two coordinators each commit one
+ * Changes of the metadata while etcd is restored (docs/internals/metadata.md). Two coordinators each commit one
  * change, and three nodes save records. At any time etcd can return to any earlier state, twice, and no node notices
  * that by itself. A state is the set of its changes. Any node can be silent, so each round reaches any two nodes.
  *
