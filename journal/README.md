@@ -10,7 +10,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 ## Overviews
 
 - [Open problems](open-problems.md)
-- [Four designs that were built and not merged](unmerged-designs.md)
+- [Four designs that were held back, and are now merged](unmerged-designs.md)
 - [Backup bugs that stay open](open-backup-bugs.md)
 - [Open bugs of requests: K35, K36, K67](open-request-bugs.md)
 - [Open bugs of starts and of space checks](open-start-and-space-bugs.md)

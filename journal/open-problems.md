@@ -1,8 +1,8 @@
 # Open problems
 
-What is known to be missing, slow or left alone. The figures are in the entries named.
+What is known to be missing, slow or left alone. The figures are in the entries named, and the [index](README.md) lists all entries.
 
-Four designs that end further losses are [built, but not merged](unmerged-designs.md).
+The figures under Transfers, Data path and Scale are from before the fair queue, the disk scheduler and block copies. [Isolation](#isolation) and [Density](#density) have what was measured since.
 
 ## State of every bug
 
@@ -19,6 +19,8 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 | Fixed by [full pages](full-pages.md) and [read periods](read-period.md) | node-execute-returns-partial-rows, paused-node-sends-empty-first-page, delayed-read-expires-refreshed-row |
 | Fixed by [purge marks](backdated-writes.md), [voter lifetimes](voter-lifetimes.md) and other work on storage | K25, N17, K51, restart-forgets-raised-bound, new-node-permits-purge |
 | Fixed by the [order of schema statements](order-of-schema-statements.md) and other work on CQL | K45, truncate-hides-table, wide-alter-refuses-other-drops, import-races-whole-lists, import-keeps-emptied-rows (by an error) |
+| Fixed by [unconfirmed replicas](returning-node.md), the [metadata quorum](metadata-history.md) and the [start without etcd](start-without-etcd.md) | K18 and K21 but for the cases below, K83, K85 with `--config`, L19, rollback-damaged-parent-stuck, pause-in-comparison-skips-changes, restart-deletes-unsaved-source, unsaved-merge-loses-rows, unsaved-splits-block-backups |
+| Fixed by the [backup catalog](backup-catalog.md) and [whole writes](whole-writes.md) | K16, K134, deletion-waits-for-foreign-backup, cancelled-backup-blocks-full-volume, large-static-row-blocks-repair, catch-up-splits-batch, most of K35 |
 
 Later finds that are fixed: repair-skips-replica, wait-misses-backlog, truncate-during-factor-increase, write-fails-truncate, removal-during-floor-raise,
 deletion-fails-backup, moved-pins-share-one-node, roles-restore-does-nothing, three of the [import of lists](import-of-lists.md), speculative-truncate-runs-late,
@@ -42,7 +44,7 @@ stale-connections-refuse-backup, verify-waits-for-third-node, unsaved-destinatio
 spare-wait-truncate-fails-backup, earlier-truncate-fails-backup, batch-backup-cannot-be-restored, fallback-manifest-tears-batches, fallback-manifest-lacks-column and fallback-manifest-lacks-grants.
 
 Reviewers read the purge marks, the full pages and the order of schema statements, and their finds are fixed or listed below. A tester checked 147,247 operations on real processes without a violation,
-but on a build that had the unmerged designs and lacked the reviewers' fixes.
+but on a build that had earlier versions of the [four designs](unmerged-designs.md) and lacked the reviewers' fixes.
 
 Every round of independent checks has found new bugs, the last one too. The check of `3e00b19` probably never reached its changed branch, and `12c0c1d` was only read.
 
@@ -51,20 +53,19 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | Id | What remains | Next step |
 |---|---|---|
 | N59, speculative-truncate-runs-twice | A challenge that overtakes an acknowledgement beside a second writer; copies of two clients with a short delay; a repeated timestamp is refused. Two abandoned copies without timestamps have no fix | [order-of-schema-statements](order-of-schema-statements.md) |
-| K18 | A rollback while every witness is down, which has no fix, and the writes of the last half second | [rollback-without-witness](rollback-without-witness.md) |
+| K18, the rest | A disk is rolled back unnoticed to the middle of a repair, or to before a repair and a merge. At RF 4 or 5, a source of a rebuild is rolled back during the copy. Found by reading; no test. A VM that is reverted with its memory runs no check | [returning-node](returning-node.md), which also has the cases of the [fault model](../docs/reference/fault-model.md#rolled-back-disks) |
 | N7, running-removed-node-misses-restore | etcd is restored from an image of its directory, or while the removed node runs; or a majority missed the removal (no test) | A check after each outage of etcd [was tried and failed](snapshot-restore-detection.md); see also [recovery-without-any-witness](recovery-without-any-witness.md) |
-| Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. A running node commits changes while its fetches of the peers' records time out. No test | Hold changes during the comparison |
-| restart-deletes-unsaved-source, unsaved-merge-loses-rows | A restore of etcd after a move or merge that no node could save, in a cluster of several nodes. No test: a move between nodes | [unsaved-commit-deletes-source](unsaved-commit-deletes-source.md), [unsaved-merge](unsaved-merge.md) |
-| K21 | A rebuild keeps one of two conflicting changes. A table that one branch dropped stays dropped. No test: two batch logs are not merged | Merge the batch logs |
+| Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. Changes of the schema and the nodes now need a quorum, but those of tablets do not. No test | [metadata-history](metadata-history.md) |
+| Gaps of the metadata quorum | A move's source crashes just after its commit, and etcd is restored while the destination and another replica run without it. A node without space for the records counts in a quorum. Four further gaps. None was reproduced | [metadata-history](metadata-history.md#known-gaps) |
+| K21, the rest | After a restore of etcd, a step that needs no quorum, such as lowering the consistency floor, can contradict a change that only absent nodes know. No test: two batch logs are not merged | Merge the batch logs |
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
-| K35, catch-up-splits-batch | Batches above 4 MiB, or with distant timestamps; a batch that arrives between two pages of a catch-up; copied files of several time windows. Only the size and distant timestamps have a test | [partial-read-repair](partial-read-repair.md) |
+| K35, the rest | A batch with several timestamps whose only holder missed the coordinator's report, or whose second holder at RF 5 got it by a pull. No test | [whole-writes](whole-writes.md) |
 | K36, K67 | Nothing was built | [repeated-append](repeated-append.md) and [open-request-bugs](open-request-bugs.md) have the arguments |
 | K25, the rest | A logged batch passes its check, and a whole repair and purge run before it is logged. A rebuild after an accepted loss copies no marks from a source without files. The lifetime bound also purges tombstones whose timestamps are version numbers. No tests | [backdated-writes](backdated-writes.md) |
 | Timed-out long TTL | After a restore of etcd, a node that returns keeps an unacknowledged value whose overwrite was purged. No test | [voter-lifetimes](voter-lifetimes.md) |
 | K23 | Shards under 4 GiB, and the rewrites at boot | [log-write-shares-sector](log-write-shares-sector.md) |
 | K24 | A damaged index together with a damaged block. Files of format 1 have a fix only for a damaged index, which was not built | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
-| K16 | Another cluster deletes a backup with an expired lease, and its leader crashes between writing the manifest and checking. A store reports a DELETE as failed in an S3 error document, and applies it later | [paused-deletion](paused-deletion.md) |
-| K17 | A reader that may not write a lease | [backup-leases](backup-leases.md) |
+| K17 | A reader that may not write to the catalog | [backup-leases](backup-leases.md) has the argument |
 | Restart of an import | A pending write of the first run can double the elements of a list that has lost a prepended element with a TTL. No test | [idempotent-list-import](idempotent-list-import.md) |
 
 ### Open outages
@@ -73,13 +74,15 @@ Every round of independent checks has found new bugs, the last one too. The chec
 |---|---|
 | K54 | A node that reaches neither etcd nor an informed peer honours the old right; the revocation fails and names it |
 | N33, N38 | The work limit omits literals and decimals in composite keys (no test); statements that use a huge column, and all scans past a huge set |
-| K83, K84, K85, L19, K101 | [Not tried](open-start-and-space-bugs.md), except that K84 now holds only the moving replica |
+| K84, K85, K101 | K84 holds only the moving replica, and K85 needs a node that is started with flags alone. [K101](open-backup-bugs.md) was not tried |
+| Costs of [unconfirmed replicas](returning-node.md#how-much-of-the-lost-availability-is-forced) | Reads wait for a node that failed while another was without power, also in four cases in which that is not forced. One backdated write in a peer's memtable widens a confirmation to all unrepaired data |
+| Cost of the [metadata quorum](metadata-history.md) | Schema and role statements fail, and new nodes wait, while half of the nodes or more are down |
+| Cost of [whole writes](whole-writes.md) | With one replica down, a read times out if another lacks over 4 MiB of the partition while it is damaged or in the last round of a move |
 | ttl-table-write-needs-etcd, paused-survivor-loses-cluster-time, alter-type-add-breaks-prepared | Costs of fixes for losses and wrong values. The last now needs a restart too |
-| K134 | A crashed deletion delays backups until its marker expires |
-| K75, K76, K96, K131's first write, deletion-waits-for-foreign-backup | Reproduced; no fix was built |
-| U5, U7, K87 | Partly fixed. The tail of a long stall is shed; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
-| rollback-damaged-parent-stuck | [One attempt failed](damaged-parent-after-rollback.md). No test: damage that is found while RF 2 is being lowered also stalls |
-| same-name-replacement-skips-space-check, large-static-row-blocks-repair, pause-in-comparison-skips-changes, cancelled-backup-blocks-full-volume, unsaved-merge-blocks-move, cut-link-fails-backup, unsaved-splits-block-backups, full-disk-keeps-expired-files | Reproduced; no fix was tried |
+| K75, K76, K96, K131's first write | Reproduced; no fix was built |
+| U5, U7, K87 | Partly fixed. Writes [still failed](#isolation) in one run at 80% of the peak; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
+| Damage while RF 2 is being lowered | The file is not replaced. No test |
+| same-name-replacement-skips-space-check, unsaved-merge-blocks-move, cut-link-fails-backup, full-disk-keeps-expired-files | Reproduced; no fix was tried |
 | unsaved-merge-keeps-expired-files, unsaved-merge-blocks-backup | Regressions on a single node without a free block, kept because the old bugs lost rows |
 | refused-backup-stays-incomplete, verify-stalls-on-silent-link | The first now needs a restart or an outage of the store too. In the second, a node without a response from the store makes a verification wait over 300 s for an unreadable object. No test |
 | space-wait-starves-writes, the rest | On a node that is very short of CPU, a write can still wait for space until its timeout. No test |
@@ -110,8 +113,7 @@ None of these was run, or it was seen only once or twice.
 - A full node of 16 MiB with one peer down had not stopped 30 s after SIGTERM; see K81. `tablet split` once failed with a concurrent change on overloaded cores.
 - `lower_future_horizons`, or a merge at an even factor, may erase a rollback marker. With `--accept-rollback` during a freeze, a node may serve before the rollback is recorded.
 - A restored table of 0.1.0 may bring K38 back for a column that is added again. Concurrent equal GRANTs once got `Unavailable`.
-- Another cluster's backup that is stuck in `preparing` stalls retention.
-- Each change of leader restarts a backup's verification. A late PUT of a pending manifest beside a deletion may remove files.
+- Each change of leader restarts a backup's verification.
 - While a view has a drop without its successor, `ALTER TYPE` and `repair` may skip that table.
 - A table that is dropped in the milliseconds after a backup's last capture may lack its grants, or a column that batches have just written.
 - `system.peers` lists a joining node before it listens. On shared cores, gocql once logged a refused connection, which fails `test_fleet_application`; no request failed.
@@ -124,7 +126,7 @@ None of these was run, or it was seen only once or twice.
 - gocql got one `EOF` in a decommission and one in a graceful restart. After a restart of all nodes it used only some of them for at least 17 s, as did scylla-driver and Rust after an address was reused.
 - An import can keep deleted rows after a gradual rollout of dual writes, and miss writes at `ONE` if Cassandra was not repaired. Its state file does not name the target, so a reused one copies nothing.
 - A backup may hold a part of a batch that only a minority of the log's replicas had, or a later overwrite if RF is lowered to 1 before a second capture.
-- The wait after a crashed deletion may also block a decommission. `repair` of all tables failed with "has no tablet" during schema changes. `restore --partition` refuses the JSON form of NaN, infinity and very late timestamps.
+- `repair` of all tables failed with "has no tablet" during schema changes. `restore --partition` refuses the JSON form of NaN, infinity and very late timestamps.
 - Node records have no history, so a check of a restored etcd may miss two changes with one version. After `--skip-unreachable`, a node that never read the freeze marker may freeze once more.
 - Importing rows without values raises the lifetime bound to 57 years. `sstable_fuzzer` no longer covers the checksums of format 1.
 
@@ -142,9 +144,43 @@ None of these was run, or it was seen only once or twice.
   restart repeats it.
 - Pointing a DNS name elsewhere counts as proof that the old process has ended.
 
+## Upgrades
+
+See [rolling-upgrades](rolling-upgrades.md).
+
+- The frozen description of a version does not cover a changed meaning, a new etcd key of an existing type, the framing of `records-N` and `positions`, or SSTable columns that Zstandard compresses.
+- `identity`, `positions`, the backup catalog, SSTables and the log have no check at run time against writing data of too new a version.
+- A node does not refuse a cluster whose version is too old for it. The first release that drops version 3 must add that check.
+- `make soak-upgrade` has no recorded run, so the upgrade was tested only between two links of one commit. Version 3 has no archive of stored data.
+
+## Isolation
+
+The figures of [fair admission](fair-admission.md) are from three runs on three idle nodes, and those of the [disk scheduler](disk-scheduler.md) from single runs on a busy machine. None read its rows back.
+
+- **Missed: the latency beside another client.** No live request fails, but the p99 rises 13 to 21 times beside a backfill, and 4.5 to 5.5 times beside a scan. That needs priority after the admission, carried to the replicas.
+- **Missed: the goodput beside a backfill** is 0.56 to 0.66. Shedding on many connections is expensive. That backfill sends only 1.8 times its peak, not 5.
+- **Missed: no failure at 80% of the peak.** One of three runs of 30 s had 25,766. The 30-minute run was not repeated.
+- An overloading client is now slowed for 5 s before it is refused; its latency was 2 to 5 s. The overload figures of the manual are from before that.
+- A shard does not see saturated replicas on other nodes. In simulation, a backfill that overloads the core made requests fail; the cause was not found.
+- **Missed: 1.5 times the steady p99 during a scale-out.** From 3 to 4 nodes with cloud disks it is 3.2 times for writes and 3.9 for reads, as without the disk scheduler. The link is the likely cause.
+- With clients, a saturated disk gives up 4 to 7% of its bandwidth. Client reads and deletions are not charged. A queued request cannot be cancelled, so P4's 250 ms can be missed on a slow disk.
+- A node learns its disk's limits anew after each start, and a new node can learn too low a limit on operations. The built-in dashboard does not show them. `SnapshotServer::disk_read_bytes_` remains beside the scheduler.
+- Not measured: the disk scheduler with NVMe or shared disks, from 18 to 24 nodes, at the peak write rate and in the demo; the time of a confirmation and its cost on the data path; the metadata quorum during a scale-out.
+
+## Density
+
+The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md) of the scale model have only single runs.
+
+- Before block copies, a small `dense` run took 7.5 times the floor and completed no split.
+- With block copies, a major compaction reached 37 MB/s and a split 197 MB/s, in single runs on a busy core. The sample of overwrites before a reclaim is an estimate.
+- There is no full-size baseline with cloud disks. The fill of 1.3 billion rows was generated, but never restored or checked. Disks of 200 MiB refuse the restore as too large.
+- `small-rows` failed its restore on `f53864a`, by the code because that refuses the newer manifest. So that release has no figure.
+- Never run: 4 and 8 shards, the 30-minute `soak`, `amplification-90`, and the untuned `compaction` and `repair` to their end. No command measures the case of 675,000 files.
+- `repair-difference` includes a boot and a catch-up, and `amplification-96` peaked at 95.0%. At full size the model's disks take 2 of the 8 client CPUs.
+
 ## Transfers
 
-- **The background throttle slowed the demo:** its new nodes filled in 3.07 s instead of 2.46 s ([background-backoff](background-backoff.md)). Its level is in no metric.
+- **The background throttle slowed the demo:** its new nodes filled in 3.07 s instead of 2.46 s ([background-backoff](background-backoff.md)).
 - Relief and client latency miss their targets ([scale-model](scale-model.md), [separate-machines](separate-machines.md)).
 - `large-tablets` has one run, without a read-back: 48% of the bytes were free at half of the time, with 15 tablets for each new node. With only 8, of 110 MB, it was 37%.
   That run filled at `ALL`. A fill at `QUORUM` left one of three nodes 375 s behind, and `wait` timed out.
@@ -162,13 +198,10 @@ None of these was run, or it was seen only once or twice.
 
 ## Data path
 
-- **Writes are shed below the peak.** A connection whose backlog lasts a second gets `Overloaded`, however short its delay is. That failed 0.11% of the
-  30-minute run at 70% of the peak ([sustained-writes](sustained-writes.md)). It also failed 2,192 writes in one of the last two runs of the check with a full replica during a scale-out,
-  at a p99 of 48 ms. Untried: shedding by the time that a request has waited.
 - Missed: the routed and unrouted peaks, their ratio to three nodes, and the CPU time at the reference load ([write-batching](write-batching.md)). Sends are not paced by the round trip.
 - On separate machines a node of 60 reaches 25% of the peak of a node of 3, against a target of 70%. That was not profiled.
 - With one degraded node no request fails, but the worst p99 is 2.3 to 4.9 times the steady one, and once 10.7. Seconds without a fault reach 5 times, for an unproven reason ([read-ranking](read-ranking.md)).
-- Goodput at five times the peak is 84%. A coordinator that is short of CPU refuses only after a second of backlog. Requests above about 12 KiB are slowed, never shed.
+- Goodput at five times the peak was 84%, and was not measured with the fair queue.
 - The outage check failed once, on a cluster that was overloaded throughout. After the fix for its likely cause it passed twice, at lower rates ([catch-up-by-files](catch-up-by-files.md)).
 - A table that steadily purges recent data catches up by rows, as does a disk that is over half full for files that mix missed and present rows.
 - On three nodes, a kill and a scale-out without link limits are worse than in 0.1.0 ([three-node-comparison](three-node-comparison.md)).
@@ -196,15 +229,15 @@ None of these was run, or it was seen only once or twice.
   failed; its likely cause is fixed, but that case was not repeated. The leader's work shares a shard with client requests.
 - No backup of 80 nodes has been restored to the end and read back; two restores were stopped at 98% and 99.9%.
 - Large reads or writes without a rate limit fill capped links, and then time out instead of being refused quickly: 17 reads and up to 22 writes in those runs.
-- **The 30-minute run at 70% of the peak fails:** at 300,000 writes/s, 0.11% of the writes failed, the first with `Overloaded` ([sustained-writes](sustained-writes.md)).
+- **The 30-minute run at 70% of the peak failed,** and was not repeated with the fair queue: at 300,000 writes/s, 0.11% of the writes failed, the first with `Overloaded` ([sustained-writes](sustained-writes.md)).
 - With [tablets of 4 GB](tablet-sizes.md), no split that rewrites its tablet was timed to its end; it would take about 8 minutes. The restore under load grew 15 times for ten times the data,
   and stalled a shard for up to 98 ms of CPU time. A shard with 11,000 files still stalls for 12 to 25 ms during a backup.
 - One write with an old timestamp makes the next repair compare everything since then, at 2.3 µs for each row.
 - After a replacement, a backup uploads some shared files twice, and its progress stays at 0 bytes for a while.
 - With 90 time windows, a backup of the reference cluster has about 5.9 million files, and only 2.4 million were measured.
-- A backup's leader still needs 12 bytes for each file, and more for each replica and each object that is marked as damaged. The stall of all shards when a
-  restored table of 32,768 tablets arrives is not measured. `backup list` downloads every manifest, 340 MB each at that size, within its 2-minute call
-  ([backup-leader-memory](backup-leader-memory.md)).
+- A backup's leader still needs 16 bytes for each file in each of up to four indexes, and more for each replica and each object that is marked as damaged. The stall of all shards when a
+  restored table of 32,768 tablets arrives is not measured. See
+  [backup-leader-memory](backup-leader-memory.md).
 - After a power loss every shard probes every node, and keeps those connections alive for 10 minutes; the run with 1,000 nodes leaves that out. If etcd was
   also restored, they detect it, but each then lists etcd and asks all others for all records, which does not scale ([power-loss-boot](power-loss-boot.md)).
 - At 1,000 nodes the first plan takes 2.0 s instead of 0.7 ([replica-groups](replica-groups.md)).
@@ -212,6 +245,7 @@ None of these was run, or it was seen only once or twice.
 ## Operations
 
 - `backup_age_seconds` knows only this cluster's last 100 jobs. As in 0.1.0, a restore takes the newest backup also if that has one keyspace.
+- A node that is killed and never starts again leaves one file of 4 KiB in `/dev/shm`.
 - A slow query appears only once it has ended.
 - The copy tool is tested only against Cassandra 5.0. CI covers etcd 3.6 only with scripted replies.
 - gocql clients that send without waiting can lose a request when a node stops.
@@ -220,13 +254,18 @@ None of these was run, or it was seen only once or twice.
 ## Code and checks
 
 - The short fault run has not had its 40 consecutive runs under ASan. CI misses its targets of 25 and 15 minutes, or was not measured against them ([ci-scheduling](ci-scheduling.md)).
-- `test_write_overload.py` has a thin margin: 432 to 468 of 512 MiB on four cores, and once 514 on three ([unmerged-designs](unmerged-designs.md#the-memory-of-whole-writes)).
+- `test_write_overload.py` had a thin margin, with peaks of 462 to 534 of 512 MiB ([whole-writes](whole-writes.md)). With the fair queue it peaked at 389, in one run. No single budget bounds all memory.
 - The simulator backdates writes by at most 1 s, so it barely exercises purge marks, and `lifetime_purge.pml` does not model them.
 - A file that mixes kept and purgeable tombstones can be rewritten up to 16 times after each repair. Read, not run.
-- `server/record_files.cc` stays a second two-slot log ([power-loss-boot](power-loss-boot.md#the-second-two-slot-log)). The backup module uses `cql` to parse `--partition`.
+- `server/record_files.cc` stays a second two-slot log ([power-loss-boot](power-loss-boot.md#the-second-two-slot-log)). It sizes and charges its own files, and three frame formats remain, because merging them changes stored bytes ([storage-layers](storage-layers.md)).
+- `Node` still decides whether to trust its disk. The error code `closed` means both "closing" and "outdated record". `is_permanent_error`, `is_transient_transfer_error`, assignments that change
+  an error's code, and several loops with a fixed delay remain ([error-outcomes](error-outcomes.md)). The cost of both restructurings on the data path was not measured.
+- `AnEntryThatOnlyAMinorityHadIsNotReplayedAfterASeal` never writes its entry, so it misses its scenario.
+- The cluster simulator deletes no backup, so only `backup_test` covers generations above 0.
+- The tests of the fair queue were not run on the old code, and its metrics were never seen above zero over RPC. `LimitedDisk.ScaleOutYieldsToWrites` failed its first limit of 40 ms, and has 80; it measures 57 with the scheduler and 105 without.
+- The scale model's `replace`, `degraded`, `overload`, `hot-tablets` and `java-driver` have not run since it got private disks.
 - Three tests of the transfer rate bound the median of five seeds, because 1 to 3 of 30 seeds miss their limits.
 - No review has read all of `admin`, `cli`, `cql`, `storage` or `balancer`. The comparison with Cassandra is still that of 0.1.0.
 - In the independent check, a last `repair` after `wait` reported up to 1,063 repaired partitions, although no replica lacked a write. That was not examined.
-- There is no fixture of format version 3; add it with the next release.
 - The 60-minute fault run passed on `f53864a` ([black-box-fault-harness](black-box-fault-harness.md)). The records of dropped tables and removed nodes are never deleted.
   In an earlier run, one backup failed after a single disk was rolled back, which a spare capture should cover. The cause is unknown.

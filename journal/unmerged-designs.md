@@ -1,4 +1,17 @@
-# Four designs that were built and not merged
+# Four designs that were held back, and are now merged
+
+**All four designs are now merged.** Each had failed an existing check, or depended on one that had. This is what changed before the merge.
+
+| Design | What changed |
+|---|---|
+| [Unconfirmed replicas](returning-node.md) | A replica pulls only what the other voters have applied since its disk was last complete, instead of comparing all unrepaired data. An idle tablet costs one round trip. The fault harness passed three of three runs with realistic power losses. The older evidence stays, because RF 1 and floor `ONE` need it |
+| [The metadata quorum](metadata-history.md), the [start without etcd](start-without-etcd.md) and [explicit creation](explicit-cluster-creation.md) | Tablet records need no quorum, so a tablet commit calls no other node; a source that restarts during a move is unconfirmed instead. `replaces` works for either of two nodes at RF 2. `APausedNodeDelaysNoOtherMove/1` passes, but its old failure was not diagnosed. Of the older defences, only three rules for full disks were deleted. A scale-out was not measured |
+| [The backup catalog](backup-catalog.md) | A shard releases a file that the store already has without waiting for the other captures |
+| [Whole writes](whole-writes.md) | A profile refuted the suspicion below: the catch-up's source holds little memory, and the peak is in the coordinators' results and requests |
+
+The [open problems](open-problems.md) have what remains of each. The rest of this entry is the record from the time when they were held back.
+
+## Why they were held back
 
 Each ends known losses or wrong answers, and passes its own simulated tests. Three failed a check that existed before them, and the fourth depends on one of those.
 A test keeps its limits and timing, so the designs wait until the system meets them. Their code comes with its own journal entries, named below.
