@@ -478,11 +478,20 @@ Task<Result<>> Node::register_node(std::stop_token stop) {
   // A new node or name changes what a quorum is, so a quorum of the earlier nodes must know it.
   const NodeRecord* previous = get_topology().find_node(identity_.node);
   const bool changes_quorum = previous == nullptr || previous->name != record.name;
+  const auto check_quorum = [&](QuorumOptions options) -> Task<Result<>> {
+    const Result<> result = co_await quorum_->check_schema(std::move(options));
+    if (!result) {
+      // Since this node read etcd, an upgrade may have made the others refuse its binary.
+      CO_RETURN_IF_ERROR(co_await shards_.front()->catalog->refresh_schema(stop));
+      CO_RETURN_IF_ERROR(versions_->check_supported());
+    }
+    co_return result;
+  };
   // A taken name fails the registration at once.
   if (changes_quorum &&
       !std::ranges::contains(list_peers(get_topology(), record.id), record.name, &NodeRecord::name)) {
     const auto check_schema = [&]() -> Task<Result<>> {
-      if (const Result<> result = co_await quorum_->check_schema(); !result) {
+      if (const Result<> result = co_await check_quorum({}); !result) {
         co_return add_context(result.error(),
                               "a new node joins without a quorum only if its setting "
                               "`replaces` names a lost node");
@@ -499,7 +508,7 @@ Task<Result<>> Node::register_node(std::stop_token stop) {
           voters.insert(peer.id);
         }
       }
-      return quorum_->check_schema({.voters = std::move(voters), .has_lost_member = true});
+      return check_quorum({.voters = std::move(voters), .has_lost_member = true});
     };
     CO_RETURN_IF_ERROR(co_await retry_transient_errors(runtime_, stop, check_schema));
   }
