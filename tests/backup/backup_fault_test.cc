@@ -411,26 +411,32 @@ TEST_F(BackupFault, AnAdmissionWithAnUnknownOutcomeKeepsTheEntryOfTheBackup) {
     return std::ranges::any_of(metadata.create_snapshot().values,
                                [](const auto& entry) { return entry.first.ends_with("newest_job"); });
   };
-  metadata.set_commit_timeout_probability(1);
-  const auto status =
-      cluster.run_on_shard(cluster.get_shard(2), [&](server::Shard& shard) -> Task<Result<JobStatus>> {
-        TaskGroup faults(shard.runtime.executor);
-        faults.spawn([&]() -> Task<> {
-          while (!has_job() && !faults.get_stop_token().stop_requested()) {
-            co_await sleep_for(1ms, faults.get_stop_token());
-          }
-          cluster.set_metadata_reachable(2, false);
-          metadata.set_commit_timeout_probability(0);
+  // A commit that times out is applied or lost, at random. This test needs one that is applied.
+  const TimePoint deadline = cluster.get_time() + 10min;
+  while (!has_job()) {
+    cluster.get_simulation().run_for(1min);
+    ASSERT_THAT(cluster.list_backups(StoredBackupState::incomplete), testing::IsEmpty());
+    ASSERT_LT(cluster.get_time(), deadline);
+    metadata.set_commit_timeout_probability(1);
+    const auto status =
+        cluster.run_on_shard(cluster.get_shard(2), [&](server::Shard& shard) -> Task<Result<JobStatus>> {
+          TaskGroup faults(shard.runtime.executor);
+          faults.spawn([&]() -> Task<> {
+            while (!has_job() && !faults.get_stop_token().stop_requested()) {
+              co_await sleep_for(1ms, faults.get_stop_token());
+            }
+            cluster.set_metadata_reachable(2, false);
+            metadata.set_commit_timeout_probability(0);
+          });
+          const StartBackupRequest request{test_location};
+          const rpc::CallOptions options{.timeout = 30s};
+          auto result = co_await shard.rpc->call(shard.rpc->get_local_address(), request, options);
+          co_await faults.close();
+          co_return result;
         });
-        const StartBackupRequest request{test_location};
-        const rpc::CallOptions options{.timeout = 30s};
-        auto result = co_await shard.rpc->call(shard.rpc->get_local_address(), request, options);
-        co_await faults.close();
-        co_return result;
-      });
-  ASSERT_THAT(get_error_message(status), testing::HasSubstr("is unknown"));
-  ASSERT_TRUE(has_job());
-  cluster.set_metadata_reachable(2, true);
+    ASSERT_THAT(get_error_message(status), testing::HasSubstr("is unknown"));
+    cluster.set_metadata_reachable(2, true);
+  }
   const std::vector<BackupId> backups = cluster.list_backups(StoredBackupState::incomplete);
   ASSERT_EQ(backups.size(), 1);
   expect_restorable(backups[0]);

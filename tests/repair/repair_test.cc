@@ -207,9 +207,18 @@ Traffic measure_catch_up(std::int64_t stored_row_count, bool is_compacted_during
     table.compact_replicas(0);
     table.compact_replicas(1);
   }
-  table.cluster.begin_restart_node(2);
-  EXPECT_TRUE(table.cluster.get_simulation().run_until([&] { return table.cluster.is_serving(2); }));
-  const Traffic traffic = table.measure_traffic([&] { table.run_for(5s); });
+  const std::uint64_t own_read_bytes = table.cluster.get_disk(2).get_read_bytes();
+  const Traffic start_traffic = table.measure_traffic([&] {
+    table.cluster.begin_restart_node(2);
+    EXPECT_TRUE(table.cluster.get_simulation().run_until([&] { return table.cluster.is_serving(2); }));
+  });
+  Traffic traffic = table.measure_traffic([&] { table.run_for(5s); });
+  if (is_power_lost) {
+    // Any part of a confirmation can precede serving. The node's own reads include its log and manifests.
+    traffic.sent_bytes += start_traffic.sent_bytes;
+    traffic.read_bytes += start_traffic.read_bytes;
+    traffic.read_bytes -= table.cluster.get_disk(2).get_read_bytes() - own_read_bytes;
+  }
   EXPECT_TRUE(table.read_local_rows(2) == table.expected);
   fmt::print("catch-up with {} stored bytes: {} read, {} sent\n", table.get_live_bytes(), traffic.read_bytes,
              traffic.sent_bytes);
