@@ -1,6 +1,8 @@
 // Tells the disk budget what only the file system knows. Both tasks run until `stop` is requested.
 #pragma once
 
+#include <stop_token>
+
 #include "runtime/file_system.h"
 #include "storage/space/disk_budget.h"
 

@@ -163,7 +163,7 @@ TEST_F(RequestQueueTest, FlushBacklogLowersTheLimitUntilItEnds) {
   };
   has_flush_backlog = true;
   run_cycles();
-  EXPECT_NEAR(running.size(), max_running_count / 16, 2);
+  EXPECT_NEAR(running.size(), max_running_count / 16.0, 2);
   has_flush_backlog = false;
   run_cycles();
   EXPECT_GT(running.size(), max_running_count * 9 / 10);
