@@ -62,7 +62,7 @@ file(GLOB modules CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt 
 foreach(module ${modules})
   cmake_path(GET module PARENT_PATH directory)
   # No test runs these programs, and the release build checks that they compile.
-  if(TABLETDB_SANITIZERS AND directory MATCHES "/(benchmarks/[a-z_]+|tests/fuzz)$")
+  if(TABLETDB_SANITIZERS AND directory MATCHES "/(benchmarks/(backup|boot|model_disk|runtime|scale|sstable|storage)|tests/fuzz)$")
     add_subdirectory(${directory} EXCLUDE_FROM_ALL)
   else()
     add_subdirectory(${directory})
