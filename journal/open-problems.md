@@ -79,7 +79,8 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | Cost of the [metadata quorum](metadata-history.md) | Schema and role statements fail, and new nodes wait, while half of the nodes or more are down |
 | Cost of [whole writes](whole-writes.md) | With one replica down, a read times out if another lacks over 4 MiB of the partition while it is damaged or in the last round of a move |
 | ttl-table-write-needs-etcd, paused-survivor-loses-cluster-time, alter-type-add-breaks-prepared | Costs of fixes for losses and wrong values. The last now needs a restart too |
-| K75, K76, K96, K131's first write | Reproduced; no fix was built |
+| K75, K76, K96 | Reproduced; no fix was built |
+| K131's first write | Its test passes since the restart checks and the metadata quorum were merged. Nothing was built for it and the reason was not examined, so the known issue stays |
 | U5, U7, K87 | Partly fixed. Writes [still failed](#isolation) in one run at 80% of the peak; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
 | Damage while RF 2 is being lowered | The file is not replaced. No test |
 | same-name-replacement-skips-space-check, unsaved-merge-blocks-move, cut-link-fails-backup, full-disk-keeps-expired-files | Reproduced; no fix was tried |

@@ -6,8 +6,7 @@
 namespace tabletdb::test {
 namespace {
 
-// The write gets a timeout instead. tests/known_bugs runs this as an expected failure.
-TEST(FirstWrite, DISABLED_IsUnavailableIfTwoReplicasHaveBeenDownForTwoSeconds) {
+TEST(FirstWrite, IsUnavailableIfTwoReplicasHaveBeenDownForTwoSeconds) {
   SimulatedCluster cluster;
   const TableSchema schema = cluster.create_table("events", 3, 1);
   cluster.crash_node(1);

@@ -20,11 +20,6 @@ def test_uneven_scale_out_copies_each_replica_once():
     run_disabled_test("balancer_test", "DISABLED_OpenBug/UnevenScaleOutTest.*", "repeated_bytes")
 
 
-@pytest.mark.known_bug("K131")
-def test_first_write_of_a_shard_is_unavailable_without_a_quorum():
-    run_disabled_test("coordinator_test", "FirstWrite.DISABLED_*", "respond, but 2 are required")
-
-
 @pytest.mark.known_bug("unreadable-object-stalls-jobs")
 def test_restore_ends_if_an_object_stays_unreadable():
     run_disabled_test("backup_test", "*.DISABLED_EndsARestore*", "waits for the unreadable object")
