@@ -65,6 +65,17 @@ std::string find_diverged_peer_record(const std::map<NodeId, TopologyUpdate>& pe
   return {};
 }
 
+// Fails if `listing` is of a cluster whose format version this binary lacks.
+Result<> check_cluster_format(const Listing& listing, const VersionGate& gate) {
+  TopologyUpdate records;
+  const KeyValue entry = topology::find_entry(listing.entries, topology::cluster_key);
+  if (Result<> result = topology::append_record(entry, records);
+      !result && result.error().code == ErrorCode::unsupported) {
+    return result;
+  }
+  return records.cluster ? gate.check_supported(records.cluster->format.required_version) : Result<>();
+}
+
 }  // namespace
 
 MetadataMonitor::MetadataMonitor(const ShardList& shards, topology::TopologyView& known,
@@ -537,6 +548,10 @@ Task<Result<>> MetadataMonitor::compare_records(std::vector<KeyValue> recovery_e
   if (!lost_change.empty() && fetched.is_from_peer) {
     // A freeze needs an operator to end it, so only etcd's own listing may cause one.
     co_return co_await compare_records(std::move(recovery_entries), ListingSource::etcd, stop);
+  }
+  if (!lost_change.empty()) {
+    // The records of a newer release only seem lost, to a node that was removed before the upgrade ended.
+    CO_RETURN_IF_ERROR(check_cluster_format(listing, runtime_.version_gate));
   }
   set_freeze_reason(std::move(lost_change));
   if (!is_frozen()) {

@@ -145,6 +145,28 @@ TEST_P(RollingUpgradeTest, OldBinaryChangesNothingAfterFinalizeEvenWithoutEtcd) 
   expect_rows_on_every_node();
 }
 
+TEST_P(RollingUpgradeTest, RemovedOldNodeDoesNotFreezeRecordsThatItCannotDecode) {
+  install_on_nodes({0, 1, 2}, new_version);
+  cluster_->crash_node(3);
+  const auto nodes = cluster_->get_shard(0).view.get_snapshot()->get_nodes() | std::views::values |
+                     std::ranges::to<std::vector>();
+  set_node_state(std::ranges::find(nodes, "node3", &topology::NodeRecord::name)->id,
+                 topology::NodeState::removed);
+  require(finalize());
+  crash_all_nodes();
+  auto& etcd = cluster_->get_metadata_server();
+  const auto finalized = etcd.create_snapshot();
+  for (const std::string& key :
+       {topology::format_key(topology::table_prefix, table_.id), std::string(topology::cluster_key)}) {
+    auto snapshot = finalized;
+    // A simulated old binary decodes every version of this release.
+    snapshot.values.at(key).front() = static_cast<char>(new_version + 1);
+    etcd.restore_snapshot(std::move(snapshot));
+    EXPECT_THAT(get_error_message(try_install(3, old_version)), HasSubstr("this release reads versions"));
+    EXPECT_FALSE(etcd.create_snapshot().values.contains(std::string(topology::freeze_key))) << key;
+  }
+}
+
 TEST_P(RollingUpgradeTest, NewValuesAreRefusedBeforeFinalize) {
   const auto call_peer = [&](server::Shard& shard) {
     const ShardAddress peer = cluster_->get_shard(1).rpc->get_local_address();
