@@ -103,6 +103,26 @@ TEST_F(ReclaimTest, AppendedRowsAreOnlySampledAndThenRefusedWithoutADelay) {
   EXPECT_LT(node.get_time() - start_time, 10ms);
 }
 
+TEST_F(ReclaimTest, OverwritesInOneLargePartitionAmongSmallOnesAreFreed) {
+  const ReplicaPointer& replica = replicas[0];
+  const auto write_rows = [&](int first_row, int end_row) {
+    for (int row = first_row; row < end_row; ++row) {
+      node.write(replica, create_insert(1, fmt::format("{:03}", row), node.create_random_bytes(value_bytes),
+                                        {node.get_next_timestamp()}));
+    }
+  };
+  write_rows(0, 300);
+  node.flush(replica);
+  node.run_major_compaction(replica);
+  write_rows(250, 300);
+  // No token lies between this partition and the large one.
+  node.write(replica, create_insert(0, "row", "value", {node.get_next_timestamp()}));
+  node.write_and_flush(replica, 1, 50, 10);
+  occupy_until(955);
+  EXPECT_TRUE(node.run_until([&] { return get_hit_count("storage.compaction.reclaimed") > 0; }, 5s));
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
 TEST_F(ReclaimTest, ReadingFilesForAnotherNodePromisesNoSpace) {
   write_initial_rows(100);
   node.run_for(3s);
