@@ -165,6 +165,32 @@ TEST(BlockTest, MutatedBlockIsRejectedOrReadable) {
   EXPECT_GT(rejected_count, 2000);
 }
 
+TEST(BlockTest, OneColumnIsDecodedAloneAndTheOthersKeepTheirSizes) {
+  PartitionGenerator generator(7);
+  generator.key_count = 400;
+  generator.max_row_count = 200;
+  for (int iteration = 0; iteration < 100; ++iteration) {
+    generator.max_value_bytes = generator.draw_below(50);
+    BlockBuilder builder;
+    const Partition partition = generator.draw_partition();
+    std::ranges::for_each(partition.rows, [&](const Row& row) { builder.add_row(row); });
+    builder.finish_piece(partition);
+    Bytes encoded;
+    builder.finish_block(encoded, {});
+    const DataBlock expected = DataBlock::decode(encoded).value();
+    DataBlock block = DataBlock::decode_outline(encoded).value();
+    ASSERT_TRUE(block.decode_cells(encoded, [](ColumnId id) { return id == ColumnId{3}; }));
+    for (const auto& [column, expected_column] :
+         std::views::zip(block.get_rows().cell_columns, expected.get_rows().cell_columns)) {
+      const std::size_t count = expected_column.values.get_count();
+      ASSERT_EQ(column.values.get_count(), count);
+      EXPECT_EQ(column.values.get_size(count / 2, count), expected_column.values.get_size(count / 2, count));
+      EXPECT_TRUE(column.id == ColumnId{3} ? column.values.has_equal_values(0, count, expected_column.values, 0)
+                                           : column.values.get_data_bytes() == 0);
+    }
+  }
+}
+
 TEST(IndexNodeTest, FilterHasNoFalseNegativesAndFewFalsePositives) {
   std::vector<Token> tokens(4000);
   std::ranges::iota(tokens, 0);
