@@ -291,15 +291,20 @@ void unpack_values(ByteReader& reader, std::span<std::uint64_t> values) {
   }
 }
 
+// The divisor is mostly 1, so only the other case pays for a multiplication.
 template <std::size_t order>
 void restore_values(std::span<std::uint64_t> differences, std::uint64_t first, std::uint64_t divisor) {
+  if (divisor != 1) {
+    for (std::uint64_t& value : differences) {
+      value *= divisor;
+    }
+  }
   std::uint64_t step = 0;
-  std::uint64_t sum = 0;
-#pragma GCC unroll 4
+  std::uint64_t previous = first;
+#pragma GCC unroll 8
   for (std::uint64_t& value : differences) {
     step = (order > 1 ? step : 0) + value;
-    sum = (order > 0 ? sum : 0) + step;
-    value = first + (sum * divisor);
+    value = previous = (order > 0 ? previous : first) + step;
   }
 }
 

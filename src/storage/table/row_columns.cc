@@ -1,5 +1,7 @@
 #include "storage/table/row_columns.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "model/reconcile.h"
 #include "storage/table/vector_clones.h"
 
@@ -49,13 +51,12 @@ bool parse_shapes(RowColumns& rows) {
       return false;
     }
   }
-  std::vector<ColumnId> ids;
-  ids.reserve(rows.column_shapes.size());
+  boost::container::small_vector<ColumnId, 32> ids;
   for (auto cell = rows.cell_shapes.begin(); const ColumnShape& column : rows.column_shapes) {
     ids.push_back(cell->column);
     cell += static_cast<std::ptrdiff_t>(column.cell_count);
   }
-  std::vector<ColumnId> sorted_ids = ids;
+  auto sorted_ids = ids;
   std::ranges::sort(sorted_ids);
   sorted_ids.erase(std::ranges::unique(sorted_ids).begin(), sorted_ids.end());
   for (auto [column, id] : std::views::zip(rows.column_shapes, ids)) {
@@ -66,6 +67,7 @@ bool parse_shapes(RowColumns& rows) {
     rows.cell_columns.emplace_back(id);
   }
   rows.cell_counts.resize(sorted_ids.size());
+  rows.run_offsets.reserve(rows.column_shapes.size());
   return true;
 }
 
