@@ -12,6 +12,9 @@ using topology::Revision;
 using topology::TopologyUpdate;
 using topology::Transaction;
 
+// Far above the time within which MetadataClient reads the receipt of a commit.
+constexpr Duration unconfirmed_commit_retention = 10 * topology::MetadataClient::receipt_lifetime;
+
 bool has_put(const Transaction& transaction, std::string_view prefix) {
   return std::ranges::any_of(transaction.changes, [prefix](const KeyValue& change) {
     return change.value && change.key.starts_with(prefix);
@@ -82,6 +85,9 @@ class QuorumStore final : public topology::MetadataStore {
       : store_(guard.wrap_store(store)), guard_(guard), quorum_(quorum), executor_(executor) {}
 
   Task<Result<std::optional<Bytes>>> get_value(std::string key, std::stop_token stop) override {
+    if (unconfirmed_commits_.contains(key)) {
+      return read_receipt(std::move(key), std::move(stop));
+    }
     return store_->get_value(std::move(key), std::move(stop));
   }
 
@@ -107,6 +113,12 @@ class QuorumStore final : public topology::MetadataStore {
   }
 
  private:
+  struct SchemaCommit {
+    TopologyUpdate changes;
+    bool is_quorum_optional = false;
+    TimePoint start_time;
+  };
+
   Task<Result<Revision>> commit_schema(Transaction transaction, std::stop_token stop) {
     CO_ASSIGN_OR_RETURN(const TopologyUpdate changes, decode_transaction_records(transaction.changes));
     CO_ASSIGN_OR_RETURN(const TopologyUpdate expected, decode_transaction_records(transaction.conditions));
@@ -124,23 +136,55 @@ class QuorumStore final : public topology::MetadataStore {
         co_return make_refusal(ErrorCode::unavailable, "{}", checked.error());
       }
     }
-    CO_ASSIGN_OR_RETURN(const Revision revision, co_await store_->commit(std::move(transaction), stop));
+    const SchemaCommit commit{changes, options.is_optional,
+                              (co_await get_task_context()).executor->get_time()};
+    const auto receipt = std::ranges::find_if(transaction.changes, [](const KeyValue& change) {
+      return change.key.starts_with(topology::receipt_prefix);
+    });
+    const std::string receipt_key = receipt == transaction.changes.end() ? "" : receipt->key;
+    Result<Revision> revision = co_await store_->commit(std::move(transaction), stop);
+    if (revision) {
+      revision = (co_await confirm_commit(commit)).transform([&] { return *revision; });
+    }
+    if (!revision && revision.error().may_be_applied() && !receipt_key.empty()) {
+      std::erase_if(unconfirmed_commits_, [&](const auto& entry) {
+        return entry.second.start_time + unconfirmed_commit_retention < commit.start_time;
+      });
+      unconfirmed_commits_[receipt_key] = commit;
+    }
+    co_return revision;
+  }
+
+  Task<Result<>> confirm_commit(SchemaCommit commit) {
     const auto confirm_changes = [&] {
-      const bool has_removal = std::ranges::any_of(changes.nodes, &topology::NodeRecord::is_removed);
-      return quorum_.confirm_schema(changes,
-                                    {.is_optional = options.is_optional, .has_removal = has_removal});
+      const bool has_removal = std::ranges::any_of(commit.changes.nodes, &topology::NodeRecord::is_removed);
+      return quorum_.confirm_schema(commit.changes,
+                                    {.is_optional = commit.is_quorum_optional, .has_removal = has_removal});
     };
     if (const Result<> confirmed = co_await run_on(executor_, confirm_changes); !confirmed) {
       co_return make_error(ErrorCode::timeout, "etcd has the change, but the nodes have not confirmed it: {}",
                            confirmed.error());
     }
-    co_return revision;
+    co_return {};
+  }
+
+  // MetadataClient reports a commit with an unknown outcome as successful if it finds an empty receipt.
+  Task<Result<std::optional<Bytes>>> read_receipt(std::string key, std::stop_token stop) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Bytes> receipt, co_await store_->get_value(key, stop));
+    if (const auto commit = unconfirmed_commits_.find(key);
+        commit != unconfirmed_commits_.end() && receipt == Bytes()) {
+      CO_RETURN_IF_ERROR(co_await confirm_commit(commit->second));
+    }
+    unconfirmed_commits_.erase(key);
+    co_return receipt;
   }
 
   std::unique_ptr<MetadataStore> store_;
   topology::MetadataGuard& guard_;
   RecordQuorum& quorum_;
   Executor& executor_;
+  // Those that etcd may have, and that no quorum has confirmed. By the key of their receipt.
+  std::map<std::string, SchemaCommit> unconfirmed_commits_;
 };
 
 }  // namespace

@@ -46,6 +46,7 @@ Task<Result<>> MetadataClient::commit(Transaction transaction, std::stop_token s
     if (receipt && receipt->has_value() && runtime_.executor.get_time() < start_time + receipt_lifetime / 2) {
       co_return result.transform_error(mark_not_applied);
     }
+    result.error() = receipt.error_or(result.error());
   }
   CO_RETURN_IF_ERROR(check_stop(stop));
   co_return make_error(ErrorCode::timeout, "the outcome of the metadata change is unknown: {}",

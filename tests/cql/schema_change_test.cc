@@ -204,6 +204,29 @@ TEST_F(Server, ChangesThatAQuorumWouldMissAreRefused) {
   run_statement("ALTER TABLE k.t WITH consistency_floor = 'ONE'");
 }
 
+// The retry of the commit finds the statement's own record, and then its receipt.
+TEST_F(Server, ChangeThatNoQuorumHasSavedIsNotAcknowledged) {
+  SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
+  for (const char* statement :
+       {"CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
+        "ALTER TABLE k.t WITH comment = 'changed'"}) {
+    points.hold("server.schema_checked");
+    // At consistency level ONE with a client timestamp, which drivers send by default.
+    const auto timestamp = simulation.get_executor().get_wall_time().time_since_epoch() / 1us;
+    client.send_frames(Opcode::query, encode_long_string(statement) + Bytes("\x00\x01\x20", 3) +
+                                          serialize_integer<std::int64_t>(timestamp));
+    ASSERT_TRUE(simulation.run_until([&] { return points.get_held_count("server.schema_checked") > 0; }));
+    set_node_isolated(0, 1, true);
+    set_node_isolated(0, 2, true);
+    points.release("server.schema_checked");
+    EXPECT_THAT(client.receive_response(), FailsWithCql(CqlErrorCode::write_timeout, "needs most nodes"))
+        << statement;
+    set_node_isolated(0, 1, false);
+    set_node_isolated(0, 2, false);
+    simulation.run_for(5s);
+  }
+}
+
 // Node 0 and a node without replicas can change the metadata without the other two replicas of k.t.
 class IsolatedReplicas : public Server {
  protected:
