@@ -58,7 +58,20 @@ std::vector<std::string> BackupCluster::list_stored_files() {
 
 std::vector<std::string> BackupCluster::list_stored_objects() {
   std::vector<std::string> paths = get_store_disk().list_files(test_location);
+  std::string version_path;
+  for (const std::string& path : paths) {
+    version_path = path.ends_with(".version") ? std::max(version_path, path) : version_path;
+  }
   std::erase_if(paths, [](const std::string& path) { return path.starts_with(test_location + "/catalog"); });
+  if (!version_path.empty()) {
+    const Bytes contents = require(get_store_disk().get_file_contents(version_path));
+    const auto catalog = require(decode_stored<BackupCatalog>(contents.substr(sizeof(std::uint64_t))));
+    for (const auto& [id, entry] : catalog.backups) {
+      if (!entry.is_complete() || !entry.jobs.empty()) {
+        paths.push_back(fmt::format("the catalog entry of backup {} with {} jobs", id, entry.jobs.size()));
+      }
+    }
+  }
   return paths;
 }
 

@@ -239,6 +239,38 @@ TEST_F(LocationCatalog, UnreadableManifestsDoNotMakeABackupReadTheOthersAgain) {
   expect_intact(backup);
 }
 
+// The entry of the interrupted admission retains generation 0, and no job removes it.
+TEST_F(LocationCatalog, ADeletionRemovesTheEntryOfAnAdmissionThatHasCrashed) {
+  const BackupId backup = take_backup();
+  const std::string sync_point = "backup.job_creation_checked";
+  server::Shard& shard = cluster.get_shard(2);
+  shard.runtime.sync_points.hold(sync_point);
+  const auto request_backup = [](server::Shard& target) -> Task<> {
+    const StartBackupRequest request{test_location};
+    const rpc::CallOptions options{.timeout = 30s};
+    std::ignore = co_await target.rpc->call(target.rpc->get_local_address(), request, options);
+  };
+  spawn_detached({&shard.runtime.executor}, request_backup(shard));
+  cluster.run_until_held(sync_point);
+  cluster.restart_node(2);
+  EXPECT_THAT(cluster.expect_complete(cluster.start_deletion(backup)).message,
+              HasSubstr("use `backup delete --force`"));
+  EXPECT_THAT(cluster.list_backups(StoredBackupState::incomplete), testing::SizeIs(1));
+  cluster.get_simulation().run_for(11min);
+  cluster.expect_complete(cluster.start_deletion(take_backup()));
+  EXPECT_THAT(cluster.list_stored_objects(), IsEmpty());
+}
+
+TEST_F(LocationCatalog, ACorruptSourceIsReportedWithTheBackupThatRetainsIt) {
+  const BackupId corrupt_backup = take_backup();
+  raise_generation();
+  const BackupId backup = start_backup_until("backup.tables_captured");
+  cluster.get_simulation().run_for(1s);
+  cluster.get_store_disk().flip_bit(read_objects("/manifests").begin()->first, 30);
+  EXPECT_THAT(cluster.run_until_finished(cluster.start_deletion(corrupt_backup)).message,
+              HasSubstr(fmt::format("until backup {} is deleted", backup)));
+}
+
 TEST_F(LocationCatalog, IsRebuiltFromTheManifests) {
   const BackupId first_backup = take_backup();
   cluster.write_rows(schema, generate_rows(200, 20, 100));
@@ -293,6 +325,23 @@ TEST_F(LocationCatalog, ContinuesABackupThatAnEarlierReleaseHasStarted) {
   cluster.write_rows(schema, generate_rows(0, 200, 8));
   cluster.set_upload_rate(0);
   EXPECT_EQ(cluster.expect_complete(backup).message, "");
+  EXPECT_THAT(read_objects("/pending"), IsEmpty());
+  expect_intact(backup);
+}
+
+// Its pending manifest has no captures, like the probe object.
+TEST_F(LocationCatalog, ContinuesABackupThatAnEarlierReleaseWasPreparing) {
+  const BackupId backup = start_backup_until("backup.tables_captured");
+  const Bytes empty_manifest = read_objects("/pending").at(test_location + "/" + get_probe_key(backup));
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
+    cluster.crash_node(index);
+  }
+  cluster.restart_node(0);  // One node of three cannot end the captures.
+  remove_objects(read_objects(""));
+  write_objects({{test_location + "/" + get_pending_manifest_key(backup), empty_manifest}});
+  restart_all_nodes();
+  cluster.expect_complete(backup);
+  EXPECT_EQ(cluster.count_hits("backup.seal_refused"), 1);
   EXPECT_THAT(read_objects("/pending"), IsEmpty());
   expect_intact(backup);
 }

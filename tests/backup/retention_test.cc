@@ -22,6 +22,26 @@ TEST_F(Retention, RefusesARestoreOfTheBackupThatItIsDeleting) {
               testing::HasSubstr("is removed by deletion"));
 }
 
+TEST_F(Retention, ReportsABackupThatTheJobOfALostClusterKeeps) {
+  {
+    BackupCluster other({.seed = 2, .node_count = 1, .shard_count = 1});
+    other.copy_store_from(cluster);
+    other.hold_everywhere("backup.import_started");
+    require(other.run([](server::Shard& shard) {
+      return shard.catalog->create_keyspace({.name = "restored", .replication_factor = 1}, {});
+    }));
+    other.start_restore();
+    other.get_simulation().run_for(1s);
+    cluster.copy_store_from(other);
+  }
+  cluster.get_simulation().run_for(1min);
+  ASSERT_THAT(cluster.list_backups(), testing::Contains(*request.backup));
+  EXPECT_THAT(require(cluster.call_operator(ListJobsRequest{})).deletions.back().message,
+              testing::AllOf(testing::HasSubstr(fmt::format("backup {} is in use", *request.backup)),
+                             testing::HasSubstr("--force")));
+  cluster.expect_complete(cluster.start_deletion(*request.backup, /*is_forced=*/true));
+}
+
 TEST_F(Retention, KeepsARestoredBackupUntilALaterOneHasTheRestoredTables) {
   cluster.hold_everywhere("backup.import_started");
   cluster.hold_everywhere("backup.files_verified");

@@ -14,6 +14,8 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr std::size_t deletion_concurrency = 32;
+// A backup whose admission is paused for longer can lose its entry, and then fails.
+constexpr Duration max_admission_duration = 10min;
 
 // The files of one pass: those whose id has a low half in this inclusive range.
 struct FileIdRange {
@@ -43,6 +45,13 @@ std::optional<std::pair<BackupId, ClusterId>> find_foreign_job(const BackupCatal
   return std::nullopt;
 }
 
+std::string describe_foreign_job(BackupId backup, std::pair<BackupId, ClusterId> job) {
+  return fmt::format(
+      "backup {} is in use by another cluster; wait for the end of job {} of cluster {}, or use "
+      "`backup delete --force` if that cluster is gone",
+      backup, job.first, job.second);
+}
+
 // The manifests whose objects a deletion may not condemn.
 std::set<std::string> list_retained_keys(const CatalogEntry& entry) {
   return entry.is_complete() ? std::set{entry.manifest_key} : entry.source_keys;
@@ -59,7 +68,7 @@ struct CatalogRemovals {
 struct RetainedObjects {
   Generation first_generation = 0;  // It and all later ones.
   std::map<Generation, BackupId> unsealed_generations;
-  std::set<std::string> manifest_keys;  // The objects that these list.
+  std::map<std::string, BackupId> manifest_keys;  // The objects that these list, for that backup.
 };
 
 class DeletionDriver {
@@ -81,7 +90,7 @@ class DeletionDriver {
   Task<Result<>> announce_unused_backups(std::vector<std::string>& keys, WallTime newest_start_time);
   Task<Result<>> index_listed_files();
   Task<Result<>> delete_unlisted_files();
-  Task<Result<BackupManifest>> scan_retained_manifest(std::string key, FileVisitor visit);
+  Task<Result<BackupManifest>> scan_retained_manifest(std::string key, BackupId backup, FileVisitor visit);
   // Ends early once more than `max_file_count` files are indexed.
   Task<Result<>> index_manifests(std::uint64_t max_file_count);
   [[nodiscard]] bool is_condemned(std::string_view key) const;
@@ -95,6 +104,7 @@ class DeletionDriver {
   std::optional<RetainedObjects> retained_;
   FileIndex listed_files_;           // The objects of `range_` in the retained manifests.
   ObjectListing temporary_objects_;  // At the start of the job.
+  std::string retention_note_;       // On an expired backup that another cluster uses.
   std::uint64_t deleted_file_count_ = 0;
   std::uint64_t deleted_bytes_ = 0;
 };
@@ -118,9 +128,12 @@ Task<Result<>> DeletionDriver::run() {
   job_.set_byte_counts(deleted_bytes_, deleted_bytes_);
   std::string summary = fmt::format("{} files were deleted", deleted_file_count_);
   for (const BackupId backup : retained_->unsealed_generations | std::views::values) {
-    summary += fmt::format("; others may stay, because backup {} has not listed its files", backup);
+    summary += fmt::format(
+        "; others may stay, because backup {} has not listed its files (if no cluster runs it, use "
+        "`backup delete --force`)",
+        backup);
   }
-  job_.set_note(NoteKind::summary, std::move(summary));
+  job_.set_note(NoteKind::summary, summary + retention_note_);
   co_return {};
 }
 
@@ -142,10 +155,15 @@ Task<Result<std::set<BackupId>>> DeletionDriver::select_backups() {
 Task<Result<std::set<BackupId>>> DeletionDriver::find_ended_jobs(const BackupCatalog& catalog) {
   CO_ASSIGN_OR_RETURN(const auto jobs, co_await context_.jobs.list_jobs(stop_));
   std::set<BackupId> ended_jobs;
-  // A reader has a record before it registers. A backup without one can be in its admission.
+  // A reader has a record before it registers. A backup gets its record at the end of its admission, which a
+  // crash or a timeout can prevent.
+  const WallTime now = context_.runtime.cluster_clock.get_lower_bound();
   for (const CatalogEntry& entry : catalog.backups | std::views::values) {
+    const bool is_admission_over = entry.manifest_key.empty() && entry.summary &&
+                                   entry.summary->start_time + max_admission_duration < now;
     for (const auto& [job, cluster] : entry.jobs) {
-      if (entry.is_complete() && cluster == context_.get_topology()->get_cluster().id) {
+      if ((entry.is_complete() || is_admission_over) &&
+          cluster == context_.get_topology()->get_cluster().id) {
         ended_jobs.insert(job);
       }
     }
@@ -187,11 +205,7 @@ Result<> DeletionDriver::remove_entries(BackupCatalog& catalog, const CatalogRem
     if (!job || record.is_forced) {
       catalog.backups.erase(backup);
     } else if (!record.series) {
-      return make_error(
-          ErrorCode::already_exists,
-          "backup {} is in use by another cluster; wait for the end of job {} of cluster {}, or "
-          "use --force if that cluster is gone",
-          backup, job->first, job->second);
+      return make_error(ErrorCode::already_exists, "{}", describe_foreign_job(backup, *job));
     }
   }
   std::erase_if(catalog.backups, [&](const auto& backup) {
@@ -224,7 +238,11 @@ Task<Result<RetainedObjects>> DeletionDriver::remove_backups() {
     if (entry.state == EntryState::unsealed) {
       retained.unsealed_generations.emplace(entry.generation, id);
     }
-    retained.manifest_keys.merge(list_retained_keys(entry));
+    for (const std::string& key : list_retained_keys(entry)) {
+      if (entry.is_complete() || !retained.manifest_keys.contains(key)) {
+        retained.manifest_keys[key] = id;
+      }
+    }
   }
   // These were listed before the change, so a backup that has written one, and is not running, has ended.
   for (const std::string& key : location.manifest_keys) {
@@ -252,7 +270,7 @@ Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(
   std::set<std::string> unseen_tables(std::from_range, record.series->tables);
   for (const std::string& key : keys | std::views::reverse) {
     // A summary does not show that the manifest of a retained backup is still readable.
-    auto result = co_await scan_retained_manifest(key, nullptr);
+    auto result = co_await scan_retained_manifest(key, *parse_manifest_key(key), nullptr);
     if (!result && result.error().code == ErrorCode::not_found) {
       continue;
     }
@@ -271,7 +289,10 @@ Task<Result<std::vector<std::string>>> DeletionDriver::select_expired_manifests(
     }
   }
   std::erase_if(expired_keys, [&](const std::string& key) {
-    return find_foreign_job(catalog, *parse_manifest_key(key), record.series->cluster).has_value();
+    const BackupId backup = *parse_manifest_key(key);
+    const auto job = find_foreign_job(catalog, backup, record.series->cluster);
+    retention_note_ = job ? "; the expired " + describe_foreign_job(backup, *job) : retention_note_;
+    return job.has_value();
   });
   // The second call finds the jobs that were admitted before the first had changed the record.
   CO_RETURN_IF_ERROR(co_await announce_unused_backups(expired_keys, newest_start_time));
@@ -321,12 +342,13 @@ Task<Result<>> DeletionDriver::index_listed_files() {
   }
 }
 
-Task<Result<BackupManifest>> DeletionDriver::scan_retained_manifest(std::string key, FileVisitor visit) {
+Task<Result<BackupManifest>> DeletionDriver::scan_retained_manifest(std::string key, BackupId backup,
+                                                                    FileVisitor visit) {
   auto manifest =
       co_await scan_cataloged_manifest(*store_, context_.runtime.random, key, std::move(visit), stop_);
   if (!manifest && manifest.error().code != ErrorCode::not_found && is_permanent_error(manifest.error())) {
     co_return make_error(manifest.error().code, "no file can be deleted until backup {} is deleted: {}",
-                         *parse_manifest_key(key), manifest.error());
+                         backup, manifest.error());
   }
   co_return manifest;
 }
@@ -337,9 +359,9 @@ Task<Result<>> DeletionDriver::index_manifests(std::uint64_t max_file_count) {
       listed_files_.add_file({.id = compute_object_index_id({file.id, generation})});
     }
   };
-  const std::set<std::string> keys = retained_->manifest_keys;
-  for (const std::string& key : keys) {
-    auto manifest = co_await scan_retained_manifest(key, add_object);
+  const std::map<std::string, BackupId> keys = retained_->manifest_keys;
+  for (const auto& [key, backup] : keys) {
+    auto manifest = co_await scan_retained_manifest(key, backup, add_object);
     if (!manifest && manifest.error().code == ErrorCode::not_found) {
       // A later backup may have taken over its objects, which only a newer catalog shows.
       context_.runtime.sync_points.mark("backup.retained_manifest_missing");
