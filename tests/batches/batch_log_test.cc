@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "coordinator/batch_log_entry.h"
 #include "repair/range_repair.h"
 #include "tests/support/simulated_cluster.h"
 #include "topology/batch_log_table.h"
@@ -402,6 +403,7 @@ TEST_F(BatchLogTest, AFailureAfterTheLogWriteHasAnUnknownOutcome) {
   simulation.run_for(100ms);
   points.release("batch.logged");
   simulation.run_for(20s);
+  EXPECT_TRUE(is_transient(result->value().error().error.code));
   EXPECT_TRUE(result->value().error().error.may_be_applied());
   EXPECT_TRUE(result->value().error().is_logged);
   EXPECT_EQ(count_rows(0), partition_count);
@@ -438,17 +440,34 @@ class ThreeNodeBatchLogTest : public BatchLogTest {
 
 TEST_F(ThreeNodeBatchLogTest, AnEntryThatOnlyAMinorityHadIsNotReplayedAfterASeal) {
   create_log();
+  // The batch needs a quorum for its reads, so the nodes pause only once the entry is sent.
+  SyncPoints& points = cluster.get_shard(0).runtime.sync_points;
+  const std::size_t sent_count = points.get_hit_count("coordinator.write.batched");
+  const auto result = begin_batch(cluster.get_shard(0), create_batch(0));
+  ASSERT_TRUE(
+      simulation.run_until([&] { return points.get_hit_count("coordinator.write.batched") > sent_count; }));
   cluster.get_process(1).set_paused(true);
   cluster.get_process(2).set_paused(true);
-  const auto result = begin_batch(cluster.get_shard(0), create_batch(0));
   simulation.run_for(100ms);
+  std::size_t entry_count = 0;
+  for (const topology::TabletPointer& tablet : get_topology().list_tablets(get_log_id())) {
+    const auto location =
+        std::ranges::find(tablet->replicas, cluster.get_node_id(0), &topology::ReplicaLocation::node);
+    const Token token = tablet->range.get_first_token();
+    const ReadCommand command{.table = tablet->table, .first_token = token};
+    Shard& shard = cluster.get_shard(0, location->shard);
+    const auto replica = shard.storage->find_replica(location->incarnation, token);
+    ReadResult page = require(cluster.run_on_shard(shard, [&](Shard&) { return replica->read(command); }));
+    entry_count += coordinator::extract_live_entries(std::move(page.partitions)).size();
+  }
+  ASSERT_EQ(entry_count, 1);
   cluster.crash_node(0);
   cluster.crash_disk(1);
   cluster.crash_disk(2);
   cluster.begin_restart_node(1);
   cluster.begin_restart_node(2);
   simulation.run_for(10s);
-  EXPECT_EQ(result->value().error().error.code, ErrorCode::timeout);
+  EXPECT_TRUE(result->value().error().error.may_be_applied());
   EXPECT_FALSE(result->value().error().is_logged);
   require(cluster.run([&](Shard& shard) {
     return repair::wait_for_logged_batches(*shard.coordinator, *shard.catalog, schema.id, {});
