@@ -375,7 +375,7 @@ std::size_t run_concurrent_jobs(BackupCluster& cluster, const TableSchema& schem
   const std::size_t deletion_count = jobs.deletions.size();
   jobs.backups.append_range(jobs.deletions);
   for (const JobStatus& job : jobs.backups) {
-    const JobStatus finished = cluster.run_until_job(job.id, &JobStatus::is_finished, 11min);
+    const JobStatus finished = cluster.run_until_job(job.id, &JobStatus::is_finished, 2min);
     EXPECT_NE(finished.state, JobState::failed) << finished.message;
   }
   return deletion_count;
@@ -398,8 +398,15 @@ TEST_P(BackupRandomized, EveryListedBackupIsIntactAfterConcurrentBackupsDeletion
   for (const BackupId backup : backups) {
     EXPECT_THAT(cluster.verify_backup(backup).message, HasSubstr("are intact"));
   }
-  cluster.expect_complete(cluster.run_until_job(cluster.start_backup(), &JobStatus::is_finished, 11min).id);
+  cluster.expect_complete(cluster.run_until_job(cluster.start_backup(), &JobStatus::is_finished, 2min).id);
   EXPECT_EQ(cluster.restore_rows("events"), rows);
+  for (const BackupId backup : cluster.list_backups()) {
+    cluster.expect_complete(cluster.start_deletion(backup));
+  }
+  for (const BackupId backup : cluster.list_backups(StoredBackupState::incomplete)) {
+    cluster.expect_complete(cluster.start_deletion(backup));
+  }
+  EXPECT_THAT(cluster.list_stored_files(), testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupRandomized, testing::Range<std::uint64_t>(1, 21));

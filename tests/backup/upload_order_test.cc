@@ -204,6 +204,11 @@ TEST(UploadOrderUnderWrites, HeldFilesUploadFirst) {
   ASSERT_THAT(cluster.list_stored_files(), testing::IsEmpty());
   // A file of the tablet that was compacted before the move has the rank of any other compacted file.
   const std::vector<storage::DurablePin> pins = cluster.list_pins();
+  for (const storage::DurablePin& pin : pins) {
+    if (pin.state != storage::FileState::compacted) {
+      ASSERT_EQ(pin.state == storage::FileState::cleaned_up, range.contains(pin.file.first_token));
+    }
+  }
 
   const auto count_flushes = [&] { return cluster.get_shard(0).storage->get_statistics().flush_count; };
   const std::uint64_t initial_flush_count = count_flushes();

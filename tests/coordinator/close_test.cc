@@ -32,6 +32,7 @@ TEST(CoordinatorClose, WriteThatJoinsTooFewBatchesReportsTheShutdown) {
   });
   ASSERT_FALSE(result);
   EXPECT_TRUE(result.error().error.may_be_applied());  // One replica has received the write.
+  EXPECT_TRUE(is_transient(result.error().error.code));
   EXPECT_THAT(result.error().error.message, testing::HasSubstr("shutting down"));
 }
 

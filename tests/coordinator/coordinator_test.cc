@@ -104,7 +104,9 @@ TEST_F(CoordinatorTest, ReportsAnUnknownOutcome) {
   ASSERT_TRUE(write(1, Consistency::all));
   cluster.get_process(1).set_paused(true);
   cluster.get_process(2).set_paused(true);
-  EXPECT_TRUE(write(2, Consistency::quorum).error().error.may_be_applied());
+  const Error error = write(2, Consistency::quorum).error().error;
+  EXPECT_EQ(error.code, ErrorCode::timeout);
+  EXPECT_TRUE(error.may_be_applied());
 }
 
 TEST_F(CoordinatorTest, LimitedReadDoesNotRepairADeletionWithoutTheRowsOfItsBatch) {
