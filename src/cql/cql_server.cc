@@ -92,12 +92,21 @@ void CqlServer::start(const ListenOptions& options, std::vector<CqlServer*> shar
   state_->events.start();
 }
 
-Result<> CqlServer::listen() {
-  const ListenOptions& options = state_->listen_options;
-  if (options.shard_aware_port != 0) {
-    RETURN_IF_ERROR(listen_on_port(options.shard_aware_port));
+Result<> CqlServer::open_ports(const Endpoint& endpoint, std::uint16_t shard_aware_port) {
+  if (!state_->listeners.empty()) {
+    return {};
   }
-  RETURN_IF_ERROR(listen_on_port(options.endpoint.port));
+  if (shard_aware_port != 0) {
+    RETURN_IF_ERROR(open_port({endpoint.host, shard_aware_port}));
+  }
+  return open_port(endpoint);
+}
+
+Result<> CqlServer::listen() {
+  RETURN_IF_ERROR(open_ports(state_->listen_options.endpoint, state_->listen_options.shard_aware_port));
+  for (const auto& listener : state_->listeners) {
+    state_->tasks.spawn(accept_connections(*listener));
+  }
   state_->events.set_serving(true);
   return {};
 }
@@ -146,10 +155,8 @@ std::vector<std::pair<ClientIdentity, ClientLoad>> CqlServer::list_connections()
       std::views::transform(state_->connections, &ClientConnection::describe_client));
 }
 
-Result<> CqlServer::listen_on_port(std::uint16_t port) {
-  Transport& transport = state_->shard.services.runtime.transport;
-  ASSIGN_OR_RETURN(auto listener, transport.listen({state_->listen_options.endpoint.host, port}));
-  state_->tasks.spawn(accept_connections(*listener));
+Result<> CqlServer::open_port(const Endpoint& endpoint) {
+  ASSIGN_OR_RETURN(auto listener, state_->shard.services.runtime.transport.listen(endpoint));
   state_->listeners.push_back(std::move(listener));
   return {};
 }

@@ -40,6 +40,8 @@ class CqlServer {
   // `shard_servers` has the server of each shard, which must outlive the close() of this one.
   // REQUIRES: the view has this node's record.
   void start(const ListenOptions& options, std::vector<CqlServer*> shard_servers);
+  // Makes connections wait for listen(), instead of being refused. Does nothing if the ports are open.
+  Result<> open_ports(const Endpoint& endpoint, std::uint16_t shard_aware_port);
   // Accepts the connections for all shards. REQUIRES: start() has run on every shard; one shard calls this.
   Result<> listen();
   // Runs complete_schema_changes() until close(). One shard calls this.
@@ -56,7 +58,7 @@ class CqlServer {
   struct State;
 
   Task<Result<Acknowledgement>> drain_all_shards(topology::NodeRecord node);
-  Result<> listen_on_port(std::uint16_t port);
+  Result<> open_port(const Endpoint& endpoint);
   Task<> accept_connections(Listener& listener);
   Task<> serve_connection(std::unique_ptr<Connection> socket);
 

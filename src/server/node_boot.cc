@@ -512,6 +512,11 @@ Task<Result<>> Node::register_node(std::stop_token stop) {
     };
     CO_RETURN_IF_ERROR(co_await retry_transient_errors(runtime_, stop, check_schema));
   }
+  if (previous == nullptr) {
+    // From its registration on, drivers find this node in system.peers. A refusal would mark it as down.
+    CO_RETURN_IF_ERROR(shards_.front()->cql->open_ports(options_.get_listen_endpoint(options_.cql_port),
+                                                        options_.shard_aware_port));
+  }
   const QuorumOptions earlier_nodes{.voters = known_records_.get_snapshot()->get_nodes() | std::views::keys |
                                               std::ranges::to<std::set>()};
   CO_RETURN_IF_ERROR(co_await retry_transient_errors(

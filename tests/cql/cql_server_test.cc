@@ -23,6 +23,15 @@ TEST_F(Server, SilentReplicasGiveTimeoutsAndThenUnavailable) {
               FailsWithCql(CqlErrorCode::unavailable, "consistency_floor"));
 }
 
+TEST_F(Server, NewNodeRefusesNoConnectionOnceItIsRegistered) {
+  const auto count_nodes = [&] { return cluster.get_shard(0).view.get_snapshot()->get_nodes().size(); };
+  const std::size_t initial_count = count_nodes();
+  const std::size_t index = cluster.begin_add_node();
+  ASSERT_TRUE(simulation.run_until([&] { return count_nodes() > initial_count; }));
+  ASSERT_FALSE(cluster.is_serving(index));
+  EXPECT_TRUE(SimulatedClient(cluster, index).run_query("SELECT * FROM system.local"));
+}
+
 TEST_F(Server, PartlyWrittenBatchIsNotReportedAsRejected) {
   run_statement("CREATE TABLE k.u (p int PRIMARY KEY) WITH consistency_floor = 'ONE'");
   cluster.crash_node(1);
