@@ -229,8 +229,12 @@ TEST_P(RollingUpgradeTest, VersionIsNotActiveUntilEveryNodeHasSavedIt) {
 
 TEST_P(RollingUpgradeTest, AnotherNodeCompletesAnInterruptedFinalize) {
   upgrade_all_nodes();
-  begin_finalize("admin.finalize.saved");
+  const std::string sync_point = "admin.finalize.saved";
+  const Outcome outcome = begin_finalize(sync_point);
+  cluster_->set_metadata_reachable(0, false);
+  EXPECT_FALSE(finish_finalize(sync_point, outcome));
   crash_all_nodes();
+  cluster_->set_metadata_reachable(0, true);
   cluster_->set_metadata_reachable(3, false);
   expect_old_binary_to_change_nothing(3);
   cluster_->set_metadata_reachable(3, true);
