@@ -185,8 +185,9 @@ TEST(BlockTest, OneColumnIsDecodedAloneAndTheOthersKeepTheirSizes) {
       const std::size_t count = expected_column.values.get_count();
       ASSERT_EQ(column.values.get_count(), count);
       EXPECT_EQ(column.values.get_size(count / 2, count), expected_column.values.get_size(count / 2, count));
-      EXPECT_TRUE(column.id == ColumnId{3} ? column.values.has_equal_values(0, count, expected_column.values, 0)
-                                           : column.values.get_data_bytes() == 0);
+      EXPECT_TRUE(column.id == ColumnId{3}
+                      ? column.values.has_equal_values(0, count, expected_column.values, 0)
+                      : column.values.get_data_bytes() == 0);
     }
   }
 }

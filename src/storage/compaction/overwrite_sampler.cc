@@ -25,8 +25,8 @@ class OverwriteSampler {
                    std::stop_token stop)
       : shard_(shard), group_(group), files_(std::move(files)), stop_(std::move(stop)) {}
 
-  // Merges a random piece of `file` with the same keys of the other files. Returns the bytes that this frees for
-  // each byte of the piece.
+  // Merges a random piece of `file` with the same keys of the other files. Returns the bytes that this frees
+  // for each byte of the piece.
   Task<Result<double>> sample_yield(const FileInfo& file) {
     CO_ASSIGN_OR_RETURN(PartitionSample sample, co_await read_random_piece(file));
     Partition& partition = sample.partition;
@@ -39,7 +39,8 @@ class OverwriteSampler {
     CO_ASSIGN_OR_RETURN(PartitionSample others, co_await read_prefix(other_files, key, range));
     clip_partition(partition, {.end = others.end});
     const std::size_t sample_bytes = estimate_size(partition);
-    const std::size_t input_bytes = sample_bytes + estimate_size(others.partition) - estimate_size(Partition{key});
+    const std::size_t input_bytes =
+        sample_bytes + estimate_size(others.partition) - estimate_size(Partition{key});
     merge_partition(partition, std::move(others.partition));
     co_return static_cast<double>(input_bytes - std::min(input_bytes, estimate_size(partition))) /
         static_cast<double>(sample_bytes);
@@ -138,7 +139,8 @@ Task<Result<std::uint64_t>> estimate_overwritten_bytes(ShardCore& shard, const G
       yield_sum += yield;
     }
   }
-  co_return static_cast<std::uint64_t>(yield_sum / overwrite_sample_count * static_cast<double>(smaller_bytes));
+  co_return static_cast<std::uint64_t>(yield_sum / overwrite_sample_count *
+                                       static_cast<double>(smaller_bytes));
 }
 
 }  // namespace tabletdb::storage
