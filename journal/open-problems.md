@@ -80,6 +80,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | Cost of [whole writes](whole-writes.md) | With one replica down, a read times out if another lacks over 4 MiB of the partition while it is damaged or in the last round of a move |
 | ttl-table-write-needs-etcd, paused-survivor-loses-cluster-time, alter-type-add-breaks-prepared | Costs of fixes for losses and wrong values. The last now needs a restart too |
 | K75, K76, K96 | Reproduced; no fix was built |
+| Fair admission on a very slow core | In the simulator, with 400 us for each step, a backfill of 20,000 writes makes another client's writes time out. The test, `BackfillThatSaturatesTheCpu...`, never passed and was removed by "Fix the two uncalibrated tests of CPU overload". The cause was not examined; the concurrency limit has fixed floors |
 | K131's first write | Its test passes since the restart checks and the metadata quorum were merged. Nothing was built for it and the reason was not examined, so the known issue stays |
 | U5, U7, K87 | Partly fixed. Writes [still failed](#isolation) in one run at 80% of the peak; each truncation leaves about 100 bytes; TLS buffers are smaller, but not counted |
 | Damage while RF 2 is being lowered | The file is not replaced. No test |
