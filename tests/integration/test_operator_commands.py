@@ -38,7 +38,12 @@ def test_plan_predicts_a_scale_out(start_cluster, connect):
     cluster.run("throttle", "--stream", MEBIBYTE)
     plan = cluster.run("node", "plan", "--nodes", 1, "--bandwidth", "1.2GB/s")
     assert len(cluster.run("status")["nodes"]) == 3
-    assert plan["duration_seconds"] == pytest.approx(plan["moved_bytes"] / 3 / MEBIBYTE, rel=0.1)
+    # The planner levels the disks, so the sources need not send equal amounts.
+    sent_bytes = [node["sent_bytes"] for node in plan["nodes"]]
+    assert sum(sent_bytes) == plan["moved_bytes"]
+    assert plan["duration_seconds"] == pytest.approx(max(sent_bytes) / MEBIBYTE, rel=0.01)
+    source_bytes = [node["resulting_bytes"] for node in plan["nodes"][:3]]
+    assert max(source_bytes) <= sum(source_bytes) / 3 + 0.03 * 128 * MEBIBYTE
     assert "(new 1)" in run_text_command("node", "plan", "--directory", cluster.directory).stdout
 
     cluster.run("balancer", "pause")
