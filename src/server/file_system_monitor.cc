@@ -1,5 +1,7 @@
 #include "server/file_system_monitor.h"
 
+#include "runtime/condition.h"
+
 namespace tabletdb::server {
 
 namespace {
