@@ -160,6 +160,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Why relief was far from its floor](time-to-relief.md)
 - [What clients feel of a scale-out, and what each mechanism gives](transfer-latency.md)
 - [Runs of the scale model](scale-model.md)
+- [Private disks: `f406c797` against `f53864a`](private-disk-comparison.md)
 - [Scale-outs on separate machines](separate-machines.md)
 - [Tablets of their real size](tablet-sizes.md)
 - [What broke between 8 and 1,000 nodes](large-clusters.md)
