@@ -4,6 +4,17 @@ What is known to be missing, slow or left alone. The figures are in the entries 
 
 The figures under Transfers, Data path and Scale are from before the fair queue, the disk scheduler and block copies. [Isolation](#isolation) and [Density](#density) have what was measured since.
 
+## Most urgent
+
+- **Relief has become slower.** On private disks it takes 1.64 (`nvme`) and 1.77 (`cloud`) times the floor, against 1.17 and 1.24 for `f53864a`. The host was contended and the ranges overlap, but a quiet run was slower too.
+  The peak write rate may have fallen by 22% (one contended pair). The cause is unknown; [private-disk-comparison](private-disk-comparison.md) has the runs. Bisect the disk scheduler, the request queue and the new split policy.
+- The independent check on real processes is due for the confirmation of replicas, the metadata quorum, upgrades, the request queue, the disk scheduler and block copies. It was only done by reading. Nobody reviewed the column codecs.
+- `make soak-upgrade` builds its old binary from the commit that froze version 3. That lacks two later fixes: the gate of the clients' wait times, and "Keep an old binary from freezing an upgraded cluster". Set `OLD_COMMIT` to the latter.
+- `test_plan_predicts_a_scale_out` failed once, because one source would send 12% more than the mean. Why the sources differed was not examined. Its replacement is stricter on the duration and looser on equal amounts, and needs an independent check,
+  as do the changes to `CostAfterAPowerLoss...` and `AnAdmissionWithAnUnknownOutcomeKeeps...`.
+- Read, not run: about 32 reads that wait for tablets without a quorum can delay that client's other reads. A scan that waits for its turn has no deadline, and keeps the requests behind it from being shed.
+- The cluster simulator still deletes no backup.
+
 ## State of every bug
 
 Each fix since `ad0f51c` has its own entry; search this directory for its id. `tests/known_bugs` has an expected failure for each open bug, unless its row says "no test".
