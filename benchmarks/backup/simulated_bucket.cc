@@ -91,6 +91,13 @@ Task<Result<Bytes>> SimulatedBucket::list_objects(Parameters parameters) {
     co_return page + "</ListBucketResult>";
   }
   std::uint64_t number = std::stoull("0" + parameters["continuation-token"]);
+  // All file ids start with this digit.
+  if (!(directory + "/8").starts_with(parameters["prefix"])) {
+    co_return page + "</ListBucketResult>";
+  }
+  if (const auto previous = backup::parse_file_key(parameters["start-after"])) {
+    number = GeneratedFiles::get_number(previous->file) + 1;
+  }
   listing_count_ += number == 0 ? 1 : 0;
   const std::size_t generation_count = generation_count_ + (is_uploading_ && listing_count_ > 1 ? 1 : 0);
   const std::uint64_t number_count = generation_count == 0 ? 0 : files_.get_number_count();

@@ -178,7 +178,9 @@ struct VerifyFileRequest {
 struct ImportProgress {
   bool is_complete = false;
   std::uint64_t downloaded_bytes = 0;
-  std::optional<Error> error;  // The import has ended; the next ImportRequest starts it again.
+  // The import is repeating a request to the store, or has ended. The next ImportRequest then starts it
+  // again.
+  std::optional<Error> error;
 };
 
 // Waits briefly for the end of the import. Fails with `closed` if none has started, or its end has been

@@ -34,6 +34,8 @@ struct HttpRequest {
   std::optional<std::uint64_t> bulk_bytes_per_second;
   // If set, receives the response body piece by piece on the caller's shard, in place of HttpResponse::body.
   std::function<void(BytesView)> on_body;
+  // Fails the request once it has transferred nothing for this long. Zero means never. Not for a bulk body.
+  Duration idle_timeout{};
 };
 
 struct HttpResponse {

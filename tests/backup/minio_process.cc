@@ -41,11 +41,16 @@ MinioProcess::MinioProcess(const std::filesystem::path& directory)
   const std::string data_directory = directory / "data";
   const std::string log_path = directory / "minio.log";
   std::filesystem::create_directories(directory / "data" / bucket);
-  const std::array variables{"HOME=" + directory.string(), "MINIO_ROOT_USER=" + credentials_.access_key_id,
+  const std::array variables{std::string("MINIO_KMS_SECRET_KEY=test-key:") + std::string(43, 'A') + "=",
+                             "HOME=" + directory.string(), "MINIO_ROOT_USER=" + credentials_.access_key_id,
                              "MINIO_ROOT_PASSWORD=" + credentials_.secret_access_key};
-  const std::array<const char*, 6> environment{variables[0].c_str(), variables[1].c_str(),
-                                               variables[2].c_str(), "MINIO_BROWSER=off",
-                                               "MINIO_UPDATE=off",   nullptr};
+  const std::array<const char*, 7> environment{variables[0].c_str(),
+                                               variables[1].c_str(),
+                                               variables[2].c_str(),
+                                               variables[3].c_str(),
+                                               "MINIO_BROWSER=off",
+                                               "MINIO_UPDATE=off",
+                                               nullptr};
   pid_ = fork();
   if (pid_ == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);

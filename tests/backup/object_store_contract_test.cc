@@ -96,6 +96,45 @@ TEST_P(SlowUpload, OutlastsItsTimeoutWhileItMakesProgress) {
   EXPECT_EQ(response->status, 200);
 }
 
+using EncryptedBucket = ObjectStoreContract;
+
+INSTANTIATE_TEST_SUITE_P(Stores, EncryptedBucket, testing::Values(StoreKind::s3));
+
+TEST_P(EncryptedBucket, EncryptsSmallAndMultipartObjects) {
+  for (const auto& [encryption, key_id] :
+       std::map<std::string, std::string>{{"AES256", ""}, {"aws:kms", "test-key"}}) {
+    S3Options options = make_s3_options();
+    options.prefix = "";
+    options.encryption = encryption;
+    options.kms_key_id = key_id;
+    S3Store encrypting_store(machine->get_http_client(), options);
+    for (const std::size_t size : {100UL, part_bytes + 1}) {
+      const Bytes contents = generate_bytes(size);
+      require(run(encrypting_store.put_whole_object("files/a", contents, {})));
+      EXPECT_TRUE(require(run(encrypting_store.read_whole_object("files/a", {}))) == contents);
+      EXPECT_EQ(require(run(encrypting_store.list_objects("files", {}))).at("files/a"), size);
+      const std::string url = fmt::format("{}/{}/files/a", options.endpoint, options.bucket);
+      HttpResponse response = require(run(machine->get_http_client().send(
+          {.method = "HEAD", .url = url, .s3_credentials = options.credentials}, {})));
+      EXPECT_EQ(response.headers["x-amz-server-side-encryption"], encryption);
+    }
+  }
+}
+
+TEST_P(ObjectStoreContract, ListsManyFilesOnce) {
+  ObjectListing expected_listing;
+  for (Random random(1); expected_listing.size() < 100;) {
+    const std::string key = get_file_key(FileId::generate(random), 0);
+    require(run(store->put_whole_object(key, "x", {})));
+    expected_listing[key] = 1;
+  }
+  const auto remove_object = [&](std::string_view key, std::uint64_t /*size_bytes*/) {
+    EXPECT_EQ(expected_listing.erase(std::string(key)), 1) << key;
+  };
+  require(run(store->visit_objects("files", remove_object, {})));
+  EXPECT_THAT(expected_listing, testing::IsEmpty());
+}
+
 TEST_P(ObjectStoreContract, ReadsRanges) {
   require(run(store->put_whole_object("files/a", "0123456789", {})));
   EXPECT_EQ(read_range(0, 1), "0");

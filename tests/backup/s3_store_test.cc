@@ -5,6 +5,7 @@
 
 #include "backup/store/store_factory.h"
 #include "tests/backup/backup_cluster.h"
+#include "tests/backup/simulated_s3.h"
 
 namespace tabletdb::backup {
 namespace {
@@ -29,11 +30,6 @@ class ScriptedHttpClient final : public HttpClient {
   std::vector<HttpRequest> requests;
 };
 
-HttpResponse make_error_response(int status, std::string_view code) {
-  return {.status = status,
-          .body = fmt::format("<Error><Code>{}</Code><Message>text</Message></Error>", code)};
-}
-
 class S3StoreScripted : public testing::Test {
  protected:
   Result<> put_object(ObjectStore& target, Bytes contents) {
@@ -47,7 +43,13 @@ class S3StoreScripted : public testing::Test {
 
   simulation::Simulation simulation{1};
   ScriptedHttpClient client;
-  S3Store store{client, {.bucket = "bucket", .endpoint = "http://127.0.0.1:1", .part_bytes = 4}};
+  // It makes only the attempts that every request gets. s3_fault_test.cc has the default timeouts.
+  S3Store store{client,
+                {.bucket = "bucket",
+                 .endpoint = "http://127.0.0.1:1",
+                 .part_bytes = 4,
+                 .first_retry_timeout = {},
+                 .later_retry_timeout = {}}};
   StoreFactory factory{{&client, AwsCredentials{"", "key", "secret"}}, {}};
 };
 
@@ -126,6 +128,32 @@ TEST_F(S3StoreScripted, BuildsUrlsFromLocations) {
   EXPECT_EQ(get_put_url("s3://a.b/c?region=test-1"), "https://s3.test-1.amazonaws.com/a.b/c/files/a");
 }
 
+TEST_F(S3StoreScripted, UsesTheDomainOfThePartition) {
+  EXPECT_EQ(get_put_url("s3://b?region=cn-north-1"), "https://b.s3.cn-north-1.amazonaws.com.cn/files/a");
+  EXPECT_EQ(get_put_url("s3://a.b?region=eusc-de-east-1"),
+            "https://s3.eusc-de-east-1.amazonaws.eu/a.b/files/a");
+  EXPECT_EQ(get_put_url("s3://b?region=us-isob-east-1"), "https://b.s3.us-isob-east-1.sc2s.sgov.gov/files/a");
+  EXPECT_EQ(get_put_url("s3://b?region=us-gov-west-1"), "https://b.s3.us-gov-west-1.amazonaws.com/files/a");
+}
+
+TEST_F(S3StoreScripted, RequestsEncryptionOnlyWhereAnObjectIsCreated) {
+  const std::string header = "x-amz-server-side-encryption";
+  std::ignore = get_put_url("s3://bucket?sse=s3");
+  EXPECT_EQ(client.requests.back().headers[header], "AES256");
+
+  client.requests.clear();
+  client.responses = {HttpResponse{.status = 200, .body = "<Result><UploadId>1</UploadId></Result>"},
+                      HttpResponse{.status = 200}, HttpResponse{.status = 200},
+                      HttpResponse{.status = 200, .body = "<CompleteMultipartUploadResult/>"}};
+  require(put_object(*require(factory.open_store("s3://bucket?sse=kms&kms_key=arn:aws:kms:r:1:key/a-b")),
+                     Bytes(9 * mebibyte, 'x')));
+  EXPECT_EQ(client.requests.front().headers[header], "aws:kms");
+  EXPECT_EQ(client.requests.front().headers[header + "-aws-kms-key-id"], "arn:aws:kms:r:1:key/a-b");
+  for (const HttpRequest& request : client.requests | std::views::drop(1)) {
+    EXPECT_FALSE(request.headers.contains(header)) << request.url;
+  }
+}
+
 TEST_F(S3StoreScripted, RefusesBadLocationsWithoutRepeatingSecrets) {
   const std::map<std::string, std::string> causes = {
       {"", "relative path"},
@@ -137,6 +165,9 @@ TEST_F(S3StoreScripted, RefusesBadLocationsWithoutRepeatingSecrets) {
       {"s3://bucket/a/../b", "segment '..'"},
       {"s3://key:hunter2@bucket/prefix", "must not contain credentials"},
       {"s3://bucket?secret_key=hunter2", "'secret_key'"},
+      {"s3://bucket?sse=hunter2", "'sse'"},
+      {"s3://bucket?sse=kms&kms_key=a%0D%0Ab", "'kms_key'"},
+      {"s3://bucket?kms_key=a", "needs sse=kms"},
       {"s3://bucket?region=a/b", "'region'"},
       {"s3://bucket?endpoint=127.0.0.1:1", "http://HOST"},
       {"s3://bucket?endpoint=http://key:hunter2@127.0.0.1:1", "without credentials"},

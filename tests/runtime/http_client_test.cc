@@ -175,6 +175,17 @@ TEST_F(HttpClientTest, SilentServerCausesTimeout) {
       });
 }
 
+TEST_F(HttpClientTest, IdleTimeoutEndsARequestWithoutAnotherTimeout) {
+  run(
+      [&]() -> Task<> {
+        EXPECT_THAT(co_await send({.timeout = 0s, .idle_timeout = 1s}), FailsWith(ErrorCode::timeout));
+      },
+      [&](Connection& connection) -> Task<> {
+        co_await read_request(connection);
+        EXPECT_EQ(co_await read_request(connection), "");
+      });
+}
+
 TEST_F(HttpClientTest, StreamsBodyToSlowCallerUntilCancelled) {
   const Bytes chunk = "100000\r\n" + Bytes(mebibyte, 'x') + "\r\n";
   constexpr std::size_t chunk_count = 8;

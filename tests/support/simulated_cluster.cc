@@ -187,8 +187,9 @@ void SimulatedCluster::start_process(Machine& machine, const std::string& host, 
                                                 : std::move(store);
           },
       .get_store_access =
-          [backup_store](Runtime&) {
-            return backup::StoreAccess{.open_file_system = backup::create_fixed_opener(*backup_store)};
+          [this, backup_store](Runtime&) {
+            return backup::StoreAccess{options_.s3_client, AwsCredentials(),
+                                       backup::create_fixed_opener(*backup_store)};
           },
       .machine_memory = machine.memory,
   };

@@ -29,6 +29,7 @@ struct ClusterOptions {
   // production.
   std::optional<Timestamp> min_purged_write_time = no_timestamp;
   FormatVersion binary_version = newest_format_version;  // The newest that the nodes support.
+  HttpClient* s3_client = nullptr;                       // Serves the S3 locations of all nodes.
 };
 
 class SimulatedCluster {

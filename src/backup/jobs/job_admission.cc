@@ -33,6 +33,13 @@ constexpr Duration space_measurement_delay = 1500ms;
 // The checks of a location end this long before the call's deadline, so that their error reaches the caller.
 constexpr Duration response_margin = 500ms;
 
+// The message of `cancellation` ends with the error of an earlier attempt, if one has failed.
+std::string describe_store_timeout(const Error& cancellation) {
+  const std::string& message = cancellation.message;
+  return "the store did not answer in time" +
+         message.substr(std::min(message.find("; an earlier"), message.size()));
+}
+
 // The operator's location is at fault, whatever the store's error is.
 template <typename T>
 Result<T> describe_location_error(Result<T> result) {
@@ -40,7 +47,7 @@ Result<T> describe_location_error(Result<T> result) {
     return result;
   }
   return make_error(ErrorCode::invalid_argument, "the location cannot be used: {}",
-                    result.error().code == ErrorCode::cancelled ? "the store did not answer in time"
+                    result.error().code == ErrorCode::cancelled ? describe_store_timeout(result.error())
                                                                 : result.error().message);
 }
 
@@ -405,7 +412,7 @@ Task<Result<LocationCheck>> check_location(BackupContext& context, CheckLocation
   const auto first_byte = co_await (*store)->read_object(request.key, 0, 1, scope.get_token());
   CO_RETURN_IF_ERROR(check_stop(call.stop));
   if (!first_byte && scope.get_token().stop_requested()) {
-    co_return LocationCheck{Error{ErrorCode::timeout, "the store did not answer in time"}};
+    co_return LocationCheck{Error{ErrorCode::timeout, describe_store_timeout(first_byte.error())}};
   }
   co_return first_byte ? LocationCheck{} : LocationCheck{first_byte.error()};
 }

@@ -61,7 +61,9 @@ Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update)
     if (!record.snapshot_time && (progress_.is_transferring || record.has_pending_manifest)) {
       record.snapshot_time = progress_.snapshot_time;
     }
-    record.status.message = compose_message(record, {progress_.wait_cause, progress_.stall_cause});
+    record.status.message = compose_message(
+        record, {progress_.wait_cause.empty() ? progress_.retried_error : progress_.wait_cause,
+                 progress_.stall_cause});
   };
   const auto stop_if_finished = [this](const Error& error) {
     if (error.code == ErrorCode::aborted) {
@@ -123,6 +125,9 @@ Task<> RunningJob::publish_progress(std::stop_token stop) {
     if (record_.is_finished()) {
       co_return;
     }
+    progress_.retried_error = context_.stores.find_lasting_error(record_.status.location, context_.get_time())
+                                  .value_or(Error())
+                                  .message;
     if (progress_ != published_progress_) {
       std::ignore = co_await update_record([](JobRecord&) {});
     } else {

@@ -80,6 +80,7 @@ class RunningJob {
     std::optional<WallTime> snapshot_time;
     std::string wait_cause;
     std::string stall_cause;
+    std::string retried_error;  // Of a request of this shard to the store.
     std::map<NoteKind, std::string> notes;
 
     friend bool operator==(const Progress&, const Progress&) = default;

@@ -7,6 +7,7 @@
 #include <fmt/chrono.h>
 #include <xxhash.h>
 
+#include "backup/store/object_download.h"
 #include "base/codec.h"
 
 namespace tabletdb::backup {
@@ -17,6 +18,8 @@ namespace {
 constexpr BytesView manifest_magic = "TDBBACKUP";
 constexpr std::size_t manifest_header_bytes = manifest_magic.size() + sizeof(std::uint64_t);
 constexpr std::size_t manifest_chunk_bytes = mebibyte;
+constexpr std::uint64_t max_manifest_read_ahead_bytes = 8 * mebibyte;
+constexpr Duration manifest_retry_timeout = 10min;
 constexpr std::size_t id_digit_count = 32;
 constexpr std::string_view manifest_extension = ".manifest";
 
@@ -159,13 +162,22 @@ class ManifestReader {
  private:
   Task<Result<>> download_chunk() {
     buffer_.erase(0, std::exchange(position_, 0));
-    const std::size_t size = std::max(manifest_chunk_bytes, buffer_.size());
-    CO_ASSIGN_OR_RETURN(const Bytes chunk, co_await store_.read_object(key_, downloaded_bytes_, size, stop_));
-    checksum_.add_bytes(
-        BytesView(chunk).substr(downloaded_bytes_ == 0 ? std::min(manifest_header_bytes, chunk.size()) : 0));
-    downloaded_bytes_ += chunk.size();
-    is_at_end_ = chunk.size() < size;
-    buffer_ += chunk;
+    const std::uint64_t offset = downloaded_bytes_;
+    const std::size_t size =
+        std::max({manifest_chunk_bytes, buffer_.size(), std::min(offset, max_manifest_read_ahead_bytes)});
+    const auto add_range = [this](Bytes range) -> Task<Result<>> {
+      checksum_.add_bytes(BytesView(range).substr(
+          downloaded_bytes_ == 0 ? std::min(manifest_header_bytes, range.size()) : 0));
+      downloaded_bytes_ += range.size();
+      buffer_ += range;
+      co_return {};
+    };
+    buffer_.reserve(buffer_.size() + (offset == 0 ? 0 : size));
+    // The caller repeats the first range, which wastes nothing.
+    const DownloadOptions options{.range_bytes = manifest_chunk_bytes,
+                                  .retry_timeout = offset == 0 ? Duration() : manifest_retry_timeout};
+    CO_RETURN_IF_ERROR(co_await download_ranges(store_, key_, offset, size, options, add_range, stop_));
+    is_at_end_ = downloaded_bytes_ < offset + size;
     co_return {};
   }
 

@@ -1,6 +1,7 @@
 #include "backup/objects/file_object.h"
 
 #include "backup/objects/damage_marker.h"
+#include "backup/store/object_download.h"
 
 namespace tabletdb::backup {
 
@@ -16,9 +17,10 @@ Duration compute_download_timeout(std::uint64_t byte_count) {
 }
 
 Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, Generation generation,
-                                    std::uint64_t offset, std::size_t size, std::stop_token stop) {
+                                    std::uint64_t offset, std::size_t size, std::stop_token stop,
+                                    Duration retry_timeout) {
   const std::string key = get_file_key(file.id, generation);
-  Result<Bytes> bytes = co_await store.read_object(key, offset, size, stop);
+  Result<Bytes> bytes = co_await read_range(store, key, offset, size, retry_timeout, stop);
   if (!bytes && bytes.error().code == ErrorCode::not_found) {
     co_return make_error(ErrorCode::not_found, "the object {} is missing", store.describe_object(key));
   }

@@ -9,8 +9,10 @@ namespace tabletdb::backup {
 [[nodiscard]] Duration compute_download_timeout(std::uint64_t byte_count);
 
 // Returns exactly `size` bytes. Fails with `not_found` or `corruption` if the object is missing or too short.
+// `retry_timeout` is that of read_range().
 Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, Generation generation,
-                                    std::uint64_t offset, std::size_t size, std::stop_token stop);
+                                    std::uint64_t offset, std::size_t size, std::stop_token stop,
+                                    Duration retry_timeout = {});
 
 // Writes the damage marker if the store permits it. Returns an error that names the object.
 Task<Error> mark_object_corrupt(ObjectStore& store, ObjectId object, Error cause, std::stop_token stop);

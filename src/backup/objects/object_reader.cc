@@ -82,8 +82,9 @@ class ObjectReader::ObjectSource final : public storage::ByteSource {
   static Task<Result<Bytes>> download(ObjectReader& reader, storage::FileInfo file, std::uint64_t offset,
                                       std::size_t size) {
     const Generation generation = find_generation(reader.generations_, file.id);
-    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await read_file_range(reader.store_, file, generation, offset, size,
-                                                              reader.tasks_.get_stop_token()));
+    CO_ASSIGN_OR_RETURN(Bytes bytes,
+                        co_await read_file_range(reader.store_, file, generation, offset, size,
+                                                 reader.tasks_.get_stop_token(), reader.retry_timeout_));
     reader.downloaded_bytes_ += size;
     co_return bytes;
   }
@@ -99,9 +100,10 @@ class ObjectReader::ObjectSource final : public storage::ByteSource {
 };
 
 ObjectReader::ObjectReader(ObjectStore& store, GenerationMap generations, TaskContext context,
-                           const std::stop_token& stop)
+                           const std::stop_token& stop, Duration retry_timeout)
     : store_(store),
       generations_(std::move(generations)),
+      retry_timeout_(retry_timeout),
       tasks_(context),
       stop_callback_(stop, [this] { tasks_.begin_close(); }),
       buffer_bytes_(max_buffered_object_bytes) {}

@@ -13,8 +13,9 @@ namespace tabletdb::backup {
 // REQUIRES: outlives its files; close() has completed before destruction.
 class ObjectReader {
  public:
+  // `retry_timeout` is that of read_range().
   ObjectReader(ObjectStore& store, GenerationMap generations, TaskContext context,
-               const std::stop_token& stop);
+               const std::stop_token& stop, Duration retry_timeout = {});
   Task<> close() { return tasks_.close(); }
 
   [[nodiscard]] std::vector<storage::SourceFile> open_files(std::span<const storage::FileInfo> files);
@@ -27,6 +28,7 @@ class ObjectReader {
 
   ObjectStore& store_;
   GenerationMap generations_;
+  Duration retry_timeout_;
   TaskGroup tasks_;
   std::stop_callback<std::function<void()>> stop_callback_;
   Semaphore buffer_bytes_;

@@ -12,6 +12,7 @@ namespace {
 // One merge has its read-ahead blocks, and a buffer for each input run and output window.
 constexpr std::uint64_t shard_memory_bytes_for_each_merge = 128 * mebibyte;
 constexpr std::uint64_t max_merge_count = 8;
+constexpr Duration download_retry_timeout = 10min;
 constexpr Duration max_response_delay = 500ms;
 
 class ThrottledSource final : public storage::ByteSource {
@@ -93,7 +94,7 @@ Task<Result<StartedImport>> Importer::start_import(ImportRequest request, rpc::C
   const std::pair key(request.incarnation, request.range);
   const auto [entry, is_new] = imports_.try_emplace(key);
   if (is_new) {
-    entry->second = std::make_shared<Import>(request.table);
+    entry->second = std::make_shared<Import>(request.table, request.location);
     tasks_.spawn(run_import(std::move(request), entry->second));
   }
   co_return StartedImport{};
@@ -114,6 +115,9 @@ Task<Result<ImportProgress>> Importer::get_progress(ImportProgressRequest reques
   }
   ImportProgress progress = import->progress;
   progress.downloaded_bytes = import->objects != nullptr ? import->objects->get_downloaded_bytes() : 0;
+  if (!has_ended()) {
+    progress.error = context_.stores.find_lasting_error(import->location, context_.get_time());
+  }
   co_return progress;
 }
 
@@ -147,7 +151,8 @@ Task<Result<>> Importer::fill_replica(const ImportRequest& request, Import& impo
   CO_RETURN_IF_ERROR(co_await context_.runtime.background_throttle.wait_for_job(BackgroundJob::import, stop));
   co_await context_.runtime.sync_points.reach("backup.import_started", stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
-  ObjectReader objects(*store, request.files.decode_generations(), co_await get_task_context(), stop);
+  ObjectReader objects(*store, request.files.decode_generations(), co_await get_task_context(), stop,
+                       download_retry_timeout);
   import.objects = &objects;
   Result<> result = co_await merge_objects(request, objects, *replica, stop);
   import.objects = nullptr;

@@ -26,6 +26,7 @@ class Importer {
  private:
   struct Import {
     TableId table;
+    std::string location;
     std::stop_source stop_source;
     ImportProgress progress;
     const ObjectReader* objects = nullptr;  // While it reads them.

@@ -8,9 +8,11 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <stop_token>
 #include <string>
 
+#include "backup/store/retried_requests.h"
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/time.h"
@@ -56,7 +58,9 @@ class ObjectStore {
   virtual Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
                                           std::stop_token stop) = 0;
   virtual Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) = 0;
-  // Passes the listing in pages of bounded size. `visit` may delete the objects that it has received.
+  // Passes the listing in pages of bounded size, one at a time and in any order. `visit` may delete the
+  // objects that it has received. In files_directory, it may skip the names that start with no hexadecimal
+  // digit.
   virtual Task<Result<>> visit_listing(std::string directory, ListingPageVisitor visit,
                                        std::stop_token stop) = 0;
   // A backup that started at `start_time` can reuse an object if it is readable, and the store will not
@@ -88,6 +92,15 @@ class ObjectStore {
   Task<Result<ObjectListing>> list_objects(std::string directory, std::stop_token stop);
   Task<Result<>> put_whole_object(std::string key, Bytes contents, std::stop_token stop);
   Task<Result<Bytes>> read_whole_object(std::string key, std::stop_token stop);
+
+  [[nodiscard]] RetriedRequests& get_retried_requests() { return *retried_requests_; }
+  // REQUIRES: no operation has begun.
+  void share_retried_requests(std::shared_ptr<RetriedRequests> requests) {
+    retried_requests_ = std::move(requests);
+  }
+
+ private:
+  std::shared_ptr<RetriedRequests> retried_requests_ = std::make_shared<RetriedRequests>();
 };
 
 }  // namespace tabletdb::backup

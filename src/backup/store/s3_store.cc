@@ -10,8 +10,9 @@
 #include <pugixml.hpp>
 
 #include "backup/store/s3_lifecycle.h"
+#include "backup/store/s3_retry.h"
 #include "runtime/condition.h"
-#include "runtime/retry.h"
+#include "runtime/semaphore.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::backup {
@@ -19,7 +20,6 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr std::uint64_t max_part_count = 10'000;
-constexpr RetryPolicy s3_retry_policy{.min_delay = 100ms, .max_delay = 400ms, .max_attempt_count = 4};
 constexpr Duration base_request_timeout = 30s;
 constexpr std::uint64_t min_transfer_bytes_per_second = 64 * kibibyte;
 constexpr Duration abort_timeout = 2s;
@@ -29,10 +29,27 @@ constexpr std::chrono::minutes max_store_clock_offset(15);
 // Intelligent-Tiering archives no younger object.
 constexpr std::chrono::days min_archive_tier_age(89);
 constexpr std::size_t metadata_concurrency = 32;
-constexpr int request_timeout_status = 408;
-constexpr int range_not_satisfiable = 416;
-constexpr int internal_server_error = 500;
-constexpr int not_implemented = 501;
+// A longer listing of files_directory goes on for each first digit of the names at once.
+constexpr std::size_t max_sequential_page_count = 4;
+constexpr std::string_view hexadecimal_digits = "0123456789abcdef";
+
+// Each partition of AWS has its own domain.
+std::string_view get_aws_domain(std::string_view region) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 6> domains_by_region_prefix{{
+      {"cn-", "amazonaws.com.cn"},
+      {"eusc-", "amazonaws.eu"},
+      {"us-iso-", "c2s.ic.gov"},
+      {"us-isob-", "sc2s.sgov.gov"},
+      {"eu-isoe-", "cloud.adc-e.uk"},
+      {"us-isof-", "csp.hci.ic.gov"},
+  }};
+  for (const auto& [prefix, domain] : domains_by_region_prefix) {
+    if (region.starts_with(prefix)) {
+      return domain;
+    }
+  }
+  return "amazonaws.com";
+}
 
 std::string encode_query_value(std::string_view text) {
   return boost::urls::encode(text, boost::urls::unreserved_chars);
@@ -65,18 +82,6 @@ Task<HttpRequest> make_upload_request(std::string method, std::string url, Bytes
   co_return request;
 }
 
-// Copying a whole part into new pages takes many milliseconds.
-Task<Bytes> copy_in_slices(BytesView bytes) {
-  Bytes copy;
-  copy.reserve(bytes.size());
-  while (bytes.size() - copy.size() > digest_slice_bytes) {
-    copy += bytes.substr(copy.size(), digest_slice_bytes);
-    co_await maybe_yield();
-  }
-  copy += bytes.substr(copy.size());
-  co_return copy;
-}
-
 // A body that is not XML yields an empty document.
 pugi::xml_document parse_xml(const Bytes& body) {
   pugi::xml_document document;
@@ -84,46 +89,6 @@ pugi::xml_document parse_xml(const Bytes& body) {
     document.reset();
   }
   return document;
-}
-
-// Transient failures are `unavailable`.
-Result<> check_response(const std::string& method, const HttpResponse& response) {
-  const bool has_success_status = response.status / 100 == 2 || response.status == range_not_satisfiable;
-  // CompleteMultipartUpload, a POST, can report an error after it has sent status 200.
-  if (has_success_status && method != "POST") {
-    return {};
-  }
-  const pugi::xml_document document = parse_xml(response.body);
-  const pugi::xml_node error = document.child("Error");
-  if (has_success_status && !error) {
-    return {};
-  }
-  const std::string_view server_code = error.child_value("Code");
-  ErrorCode code = ErrorCode::io;
-  if (server_code == "NoSuchKey" || (method == "HEAD" && response.status == 404) ||
-      (method == "DELETE" && server_code == "NoSuchUpload")) {
-    code = ErrorCode::not_found;
-  } else if (server_code == "InvalidObjectState") {
-    code = ErrorCode::unsupported;
-  } else if (has_success_status || (response.status >= 500 && response.status != not_implemented) ||
-             response.status == 429 || server_code == "RequestTimeout" || server_code == "BadDigest") {
-    code = ErrorCode::unavailable;
-  }
-  std::string details = error ? fmt::format(" {}: {}", server_code, error.child_value("Message")) : "";
-  if (const auto region = response.headers.find("x-amz-bucket-region");
-      region != response.headers.end() && (response.status / 100 == 3 || response.status == 400)) {
-    details += fmt::format(" (the location of this bucket needs region={})", region->second);
-  }
-  return make_error(code, "HTTP {}{}", response.status, details);
-}
-
-// A gateway can report an error although it has forwarded the request, and the server after the change.
-bool may_have_effect(const Result<HttpResponse>& response) {
-  if (!response) {
-    return response.error().may_be_applied();
-  }
-  return response->status / 100 == 2 || response->status >= internal_server_error ||
-         response->status == request_timeout_status;
 }
 
 }  // namespace
@@ -161,13 +126,14 @@ class S3Store::PartReader {
 
 S3Store::S3Store(HttpClient& client, S3Options options, Random random)
     : client_(client), options_(std::move(options)), random_(random) {
+  const std::string& region = options_.credentials.region;
   if (!options_.endpoint.empty()) {
     bucket_url_ = fmt::format("{}/{}", options_.endpoint, options_.bucket);
   } else if (options_.bucket.contains('.')) {
     // The wildcard certificate of AWS does not cover a host name with more labels.
-    bucket_url_ = fmt::format("https://s3.{}.amazonaws.com/{}", options_.credentials.region, options_.bucket);
+    bucket_url_ = fmt::format("https://s3.{}.{}/{}", region, get_aws_domain(region), options_.bucket);
   } else {
-    bucket_url_ = fmt::format("https://{}.s3.{}.amazonaws.com", options_.bucket, options_.credentials.region);
+    bucket_url_ = fmt::format("https://{}.s3.{}.{}", options_.bucket, region, get_aws_domain(region));
   }
 }
 
@@ -180,28 +146,26 @@ std::string S3Store::get_object_url(std::string_view key) const {
          boost::urls::encode(options_.prefix + std::string(key), boost::urls::unreserved_chars + '/');
 }
 
-Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest request, std::stop_token stop) {
+Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest request, std::stop_token stop,
+                                                 RequestOrder order) {
   request.s3_credentials = options_.credentials;
   if (request.method == "PUT") {
     request.bulk_bytes_per_second = max_send_rate_;
   }
-  const Bytes body = std::exchange(request.body, {});
-  const auto attempt = [&]() -> Task<Result<HttpResponse>> {
-    HttpRequest copy = request;
-    copy.body = co_await copy_in_slices(body);
-    Result<HttpResponse> response = co_await client_.send(std::move(copy), stop);
-    Result<> checked = response ? check_response(request.method, *response)
-                                : make_error(ErrorCode::unavailable, "{}", response.error());
-    if (checked) {
-      co_return response;
-    }
-    CO_RETURN_IF_ERROR(check_stop(stop));
-    checked.error().set_may_be_applied(may_have_effect(response));
-    co_return add_context(std::move(checked).error(), "{} {} failed", request.method, describe_object(key));
-  };
-  Retry retry(random_, s3_retry_policy, stop);
-  co_return co_await retry.run(attempt,
-                               [](const Error& error) { return error.code == ErrorCode::unavailable; });
+  const bool is_later = order == RequestOrder::later;
+  return send_with_retries(client_, std::move(request),
+                           {describe_object(key),
+                            is_later ? options_.later_retry_timeout : options_.first_retry_timeout, is_later},
+                           random_, get_retried_requests(), std::move(stop));
+}
+
+void S3Store::add_encryption_headers(HttpRequest& request) const {
+  if (!options_.encryption.empty()) {
+    request.headers["x-amz-server-side-encryption"] = options_.encryption;
+  }
+  if (!options_.kms_key_id.empty()) {
+    request.headers["x-amz-server-side-encryption-aws-kms-key-id"] = options_.kms_key_id;
+  }
 }
 
 Task<Result<>> S3Store::put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
@@ -212,10 +176,12 @@ Task<Result<>> S3Store::put_object(std::string key, std::uint64_t size_bytes, Ch
   if (size_bytes <= part_bytes) {
     CO_ASSIGN_OR_RETURN(Bytes body, co_await parts.read_part());
     HttpRequest request = co_await make_upload_request("PUT", url, std::move(body));
+    add_encryption_headers(request);
     CO_RETURN_IF_ERROR(co_await send_request(key, std::move(request), stop));
     co_return {};
   }
   HttpRequest request = co_await make_upload_request("POST", url + "?uploads=", "");
+  add_encryption_headers(request);
   CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(key, std::move(request), stop));
   const std::string upload_id =
       encode_query_value(parse_xml(response.body).document_element().child_value("UploadId"));
@@ -243,7 +209,8 @@ Task<Result<>> S3Store::upload_parts(std::string key, std::string upload_id, Par
     CO_ASSIGN_OR_RETURN(Bytes body, co_await parts.read_part());
     HttpRequest request = co_await make_upload_request(
         "PUT", fmt::format("{}?partNumber={}&uploadId={}", url, part_number, upload_id), std::move(body));
-    CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop));
+    CO_ASSIGN_OR_RETURN(HttpResponse response,
+                        co_await send_request(key, std::move(request), stop, RequestOrder::later));
     pugi::xml_node part = part_list.append_child("Part");
     part.append_child("PartNumber").text().set(part_number);
     part.append_child("ETag").text().set(response.headers["etag"].c_str());
@@ -252,7 +219,8 @@ Task<Result<>> S3Store::upload_parts(std::string key, std::string upload_id, Par
   completion.save(body, "", pugi::format_raw);
   HttpRequest request =
       co_await make_upload_request("POST", fmt::format("{}?uploadId={}", url, upload_id), body.str());
-  CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(key, std::move(request), stop));
+  CO_ASSIGN_OR_RETURN(const HttpResponse response,
+                      co_await send_request(key, std::move(request), stop, RequestOrder::later));
   if (!parse_xml(response.body).child("CompleteMultipartUploadResult")) {
     co_return make_error(ErrorCode::io, "POST {} did not confirm the upload", describe_object(key));
   }
@@ -275,9 +243,10 @@ Task<Result<Bytes>> S3Store::read_object(std::string key, std::uint64_t offset, 
   co_return std::move(response.body);
 }
 
-Task<Result<S3Store::ObjectMetadata>> S3Store::read_metadata(std::string key, std::stop_token stop) {
+Task<Result<S3Store::ObjectMetadata>> S3Store::read_metadata(std::string key, std::stop_token stop,
+                                                             RequestOrder order) {
   HttpRequest request{.method = "HEAD", .url = get_object_url(key), .timeout = base_request_timeout};
-  CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop));
+  CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop, order));
   const std::string& length = response.headers["content-length"];
   std::uint64_t size_bytes = 0;
   if (std::from_chars(length.data(), length.data() + length.size(), size_bytes).ec != std::errc()) {
@@ -312,7 +281,8 @@ Task<Result<>> S3Store::load_lifecycle_rules(std::string directory, std::stop_to
     co_return std::unexpected(response.error());
   }
   // A rule can depend on the size. The leader and the uploaders must agree, so all sample the same objects.
-  CO_ASSIGN_OR_RETURN(const ListingPage page, co_await read_listing_page(directory, "", stop));
+  CO_ASSIGN_OR_RETURN(const ListingPage page,
+                      co_await read_listing_page({.key_prefix = directory + "/"}, stop));
   bool has_expiry_date = false;
   if (!page.objects.empty()) {
     const auto [smallest, largest] =
@@ -346,7 +316,7 @@ Task<Result<>> S3Store::visit_reusable_objects(std::string directory, WallTime s
   const auto visit_object = [&](ObjectMetadata& object) -> Task<Result<>> {
     if (object.storage_class == "INTELLIGENT_TIERING" &&
         !is_modified_since(object.last_modified, start_time - min_archive_tier_age)) {
-      auto current = co_await read_metadata(object.key, stop);
+      auto current = co_await read_metadata(object.key, stop, RequestOrder::later);
       if (!current) {
         co_return current.error().code == ErrorCode::not_found ? Result<>()
                                                                : std::unexpected(current.error());
@@ -378,38 +348,85 @@ Task<Result<>> S3Store::visit_listing(std::string directory, ListingPageVisitor 
   co_return co_await visit_listing_pages(std::move(directory), visit_page, std::move(stop));
 }
 
-Task<Result<>> S3Store::visit_listing_pages(std::string directory,
-                                            std::function<Task<Result<>>(std::vector<ObjectMetadata>)> visit,
+Task<Result<>> S3Store::visit_listing_pages(std::string directory, MetadataVisitor visit,
                                             std::stop_token stop) {
-  ListingPage page;
-  do {
-    CO_ASSIGN_OR_RETURN(page, co_await read_listing_page(directory, page.next_token, stop));
-    co_await maybe_yield();
-    CO_RETURN_IF_ERROR(co_await visit(std::exchange(page.objects, {})));
-  } while (!page.next_token.empty());
-  co_return {};
+  const std::string key_prefix = directory + "/";
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<std::string> last_key,
+      co_await visit_pages({key_prefix}, directory == files_directory ? max_sequential_page_count : SIZE_MAX,
+                           visit, stop));
+  if (!last_key) {
+    co_return {};
+  }
+  std::vector<ListingCursor> cursors;
+  for (const char digit : hexadecimal_digits) {
+    if (const std::string prefix = key_prefix + digit; last_key->starts_with(prefix)) {
+      cursors.push_back({prefix, *last_key, "", RequestOrder::later});
+    } else if (prefix > *last_key) {
+      cursors.push_back({prefix, "", "", RequestOrder::later});
+    }
+  }
+  Semaphore mutex(1);
+  Result<> outcome;
+  const MetadataVisitor visit_exclusively = [&](std::vector<ObjectMetadata> objects) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const auto lock, co_await mutex.acquire(1, stop));
+    if (outcome) {
+      outcome = co_await visit(std::move(objects));
+    }
+    co_return outcome;
+  };
+  co_return co_await for_each_concurrently(
+      cursors, cursors.size(), [&](const ListingCursor& cursor) -> Task<Result<>> {
+        CO_RETURN_IF_ERROR(co_await visit_pages(cursor, SIZE_MAX, visit_exclusively, stop));
+        co_return {};
+      });
 }
 
-Task<Result<S3Store::ListingPage>> S3Store::read_listing_page(std::string directory, std::string token,
+Task<Result<std::optional<std::string>>> S3Store::visit_pages(ListingCursor cursor,
+                                                              std::size_t max_page_count,
+                                                              const MetadataVisitor& visit,
                                                               std::stop_token stop) {
-  directory += '/';
-  const std::string key_prefix = options_.prefix + directory;
+  for (std::size_t page_count = 1;; ++page_count) {
+    CO_ASSIGN_OR_RETURN(ListingPage page, co_await read_listing_page(cursor, stop));
+    const std::string last_key = page.objects.empty() ? "" : page.objects.back().key;
+    co_await maybe_yield();
+    CO_RETURN_IF_ERROR(co_await visit(std::move(page.objects)));
+    if (page.next_token.empty()) {
+      co_return std::nullopt;
+    }
+    if (page_count >= max_page_count && !last_key.empty()) {
+      co_return last_key;
+    }
+    cursor.token = std::move(page.next_token);
+    cursor.order = RequestOrder::later;
+  }
+}
+
+Task<Result<S3Store::ListingPage>> S3Store::read_listing_page(ListingCursor cursor, std::stop_token stop) {
+  const std::string key_prefix = options_.prefix + cursor.key_prefix;
   const std::string token_parameter =
-      token.empty() ? "" : fmt::format("continuation-token={}&", encode_query_value(token));
+      cursor.token.empty() ? "" : fmt::format("continuation-token={}&", encode_query_value(cursor.token));
+  const std::string start_parameter =
+      cursor.previous_key.empty() || !cursor.token.empty()
+          ? ""
+          : fmt::format("&start-after={}", encode_query_value(options_.prefix + cursor.previous_key));
   HttpRequest request{
-      .url = fmt::format("{}/?{}list-type=2&max-keys={}&prefix={}", bucket_url_, token_parameter,
-                         options_.listing_page_size, encode_query_value(key_prefix)),
+      .url = fmt::format("{}/?{}list-type=2&max-keys={}&prefix={}{}", bucket_url_, token_parameter,
+                         options_.listing_page_size, encode_query_value(key_prefix), start_parameter),
       .timeout = base_request_timeout};
-  CO_ASSIGN_OR_RETURN(const auto response, co_await send_request(directory, std::move(request), stop));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await send_request(cursor.key_prefix, std::move(request), stop, cursor.order));
   const pugi::xml_document document = parse_xml(response.body);
   const pugi::xml_node result = document.child("ListBucketResult");
   const bool is_truncated = result.child("IsTruncated").text().as_bool();
   ListingPage page{.next_token = is_truncated ? result.child_value("NextContinuationToken") : ""};
   if (!result || (is_truncated && page.next_token.empty())) {
-    co_return make_error(ErrorCode::io, "GET {} did not return an S3 listing", describe_object(directory));
+    co_return make_error(ErrorCode::io, "GET {} did not return an S3 listing",
+                         describe_object(cursor.key_prefix));
   }
   for (const pugi::xml_node object : result.children("Contents")) {
-    if (const std::string_view key = object.child_value("Key"); key.starts_with(key_prefix)) {
+    if (const std::string_view key = object.child_value("Key");
+        key.starts_with(key_prefix) && key.substr(options_.prefix.size()) > cursor.previous_key) {
       page.objects.push_back({std::string(key.substr(options_.prefix.size())),
                               object.child("Size").text().as_ullong(), object.child_value("LastModified"),
                               object.child_value("StorageClass")});
@@ -425,7 +442,8 @@ Task<Result<>> S3Store::abort_uploads(KeyPredicate is_selected, std::stop_token 
         .url = fmt::format("{}/?{}max-uploads={}&prefix={}&uploads=", bucket_url_, marker_parameters,
                            options_.listing_page_size, encode_query_value(options_.prefix)),
         .timeout = base_request_timeout};
-    CO_ASSIGN_OR_RETURN(const auto response, co_await send_request("", std::move(request), stop));
+    const RequestOrder order = marker_parameters.empty() ? RequestOrder::first : RequestOrder::later;
+    CO_ASSIGN_OR_RETURN(const auto response, co_await send_request("", std::move(request), stop, order));
     const pugi::xml_document document = parse_xml(response.body);
     const pugi::xml_node page = document.child("ListMultipartUploadsResult");
     const std::string key_marker = encode_query_value(page.child_value("NextKeyMarker"));

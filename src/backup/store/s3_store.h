@@ -15,6 +15,13 @@ struct S3Options {
   AwsCredentials credentials;
   std::uint64_t part_bytes = 8 * mebibyte;  // S3 requires at least 5 MiB.
   std::size_t listing_page_size = 1000;
+  // The values of x-amz-server-side-encryption and of its key id. Empty: the bucket's default.
+  std::string encryption;
+  std::string kms_key_id;
+  // For how long a request is repeated. The first of an operation outlasts a burst of errors. A later one
+  // outlasts an outage, because its failure discards the earlier parts or pages.
+  Duration first_retry_timeout = 10s;
+  Duration later_retry_timeout = 10min;
 };
 
 class S3Store final : public ObjectStore {
@@ -45,6 +52,7 @@ class S3Store final : public ObjectStore {
 
  private:
   class PartReader;
+  enum class RequestOrder : std::uint8_t { first, later };
   struct ObjectMetadata {
     std::string key;
     std::uint64_t size_bytes = 0;
@@ -58,12 +66,21 @@ class S3Store final : public ObjectStore {
     std::vector<ObjectMetadata> objects;
     std::string next_token;  // Empty on the last page.
   };
+  struct ListingCursor {
+    std::string key_prefix;
+    std::string previous_key;  // The listing has only greater keys.
+    std::string token;
+    RequestOrder order = RequestOrder::first;
+  };
+  using MetadataVisitor = std::function<Task<Result<>>(std::vector<ObjectMetadata>)>;
 
-  Task<Result<ObjectMetadata>> read_metadata(std::string key, std::stop_token stop);
-  Task<Result<ListingPage>> read_listing_page(std::string directory, std::string token, std::stop_token stop);
-  Task<Result<>> visit_listing_pages(std::string directory,
-                                     std::function<Task<Result<>>(std::vector<ObjectMetadata>)> visit,
-                                     std::stop_token stop);
+  Task<Result<ObjectMetadata>> read_metadata(std::string key, std::stop_token stop,
+                                             RequestOrder order = RequestOrder::first);
+  Task<Result<ListingPage>> read_listing_page(ListingCursor cursor, std::stop_token stop);
+  // Returns the last visited key if it stops before the end, after about `max_page_count` pages.
+  Task<Result<std::optional<std::string>>> visit_pages(ListingCursor cursor, std::size_t max_page_count,
+                                                       const MetadataVisitor& visit, std::stop_token stop);
+  Task<Result<>> visit_listing_pages(std::string directory, MetadataVisitor visit, std::stop_token stop);
   // Sets has_expiry_rule_ for the directory of the existing object `key`.
   Task<Result<>> load_lifecycle_rules(std::string directory, std::stop_token stop);
   // REQUIRES: load_lifecycle_rules() has succeeded.
@@ -71,7 +88,10 @@ class S3Store final : public ObjectStore {
 
   [[nodiscard]] std::string get_object_url(std::string_view key) const;
   // Retries transient failures. Returns a response with a 2xx status or with 416 (past the end).
-  Task<Result<HttpResponse>> send_request(std::string key, HttpRequest request, std::stop_token stop);
+  Task<Result<HttpResponse>> send_request(std::string key, HttpRequest request, std::stop_token stop,
+                                          RequestOrder order = RequestOrder::first);
+  // For a request that creates an object or begins an upload. S3 refuses them in any other.
+  void add_encryption_headers(HttpRequest& request) const;
   // Succeeds if the object or upload at `url` is missing.
   Task<Result<>> send_delete(std::string key, std::string url, std::stop_token stop);
   Task<Result<>> upload_parts(std::string key, std::string upload_id, PartReader& parts,

@@ -12,11 +12,13 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr std::string_view location_syntax =
-    "expected s3://BUCKET/PREFIX?endpoint=URL&region=NAME or an absolute directory path";
+    "expected s3://BUCKET/PREFIX?endpoint=URL&region=NAME&sse=s3|kms&kms_key=ID or an absolute directory "
+    "path";
 constexpr std::string_view credentials_hint =
     "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment of every node, or write its "
     "~/.aws/credentials";
 constexpr std::string_view default_region = "us-east-1";
+constexpr std::string_view kms_encryption = "aws:kms";
 constexpr std::size_t max_location_bytes = 900;  // An S3 key has at most 1,024.
 
 std::string trim_trailing_slashes(std::string_view text) {
@@ -27,6 +29,13 @@ std::string trim_trailing_slashes(std::string_view text) {
 bool is_valid_name(std::string_view name) {
   return !name.empty() && std::ranges::all_of(name, [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '-' || character == '.' || character == '_';
+  });
+}
+
+// An id, an alias or the ARN of either. It becomes the value of a header.
+bool is_valid_kms_key(std::string_view key) {
+  return !key.empty() && std::ranges::all_of(key, [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("-_:/").contains(static_cast<char>(character));
   });
 }
 
@@ -62,11 +71,18 @@ Result<S3Options> parse_s3_location(std::string_view location) {
       ASSIGN_OR_RETURN(options.endpoint, parse_endpoint(parameter.value));
     } else if (parameter.key == "region" && is_valid_name(parameter.value)) {
       options.credentials.region = parameter.value;
+    } else if (parameter.key == "sse" && (parameter.value == "s3" || parameter.value == "kms")) {
+      options.encryption = parameter.value == "s3" ? "AES256" : kms_encryption;
+    } else if (parameter.key == "kms_key" && is_valid_kms_key(parameter.value)) {
+      options.kms_key_id = parameter.value;
     } else {
       return make_error(ErrorCode::invalid_argument,
                         "the location parameter '{}' is unknown or has an invalid value; {}", parameter.key,
                         location_syntax);
     }
+  }
+  if (!options.kms_key_id.empty() && options.encryption != kms_encryption) {
+    return make_error(ErrorCode::invalid_argument, "the location parameter 'kms_key' needs sse=kms");
   }
   return options;
 }
@@ -75,6 +91,23 @@ Result<S3Options> parse_s3_location(std::string_view location) {
 
 Result<std::unique_ptr<ObjectStore>> StoreFactory::open_store(std::string_view location,
                                                               LocationPresence presence) {
+  ASSIGN_OR_RETURN(std::unique_ptr<ObjectStore> store, create_store(location, presence));
+  std::erase_if(retried_requests_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<RetriedRequests>& entry = retried_requests_[std::string(location)];
+  const auto requests = entry.expired() ? std::make_shared<RetriedRequests>() : entry.lock();
+  entry = requests;
+  store->share_retried_requests(requests);
+  return store;
+}
+
+std::optional<Error> StoreFactory::find_lasting_error(const std::string& location, TimePoint now) const {
+  const auto entry = retried_requests_.find(location);
+  const auto requests = entry == retried_requests_.end() ? nullptr : entry->second.lock();
+  return requests ? requests->find_lasting_error(now) : std::nullopt;
+}
+
+Result<std::unique_ptr<ObjectStore>> StoreFactory::create_store(std::string_view location,
+                                                                LocationPresence presence) {
   if (location.size() > max_location_bytes) {
     return make_error(ErrorCode::invalid_argument, "the location has {} bytes, but the limit is {}",
                       location.size(), max_location_bytes);

@@ -11,7 +11,7 @@ namespace tabletdb::backup {
 
 // How a shard reaches object stores.
 struct StoreAccess {
-  HttpClient* http_client = nullptr;             // Null in the simulator.
+  HttpClient* http_client = nullptr;             // May be null.
   std::optional<AwsCredentials> s3_credentials;  // The client may supply the keys.
   // For directory locations. The simulator passes one that all machines share.
   FileSystemOpener open_file_system;
@@ -27,11 +27,17 @@ class StoreFactory {
   // REQUIRES: the factory outlives the store.
   [[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_store(
       std::string_view location, LocationPresence presence = LocationPresence::required);
+  // Of the requests that any open store of `location` is repeating.
+  [[nodiscard]] std::optional<Error> find_lasting_error(const std::string& location, TimePoint now) const;
 
  private:
+  [[nodiscard]] Result<std::unique_ptr<ObjectStore>> create_store(std::string_view location,
+                                                                  LocationPresence presence);
+
   StoreAccess access_;
   WriterIdentity writer_;
-  mutable Random random_;  // Seeds the stores.
+  mutable Random random_;                                                   // Seeds the stores.
+  std::map<std::string, std::weak_ptr<RetriedRequests>> retried_requests_;  // By location.
 };
 
 }  // namespace tabletdb::backup

@@ -343,7 +343,8 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
     if (const auto location = queues_.find(job.location); location != queues_.end()) {
       queue = &location->second;
       progress.is_uploading = queue->is_uploading(request.backup);
-      progress.store_error = queue->get_store_error();
+      const auto retried_error = context_.stores.find_lasting_error(job.location, context_.get_time());
+      progress.store_error = retried_error ? retried_error->message : queue->get_store_error();
       job.check_time = context_.get_time() + job_check_interval;
     }
   }

@@ -6,7 +6,8 @@ namespace tabletdb::real {
 
 namespace {
 
-constexpr long max_idle_connection_count = 64;
+// A restore has dozens of requests in flight for each shard, and a new connection costs a handshake.
+constexpr long max_idle_connection_count = 256;
 // libcurl shortens this when a transfer has a timer.
 constexpr int poll_timeout_ms = 60'000;
 

@@ -8,6 +8,7 @@ namespace tabletdb::real {
 namespace {
 
 constexpr std::size_t max_body_bytes = gibibyte;
+constexpr curl_off_t max_reserved_body_bytes = 16 * mebibyte;
 // A streaming transfer pauses while its caller is this far behind.
 constexpr std::size_t max_unacknowledged_bytes = mebibyte;
 constexpr long socket_buffer_bytes = 256 * kibibyte;
@@ -58,10 +59,14 @@ CURL* HttpTransfer::create_handle() {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS,
                    static_cast<long>(std::chrono::ceil<std::chrono::milliseconds>(request_.timeout).count()));
+  Duration idle_timeout = request_.idle_timeout;
   if (request_.bulk_bytes_per_second) {
     // A bulk body shares a rate with any number of others, so its timeout counts only time without progress.
-    const long timeout_seconds = std::chrono::ceil<std::chrono::seconds>(request_.timeout).count();
+    idle_timeout = request_.timeout;
     curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, 0L);
+  }
+  if (const long timeout_seconds = std::chrono::ceil<std::chrono::seconds>(idle_timeout).count();
+      timeout_seconds > 0) {
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, timeout_seconds);
   }
@@ -160,6 +165,11 @@ int HttpTransfer::handle_request_start() {
 
 std::size_t HttpTransfer::handle_body(BytesView bytes) {
   if (!is_streaming_) {
+    if (curl_off_t size = 0;
+        body_.empty() &&
+        curl_easy_getinfo(get_handle(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &size) == CURLE_OK) {
+      body_.reserve(std::clamp<curl_off_t>(size, 0, max_reserved_body_bytes));
+    }
     body_.append(bytes);
     return body_.size() > max_body_bytes ? CURL_WRITEFUNC_ERROR : bytes.size();
   }

@@ -1,0 +1,143 @@
+#include "tests/backup/simulated_s3.h"
+
+#include <ranges>
+
+#include <boost/url/parse.hpp>
+#include <fmt/chrono.h>
+
+#include "runtime/condition.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+std::string format_modification_time(TimePoint time) {
+  constexpr WallSeconds start_time(1'800'000'000s);
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.000Z",
+                     start_time + std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()));
+}
+
+HttpResponse read_object_range(const Bytes& contents, const std::string& range) {
+  const std::uint64_t first_offset = std::stoull(range.substr(range.find('=') + 1));
+  const std::uint64_t last_offset = std::stoull(range.substr(range.find('-') + 1));
+  return first_offset >= contents.size()
+             ? make_error_response(416, "InvalidRange")
+             : HttpResponse{.status = 206,
+                            .body = contents.substr(first_offset, last_offset + 1 - first_offset)};
+}
+
+}  // namespace
+
+HttpResponse make_error_response(int status, std::string_view code) {
+  return {.status = status,
+          .body = fmt::format("<Error><Code>{}</Code><Message>text</Message></Error>", code)};
+}
+
+void SimulatedS3::put_object(const std::string& key, Bytes contents, TimePoint now) {
+  std::string entity_tag = fmt::format("\"{:032x}\"", std::hash<Bytes>()(contents));
+  objects[key] = {std::move(contents), std::move(entity_tag), now};
+}
+
+Task<Result<HttpResponse>> SimulatedS3::send(HttpRequest request, std::stop_token stop) {
+  const Executor& executor = *(co_await get_task_context()).executor;
+  co_await sleep_for(latency, stop);
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  const std::optional<Fault> fault = select_fault ? select_fault(request) : std::nullopt;
+  if (!fault || fault->is_applied) {
+    uploaded_bytes += request.body.size();
+    HttpResponse response = execute_request(request, executor.get_time());
+    downloaded_bytes += response.body.size();
+    if (!fault) {
+      co_return response;
+    }
+  }
+  if (fault->response) {
+    co_return *fault->response;
+  }
+  co_await sleep_for(request.idle_timeout > Duration() ? request.idle_timeout : request.timeout, stop);
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  co_return make_error(ErrorCode::timeout, "no response");
+}
+
+HttpResponse SimulatedS3::execute_request(HttpRequest& request, TimePoint now) {
+  const boost::urls::url_view url(request.url);
+  const std::string key = url.path().substr(std::string_view("/bucket/").size());
+  Parameters parameters;
+  for (const auto& parameter : url.params()) {
+    parameters[parameter.key] = parameter.value;
+  }
+  if (parameters.contains("list-type")) {
+    return list_objects(parameters);
+  }
+  if (key.empty()) {
+    return {.status = 200,
+            .body = parameters.contains("lifecycle") ? "<LifecycleConfiguration/>"
+                                                     : "<ListMultipartUploadsResult/>"};
+  }
+  if (!parameters.empty()) {
+    return execute_multipart_request(request, key, parameters, now);
+  }
+  if (request.method == "PUT") {
+    put_object(key, std::move(request.body), now);
+    return {.status = 200};
+  }
+  if (request.method == "DELETE") {
+    objects.erase(key);
+    return {.status = 204};
+  }
+  const auto object = objects.find(key);
+  if (object == objects.end()) {
+    return request.method == "HEAD" ? HttpResponse{.status = 404} : make_error_response(404, "NoSuchKey");
+  }
+  if (request.method == "HEAD") {
+    return {.status = 200, .headers = {{"content-length", std::to_string(object->second.contents.size())}}};
+  }
+  return read_object_range(object->second.contents, request.headers.at("Range"));
+}
+
+HttpResponse SimulatedS3::execute_multipart_request(HttpRequest& request, const std::string& key,
+                                                    Parameters& parameters, TimePoint now) {
+  if (parameters.contains("uploads")) {
+    parts_.try_emplace(std::to_string(++upload_count_));
+    return {.status = 200, .body = fmt::format("<Result><UploadId>{}</UploadId></Result>", upload_count_)};
+  }
+  const auto upload = parts_.find(parameters["uploadId"]);
+  if (upload == parts_.end()) {
+    return make_error_response(404, "NoSuchUpload");
+  }
+  if (request.method == "PUT") {
+    upload->second[std::stoi(parameters["partNumber"])] = std::move(request.body);
+    return {.status = 200};
+  }
+  if (request.method == "POST") {
+    Bytes contents;
+    for (const Bytes& part : upload->second | std::views::values) {
+      contents += part;
+    }
+    put_object(key, std::move(contents), now);
+  }
+  parts_.erase(upload);
+  return {.status = 200, .body = "<CompleteMultipartUploadResult/>"};
+}
+
+HttpResponse SimulatedS3::list_objects(Parameters& parameters) const {
+  const std::string& prefix = parameters["prefix"];
+  auto object =
+      objects.upper_bound(std::max({prefix, parameters["start-after"], parameters["continuation-token"]}));
+  const auto has_next = [&] { return object != objects.end() && object->first.starts_with(prefix); };
+  std::string entries;
+  std::string last_key;
+  for (int count = std::stoi(parameters["max-keys"]); count > 0 && has_next(); --count, ++object) {
+    last_key = object->first;
+    entries += fmt::format(
+        "<Contents><Key>{}</Key><LastModified>{}</LastModified><ETag>{}</ETag><Size>{}</Size></Contents>",
+        last_key, format_modification_time(object->second.modification_time), object->second.entity_tag,
+        object->second.contents.size());
+  }
+  return {.status = 200,
+          .body = fmt::format("<ListBucketResult>{}<IsTruncated>{}</IsTruncated><NextContinuationToken>{}"
+                              "</NextContinuationToken></ListBucketResult>",
+                              entries, has_next(), last_key)};
+}
+
+}  // namespace tabletdb::backup

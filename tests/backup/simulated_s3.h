@@ -1,0 +1,47 @@
+// One S3 bucket in memory, on simulated time. Any simulated process may use it.
+#pragma once
+
+#include "runtime/http_client.h"
+
+namespace tabletdb::backup {
+
+class SimulatedS3 final : public HttpClient {
+ public:
+  static constexpr std::string_view endpoint = "http://s3.test";
+  static constexpr std::string_view location = "s3://bucket?endpoint=http://s3.test";
+
+  struct Object {
+    Bytes contents;
+    std::string entity_tag;
+    TimePoint modification_time;
+  };
+  struct Fault {
+    std::optional<Result<HttpResponse>> response;  // Absent: no response until the request times out.
+    bool is_applied = false;                       // The bucket executes the request all the same.
+  };
+
+  Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) override;
+  void put_object(const std::string& key, Bytes contents, TimePoint now);
+
+  std::map<std::string, Object> objects;
+  Duration latency = 1ms;
+  std::function<std::optional<Fault>(const HttpRequest&)> select_fault;
+  // Of the bodies of the requests that were executed, and of their responses.
+  std::uint64_t uploaded_bytes = 0;
+  std::uint64_t downloaded_bytes = 0;
+
+ private:
+  using Parameters = std::map<std::string, std::string>;
+
+  HttpResponse execute_request(HttpRequest& request, TimePoint now);
+  HttpResponse execute_multipart_request(HttpRequest& request, const std::string& key, Parameters& parameters,
+                                         TimePoint now);
+  [[nodiscard]] HttpResponse list_objects(Parameters& parameters) const;
+
+  std::map<std::string, std::map<int, Bytes>> parts_;  // By upload id and part number.
+  std::uint64_t upload_count_ = 0;
+};
+
+[[nodiscard]] HttpResponse make_error_response(int status, std::string_view code);
+
+}  // namespace tabletdb::backup
