@@ -245,7 +245,6 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 - **The 30-minute run at 70% of the peak failed,** and was not repeated with the fair queue: at 300,000 writes/s, 0.11% of the writes failed, the first with `Overloaded` ([sustained-writes](sustained-writes.md)).
 - With [tablets of 4 GB](tablet-sizes.md), no split that rewrites its tablet was timed to its end; it would take about 8 minutes. The restore under load grew 15 times for ten times the data,
   and stalled a shard for up to 98 ms of CPU time. A shard with 11,000 files still stalls for 12 to 25 ms during a backup.
-- One write with an old timestamp makes the next repair compare everything since then, at 2.3 µs for each row.
 - After a replacement, a backup uploads some shared files twice, and its progress stays at 0 bytes for a while.
 - With 90 time windows, a backup of the reference cluster has about 5.9 million files, and only 2.4 million were measured.
 - A backup's leader still needs 16 bytes for each file in each of up to four indexes, and more for each replica and each object that is marked as damaged. The stall of all shards when a

@@ -144,7 +144,7 @@ class SampleWriter {
     add_sample("comparable values", encode_sample_keys());
     add_sample("read result", encode_stored(ReadResult{.partitions = {partition_}}, version_));
     const storage::PartitionChunk chunk{partition_};
-    add_sample("SSTable", storage::write_memory_file({&chunk, 1})->contents);
+    add_sample("SSTable", storage::write_memory_file({&chunk, 1}, 1, version_ >= 4)->contents);
     const coordinator::Mutation mutation{&schema_, partition_};
     const Row entry =
         coordinator::create_entry_row({{5, "batch"}, coordinator::encode_logged_mutations({&mutation, 1})});

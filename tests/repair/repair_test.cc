@@ -53,11 +53,13 @@ class ReplicatedTable {
   }
 
   // Appends a row to each partition on nodes 0 and 1, past the coordinator, so that no catch-up follows.
-  void append_untracked_rows() {
-    for (std::int64_t key = 0; key < partition_count; ++key) {
+  void append_untracked_rows(std::int64_t key_count = partition_count,
+                             std::optional<Timestamp> timestamp = {}) {
+    for (std::int64_t key = 0; key < key_count; ++key) {
       const Bytes& value = expected[{key, next_position_}] = "value";
-      const Partition partition = make_row_write(schema, key, next_position_, value,
-                                                 cluster.get_shard(0).coordinator->generate_timestamp());
+      const Partition partition =
+          make_row_write(schema, key, next_position_, value,
+                         timestamp.value_or(cluster.get_shard(0).coordinator->generate_timestamp()));
       const std::array mutations{encode(partition)};
       const auto tablet =
           cluster.get_shard(0).view.get_snapshot()->find_tablet(schema.id, partition.key.token);
@@ -517,6 +519,34 @@ TEST(IncrementalRepair, AMajorCompactionDoesNotMakeRepairedDataCountAsChanged) {
   fmt::print("repairs read {} and {} bytes\n", first.read_bytes, second.read_bytes);
   EXPECT_LT(second.read_bytes, first.read_bytes / 10);
 }
+
+enum class BackdatedRowLocation : std::uint8_t { memtable, flushed_file, compacted_file };
+
+class BackdatedRowTest : public testing::TestWithParam<BackdatedRowLocation> {};
+
+TEST_P(BackdatedRowTest, ARepairComparesTheOldDataOfOnlyItsPartition) {
+  ReplicatedTable table({.target_tablet_bytes = gibibyte});
+  table.append_rows(1500);
+  table.compact_all_replicas();
+  EXPECT_EQ(table.repair(), 0);
+  table.run_for(5s);
+  table.append_rows(1);
+  table.append_untracked_rows(1, 1);
+  if (GetParam() == BackdatedRowLocation::flushed_file) {
+    table.flush_node(0);
+    table.flush_node(1);
+  } else if (GetParam() == BackdatedRowLocation::compacted_file) {
+    table.compact_all_replicas();
+  }
+  const Traffic traffic = table.measure_traffic([&] { EXPECT_EQ(table.repair(), 1); });
+  fmt::print("the repair read {} of {} bytes\n", traffic.read_bytes, table.get_live_bytes());
+  EXPECT_LT(traffic.read_bytes, table.get_live_bytes() / 4);
+  EXPECT_TRUE(table.read_local_rows(2) == table.expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Locations, BackdatedRowTest,
+                         testing::Values(BackdatedRowLocation::memtable, BackdatedRowLocation::flushed_file,
+                                         BackdatedRowLocation::compacted_file));
 
 TEST(RecentWrites, HasExactlyTheIntervalsSinceTheOldestUnfinishedWrite) {
   const auto take_after = [](bool is_second_write_finished, bool has_restarted) {

@@ -1,6 +1,7 @@
 // A file that has copied blocks and merged slices must read as one that was written row by row.
 
 #include "storage/compaction/shadow_merge.h"
+#include "storage/table/row_hash.h"
 #include "tests/sstable/random_files.h"
 #include "tests/sstable/stream_fixture.h"
 
@@ -19,7 +20,7 @@ class BlockCopyTest : public StreamFixture {
       for (const Partition& partition : std::views::values(contents)) {
         chunks.push_back({partition});
       }
-      files.push_back(write_memory_file(chunks, ++file_count));
+      files.push_back(write_memory_file(chunks, ++file_count, /*has_digests=*/files.size() != 1));
     }
     return files;
   }
@@ -38,7 +39,7 @@ class BlockCopyTest : public StreamFixture {
       PartitionStream& stream, ChunkFormat format, std::vector<Partition>* written = nullptr,
       const std::function<bool()>& is_omitted = [] { return false; }) {
     stream.set_chunk_format(format);
-    SSTableWriter writer({0, ++file_count}, {1, 1});
+    SSTableWriter writer({0, ++file_count}, {1, 1}, /*has_digests=*/true);
     while (std::optional<PartitionChunk> chunk = read_chunk(stream).value()) {
       const EncodedBlock* block = chunk->offered_block;
       if (is_omitted()) {
@@ -64,7 +65,33 @@ class BlockCopyTest : public StreamFixture {
     const FinishedSSTable finished = writer.finish();
     file->contents = finished.tail;
     file->info = finished.info;
+    EXPECT_EQ(file->info.digest, hash_decoded_rows(file));
     return file;
+  }
+
+  // Also checks the stored digest of each block.
+  std::uint64_t hash_decoded_rows(const MemoryFilePointer& file) {
+    const auto stream = std::move(open_files({&file, 1}).front());
+    stream->set_chunk_format(ChunkFormat::blocks);
+    std::uint64_t file_digest = 0;
+    while (const std::optional<PartitionChunk> chunk = read_chunk(*stream).value()) {
+      if (chunk->offered_block == nullptr) {
+        continue;
+      }
+      const DataBlock block = DataBlock::decode(chunk->offered_block->contents).value();
+      std::uint64_t block_digest = 0;
+      for (std::size_t piece = 0; piece < block.get_piece_count(); ++piece) {
+        ClusteringRange range;
+        const Partition partition = block.read_piece(piece, range, SIZE_MAX, false).value();
+        block_digest += hash_header(partition);
+        for (const Row& row : partition.rows) {
+          block_digest += hash_row(hash_partition_key(partition.key), row);
+        }
+      }
+      EXPECT_EQ(chunk->offered_block->digest, block_digest);
+      file_digest += block_digest;
+    }
+    return file_digest;
   }
 
   void record_copy(const DataBlock& block, std::vector<Partition>* written) {

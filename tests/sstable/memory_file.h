@@ -25,9 +25,10 @@ struct MemoryFile final : ByteSource {
 
 // Each file that one SSTableReader reads needs its own `file_number`.
 inline std::shared_ptr<MemoryFile> write_memory_file(std::span<const PartitionChunk> chunks,
-                                                     std::uint64_t file_number = 1) {
+                                                     std::uint64_t file_number = 1,
+                                                     bool has_digests = false) {
   auto file = std::make_shared<MemoryFile>();
-  SSTableWriter writer({0, file_number}, {1, 1});
+  SSTableWriter writer({0, file_number}, {1, 1}, has_digests);
   for (const PartitionChunk& chunk : chunks) {
     writer.add_chunk(chunk);
     file->contents += writer.take_output();

@@ -272,12 +272,12 @@ TEST_F(SSTableTest, OtherFormatVersionIsUnsupported) {
   const auto file = write_memory_file(generate_blob_rows(1));
   const std::size_t footer_offset = file->contents.size() - footer_bytes;
   Bytes footer = file->contents.substr(footer_offset, 16);
-  footer[8] = 3;
+  footer[8] = 4;
   append_section_checksum(footer, footer_offset + compute_checksum_salt(file->info.id));
   file->contents.replace(footer_offset, footer_bytes, footer);
   const Error error = read_file(file, {}).error();
   EXPECT_EQ(error.code, ErrorCode::unsupported);
-  EXPECT_THAT(error.message, testing::HasSubstr("format version is 3"));
+  EXPECT_THAT(error.message, testing::HasSubstr("format version is 4"));
 }
 
 TEST_F(SSTableTest, ReadErrorPassesThroughMerge) {

@@ -156,6 +156,7 @@ Task<Result<FetchedPage>> fetch_page(Runtime& runtime, rpc::RpcService& rpc, con
   const Token start_token = command.get_start_token();
   CO_ASSIGN_OR_RETURN(const auto replica, co_await destination.find_replica(start_token));
   command.last_token = std::min(command.last_token, replica->get_descriptor().range.get_last_token());
+  end_page_at_outlier(*replica, request);
   request.min_unrepaired_timestamp =
       replica->get_min_unrepaired_timestamp({start_token, command.last_token}, options.repaired_version);
   const rpc::CallOptions call_options = make_sync_call_options(options);
@@ -210,6 +211,12 @@ Task<Result<>> write_pulled_partition(const PullDestination& destination, Partit
 }
 
 }  // namespace
+
+void end_page_at_outlier(const storage::TabletReplica& replica, SummarizePageRequest& request) {
+  const storage::TokenInterval tokens{request.command.get_start_token(), request.command.last_token};
+  request.command.last_token =
+      replica.get_unrepaired_timestamps(tokens, request.repaired_version).find_interval_end(tokens);
+}
 
 PartitionPull::PartitionPull(Runtime& runtime, rpc::RpcService& rpc, const PullOptions& options,
                              const PullDestination& destination, PullProgress& progress, PartitionKey key)

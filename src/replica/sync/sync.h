@@ -91,6 +91,10 @@ class PartitionPull {
   bool has_finished_ = false;
 };
 
+// Lowers the last token of `request`, so that a partition whose unrepaired data is far older than that of its
+// neighbors gets a page of its own. Both replicas do this.
+void end_page_at_outlier(const storage::TabletReplica& replica, SummarizePageRequest& request);
+
 // On success the destination has all data of options.range that the source had applied before the first call
 // with this `progress`, or tombstones that hide it. After a failure, another call resumes at
 // progress.position. Fails with `closed` where a read would be redirected.

@@ -1,6 +1,7 @@
 #include "replica/sync/sync_source.h"
 
 #include "replica/read_snapshots.h"
+#include "replica/sync/sync.h"
 #include "runtime/task_group.h"
 
 namespace tabletdb::replica {
@@ -129,6 +130,7 @@ Task<Result<PageSummary>> SyncSource::summarize_page(SummarizePageRequest reques
   CO_ASSIGN_OR_RETURN(const auto replica,
                       co_await replicas_.find_serving_replica(command.table, request.target,
                                                               command.get_start_token(), context));
+  end_page_at_outlier(*replica, request);
   Task<Result<PackedResult>> read = request.snapshot ? read_snapshot_page(replica, request, context.caller)
                                                      : read_current_page(*replica, request, context.caller);
   CO_ASSIGN_OR_RETURN(PackedResult result, co_await read);

@@ -122,7 +122,7 @@ class CompactionJob {
          .flush_time = plan_.shadows.empty() ? std::ranges::max(inputs_, {}, &FileInfo::flush_time).flush_time
                                              : WallTime::max(),
          .flush_bounds = list_flush_bounds(),
-         .min_unrepaired_timestamp = get_min_unrepaired_timestamp(),
+         .unrepaired_timestamps = get_unrepaired_timestamps(),
          .dropped_column_ids = group_->policy.dropped_column_ids});
     for (const std::span<const TabletRange> step : steps) {
       CO_RETURN_IF_ERROR(co_await run_step(writer, step));
@@ -201,10 +201,13 @@ class CompactionJob {
     return bounds;
   }
 
-  [[nodiscard]] Timestamp get_min_unrepaired_timestamp() const {
-    return std::ranges::min(std::views::transform(inputs_, [&](const FileInfo& file) {
-      return file.get_min_unrepaired_timestamp(group_->policy.repaired_version);
-    }));
+  [[nodiscard]] MinTimestamps get_unrepaired_timestamps() const {
+    MinTimestamps timestamps;
+    for (const FileInfo& file : inputs_) {
+      file.add_unrepaired_timestamps(group_->policy.repaired_version, {},
+                                     MinTimestamps::max_stored_outlier_count, timestamps);
+    }
+    return timestamps;
   }
 
   [[nodiscard]] PurgeLimits get_purge_limits(Token first_token, Token last_token) const {

@@ -183,6 +183,16 @@ Timestamp MemtableList::get_min_timestamp() const {
   return timestamp;
 }
 
+void MemtableList::add_min_timestamps(TokenInterval tokens, std::size_t max_outlier_count,
+                                      MinTimestamps& timestamps) const {
+  if (replayable_records_) {
+    timestamps.lower_common(replayable_records_->min_timestamp);
+  }
+  for (const Entry& entry : memtables_) {
+    timestamps.add(entry.logged->memtable->get_min_timestamps(), tokens, max_outlier_count);
+  }
+}
+
 Timestamp MemtableList::get_max_purgeable_timestamp(WallSeconds purge_horizon) const {
   Timestamp timestamp = no_timestamp;
   for (const auto& [logged, range] : memtables_) {

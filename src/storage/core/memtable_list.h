@@ -93,6 +93,8 @@ class MemtableList {
   [[nodiscard]] LogPosition get_replay_position(LogPosition min_pending_position) const;
   // Of the memtables and the replayable records.
   [[nodiscard]] Timestamp get_min_timestamp() const;
+  void add_min_timestamps(TokenInterval tokens, std::size_t max_outlier_count,
+                          MinTimestamps& timestamps) const;
   // An upper bound of the timestamps of the tombstones and expired data from before `purge_horizon`.
   [[nodiscard]] Timestamp get_max_purgeable_timestamp(WallSeconds purge_horizon) const;
   [[nodiscard]] bool may_have_dead_data(WallSeconds now) const;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
 
 #include "storage/table/integer_column.h"
@@ -28,6 +29,10 @@ class BytesColumn {
 
   [[nodiscard]] std::size_t get_count() const { return count_; }
   [[nodiscard]] std::size_t get_data_bytes() const { return data_.size(); }
+  // Returns nothing if the sizes of the values may differ.
+  [[nodiscard]] std::optional<std::size_t> get_uniform_size() const {
+    return ends_.empty() ? std::optional(uniform_size_) : std::nullopt;
+  }
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return data_.capacity() + (ends_.capacity() * sizeof(std::uint64_t));
   }

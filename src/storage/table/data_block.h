@@ -80,6 +80,7 @@ class DataBlock {
 struct EncodedBlock {
   std::shared_ptr<DataBlock> outline;
   BytesView contents;
+  std::optional<std::uint64_t> digest;  // See row_hash.h. Absent before format version 3.
 };
 
 }  // namespace tabletdb::storage

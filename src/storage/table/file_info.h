@@ -5,6 +5,7 @@
 
 #include "model/ids.h"
 #include "model/partition.h"
+#include "storage/table/min_timestamps.h"
 
 namespace tabletdb::storage {
 
@@ -39,7 +40,7 @@ struct FlushBound {
 
 // What the manifest and other nodes know of an SSTable without opening it.
 struct FileInfo {
-  static constexpr std::array earlier_field_counts{13, 17};
+  static constexpr std::array earlier_field_counts{13, 17, 18};
 
   FileId id;
   FileId run;  // Files with the same run id are disjoint in key order.
@@ -68,6 +69,9 @@ struct FileInfo {
   // the file.
   WallTime flush_time = WallTime::max();
   std::vector<FlushBound> flush_bounds;  // Set by a compaction, for the last few flushes among its inputs.
+  // Refines `min_unrepaired_timestamp` for a file whose oldest unrepaired data is in a few partitions.
+  std::optional<MinTimestamps> unrepaired_timestamps;
+  std::optional<std::uint64_t> digest;  // Of exactly the rows and headers in the file; see row_hash.h.
 
   // A lower bound of the data that was flushed after `time`; the greatest timestamp if there is none.
   [[nodiscard]] Timestamp get_min_timestamp_since(WallTime time) const {
@@ -85,6 +89,15 @@ struct FileInfo {
     }
     return repaired_version == 0 ? min_timestamp
                                  : std::max(min_timestamp, min_unrepaired_timestamp.value_or(min_timestamp));
+  }
+  // The same for each token.
+  void add_unrepaired_timestamps(std::uint64_t repaired_version, TokenInterval tokens,
+                                 std::size_t max_outlier_count, MinTimestamps& timestamps) const {
+    if (unrepaired_timestamps && repaired_version != 0 && epoch >= repaired_version) {
+      timestamps.add(*unrepaired_timestamps, tokens, max_outlier_count);
+    } else {
+      timestamps.lower_common(get_min_unrepaired_timestamp(repaired_version));
+    }
   }
   [[nodiscard]] bool has_mixed_windows() const { return summary && summary->has_mixed_windows; }
   [[nodiscard]] bool may_have_tombstones_since(WallSeconds deletion_time) const {

@@ -74,6 +74,9 @@ void IndexNode::encode(Bytes& output) const {
   encode_integers(output, offsets_);
   encode_integers(output, sizes_);
   encode_integers(output, max_timestamps_);
+  for (const std::uint64_t digest : digests_) {
+    writer.write_little_endian(digest);
+  }
 }
 
 std::optional<IndexNode> IndexNode::decode(BytesView bytes) {
@@ -91,6 +94,10 @@ std::optional<IndexNode> IndexNode::decode(BytesView bytes) {
   if (!reader.get_remaining().empty()) {
     node.max_timestamps_ = decode_integers(reader, count);
   }
+  if (reader.get_remaining().size() == count * sizeof(std::uint64_t)) {
+    node.digests_.resize(count);
+    std::ranges::generate(node.digests_, [&] { return reader.read_little_endian<std::uint64_t>(); });
+  }
   if (reader.has_failed() || !reader.get_remaining().empty()) {
     return std::nullopt;
   }
@@ -99,12 +106,19 @@ std::optional<IndexNode> IndexNode::decode(BytesView bytes) {
 
 std::size_t IndexNode::get_memory_bytes() const {
   return sizeof(*this) + separators_.get_memory_bytes() + filter_.capacity() +
-         ((offsets_.capacity() + sizes_.capacity() + max_timestamps_.capacity()) * sizeof(std::uint64_t));
+         ((offsets_.capacity() + sizes_.capacity() + max_timestamps_.capacity() + digests_.capacity()) *
+          sizeof(std::uint64_t));
 }
 
 bool IndexNode::may_contain(Token token) const {
   return visit_filter_bits(token, filter_.size(),
                            [&](std::size_t index, int mask) { return (filter_[index] & mask) != 0; });
+}
+
+std::optional<std::uint64_t> IndexNode::find_digest(SectionLocation child) const {
+  const std::size_t index = std::ranges::lower_bound(offsets_, child.offset) - offsets_.begin();
+  return index < digests_.size() && offsets_[index] == child.offset ? std::optional(digests_[index])
+                                                                    : std::nullopt;
 }
 
 bool IndexNode::skip_older_children(Bytes& position, Timestamp min_timestamp) const {

@@ -21,6 +21,8 @@ class IndexNode {
  public:
   // REQUIRES: the separators ascend.
   void add_entry(BytesView separator, SectionLocation child, Timestamp max_timestamp);
+  // Of the last entry. REQUIRES: called for all entries of a leaf, or for none.
+  void add_digest(std::uint64_t digest) { digests_.push_back(digest); }
   // Makes this node a leaf. REQUIRES: `tokens` is not empty.
   void set_filter(std::span<const Token> tokens);
   void set_clustering_bounds(ClusteringRange bounds) { clustering_bounds_ = std::move(bounds); }
@@ -42,6 +44,8 @@ class IndexNode {
   [[nodiscard]] bool may_contain(Token token) const;
   // The first child whose separator is not less than `position`.
   [[nodiscard]] std::optional<SectionLocation> find_child(BytesView position) const;
+  // Returns nothing if the file has no digests, or no block at `child`.
+  [[nodiscard]] std::optional<std::uint64_t> find_digest(SectionLocation child) const;
   // Advances `position` past the children from find_child() on that have only timestamps below
   // `min_timestamp`. Returns true if it passed any.
   bool skip_older_children(Bytes& position, Timestamp min_timestamp) const;
@@ -51,6 +55,7 @@ class IndexNode {
   IntegerColumn offsets_;
   IntegerColumn sizes_;
   IntegerColumn max_timestamps_;  // Without their low bits. Empty in format version 1.
+  IntegerColumn digests_;         // See row_hash.h. Only in the leaves of format version 3.
   Bytes filter_;
   ClusteringRange clustering_bounds_;
 };

@@ -13,6 +13,7 @@
 #include "model/range_tombstones.h"
 #include "model/reconcile.h"
 #include "model/time_bounds.h"
+#include "model/timestamp_range.h"
 #include "storage/table/row_arena.h"
 #include "storage/table/scan_cursor.h"
 #include "storage/table/sorted_sequence.h"
@@ -252,6 +253,7 @@ struct Memtable::Contents {
   Token first_token = max_token;
   Token last_token = min_token;
   TimeBounds time_bounds;
+  MinTimestamps min_timestamps;
   std::size_t overhead_bytes = 0;     // In memory, outside the arena.
   std::size_t header_disk_bytes = 0;  // Partition keys and range tombstones.
   bool has_overwrites = false;        // Some write may hide a value of another.
@@ -280,7 +282,7 @@ struct Memtable::Contents {
     return *indexed;
   }
 
-  void apply_header(StoredPartition& stored, BytesView encoded_header) {
+  void apply_header(Token token, StoredPartition& stored, BytesView encoded_header) {
     Partition partition;
     ByteReader reader(encoded_header);
     decode_partition_header(reader, partition);
@@ -292,6 +294,7 @@ struct Memtable::Contents {
     has_overwrites |= partition.deletion.is_present() || !partition.range_tombstones.empty() ||
                       header.static_row.is_present();
     time_bounds.add(compute_time_bounds(partition.deletion, partition.static_cells));
+    min_timestamps.add_write(token, get_timestamp_range(partition).min);
     header.deletion = std::max(header.deletion, partition.deletion);
     if (!partition.static_cells.empty()) {
       header.static_row = arena.add_version(header.static_row, Row{.cells = partition.static_cells});
@@ -562,12 +565,13 @@ void Memtable::apply(const EncodedPartition& partition) {
   contents_->first_token = std::min(contents_->first_token, partition.token);
   contents_->last_token = std::max(contents_->last_token, partition.token);
   contents_->time_bounds.add(partition.row_time_bounds);
+  contents_->min_timestamps.add_write(partition.token, partition.row_time_bounds.min_timestamp);
   if (contents_->try_queue_write(partition)) {
     return;
   }
   StoredPartition& stored = contents_->find_or_add_partition(partition.token, partition.key);
   if (!partition.header.empty()) {
-    contents_->apply_header(stored, partition.header);
+    contents_->apply_header(partition.token, stored, partition.header);
   }
   for (const EncodedRow row : partition.rows) {
     contents_->apply_row(stored, row);
@@ -598,6 +602,7 @@ Token Memtable::get_first_token() const { return contents_->first_token; }
 Token Memtable::get_last_token() const { return contents_->last_token; }
 WallSeconds Memtable::get_min_expiry_time() const { return contents_->time_bounds.min_end_time; }
 Timestamp Memtable::get_min_timestamp() const { return contents_->time_bounds.min_timestamp; }
+const MinTimestamps& Memtable::get_min_timestamps() const { return contents_->min_timestamps; }
 Timestamp Memtable::get_max_timestamp() const { return contents_->time_bounds.max_timestamp; }
 
 std::unique_ptr<PartitionStream> Memtable::create_stream(ReadCommand command,

@@ -38,6 +38,7 @@ class Memtable : public std::enable_shared_from_this<Memtable> {
   [[nodiscard]] Token get_first_token() const;
   [[nodiscard]] Token get_last_token() const;
   [[nodiscard]] Timestamp get_min_timestamp() const;
+  [[nodiscard]] const MinTimestamps& get_min_timestamps() const;
   [[nodiscard]] Timestamp get_max_timestamp() const;
   [[nodiscard]] WallSeconds get_min_expiry_time() const;
 

@@ -31,11 +31,11 @@ std::optional<BytesView> verify_section(BytesView section, std::uint64_t seed) {
   return contents;
 }
 
-Bytes encode_footer(std::uint64_t root_size) {
+Bytes encode_footer(std::uint64_t root_size, std::uint32_t version) {
   Bytes contents;
   ByteWriter writer(contents);
   writer.write_little_endian(root_size);
-  writer.write_little_endian(sstable_format_version);
+  writer.write_little_endian(version);
   writer.write_raw(magic);
   return contents;
 }

@@ -11,7 +11,8 @@
 
 namespace tabletdb::storage {
 
-inline constexpr std::uint32_t sstable_format_version = 2;
+inline constexpr std::uint32_t sstable_format_version = 3;
+inline constexpr std::uint32_t sstable_format_version_without_digests = 2;
 inline constexpr std::size_t footer_bytes = 24;
 
 // Includes the checksum.
@@ -30,7 +31,7 @@ void append_section_checksum(Bytes& contents, std::uint64_t seed);
 [[nodiscard]] std::optional<BytesView> verify_section(BytesView section, std::uint64_t seed);
 
 // The contents of the footer, which directly follows the root of the index.
-[[nodiscard]] Bytes encode_footer(std::uint64_t root_size);
+[[nodiscard]] Bytes encode_footer(std::uint64_t root_size, std::uint32_t version);
 // Returns the size of the root.
 [[nodiscard]] Result<std::uint64_t> decode_footer(BytesView contents);
 

@@ -216,6 +216,7 @@ class SSTableStream final : public PartitionStream {
       if (get_chunk_format() == ChunkFormat::blocks && !loader_.has_cache() &&
           cursor_.selects_all_until(min_token)) {
         CO_ASSIGN_OR_RETURN(encoded_block_, co_await loader_.load_encoded_block(*location));
+        encoded_block_->digest = leaf_->find_digest(*location);
         block_ = encoded_block_->outline;
       } else {
         CO_ASSIGN_OR_RETURN(block_, co_await loader_.load_block(*location));

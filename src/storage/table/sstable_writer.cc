@@ -10,6 +10,7 @@
 #include "storage/table/block_builder.h"
 #include "storage/table/content_summarizer.h"
 #include "storage/table/index_node.h"
+#include "storage/table/row_hash.h"
 
 namespace tabletdb::storage {
 namespace {
@@ -31,7 +32,11 @@ constexpr std::size_t max_leaf_token_count = 4096;
 // reaches to the end of the clustering keys.
 class SSTableWriter::Encoder {
  public:
-  Encoder(FileId id, FileId run) : info_{id, run}, checksum_salt_(compute_checksum_salt(id)) {
+  Encoder(FileId id, FileId run, bool has_digests)
+      : info_{id, run}, checksum_salt_(compute_checksum_salt(id)) {
+    if (has_digests) {
+      info_.digest = 0;
+    }
     XXH3_INITSTATE(&file_hash_);
     XXH3_64bits_reset(&file_hash_);
   }
@@ -56,6 +61,7 @@ class SSTableWriter::Encoder {
       }
       split_if_full(row.clustering_key);
       block_.add_row(row);
+      block_digest_ += hash_row(piece_seed_, row);
       block_timestamps_.add(summarizer_.add_row(row));
     }
     for (; tombstone != partition.range_tombstones.end(); ++tombstone) {
@@ -71,7 +77,8 @@ class SSTableWriter::Encoder {
   bool try_copy_block(const EncodedBlock& block) {
     DataBlock& outline = *block.outline;
     const std::optional<std::vector<Partition>> headers = outline.read_headers();
-    if (!headers || !outline.decode_cells(block.contents, [](ColumnId) { return false; })) {
+    const bool needs_hashing = info_.digest && !block.digest;
+    if (!headers || !outline.decode_cells(block.contents, [=](ColumnId) { return needs_hashing; })) {
       return false;
     }
     const std::size_t offered_bytes = BlockBuilder::compute_content_bytes(outline);
@@ -89,7 +96,8 @@ class SSTableWriter::Encoder {
     begin_copy(outline);
     block_.copy_block(block, *headers);
     summarize_copy(outline, *headers);
-    piece_ = Partition{outline.copy_key(outline.get_piece_count() - 1)};
+    block_digest_ = needs_hashing ? hash_block(outline, *headers) : block.digest.value_or(0);
+    begin_piece(outline.copy_key(outline.get_piece_count() - 1));
     info_.last_token = piece_->key.token;
     chunk_bound_ = outline.get_bounds().end;
     return true;
@@ -106,7 +114,8 @@ class SSTableWriter::Encoder {
       root_.encode(section_);
       root = write_section();
     }
-    section_ = encode_footer(root.size);
+    section_ = encode_footer(root.size,
+                             info_.digest ? sstable_format_version : sstable_format_version_without_digests);
     write_section();
     info_.checksum = XXH3_64bits_digest(&file_hash_);
     summarizer_.finish(info_);
@@ -170,9 +179,14 @@ class SSTableWriter::Encoder {
       }
     }
     info_.last_token = token;
-    piece_ = Partition{partition.key};
+    begin_piece(partition.key);
     piece_start_.clear();
     set_header(partition);
+  }
+
+  void begin_piece(PartitionKey key) {
+    piece_seed_ = hash_partition_key(key);
+    piece_ = Partition{std::move(key)};
   }
 
   void set_header(const Partition& partition) {
@@ -195,6 +209,7 @@ class SSTableWriter::Encoder {
         next = block_.add_rows(run.get_part(first, run.last),
                                limit_bytes - std::min(limit_bytes, piece_range_bytes_));
         summarize_rows(run.get_part(first, next));
+        block_digest_ += hash_rows(piece_seed_, run.get_part(first, next));
       }
     });
   }
@@ -229,6 +244,7 @@ class SSTableWriter::Encoder {
       return;
     }
     block_.finish_piece(*piece_);
+    block_digest_ += hash_header(*piece_);
     block_timestamps_.add(*piece_);
     block_tokens_.push_back(piece_->key.token);
     piece_range_bytes_ = 0;
@@ -242,6 +258,10 @@ class SSTableWriter::Encoder {
     block_.finish_block(section_, {block_start_, end});
     leaf_.add_entry(separator, write_section(), block_timestamps_.max);
     leaf_timestamps_.add(std::exchange(block_timestamps_, {}).max);
+    if (info_.digest) {
+      leaf_.add_digest(block_digest_);
+      *info_.digest += std::exchange(block_digest_, 0);
+    }
     leaf_separator_ = separator;
     leaf_tokens_.append_range(block_tokens_);
     block_tokens_.clear();
@@ -279,6 +299,7 @@ class SSTableWriter::Encoder {
   Bytes output_;
 
   std::optional<Partition> piece_;  // The open piece, without its rows.
+  std::uint64_t piece_seed_ = 0;
   Bytes piece_start_;
   std::size_t piece_range_bytes_ = 0;
   Bytes chunk_bound_;  // Of the previous chunk.
@@ -289,6 +310,7 @@ class SSTableWriter::Encoder {
   std::optional<std::size_t> planned_block_bytes_;  // Replaces the default sizes for the open block.
   std::vector<Token> block_tokens_;
   TimestampRange block_timestamps_;
+  std::uint64_t block_digest_ = 0;
 
   IndexNode leaf_;
   Bytes leaf_separator_;
@@ -297,7 +319,8 @@ class SSTableWriter::Encoder {
   IndexNode root_;
 };
 
-SSTableWriter::SSTableWriter(FileId id, FileId run) : encoder_(std::make_unique<Encoder>(id, run)) {}
+SSTableWriter::SSTableWriter(FileId id, FileId run, bool has_digests)
+    : encoder_(std::make_unique<Encoder>(id, run, has_digests)) {}
 SSTableWriter::SSTableWriter(SSTableWriter&&) noexcept = default;
 SSTableWriter& SSTableWriter::operator=(SSTableWriter&&) noexcept = default;
 SSTableWriter::~SSTableWriter() = default;

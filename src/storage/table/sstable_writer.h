@@ -16,7 +16,8 @@ struct FinishedSSTable {
 
 class SSTableWriter {
  public:
-  SSTableWriter(FileId id, FileId run);
+  // REQUIRES: not `has_digests`, unless the cluster's format version 4 is active.
+  SSTableWriter(FileId id, FileId run, bool has_digests = false);
   SSTableWriter(SSTableWriter&&) noexcept;
   SSTableWriter& operator=(SSTableWriter&&) noexcept;
   ~SSTableWriter();
@@ -26,7 +27,8 @@ class SSTableWriter {
   void add_chunk(const PartitionChunk& chunk);
 
   // Copies the block that a stream offers, in place of its chunks. Returns false if it is malformed, or if a
-  // copy would leave a small block; then the caller adds the chunks. Decodes the sizes of the block's cells.
+  // copy would leave a small block; then the caller adds the chunks. Decodes the sizes of the block's cells,
+  // and also their values if only the new file has digests.
   [[nodiscard]] bool try_copy_block(const EncodedBlock& block);
 
   // True until a chunk with data has been added.

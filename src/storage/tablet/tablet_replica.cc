@@ -14,6 +14,8 @@ namespace {
 
 // Far longer than a log sync, so that a fence refuses only writes that their caller is holding.
 constexpr Duration fence_drain_timeout = 100ms;
+// Each outlier costs a comparison two more pages.
+constexpr std::size_t max_replica_outlier_count = 256;
 
 }  // namespace
 
@@ -181,16 +183,28 @@ Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command
 
 Timestamp TabletReplica::get_min_unrepaired_timestamp(TokenInterval tokens,
                                                       std::uint64_t repaired_version) const {
-  Timestamp timestamp = max_timestamp;
+  return get_unrepaired_timestamps(tokens, repaired_version).get_min();
+}
+
+MinTimestamps TabletReplica::get_unrepaired_timestamps(TokenInterval tokens,
+                                                       std::uint64_t repaired_version) const {
+  MinTimestamps timestamps;
+  bool has_repaired_data = false;
   for (const GroupContents& group : state_->get_groups()) {
-    timestamp = std::min(timestamp, group.memtables.get_min_timestamp());
-    for (const FilePin& file : group.files) {
-      if (overlaps(file.get_info(), tokens.first, tokens.last)) {
-        timestamp = std::min(timestamp, file.get_info().get_min_unrepaired_timestamp(repaired_version));
+    group.memtables.add_min_timestamps(tokens, max_replica_outlier_count, timestamps);
+    for (const FilePin& pin : group.files) {
+      if (const FileInfo& file = pin.get_info(); overlaps(file, tokens.first, tokens.last)) {
+        file.add_unrepaired_timestamps(repaired_version, tokens, max_replica_outlier_count, timestamps);
+        has_repaired_data |= file.unrepaired_timestamps ||
+                             file.get_min_unrepaired_timestamp(repaired_version) > file.min_timestamp;
       }
     }
   }
-  return timestamp;
+  timestamps.remove_recent_outliers(shard_.runtime.cluster_clock.get_lower_bound_seconds());
+  if (!has_repaired_data || repaired_version == 0) {
+    timestamps.lower_common(timestamps.get_min());
+  }
+  return timestamps;
 }
 
 Timestamp TabletReplica::get_min_timestamp_since(WallTime time) const {

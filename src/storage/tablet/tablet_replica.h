@@ -68,6 +68,9 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
   // have not covered; max_timestamp if there is none.
   [[nodiscard]] Timestamp get_min_unrepaired_timestamp(TokenInterval tokens,
                                                        std::uint64_t repaired_version) const;
+  // The same for each token. It has outliers only if they spare a comparison some repaired data.
+  [[nodiscard]] MinTimestamps get_unrepaired_timestamps(TokenInterval tokens,
+                                                        std::uint64_t repaired_version) const;
   // A lower bound of the timestamps of the data that this replica, or one that it was copied from, has
   // applied after the cluster time `time`; max_timestamp if there is none.
   [[nodiscard]] Timestamp get_min_timestamp_since(WallTime time) const;

@@ -216,7 +216,9 @@ Task<Result<>> Flusher::write_and_publish(const GroupHolder& group,
   const FileInfo extent{.size_bytes = group->memtables.estimate_disk_bytes(),
                         .first_token = range.get_first_token(),
                         .last_token = range.get_last_token()};
+  MinTimestamps timestamps;
   for (const MemtablePart& part : attempt->memtables) {
+    timestamps.add(part.memtable->get_min_timestamps(), {extent.first_token, extent.last_token});
     sources.push_back(part.memtable->create_stream(create_scan_command(part.range)));
   }
   FlushSpace space(shard_.budget);
@@ -227,6 +229,7 @@ Task<Result<>> Flusher::write_and_publish(const GroupHolder& group,
        .max_window_count = max_window_count,
        .stop = stop,
        .epoch = group->policy.fence,
+       .unrepaired_timestamps = std::move(timestamps),
        .report_progress = [&] { attempt->progress_time = shard_.runtime.executor.get_time(); }});
 
   const auto fragments = plan_fragments(range, {&extent, 1}, shard_.sizes.fragment_bytes);

@@ -18,6 +18,21 @@ double count_tokens(Token first_token, Token last_token) {
          1;
 }
 
+void set_unrepaired_timestamps(const Runtime& runtime, const MinTimestamps& unrepaired_timestamps,
+                               FileInfo& info) {
+  MinTimestamps timestamps =
+      unrepaired_timestamps.clip({info.first_token, info.last_token}, info.min_timestamp, info.max_timestamp);
+  if (timestamps.get_min() > info.min_timestamp) {
+    info.min_unrepaired_timestamp = timestamps.get_min();
+  }
+  if (runtime.version_gate.is_active(4)) {
+    timestamps.remove_recent_outliers(runtime.cluster_clock.get_lower_bound_seconds());
+    if (!timestamps.outliers.empty()) {
+      info.unrepaired_timestamps = std::move(timestamps);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<TabletRange> plan_fragments(TabletRange range, std::span<const FileInfo> sources,
@@ -191,7 +206,7 @@ FragmentWriter::OpenFile& FragmentWriter::open_file(OutputRun& run) {
   if (!run.file) {
     FileOutput output(shard_.runtime.file_system, shard_.registry.allocate_file(options_.holder));
     run.id = run.id.value_or(output.get_id());
-    SSTableWriter writer(output.get_id(), *run.id);
+    SSTableWriter writer(output.get_id(), *run.id, shard_.runtime.version_gate.is_active(4));
     run.file.emplace(std::move(output), std::move(writer));
   }
   return *run.file;
@@ -224,9 +239,7 @@ Task<Result<>> FragmentWriter::finish_file(OpenFile file, bool may_mix_windows) 
       options_.flush_bounds, std::back_inserter(table.info.flush_bounds), [&](const FlushBound& bound) {
         return bound.time < table.info.flush_time && bound.min_timestamp > table.info.min_timestamp;
       });
-  if (options_.min_unrepaired_timestamp > table.info.min_timestamp) {
-    table.info.min_unrepaired_timestamp = options_.min_unrepaired_timestamp;
-  }
+  set_unrepaired_timestamps(shard_.runtime, options_.unrepaired_timestamps, table.info);
   CO_RETURN_IF_ERROR(co_await file.output.append(table.tail, space_));
   CO_ASSIGN_OR_RETURN(FilePin pin, co_await file.output.finish());
   CO_RETURN_IF_ERROR(co_await shard_.registry.complete_file(pin, table.info));

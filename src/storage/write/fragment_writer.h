@@ -35,7 +35,7 @@ struct FragmentOptions {
   // The latest FileInfo::flush_time, if all sources are files.
   WallTime flush_time = WallTime::max();
   std::vector<FlushBound> flush_bounds;
-  std::optional<Timestamp> min_unrepaired_timestamp;
+  MinTimestamps unrepaired_timestamps{.common = no_timestamp};
   std::vector<ColumnId> dropped_column_ids;       // Sorted. Their cells are not written.
   std::function<void()> report_progress = [] {};  // Called after each chunk and each file.
 };
