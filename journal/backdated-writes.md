@@ -23,8 +23,14 @@ whose mark would block its whole token interval until then. Nanosecond timestamp
 - "Something newer" can be an unacknowledged value that has replaced the marker on the one answering replica. The lifetime purge has no repair to spread the marker first, so an overwritten write needs all replicas.
 - Replays of the batch log are not fenced or checked, because a batch must be applied whole. So a logged batch takes its horizon from the clock, and never uses the cache; a stale view then gets a redirect. Once it is logged, no horizon advances.
 
-**What remains.** A logged batch can pass its check, and be logged after a whole repair and a purge. That needs both within the batch's timeout, and a timestamp that becomes older than the grace period just then. Moving the horizon of
-the check ahead by the timeout would close it, but would refuse concurrent batches in tables with `gc_grace_seconds = 0`. Purges from before this format left no marks. Rows that a node returns after an accepted loss or a fork of etcd are not checked: they were acknowledged, and a refusal would lose them. If the late write has a default timestamp and the purged deletion
+**A logged batch could pass its check,** and be logged after a whole repair and a purge. Moving the horizon of the check ahead by the timeout would have refused concurrent batches in tables with `gc_grace_seconds = 0`.
+Instead the coordinator chooses the record of the log's tablet first, checks, and writes the entry only under that record. A repair with a later horizon seals that tablet after the check, and so replays the entry or
+prevents it; the next attempt then checks again. That costs nothing unless a batch is backdated.
+
+**Two copies lost marks.** A rebuild after an accepted loss took them only with files, so not from a source that had purged everything. And a move's destination has the marks of its last snapshot, so it missed those that the
+repair before a lower replication factor added later. That pull now fails in the last round and is repeated, as one with files is.
+
+**What remains.** Purges from before this format left no marks. Rows that a node returns after an accepted loss or a fork of etcd are not checked: they were acknowledged, and a refusal would lose them. If the late write has a default timestamp and the purged deletion
 had one in nanoseconds, they are compared as times.
 
 **Costs.** An ordinary write has one more lookup of its table, and two comparisons at each replica for the lifetime; it no longer looks for tombstones to copy ([retained deletions](null-value-raises-lifetime-bound.md), which the marks replace).

@@ -72,7 +72,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
 | K35, the rest | A batch with several timestamps whose only holder missed the coordinator's report, or whose second holder at RF 5 got it by a pull. No test | [whole-writes](whole-writes.md) |
 | K36, K67 | Nothing was built | [repeated-append](repeated-append.md) and [open-request-bugs](open-request-bugs.md) have the arguments |
-| K25, the rest | A logged batch passes its check, and a whole repair and purge run before it is logged. A rebuild after an accepted loss copies no marks from a source without files. The lifetime bound also purges tombstones whose timestamps are version numbers. No tests | [backdated-writes](backdated-writes.md) |
+| K25, the rest | The lifetime bound also purges tombstones whose timestamps are version numbers, so it can refuse a write of an unrelated key. No test | [backdated-writes](backdated-writes.md) |
 | Timed-out long TTL | After a restore of etcd, a node that returns keeps an unacknowledged value whose overwrite was purged. No test | [voter-lifetimes](voter-lifetimes.md) |
 | K23 | Shards under 4 GiB, and the rewrites at boot | [log-write-shares-sector](log-write-shares-sector.md) |
 | K24 | A damaged index together with a damaged block. Files of format 1 have a fix only for a damaged index, which was not built | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |

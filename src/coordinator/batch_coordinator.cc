@@ -8,6 +8,7 @@ namespace tabletdb::coordinator {
 namespace {
 
 constexpr std::size_t max_write_concurrency = 256;
+constexpr std::size_t max_check_concurrency = 64;
 constexpr std::size_t max_pending_deletion_count = 4096;
 constexpr std::size_t max_full_tablet_count = 65'536;
 constexpr std::size_t max_log_selection_count = 16;
@@ -72,6 +73,7 @@ BatchCoordinator::BatchCoordinator(const RequestContext& context, WriteCoordinat
 
 Task<RequestResult<>> BatchCoordinator::write_unlogged(std::span<const Mutation> mutations,
                                                        Consistency consistency, TimePoint deadline) {
+  CO_RETURN_IF_ERROR(co_await check_backdated_writes(mutations, consistency, Delivery::direct, deadline));
   for (const Mutation& mutation : mutations) {
     CO_RETURN_IF_ERROR(check_write_size(context_, mutation.table->id, mutation.partition, consistency)
                            .transform_error(mark_not_written));
@@ -99,7 +101,7 @@ Task<BatchResult> BatchCoordinator::write_logged(topology::Catalog& catalog,
     }
   }
   const topology::TablePointer log = context_.view.get_snapshot()->find_batch_log();
-  RequestResult<EntryLocation> location = co_await write_entry(log->schema, mutations, deadline);
+  RequestResult<EntryLocation> location = co_await write_entry(log->schema, mutations, consistency, deadline);
   if (!location) {
     co_return make_batch_error(std::move(location).error(), false);
   }
@@ -116,6 +118,34 @@ Task<BatchResult> BatchCoordinator::write_logged(topology::Catalog& catalog,
     deletions_.spawn(delete_entry(log->schema.id, *std::move(location)));
   }
   co_return {};
+}
+
+Task<RequestResult<>> BatchCoordinator::check_backdated_writes(std::span<const Mutation> mutations,
+                                                               Consistency consistency, Delivery delivery,
+                                                               TimePoint deadline) {
+  BackdatedWriteChecker& checker = writes_.get_backdated_write_checker();
+  std::vector<const Mutation*> backdated;
+  for (const Mutation& mutation : mutations) {
+    const auto tablet =
+        context_.view.get_snapshot()->find_tablet(mutation.table->id, mutation.partition.key.token);
+    if (tablet && checker.needs_check(*tablet, get_timestamp_range(mutation.partition), delivery)) {
+      backdated.push_back(&mutation);
+    }
+  }
+  RequestResult<> outcome;
+  const auto check_mutation = [&](const Mutation* mutation) -> Task<Result<>> {
+    const auto checked =
+        co_await checker.check_write(*mutation->table, mutation->partition, consistency, deadline, delivery);
+    if (checked) {
+      co_return {};
+    }
+    outcome = std::unexpected(mark_not_written(checked.error()));
+    co_return std::unexpected(checked.error().error);
+  };
+  if (!backdated.empty()) {
+    std::ignore = co_await for_each_concurrently(backdated, max_check_concurrency, check_mutation);
+  }
+  co_return outcome;
 }
 
 // A replay skips dropped tables, which is right only for a batch that began before their DROP or TRUNCATE
@@ -203,7 +233,8 @@ Token BatchCoordinator::select_log_token(TableId log) const {
 }
 
 Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_entry(
-    const TableSchema& log, std::span<const Mutation> mutations, TimePoint deadline) {
+    const TableSchema& log, std::span<const Mutation> mutations, Consistency consistency,
+    TimePoint deadline) {
   const Bytes batch_id = encode(TableId::generate(context_.runtime.random));
   const auto origin = std::ranges::all_of(mutations, has_only_deletions, &Mutation::partition)
                           ? messages::WriteOrigin::logged_deletion
@@ -222,6 +253,14 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
       co_return report(quorum.error());
     }
     const topology::TabletPointer& tablet = quorum->tablet;
+    // A repair that begins after this check seals `tablet`, and so either replays the entry or prevents it.
+    if (auto checked = co_await check_backdated_writes(mutations, consistency, Delivery::logged, deadline);
+        !checked) {
+      if (Error& error = checked.error().error; may_be_written) {
+        error = {ErrorCode::timeout, "an earlier attempt may have logged the batch: " + error.message};
+      }
+      co_return std::unexpected(std::move(checked).error());
+    }
     EntryLocation location{compute_batch_log_partition_key(tablet->range), {tablet->version, batch_id}};
     Partition partition{location.partition};
     BatchLogEntry entry{location.key, encode_logged_mutations(mutations)};
@@ -230,6 +269,7 @@ Task<RequestResult<BatchCoordinator::EntryLocation>> BatchCoordinator::write_ent
     }
     log_retention_.count_logged_bytes(entry.mutations.size());
     partition.rows.push_back(create_entry_row(std::move(entry)));
+    co_await context_.runtime.sync_points.reach("batch.before_log", deletions_.get_stop_token());
     auto result = co_await writes_.write_once(tablet, std::move(partition), origin, deadline);
     if (result) {
       co_return location;

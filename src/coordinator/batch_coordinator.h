@@ -22,9 +22,14 @@ using BatchResult = std::expected<void, BatchError>;
 
 class BatchCoordinator {
  public:
+  using Delivery = BackdatedWriteChecker::Delivery;
+
   BatchCoordinator(const RequestContext& context, WriteCoordinator& writes, ReadCoordinator& reads);
   Task<> close() { return deletions_.close(); }
 
+  // Each write is checked again when it is sent. This check makes a batch fail before any part is written.
+  Task<RequestResult<>> check_backdated_writes(std::span<const Mutation> mutations, Consistency consistency,
+                                               Delivery delivery, TimePoint deadline);
   // Stops at the first failure, which is a timeout and not a rejection if another partition may be written.
   Task<RequestResult<>> write_unlogged(std::span<const Mutation> mutations, Consistency consistency,
                                        TimePoint deadline);
@@ -51,7 +56,7 @@ class BatchCoordinator {
   Task<Result<>> create_log(topology::Catalog& catalog, TimePoint deadline);
   [[nodiscard]] Token select_log_token(TableId log) const;
   Task<RequestResult<EntryLocation>> write_entry(const TableSchema& log, std::span<const Mutation> mutations,
-                                                 TimePoint deadline);
+                                                 Consistency consistency, TimePoint deadline);
   Task<> delete_entry(TableId log, EntryLocation location);
   // Returns the first failure with an outcome that covers all partitions.
   Task<RequestResult<>> write_partitions(std::span<const Mutation> mutations, Consistency consistency,

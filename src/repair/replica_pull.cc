@@ -90,21 +90,32 @@ struct DifferenceWriter {
       token = replica->get_descriptor().range.get_last_token();
       CO_RETURN_IF_ERROR(co_await replica::copy_purge_history(context.rpc, options.source, options.target,
                                                               replica, call.stop));
+      CO_ASSIGN_OR_RETURN(const bool may_lose_marks, check_last_round(replica, token));
+      if (may_lose_marks) {
+        co_return make_error(ErrorCode::unavailable,
+                             "replica {} takes no purge marks in the last round of a move",
+                             get_target().incarnation);
+      }
       if (token >= request.tablet.range.get_last_token()) {
         co_return {};
       }
     }
   }
 
-  // The last round of a move forwards only writes. Files from before it reach the destination.
-  [[nodiscard]] Result<> admit_files(const replica::ReplicaPointer& replica, Token token) const {
+  // Returns true in the last round of a move, which forwards only writes. Files and purge marks from before
+  // it reach the destination. Fails unless `replica` still serves.
+  [[nodiscard]] Result<bool> check_last_round(const replica::ReplicaPointer& replica, Token token) const {
     const auto serving = replicas.get_admission().try_admit({request.tablet.table, get_target(), token});
     if (!serving || serving->replica != replica) {
-      return make_error(ErrorCode::closed, "replica {} takes no files under record version {}",
+      return make_error(ErrorCode::closed, "replica {} does not serve record version {}",
                         get_target().incarnation, request.tablet.version);
     }
-    const bool is_in_last_round =
-        serving->forwards != nullptr && serving->forwards->get_state() != replica::ForwardQueue::State::idle;
+    return serving->forwards != nullptr &&
+           serving->forwards->get_state() != replica::ForwardQueue::State::idle;
+  }
+
+  [[nodiscard]] Result<> admit_files(const replica::ReplicaPointer& replica, Token token) const {
+    ASSIGN_OR_RETURN(const bool is_in_last_round, check_last_round(replica, token));
     if (is_in_last_round || replica->is_corrupt()) {
       // `closed` would end the round of a read that another replica can still complete.
       return make_error(ErrorCode::unavailable,

@@ -1,5 +1,6 @@
 // Writes that are older than purged tombstones or expired values, through CQL.
 #include "repair/range_repair.h"
+#include "repair/replica_pull.h"
 #include "tests/cql/server_fixture.h"
 
 namespace tabletdb::cql {
@@ -142,6 +143,23 @@ TEST_F(BackdatedWrite, ABatchWithARefusedPartWritesNothing) {
     expect_refusal(fmt::format("BEGIN {} BATCH {}; {}; APPLY BATCH", type, format_write(2, old_timestamp),
                                format_write(1, old_timestamp)));
   }
+  simulation.run_for(30s);  // Includes a replay of the batch log.
+  EXPECT_FALSE(has_old_value(1));
+  EXPECT_FALSE(has_old_value(2));
+}
+
+TEST_F(BackdatedWrite, ALoggedBatchIsCheckedAgainAfterARepairHasOvertakenIt) {
+  create_table("gc_grace_seconds = 5");
+  run_statement("DELETE FROM k.b WHERE p = 1");
+  SyncPoints& sync_points = cluster.get_shard(0).runtime.sync_points;
+  sync_points.hold("batch.before_log");
+  client.send_query(fmt::format("BEGIN BATCH USING TIMEOUT 1m {}; {}; APPLY BATCH",
+                                format_write(2, old_timestamp), format_write(1, old_timestamp)));
+  simulation.run_for(5s);
+  ASSERT_EQ(sync_points.get_held_count("batch.before_log"), 1);
+  ASSERT_EQ(purge_table(), 0);
+  sync_points.release_all();
+  EXPECT_THAT(client.receive_response(), FailsWithCql(CqlErrorCode::write_timeout, "could bring back"));
   simulation.run_for(30s);  // Includes a replay of the batch log.
   EXPECT_FALSE(has_old_value(1));
   EXPECT_FALSE(has_old_value(2));
@@ -344,6 +362,62 @@ TEST_F(BackdatedWrite, IsRefusedAfterEveryReplicaWasRebuilt) {
     EXPECT_THAT(new_client.run_query(format_write(key, old_timestamp)),
                 FailsWithCql(CqlErrorCode::invalid, "could bring back"));
   }
+}
+
+TEST_F(BackdatedWrite, IsRefusedAfterAnAcceptedLossWhoseOnlySourceHasNoFile) {
+  create_table("gc_grace_seconds = 0");
+  delete_and_purge();
+  const topology::TabletRecord tablet = cluster.list_tablets(table).front();
+  test::require(cluster.run([&](server::Shard& shard) {
+    topology::TabletRecord damaged = tablet;
+    damaged.is_data_loss_accepted = true;
+    for (topology::ReplicaLocation& replica : damaged.replicas) {
+      if (replica.node != cluster.get_node_id(2)) {
+        replica = {.node = replica.node,
+                   .incarnation = IncarnationId::generate(shard.runtime.random),
+                   .role = topology::ReplicaRole::rebuilding};
+      }
+    }
+    return shard.catalog->change_tablets({{tablet, {damaged}}}, {});
+  }));
+  simulation.run_for(10s);
+  ASSERT_TRUE(cluster.list_tablets(table).front().has_only_voters());
+  cluster.crash_node(2);
+  simulation.run_for(3s);
+  expect_old_write_is_refused();
+}
+
+// The pull is that of the repair before a replica is dropped, and is repeated after a failure as there.
+TEST_F(BackdatedWrite, AMoveKeepsTheMarksThatItsSourceReceivesInTheLastRound) {
+  create_table("gc_grace_seconds = 3600");
+  const auto find_replica = [&](std::size_t slot) {
+    const topology::ReplicaLocation location = cluster.list_tablets(table).front().replicas[slot];
+    return cluster.get_shard(location).storage->find_replica(location.incarnation, 0);
+  };
+  const auto marked_replica = find_replica(0);
+  test::require(cluster.run_on_shard(
+      cluster.get_shard(cluster.list_tablets(table).front().replicas[0]), [&](server::Shard&) {
+        return marked_replica->get_purges().add_history({.marks = {{.write_time = old_timestamp}}});
+      }));
+  const std::size_t destination = cluster.add_node();
+  SyncPoints& sync_points = cluster.get_shard(destination).runtime.sync_points;
+  const std::string point = "replica.incoming.before_request_handoff";
+  sync_points.hold(point);
+  cluster.begin_move(table, {}, 1, destination);
+  ASSERT_TRUE(simulation.run_until([&] { return sync_points.get_held_count(point) > 0; }));
+  const auto pull_marks = [&] {
+    repair::PullPageRequest request{cluster.list_tablets(table).front(), 1, 0, make_dirty_range({})};
+    request.tablet.is_shrinking = true;
+    return cluster.run([&](server::Shard& shard) {
+      return repair::request_page_pull(shard.coordinator->get_context(), request, {});
+    });
+  };
+  const bool has_pulled = pull_marks().has_value();
+  sync_points.release_all();
+  ASSERT_TRUE(cluster.run_until_converged());
+  ASSERT_EQ(cluster.list_tablets(table).front().replicas[1].node, cluster.get_node_id(destination));
+  ASSERT_TRUE(has_pulled || pull_marks());
+  EXPECT_EQ(find_replica(1)->get_purges().get_history().get_max_write_time(), old_timestamp);
 }
 
 // Node 2 has no mark, and keeps the only replica of some tablets.

@@ -95,45 +95,8 @@ bool is_divisible(const Partition& partition) {
   return header_count + partition.rows.size() > 1 || !partition.range_tombstones.empty();
 }
 
-// Each write is checked again when it is sent. This check makes a batch fail before any part is written.
-Task<coordinator::RequestResult<>> check_backdated_writes(const ShardServices& services,
-                                                          std::span<const Mutation> mutations,
-                                                          Consistency consistency, WriteType type,
-                                                          TimePoint deadline) {
-  using Delivery = coordinator::BackdatedWriteChecker::Delivery;
-  constexpr std::size_t max_check_concurrency = 64;
-  auto& checker = services.coordinator.get_write_coordinator().get_backdated_write_checker();
-  const Delivery delivery = type == WriteType::batch ? Delivery::logged : Delivery::direct;
-  std::vector<const Mutation*> backdated;
-  for (const Mutation& mutation : mutations) {
-    const auto tablet = services.catalog.get_view().get_snapshot()->find_tablet(mutation.table->id,
-                                                                                mutation.partition.key.token);
-    if (tablet && checker.needs_check(*tablet, get_timestamp_range(mutation.partition), delivery)) {
-      backdated.push_back(&mutation);
-    }
-  }
-  coordinator::RequestResult<> outcome;
-  const auto check_mutation = [&](const Mutation* mutation) -> Task<Result<>> {
-    const auto checked =
-        co_await checker.check_write(*mutation->table, mutation->partition, consistency, deadline, delivery);
-    if (checked) {
-      co_return {};
-    }
-    outcome = std::unexpected(coordinator::mark_not_written(checked.error()));
-    co_return std::unexpected(checked.error().error);
-  };
-  if (!backdated.empty()) {
-    std::ignore = co_await for_each_concurrently(backdated, max_check_concurrency, check_mutation);
-  }
-  co_return outcome;
-}
-
 Task<coordinator::BatchResult> write_batch(const ShardServices& services, std::span<const Mutation> mutations,
                                            Consistency consistency, WriteType type, TimePoint deadline) {
-  if (auto checked = co_await check_backdated_writes(services, mutations, consistency, type, deadline);
-      !checked) {
-    co_return std::unexpected(coordinator::BatchError{std::move(checked).error()});
-  }
   coordinator::BatchCoordinator& batches = services.coordinator.get_batch_coordinator();
   if (type == WriteType::batch) {
     co_return co_await batches.write_logged(services.catalog, mutations, consistency, deadline);
@@ -329,7 +292,10 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, RequestP
   if (!std::ranges::all_of(
           mutations, std::bind_front(coordinator::is_within_lifetime_bound, std::ref(services.catalog)))) {
     // A write that is refused must not delay the table's purges.
-    if (auto checked = co_await check_backdated_writes(services, mutations, consistency, type, deadline);
+    using Delivery = coordinator::BatchCoordinator::Delivery;
+    const Delivery delivery = type == WriteType::batch ? Delivery::logged : Delivery::direct;
+    auto& batches = services.coordinator.get_batch_coordinator();
+    if (auto checked = co_await batches.check_backdated_writes(mutations, consistency, delivery, deadline);
         !checked) {
       co_return make_write_failure(checked.error(), type, true);
     }

@@ -187,6 +187,7 @@ Task<Result<>> Rebuild::merge_damaged_voters(OpenSnapshotRequest request, std::s
   state_ = State::partly_filled;
   FileFetcher fetcher(receiver_, TransferKind::rebuild);
   for (const RemoteSnapshot& snapshot : snapshots) {
+    CO_RETURN_IF_ERROR(co_await replica_->get_purges().add_history(snapshot.get_info().purge_history));
     CO_RETURN_IF_ERROR(co_await snapshot.copy_memtables(fetcher, *replica_, stop));
   }
   if (max_source_bytes == 0) {
