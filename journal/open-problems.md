@@ -64,7 +64,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | Id | What remains | Next step |
 |---|---|---|
 | N59, speculative-truncate-runs-twice | A challenge that overtakes an acknowledgement beside a second writer; copies of two clients with a short delay; a repeated timestamp is refused. Two abandoned copies without timestamps have no fix | [order-of-schema-statements](order-of-schema-statements.md) |
-| K18, the rest | A disk is rolled back unnoticed to the middle of a repair, or to before a repair and a merge. At RF 4 or 5, a source of a rebuild is rolled back during the copy. Found by reading; no test. A VM that is reverted with its memory runs no check | [returning-node](returning-node.md), which also has the cases of the [fault model](../docs/reference/fault-model.md#rolled-back-disks) |
+| K18, the rest | A VM that is reverted with its memory runs no check. A start without etcd finds a missed repair only if the peer whose tablets it reads knows of that repair. No test | [returning-node](returning-node.md) has the cases of the [fault model](../docs/reference/fault-model.md#rolled-back-disks) |
 | N7, running-removed-node-misses-restore | etcd is restored from an image of its directory, or while the removed node runs; or a majority missed the removal (no test) | A check after each outage of etcd [was tried and failed](snapshot-restore-detection.md); see also [recovery-without-any-witness](recovery-without-any-witness.md) |
 | Restore of etcd without an outage | With a higher revision, it is unnoticed for up to 2 s for each node. Changes of the schema and the nodes now need a quorum, but those of tablets do not. No test | [metadata-history](metadata-history.md) |
 | Gaps of the metadata quorum | A move's source crashes just after its commit, and etcd is restored while the destination and another replica run without it. A node without space for the records counts in a quorum. Four further gaps. None was reproduced | [metadata-history](metadata-history.md#known-gaps) |

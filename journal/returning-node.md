@@ -130,12 +130,10 @@ The catch-up's shortcut over repaired data, and two hand-overs, do not hold in f
 | Claim | Counterexample | State |
 |---|---|---|
 | An image from the middle of a move or rebuild has no repaired data | The files were attached before the memtables were copied, and the source's memtable can hold rows that are repaired on A and C. B was confirmed without them, and no repair compared them again | Fixed: a vote that the saved records lack means a comparison of all data |
-| An unconfirmed replica may take part in a repair | The repair compares B, its coordinator is paused, B is rolled back and starts, and the repair fences B again and publishes its version. B's catch-up then skips that data | Open. B could refuse a repair's fence until it is confirmed, but `tabletdb repair` would then fail during a long catch-up |
-| A disk from before a repair has a lower fence | A merge keeps the lower `repaired_version`, and a repair of several tablets publishes the lowest of their fences | Open |
-| A rebuild counts only confirmed sources | It asks once. At RF 4 and 5 a source can be rolled back between that and the comparison | Open |
+| An unconfirmed replica may take part in a repair | The repair compares B, its coordinator is paused, B is rolled back and starts, and the repair fences B again and publishes its version. B's catch-up then skips that data | Fixed by [rollback-during-comparison](rollback-during-comparison.md) |
+| A disk from before a repair has a lower fence | A merge keeps the lower `repaired_version`, and a repair of several tablets publishes the lowest of their fences | The same |
+| A rebuild counts only confirmed sources | It asks once. At RF 4 and 5 a source can be rolled back between that and the comparison | The same |
 | A move passes the state on | The destination's `positions` file can list C as down for another 250 ms. A power loss in that time applies that to the moved replica | Fixed: the file is written before the handoff |
-
-In the first three, A and C have the data, so reads are right until they purge a deletion that B lacks.
 
 ### The indistinguishability arguments
 

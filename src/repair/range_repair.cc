@@ -4,6 +4,7 @@
 
 #include "repair/batch_log_barrier.h"
 #include "repair/tablet_sync.h"
+#include "replica/restart_detector.h"
 #include "topology/loss_markers.h"
 
 namespace tabletdb::repair {
@@ -13,6 +14,7 @@ namespace {
 using topology::TabletRecord;
 
 constexpr Duration step_timeout = 30s;
+constexpr std::size_t max_repair_attempt_count = 3;
 
 class RangeRepair {
  public:
@@ -54,6 +56,12 @@ class RangeRepair {
     // spread.
     CO_RETURN_IF_ERROR(co_await update_tablets([](TabletRecord& /*tablet*/) {}));
     CO_RETURN_IF_ERROR(co_await raise_fences());
+    // A rollback before the check is a restart, and a node that starts after it finds the bounds.
+    CO_RETURN_IF_ERROR(co_await publish_fence_bounds());
+    const Result<> checked = co_await restarts_.check_observed_nodes(stop_);
+    is_interrupted_ = !checked;
+    CO_RETURN_IF_ERROR(checked);
+    co_await context_.runtime.sync_points.reach("repair.before_publish", stop_);
     CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
       // A replica can have been rolled back since its comparison.
       if (tablet.repair_time == topology::rolled_back_repair_time &&
@@ -73,6 +81,9 @@ class RangeRepair {
     }));
     co_return sync_.get_partition_count();
   }
+
+  // True if run() has failed because a replica may have lost what the comparison had seen or sent.
+  [[nodiscard]] bool is_interrupted() const { return is_interrupted_; }
 
  private:
   [[nodiscard]] TimePoint get_step_deadline() const {
@@ -135,11 +146,30 @@ class RangeRepair {
   // Returns the lowest of the new fences.
   Task<Result<topology::RecordVersion>> raise_fences() {
     topology::RecordVersion fence = UINT64_MAX;
+    fences_.clear();
     CO_RETURN_IF_ERROR(co_await for_each_tablet([&](const TabletRecord& tablet) {
       fence = std::min(fence, tablet.version);
+      fences_.insert_or_assign(tablet.range.get_first_token(), tablet.version);
       return raise_fence(tablet);
     }));
     co_return fence;
+  }
+
+  Task<Result<>> publish_fence_bounds() {
+    if (!context_.runtime.version_gate.is_active(4)) {
+      co_return {};
+    }
+    co_return co_await update_tablets([&](TabletRecord& tablet) {
+      // The tablet can have split or merged since it was fenced.
+      const auto first = std::prev(fences_.upper_bound(tablet.range.get_first_token()));
+      const auto fences = std::ranges::subrange(first, fences_.upper_bound(tablet.range.get_last_token()));
+      const topology::RecordVersion fence = std::ranges::min(fences | std::views::values);
+      // An accepted rollback can have lowered a fence again.
+      if (tablet.repair_time != topology::rolled_back_repair_time &&
+          fence > topology::get_fence_bound(tablet, tablet.range)) {
+        tablet.fence_bounds = {{tablet.range, fence}};
+      }
+    });
   }
 
   Task<Result<>> raise_fence(const TabletRecord& tablet) {
@@ -157,6 +187,9 @@ class RangeRepair {
 
   Task<Result<>> sync_tablet(const TabletRecord& tablet) {
     co_await context_.runtime.sync_points.reach("repair.before_sync", stop_);
+    for (const std::size_t slot : list_repaired_slots(*context_.view.get_snapshot(), tablet)) {
+      CO_RETURN_IF_ERROR(co_await restarts_.observe_node(tablet.replicas[slot].node, stop_));
+    }
     CO_RETURN_IF_ERROR(co_await sync_.run(context_, tablet, stop_));
     co_await context_.runtime.sync_points.reach("repair.after_sync", stop_);
     co_return {};
@@ -169,6 +202,10 @@ class RangeRepair {
   TabletRange range_;
   std::stop_token stop_;
   TabletSync sync_;
+  replica::RestartDetector restarts_{context_.runtime, context_.rpc, context_.view};
+  std::map<Token, topology::RecordVersion>
+      fences_;  // Of the last raise_fences(), by each tablet's first token.
+  bool is_interrupted_ = false;
 };
 
 }  // namespace
@@ -188,7 +225,13 @@ Task<Result<std::uint64_t>> repair_range(coordinator::Coordinator& coordinator, 
   if (!record || record->state != topology::TableState::serving) {
     co_return make_error(ErrorCode::not_found, "table {} does not exist", table);
   }
-  co_return co_await RangeRepair(coordinator, catalog, std::move(record), range, std::move(stop)).run();
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    RangeRepair repair(coordinator, catalog, record, range, stop);
+    Result<std::uint64_t> result = co_await repair.run();
+    if (!repair.is_interrupted() || attempt_count == max_repair_attempt_count) {
+      co_return result;
+    }
+  }
 }
 
 }  // namespace tabletdb::repair

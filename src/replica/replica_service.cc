@@ -6,6 +6,7 @@
 #include "replica/purge_service.h"
 #include "replica/reconciler.h"
 #include "replica/request_handler.h"
+#include "replica/restart_detector.h"
 #include "replica/sync/file_sync.h"
 #include "replica/tablet_records.h"
 #include "replica/transfer/bandwidth_probe.h"
@@ -91,6 +92,7 @@ ReplicaService::ReplicaService(Runtime& runtime, storage::ShardStorage& storage,
                                                inbound_link)) {
   rpc.register_handler<messages::AwaitWritableRequest>(
       std::bind_front(await_writable, std::cref(components_->shard), std::ref(components_->admission)));
+  serve_process_id(runtime, rpc);
 }
 
 ReplicaService::~ReplicaService() = default;

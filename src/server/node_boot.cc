@@ -171,6 +171,11 @@ Task<Result<>> Node::wait_for_current_records(std::stop_token stop) {
     }
     co_await monitor_->broadcast_view();
     co_await restart_check_.mark_unconfirmed_replicas(shards_);
+    // inspect_storage() had only the saved records, which are as old as the disk.
+    if (stored_.rollback_evidence.empty()) {
+      stored_.rollback_evidence =
+          co_await describe_missed_repair(shards_, shards_.front()->view.get_snapshot());
+    }
     co_return check_own_record();
   };
   if (is_offline_) {

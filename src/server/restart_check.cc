@@ -23,12 +23,19 @@ void store_word(std::uint64_t& word, std::uint64_t value) {
   std::atomic_ref(word).store(value, std::memory_order_release);
 }
 
-bool has_missed_repair(const topology::TabletRecord& tablet, const storage::ReplicaDescriptor& descriptor) {
+// The least fence that the repairs of `tablet` have left at the replica; 0 unless that is a voter.
+topology::RecordVersion get_expected_fence(const topology::TabletRecord& tablet,
+                                           const storage::ReplicaDescriptor& descriptor) {
   const topology::ReplicaLocation* location = replica::find_location(tablet, descriptor);
-  // A restore sets repaired_version too, but no repair_time.
-  return location != nullptr && location->is_voter() && !replica::is_dropped_by(tablet, descriptor) &&
-         tablet.repaired_version > 0 && tablet.repair_time > topology::rolled_back_repair_time &&
-         descriptor.fence <= tablet.repaired_version;
+  if (location == nullptr || !location->is_voter() || replica::is_dropped_by(tablet, descriptor)) {
+    return 0;
+  }
+  // A repair before format version 4 has left no bound. A restore sets repaired_version too, but no
+  // repair_time.
+  const bool is_repaired =
+      tablet.repaired_version > 0 && tablet.repair_time > topology::rolled_back_repair_time;
+  const TabletRange range = tablet.range.contains(descriptor.range) ? descriptor.range : tablet.range;
+  return std::max(is_repaired ? tablet.repaired_version + 1 : 0, topology::get_fence_bound(tablet, range));
 }
 
 }  // namespace
@@ -39,11 +46,11 @@ Task<std::string> describe_missed_repair(const ShardList& shards,
     for (const auto& replica : shard.storage->list_replicas()) {
       const storage::ReplicaDescriptor& descriptor = replica->get_descriptor();
       for (const auto& tablet : topology->list_tablets(descriptor.table, descriptor.range)) {
-        if (has_missed_repair(*tablet, descriptor)) {
+        if (const auto fence = get_expected_fence(*tablet, descriptor); descriptor.fence < fence) {
           co_return make_error(ErrorCode::corruption,
-                               "its replica of tablet {} of table {} has the fence {}, but took part in the "
-                               "repair of version {}",
-                               tablet->range, tablet->table, descriptor.fence, tablet->repaired_version);
+                               "its replica of tablet {} of table {} has the fence {}, but a repair has "
+                               "raised it to {}",
+                               tablet->range, tablet->table, descriptor.fence, fence);
         }
       }
     }

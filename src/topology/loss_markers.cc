@@ -63,8 +63,17 @@ bool is_rolled_back(const TabletRecord& tablet, NodeId node) {
   return std::ranges::contains(tablet.accepted_losses, AcceptedLoss{.rolled_back_node = node});
 }
 
+RecordVersion get_fence_bound(const TabletRecord& tablet, TabletRange range) {
+  RecordVersion version = 0;
+  for (const FenceBound& bound : tablet.fence_bounds) {
+    version = bound.range.overlaps(range) ? std::max(version, bound.version) : version;
+  }
+  return version;
+}
+
 void require_full_repair(TabletRecord& tablet) {
   tablet.repaired_version = 0;
+  tablet.fence_bounds.clear();
   tablet.repair_time = rolled_back_repair_time;
   // With an even count, a required repair would keep a damaged replica from being rebuilt.
   if (tablet.get_counted_slot_count() % 2 == 1) {

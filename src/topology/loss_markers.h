@@ -24,4 +24,7 @@ void clear_rollback_markers(TabletRecord& tablet);
 // Makes a repair of all data due from the next version of the record on.
 void require_full_repair(TabletRecord& tablet);
 
+// The least fence of a voter that holds `range` as one replica and has not been rolled back.
+[[nodiscard]] RecordVersion get_fence_bound(const TabletRecord& tablet, TabletRange range);
+
 }  // namespace tabletdb::topology

@@ -4,6 +4,7 @@
 #include <bit>
 #include <ranges>
 
+#include "topology/loss_markers.h"
 #include "topology/replica_allocator.h"
 
 namespace tabletdb::topology {
@@ -157,6 +158,11 @@ std::optional<TabletRecord> merge_tablets(const TabletRecord& lower, const Table
                       .next_purge_horizon = std::max(lower.next_purge_horizon, upper.next_purge_horizon),
                       .repaired_version = std::min(lower.repaired_version, upper.repaired_version),
                       .repair_time = std::min(lower.repair_time, upper.repair_time)};
+  for (const TabletRecord* half : {&lower, &upper}) {
+    if (const RecordVersion version = get_fence_bound(*half, half->range); version > 0) {
+      parent.fence_bounds.push_back({half->range, version});
+    }
+  }
   for (const ReplicaLocation& replica : lower.replicas) {
     const auto peer = std::ranges::find(upper.replicas, replica.node, &ReplicaLocation::node);
     if (peer == upper.replicas.end() || peer->shard != replica.shard) {

@@ -244,8 +244,16 @@ struct AcceptedLoss {
   friend bool operator==(const AcceptedLoss&, const AcceptedLoss&) = default;
 };
 
+// Every voter has durably raised its fence to `version` in `range`.
+struct FenceBound {
+  TabletRange range;
+  RecordVersion version = 0;
+
+  friend bool operator==(const FenceBound&, const FenceBound&) = default;
+};
+
 struct TabletRecord {
-  static constexpr std::array earlier_field_counts{15, 15};
+  static constexpr std::array earlier_field_counts{15, 15, 18};
 
   // Grows along the history of every token: the children of a split have a greater version than the parent.
   RecordVersion version = 0;
@@ -278,6 +286,8 @@ struct TabletRecord {
   // deletion.
   std::vector<IncarnationId> diverged_incarnations;
   RecordHistory history;
+  // From the last repair, or after a merge from that of each half. A disk below one has been rolled back.
+  std::vector<FenceBound> fence_bounds;
 
   [[nodiscard]] bool is_repair_required() const { return repaired_version < required_repair_version; }
   // The number of slots of which a quorum is the majority.

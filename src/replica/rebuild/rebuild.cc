@@ -21,6 +21,10 @@ constexpr Duration restart_delay = 1s;
 // Gives the balancer the time to act on get_refused_bytes().
 constexpr Duration full_disk_restart_delay = 5s;
 
+std::size_t count_voters(const TabletRecord& tablet) {
+  return std::ranges::count_if(tablet.replicas, &ReplicaLocation::is_voter);
+}
+
 }  // namespace
 
 Rebuild::Rebuild(ReplicaContext shard, Receiver& receiver, ReplicaPointer replica, bool is_new)
@@ -109,6 +113,14 @@ Task<Result<>> Rebuild::fill(std::stop_token stop) {
   const OpenSnapshotRequest request{.tablet = *tablet,
                                     .destination = replica_->get_descriptor().incarnation,
                                     .scope = SnapshotScope::files};
+  RestartDetector restarts(shard_.runtime, shard_.rpc, shard_.get_view());
+  if (count_voters(*tablet) > tablet->get_required_source_count()) {
+    for (const ReplicaLocation& voter : tablet->replicas) {
+      if (voter.is_voter() && shard_.rpc.is_responsive(voter.node)) {
+        std::ignore = co_await restarts.observe_node(voter.node, stop);  // It may not become a source.
+      }
+    }
+  }
   auto snapshots = co_await open_voter_snapshots(receiver_, request, stop);
   if (!snapshots) {
     replica_->set_refused_bytes(0);
@@ -125,7 +137,7 @@ Task<Result<>> Rebuild::fill(std::stop_token stop) {
     }
   }
   Task<Result<>> copy = voters.size() >= tablet->get_required_source_count()
-                            ? copy_intact_voters(tablet, std::move(voters), stop)
+                            ? copy_intact_voters(tablet, std::move(voters), restarts, stop)
                             : merge_damaged_voters(request, stop);
   Result<> result = co_await copy;
   if (result) {
@@ -144,7 +156,14 @@ Task<Result<>> Rebuild::fill(std::stop_token stop) {
 }
 
 Task<Result<>> Rebuild::copy_intact_voters(TabletPointer tablet, std::vector<ReplicaLocation> voters,
-                                           std::stop_token stop) {
+                                           RestartDetector& restarts, std::stop_token stop) {
+  // Unless all voters are sources, each counts only because it was confirmed, which a restart ends.
+  const auto check_source = [&](ReplicaLocation voter) -> Task<Result<>> {
+    if (voters.size() == count_voters(*tablet)) {
+      co_return {};
+    }
+    co_return co_await restarts.check_node(voter.node, stop);
+  };
   const storage::ReplicaDescriptor& descriptor = replica_->get_descriptor();
   const auto open_snapshot = [&](SnapshotScope scope, ReplicaLocation voter) {
     const TabletPointer newest = find_tablet();
@@ -162,12 +181,14 @@ Task<Result<>> Rebuild::copy_intact_voters(TabletPointer tablet, std::vector<Rep
     state_ = State::partly_filled;
     CO_RETURN_IF_ERROR(co_await transfer_.adopt_snapshot(snapshot, *replica_, stop));
   }
+  CO_RETURN_IF_ERROR(co_await check_source(source));
   shard_.runtime.logger.info(
       "rebuild {}: copied tablet {} of table {} from node {}; comparing it with {} other replicas",
       descriptor.incarnation, descriptor.range, descriptor.table, source.node, voters.size() - 1);
   for (const auto& [slot, voter] : std::views::enumerate(tablet->replicas)) {
     if (voter != source && std::ranges::contains(voters, voter)) {
       CO_RETURN_IF_ERROR(co_await transfer_.pull_missing_rows(*tablet, slot, replica_, stop));
+      CO_RETURN_IF_ERROR(co_await check_source(voter));
     }
   }
   co_return {};

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "replica/rebuild/voter_snapshots.h"
+#include "replica/restart_detector.h"
 #include "replica/transfer/incoming_transfer.h"
 
 namespace tabletdb::replica {
@@ -35,7 +36,8 @@ class Rebuild {
 
   Task<Result<>> fill(std::stop_token stop);
   Task<Result<>> copy_intact_voters(topology::TabletPointer tablet,
-                                    std::vector<topology::ReplicaLocation> voters, std::stop_token stop);
+                                    std::vector<topology::ReplicaLocation> voters, RestartDetector& restarts,
+                                    std::stop_token stop);
   Task<Result<>> merge_damaged_voters(OpenSnapshotRequest request, std::stop_token stop);
 
   ReplicaContext shard_;
