@@ -13,9 +13,10 @@ from pathlib import Path
 
 from tools.bench.model.cluster import Hardware, ModelCluster
 from tools.bench.model.load import ModelLoad
+from tools.bench.model.metrics import sum_metric
 from tools.bench.model.operations import TABLE, WRITE_MIX, count_rows
 from tools.bench.model.settings import Variant
-from tools.bench.model.writes import start_cluster, sum_metric
+from tools.bench.model.writes import start_cluster
 from tools.bench.trial import Figures
 from tools.demo.fill import format_tablets_option
 from tools.demo.processes import PeriodicThread

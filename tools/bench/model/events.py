@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass
 
 from tools.bench.model.cluster import ModelCluster, read_received_bytes
+from tools.bench.model.timeline import Sample, Timeline
 from tools.bench.trial import Figures
 from tools.demo.disk_monitor import measure_directory
 
@@ -42,10 +43,11 @@ def measure_levels(cluster: ModelCluster, node_count: int) -> list[float]:
     return [size / cluster.hardware.get_node_bytes() for size in sizes]
 
 
-def measure_busy_seconds(cluster: ModelCluster, indexes: range) -> float:
-    """The time that the busiest of these nodes has needed to receive its bytes so far."""
-    received_bytes = max(map(read_received_bytes, indexes))
-    return cluster.hardware.compute_transfer_seconds(received_bytes / cluster.hardware.get_node_bytes())
+def measure_busy_seconds(cluster: ModelCluster, index: int) -> float:
+    """The time that the node has needed to receive its bytes so far."""
+    return cluster.hardware.compute_transfer_seconds(
+        read_received_bytes(index) / cluster.hardware.get_node_bytes()
+    )
 
 
 def estimate_floor_seconds(cluster: ModelCluster, added_racks: list[int]) -> float:
@@ -69,9 +71,11 @@ def measure_scale_out(cluster: ModelCluster, added_racks: list[int], expiring_le
     }
     floor_seconds = max(floors.values())
 
-    start_time = time.monotonic()
+    timeline = Timeline(cluster)
+    start_time, start_wall_time = time.monotonic(), time.time()
     cluster.start_nodes(added_racks)
-    samples = [(0.0, initial_levels)]
+    samples = timeline.samples
+    samples.append(Sample(0, initial_levels, [0] * len(added_racks)))
     added_indexes = range(node_count, len(cluster.nodes))
     startup_seconds = 0.0
     rack_seconds: dict[int, float] = {}
@@ -79,8 +83,10 @@ def measure_scale_out(cluster: ModelCluster, added_racks: list[int], expiring_le
         time.sleep(DISK_SAMPLE_INTERVAL_SECONDS)
         levels = measure_levels(cluster, node_count)
         seconds = time.monotonic() - start_time
-        samples.append((seconds, levels))
-        busy_seconds = measure_busy_seconds(cluster, added_indexes)
+        samples.append(
+            Sample(seconds, levels, [measure_busy_seconds(cluster, index) for index in added_indexes])
+        )
+        busy_seconds = max(samples[-1].busy_seconds)
         if not startup_seconds and busy_seconds > DISK_SAMPLE_INTERVAL_SECONDS:
             startup_seconds = seconds - busy_seconds
         for rack, relief in reliefs.items():
@@ -92,16 +98,18 @@ def measure_scale_out(cluster: ModelCluster, added_racks: list[int], expiring_le
             logging.info("no relief after %.0f s: %s", seconds, cluster.run("space")["nodes"])
             break
 
-    half_time_levels = [levels for sample_seconds, levels in samples if sample_seconds <= seconds / 2][-1]
+    half_time_levels = [sample.levels for sample in samples if sample.seconds <= seconds / 2][-1]
     figures = {
         "floor_ratio": seconds / floor_seconds,
         "seconds": seconds,
         "startup_seconds": startup_seconds,
         "received_ratio": busy_seconds / floor_seconds,
         "start_percent": 100 * statistics.mean(initial_levels),
-        "max_percent": 100 * max(max(levels) for _, levels in samples),
+        "max_percent": 100 * max(max(sample.levels) for sample in samples),
         "freed_at_half": (sum(initial_levels) - sum(half_time_levels)) / (sum(initial_levels) - sum(levels)),
     }
+    relief_levels = {index: relief.level for relief in reliefs.values() for index in relief.node_indexes}
+    figures |= timeline.report(relief_levels, start_wall_time)
     if len(rack_seconds) < len(reliefs):
         figures["unrelieved"] = len(reliefs) - len(rack_seconds)
     elif len({added_racks.count(rack) for rack in reliefs}) > 1:
@@ -119,7 +127,7 @@ def measure_replacement(cluster: ModelCluster, dead_index: int, live_bytes: int)
     cluster.wait_for_nodes()
     cluster.run("node", "replace", cluster.nodes[dead_index].name, "--with", cluster.nodes[-1].name)
     seconds = time.monotonic() - start_time
-    busy_seconds = measure_busy_seconds(cluster, range(len(cluster.nodes))[-1:])
+    busy_seconds = measure_busy_seconds(cluster, len(cluster.nodes) - 1)
     # The dead node's bytes alone are no lower bound: other voters' files can be smaller.
     new_bytes = get_live_bytes(cluster, cluster.nodes[-1].name)
     floor_seconds = cluster.hardware.compute_transfer_seconds(

@@ -31,9 +31,9 @@ from tools.bench.model.load import (
     ModelLoad,
     compute_tablet_count,
 )
+from tools.bench.model.metrics import sum_metric
 from tools.bench.model.probes import Probes, format_percentiles
 from tools.bench.model.settings import Variant
-from tools.bench.model.writes import sum_metric
 from tools.bench.resources import evict_page_cache, read_cpu_seconds
 from tools.bench.targets import format_figures
 from tools.bench.trial import KEYSPACE, Figures

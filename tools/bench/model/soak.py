@@ -6,8 +6,9 @@ from pathlib import Path
 
 from tools.bench.model.cluster import Hardware
 from tools.bench.model.load import LIVE_MIX, REQUESTS_IN_FLIGHT_PER_CORE
+from tools.bench.model.metrics import sum_metric
 from tools.bench.model.settings import Variant
-from tools.bench.model.writes import create_write_load, start_cluster, sum_metric
+from tools.bench.model.writes import create_write_load, start_cluster
 from tools.bench.throughput_cases import list_p99s
 from tools.bench.trial import Figures
 from tools.demo.disk_monitor import list_sstables

@@ -7,7 +7,6 @@ import re
 import statistics
 import subprocess
 import time
-import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -18,6 +17,7 @@ from tools.bench.model.load import (
     ModelLoad,
     compute_tablet_count,
 )
+from tools.bench.model.metrics import sum_metric
 from tools.bench.model.settings import Variant
 from tools.bench.resources import read_cpu_seconds
 from tools.bench.throughput_cases import list_p99s
@@ -59,16 +59,6 @@ def start_cluster(variant: Variant, hardware: Hardware, directory: Path) -> Iter
         cluster.start_nodes(variant.list_racks())
         cluster.wait_for_nodes()
         yield cluster
-
-
-def sum_metric(nodes: list[Node], prefix: str) -> float:
-    """Of the samples whose name and labels start with `prefix`."""
-    total = 0.0
-    for node in nodes:
-        with urllib.request.urlopen(f"http://{node.host}:{node.admin_port}/metrics") as response:
-            lines = response.read().decode().splitlines()
-        total += sum(float(line.split()[-1]) for line in lines if line.startswith(f"tabletdb_{prefix}"))
-    return total
 
 
 def measure_overload(variant: Variant, hardware: Hardware, directory: Path) -> Figures:
