@@ -58,6 +58,11 @@ class DiskWorkload {
   void start_writers(SchedulingClass scheduling_class) {
     start_jobs(scheduling_class, &DiskWorkload::write_file);
   }
+  // Like start_writers(), but a link delivers only 40 blocks per second to each file, and buffers none.
+  void start_paced_writers(SchedulingClass scheduling_class) {
+    block_interval_ = 25ms;
+    start_writers(scheduling_class);
+  }
   void start_readers(SchedulingClass scheduling_class) {
     start_jobs(scheduling_class, &DiskWorkload::read_file);
   }
@@ -122,11 +127,15 @@ class DiskWorkload {
 
   Task<> write_file(File& file, std::uint64_t& byte_count, std::stop_token stop) {
     for (int count = 1; !stop.stop_requested(); ++count) {
+      const TimePoint next_block_time = simulation_.get_executor().get_time() + block_interval_;
       EXPECT_TRUE(co_await file.write(0, block_));
       EXPECT_TRUE(co_await file.write_back(0, block_.size(), PageRetention::keep));
       byte_count += block_.size();
       if (count % 16 == 0) {
         EXPECT_TRUE(co_await file.sync());
+      }
+      if (block_interval_ > Duration()) {
+        co_await sleep_until(next_block_time, stop);
       }
     }
   }
@@ -141,6 +150,7 @@ class DiskWorkload {
   simulation::Simulation& simulation_;
   std::vector<Runtime*> runtimes_;
   const Bytes block_ = Bytes(mebibyte, 'x');
+  Duration block_interval_{};
   std::size_t file_count_ = 0;
   TimePoint start_time_;
   std::vector<Duration> latencies_;
@@ -268,6 +278,28 @@ TEST_P(DiskSchedulerTest, KeepsItsShareBesideAnUnscheduledUser) {
   });
   // Without a scheduler the node gets half.
   EXPECT_GT(node.measure_after(0s, 30s).get_rate(SchedulingClass::streaming), 40);
+  simulation.run(simulation.get_executor(), [&] { return neighbor.close(); });
+}
+
+// Such are the stalls of a virtual machine whose host is busy. No limit would shorten them.
+TEST_P(DiskSchedulerTest, SetsNoLimitForStallsThatItDoesNotCause) {
+  DiskWorkload& node = start_node({250 * megabyte, 32'000});
+  node.start_logs(200us);
+  FileSystem& disk = simulation.start_process("127.0.0.2").mount_disk(simulation.get_disk(host));
+  TaskGroup neighbor(simulation.get_executor());
+  neighbor.spawn([&]() -> Task<> {
+    const auto file = (co_await disk.open_file("/neighbor", OpenMode::create_new)).value();
+    const Bytes bytes(6 * mebibyte, 'x');
+    Random& random = node.get_runtime().random;
+    for (int count = 1; !neighbor.get_stop_token().stop_requested(); ++count) {
+      EXPECT_TRUE(co_await file->write_durably(0, BytesView(bytes).substr(random() % (5 * mebibyte))));
+      co_await sleep_for(1ms * (random() % (count % 8 == 0 ? 1000 : 100)));
+    }
+  });
+  std::ignore = node.measure_after(0s, 10s);
+  node.start_paced_writers(SchedulingClass::streaming);
+  EXPECT_GT(node.measure_after(0s, 20s).get_rate(SchedulingClass::streaming), 72);
+  EXPECT_LT(node.get_statistics().classes[std::to_underlying(SchedulingClass::foreground)].wait_time, 100ms);
   simulation.run(simulation.get_executor(), [&] { return neighbor.close(); });
 }
 

@@ -16,6 +16,11 @@ constexpr int max_slowdown_saturation_count = 3;
 constexpr int min_persistent_saturation_count = 4;
 constexpr int max_consecutive_saturation_count = 5;
 constexpr Duration max_saturation_gap = 400ms;
+// The pause that follows a saturation lowers the next measurement.
+constexpr double min_foreign_served_fraction = 0.8;
+// The first can also come from a limit that is slightly too high.
+constexpr int max_foreign_queue_count = 1;
+constexpr Duration max_foreign_queue_gap = 5s;
 // Lower rates are a sign of delays with another cause, and a limit would not shorten them.
 constexpr double min_bytes_per_second = 4 * mebibyte;
 constexpr double min_operations_per_second = 500;
@@ -29,9 +34,6 @@ constexpr Duration threshold_half_life = 15s;
 }  // namespace
 
 void CapacityEstimator::record_completion(TimePoint now, const DiskCompletion& completion, bool is_enforced) {
-  if (const auto saturation = detector_.expire_series(now)) {
-    lower_limits(now, *saturation, is_enforced);
-  }
   if (completion.latency > Duration()) {
     record_latency(now, completion, is_enforced);
   }
@@ -64,8 +66,7 @@ void CapacityEstimator::record_latency(TimePoint now, const DiskCompletion& comp
 
 bool CapacityEstimator::record_delay(TimePoint now, Duration latency, bool is_enforced) {
   const bool is_standing = std::ranges::max(prompt_start_times_) < std::exchange(last_delay_time_, now);
-  if (auto saturation = detector_.record_delay(now, latency - delay_threshold_, totals_)) {
-    saturation->has_standing_queue = is_standing;
+  if (const auto saturation = detector_.record_delay({now, latency, is_standing, totals_})) {
     lower_limits(now, *saturation, is_enforced);
     return true;
   }
@@ -77,22 +78,28 @@ bool CapacityEstimator::record_delay(TimePoint now, Duration latency, bool is_en
     }
   }
   if (has_ended_probe) {
-    detector_ = {};
+    detector_.clear_delays();
   }
   return has_ended_probe;
 }
 
 void CapacityEstimator::lower_limits(TimePoint now, const Saturation& saturation, bool is_enforced) {
   ++saturation_count_;
-  const bool is_consecutive =
-      is_enforced && saturation.start_time < std::exchange(last_saturation_time_, now) + max_saturation_gap;
-  consecutive_saturation_count_ = is_consecutive ? consecutive_saturation_count_ + 1 : 1;
-  if (consecutive_saturation_count_ > max_consecutive_saturation_count) {
+  const Duration gap = saturation.start_time - std::exchange(last_saturation_time_, now);
+  consecutive_saturation_count_ =
+      is_enforced && gap < max_saturation_gap ? consecutive_saturation_count_ + 1 : 1;
+  // A slower device would serve less than the limit. So another user has caused this queue.
+  const std::optional<double> byte_limit = get_rate(DiskResource::bytes);
+  const bool is_foreign = saturation.has_standing_queue && !is_probing() && is_enforced && byte_limit &&
+                          saturation.rates.bytes >= min_foreign_served_fraction * *byte_limit;
+  foreign_queue_count_ = (gap < max_foreign_queue_gap ? foreign_queue_count_ : 0) + (is_foreign ? 1 : 0);
+  if (consecutive_saturation_count_ > max_consecutive_saturation_count ||
+      foreign_queue_count_ > max_foreign_queue_count) {
     limits_.bytes.remove();
     limits_.operations.remove();
     delay_threshold_ = std::min(2 * delay_threshold_, max_delay_threshold);
     threshold_change_time_ = now;
-    consecutive_saturation_count_ = 0;
+    consecutive_saturation_count_ = foreign_queue_count_ = 0;
     return;
   }
 
@@ -110,14 +117,13 @@ void CapacityEstimator::lower_limits(TimePoint now, const Saturation& saturation
     is_suspect.operations = false;
   } else if (is_unchecked(DiskResource::operations)) {
     is_suspect.bytes = false;
-  } else if (saturation.has_ended) {
-    return;  // The limits have sufficed.
   }
   const bool is_persistent = consecutive_saturation_count_ >= min_persistent_saturation_count;
   for (const DiskResource resource : disk_resources) {
     if (is_suspect[resource]) {
       limits_[resource].record_saturation(now, rates[resource],
-                                          is_persistent ? persistent_limit_fraction : limit_fraction);
+                                          is_persistent ? persistent_limit_fraction : limit_fraction,
+                                          saturation.has_standing_queue);
     }
   }
 }

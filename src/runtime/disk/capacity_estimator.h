@@ -53,6 +53,7 @@ class CapacityEstimator {
   std::array<TimePoint, 2> prompt_start_times_;
   TimePoint last_saturation_time_;
   int consecutive_saturation_count_ = 0;
+  int foreign_queue_count_ = 0;
   std::uint64_t saturation_count_ = 0;
   Duration delay_threshold_ = min_delay_threshold;
   TimePoint threshold_change_time_;

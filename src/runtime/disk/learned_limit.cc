@@ -52,7 +52,8 @@ std::optional<double> LearnedLimit::get_rate() const {
   return rate_.transform([factor](double rate) { return factor * rate; });
 }
 
-void LearnedLimit::record_saturation(TimePoint now, double measured_rate, double fraction) {
+void LearnedLimit::record_saturation(TimePoint now, double measured_rate, double fraction, bool has_queue) {
+  has_queue_ = has_queue;
   const bool was_exceeded = !rate_ || probe_ || *rate_ > measured_rate_;
   is_confirmed_ = (was_exceeded || is_confirmed_) &&
                   std::abs(measured_rate - measured_rate_) < max_agreement_error * measured_rate_;
@@ -98,12 +99,11 @@ bool LearnedLimit::record_delay(TimePoint now, Duration latency, bool is_standin
   if (*rate_ > measured_rate_) {
     return false;
   }
-  if (!is_standing &&
-      (latency < min_probe_ending_latency || latency < ambient_latency_factor * ambient_latency_)) {
+  if (!is_standing && (has_queue_ || latency < min_probe_ending_latency ||
+                       latency < ambient_latency_factor * ambient_latency_)) {
     return false;
   }
   is_confirmed_ = true;
-  has_queue_ = is_standing;
   begin_recovery(now);
   // A small probe corrects a low measurement, and a medium one finds a faster throttle sooner.
   schedule_probe(now + std::min(probe_interval_to_latency_ratio * latency, max_probe_interval),

@@ -17,8 +17,8 @@ class LearnedLimit {
   [[nodiscard]] std::optional<double> get_rate() const;
   [[nodiscard]] bool is_probing() const { return probe_.has_value(); }
 
-  // The limit becomes `fraction` of `measured_rate`.
-  void record_saturation(TimePoint now, double measured_rate, double fraction);
+  // The limit becomes `fraction` of `measured_rate`. `has_queue` is false for a throttle.
+  void record_saturation(TimePoint now, double measured_rate, double fraction, bool has_queue);
   void remove();
   // Call while a request waits for this limit.
   void record_wait(TimePoint now);
@@ -48,7 +48,7 @@ class LearnedLimit {
   std::optional<Probe> probe_;
   ProbeSize probe_size_ = ProbeSize::large;  // Of the running probe, or the next.
   TimePoint probe_time_;
-  bool has_queue_ = false;      // The last probe has ended with a standing queue, and not with a stall.
+  bool has_queue_ = false;      // The saturated device has a standing queue, so a stall does not end a probe.
   Duration ambient_latency_{};  // The longest delay between the last probe and the next.
   double peak_rate_ = 0;
   TimePoint peak_period_start_time_;

@@ -1,10 +1,12 @@
 // Measures the throughput of a device while it is saturated.
 //
 // A device with a queue then delays every request. A throttled volume serves at full speed until its
-// allowance is spent, and stalls until the next one. In both cases requests are delayed again and again, and
-// what completes from one delay to a later one is the device's capacity. Not thread-safe.
+// allowance is spent, and stalls until the next one, which comes at a fixed period. In both cases, what
+// completes from one delay to a later one is the device's capacity. Irregular stalls, such as those of a busy
+// host, occur at any load and so say nothing about the capacity. Not thread-safe.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "base/time.h"
@@ -14,30 +16,30 @@ namespace tabletdb {
 
 struct Saturation {
   TimePoint start_time;
-  PerDiskResource<double> rates;  // For each second.
-  bool has_ended = false;
-  bool has_standing_queue = false;  // As opposed to stalls, between which requests are prompt.
+  PerDiskResource<double> rates;    // For each second.
+  bool has_standing_queue = false;  // As opposed to periodic stalls, between which requests are prompt.
 };
 
 class SaturationDetector {
  public:
-  // `totals` is what the device has completed so far, and `excess` is the latency above the threshold.
-  // REQUIRES: the request started after the previous call.
-  [[nodiscard]] std::optional<Saturation> record_delay(TimePoint now, Duration excess, DiskCost totals);
-  // Measures a series of delays that has ended early, as that of a short burst does.
-  [[nodiscard]] std::optional<Saturation> expire_series(TimePoint now);
-
- private:
   struct Delay {
-    TimePoint time;
-    DiskCost totals;
+    TimePoint end_time;
+    Duration latency{};
+    bool is_standing = false;  // Every request since the previous delay was delayed too.
+    DiskCost totals;           // What the device has completed so far.
   };
 
-  [[nodiscard]] std::optional<Saturation> measure_series(Duration min_span) const;
+  void clear_delays() { delays_.clear(); }
+  // REQUIRES: the request started after the previous call.
+  [[nodiscard]] std::optional<Saturation> record_delay(const Delay& delay);
 
-  std::optional<Delay> first_delay_;
-  Delay last_delay_;
-  Duration total_excess_{};  // Without that of the first delay.
+ private:
+  // Each returns the first delay of such a series that ends with the newest delay, or null.
+  [[nodiscard]] const Delay* find_standing_queue() const;
+  [[nodiscard]] const Delay* find_periodic_stalls();
+
+  std::deque<Delay> delays_;  // The newest first.
+  Duration stall_period_{};   // Of the last series of stalls.
 };
 
 }  // namespace tabletdb
