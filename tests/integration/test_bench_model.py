@@ -6,6 +6,7 @@ from tools.bench.model.events import compute_reliefs
 from tools.bench.model.latency import Period, compute_latency_figures
 from tools.bench.model.operations import check_average
 from tools.bench.model.soak import compute_growth
+from tools.bench.model.timeline import Sample, compute_link_use, find_relief_seconds, format_link_use
 from tools.bench.targets import Target, format_targets
 from tools.bench.trial import WrongAnswerError
 
@@ -45,3 +46,15 @@ def test_wrong_average_is_rejected() -> None:
     check_average(60.000001, speed_sum=6000, row_count=100)
     with pytest.raises(WrongAnswerError):
         check_average(60.0001, speed_sum=6000, row_count=100)
+
+
+def test_a_node_has_relief_once_it_stays_below_the_level() -> None:
+    samples = [Sample(seconds, [level, 0.9], []) for seconds, level in enumerate([0.9, 0.6, 0.8, 0.7, 0.6])]
+    assert find_relief_seconds(samples, 0, 0.7) == 3
+    assert find_relief_seconds(samples, 1, 0.7) == 4
+
+
+def test_link_use_has_one_digit_for_each_second() -> None:
+    busy_times = [0, 0, 0.25, 0.75, 1.25, 1.25, 1.25, 1.5]
+    samples = [Sample(index / 2, [], [seconds]) for index, seconds in enumerate(busy_times)]
+    assert format_link_use(compute_link_use(samples, 0)) == "2#0"
