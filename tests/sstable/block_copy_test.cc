@@ -11,6 +11,38 @@ namespace {
 using MemoryFilePointer = std::shared_ptr<MemoryFile>;
 using Streams = std::vector<std::unique_ptr<PartitionStream>>;
 
+BlockSummary summarize_rows(const DataBlock& block) {
+  BlockSummary summary;
+  RowTimes& times = summary.times;
+  const auto add_data = [&](Tombstone deletion, const std::vector<Cell>& cells) {
+    times.bounds.add(compute_time_bounds(deletion, cells));
+    times.has_deletions |= deletion.is_present();
+    times.max_deletion_time = std::max(times.max_deletion_time, deletion.deletion_time);
+    for (const Cell& cell : cells) {
+      times.has_deletions |= cell.kind != CellKind::value;
+      if (cell.is_tombstone()) {
+        times.max_deletion_time = std::max(times.max_deletion_time, cell.get_end_time());
+      } else if (cell.kind == CellKind::value) {
+        times.min_value_expiry_time = std::min(times.min_value_expiry_time, cell.get_end_time());
+      }
+    }
+  };
+  for (std::size_t piece = 0; piece < block.get_piece_count(); ++piece) {
+    ClusteringRange range;
+    const Partition partition = block.read_piece(piece, range, SIZE_MAX, false).value();
+    add_data(partition.deletion, partition.static_cells);
+    for (const RangeTombstone& tombstone : partition.range_tombstones) {
+      add_data(tombstone.deletion, {});
+    }
+    for (const Row& row : partition.rows) {
+      times.bounds.add(compute_time_bounds(row));
+      add_data(row.deletion, row.cells);
+    }
+    summary.row_count += partition.rows.size();
+  }
+  return summary;
+}
+
 class BlockCopyTest : public StreamFixture {
  protected:
   std::vector<MemoryFilePointer> write_random_files(std::uint64_t seed, const RandomFileOptions& options) {
@@ -180,6 +212,57 @@ TEST_F(BlockCopyTest, NestedMergesEqualThoseOfRows) {
   EXPECT_GT(header_copy_count, 50);
   EXPECT_GT(irregular_copy_count, 20);
   EXPECT_GT(merged_slice_count, 100);
+}
+
+TEST_F(BlockCopyTest, MergesOfOverwritesEqualThoseOfRows) {
+  std::size_t reconciled_chunk_count = 0;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomFileOptions options = choose_random_file_options(seed);
+    options.overwrite_period = std::array{2UZ, 5UZ, 50UZ, 2000UZ}.at(seed / 15);
+    const auto files = write_random_files(seed, options);
+    const auto merge_files = [&](ChunkFormat format) {
+      Streams streams = open_files(std::span(files).first(1));
+      streams.push_back(merge_streams_detecting_overwrites(open_files(std::span(files).subspan(1))));
+      const auto stream = merge_streams_detecting_overwrites(std::move(streams));
+      const MemoryFilePointer file = rewrite(*stream, format);
+      return std::pair(file, stream->has_overwrites());
+    };
+    const auto [file, has_overwrites] = merge_files(ChunkFormat::blocks);
+    const auto [expected_file, expected_overwrites] = merge_files(ChunkFormat::rows);
+    expect_equal_reads(file, expected_file);
+    EXPECT_EQ(has_overwrites, expected_overwrites);
+
+    const auto stream = merge_streams(open_files(files), false);
+    stream->set_chunk_format(ChunkFormat::blocks);
+    reconciled_chunk_count += std::ranges::count_if(
+        read_all_chunks(*stream),
+        [](const PartitionChunk& chunk) { return !chunk.row_slices.empty() && chunk.hidden_bytes > 0; });
+  }
+  EXPECT_GT(reconciled_chunk_count, 200);
+}
+
+TEST_F(BlockCopyTest, ASummaryHasTheTimesOfTheBlocksRowsAndHeaders) {
+  std::array<std::size_t, 2> block_counts{};  // Without and with deletions.
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const auto files = write_random_files(seed, choose_random_file_options(seed));
+    const auto stream = std::move(open_files(files).front());
+    stream->set_chunk_format(ChunkFormat::blocks);
+    while (const std::optional<PartitionChunk> chunk = read_chunk(*stream).value()) {
+      const BlockSummary expected = summarize_rows(DataBlock::decode(chunk->offered_block->contents).value());
+      const BlockSummary summary = chunk->offered_block->outline->compute_summary().value();
+      const auto get_fields = [](const BlockSummary& block) {
+        const auto& [bounds, min_value_expiry_time, max_deletion_time, has_deletions] = block.times;
+        return std::tuple(block.row_count, bounds.min_timestamp, bounds.max_timestamp, bounds.min_end_time,
+                          bounds.max_end_time, min_value_expiry_time, max_deletion_time, has_deletions);
+      };
+      EXPECT_TRUE(get_fields(summary) == get_fields(expected));
+      ++block_counts.at(expected.times.has_deletions ? 1 : 0);
+      stream->skip_offered_block();
+    }
+  }
+  EXPECT_GT(std::ranges::min(block_counts), 20);
 }
 
 TEST_F(BlockCopyTest, MergesWithShadowsEqualThoseOfRows) {

@@ -15,6 +15,8 @@ struct RandomFileOptions {
   std::size_t interleaving_period = SIZE_MAX;  // And one in this many is in another file than its neighbours.
   // Expiry and deletion times are 500 or 1,500 s before or after this.
   WallSeconds now = make_time(10'000);
+  std::optional<std::size_t>
+      overwrite_period;  // One row in this many is written again, mostly to other files.
 };
 
 using FileContents = std::map<PartitionKey, Partition>;
@@ -44,6 +46,10 @@ class RandomFiles {
                                            ? generator_.draw_below(file_count)
                                            : file_index_;
         merge_partition(files[file_index].try_emplace(key, key).first->second, draw_write(key, row));
+        while (options_.overwrite_period && generator_.draw_chance(*options_.overwrite_period)) {
+          FileContents& file = files[generator_.draw_below(file_count)];
+          merge_partition(file.try_emplace(key, key).first->second, draw_write(key, row));
+        }
       }
     }
     std::erase_if(files, [](const FileContents& file) { return file.empty(); });

@@ -9,9 +9,11 @@ namespace {
 
 class CopyingCompaction {
  public:
-  explicit CopyingCompaction(std::uint64_t seed) : node({.seed = seed, .capacity_bytes = gibibyte}) {
+  explicit CopyingCompaction(std::uint64_t seed, std::optional<std::size_t> overwrite_period = std::nullopt)
+      : node({.seed = seed, .capacity_bytes = gibibyte}) {
     node.run_for(1min);  // Lets the log be written.
     RandomFileOptions options = choose_random_file_options(seed);
+    options.overwrite_period = overwrite_period;
     options.now = limits.now = node.get_wall_seconds();
     for (const FileContents& file : RandomFiles(seed, options).draw_files()) {
       get_value(node.run(for_each_concurrently(std::views::values(file), 64, [&](const Partition& partition) {
@@ -103,6 +105,90 @@ TEST(CopyingCompactionTest, AMajorCompactionStoresWhatTheRulesForRowsGive) {
     }
   }
   EXPECT_THAT(hit_counts, testing::Each(testing::Pair(testing::_, testing::Gt(10))));
+}
+
+TEST(CopyingCompactionTest, AMajorCompactionOfOverwritesStoresWhatTheRulesForRowsGive) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    CopyingCompaction test(seed, seed < 15 ? 5 : 100);
+    test.draw_policy();
+    if (seed % 7 < 3) {
+      test.replica->get_compactions().set_purge_horizon(test.limits.purge_horizon = test.limits.now - 1000s);
+    }
+    test.node.run_major_compaction(test.replica);
+    test.compact_expected_data();
+    ASSERT_TRUE(read_live_files(test.node, {test.replica}) == test.expected);
+  }
+}
+
+// Each time window has its own clustering keys in the same partitions, and a run of under 256 KiB.
+class TimeSeriesCompactionTest : public testing::Test {
+ protected:
+  static constexpr std::size_t partition_count = 8;
+  static constexpr std::size_t rows_per_window = 20;
+
+  TimeSeriesCompactionTest() {
+    replica->get_compactions().set_options({CompactionStrategy::time_window, 1s});
+  }
+
+  static Token get_token(std::size_t partition) { return min_token + (partition << 61) + 1; }
+  static Bytes get_key(std::size_t window, std::size_t row) { return fmt::format("{:03}{:03}", window, row); }
+  static Timestamp get_timestamp(std::size_t window) { return static_cast<Timestamp>(window) * 1'000'000; }
+
+  void write_row(std::size_t partition, const Bytes& key, std::size_t window, std::size_t value_bytes) {
+    node.write(replica, create_insert(get_token(partition), key, node.create_random_bytes(value_bytes),
+                                      {get_timestamp(window)}));
+  }
+
+  void write_windows(std::size_t window_count, std::size_t value_bytes) {
+    for (std::size_t window = 0; window < window_count; ++window) {
+      for (std::size_t index = 0; index < partition_count * rows_per_window; ++index) {
+        write_row(index % partition_count, get_key(window, index / partition_count), window, value_bytes);
+      }
+      node.flush(replica);
+    }
+  }
+
+  std::size_t get_hit_count(const std::string& name) { return node.get_sync_points().get_hit_count(name); }
+
+  TestNode node{{.capacity_bytes = gibibyte}};
+  ReplicaPointer replica = node.create_replica();
+};
+
+TEST_F(TimeSeriesCompactionTest, ASplitCopiesBlocksThatLateRowsOfAnotherWindowOverlap) {
+  constexpr std::size_t window_count = 3;
+  write_windows(window_count, 1000);
+  for (std::size_t index = 0; index < partition_count * window_count; ++index) {
+    write_row(index % partition_count, get_key(index / partition_count, 5) + "late", window_count, 10);
+  }
+  node.flush(replica);
+  node.complete_split(replica);
+  EXPECT_EQ(get_hit_count("storage.output.copied_block"), partition_count * window_count);
+  EXPECT_EQ(get_hit_count("storage.compaction.split.before_publish"), 1);
+  EXPECT_TRUE(node.matches_model(replica));
+}
+
+TEST_F(TimeSeriesCompactionTest, AMajorCompactionReadsOnlyTheLaterWindowsThatCanHideData) {
+  constexpr std::size_t window_count = 40;  // More than one pass takes.
+  write_windows(window_count, 10);
+  write_row(0, get_key(0, 0), window_count, 10);
+  node.flush(replica);
+  Partition deletion = create_partition_deletion(get_token(1), {});
+  deletion.range_tombstones = {
+      {{get_key(31, rows_per_window - 1), get_key(33, 0)}, {get_timestamp(window_count + 1), make_time(1)}}};
+  node.write(replica, deletion);
+  node.flush(replica);
+  node.write(replica,
+             create_partition_deletion(get_token(2), {get_timestamp(window_count + 2), make_time(1)}));
+  node.flush(replica);
+  node.run_major_compaction(replica);
+  EXPECT_GT(get_hit_count("storage.compaction.skipped_shadows"), 0);
+  EXPECT_TRUE(node.matches_model(replica));
+  std::size_t row_count = 0;
+  for (const FilePin& file : get_value(replica->get_exporter().take_snapshot(FileHolder::reader)).files) {
+    row_count += file.get_info().row_count;
+  }
+  EXPECT_EQ(row_count, ((partition_count - 1) * window_count * rows_per_window) - rows_per_window - 1);
 }
 
 TEST(CopyingCompactionTest, ASplitStoresWhatTheRulesForRowsGive) {

@@ -1,5 +1,6 @@
 #include "storage/compaction/compaction_job.h"
 
+#include <deque>
 #include <ranges>
 #include <set>
 
@@ -22,6 +23,29 @@ constexpr ByCompactionKind<std::string_view> sync_point_names = {{
     "storage.compaction.major.before_publish",
     "storage.compaction.regular.before_publish",
 }};
+
+// The files of one flush differ in their flush_time, so the bounds are spaced by doubling ages.
+std::vector<FlushBound> list_flush_bounds(const std::vector<FileInfo>& inputs) {
+  constexpr std::size_t max_bound_count = 4;
+  constexpr WallTime::duration min_spacing = 4s;
+  std::set<WallTime, std::greater<>> times;
+  for (const FileInfo& file : inputs) {
+    times.insert(file.flush_time);
+    times.insert_range(file.flush_bounds | std::views::transform(&FlushBound::time));
+  }
+  times.erase(WallTime::max());
+  std::vector<FlushBound> bounds;
+  for (const WallTime time : times) {
+    const bool is_spaced =
+        bounds.empty() ||
+        bounds.back().time - time >= std::max(min_spacing, bounds.front().time - bounds.back().time);
+    if (is_spaced && bounds.size() < max_bound_count) {
+      const auto get_bound = [time](const FileInfo& file) { return file.get_min_timestamp_since(time); };
+      bounds.push_back({time, std::ranges::min(inputs | std::views::transform(get_bound))});
+    }
+  }
+  return bounds;
+}
 
 class CompactionJob {
  public:
@@ -62,29 +86,33 @@ class CompactionJob {
   }
 
  private:
-  [[nodiscard]] std::vector<std::unique_ptr<PartitionStream>> open_files(
-      const std::vector<FileInfo>& files) const {
+  [[nodiscard]] std::vector<FilePin> pin_files(const std::vector<FileInfo>& files) const {
     std::vector<FilePin> pins = group_->pin_files(files, FileHolder::compaction);
     for (const std::shared_ptr<CompactionGroup>& pointer : group_->children) {
       if (const std::optional<GroupHolder> child = pointer->try_enter()) {
         pins.append_range(std::views::as_rvalue((*child)->pin_files(files, FileHolder::compaction)));
       }
     }
+    return pins;
+  }
+
+  [[nodiscard]] std::vector<std::unique_ptr<PartitionStream>> open_files(std::vector<FilePin> pins) const {
     std::vector<std::unique_ptr<PartitionStream>> streams;
     add_file_streams(shard_.reader, std::move(pins), create_scan_command(group_->key.range),
                      {CachePolicy::bypass, throttle_}, streams);
     return streams;
   }
 
-  [[nodiscard]] std::vector<std::unique_ptr<PartitionStream>> open_sources() const {
-    if (plan_.shadows.empty()) {
-      return open_files(inputs_);
+  [[nodiscard]] std::vector<std::unique_ptr<PartitionStream>> open_sources(
+      const std::vector<FileInfo>& inputs, std::vector<FilePin> shadows) const {
+    if (shadows.empty()) {
+      return open_files(pin_files(inputs));
     }
     shard_.runtime.sync_points.mark("storage.compaction.read_shadows");
     std::vector<std::unique_ptr<PartitionStream>> sources;
     sources.push_back(
-        merge_with_shadows(open_files(inputs_), open_files(plan_.shadows),
-                           std::ranges::max(inputs_, {}, &FileInfo::max_timestamp).max_timestamp));
+        merge_with_shadows(open_files(pin_files(inputs)), open_files(std::move(shadows)),
+                           std::ranges::max(inputs, {}, &FileInfo::max_timestamp).max_timestamp));
     return sources;
   }
 
@@ -112,37 +140,77 @@ class CompactionJob {
     for (const std::span<const TabletRange> step : steps) {
       step_ends_.push_back(step.back().get_last_token());
     }
-    FragmentWriter writer(
-        shard_, open_sources(), *space_,
-        {.compaction = group_->policy.options,
-         .windows_per_run = plan_.windows_per_run,
-         .stop = claim_.stop.get_token(),
-         .epoch = std::ranges::max(inputs_, {}, &FileInfo::epoch).epoch,
-         .overwrite_time = std::ranges::max(inputs_, {}, &FileInfo::overwrite_time).overwrite_time,
-         .flush_time = plan_.shadows.empty() ? std::ranges::max(inputs_, {}, &FileInfo::flush_time).flush_time
-                                             : WallTime::max(),
-         .flush_bounds = list_flush_bounds(),
-         .unrepaired_timestamps = get_unrepaired_timestamps(),
-         .dropped_column_ids = group_->policy.dropped_column_ids});
+    CO_ASSIGN_OR_RETURN(std::vector<FilePin> shadows, co_await pin_overlapping_shadows());
+    if (plan_.kind == CompactionKind::split && shadows.empty()) {
+      for (const std::vector<FileInfo>& files : group_split_inputs(plan_.inputs, group_->policy.options)) {
+        writers_.emplace_back(shard_, open_sources(files, {}), *space_, create_fragment_options(files));
+      }
+    } else {
+      writers_.emplace_back(shard_, open_sources(inputs_, std::move(shadows)), *space_,
+                            create_fragment_options(inputs_));
+    }
     for (const std::span<const TabletRange> step : steps) {
-      CO_RETURN_IF_ERROR(co_await run_step(writer, step));
+      CO_RETURN_IF_ERROR(co_await run_step(step));
     }
     co_return {};
   }
 
-  Task<Result<>> run_step(FragmentWriter& writer, std::span<const TabletRange> fragments) {
+  Task<Result<std::vector<FilePin>>> pin_overlapping_shadows() {
+    if (plan_.shadows.empty()) {
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(std::vector<FilePin> shadows, co_await select_overlapping_shadows(
+                                                          shard_.reader, pin_files(inputs_),
+                                                          pin_files(plan_.shadows), claim_.stop.get_token()));
+    CO_RETURN_IF_ERROR(check_stop(claim_.stop.get_token()));
+    if (shadows.size() < plan_.shadows.size()) {
+      shard_.runtime.sync_points.mark("storage.compaction.skipped_shadows");
+    }
+    co_return shadows;
+  }
+
+  [[nodiscard]] FragmentOptions create_fragment_options(const std::vector<FileInfo>& inputs) const {
+    const auto get_max = [&](auto field) { return std::ranges::max(inputs | std::views::transform(field)); };
+    MinTimestamps unrepaired_timestamps;
+    for (const FileInfo& file : inputs) {
+      file.add_unrepaired_timestamps(group_->policy.repaired_version, {},
+                                     MinTimestamps::max_stored_outlier_count, unrepaired_timestamps);
+    }
+    return {.compaction = group_->policy.options,
+            .windows_per_run = plan_.windows_per_run,
+            .stop = claim_.stop.get_token(),
+            .epoch = get_max(&FileInfo::epoch),
+            .overwrite_time = get_max(&FileInfo::overwrite_time),
+            .flush_time = plan_.shadows.empty() ? get_max(&FileInfo::flush_time) : WallTime::max(),
+            .flush_bounds = list_flush_bounds(inputs),
+            .unrepaired_timestamps = std::move(unrepaired_timestamps),
+            .dropped_column_ids = group_->policy.dropped_column_ids};
+  }
+
+  // Adds to unpublished_files_ and unpublished_purges_.
+  Task<Result<>> write_outputs(std::span<const TabletRange> fragments, TokenInterval tokens) {
+    const PurgeLimits limits = get_purge_limits(tokens.first, tokens.last);
+    const std::size_t file_count = unpublished_files_.size();
+    for (FragmentWriter& writer : writers_) {
+      CO_ASSIGN_OR_RETURN(std::vector<FilePin> outputs, co_await writer.write_files(fragments, limits));
+      unpublished_files_.append_range(std::views::as_rvalue(outputs));
+      if (writer.get_max_purged_timestamp() != no_timestamp) {
+        shard_.runtime.sync_points.mark("storage.compaction.purged");
+        unpublished_purges_.emplace_back(tokens, writer.get_max_purged_timestamp());
+      }
+    }
+    if (unpublished_files_.size() > file_count) {
+      CO_RETURN_IF_ERROR(co_await shard_.registry.sync_directory());
+    }
+    co_return {};
+  }
+
+  Task<Result<>> run_step(std::span<const TabletRange> fragments) {
     const Token first_token = fragments.front().get_first_token();
     const Token last_token = fragments.back().get_last_token();
-    CO_ASSIGN_OR_RETURN(
-        std::vector<FilePin> outputs,
-        co_await writer.write_fragments(fragments, get_purge_limits(first_token, last_token)));
+    CO_RETURN_IF_ERROR(co_await write_outputs(fragments, {first_token, last_token}));
     co_await shard_.runtime.sync_points.reach(sync_point_names[plan_.kind], claim_.stop.get_token());
 
-    if (writer.get_max_purged_timestamp() != no_timestamp) {
-      shard_.runtime.sync_points.mark("storage.compaction.purged");
-      unpublished_purges_.push_back({{first_token, last_token}, writer.get_max_purged_timestamp()});
-    }
-    unpublished_files_.append_range(std::views::as_rvalue(outputs));
     const auto is_finished = [&](const FileInfo& file) { return file.last_token <= last_token; };
     const auto finished_inputs = std::ranges::to<std::vector>(std::views::filter(inputs_, is_finished));
     if (!try_add_growth(finished_inputs)) {
@@ -171,43 +239,13 @@ class CompactionJob {
                            pinned_bytes);
     }
     const std::uint64_t kept_bytes = claim_input_space(finished_inputs);
-    group_->purge_history.merge(writer.get_purge_history());
+    for (const FragmentWriter& writer : writers_) {
+      group_->purge_history.merge(writer.get_purge_history());
+    }
     CO_RETURN_IF_ERROR(co_await publish(std::exchange(unpublished_files_, {}), finished_inputs));
     space_->shrink_working_space(kept_bytes);
     co_await shard_.registry.wait_for_deletions();
     co_return {};
-  }
-
-  // The files of one flush differ in their flush_time, so the bounds are spaced by doubling ages.
-  [[nodiscard]] std::vector<FlushBound> list_flush_bounds() const {
-    constexpr std::size_t max_bound_count = 4;
-    constexpr WallTime::duration min_spacing = 4s;
-    std::set<WallTime, std::greater<>> times;
-    for (const FileInfo& file : inputs_) {
-      times.insert(file.flush_time);
-      times.insert_range(file.flush_bounds | std::views::transform(&FlushBound::time));
-    }
-    times.erase(WallTime::max());
-    std::vector<FlushBound> bounds;
-    for (const WallTime time : times) {
-      const bool is_spaced =
-          bounds.empty() ||
-          bounds.back().time - time >= std::max(min_spacing, bounds.front().time - bounds.back().time);
-      if (is_spaced && bounds.size() < max_bound_count) {
-        const auto get_bound = [time](const FileInfo& file) { return file.get_min_timestamp_since(time); };
-        bounds.push_back({time, std::ranges::min(inputs_ | std::views::transform(get_bound))});
-      }
-    }
-    return bounds;
-  }
-
-  [[nodiscard]] MinTimestamps get_unrepaired_timestamps() const {
-    MinTimestamps timestamps;
-    for (const FileInfo& file : inputs_) {
-      file.add_unrepaired_timestamps(group_->policy.repaired_version, {},
-                                     MinTimestamps::max_stored_outlier_count, timestamps);
-    }
-    return timestamps;
   }
 
   [[nodiscard]] PurgeLimits get_purge_limits(Token first_token, Token last_token) const {
@@ -279,7 +317,8 @@ class CompactionJob {
   CompactionClaim& claim_;
   const std::function<Task<Result<>>(std::uint64_t)> throttle_;
   const std::shared_ptr<SpaceReservation> space_;
-  std::vector<FileInfo> inputs_;  // Those that have not been released.
+  std::vector<FileInfo> inputs_;        // Those that have not been released.
+  std::deque<FragmentWriter> writers_;  // One for each set of inputs that are merged.
   std::vector<Token> step_ends_;
   std::vector<FilePin> unpublished_files_;
   std::vector<std::pair<TokenInterval, Timestamp>>

@@ -19,6 +19,8 @@ constexpr std::size_t max_merge_threshold = 8;
 constexpr std::size_t max_input_run_count = 32;
 // Without a merge, a split copies the blocks of a run. For a smaller run, that saves less than a job costs.
 constexpr std::uint64_t min_separately_split_bytes = 256 * kibibyte;
+// For a smaller run, it saves less than two more files cost.
+constexpr std::uint64_t min_unmerged_split_bytes = 64 * kibibyte;
 // A past window is merged into one run once the other runs add up to this fraction of its largest.
 constexpr std::uint64_t past_window_divisor = 4;
 
@@ -126,6 +128,24 @@ std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOption
     runs.pop_back();
   }
   return runs;
+}
+
+std::vector<std::vector<FileInfo>> group_split_inputs(const std::vector<Run>& runs,
+                                                      const CompactionOptions& options) {
+  std::vector<FileInfo> files = list_files(runs);
+  if (std::ranges::any_of(files, &FileInfo::has_mixed_windows)) {
+    return {std::move(files)};
+  }
+  std::vector<std::vector<FileInfo>> groups;
+  for (const auto& [window, window_runs] : group_by_window(runs, options)) {
+    for (const Run& run : window_runs) {
+      if (&run == &window_runs.front() || run.size_bytes >= min_unmerged_split_bytes) {
+        groups.emplace_back();
+      }
+      groups.back().append_range(run.files);
+    }
+  }
+  return groups;
 }
 
 std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs, const CompactionOptions& options,

@@ -44,6 +44,10 @@ struct Run {
 // REQUIRES: `runs` is not empty.
 [[nodiscard]] std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOptions& options,
                                                  const StorageSizes& sizes);
+// The sets of files that a split of `runs` merges: the smallest runs of a window, or else one run, whose
+// blocks it then copies.
+[[nodiscard]] std::vector<std::vector<FileInfo>> group_split_inputs(const std::vector<Run>& runs,
+                                                                    const CompactionOptions& options);
 
 // Returns nothing if no compaction is due.
 [[nodiscard]] std::vector<Run> pick_regular_inputs(const std::vector<Run>& runs,

@@ -209,6 +209,14 @@ Task<> CompactionScheduler::handle_revocations() {
   }
 }
 
+// An urgent job can wait for the reserve or the turn of others, so their progress counts as its own.
+bool CompactionScheduler::has_urgent_work() const {
+  constexpr CompactionKind kind = CompactionKind::regular;
+  return std::ranges::any_of(space_users_, &SpaceUser::is_urgent) ||
+         (shard_.budget.get_pressure() != SpacePressure::none && job_counts_[kind] >= max_jobs_per_kind &&
+          !queues_[kind].empty());
+}
+
 Task<Result<>> CompactionScheduler::throttle(const CompactionPlan& plan, std::uint64_t byte_count,
                                              std::stop_token stop) {
   // A move can wait for a split, and a write for the space that an urgent job frees.
@@ -216,7 +224,7 @@ Task<Result<>> CompactionScheduler::throttle(const CompactionPlan& plan, std::ui
     CO_RETURN_IF_ERROR(co_await shard_.runtime.background_throttle.wait_for_cpu(stop));
   }
   for (std::uint64_t offset = 0; offset < byte_count; offset += throttle_quantum_bytes) {
-    if (plan.is_urgent) {
+    if (has_urgent_work()) {
       shard_.budget.record_recovery_progress(shard_.runtime.executor.get_time());
     }
     CO_RETURN_IF_ERROR(
@@ -239,7 +247,7 @@ Task<Result<>> CompactionScheduler::execute_plan(const GroupHolder& group, const
 
 Task<> CompactionScheduler::run_job(GroupHolder group, CompactionPlan plan,
                                     std::shared_ptr<CompactionClaim> claim) {
-  const auto user = space_users_.emplace(space_users_.end(), claim);
+  const auto user = space_users_.emplace(space_users_.end(), claim, plan.is_urgent);
   const Result<> outcome = co_await execute_plan(group, plan, *user);
   space_users_.erase(user);
   --job_counts_[plan.kind];

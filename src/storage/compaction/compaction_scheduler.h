@@ -32,6 +32,7 @@ class CompactionScheduler {
  private:
   struct SpaceUser {
     std::shared_ptr<CompactionClaim> claim;
+    bool is_urgent = false;
     // `background` if it has borrowed, and else its position in the queue for the reserve.
     std::optional<SpacePriority> priority;
   };
@@ -44,6 +45,7 @@ class CompactionScheduler {
   void cancel_space_users(SpacePriority first, SpacePriority last);
   Task<> handle_revocations();
 
+  [[nodiscard]] bool has_urgent_work() const;
   Task<Result<>> throttle(const CompactionPlan& plan, std::uint64_t byte_count, std::stop_token stop);
   Task<Result<>> execute_plan(const GroupHolder& group, const CompactionPlan& plan, SpaceUser& user);
   Task<> run_job(GroupHolder group, CompactionPlan plan, std::shared_ptr<CompactionClaim> claim);

@@ -1,8 +1,8 @@
 #include "storage/compaction/shadow_merge.h"
 
 #include "model/reconcile.h"
+#include "storage/files/file_stream.h"
 #include "storage/read/filter_stream.h"
-#include "storage/write/copy_check.h"
 
 namespace tabletdb::storage {
 
@@ -50,15 +50,14 @@ class TimeFilterStream final : public PartitionStream {
         edit_chunk(*chunk);
         co_return chunk;
       }
-      CopyCheck check({});
-      check.add_block(*chunk->offered_block->outline);
-      const EditEffect effect = predict_effect_(check.get_bounds());
+      const DataBlock& block = *chunk->offered_block->outline;
+      const std::optional<BlockSummary> summary = block.compute_summary();
+      const EditEffect effect = summary ? predict_effect_(summary->times.bounds) : EditEffect::unknown;
       if (effect == EditEffect::none) {
         co_return chunk;
       }
       if (effect == EditEffect::removal) {
         // An empty chunk lets the consumer check for cancellation.
-        const DataBlock& block = *chunk->offered_block->outline;
         PartitionChunk empty{{block.copy_key(block.get_piece_count() - 1)}};
         if (block.get_bounds().end != ClusteringRange{}.end) {
           empty.bound = block.get_bounds().end;
@@ -76,9 +75,10 @@ class TimeFilterStream final : public PartitionStream {
   void edit_chunk(PartitionChunk& chunk) const {
     bool needs_rows = false;
     for (RowSlice& slice : std::exchange(chunk.row_slices, {})) {
-      CopyCheck check({});
-      check.add_slice(slice);
-      const EditEffect effect = predict_effect_(check.get_bounds());
+      EditEffect effect = predict_effect_(slice.estimate_times().bounds);
+      if (effect == EditEffect::unknown) {
+        effect = predict_effect_(slice.compute_times().bounds);
+      }
       needs_rows |= effect == EditEffect::unknown;
       if (effect != EditEffect::removal) {
         chunk.row_slices.push_back(std::move(slice));
@@ -96,6 +96,34 @@ class TimeFilterStream final : public PartitionStream {
 };
 
 }  // namespace
+
+Task<Result<std::vector<FilePin>>> select_overlapping_shadows(SSTableReader& reader,
+                                                              std::vector<FilePin> inputs,
+                                                              std::vector<FilePin> shadows,
+                                                              std::stop_token stop) {
+  const auto load_bounds = [&](const FilePin& file) -> Task<Result<ClusteringRange>> {
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    co_await maybe_yield();
+    co_return co_await reader.load_clustering_bounds(create_byte_source(file.clone(FileHolder::compaction)),
+                                                     file.get_info());
+  };
+  ClusteringRange input_bounds{ClusteringRange{}.end, Bytes()};
+  for (const FilePin& input : inputs) {
+    CO_ASSIGN_OR_RETURN(const ClusteringRange bounds, co_await load_bounds(input));
+    input_bounds = {std::min(input_bounds.start, bounds.start), std::max(input_bounds.end, bounds.end)};
+    if (input_bounds == ClusteringRange{}) {
+      co_return shadows;
+    }
+  }
+  std::vector<FilePin> overlapping;
+  for (FilePin& shadow : shadows) {
+    CO_ASSIGN_OR_RETURN(const ClusteringRange bounds, co_await load_bounds(shadow));
+    if (!bounds.intersect(input_bounds).is_empty()) {
+      overlapping.push_back(std::move(shadow));
+    }
+  }
+  co_return overlapping;
+}
 
 std::unique_ptr<PartitionStream> merge_with_shadows(std::vector<std::unique_ptr<PartitionStream>> inputs,
                                                     std::vector<std::unique_ptr<PartitionStream>> shadows,

@@ -11,9 +11,8 @@ namespace {
 constexpr std::size_t element_overhead_bytes = 8;
 constexpr std::size_t max_bound_bytes = 64;
 
-std::size_t compute_run_bytes(const RowRun& run) {
-  return run.get_key_bytes() + run.get_cell_bytes() +
-         (run.get_row_count() * (element_overhead_bytes + run.shape.cell_count));
+std::size_t compute_row_content_bytes(const RowSizes& sizes) {
+  return sizes.key_bytes + sizes.cell_bytes + sizes.cell_count + (sizes.row_count * element_overhead_bytes);
 }
 
 // `source` may have one element for all indexes.
@@ -55,37 +54,64 @@ void BlockBuilder::add_row(const Row& row) {
   ++piece_row_count_;
 }
 
-std::size_t BlockBuilder::add_rows(const RowRun& run, std::size_t limit_bytes) {
-  const auto predict_content_bytes = [&](std::size_t end) {
-    return content_bytes_ + compute_run_bytes(run.get_part(run.first, end));
-  };
-  std::size_t last = run.last;
-  std::size_t content_bytes = predict_content_bytes(last);
-  if (content_bytes > limit_bytes) {
-    last = *std::ranges::lower_bound(std::views::iota(run.first + 1, last + 1), limit_bytes, {},
-                                     predict_content_bytes);
-    content_bytes = predict_content_bytes(last);
+RowSizes BlockBuilder::add_rows(const RowColumns& rows, std::size_t first, std::size_t last,
+                                std::size_t limit_bytes) {
+  RowSizes sizes = rows.compute_sizes(first, last);
+  if (content_bytes_ + compute_row_content_bytes(sizes) > limit_bytes) {
+    last = *std::ranges::partition_point(std::views::iota(first + 1, last + 1), [&](std::size_t end) {
+      return content_bytes_ + compute_row_content_bytes(rows.compute_sizes(first, end)) < limit_bytes;
+    });
+    sizes = rows.compute_sizes(first, last);
   }
-  content_bytes_ = content_bytes;
-  piece_row_count_ += last - run.first;
-  add_shape_index(run.get_encoded_shape());
-  shape_indexes_.insert(shape_indexes_.end(), last - run.first - 1, shape_indexes_.back());
-  clustering_keys_.append_range(run.rows.clustering_keys, run.first, last);
-  const std::size_t first_time = run.get_time_index(run.first);
-  const std::size_t last_time = run.get_time_index(last);
-  append_integers(timestamps_, run.rows.timestamps, first_time, last_time);
-  append_integers(ttls_, run.rows.ttls, first_time, last_time);
-  append_integers(expiry_offsets_, run.rows.expiry_offsets, first_time, last_time);
+  content_bytes_ += compute_row_content_bytes(sizes);
+  piece_row_count_ += last - first;
+  add_shapes_and_times(rows, first, last);
+  clustering_keys_.append_range(rows.clustering_keys, first, last);
   auto column = cell_columns_.begin();
-  run.get_part(run.first, last)
-      .visit_columns([&](const CellColumn& source, CellOffsets start, CellOffsets end) {
-        if (column == cell_columns_.end() || column->id != source.id) {
-          column = find_or_add_column(source.id);
-        }
-        column->paths.append_range(source.paths, start.path, end.path);
-        column++->values.append_range(source.values, start.value, end.value);
-      });
-  return last;
+  const auto append_cells = [&](const CellColumn& source, CellOffsets start, CellOffsets end) {
+    if (column == cell_columns_.end() || column->id != source.id) {
+      column = find_or_add_column(source.id);
+    }
+    if (start.path < end.path) {
+      column->paths.append_range(source.paths, start.path, end.path);
+    }
+    column++->values.append_range(source.values, start.value, end.value);
+  };
+  if (const RowRun run = rows.get_run(first, last); run.last == last) {
+    run.visit_columns(append_cells);
+    return sizes;
+  }
+  for (const auto& [source, extent] : std::views::zip(rows.cell_columns, rows.compute_extents(first, last))) {
+    append_cells(source, extent.start, extent.end);
+  }
+  return sizes;
+}
+
+void BlockBuilder::add_shapes_and_times(const RowColumns& rows, std::size_t first, std::size_t last) {
+  const std::size_t first_time = rows.get_run(first, last).get_time_index(first);
+  std::size_t last_time = first_time;
+  rows.visit_runs(first, last, [&](const RowRun& run) {
+    add_shape_index(run.get_encoded_shape());
+    shape_indexes_.resize(shape_indexes_.size() + run.get_row_count() - 1, shape_indexes_.back());
+    last_time = run.get_time_index(run.last);
+  });
+  append_integers(timestamps_, rows.timestamps, first_time, last_time);
+  append_integers(ttls_, rows.ttls, first_time, last_time);
+  append_integers(expiry_offsets_, rows.expiry_offsets, first_time, last_time);
+}
+
+RowColumns BlockBuilder::convert_to_columns(std::span<const Row> rows) {
+  BlockBuilder builder;
+  for (const Row& row : rows) {
+    builder.add_row(row);
+  }
+  RowColumns columns{std::move(builder.clustering_keys_), std::move(builder.shapes_),
+                     std::move(builder.timestamps_), std::move(builder.ttls_),
+                     std::move(builder.expiry_offsets_)};
+  std::ignore = columns.set_shapes(builder.shape_indexes_, rows.size());  // The builder's are well-formed.
+  columns.cell_columns = std::move(builder.cell_columns_);
+  columns.cached_times = columns.compute_times(0, rows.size());
+  return columns;
 }
 
 void BlockBuilder::copy_block(const EncodedBlock& block, std::span<const Partition> headers) {
@@ -106,12 +132,9 @@ void BlockBuilder::copy_block(const EncodedBlock& block, std::span<const Partiti
   content_bytes_ = copy_.size();
 }
 
-std::size_t BlockBuilder::compute_content_bytes(const DataBlock& block) {
-  std::size_t content_bytes = block.get_piece_bytes() + (block.get_piece_count() * element_overhead_bytes);
-  const RowColumns& rows = block.get_rows();
-  rows.visit_runs(0, rows.get_row_count(),
-                  [&](const RowRun& run) { content_bytes += compute_run_bytes(run); });
-  return content_bytes;
+std::size_t BlockBuilder::compute_content_bytes(const DataBlock& block, const RowSizes& sizes) {
+  return block.get_piece_bytes() + (block.get_piece_count() * element_overhead_bytes) +
+         compute_row_content_bytes(sizes);
 }
 
 std::vector<CellColumn>::iterator BlockBuilder::find_or_add_column(ColumnId id) {
@@ -159,7 +182,7 @@ void BlockBuilder::add_shape_index(BytesView shape) {
   if (!shape_indexes_.empty() && shapes_[shape_indexes_.back()] == shape) {
     return shape_indexes_.push_back(shape_indexes_.back());
   }
-  const auto [entry, is_new] = index_by_shape_.try_emplace(Bytes(shape), shapes_.get_count());
+  const auto [entry, is_new] = index_by_shape_.try_emplace(shape, shapes_.get_count());
   if (is_new) {
     shapes_.append(shape);
   }

@@ -11,12 +11,14 @@ class BlockBuilder {
  public:
   // REQUIRES: the rows of a piece ascend.
   void add_row(const Row& row);
-  // Adds the first rows of `run` until get_content_bytes() reaches `limit_bytes`, and at least one. Returns
-  // the index after the last one added.
-  std::size_t add_rows(const RowRun& run, std::size_t limit_bytes);
+  // Adds the rows of `rows` from `first` on until get_content_bytes() reaches `limit_bytes` or the index
+  // reaches `last`, and at least one.
+  RowSizes add_rows(const RowColumns& rows, std::size_t first, std::size_t last, std::size_t limit_bytes);
   // Ends a piece with the rows added since the previous one. The rows of `header` are ignored.
   // REQUIRES: the keys of the pieces ascend.
   void finish_piece(const Partition& header);
+
+  [[nodiscard]] static RowColumns convert_to_columns(std::span<const Row> rows);
 
   // Makes `block` the whole open block; finish_block() replaces only its bounds. `headers` are from
   // DataBlock::read_headers(). REQUIRES: the open block is empty.
@@ -24,8 +26,8 @@ class BlockBuilder {
   // True from copy_block() until finish_block(). Nothing can be added meanwhile.
   [[nodiscard]] bool is_copy() const { return !copy_.empty(); }
 
-  // What get_content_bytes() was for `block`. REQUIRES: the sizes of its cells are decoded.
-  [[nodiscard]] static std::size_t compute_content_bytes(const DataBlock& block);
+  // What get_content_bytes() was for `block`, whose rows have `sizes`.
+  [[nodiscard]] static std::size_t compute_content_bytes(const DataBlock& block, const RowSizes& sizes);
   // Approximate size before compression, of all rows and of the finished pieces.
   [[nodiscard]] std::size_t get_content_bytes() const { return content_bytes_; }
 
@@ -38,10 +40,15 @@ class BlockBuilder {
   void finish_block(Bytes& output, const ClusteringRange& bounds);
 
  private:
+  struct ShapeHash : std::hash<BytesView> {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  };
+
   void add_liveness(const Liveness& liveness);
   void add_cells(const Row& row);
   std::vector<CellColumn>::iterator find_or_add_column(ColumnId id);
   void add_shape_index(BytesView shape);
+  void add_shapes_and_times(const RowColumns& rows, std::size_t first, std::size_t last);
   void extend_clustering_bounds(const Partition& header);
   void extend_clustering_bounds(BytesView first_key, BytesView last_key);
 
@@ -54,7 +61,7 @@ class BlockBuilder {
   BytesColumn clustering_keys_;
   IntegerColumn shape_indexes_;
   BytesColumn shapes_;
-  boost::unordered_flat_map<Bytes, std::size_t> index_by_shape_;
+  boost::unordered_flat_map<Bytes, std::size_t, ShapeHash, std::equal_to<>> index_by_shape_;
   Bytes shape_;  // Of the row that is being added.
 
   IntegerColumn timestamps_;

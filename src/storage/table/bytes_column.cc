@@ -1,5 +1,6 @@
 #include "storage/table/bytes_column.h"
 
+#include <memory>
 #include <numeric>
 
 #include <zstd.h>
@@ -125,11 +126,25 @@ void skip_lanes(ByteReader& reader, Encoding encoding, std::size_t count, std::s
   }
 }
 
+// Creating a context takes longer than coding a column, mostly for a CPUID instruction that a hypervisor
+// traps. A context keeps no data between calls.
+template <auto create, auto destroy>
+auto* get_zstd_context() {
+  thread_local std::unique_ptr<std::remove_pointer_t<decltype(create())>, decltype(destroy)> context(nullptr,
+                                                                                                     destroy);
+  if (!context) {
+    context.reset(create());
+  }
+  return context ? context.get() : throw std::bad_alloc();
+}
+
 // Returns nothing if the frame would have more than `max_size` bytes.
 std::optional<Bytes> compress_data(BytesView data, std::size_t max_size) {
+  ZSTD_CCtx* const context = get_zstd_context<ZSTD_createCCtx, ZSTD_freeCCtx>();
   Bytes frame;
   frame.resize_and_overwrite(ZSTD_compressBound(data.size()), [&](char* buffer, std::size_t capacity) {
-    const std::size_t size = ZSTD_compress(buffer, capacity, data.begin(), data.size(), zstd_level);
+    const std::size_t size =
+        ZSTD_compressCCtx(context, buffer, capacity, data.begin(), data.size(), zstd_level);
     return ZSTD_isError(size) != 0 || size > max_size ? 0 : size;
   });
   return frame.empty() ? std::nullopt : std::optional(std::move(frame));
@@ -139,8 +154,9 @@ Bytes decompress_data(ByteReader& reader, std::size_t size) {
   const BytesView frame = reader.read_length_prefixed();
   Bytes data;
   if (ZSTD_getFrameContentSize(frame.begin(), frame.size()) == size) {
+    ZSTD_DCtx* const context = get_zstd_context<ZSTD_createDCtx, ZSTD_freeDCtx>();
     data.resize_and_overwrite(size, [&](char* buffer, std::size_t /*capacity*/) {
-      return ZSTD_decompress(buffer, size, frame.begin(), frame.size()) == size ? size : 0;
+      return ZSTD_decompressDCtx(context, buffer, size, frame.begin(), frame.size()) == size ? size : 0;
     });
   }
   return data;
@@ -164,6 +180,13 @@ void BytesColumn::append_range(const BytesColumn& source, std::size_t first, std
   }
   if (ends_.empty() && source.ends_.empty() && uniform_size_ == source.uniform_size_) {
     count_ += last - first;
+  } else if (!ends_.empty() && !source.ends_.empty()) {
+    const std::uint64_t shift = data_.size() - source.get_offset(first);
+    ends_.append_range(std::span(source.ends_).subspan(first, last - first));
+    for (std::uint64_t& end : std::span(ends_).subspan(count_)) {
+      end += shift;
+    }
+    count_ = ends_.size();
   } else {
     for (std::size_t index = first; index < last; ++index, ++count_) {
       if (!ends_.empty() || source.get_size(index, index + 1) != uniform_size_) {

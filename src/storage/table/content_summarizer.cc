@@ -37,15 +37,16 @@ void ContentSummarizer::add_expiring_bytes(const TimeBounds& bounds, std::uint64
   }
   first_expiry_time_ = std::min(first_expiry_time_, bounds.min_end_time);
   last_expiry_time_ = std::max(last_expiry_time_, bounds.max_end_time);
-  while (byte_samples_.size() * byte_sample_distance_ < expiring_bytes_ + byte_count) {
+  const std::uint64_t end_offset = expiring_bytes_ + byte_count;
+  while ((max_byte_sample_count - 1) * byte_sample_distance_ < end_offset) {
+    byte_samples_ = std::ranges::to<std::vector>(std::views::stride(byte_samples_, 2));
+    byte_sample_distance_ *= 2;
+  }
+  while (byte_samples_.size() * byte_sample_distance_ < end_offset) {
     byte_samples_.push_back(
         get_expiry_time((byte_samples_.size() * byte_sample_distance_) - expiring_bytes_));
-    if (byte_samples_.size() == max_byte_sample_count) {
-      byte_samples_ = std::ranges::to<std::vector>(std::views::stride(byte_samples_, 2));
-      byte_sample_distance_ *= 2;
-    }
   }
-  expiring_bytes_ += byte_count;
+  expiring_bytes_ = end_offset;
 }
 
 void ContentSummarizer::add_item(const TimeBounds& bounds) {
@@ -60,19 +61,20 @@ void ContentSummarizer::add_tombstone(const Tombstone& tombstone) {
   }
 }
 
-void ContentSummarizer::add_cell(const Cell& cell, std::size_t path_bytes, std::size_t value_bytes) {
-  const WallSeconds end_time = cell.get_end_time();
-  if (cell.is_tombstone()) {
-    add_tombstone({cell.liveness.timestamp, end_time});
-  }
-  total_bytes_ += path_bytes + 1 + value_bytes;
+void ContentSummarizer::add_value(WallSeconds end_time, std::size_t value_bytes) {
   add_expiring_bytes({.min_end_time = end_time, .max_end_time = end_time}, value_bytes,
                      [=](std::uint64_t /*offset*/) { return end_time; });
 }
 
 void ContentSummarizer::add_cells(const std::vector<Cell>& cells) {
   for (const Cell& cell : cells) {
-    add_cell(cell, cell.path.size(), cell.value.size());
+    if (cell.is_tombstone()) {
+      add_tombstone({cell.liveness.timestamp, cell.get_end_time()});
+    }
+    total_bytes_ += cell.path.size() + 1 + cell.value.size();
+    if (cell.kind == CellKind::value) {
+      add_value(cell.get_end_time(), cell.value.size());
+    }
   }
 }
 
@@ -96,46 +98,44 @@ Timestamp ContentSummarizer::add_row(const Row& row) {
   return bounds.max_timestamp;
 }
 
-// REQUIRES: all rows expire, or none does.
-void ContentSummarizer::add_inserted_rows(const RowRun& run, const TimeBounds& bounds) {
-  const auto get_end_time = [&](std::size_t index) {
-    return run.rows.get_liveness(run.get_time_index(run.first + index)).get_end_time();
-  };
-  add_items(bounds, run.get_row_count(), get_end_time);
-  const std::size_t value_bytes = run.get_cell_bytes();
-  total_bytes_ += (run.get_row_count() * run.shape.cell_count) + value_bytes;
-  add_expiring_bytes(bounds, value_bytes, [&](std::uint64_t offset) {
-    return get_end_time(
-        *std::ranges::partition_point(std::views::iota(0UZ, run.get_row_count()), [&](auto index) {
-          return run.get_part(run.first, run.first + index + 1).get_cell_bytes() <= offset;
-        }));
-  });
-}
-
-Timestamp ContentSummarizer::add_rows(const RowRun& run) {
-  total_bytes_ += run.get_key_bytes();
+void ContentSummarizer::add_values(const RowRun& run) {
+  const RowColumns& rows = run.rows;
   if (run.shape.is_inserted) {
-    if (const TimeBounds bounds = run.compute_times().bounds;
+    if (const TimeBounds bounds = rows.compute_times(run.first, run.last).bounds;
         bounds.max_end_time < WallSeconds::max() || bounds.min_end_time == WallSeconds::max()) {
-      add_inserted_rows(run, bounds);
-      return bounds.max_timestamp;
+      return add_expiring_bytes(bounds, run.get_cell_bytes(), [&](std::uint64_t offset) {
+        const std::size_t row = *std::ranges::partition_point(
+            std::views::iota(run.first, run.last),
+            [&](std::size_t index) { return run.get_part(run.first, index + 1).get_cell_bytes() <= offset; });
+        return rows.get_liveness(run.get_time_index(row)).get_end_time();
+      });
     }
   }
-  Timestamp greatest_timestamp = no_timestamp;
   Row header;
   for (std::size_t row = run.first; row < run.last; ++row) {
-    TimeBounds bounds;
-    run.visit_cells(row, header, [&](const CellView& view) {
-      const Cell cell = view.create_empty_cell();
-      bounds.add_cell(cell);
-      add_cell(cell, view.get_path_bytes(), view.get_value_bytes());
+    run.visit_cells(row, header, [&](const CellView& cell) {
+      if (cell.shape.get_kind() == CellKind::value) {
+        add_value(cell.liveness.get_end_time(), cell.get_value_bytes());
+      }
     });
-    bounds.add(compute_time_bounds(header));
-    add_item(bounds);
-    add_tombstone(header.deletion);
-    greatest_timestamp = std::max(greatest_timestamp, bounds.max_timestamp);
   }
-  return greatest_timestamp;
+}
+
+Timestamp ContentSummarizer::add_rows(const RowColumns& rows, std::size_t first, const RowSizes& sizes) {
+  const std::size_t last = first + sizes.row_count;
+  const RowTimes times = rows.compute_times(first, last);
+  const TimeBounds& bounds = times.bounds;
+  add_items(bounds, sizes.row_count, [&](std::size_t index) {
+    return bounds.min_end_time == bounds.max_end_time
+               ? bounds.max_end_time
+               : rows.compute_times(first + index, first + index + 1).bounds.max_end_time;
+  });
+  max_deletion_time_ = std::max(max_deletion_time_, times.max_deletion_time);
+  total_bytes_ += sizes.key_bytes + sizes.cell_count + sizes.cell_bytes;
+  if (times.min_value_expiry_time < WallSeconds::max()) {
+    rows.visit_runs(first, last, [&](const RowRun& run) { add_values(run); });
+  }
+  return bounds.max_timestamp;
 }
 
 void ContentSummarizer::finish(FileInfo& info) {

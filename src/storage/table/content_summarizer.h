@@ -18,8 +18,8 @@ class ContentSummarizer {
   void add_range_tombstone(const RangeTombstone& tombstone);
   // These two return the greatest timestamp.
   Timestamp add_row(const Row& row);
-  // REQUIRES: the sizes of the cells are decoded.
-  Timestamp add_rows(const RowRun& run);
+  // Adds the rows from `first` on that have `sizes`.
+  Timestamp add_rows(const RowColumns& rows, std::size_t first, const RowSizes& sizes);
 
   void finish(FileInfo& info);
 
@@ -30,12 +30,12 @@ class ContentSummarizer {
   void add_items(const TimeBounds& bounds, std::size_t item_count, GetEndTime get_end_time);
   void add_item(const TimeBounds& bounds);
   void add_tombstone(const Tombstone& tombstone);
-  void add_cell(const Cell& cell, std::size_t path_bytes, std::size_t value_bytes);
+  void add_value(WallSeconds end_time, std::size_t value_bytes);
   void add_cells(const std::vector<Cell>& cells);
   // get_expiry_time(offset) returns that of one of the bytes.
   template <typename GetExpiryTime>
   void add_expiring_bytes(const TimeBounds& bounds, std::uint64_t byte_count, GetExpiryTime get_expiry_time);
-  void add_inserted_rows(const RowRun& run, const TimeBounds& bounds);
+  void add_values(const RowRun& run);
 
   TimeBounds bounds_;
   std::uint64_t item_count_ = 0;

@@ -65,6 +65,16 @@ void DataBlock::decode_pieces(ByteReader& reader, std::size_t piece_count, std::
   headers_ = BytesColumn::decode(reader, piece_count);
 }
 
+std::optional<BlockSummary> DataBlock::compute_summary() const {
+  return read_headers().transform([&](const std::vector<Partition>& headers) {
+    RowTimes times = rows_.compute_times(0, rows_.get_row_count());
+    for (const Partition& header : headers) {
+      times.add_header(header);
+    }
+    return BlockSummary{rows_.get_row_count(), times};
+  });
+}
+
 std::size_t DataBlock::get_memory_bytes() const {
   return sizeof(*this) + bounds_.start.size() + bounds_.end.size() + partition_keys_.get_memory_bytes() +
          headers_.get_memory_bytes() + sum_capacity_bytes(tokens_, piece_end_rows_) +

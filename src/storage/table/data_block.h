@@ -11,6 +11,12 @@
 
 namespace tabletdb::storage {
 
+// Tells whether a block can be copied, skipped or aggregated without its rows.
+struct BlockSummary {
+  std::size_t row_count = 0;
+  RowTimes times;  // Of the rows and the headers.
+};
+
 class DataBlock {
  public:
   // These two return nothing if `bytes` is malformed.
@@ -20,6 +26,11 @@ class DataBlock {
   // REQUIRES: the outline was decoded from `bytes`.
   [[nodiscard]] bool decode_cells(
       BytesView bytes, const ColumnFilter& is_selected = [](ColumnId) { return true; });
+
+  // Makes later calls of compute_summary() and RowSlice::estimate_times() cheap.
+  void cache_times() { rows_.cached_times = rows_.compute_times(0, rows_.get_row_count()); }
+  // Needs only the outline. Returns nothing if a header is malformed.
+  [[nodiscard]] std::optional<BlockSummary> compute_summary() const;
 
   [[nodiscard]] std::size_t get_memory_bytes() const;
   [[nodiscard]] const RowColumns& get_rows() const { return rows_; }

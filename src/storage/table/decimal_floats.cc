@@ -98,19 +98,21 @@ struct FloatFormat {
          std::uint64_t& digits : std::span(column.digits).first(missing_count > 0 ? patterns.size() : 0)) {
       previous = digits = digits == no_digits ? previous : digits;
     }
-    std::ranges::transform(column.corrections, column.digits, column.corrections.begin(),
-                           [=](std::uint64_t pattern, std::uint64_t digits) {
-                             return pattern - compute_pattern(digits, scale);
-                           });
+    std::transform(patterns.begin(), patterns.end(), column.digits.begin(), column.corrections.begin(),
+                   [=](std::uint64_t pattern, std::uint64_t digits) {
+                     return pattern - compute_pattern(digits, scale);
+                   });
     return column;
   }
 
+  // The loop of std::ranges::transform() has an exit for each input, which prevents vectorization.
   static void add_patterns(DecimalColumn& column) {
     const double scale = powers_of_ten[column.exponent];
-    std::ranges::transform(column.corrections, column.digits, column.corrections.begin(),
-                           [=](std::uint64_t correction, std::uint64_t digits) {
-                             return correction + compute_pattern(digits, scale);
-                           });
+    IntegerColumn& corrections = column.corrections;
+    std::transform(corrections.begin(), corrections.end(), column.digits.begin(), corrections.begin(),
+                   [=](std::uint64_t correction, std::uint64_t digits) {
+                     return correction + compute_pattern(digits, scale);
+                   });
   }
 };
 

@@ -8,52 +8,19 @@
 #include "model/overwrites.h"
 #include "model/range_tombstones.h"
 #include "model/reconcile.h"
+#include "storage/table/slice_merger.h"
 
 namespace tabletdb::storage {
 namespace {
 
-using RowSlices = decltype(PartitionChunk::row_slices);
+// Building all rows of a chunk is faster than building only those that conflict, if it has fewer rows than
+// the first value, or more than one conflict for so many rows as the second.
+constexpr std::size_t min_reconciled_row_count = 16;
+constexpr std::size_t conflict_divisor = 3;
 
-// Returns a number of leading rows that are equal in both slices, or 0 if the first rows differ.
-std::size_t count_equal_rows(const RowSlice& left, const RowSlice& right) {
-  const RowRun left_run = left.rows->get_run(left.first, left.last);
-  const RowRun right_run = right.rows->get_run(right.first, right.last);
-  std::size_t count = std::min(left_run.get_row_count(), right_run.get_row_count());
-  while (count > 0 && !left_run.get_part(left.first, left.first + count)
-                           .has_equal_rows(right_run.get_part(right.first, right.first + count))) {
-    count /= 2;
-  }
-  return count;
-}
-
-// Cuts `slices` into ascending, disjoint ones. A row that several have, as the replicas of a rebuild do, is
-// kept once. Fails if two rows with one key differ. REQUIRES: none is empty.
-bool try_merge_slices(std::span<RowSlice> slices, RowSlices& output) {
-  std::ranges::sort(slices, {}, &RowSlice::get_first_key);
-  output.reserve(slices.size());
-  while (!slices.empty()) {
-    RowSlice& least = slices[0];
-    std::size_t end = slices.size() == 1 ? least.last : least.find_lower_bound(slices[1].get_first_key());
-    if (end == least.last) {
-      output.push_back(std::move(least));
-      slices = slices.subspan(1);
-      continue;
-    }
-    if (end > least.first) {
-      output.push_back({least.rows, least.first, end});
-    } else if (end += count_equal_rows(least, slices[1]); end == least.first) {
-      return false;
-    }
-    least.first = end;
-    if (least.first == least.last) {
-      slices = slices.subspan(1);
-    } else {
-      std::ranges::rotate(
-          slices.begin(), slices.begin() + 1,
-          std::ranges::upper_bound(slices.subspan(1), least.get_first_key(), {}, &RowSlice::get_first_key));
-    }
-  }
-  return true;
+// The index of the first row of `slice` that is not before `bound`.
+std::size_t find_slice_end(const RowSlice& slice, const std::optional<Bytes>& bound) {
+  return bound && slice.first < slice.last ? slice.find_lower_bound(*bound) : slice.last;
 }
 
 // One source of a merge, and the part of its current chunk that the merge has not taken yet.
@@ -104,8 +71,12 @@ struct MergeInput {
   Partition take_until(const std::optional<Bytes>& bound, bool is_reversed) {
     Partition& partition = chunk.partition;
     if (!chunk.row_slices.empty()) {
-      chunk.expand_row_slices();
-      rows = partition.rows;
+      Partition taken{partition.key};
+      for (RowSlice& slice : chunk.row_slices) {
+        const std::size_t end = find_slice_end(slice, bound);
+        slice.rows->append_rows(std::exchange(slice.first, end), end, taken.rows);
+      }
+      return taken;
     }
     if (bound == chunk.bound && range == ClusteringRange{}) {
       return std::move(partition);
@@ -230,12 +201,17 @@ class MergingStream final : public PartitionStream {
     if (std::ranges::none_of(active_, has_offer)) {
       return true;
     }
+    const auto ends_before = [](const MergeInput& input, const MergeInput& other) {
+      const DataBlock& block = *input.chunk.offered_block->outline;
+      return block.get_token(block.get_piece_count() - 1) < get_key(&other).token;
+    };
     const auto is_disjoint = [&](const MergeInput* input) {
       const auto overlaps_block = [&](const MergeInput* other) {
         return other != input && other->may_overlap(*input->chunk.offered_block->outline);
       };
       return has_offer(input) && std::ranges::none_of(active_, overlaps_block) &&
-             std::ranges::none_of(heap_, overlaps_block);
+             (heap_.empty() || ends_before(*input, *heap_.front()) ||
+              std::ranges::none_of(heap_, overlaps_block));
     };
     const auto disjoint = std::ranges::find_if(active_, is_disjoint);
     const bool can_forward = disjoint != active_.end();
@@ -249,31 +225,45 @@ class MergingStream final : public PartitionStream {
     return can_forward;
   }
 
-  // Takes the rows before merged.bound, if the active inputs have only slices, and no row needs reconciling.
+  // Merges and clears pieces_.
+  Partition reconcile_pieces(PartitionChunk& merged) {
+    for (const Partition& piece : pieces_) {
+      merged.hidden_bytes += estimate_row_bytes(piece);
+    }
+    has_overwrites_ = has_overwrites_ || (detects_overwrites_ && has_overwritten_values(pieces_));
+    Partition partition = merge_pieces(pieces_);
+    merged.hidden_bytes -= estimate_row_bytes(partition);
+    return partition;
+  }
+
+  // Takes the rows before merged.bound, if the active inputs have only slices, and few rows need reconciling.
   bool try_take_slices(PartitionChunk& merged) {
     if (std::ranges::any_of(active_,
                             [](const MergeInput* input) { return !input->chunk.partition.is_empty(); })) {
       return false;
     }
-    const auto find_end = [&](const RowSlice& slice) {
-      return merged.bound && slice.first < slice.last ? slice.find_lower_bound(*merged.bound) : slice.last;
-    };
+    std::size_t row_count = 0;
     for (const MergeInput* input : active_) {
       for (const RowSlice& slice : input->chunk.row_slices) {
-        if (const std::size_t end = find_end(slice); end > slice.first) {
-          slices_.push_back({slice.rows, slice.first, end});
+        if (const std::size_t end = find_slice_end(slice, merged.bound); end > slice.first) {
+          slice_merger_.add_slice({slice.rows, slice.first, end});
+          row_count += end - slice.first;
         }
       }
     }
-    const bool is_merged = try_merge_slices(slices_, merged.row_slices);
-    slices_.clear();
-    if (!is_merged) {
-      merged.row_slices.clear();
+    // In other formats, a slice has only inserted rows, which a reconciled one need not be.
+    const bool can_reconcile =
+        get_chunk_format() == ChunkFormat::blocks && row_count >= min_reconciled_row_count;
+    if (!slice_merger_.try_merge(can_reconcile ? row_count / conflict_divisor : 0, merged.row_slices)) {
       return false;
+    }
+    if (slice_merger_.has_conflicts()) {
+      pieces_ = slice_merger_.build_conflicting_rows();
+      slice_merger_.resolve_conflicts(reconcile_pieces(merged).rows, merged.row_slices);
     }
     for (MergeInput* input : active_) {
       for (RowSlice& slice : input->chunk.row_slices) {
-        slice.first = find_end(slice);
+        slice.first = find_slice_end(slice, merged.bound);
       }
     }
     merged.partition.key = get_key(active_.front());
@@ -291,18 +281,15 @@ class MergingStream final : public PartitionStream {
         bound = input->chunk.bound;
       }
     }
-    if (deferred_) {
-      passed_bound_ = bound;
-    }
     if (!try_take_slices(merged)) {
       for (MergeInput* input : active_) {
         pieces_.push_back(input->take_until(bound, is_reversed_));
-        merged.hidden_bytes +=
-            std::exchange(input->chunk.hidden_bytes, 0) + estimate_row_bytes(pieces_.back());
+        merged.hidden_bytes += std::exchange(input->chunk.hidden_bytes, 0);
       }
-      has_overwrites_ = has_overwrites_ || (detects_overwrites_ && has_overwritten_values(pieces_));
-      merged.partition = merge_pieces(pieces_);
-      merged.hidden_bytes -= estimate_row_bytes(merged.partition);
+      merged.partition = reconcile_pieces(merged);
+    }
+    if (deferred_) {
+      passed_bound_ = bound;
     }
     for (MergeInput* input : active_) {
       if (input->chunk.bound == bound) {
@@ -324,7 +311,7 @@ class MergingStream final : public PartitionStream {
   std::vector<MergeInput*> consumed_;  // Need their next chunk. It is read only when the caller goes on.
   std::vector<MergeInput*> heap_;
   std::vector<MergeInput*> active_;
-  std::vector<RowSlice> slices_;  // These two are members only to reuse their capacity.
+  SliceMerger slice_merger_;  // These two are members only to reuse their capacity.
   std::vector<Partition> pieces_;
 };
 

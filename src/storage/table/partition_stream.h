@@ -6,8 +6,6 @@
 #include <memory>
 #include <vector>
 
-#include <boost/container/small_vector.hpp>
-
 #include "base/result.h"
 #include "model/packed_result.h"
 #include "runtime/task.h"
@@ -24,7 +22,7 @@ struct PartitionChunk {
   // As ReadPosition::clustering_bound. Absent in the last chunk of a partition, which can have no rows.
   std::optional<Bytes> bound;
   // Ascending, and each not empty. If there is one, `partition` has only its key.
-  boost::container::small_vector<RowSlice, 1> row_slices;
+  RowSlices row_slices;
   // The estimated size of the row data that was read for this chunk, but is deleted or overwritten.
   std::size_t hidden_bytes = 0;
   // If set, the chunk is only an *offer*: it has the block's first partition key, and no data or bound. The

@@ -1,6 +1,6 @@
 #include "storage/table/row_columns.h"
 
-#include <boost/container/small_vector.hpp>
+#include <numeric>
 
 #include "model/reconcile.h"
 #include "storage/table/vector_clones.h"
@@ -12,19 +12,37 @@ constexpr std::uint8_t inserted_cell_flags = shape_flags::has_value | std::to_un
 
 std::size_t count_flag(std::uint64_t flags, std::uint64_t flag) { return (flags & flag) != 0 ? 1 : 0; }
 
+void add_time_use(TimeEntryUse& use, CellShape cell) {
+  const CellKind kind = cell.get_kind();
+  const bool has_end_time = cell.column != original_key_column;  // See TimeBounds::add_cell().
+  use.has_value |= kind == CellKind::value;
+  use.has_lifetime |= has_end_time && kind == CellKind::value;
+  use.has_dead_cell |= has_end_time && kind != CellKind::value;
+  use.has_tombstone |= kind == CellKind::deleted || kind == CellKind::collection_deleted;
+}
+
 // Returns false if `encoded` is malformed. ColumnShape::column_index is not set.
 bool parse_shape(RowColumns& rows, BytesView encoded) {
   ByteReader reader(encoded);
   RowShape shape{.flags = reader.read_varint(),
                  .first_cell = rows.cell_shapes.size(),
-                 .first_column = rows.column_shapes.size()};
-  shape.time_count =
-      count_flag(shape.flags, shape_flags::has_deletion) + count_flag(shape.flags, shape_flags::has_marker);
+                 .first_column = rows.column_shapes.size(),
+                 .first_time_use = rows.time_uses.size()};
+  if ((shape.flags & shape_flags::has_deletion) != 0) {
+    rows.time_uses.push_back({.has_dead_cell = true, .has_tombstone = true});
+  }
+  bool has_liveness = (shape.flags & shape_flags::has_marker) != 0;
+  if (has_liveness) {
+    rows.time_uses.push_back({.has_lifetime = true});
+  }
   shape.is_inserted = shape.flags == shape_flags::has_marker;
   for (; !reader.get_remaining().empty(); ++shape.cell_count) {
     const std::uint64_t code = reader.read_varint();
     const CellShape cell{static_cast<ColumnId>(code >> shape_flags::column_shift),
                          static_cast<std::uint8_t>(code % (1U << shape_flags::column_shift))};
+    if (shape.cell_count > 0 && rows.cell_shapes.back().column > cell.column) {
+      return false;
+    }
     if (shape.cell_count == 0 || rows.cell_shapes.back().column != cell.column) {
       rows.column_shapes.emplace_back();
       ++shape.column_count;
@@ -34,9 +52,16 @@ bool parse_shape(RowColumns& rows, BytesView encoded) {
     ++column.cell_count;
     column.counts.path += count_flag(cell.flags, shape_flags::has_path);
     column.counts.value += count_flag(cell.flags, shape_flags::has_value);
-    shape.time_count += count_flag(cell.flags, shape_flags::has_liveness);
+    if (cell.has_flag(shape_flags::has_liveness)) {
+      rows.time_uses.emplace_back();
+      has_liveness = true;
+    }
+    if (has_liveness) {
+      add_time_use(rows.time_uses.back(), cell);
+    }
     shape.is_inserted = shape.is_inserted && cell.flags == inserted_cell_flags;
   }
+  shape.time_count = rows.time_uses.size() - shape.first_time_use;
   rows.row_shapes.push_back(shape);
   return !reader.has_failed();
 }
@@ -97,17 +122,23 @@ IntegerColumn decode_compact_integers(ByteReader& reader, std::size_t count) {
   return decode_integers(reader, is_constant_column(reader) ? std::min<std::size_t>(count, 1) : count);
 }
 
-void decode_shape_runs(RowColumns& rows, ByteReader& reader, std::size_t row_count) {
-  const IntegerColumn indexes = decode_compact_integers(reader, row_count);
+bool add_shape_runs(RowColumns& rows, const IntegerColumn& indexes, std::size_t row_count) {
+  if (indexes.size() > 1) {
+    const std::size_t run_count = std::inner_product(indexes.begin() + 1, indexes.end(), indexes.begin(), 1UZ,
+                                                     std::plus(), std::not_equal_to());
+    rows.shape_runs.reserve(run_count);
+    rows.run_offsets.reserve(run_count * rows.column_shapes.size() / std::max(rows.row_shapes.size(), 1UZ));
+  }
   for (auto run = indexes.begin(); run != indexes.end();) {
     const std::uint64_t shape_index = *run;
     if (shape_index >= rows.row_shapes.size()) {
-      return reader.set_failed();
+      return false;
     }
     const std::size_t first_row = run - indexes.begin();
     run = std::find_if(run, indexes.end(), [=](std::uint64_t index) { return index != shape_index; });
     add_shape_run(rows, shape_index, first_row, run == indexes.end() ? row_count : run - indexes.begin());
   }
+  return true;
 }
 
 // Of the markers with the time entries [first, last). REQUIRES: first < last.
@@ -143,7 +174,58 @@ VECTOR_CLONES TimeBounds compute_marker_bounds(const RowColumns& rows, std::size
   return bounds;
 }
 
+void add_time_entry(RowTimes& times, TimeEntryUse use, const Liveness& liveness) {
+  if (!liveness.is_present()) {
+    return;
+  }
+  times.bounds.add(TimeBounds{liveness.timestamp, liveness.timestamp});
+  if (use.has_lifetime) {
+    times.bounds.add(liveness.timestamp, liveness.get_end_time());
+  }
+  if (use.has_value) {
+    times.min_value_expiry_time = std::min(times.min_value_expiry_time, liveness.get_end_time());
+  }
+  if (use.has_dead_cell) {
+    times.bounds.add(liveness.timestamp, liveness.expiry_time);
+    times.has_deletions = true;
+  }
+  if (use.has_tombstone) {
+    times.max_deletion_time = std::max(times.max_deletion_time, liveness.expiry_time);
+  }
+}
+
+void add_run_times(RowTimes& times, const RowRun& run) {
+  std::size_t time_index = run.get_time_index(run.first);
+  if (run.shape.is_inserted) {
+    const TimeBounds bounds = compute_marker_bounds(run.rows, time_index, run.get_time_index(run.last));
+    return times.add({bounds, run.shape.cell_count > 0 ? bounds.min_end_time : WallSeconds::max()});
+  }
+  const auto uses = std::span(run.rows.time_uses).subspan(run.shape.first_time_use, run.shape.time_count);
+  for (std::size_t row = run.first; row < run.last; ++row) {
+    for (const TimeEntryUse use : uses) {
+      add_time_entry(times, use, run.rows.get_liveness(time_index++));
+    }
+  }
+}
+
 }  // namespace
+
+void RowTimes::add_tombstone(Tombstone tombstone) {
+  add_time_entry(*this, {.has_dead_cell = true, .has_tombstone = true},
+                 {tombstone.timestamp, 0, tombstone.deletion_time});
+}
+
+void RowTimes::add_header(const Partition& header) {
+  add_tombstone(header.deletion);
+  for (const RangeTombstone& tombstone : header.range_tombstones) {
+    add_tombstone(tombstone.deletion);
+  }
+  for (const Cell& cell : header.static_cells) {
+    TimeEntryUse use;
+    add_time_use(use, {cell.column, std::to_underlying(cell.kind)});
+    add_time_entry(*this, use, cell.liveness);
+  }
+}
 
 bool RowColumns::try_add_row(BytesView clustering_key, const InsertedRow& row) {
   if (shape_runs.empty()) {
@@ -171,15 +253,15 @@ bool RowColumns::try_add_row(BytesView clustering_key, const InsertedRow& row) {
   return true;
 }
 
+bool RowColumns::set_shapes(const IntegerColumn& shape_indexes, std::size_t row_count) {
+  return parse_shapes(*this) && add_shape_runs(*this, shape_indexes, row_count);
+}
+
 void RowColumns::decode_outline(ByteReader& reader, std::size_t row_count, std::size_t shape_count) {
-  // Each step relies on the checks of the previous ones.
   encoded_shapes = BytesColumn::decode(reader, shape_count);
-  if (reader.has_failed() || !parse_shapes(*this)) {
+  const IntegerColumn shape_indexes = decode_compact_integers(reader, reader.has_failed() ? 0 : row_count);
+  if (reader.has_failed() || !set_shapes(shape_indexes, row_count)) {
     return reader.set_failed();
-  }
-  decode_shape_runs(*this, reader, row_count);
-  if (reader.has_failed()) {
-    return;
   }
   clustering_keys = BytesColumn::decode(reader, row_count);
   for (IntegerColumn* column : {&timestamps, &ttls, &expiry_offsets}) {
@@ -193,12 +275,73 @@ void RowColumns::decode_cells(ByteReader& reader, const ColumnFilter& is_selecte
     column.paths = decode(reader, counts.path);
     column.values = decode(reader, counts.value);
   }
+  uniform_cell_bytes.reset();
+  const auto is_uniform = [](const CellColumn& column) {
+    return column.paths.get_uniform_size() && column.values.get_uniform_size();
+  };
+  if (shape_runs.size() == 1 && !reader.has_failed() && std::ranges::all_of(cell_columns, is_uniform)) {
+    uniform_cell_bytes = get_run(0, 1).get_cell_bytes();
+  }
+}
+
+RowTimes RowColumns::compute_times(std::size_t first, std::size_t last) const {
+  if (cached_times && last - first == get_row_count()) {
+    return *cached_times;
+  }
+  RowTimes times;
+  visit_runs(first, last, [&](const RowRun& run) { add_run_times(times, run); });
+  return times;
+}
+
+ColumnExtents RowColumns::compute_extents(std::size_t first, std::size_t last) const {
+  ColumnExtents extents(cell_columns.size());
+  std::size_t unseen_count = extents.size();
+  boost::container::small_vector<bool, ColumnExtents::static_capacity> is_seen(extents.size());
+  // Most rows have most columns, so each search ends after a few runs.
+  const auto search_runs = [&](const auto& runs, CellOffsets ColumnExtent::* bound, auto get_row) {
+    for (auto run = runs.begin(); run != runs.end() && unseen_count > 0; ++run) {
+      const RowRun rows{*this, *run, row_shapes[run->shape_index]};
+      for (std::size_t index = 0; index < rows.shape.column_count; ++index) {
+        const std::size_t column = column_shapes[rows.shape.first_column + index].column_index;
+        if (!std::exchange(is_seen[column], true)) {
+          extents[column].*bound = rows.get_offsets(index, get_row(*run));
+          --unseen_count;
+        }
+      }
+    }
+  };
+  const auto first_run = std::ranges::upper_bound(shape_runs, first, {}, &ShapeRun::end_row);
+  const std::span runs(first_run,
+                       std::ranges::lower_bound(first_run, shape_runs.end(), last, {}, &ShapeRun::first_row));
+  search_runs(runs, &ColumnExtent::start,
+              [=](const ShapeRun& run) { return std::max(first, run.first_row); });
+  unseen_count = extents.size() - unseen_count;
+  std::ranges::fill(is_seen, false);
+  search_runs(std::views::reverse(runs), &ColumnExtent::end,
+              [=](const ShapeRun& run) { return std::min(last, run.end_row); });
+  return extents;
+}
+
+RowSizes RowColumns::compute_sizes(std::size_t first, std::size_t last) const {
+  RowSizes sizes{.row_count = last - first, .key_bytes = clustering_keys.get_size(first, last)};
+  visit_runs(first, last,
+             [&](const RowRun& run) { sizes.cell_count += run.get_row_count() * run.shape.cell_count; });
+  if (shape_runs.size() == 1) {
+    sizes.cell_bytes = get_run(first, last).get_cell_bytes();
+    return sizes;
+  }
+  for (const auto& [column, extent] : std::views::zip(cell_columns, compute_extents(first, last))) {
+    sizes.cell_bytes += column.paths.get_size(extent.start.path, extent.end.path) +
+                        column.values.get_size(extent.start.value, extent.end.value);
+  }
+  return sizes;
 }
 
 std::size_t RowColumns::get_memory_bytes() const {
-  std::size_t size = clustering_keys.get_memory_bytes() + encoded_shapes.get_memory_bytes() +
-                     sum_capacity_bytes(timestamps, ttls, expiry_offsets, cell_columns, cell_shapes,
-                                        column_shapes, row_shapes, shape_runs, run_offsets, cell_counts);
+  std::size_t size =
+      clustering_keys.get_memory_bytes() + encoded_shapes.get_memory_bytes() +
+      sum_capacity_bytes(timestamps, ttls, expiry_offsets, cell_columns, cell_shapes, column_shapes,
+                         time_uses, row_shapes, shape_runs, run_offsets, cell_counts);
   for (const CellColumn& column : cell_columns) {
     size += column.paths.get_memory_bytes() + column.values.get_memory_bytes();
   }
@@ -225,17 +368,7 @@ void RowColumns::append_rows(std::size_t first, std::size_t last, std::vector<Ro
 
 RowTimes RowRun::compute_times() const {
   RowTimes times;
-  TimeBounds& bounds = times.bounds;
-  if (!shape.is_inserted) {
-    Row header;
-    for (std::size_t row = first; row < last; ++row) {
-      visit_cells(row, header, [&](const CellView& cell) { times.add_cell(cell.create_empty_cell()); });
-      bounds.add(compute_time_bounds(header));
-    }
-    return times;
-  }
-  bounds = compute_marker_bounds(rows, get_time_index(first), get_time_index(last));
-  times.min_value_expiry_time = bounds.min_end_time;
+  add_run_times(times, *this);
   return times;
 }
 
@@ -277,12 +410,8 @@ void RowSlice::pack_rows(Bytes& output) const {
 
 std::size_t RowSlice::estimate_size() const {
   const std::size_t element_bytes = tabletdb::estimate_size(Row{});
-  std::size_t size = 0;
-  rows->visit_runs(first, last, [&](const RowRun& run) {
-    size += run.get_key_bytes() + run.get_cell_bytes() +
-            (run.get_row_count() * (1 + run.shape.cell_count) * element_bytes);
-  });
-  return size;
+  const RowSizes sizes = rows->compute_sizes(first, last);
+  return sizes.key_bytes + sizes.cell_bytes + ((sizes.row_count + sizes.cell_count) * element_bytes);
 }
 
 }  // namespace tabletdb::storage

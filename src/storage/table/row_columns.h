@@ -5,6 +5,9 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
+
+#include <boost/container/small_vector.hpp>
 
 #include "model/partition_codec.h"
 #include "model/time_bounds.h"
@@ -42,9 +45,51 @@ struct RowShape {
   std::size_t cell_count = 0;
   std::size_t first_column = 0;
   std::size_t column_count = 0;
+  std::size_t first_time_use = 0;
   std::size_t time_count = 0;
   bool is_inserted = false;  // See InsertedRow.
 };
+
+// What refers to one time entry of a shape.
+struct TimeEntryUse {
+  bool has_lifetime = false;  // A marker or a value, which ends when its TTL does.
+  bool has_value = false;
+  bool has_dead_cell = false;  // Or a row tombstone. It has ended at the entry's expiry time.
+  bool has_tombstone = false;
+};
+
+// The times of some rows or partition headers.
+struct RowTimes {
+  TimeBounds bounds;
+  WallSeconds min_value_expiry_time = WallSeconds::max();  // A lower bound, for cells of CellKind::value.
+  WallSeconds max_deletion_time;                           // The epoch if there is no tombstone.
+  bool has_deletions = false;                              // A tombstone, or a cell of CellKind::expired.
+
+  void add_tombstone(Tombstone tombstone);
+  // The partition tombstone, the static cells and the range tombstones.
+  void add_header(const Partition& header);
+  void add(const RowTimes& other) {
+    bounds.add(other.bounds);
+    min_value_expiry_time = std::min(min_value_expiry_time, other.min_value_expiry_time);
+    max_deletion_time = std::max(max_deletion_time, other.max_deletion_time);
+    has_deletions |= other.has_deletions;
+  }
+};
+
+// The size of some rows.
+struct RowSizes {
+  std::size_t row_count = 0;
+  std::size_t cell_count = 0;
+  std::size_t key_bytes = 0;
+  std::size_t cell_bytes = 0;  // Of the paths and values.
+};
+
+// Where some consecutive rows lie in a CellColumn.
+struct ColumnExtent {
+  CellOffsets start;
+  CellOffsets end;
+};
+using ColumnExtents = boost::container::small_vector<ColumnExtent, 16>;
 
 // A maximal sequence of rows with one shape.
 struct ShapeRun {
@@ -68,14 +113,21 @@ struct RowColumns {
 
   std::vector<CellShape> cell_shapes;
   std::vector<ColumnShape> column_shapes;
+  std::vector<TimeEntryUse> time_uses;
   std::vector<RowShape> row_shapes;
   std::vector<ShapeRun> shape_runs;
   std::vector<CellOffsets> run_offsets;
   std::vector<CellOffsets> cell_counts;  // For each of cell_columns. Set by decode_outline().
+  // Set by decode_cells() if there is one shape, and each column's paths and values have one size.
+  std::optional<std::size_t> uniform_cell_bytes;
+  std::optional<RowTimes> cached_times;  // Of all rows; see DataBlock::cache_times().
 
   // Returns false, and changes nothing, if `row` has other columns than the earlier rows.
   // REQUIRES: nothing was decoded.
   [[nodiscard]] bool try_add_row(BytesView clustering_key, const InsertedRow& row);
+  // Derives the shapes and the empty cell_columns from encoded_shapes. `shape_indexes` has an element for
+  // each row, or one for all. Returns false if a shape or an index is malformed.
+  [[nodiscard]] bool set_shapes(const IntegerColumn& shape_indexes, std::size_t row_count);
   // Decodes the shapes, keys and times. The rows must not be used if the reader has failed.
   void decode_outline(ByteReader& reader, std::size_t row_count, std::size_t shape_count);
   // Decodes what follows the outline. A later call replaces the result.
@@ -96,6 +148,12 @@ struct RowColumns {
     };
     return decode_liveness(get_element(timestamps), get_element(ttls), get_element(expiry_offsets));
   }
+
+  // These three are for the rows in [first, last). The times need only the outline.
+  [[nodiscard]] RowTimes compute_times(std::size_t first, std::size_t last) const;
+  [[nodiscard]] RowSizes compute_sizes(std::size_t first, std::size_t last) const;
+  // Has an element for each of cell_columns.
+  [[nodiscard]] ColumnExtents compute_extents(std::size_t first, std::size_t last) const;
 
   // The rows of [first, last) up to the first change of shape. REQUIRES: first < last.
   [[nodiscard]] RowRun get_run(std::size_t first, std::size_t last) const;
@@ -122,23 +180,6 @@ struct CellView {
   }
 };
 
-// The times of some rows.
-struct RowTimes {
-  TimeBounds bounds;
-  WallSeconds min_value_expiry_time = WallSeconds::max();  // A lower bound, for cells of CellKind::value.
-
-  void add_cell(const Cell& cell) {
-    bounds.add_cell(cell);
-    if (cell.kind == CellKind::value) {
-      min_value_expiry_time = std::min(min_value_expiry_time, cell.get_end_time());
-    }
-  }
-  void add(const RowTimes& other) {
-    bounds.add(other.bounds);
-    min_value_expiry_time = std::min(min_value_expiry_time, other.min_value_expiry_time);
-  }
-};
-
 // A view of the rows in [first, last), which have one shape and so are contiguous in every column.
 struct RowRun {
   const RowColumns& rows;
@@ -159,6 +200,9 @@ struct RowRun {
   [[nodiscard]] std::size_t get_key_bytes() const { return rows.clustering_keys.get_size(first, last); }
   // Of the paths and values.
   [[nodiscard]] std::size_t get_cell_bytes() const {
+    if (rows.uniform_cell_bytes) {
+      return *rows.uniform_cell_bytes * get_row_count();
+    }
     std::size_t byte_count = 0;
     visit_columns([&](const CellColumn& column, CellOffsets start, CellOffsets end) {
       byte_count +=
@@ -240,10 +284,17 @@ struct RowSlice {
   [[nodiscard]] std::size_t find_lower_bound(BytesView key) const {
     return get_last_key() < key ? last : rows->clustering_keys.find_lower_bound(key, first, last - 1);
   }
+  [[nodiscard]] RowTimes compute_times() const { return rows->compute_times(first, last); }
+  // Covers the times of the slice, and may be those of its whole block.
+  [[nodiscard]] RowTimes estimate_times() const {
+    return rows->cached_times ? *rows->cached_times : compute_times();
+  }
   // Appends to PackedPartition::rows. REQUIRES: rows->has_only_inserted_rows().
   void pack_rows(Bytes& output) const;
   // The sum of estimate_size() of the rows.
   [[nodiscard]] std::size_t estimate_size() const;
 };
+
+using RowSlices = boost::container::small_vector<RowSlice, 1>;
 
 }  // namespace tabletdb::storage

@@ -47,10 +47,15 @@ Task<Result<std::shared_ptr<const T>>> SectionLoader::load_section(SectionLocati
       co_return cached;
     }
   }
+  // A leaf follows its blocks, so reading it must not discard what was read ahead of them.
+  const bool keeps_buffer = std::same_as<T, IndexNode> && previous_block_.size > 0 && !is_buffered(location);
+  Bytes previous_buffer = keeps_buffer ? std::exchange(buffer_, {}) : Bytes();
+  const std::uint64_t previous_offset = buffer_offset_;
   CO_ASSIGN_OR_RETURN(const BytesView contents, co_await read_section(location, read_ahead_bytes));
   std::optional<T> decoded = T::decode(contents);
-  if (permit) {
-    Bytes().swap(buffer_);
+  if (permit || keeps_buffer) {
+    previous_buffer.swap(buffer_);
+    buffer_offset_ = previous_offset;
   }
   if (!decoded) {
     co_return make_corruption_error("malformed section", location.offset);
@@ -71,8 +76,9 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::load_root() {
     co_return cached;
   }
   const bool verifies_file = !has_checksum_salt_ && file_bytes_ <= max_verified_file_bytes;
+  const bool reads_file = verifies_file || (!cache_ && file_bytes_ <= bulk_read_bytes + max_read_ahead_bytes);
   const std::uint64_t tail_bytes =
-      verifies_file ? file_bytes_ : std::min(file_bytes_, cache_ ? tail_read_bytes : bulk_read_bytes);
+      reads_file ? file_bytes_ : std::min(file_bytes_, cache_ ? tail_read_bytes : bulk_read_bytes);
   CO_RETURN_IF_ERROR(co_await fill_buffer({file_bytes_ - tail_bytes, tail_bytes}));
   if (verifies_file && XXH3_64bits(buffer_.data(), buffer_.size()) != file_checksum_) {
     co_return make_corruption_error("checksum mismatch in the file", 0);
@@ -95,9 +101,8 @@ Task<Result<std::shared_ptr<const IndexNode>>> SectionLoader::search_root() {
   const std::uint64_t footer_offset = file_bytes_ - footer_bytes;
   const std::uint64_t tail_bytes = std::min(footer_offset, max_root_bytes);
   CO_ASSIGN_OR_RETURN(const Bytes tail, co_await source_->read(footer_offset - tail_bytes, tail_bytes));
-  const std::uint64_t salt = compute_checksum_salt(file_id_);
   for (std::uint64_t size = sizeof(std::uint64_t); size <= tail_bytes && tail.size() == tail_bytes; ++size) {
-    if (verify_section(BytesView(tail).substr(tail_bytes - size), footer_offset - size + salt)) {
+    if (verify_section(BytesView(tail).substr(tail_bytes - size), footer_offset - size + checksum_salt_)) {
       co_return co_await load_section<IndexNode>({footer_offset - size, size}, SectionCache::root_offset);
     }
     co_await maybe_yield();
@@ -112,7 +117,7 @@ Task<Result<std::optional<SectionLocation>>> SectionLoader::search_section(std::
   constexpr std::size_t checksum_bytes = sizeof(std::uint64_t);
   const std::unique_ptr<XXH3_state_t, XXH_errorcode (*)(XXH3_state_t*)> state(XXH3_createState(),
                                                                               XXH3_freeState);
-  XXH3_64bits_reset_withSeed(state.get(), offset + compute_checksum_salt(file_id_));
+  XXH3_64bits_reset_withSeed(state.get(), offset + checksum_salt_);
   Bytes unhashed;
   for (std::uint64_t read_offset = offset; read_offset < end_offset;) {
     CO_RETURN_IF_ERROR(check_stop(stop));
@@ -154,6 +159,7 @@ Task<Result<EncodedBlock>> SectionLoader::load_encoded_block(SectionLocation loc
   if (!outline) {
     co_return make_corruption_error("malformed section", location.offset);
   }
+  outline->cache_times();
   co_return EncodedBlock{std::make_shared<DataBlock>(*std::move(outline)), contents};
 }
 
@@ -196,7 +202,7 @@ Task<Result<BytesView>> SectionLoader::read_section(SectionLocation location,
   if (location.offset > file_bytes_ || location.size > file_bytes_ - location.offset) {
     co_return make_corruption_error("a section lies outside the file", location.offset);
   }
-  if (location.offset < buffer_offset_ || location.get_end() > buffer_offset_ + buffer_.size()) {
+  if (!is_buffered(location)) {
     const std::uint64_t extra_bytes =
         std::min(read_ahead_bytes, is_backward_ ? location.offset : file_bytes_ - location.get_end());
     CO_RETURN_IF_ERROR(co_await fill_buffer(
@@ -204,7 +210,7 @@ Task<Result<BytesView>> SectionLoader::read_section(SectionLocation location,
   }
   const std::optional<BytesView> contents =
       verify_section(BytesView(buffer_).substr(location.offset - buffer_offset_, location.size),
-                     location.offset + (has_checksum_salt_ ? compute_checksum_salt(file_id_) : 0));
+                     location.offset + (has_checksum_salt_ ? checksum_salt_ : 0));
   if (!contents) {
     co_return make_corruption_error("checksum mismatch in the section", location.offset);
   }

@@ -21,6 +21,7 @@ class SectionLoader {
         file_id_(file.id),
         file_bytes_(file.size_bytes),
         file_checksum_(file.checksum),
+        checksum_salt_(compute_checksum_salt(file.id)),
         has_checksum_salt_(file.summary.has_value()) {}
 
   Task<Result<std::shared_ptr<const IndexNode>>> load_root();
@@ -48,6 +49,9 @@ class SectionLoader {
 
   // Records that the stream moves to the block at `location`, and returns how far to read ahead.
   std::uint64_t plan_read_ahead(SectionLocation location);
+  [[nodiscard]] bool is_buffered(SectionLocation location) const {
+    return location.offset >= buffer_offset_ && location.get_end() <= buffer_offset_ + buffer_.size();
+  }
   // REQUIRES: `extent` is not wholly in the buffer.
   Task<Result<>> fill_buffer(SectionLocation extent);
   // Returns the verified contents, valid until the next read.
@@ -59,6 +63,7 @@ class SectionLoader {
   FileId file_id_;
   std::uint64_t file_bytes_;
   std::uint64_t file_checksum_;
+  std::uint64_t checksum_salt_;
   bool has_checksum_salt_;  // Not from the footer, which could be that of another file.
   Bytes buffer_;
   std::uint64_t buffer_offset_ = 0;

@@ -6,6 +6,9 @@
 namespace tabletdb::storage {
 namespace {
 
+// In ChunkFormat::blocks. It bounds the memory of a consumer that has to build the rows.
+constexpr std::size_t max_block_slice_row_count = 512;
+
 // Each chunk comes from one block. The stream searches the index only when the cursor leaves its block.
 class SSTableStream final : public PartitionStream {
  public:
@@ -55,7 +58,9 @@ class SSTableStream final : public PartitionStream {
     const ReadCommand& command = cursor_.get_command();
     ClusteringRange covered = cursor_.get_range().intersect(block_->get_piece_range(piece_));
     if (can_yield_slice()) {
-      const auto [first, last] = block_->select_rows(piece_, covered, cursor_.get_chunk_row_limit(), false);
+      const std::size_t row_limit = get_chunk_format() == ChunkFormat::blocks ? max_block_slice_row_count
+                                                                              : cursor_.get_chunk_row_limit();
+      const auto [first, last] = block_->select_rows(piece_, covered, row_limit, false);
       co_return cursor_.finish_chunk(RowSlice{{block_, &block_->get_rows()}, first, last}, covered);
     }
     // A merge takes a first chunk from every file, but one page of a scan reaches few of them.
@@ -262,6 +267,13 @@ std::shared_ptr<const ClusteringRange> SSTableReader::find_clustering_bounds(Fil
       std::get_if<std::shared_ptr<const IndexNode>>(cache_->find({file, SectionCache::root_offset}));
   return root == nullptr ? nullptr
                          : std::shared_ptr<const ClusteringRange>(*root, &(*root)->get_clustering_bounds());
+}
+
+Task<Result<ClusteringRange>> SSTableReader::load_clustering_bounds(std::shared_ptr<ByteSource> source,
+                                                                    FileInfo file) {
+  SectionLoader loader(std::move(source), file, cache_);
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<const IndexNode> root, co_await loader.load_root());
+  co_return root->get_clustering_bounds();
 }
 
 Semaphore& SSTableReader::get_large_merge_permits() { return cache_->get_large_merge_permits(); }

@@ -49,6 +49,8 @@ class SSTableReader {
 
   // The file does not affect a read of clustering keys outside the result. Null unless the root is cached.
   [[nodiscard]] std::shared_ptr<const ClusteringRange> find_clustering_bounds(FileId file);
+  // The same, but loads the root into the cache.
+  Task<Result<ClusteringRange>> load_clustering_bounds(std::shared_ptr<ByteSource> source, FileInfo file);
 
   // Held by a read whose merge has large rows of many files in memory.
   [[nodiscard]] Semaphore& get_large_merge_permits();

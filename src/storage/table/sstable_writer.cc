@@ -81,7 +81,9 @@ class SSTableWriter::Encoder {
     if (!headers || !outline.decode_cells(block.contents, [=](ColumnId) { return needs_hashing; })) {
       return false;
     }
-    const std::size_t offered_bytes = BlockBuilder::compute_content_bytes(outline);
+    const RowColumns& rows = outline.get_rows();
+    const RowSizes sizes = rows.compute_sizes(0, rows.get_row_count());
+    const std::size_t offered_bytes = BlockBuilder::compute_content_bytes(outline, sizes);
     if (offered_bytes < min_block_bytes_for_copy) {
       return false;
     }
@@ -95,7 +97,8 @@ class SSTableWriter::Encoder {
     }
     begin_copy(outline);
     block_.copy_block(block, *headers);
-    summarize_copy(outline, *headers);
+    summarize_pieces(outline, *headers);
+    summarize_rows(rows, 0, sizes);
     block_digest_ = needs_hashing ? hash_block(outline, *headers) : block.digest.value_or(0);
     begin_piece(outline.copy_key(outline.get_piece_count() - 1));
     info_.last_token = piece_->key.token;
@@ -139,7 +142,7 @@ class SSTableWriter::Encoder {
     }
   }
 
-  void summarize_copy(const DataBlock& outline, std::span<const Partition> headers) {
+  void summarize_pieces(const DataBlock& outline, std::span<const Partition> headers) {
     for (const Partition& header : headers) {
       summarizer_.add_header(header);
       for (const RangeTombstone& tombstone : header.range_tombstones) {
@@ -147,16 +150,14 @@ class SSTableWriter::Encoder {
       }
       block_timestamps_.add(header);
     }
-    const RowColumns& rows = outline.get_rows();
-    rows.visit_runs(0, rows.get_row_count(), [&](const RowRun& run) { summarize_rows(run); });
     for (std::size_t piece = 0; piece < outline.get_piece_count(); ++piece) {
       block_tokens_.push_back(outline.get_token(piece));
     }
   }
 
-  void summarize_rows(const RowRun& run) {
-    block_timestamps_.add(summarizer_.add_rows(run));
-    info_.row_count += run.get_row_count();
+  void summarize_rows(const RowColumns& rows, std::size_t first, const RowSizes& sizes) {
+    block_timestamps_.add(summarizer_.add_rows(rows, first, sizes));
+    info_.row_count += sizes.row_count;
   }
 
   // Ends the block between two partitions. `next_token` is that of the second.
@@ -201,17 +202,17 @@ class SSTableWriter::Encoder {
   }
 
   void add_row_slice(const RowSlice& slice) {
-    slice.rows->visit_runs(slice.first, slice.last, [&](const RowRun& run) {
-      for (std::size_t next = run.first; next < run.last;) {
-        split_if_full(run.rows.clustering_keys[next]);
-        const std::size_t limit_bytes = get_block_limit_bytes();
-        const std::size_t first = next;
-        next = block_.add_rows(run.get_part(first, run.last),
-                               limit_bytes - std::min(limit_bytes, piece_range_bytes_));
-        summarize_rows(run.get_part(first, next));
-        block_digest_ += hash_rows(piece_seed_, run.get_part(first, next));
-      }
-    });
+    const RowColumns& rows = *slice.rows;
+    for (std::size_t first = slice.first; first < slice.last;) {
+      split_if_full(rows.clustering_keys[first]);
+      const std::size_t limit_bytes = get_block_limit_bytes();
+      const RowSizes sizes =
+          block_.add_rows(rows, first, slice.last, limit_bytes - std::min(limit_bytes, piece_range_bytes_));
+      summarize_rows(rows, first, sizes);
+      rows.visit_runs(first, first + sizes.row_count,
+                      [&](const RowRun& run) { block_digest_ += hash_rows(piece_seed_, run); });
+      first += sizes.row_count;
+    }
   }
 
   void add_range_tombstone(const RangeTombstone& tombstone) {

@@ -2,31 +2,28 @@
 
 namespace tabletdb::storage {
 
-void CopyCheck::add_rows(const RowColumns& rows, std::size_t first, std::size_t last) {
+void CopyCheck::add_rows(const RowColumns& rows, const RowTimes& times) {
   needs_rewrite_ |=
       std::ranges::any_of(dropped_column_ids_, [&](ColumnId id) { return rows.has_column(id); });
-  rows.visit_runs(first, last, [&](const RowRun& run) { times_.add(run.compute_times()); });
-}
-
-void CopyCheck::add_header(const Partition& header) {
-  times_.bounds.add(compute_time_bounds(header.deletion));
-  for (const RangeTombstone& tombstone : header.range_tombstones) {
-    times_.bounds.add(compute_time_bounds(tombstone.deletion));
-  }
-  for (const Cell& cell : header.static_cells) {
-    times_.add_cell(cell);
-    needs_rewrite_ |= std::ranges::binary_search(dropped_column_ids_, cell.column);
-  }
+  times_.add(times);
 }
 
 void CopyCheck::add_block(const DataBlock& block) {
-  add_rows(block.get_rows(), 0, block.get_rows().get_row_count());
-  if (const std::optional<std::vector<Partition>> headers = block.read_headers()) {
-    std::ranges::for_each(*headers, [&](const Partition& header) { add_header(header); });
-  } else {
+  const std::optional<BlockSummary> summary = block.compute_summary();
+  if (!summary) {
     // The stream reports the malformed header when it reads the block's chunks.
     needs_rewrite_ = true;
-    times_.bounds.add({no_timestamp, max_timestamp});
+    return times_.bounds.add({no_timestamp, max_timestamp});
+  }
+  add_rows(block.get_rows(), summary->times);
+  if (dropped_column_ids_.empty()) {
+    return;
+  }
+  const std::vector<Partition> headers = block.read_headers().value();
+  for (const Partition& header : headers) {
+    needs_rewrite_ |= std::ranges::any_of(header.static_cells, [&](const Cell& cell) {
+      return std::ranges::binary_search(dropped_column_ids_, cell.column);
+    });
   }
 }
 

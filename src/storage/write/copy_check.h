@@ -16,7 +16,8 @@ class CopyCheck {
   explicit CopyCheck(std::span<const ColumnId> dropped_column_ids)
       : dropped_column_ids_(dropped_column_ids) {}
 
-  void add_slice(const RowSlice& slice) { add_rows(*slice.rows, slice.first, slice.last); }
+  // Adds those of `rows` that `times` covers.
+  void add_rows(const RowColumns& rows, const RowTimes& times);
   // Needs only the outline.
   void add_block(const DataBlock& block);
 
@@ -25,9 +26,6 @@ class CopyCheck {
   [[nodiscard]] const TimeBounds& get_bounds() const { return times_.bounds; }
 
  private:
-  void add_rows(const RowColumns& rows, std::size_t first, std::size_t last);
-  void add_header(const Partition& header);
-
   std::span<const ColumnId> dropped_column_ids_;
   RowTimes times_;
   bool needs_rewrite_ = false;

@@ -5,6 +5,7 @@
 #include "runtime/cluster_clock_wait.h"
 #include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
+#include "storage/write/copy_check.h"
 
 namespace tabletdb::storage {
 
@@ -74,12 +75,18 @@ FragmentWriter::FragmentWriter(ShardCore& shard, std::vector<std::unique_ptr<Par
 
 Task<Result<std::vector<FilePin>>> FragmentWriter::write_fragments(std::span<const TabletRange> fragments,
                                                                    PurgeLimits limits) {
+  CO_ASSIGN_OR_RETURN(std::vector<FilePin> files, co_await write_files(fragments, limits));
+  if (!files.empty()) {
+    CO_RETURN_IF_ERROR(co_await shard_.registry.sync_directory());
+  }
+  co_return files;
+}
+
+Task<Result<std::vector<FilePin>>> FragmentWriter::write_files(std::span<const TabletRange> fragments,
+                                                               PurgeLimits limits) {
   max_purged_timestamp_ = no_timestamp;
   for (const TabletRange fragment : fragments) {
     CO_RETURN_IF_ERROR(co_await write_fragment(fragment.get_last_token(), limits));
-  }
-  if (!finished_files_.empty()) {
-    CO_RETURN_IF_ERROR(co_await shard_.registry.sync_directory());
   }
   co_return std::exchange(finished_files_, {});
 }
@@ -96,18 +103,22 @@ Task<Result<>> FragmentWriter::write_fragment(Token last_token, const PurgeLimit
     }
     if (PartitionChunk& chunk = *next_chunk_; chunk.offered_block != nullptr) {
       CO_RETURN_IF_ERROR(co_await write_offered_block(*chunk.offered_block, last_token, limits));
-    } else if (OutputRun* const slice_run = find_run_for_slices(chunk, limits)) {
+    } else if (has_unchanged_slices(chunk, limits)) {
       shard_.runtime.sync_points.mark("storage.output.copied_slices");
-      CO_RETURN_IF_ERROR(co_await add_chunk(*slice_run, chunk));
+      cut_slices_by_window(chunk);
     } else {
       chunk.expand_row_slices();
       remove_dropped_cells(chunk.partition, options_.dropped_column_ids);
       max_purged_timestamp_ =
           std::max(max_purged_timestamp_, compact_partition(chunk.partition, limits, &purge_history_));
-      for (const auto& [run, piece] : cut_by_window(std::move(chunk))) {
-        CO_RETURN_IF_ERROR(co_await add_chunk(*run, piece));
-      }
+      cut_rows_by_window(chunk);
     }
+    for (const auto& [run, piece] : pieces_) {
+      OpenFile& file = open_file(*run);
+      file.writer.add_chunk(piece);
+      CO_RETURN_IF_ERROR(co_await append_output(file));
+    }
+    pieces_.clear();
     next_chunk_.reset();
     options_.report_progress();
     co_await maybe_yield();
@@ -129,77 +140,95 @@ Task<Result<>> FragmentWriter::write_offered_block(const EncodedBlock& block, To
   }
   CopyCheck check(options_.dropped_column_ids);
   check.add_block(*block.outline);
-  OutputRun* const run = find_run_for_copy(check, limits);
-  if (run == nullptr || !open_file(*run).writer.try_copy_block(block)) {
+  if (!check.is_unchanged(limits) || !is_in_one_run(check.get_bounds())) {
+    co_return {};
+  }
+  OpenFile& file = open_file(get_run(check.get_bounds().min_timestamp));
+  if (!file.writer.try_copy_block(block)) {
     co_return {};
   }
   shard_.runtime.sync_points.mark("storage.output.copied_block");
   source_->skip_offered_block();
-  co_return co_await append_output(*run->file);
+  co_return co_await append_output(file);
 }
 
-FragmentWriter::OutputRun* FragmentWriter::find_run_for_copy(const CopyCheck& check,
-                                                             const PurgeLimits& limits) {
-  const TimeBounds& bounds = check.get_bounds();
-  const auto get_run_index = [&](Timestamp timestamp) {
-    return get_time_window(timestamp, options_.compaction) / options_.windows_per_run;
+bool FragmentWriter::has_unchanged_slices(const PartitionChunk& chunk, const PurgeLimits& limits) const {
+  const auto is_unchanged = [&](auto get_times) {
+    CopyCheck check(options_.dropped_column_ids);
+    for (const RowSlice& slice : chunk.row_slices) {
+      check.add_rows(*slice.rows, std::invoke(get_times, slice));
+    }
+    return check.is_unchanged(limits);
   };
-  return check.is_unchanged(limits) &&
-                 get_run_index(bounds.min_timestamp) == get_run_index(bounds.max_timestamp)
-             ? &get_run(bounds.min_timestamp)
-             : nullptr;
+  return is_unchanged(&RowSlice::estimate_times) || is_unchanged(&RowSlice::compute_times);
 }
 
-FragmentWriter::OutputRun* FragmentWriter::find_run_for_slices(const PartitionChunk& chunk,
-                                                               const PurgeLimits& limits) {
-  CopyCheck check(options_.dropped_column_ids);
-  for (const RowSlice& slice : chunk.row_slices) {
-    check.add_slice(slice);
-  }
-  return find_run_for_copy(check, limits);
+std::int64_t FragmentWriter::get_run_index(Timestamp timestamp) const {
+  return get_time_window(timestamp, options_.compaction) / options_.windows_per_run;
+}
+
+bool FragmentWriter::is_in_one_run(const TimeBounds& bounds) const {
+  return get_run_index(bounds.min_timestamp) == get_run_index(bounds.max_timestamp);
 }
 
 FragmentWriter::OutputRun& FragmentWriter::get_run(Timestamp timestamp) {
-  std::optional<std::int64_t> window =
-      get_time_window(timestamp, options_.compaction) / options_.windows_per_run;
+  std::optional<std::int64_t> window = get_run_index(timestamp);
   if (!runs_.contains(window) && runs_.size() >= options_.max_window_count) {
     window.reset();
   }
   return runs_[window];
 }
 
-std::vector<std::pair<FragmentWriter::OutputRun*, PartitionChunk>> FragmentWriter::cut_by_window(
-    PartitionChunk chunk) {
-  std::vector<std::pair<OutputRun*, PartitionChunk>> pieces;
+PartitionChunk& FragmentWriter::get_piece(const PartitionChunk& chunk, Timestamp timestamp) {
+  OutputRun* run = &get_run(timestamp);
+  const auto piece = std::ranges::find(pieces_, run, [](const auto& element) { return element.first; });
+  return piece != pieces_.end()
+             ? piece->second
+             : pieces_.emplace_back(run, PartitionChunk{{.key = chunk.partition.key}, chunk.bound}).second;
+}
+
+void FragmentWriter::cut_slices_by_window(PartitionChunk& chunk) {
+  for (RowSlice& slice : chunk.row_slices) {
+    TimeBounds bounds = slice.estimate_times().bounds;
+    if (!is_in_one_run(bounds)) {
+      bounds = slice.compute_times().bounds;
+    }
+    if (is_in_one_run(bounds)) {
+      get_piece(chunk, bounds.max_timestamp).row_slices.push_back(std::move(slice));
+      continue;
+    }
+    for (std::size_t row = slice.first; row < slice.last; ++row) {
+      auto& slices =
+          get_piece(chunk, slice.rows->compute_times(row, row + 1).bounds.max_timestamp).row_slices;
+      if (slices.empty() || slices.back().rows != slice.rows || slices.back().last != row) {
+        slices.push_back({slice.rows, row, row});
+      }
+      ++slices.back().last;
+    }
+  }
+}
+
+void FragmentWriter::cut_rows_by_window(PartitionChunk& chunk) {
   Partition& partition = chunk.partition;
   if (partition.is_empty()) {
-    return pieces;
+    return;
   }
   if (options_.compaction.strategy != CompactionStrategy::time_window) {
-    pieces.emplace_back(&get_run(0), std::move(chunk));
-    return pieces;
+    pieces_.emplace_back(&get_run(0), std::move(chunk));
+    return;
   }
-  const auto get_piece = [&](Timestamp timestamp) -> Partition& {
-    OutputRun* run = &get_run(timestamp);
-    const auto piece = std::ranges::find(pieces, run, [](const auto& element) { return element.first; });
-    return piece != pieces.end()
-               ? piece->second.partition
-               : pieces.emplace_back(run, PartitionChunk{{.key = partition.key}, chunk.bound})
-                     .second.partition;
-  };
   if (partition.deletion.is_present()) {
-    get_piece(partition.deletion.timestamp).deletion = partition.deletion;
+    get_piece(chunk, partition.deletion.timestamp).partition.deletion = partition.deletion;
   }
   for (Cell& cell : partition.static_cells) {
-    get_piece(cell.liveness.timestamp).static_cells.push_back(std::move(cell));
+    get_piece(chunk, cell.liveness.timestamp).partition.static_cells.push_back(std::move(cell));
   }
   for (RangeTombstone& tombstone : partition.range_tombstones) {
-    get_piece(tombstone.deletion.timestamp).range_tombstones.push_back(std::move(tombstone));
+    get_piece(chunk, tombstone.deletion.timestamp).partition.range_tombstones.push_back(std::move(tombstone));
   }
   for (Row& row : partition.rows) {
-    get_piece(get_timestamp_range(row).max).rows.push_back(std::move(row));
+    get_piece(chunk, get_timestamp_range(row).max).partition.rows.push_back(std::move(row));
   }
-  return pieces;
 }
 
 FragmentWriter::OpenFile& FragmentWriter::open_file(OutputRun& run) {
@@ -218,12 +247,6 @@ Task<Result<>> FragmentWriter::append_output(OpenFile& file) {
     CO_RETURN_IF_ERROR(co_await file.output.append(bytes, space_));
   }
   co_return {};
-}
-
-Task<Result<>> FragmentWriter::add_chunk(OutputRun& run, const PartitionChunk& chunk) {
-  OpenFile& file = open_file(run);
-  file.writer.add_chunk(chunk);
-  return append_output(file);
 }
 
 Task<Result<>> FragmentWriter::finish_file(OpenFile file, bool may_mix_windows) {

@@ -11,7 +11,6 @@
 #include "model/schema.h"
 #include "storage/files/file_output.h"
 #include "storage/table/sstable_writer.h"
-#include "storage/write/copy_check.h"
 
 namespace tabletdb::storage {
 
@@ -49,6 +48,8 @@ class FragmentWriter {
   // REQUIRES: the fragments are in token order, also across calls.
   Task<Result<std::vector<FilePin>>> write_fragments(std::span<const TabletRange> fragments,
                                                      PurgeLimits limits);
+  // The same, but the caller syncs the directory.
+  Task<Result<std::vector<FilePin>>> write_files(std::span<const TabletRange> fragments, PurgeLimits limits);
   // The greatest timestamp that the last call purged, or no_timestamp.
   [[nodiscard]] Timestamp get_max_purged_timestamp() const { return max_purged_timestamp_; }
   // Has marks for what all calls so far have purged.
@@ -66,14 +67,16 @@ class FragmentWriter {
 
   Task<Result<>> write_fragment(Token last_token, const PurgeLimits& limits);
   Task<Result<>> write_offered_block(const EncodedBlock& block, Token last_token, const PurgeLimits& limits);
-  // Returns null if the data must be rewritten row by row.
-  OutputRun* find_run_for_copy(const CopyCheck& check, const PurgeLimits& limits);
-  OutputRun* find_run_for_slices(const PartitionChunk& chunk, const PurgeLimits& limits);
+  [[nodiscard]] bool has_unchanged_slices(const PartitionChunk& chunk, const PurgeLimits& limits) const;
+  [[nodiscard]] std::int64_t get_run_index(Timestamp timestamp) const;
+  [[nodiscard]] bool is_in_one_run(const TimeBounds& bounds) const;
   OutputRun& get_run(Timestamp timestamp);
-  [[nodiscard]] std::vector<std::pair<OutputRun*, PartitionChunk>> cut_by_window(PartitionChunk chunk);
+  // These three distribute a chunk to pieces_.
+  PartitionChunk& get_piece(const PartitionChunk& chunk, Timestamp timestamp);
+  void cut_slices_by_window(PartitionChunk& chunk);
+  void cut_rows_by_window(PartitionChunk& chunk);
   OpenFile& open_file(OutputRun& run);
   Task<Result<>> append_output(OpenFile& file);
-  Task<Result<>> add_chunk(OutputRun& run, const PartitionChunk& chunk);
   Task<Result<>> finish_file(OpenFile file, bool may_mix_windows);
 
   ShardCore& shard_;
@@ -83,6 +86,7 @@ class FragmentWriter {
   std::optional<PartitionChunk> next_chunk_;
   bool is_source_exhausted_ = false;
   std::map<std::optional<std::int64_t>, OutputRun> runs_;  // By window; the shared run has none.
+  std::vector<std::pair<OutputRun*, PartitionChunk>> pieces_;
   std::vector<FilePin> finished_files_;
   Timestamp max_purged_timestamp_ = no_timestamp;
   PurgeHistory purge_history_;
