@@ -120,3 +120,28 @@ Nothing was kept: the one gain above the noise, 7% unrouted, costs 4% routed. Th
 
 At the reference load the kernel alone takes 156 µs, so no change in user code reaches 90. The routed peak needs 26 µs to become 20, and no function has over 4%.
 A flush now keeps its position in the memtable and prefetches the next partitions. Its searches and their cache misses had up to 11% of a profile with a million partitions; the gain was not timed alone.
+
+## One batch in flight (kept, instead of paced sends to replicas)
+
+Sixty nodes of six shards on separate machines sent 3.2 packets for each write at the reference load, and that saturated their network at 40,000 packets/s. A fixed
+cost of 60 µs knows nothing of such a network. `BatchWindow` lets the response to one batch release the next, so the interval is the round trip, including the replica's sync.
+
+Paired trials as above. The host took a quarter of the CPU time, so the counters mean more than the times. "Tunnel" is a user-space forwarder on each node's cores, with a round trip of 2 ms. Each cell has the
+packets that the servers send for a write, and the CPU time in µs, the tunnel's included.
+
+| | 24 x 1 shard, shared disk, reference | 6 x 4, memory, reference | 6 x 4, unrouted peak | 12 x 2, tunnel, reference | 12 x 2, tunnel, unrouted peak |
+|---|---|---|---|---|---|
+| Paced sends | 2.57; 170 | 4.00; 239 | 1.10; 58 | 3.37; 268 | 4.38; 261 |
+| **One batch in flight** | 1.43; 143 | 2.87; 234 | 0.71; 48 | 1.47; 212 | 0.78; 66 |
+| Two | 1.76; 156 | | | 1.69; 221 | 1.01; 75 |
+| One batch for each minimum round trip, by a timer | 1.74; 152 | | | 1.77; 222 | |
+| All sends on a tick of that length | 1.83; 158 | | | 1.70; 213 | 1.16; 89 |
+| One in flight, and the third replica waits 4 or 8 ms | 1.50; 142 | 2.09; 210 | 0.63; 45 | 1.36; 215 | |
+| One in flight, and 500 µs between wake-ups | | 2.01; 169 | 0.55; 45 | | |
+
+With the tunnel, the median latency at the reference load stayed at 7.5 ms, and the p99 fell from 33 to 16 ms. The unrouted peak rose from 2,900 to 12,300 writes/s for each core.
+
+- **A lazy third replica** gains nothing where the round trip is long. Elsewhere it saves 10% of the CPU time, and raised the p99 from 7.2 to 9.6 ms. Rejected.
+- **A minimum time between wake-ups** saves the most CPU time on an idle core, but doubles the median latency, and cut the rate of 8 requests in flight for each core from 4,300 to 2,300 a second. Rejected.
+- **Polling a drained socket before the read,** and **sleeping without a timeout**, changed nothing, so multishot receives were not built.
+- **One connection for each pair of nodes** was not built. A shard has 2 to 4 peers, and the shards of one node have different peer nodes, so it would merge few packets and add a wake-up at each end.

@@ -14,7 +14,9 @@ constexpr std::size_t backlog_copy_count = 4;
 // Bounds the step in which a replica logs or applies a batch.
 constexpr std::size_t max_batch_write_count = 128;
 // A batch has the deadline of its first write, so the others can time out this much early.
-constexpr Duration max_deadline_difference = 5ms;
+constexpr Duration max_deadline_difference = BatchWindow::max_delay;
+// The fixed costs are a small part of a batch of this size, so it does not wait for further writes.
+constexpr std::size_t max_delayed_batch_bytes = 8 * kibibyte;
 // The first skipped write costs a catch-up, and further ones little more. So a destination that was just
 // skipped leaves more of the memory to those that are not behind yet.
 constexpr std::size_t lagging_backlog_weight = 4;
@@ -174,8 +176,12 @@ void WriteSender::add_to_batch(const WriteRoundPointer& round, std::size_t slot)
   WriteDestination& destination = *round->destinations[slot];
   if (destination.open_batch != nullptr && destination.open_batch->can_add(*round)) {
     destination.open_batch->add_entry({round, slot});
+    if (destination.open_batch->size_bytes >= max_delayed_batch_bytes) {
+      destination.batch_released.notify_all();
+    }
     return;
   }
+  destination.batch_released.notify_all();
   const auto batch = std::make_shared<OutgoingWriteBatch>(destination, round->deadline);
   batch->add_entry({round, slot});
   destination.open_batch = batch.get();
@@ -189,13 +195,28 @@ void WriteSender::start_batch(const BatchPointer& batch) {
   }
 }
 
+bool WriteSender::should_delay(const OutgoingWriteBatch& batch) const {
+  return batch.destination.open_batch == &batch && batch.size_bytes < max_delayed_batch_bytes &&
+         context_.runtime.executor.get_time() < batch.destination.window.get_open_time();
+}
+
 // Starts after the tasks that were runnable when the batch was opened.
 Task<> WriteSender::send_batch(BatchPointer batch) {
-  co_await context_.runtime.send_pacer.wait_for_turn();
+  const Clock& clock = context_.runtime.executor;
+  WriteDestination& destination = batch->destination;
+  while (should_delay(*batch)) {
+    co_await destination.batch_released.wait({}, destination.window.get_open_time());
+  }
   batch->seal();
   context_.runtime.sync_points.mark(batch->is_deferred ? "coordinator.write.deferred"
                                                        : "coordinator.write.batched");
-  if (const auto response = co_await call_destination(*batch)) {
+  const TimePoint send_time = clock.get_time();
+  const std::uint64_t sequence = batch->is_deferred ? 0 : destination.window.record_send(send_time);
+  const auto response = co_await call_destination(*batch);
+  if (!batch->is_deferred && destination.window.record_response(sequence, clock.get_time() - send_time)) {
+    destination.batch_released.notify_all();
+  }
+  if (response) {
     complete_batch(*batch, *response);
   } else {
     fail_batch(*batch, response.error());

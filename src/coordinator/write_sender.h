@@ -9,6 +9,7 @@
 
 #include <boost/unordered/unordered_node_map.hpp>
 
+#include "coordinator/batch_window.h"
 #include "coordinator/missed_writes.h"
 #include "coordinator/write_round.h"
 #include "runtime/task_group.h"
@@ -22,6 +23,8 @@ struct WriteDestination {
   TimePoint acknowledgement_time;            // Of the last batch of which it applied every write.
   TimePoint lag_end_time;                    // Shortly after it was last skipped.
   OutgoingWriteBatch* open_batch = nullptr;  // The newest one, until it is sent.
+  BatchWindow window;
+  Condition batch_released;  // Notified when the batch that waits for `window` may be sent.
 };
 
 class WriteSender {
@@ -48,6 +51,7 @@ class WriteSender {
   [[nodiscard]] std::optional<std::size_t> select_skipped_voter(const WriteRound& round) const;
   void add_to_batch(const WriteRoundPointer& round, std::size_t slot);
   void start_batch(const BatchPointer& batch);
+  [[nodiscard]] bool should_delay(const OutgoingWriteBatch& batch) const;
   Task<> send_batch(BatchPointer batch);
   Task<Result<messages::WriteBatchResponse>> call_destination(const OutgoingWriteBatch& batch);
   void complete_batch(const OutgoingWriteBatch& batch, const messages::WriteBatchResponse& response);

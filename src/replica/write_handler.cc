@@ -82,6 +82,7 @@ Task<Result<messages::WriteBatchResponse>> WriteHandler::handle_writes(messages:
   if (!request.timestamps.is_empty()) {
     recent_writes_.record_writes(context.caller, request.progress, request.timestamps);
   }
+  shard_.runtime.sync_points.mark("replica.write.batch");
   Batch batch{request, context};
   while (const std::optional<std::uint32_t> index = admit_writes(batch)) {
     co_await wait_for_replica(batch, *index, false);

@@ -1,0 +1,45 @@
+// A packet, a wake-up and a log sync each cost more CPU time than a small write. So one small batch at a time
+// is in flight to a destination, and the next one grows until that is answered. An idle destination gets a
+// write at once, and the batches grow with the load and the round trip. journal/write-batching.md has the
+// measurements. Single shard.
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/clock.h"
+
+namespace tabletdb::coordinator {
+
+class BatchWindow {
+ public:
+  static constexpr Duration max_delay = std::chrono::milliseconds(40);
+
+  // Until this time, a small batch waits for the response to the previous one.
+  [[nodiscard]] TimePoint get_open_time() const { return open_time_; }
+
+  // Returns the sequence number of the batch.
+  [[nodiscard]] std::uint64_t record_send(TimePoint now) {
+    open_time_ = now + std::min(round_trip_ * timeout_round_trip_count, max_delay);
+    return ++last_sequence_;
+  }
+  // Returns true if the window has opened.
+  [[nodiscard]] bool record_response(std::uint64_t sequence, Duration latency) {
+    round_trip_ += (std::min(latency, max_delay) - round_trip_) / smoothing_divisor;
+    if (sequence != last_sequence_) {
+      return false;
+    }
+    open_time_ = TimePoint::min();
+    return true;
+  }
+
+ private:
+  // A batch that takes longer may be waiting for one tablet, and must not delay the writes to the others.
+  static constexpr int timeout_round_trip_count = 3;
+  static constexpr int smoothing_divisor = 8;
+
+  TimePoint open_time_ = TimePoint::min();
+  std::uint64_t last_sequence_ = 0;
+  Duration round_trip_{};  // Exponentially weighted.
+};
+
+}  // namespace tabletdb::coordinator
