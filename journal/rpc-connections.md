@@ -10,6 +10,7 @@ node must fail fast, but a restarted node must be callable at once. `unavailable
 | Question | Choice | Rejected, by reasoning |
 |---|---|---|
 | Silence | A ping after 200 ms without bytes; unresponsive 250 ms later. It is only a hint | Closing the connection, which fails the calls of a slow peer |
+| Idle connections | Bytes on any shard's connection to the node replace the ping. One for each shard and channel would be, by calculation, 5,400 packets/s on each of 60 nodes of 6 shards, with their TCP acknowledgements | A longer interval, which delays the detection |
 | Long silence | After 2 s the connection is retired: it keeps its pending calls, and new calls use a new one | Waiting for TCP, whose retransmission interval grows with the outage |
 | Refused connection | A call triggers an attempt, at most one in 10 ms, and waits for it. Without calls, probes back off to 200 ms | Failing during the backoff, which rejects calls to a node that is already back |
 | No answer to a connection attempt | After the first attempt (1.5 s), calls fail without waiting while attempts continue | |

@@ -19,6 +19,10 @@ constexpr Duration retirement_timeout = 2s;
 // A peer that has recently answered late gets this multiple of that delay before it counts as silent.
 constexpr int delay_allowance_factor = 4;
 constexpr Duration max_delay_allowance = 4s;
+// An idle connection waits at least this long for the answer to the ping of another one.
+constexpr Duration min_shared_ping_timeout = 5ms;
+// Stores are rare, so that the shards keep their copies of the cache line.
+constexpr Duration node_receive_time_resolution = 2ms;
 constexpr Duration direct_idle_timeout = 10s;
 // Calls beyond this stay in the queue, from which a timeout can still remove them unsent.
 constexpr std::size_t max_buffered_request_bytes = 256 * kibibyte;
@@ -26,11 +30,12 @@ constexpr std::size_t max_buffered_request_bytes = 256 * kibibyte;
 }  // namespace
 
 OutboundConnection::OutboundConnection(Executor& executor, CallQueue& unsent_calls,
-                                       PositionList& seen_positions, std::unique_ptr<Connection> connection,
-                                       const std::stop_token& stop)
+                                       PositionList& seen_positions, PeerReceiveTime& node_receive_time,
+                                       std::unique_ptr<Connection> connection, const std::stop_token& stop)
     : executor_(executor),
       unsent_calls_(unsent_calls),
       seen_positions_(seen_positions),
+      node_receive_time_(node_receive_time),
       stream_(std::move(connection), stop) {}
 
 Task<Result<>> OutboundConnection::perform_handshake(Handshake handshake, VersionRange versions) {
@@ -107,16 +112,37 @@ void OutboundConnection::record_round_trip(TimePoint start_time) {
   delay_allowance_ = std::min(delay_allowance_factor * std::ranges::max(round_trips_), max_delay_allowance);
 }
 
+void OutboundConnection::record_receipt() {
+  last_receive_time_ = executor_.get_time();
+  unanswered_bytes_ = 0;
+  const std::optional<TimePoint> ping_time = std::exchange(unanswered_ping_time_, std::nullopt);
+  if (ping_time) {
+    record_round_trip(*ping_time);
+  }
+  if (ping_time || last_receive_time_ - node_receive_time_resolution >
+                       node_receive_time_.load(std::memory_order_relaxed)) {
+    node_receive_time_.store(last_receive_time_, std::memory_order_relaxed);
+  }
+}
+
+// Of the idle connections to a node, that which has received last sends the next ping. One with a large
+// allowance sends its own, which renew that.
+TimePoint OutboundConnection::get_ping_time(Duration interval) const {
+  const TimePoint node_time = node_receive_time_.load(std::memory_order_relaxed);
+  if (sent_calls_.get_call_count() > 0 || node_time <= last_receive_time_ || delay_allowance_ > interval) {
+    return last_receive_time_ + interval;
+  }
+  return node_time + interval + std::max(delay_allowance_ / 2, min_shared_ping_timeout);
+}
+
 Task<> OutboundConnection::read_results() {
   const FrameStream::FrameHandler handler = std::bind_front(&OutboundConnection::handle_frame, this);
   Result<> result;
   while (result) {
     result = co_await stream_.read_frames(handler);
-    last_receive_time_ = executor_.get_time();
-    if (const auto ping_time = std::exchange(unanswered_ping_time_, std::nullopt)) {
-      record_round_trip(*ping_time);
+    if (result) {
+      record_receipt();
     }
-    unanswered_bytes_ = 0;
   }
   stream_.shut_down();
   const Error error{ErrorCode::connection_lost,
@@ -150,7 +176,7 @@ Task<> OutboundConnection::run_heartbeats() {
       continue;
     }
     const Duration interval = has_backlog() ? backlog_heartbeat_interval : heartbeat_interval;
-    const TimePoint ping_time = last_receive_time_ + interval;
+    const TimePoint ping_time = get_ping_time(interval);
     if (!unanswered_ping_time_ && now >= ping_time) {
       send_ping();
     } else if (unanswered_ping_time_ &&

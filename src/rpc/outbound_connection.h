@@ -3,6 +3,7 @@
 #pragma once
 
 #include "rpc/frame_stream.h"
+#include "rpc/peer_activity.h"
 #include "rpc/pending_call.h"
 
 namespace tabletdb::rpc {
@@ -11,7 +12,8 @@ class OutboundConnection {
  public:
   // Takes calls from `unsent_calls` whenever the socket has space, until it is retired.
   OutboundConnection(Executor& executor, CallQueue& unsent_calls, PositionList& seen_positions,
-                     std::unique_ptr<Connection> connection, const std::stop_token& stop);
+                     PeerReceiveTime& node_receive_time, std::unique_ptr<Connection> connection,
+                     const std::stop_token& stop);
 
   // Fails with `timeout` if the server does not answer.
   Task<Result<>> perform_handshake(Handshake handshake, VersionRange versions);
@@ -32,6 +34,8 @@ class OutboundConnection {
   Result<> handle_frame(const Frame& frame);
   Task<> run_heartbeats();
   [[nodiscard]] bool has_backlog() const;
+  void record_receipt();
+  [[nodiscard]] TimePoint get_ping_time(Duration interval) const;
   void send_ping();
   void record_round_trip(TimePoint start_time);
   void retire(Error cause);
@@ -39,6 +43,7 @@ class OutboundConnection {
   Executor& executor_;
   CallQueue& unsent_calls_;
   PositionList& seen_positions_;
+  PeerReceiveTime& node_receive_time_;
   CallTable sent_calls_;
   FrameStream stream_;
   bool is_direct_ = false;

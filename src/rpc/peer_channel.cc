@@ -21,11 +21,12 @@ Task<> run_connection(std::shared_ptr<OutboundConnection> connection) { co_await
 }  // namespace
 
 PeerChannel::PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoint,
-                         PositionList& seen_positions)
+                         PositionList& seen_positions, PeerActivity& activity)
     : runtime_(runtime),
       handshake_(handshake),
       endpoint_(std::move(endpoint)),
       seen_positions_(seen_positions),
+      node_receive_time_(activity.get_receive_time(handshake.target)),
       connection_tasks_(runtime.executor, get_scheduling_class(handshake.channel)),
       last_call_time_(runtime.executor.get_time()) {}
 
@@ -73,7 +74,7 @@ Task<Result<std::shared_ptr<OutboundConnection>>> PeerChannel::open_connection(s
   handshake_due_time_ =
       executor.get_deadline(handshake_round_trip_count * (executor.get_time() - start_time));
   auto connection = std::make_shared<OutboundConnection>(executor, unsent_calls_, seen_positions_,
-                                                         *std::move(socket), stop);
+                                                         *node_receive_time_, *std::move(socket), stop);
   CO_RETURN_IF_ERROR(
       co_await connection->perform_handshake(handshake_, runtime_.version_gate.get_supported_range()));
   co_return connection;

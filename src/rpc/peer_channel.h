@@ -12,7 +12,8 @@ namespace tabletdb::rpc {
 
 class PeerChannel {
  public:
-  PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoint, PositionList& seen_positions);
+  PeerChannel(Runtime& runtime, Handshake handshake, Endpoint endpoint, PositionList& seen_positions,
+              PeerActivity& activity);
 
   // Connects and reconnects until `stop` is requested or the channel has had no call for minutes. A direct
   // channel ends with its first connection.
@@ -43,6 +44,7 @@ class PeerChannel {
   Handshake handshake_;
   Endpoint endpoint_;
   PositionList& seen_positions_;
+  std::shared_ptr<PeerReceiveTime> node_receive_time_;
   CallQueue unsent_calls_;
   Condition call_queued_;
   std::shared_ptr<OutboundConnection> connection_;

@@ -55,8 +55,10 @@ Task<Result<Bytes>> RpcService::call_raw(ShardAddress target, std::string_view v
 
 RpcNode::RpcNode(const std::vector<Runtime*>& runtimes, const NodeIdentity& identity) {
   const auto dispatchers = std::make_shared<DispatcherTable>();
+  const auto activity = std::make_shared<PeerActivity>();
   for (Runtime* runtime : runtimes) {
-    shards_.push_back(std::make_unique<RpcShard>(*runtime, identity, shards_.size(), dispatchers, shards_));
+    shards_.push_back(
+        std::make_unique<RpcShard>(*runtime, identity, shards_.size(), dispatchers, activity, shards_));
   }
 }
 

@@ -14,6 +14,7 @@ constexpr Duration busy_interval = 1s;
 
 RpcShard::RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
                    const std::shared_ptr<DispatcherTable>& dispatchers,
+                   std::shared_ptr<PeerActivity> activity,
                    const std::vector<std::unique_ptr<RpcShard>>& siblings)
     : runtime_(runtime),
       identity_(std::move(identity)),
@@ -22,6 +23,7 @@ RpcShard::RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
       stop_(tasks_.get_stop_token()),
       dispatcher_(runtime, stop_),
       dispatchers_(dispatchers),
+      activity_(std::move(activity)),
       siblings_(siblings) {
   dispatchers->add_dispatcher(dispatcher_);
 }
@@ -108,7 +110,7 @@ PeerChannel& RpcShard::select_channel(const ShardAddress& target, Channel channe
   if (++route.indirect_call_count == busy_call_count) {
     route.channel = std::make_unique<PeerChannel>(
         runtime_, Handshake{identity_.cluster, identity_.node, target.node, channel, target.shard},
-        target.endpoint, seen_positions_[target.node]);
+        target.endpoint, seen_positions_[target.node], *activity_);
     tasks_.spawn(run_direct_channel(route));
   }
   return node_channel;
@@ -142,7 +144,7 @@ PeerChannel& RpcShard::get_or_create_channel(const ShardAddress& target, Channel
   }
   PeerChannel& created = *node_channels.emplace_back(std::make_unique<PeerChannel>(
       runtime_, Handshake{identity_.cluster, identity_.node, target.node, channel}, target.endpoint,
-      seen_positions_[target.node]));
+      seen_positions_[target.node], *activity_));
   tasks_.spawn(run_channel(target.node, created));
   return created;
 }

@@ -17,9 +17,9 @@ namespace tabletdb::rpc {
 
 class RpcShard final : private ResultSink {
  public:
-  // Adds its dispatcher to `dispatchers`, which all shards of the node share, as they do `siblings`.
+  // Adds its dispatcher to `dispatchers`, which all shards of the node share, as they do the other two.
   RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
-           const std::shared_ptr<DispatcherTable>& dispatchers,
+           const std::shared_ptr<DispatcherTable>& dispatchers, std::shared_ptr<PeerActivity> activity,
            const std::vector<std::unique_ptr<RpcShard>>& siblings);
 
   [[nodiscard]] Executor& get_executor() const { return runtime_.executor; }
@@ -65,6 +65,7 @@ class RpcShard final : private ResultSink {
   std::stop_token stop_;
   Dispatcher dispatcher_;
   std::shared_ptr<const DispatcherTable> dispatchers_;
+  std::shared_ptr<PeerActivity> activity_;
   const std::vector<std::unique_ptr<RpcShard>>& siblings_;
   std::unique_ptr<Listener> listener_;
   UnsentResponses unsent_responses_;

@@ -150,6 +150,38 @@ TEST_F(FaultTest, PauseAndResumptionAreNoticedWithoutCalls) {
   }
 }
 
+TEST_F(FaultTest, IdleConnectionsToANodeShareOneHeartbeatAndAllNoticeAPause) {
+  const auto count_responsive_shards = [&] {
+    return std::ranges::count_if(std::array{0, 1}, [&](ShardIndex shard) {
+      return client.rpc.get_service(shard).is_responsive(server.identity.node);
+    });
+  };
+  const auto measure_sent_bytes = [&] {
+    simulation.run_for(1s);
+    const std::uint64_t initial_bytes = simulation.get_sent_bytes("10.0.0.1", "10.0.0.2");
+    simulation.run_for(20s);
+    return simulation.get_sent_bytes("10.0.0.1", "10.0.0.2") - initial_bytes;
+  };
+  ASSERT_TRUE(call_server());
+  const std::uint64_t single_connection_bytes = measure_sent_bytes();
+  for (const ShardIndex shard : {0, 1}) {
+    for (const Channel channel : {Channel::foreground, Channel::bulk}) {
+      ASSERT_TRUE(simulation.run(client.runtimes[shard]->executor, [&] {
+        return client.rpc.get_service(shard).call(server.get_address(), EchoRequest{}, {.channel = channel});
+      }));
+    }
+  }
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_LT(measure_sent_bytes(), single_connection_bytes * 5 / 4);
+    EXPECT_EQ(count_responsive_shards(), 2);
+    server.process.set_paused(true);
+    simulation.run_for(470ms);
+    EXPECT_EQ(count_responsive_shards(), 0);
+    simulation.run_for(1s);
+    server.process.set_paused(false);
+  }
+}
+
 TEST_F(FaultTest, SlowPeerFailsNoCallBeforeItsTimeout) {
   EXPECT_TRUE(call_server());
   server.process.set_paused(true);
