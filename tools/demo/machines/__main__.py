@@ -12,6 +12,7 @@ from tools.demo.machines.merge import summarize_peak
 from tools.demo.machines.node import run_node
 from tools.demo.machines.plan import Plan
 from tools.demo.machines.records import append_records
+from tools.demo.machines.timeline import format_timeline
 from tools.demo.progress import Progress
 from tools.support.local_cluster import CommandError
 from tools.support.minio_server import list_bucket_objects
@@ -51,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     steps.add_parser("restore", help="restore the backup into an empty cluster on the same hosts")
     steps.add_parser("objects", help="record the upload times").add_argument("bucket_directory", type=Path)
     steps.add_parser("report", help="judge the files of all machines, below --output-directory")
+    steps.add_parser("report-timeline", help="print where the time of that scale-out went")
     steps.add_parser("report-peak", help="print the rate of the `peak` steps below --output-directory")
     return parser.parse_args()
 
@@ -62,6 +64,7 @@ def run_step(arguments: argparse.Namespace) -> bool:
         case "node":
             run_node(
                 arguments.host,
+                plan.admin_port,
                 arguments.data_directory,
                 arguments.capacity_bytes,
                 arguments.server_arguments,
@@ -80,6 +83,8 @@ def run_step(arguments: argparse.Namespace) -> bool:
             from tools.demo.machines.report import report_run
 
             return report_run(plan, directory)
+        case "report-timeline":
+            print(format_timeline(plan, directory))
         case "report-peak":
             print(summarize_peak(directory))
         case name:

@@ -57,8 +57,6 @@ def load_observations(plan: Plan, directory: Path) -> tuple[Observations, NodeSa
             [window for window in load["window"] if window["end_time"] > driver["start_time"]]
         ),
         load=merge_bench_records(load["summary"]),
-        verification=merge_bench_records(load_records(directory, "verification-*.jsonl")),
-        restore_verification=merge_bench_records(load_records(directory, "restored-*.jsonl")),
     )
     for host in hosts:
         observed.aborts += [record["abort"] for record in node_records[host] if "abort" in record]

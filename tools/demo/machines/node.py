@@ -9,14 +9,18 @@ from pathlib import Path
 
 from tools.demo.bench_process import Record
 from tools.demo.disk_monitor import list_sstables
+from tools.demo.machines.counters import MachineCounters, scrape_metrics
 from tools.demo.machines.records import append_records
+from tools.demo.processes import PeriodicThread
 from tools.support.local_cluster import BINARY, CommandError
 
 SAMPLE_INTERVAL_SECONDS = 0.5
+METRICS_INTERVAL_SECONDS = 1
 
 
 def run_node(
     host: str,
+    admin_port: int,
     data_directory: Path,
     capacity_bytes: int | None,
     server_arguments: list[str],
@@ -33,7 +37,12 @@ def run_node(
         (output_directory / f"node-{host}.log").open("a") as log,
         subprocess.Popen(command + server_arguments, stdout=log, stderr=log) as server,
     ):
+        metrics_path = output_directory / f"metrics-{host}.jsonl"
+        scraper = PeriodicThread(
+            lambda: append_records(metrics_path, *scrape_metrics(host, admin_port)), METRICS_INTERVAL_SECONDS
+        )
         try:
+            counters = MachineCounters(host, data_directory, server.pid)
             previous_files: set[str] | None = None
             while server.poll() is None:
                 files = list_sstables(data_directory, server.pid)
@@ -42,14 +51,14 @@ def run_node(
                     if previous_files is None
                     else {"changed_files": list(files ^ previous_files)}
                 )
-                append_records(
-                    samples_path, changes | _measure_resources(data_directory, capacity_bytes, server.pid)
-                )
+                resources = _measure_resources(data_directory, capacity_bytes, server.pid)
+                append_records(samples_path, changes | resources | counters.read_counters())
                 previous_files = files
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     server.wait(SAMPLE_INTERVAL_SECONDS)
         finally:
             server.terminate()
+            scraper.stop()
     message = f"{host} has exited with {server.returncode}"
     append_records(samples_path, {"abort": message})
     raise CommandError(message)

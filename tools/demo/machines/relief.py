@@ -14,6 +14,7 @@ class Relief:
     seconds: float
     floor_seconds: float
     copy_seconds: float  # Until no new node is below its final level by more than the tolerance.
+    node_seconds: dict[str, float]  # Until each node first is within the tolerance of its final level.
 
 
 def measure_relief(plan: Plan, observed: Observations) -> Relief:
@@ -53,5 +54,9 @@ def measure_relief(plan: Plan, observed: Observations) -> Relief:
         return math.inf
 
     return Relief(
-        measure_seconds(plan.initial_hosts, 1), floor_seconds, measure_seconds(plan.added_hosts, -1)
+        measure_seconds(plan.initial_hosts, 1),
+        floor_seconds,
+        measure_seconds(plan.added_hosts, -1),
+        {host: measure_seconds([host], 1) for host in plan.initial_hosts}
+        | {host: measure_seconds([host], -1) for host in plan.added_hosts},
     )

@@ -26,6 +26,8 @@ def report_run(plan: Plan, directory: Path) -> bool:
     """Writes figures.json and the plots into `directory`. Returns whether every hard limit holds."""
     require_verifications(directory)
     observed, samples = load_observations(plan, directory)
+    observed.verification = merge_bench_records(load_records(directory, "verification-*.jsonl"))
+    observed.restore_verification = merge_bench_records(load_records(directory, "restored-*.jsonl"))
     observed.copy_bandwidth = plan.link_bytes_per_second * len(plan.added_hosts)
     relief = measure_relief(plan, observed)
     figures = compute_figures(observed, observed.scale_out_time + relief.seconds)
