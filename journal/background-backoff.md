@@ -92,3 +92,16 @@ Kept: only the first part, so that one stall no longer takes the level to the fl
 - A slow disk or link does not raise the level. Their schedulers can add their own wait as a second kind of shortage.
 - A cluster without late requests does not yield to another one on the same machine, such as the fault run's restored cluster.
 - The level is in no metric or status output.
+
+## A latency that the throttle cannot cure
+
+On [80 separate machines](where-the-time-goes.md) the steady latency was above 50 ms before any background work, because the network was short of packets per second, and stolen CPU time
+kept the mean CPU delay above 1 ms. Both conditions held for good, so new nodes were throttled 80% of the time and gained nothing from it.
+
+| Option | Verdict |
+|---|---|
+| A higher fixed threshold | Rejected: it gives up the protection on hardware with a low latency, and another network would exceed it |
+| Learn the CPU delay that remains at the floor | Not built. It is local, so it would also free the peers of a very slow node, but a period has few samples of it |
+| Learn the latency that remains at the floor | Chosen. The threshold rises only after 2 s at the floor, to 1.5 times that latency and at most 500 ms |
+
+The unit tests of the floor reported 200 ms whatever the level, which is now such a latency. They report 1 s instead, and assert the same.

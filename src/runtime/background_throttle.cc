@@ -7,8 +7,17 @@ namespace tabletdb {
 namespace {
 
 constexpr Duration control_period = 250ms;
-// Requests are late if a quarter of those of a period take this long, which no healthy disk or link causes.
-constexpr Duration late_request_latency = 50ms;
+// Requests are late if a quarter of those of a period take late_latency_, which stays in this range. No
+// healthy disk or link causes the minimum, and the maximum is far below the timeouts.
+constexpr Duration min_late_latency = 50ms;
+constexpr Duration max_late_latency = 500ms;
+// late_latency_ approaches this multiple of the latency that remains at max_level, by these factors for each
+// period: it doubles in a second, and halves in nine.
+constexpr double late_latency_margin = 1.5;
+constexpr double late_latency_growth = 1.2;
+constexpr double late_latency_decay = 0.98;
+// For this many periods at max_level, requests can still wait for background work that has already started.
+constexpr std::uint64_t backlog_period_count = 8;
 constexpr std::uint64_t late_fraction_divisor = 4;
 constexpr std::uint64_t min_late_request_count = 2;
 // Bridges a period without samples.
@@ -40,13 +49,15 @@ constexpr Duration max_cpu_wait = 1s;
 
 BackgroundThrottle::BackgroundThrottle(Executor& executor)
     : executor_(executor),
+      late_latency_(min_late_latency),
       level_change_time_(executor.get_time()),
       period_start_time_(level_change_time_),
       credit_time_(level_change_time_) {}
 
 void BackgroundThrottle::record_request(Duration latency) {
   ++requests_.total_count;
-  requests_.late_count += latency >= late_request_latency ? 1 : 0;
+  requests_.late_count += latency >= late_latency_ ? 1 : 0;
+  almost_late_count_ += latency * late_latency_margin >= late_latency_ ? 1 : 0;
   update_level();
 }
 
@@ -70,11 +81,25 @@ Duration BackgroundThrottle::get_job_interval() {
   return get_level() == 0 ? Duration() : max_job_interval / (1 << (max_level - level_));
 }
 
+// Latency that remains at max_level has another cause than background work, such as a congested network.
+void BackgroundThrottle::update_late_latency() {
+  const bool is_almost_late = std::exchange(almost_late_count_, 0) >=
+                              std::max(min_late_request_count, requests_.total_count / late_fraction_divisor);
+  if (is_almost_late && floor_period_count_ <= backlog_period_count) {
+    return;
+  }
+  const double factor = is_almost_late ? late_latency_growth : late_latency_decay;
+  late_latency_ = std::clamp(std::chrono::duration_cast<Duration>(late_latency_ * factor), min_late_latency,
+                             max_late_latency);
+}
+
 void BackgroundThrottle::update_level() {
   const TimePoint now = executor_.get_time();
   if (now < period_start_time_ + control_period) {
     return;
   }
+  floor_period_count_ = level_ == max_level ? floor_period_count_ + 1 : 0;
+  update_late_latency();
   // A period with enough samples replaces the earlier result, so one stall counts only once.
   const auto update_lateness = [now](SampleCounts& counts, std::uint64_t min_count, TimePoint& end_time) {
     if (const auto [total_count, late_count] = std::exchange(counts, {}); total_count >= min_count) {

@@ -59,12 +59,16 @@ class BackgroundThrottle {
     Semaphore head{1};
   };
 
+  void update_late_latency();
   void update_level();
   void update_credits();
 
   Executor& executor_;
   int level_ = 0;
   Duration active_time_{};
+  std::uint64_t floor_period_count_ = 0;  // The periods at max_level in a row.
+  Duration late_latency_;
+  std::uint64_t almost_late_count_ = 0;  // The requests of this period within the margin of late_latency_.
   TimePoint level_change_time_;
   TimePoint period_start_time_;
   CpuUsage period_start_usage_;

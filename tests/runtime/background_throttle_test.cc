@@ -69,7 +69,8 @@ class BackgroundThrottleTest : public testing::Test {
   BackgroundThrottle& throttle = runtime.background_throttle;
   TaskGroup tasks{runtime.executor};
   TaskGroup neighbor_tasks{simulation.get_executor()};
-  Duration request_latency = 200ms;
+  // Is late also if it does not fall at the floor.
+  Duration request_latency = 1s;
 };
 
 TEST_F(BackgroundThrottleTest, IsInactiveWhileLateRequestsDoNotWaitForTheCpu) {
@@ -96,6 +97,35 @@ TEST_F(BackgroundThrottleTest, ReachesTheFloorAndRecovers) {
   request_latency = 1ms;
   simulation.run_for(5s);
   EXPECT_EQ(throttle.get_level(), 0);
+}
+
+TEST_F(BackgroundThrottleTest, LeavesTheFloorIfTheLatencyHasAnotherCause) {
+  request_latency = 100ms;
+  start_requests();
+  start_neighbors();
+  simulation.run_for(2s);
+  EXPECT_EQ(throttle.get_level(), BackgroundThrottle::max_level);
+  simulation.run_for(8s);
+  const Duration active_time = throttle.get_active_time();
+  simulation.run_for(60s);
+  EXPECT_EQ(throttle.get_active_time(), active_time);
+
+  request_latency = 200ms;
+  simulation.run_for(2s);
+  EXPECT_EQ(throttle.get_level(), BackgroundThrottle::max_level);
+}
+
+TEST_F(BackgroundThrottleTest, ForgetsAHighLatencyOnceItHasEnded) {
+  request_latency = 300ms;
+  start_requests();
+  start_neighbors();
+  simulation.run_for(15s);
+  ASSERT_EQ(throttle.get_level(), 0);
+  request_latency = 1ms;
+  simulation.run_for(40s);
+  request_latency = 60ms;
+  EXPECT_TRUE(
+      simulation.run_until([&] { return throttle.get_level() == BackgroundThrottle::max_level; }, 2s));
 }
 
 TEST_F(BackgroundThrottleTest, FollowsItsCallersWithoutReportingTheirLatenessAsItsOwn) {
