@@ -14,7 +14,7 @@ namespace tabletdb::rpc {
 struct NodeIdentity {
   ClusterId cluster;
   NodeId node;
-  Endpoint endpoint;
+  Endpoint endpoint;  // At which other nodes reach this one.
 };
 
 // Each channel has its own connections, so that file streaming never queues in front of a client request.

@@ -66,9 +66,10 @@ RpcNode::~RpcNode() = default;
 
 RpcService& RpcNode::get_service(ShardIndex shard) { return shards_.at(shard)->get_service(); }
 
-Task<Result<>> RpcNode::start() {
+Task<Result<>> RpcNode::start(std::optional<Endpoint> listen_endpoint) {
   for (const auto& shard : shards_) {
-    CO_RETURN_IF_ERROR(co_await run_on(shard->get_executor(), [&] { return shard->listen(); }));
+    const Endpoint endpoint = listen_endpoint.value_or(shard->get_address().endpoint);
+    CO_RETURN_IF_ERROR(co_await run_on(shard->get_executor(), [&] { return shard->listen(endpoint); }));
   }
   co_return {};
 }

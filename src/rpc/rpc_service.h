@@ -101,8 +101,8 @@ class RpcNode {
 
   // Thread-safe.
   [[nodiscard]] RpcService& get_service(ShardIndex shard);
-  // Starts to listen. REQUIRES: all handlers are registered.
-  Task<Result<>> start();
+  // Starts to listen, by default on the identity's endpoint. REQUIRES: all handlers are registered.
+  Task<Result<>> start(std::optional<Endpoint> listen_endpoint = std::nullopt);
   // Fails pending and later calls, requests a stop of the running handlers and waits for them.
   // REQUIRES: has completed before destruction, if start() or a call was made.
   Task<> close();

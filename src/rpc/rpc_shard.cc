@@ -28,9 +28,9 @@ RpcShard::RpcShard(Runtime& runtime, NodeIdentity identity, ShardIndex index,
   dispatchers->add_dispatcher(dispatcher_);
 }
 
-Task<Result<>> RpcShard::listen() {
+Task<Result<>> RpcShard::listen(Endpoint endpoint) {
   CO_RETURN_IF_ERROR(check_stop(stop_));
-  CO_ASSIGN_OR_RETURN(listener_, runtime_.transport.listen(identity_.endpoint));
+  CO_ASSIGN_OR_RETURN(listener_, runtime_.transport.listen(endpoint));
   tasks_.spawn(accept_connections());
   co_return {};
 }

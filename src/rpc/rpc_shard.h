@@ -28,7 +28,7 @@ class RpcShard final : private ResultSink {
   [[nodiscard]] UnsentResponses& get_unsent_responses() { return unsent_responses_; }
   [[nodiscard]] const ShardAddress& get_address() const { return address_; }
 
-  Task<Result<>> listen();
+  Task<Result<>> listen(Endpoint endpoint);
   // Fails pending and later calls, and requests a stop of the running handlers.
   Task<> begin_close();
   // Waits for the calls that entered the node on this shard. REQUIRES: begin_close() has run on all shards.

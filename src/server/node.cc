@@ -351,7 +351,7 @@ Task<> Node::stop_replicas() {
 
 Task<Result<>> Node::start_services(std::stop_token stop) {
   // The next steps can change records, so nodes that start together must answer each other meanwhile.
-  CO_RETURN_IF_ERROR(co_await rpc_->start());
+  CO_RETURN_IF_ERROR(co_await rpc_->start(options_.get_listen_endpoint(options_.rpc_port)));
   co_await monitor_->start_exchanges();
   CO_RETURN_IF_ERROR(co_await wait_for_current_records(stop));
   const TimePoint deadline = runtime_.executor.get_deadline(start_step_timeout);

@@ -35,7 +35,7 @@ Task<Result<>> Node::boot(const std::optional<StoredIdentity>& stored, std::stop
   CO_ASSIGN_OR_RETURN(is_rolled_back_, co_await has_marker(runtime_.file_system, options_.data_directory,
                                                            rollback_marker_name));
   CO_RETURN_IF_ERROR(co_await store_boot());
-  identity_ = {stored_.cluster, stored_.node, options_.get_listen_endpoint(options_.rpc_port)};
+  identity_ = {stored_.cluster, stored_.node, {options_.host, options_.rpc_port}};
   CO_RETURN_IF_ERROR(co_await run_etcd_step([&] { return monitor_->verify_manifests(stop); }, stop));
   // While the records may be old, a higher count would hide a rollback from the peers that know the newest.
   is_boot_counted_ = !monitor_->is_frozen() && !is_offline_;

@@ -59,6 +59,17 @@ TEST_F(PinHandover, FreesTheSourceOfAMoveWhileTheStoreIsDown) {
   expect_complete_without_a_second_capture();
 }
 
+TEST_F(PinHandover, CopiesHeldFilesFromANodeThatListensOnAllAddresses) {
+  cluster.stop_node(0);
+  cluster.configure_node(0, [](server::NodeOptions& options) { options.listen_address = "0.0.0.0"; });
+  cluster.restart_node(0);
+  set_compaction_paused(false);
+  cluster.compact_replica(tablets[0], 0);
+  ASSERT_GT(get_held_bytes(0), 0);
+  EXPECT_TRUE(cluster.get_simulation().run_until([&] { return get_held_bytes(0) == 0; }, 30s));
+  expect_complete_without_a_second_capture();
+}
+
 TEST_F(PinHandover, ANodeThatIsDeniedAccessAdoptsPinsOnlyIfTheSenderIsDeniedToo) {
   // Of the two uploaders, only the receiver asks for the probe object.
   std::string denied_path = "/pending/";
