@@ -190,7 +190,9 @@ Task<Result<Sharding>> CqlSession::initialize(CqlConnection& connection, std::si
 
 Task<Result<>> CqlSession::read_node_identity(CqlConnection& connection, std::size_t node_index,
                                               bool has_tablets) {
-  const Bytes request = encode_query("SELECT host_id, tokens FROM system.local WHERE key = 'local'");
+  // For its tokens, a node goes through all tablets of the largest table.
+  const Bytes request = encode_query(
+      fmt::format("SELECT host_id{} FROM system.local WHERE key = 'local'", has_tablets ? "" : ", tokens"));
   CO_ASSIGN_OR_RETURN(const Bytes result, co_await connection.call(Opcode::query, request, get_deadline()));
   CO_ASSIGN_OR_RETURN(const RowsPage page, decode_rows(result));
   ByteReader reader(page.rows);
