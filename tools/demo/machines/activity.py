@@ -21,7 +21,7 @@ class Utilization:
     busiest_shard: float
     link: float  # In the busier direction.
     disk: float  # The device had a request, which does not mean that it was saturated.
-    cpu_throttle: float  # Of the server's background work.
+    cpu_throttle: float  # It limited background work; the mean of the shards.
     disk_waiting_count: float  # The mean number of the moves' requests that wait for the disk scheduler.
 
 
@@ -48,7 +48,8 @@ class Machine:
             busiest_shard=max(shard_seconds, default=0) / (last["time"] - first["time"]),
             link=link_rate / self.link_bytes_per_second,
             disk=compute_rate(self.samples, "disk_busy_seconds"),
-            cpu_throttle=compute_rate(self.metrics, "cpu_throttle_seconds_total"),
+            cpu_throttle=compute_rate(self.metrics, "cpu_throttle_seconds_total")
+            / len(last["shard_seconds"]),
             disk_waiting_count=compute_rate(self.metrics, "disk_wait_seconds_total:streaming"),
         )
 

@@ -1,5 +1,7 @@
 """Formats where the time of a scale-out went, as Markdown tables."""
 
+import bisect
+import itertools
 import math
 import statistics
 from collections import Counter
@@ -15,6 +17,7 @@ from tools.demo.machines.relief import Relief, measure_relief
 from tools.demo.observations import Observations
 
 TAIL_START_FRACTION = 0.9
+MOVED_FRACTION = 0.95
 
 
 def format_timeline(plan: Plan, directory: Path) -> str:
@@ -34,7 +37,7 @@ def format_timeline(plan: Plan, directory: Path) -> str:
         [
             f"Relief: {relief.seconds:.1f} s, {ratio:.2f} times the floor of {relief.floor_seconds:.1f} s.",
             _format_phases(plan, observed, relief, machines),
-            _format_requests(observed, relief),
+            _format_requests(directory, observed, relief),
             _format_activity(plan, observed, relief, machines),
             _format_tail(plan, observed, relief, machines),
         ]
@@ -51,8 +54,13 @@ def _format_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
     return "\n".join(f"| {' | '.join(row)} |" for row in (header, ["---"] * len(header), *rows))
 
 
-def _find_last_move_time(machine: Machine) -> float:
-    return float(max((move["end_time"] for move in machine.moves), default=math.inf))
+def _find_moved_time(machine: Machine) -> float:
+    """When MOVED_FRACTION of its bytes had moved. Small moves that balance requests can follow much later."""
+    moves = sorted(
+        (move for move in machine.moves if move["stage"] == "done"), key=lambda move: move["end_time"]
+    )
+    moved_bytes = list(itertools.accumulate(move["total_bytes"] for move in moves))
+    return float(moves[bisect.bisect_left(moved_bytes, MOVED_FRACTION * moved_bytes[-1])]["end_time"])
 
 
 def _find_tail_start_time(plan: Plan, observed: Observations, relief: Relief) -> float:
@@ -70,7 +78,7 @@ def _format_phases(plan: Plan, observed: Observations, relief: Relief, machines:
         "New node: first move": [min(move["start_time"] for move in machine.moves) for machine in added],
         "New node: filled": [start_time + relief.node_seconds[host] for host in plan.added_hosts],
         "Initial node: relief": [start_time + relief.node_seconds[host] for host in plan.initial_hosts],
-        "Initial node: last move": [_find_last_move_time(machines[host]) for host in plan.initial_hosts],
+        "Initial node: moved": [_find_moved_time(machines[host]) for host in plan.initial_hosts],
         "Any node: last upload": list({upload.node: upload.end_time for upload in uploads}.values()),
     }
     rows = []
@@ -80,28 +88,31 @@ def _format_phases(plan: Plan, observed: Observations, relief: Relief, machines:
     return _format_table(["Phase, in seconds", "Half", "90%", "Last", "Tail"], rows)
 
 
-def _format_requests(observed: Observations, relief: Relief) -> str:
-    """A percentile of a second is that of the worst client."""
+def _format_requests(directory: Path, observed: Observations, relief: Relief) -> str:
+    clients = [
+        [record for record in load_records(path.parent, path.name) if record["type"] == "window"]
+        for path in directory.rglob("load-*.jsonl")
+    ]
     periods = {
-        "Steady": (0, observed.background_work_time),
-        "Scale-out": (observed.scale_out_time, observed.scale_out_time + relief.seconds),
+        "Before": (max(windows[0]["end_time"] for windows in clients), observed.scale_out_time),
+        "During": (observed.scale_out_time, observed.scale_out_time + relief.seconds),
     }
     rows = []
-    for name, (start_time, end_time) in periods.items():
-        for kind in ("writes", "reads"):
-            windows = [
-                window[kind] for window in observed.windows if start_time < window["end_time"] <= end_time
-            ]
-            figures = [
-                *(
-                    statistics.median(window[key] for window in windows)
-                    for key in ("count", "p50_ms", "p99_ms")
-                ),
-                max(window["p99_ms"] for window in windows),
-                sum(window["failed_count"] for window in windows),
-            ]
-            rows.append([f"{name}: {kind}", *(f"{figure:,.0f}" for figure in figures)])
-    return _format_table(["Requests", "Per second", "p50, ms", "p99, ms", "Worst p99, ms", "Failed"], rows)
+    for (name, (start_time, end_time)), kind in itertools.product(periods.items(), ("writes", "reads")):
+        windows = [
+            window[kind]
+            for window in itertools.chain(*clients)
+            if start_time < window["end_time"] <= end_time
+        ]
+        figures = [
+            len(clients) * statistics.fmean(window["count"] for window in windows),
+            *(statistics.median(window[key] for window in windows) for key in ("p50_ms", "p99_ms")),
+            max(window["p99_ms"] for window in windows),
+            sum(window["failed_count"] for window in windows),
+        ]
+        rows.append([f"{name}: {kind}", *(f"{figure:,.0f}" for figure in figures)])
+    header = ["Requests, in a client's median second", "Per second", "p50, ms", "p99, ms"]
+    return _format_table([*header, "Worst p99, ms", "Failed"], rows)
 
 
 def _format_activity(plan: Plan, observed: Observations, relief: Relief, machines: dict[str, Machine]) -> str:
@@ -140,12 +151,12 @@ def _format_tail(plan: Plan, observed: Observations, relief: Relief, machines: d
             [
                 host,
                 f"{relief.node_seconds[host]:.1f}",
-                f"{_find_last_move_time(machine) - start_time:.1f}",
+                f"{_find_moved_time(machine) - start_time:.1f}",
                 f"{sum(move['sent_bytes'] for move in machine.moves) / 1e6:,.0f}",
                 f"{held_bytes / observed.capacity_bytes:.1%}",
                 *(f"{fraction:.0%}" for fraction in (used.cpu, used.stolen_cpu, used.busiest_shard)),
                 ", ".join(f"{state} {count} s" for state, count in limits),
             ]
         )
-    header = ["Node", "Relief, s", "Last move, s", "Moved MB", "Held by the backup", "CPU", "Stolen"]
+    header = ["Node", "Relief, s", "Moved, s", "Moved MB", "Held by the backup", "CPU", "Stolen"]
     return _format_table([*header, "Busiest shard", "Limits"], rows)
