@@ -164,6 +164,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Runs of the scale model](scale-model.md)
 - [Private disks: `f406c797` against `f53864a`](private-disk-comparison.md)
 - [Scale-outs on separate machines](separate-machines.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [Tablets of their real size](tablet-sizes.md)
 - [What broke between 8 and 1,000 nodes](large-clusters.md)
 

@@ -1,3 +1,80 @@
 # Where the time of the main job goes
 
 **Question.** On one machine, 24 nodes share a kernel, a clock and almost no round trip. Which resource limits a scale-out from 60 to 80 separate machines with several shards each, and why are the last nodes last?
+
+## Method
+
+`python -m tools.demo.machines ... report-timeline` prints the tables from counters that each machine samples twice a second ([steps](../docs/reference/scale-out.md#running-it)).
+
+| | |
+|---|---|
+| Size | 20 nodes join 60, with 95,000 replicas: the reference counts. The machines have 8 cores and not 16, the largest that were available in this number. Each has 6 shards and 4 GiB of data, not 6.7 TB |
+| Machines | Virtual, on shared hosts. They lose a mean of 14% of their CPU time to other guests, and single ones up to 65%. Traffic goes through user-space tunnels, which take 1.5 cores and carry about 40,000 packets/s. Links are capped at 800 Mbit/s |
+| Others | One etcd member, 12 MinIO servers that store in memory, and load machines of 4 cores |
+| Load | The reference rate for each shard: 750,000 single-row writes/s with the Zipf exponent 0.7, and 39,000 checked reads/s. A backup of all tables, a major compaction and splits run meanwhile. The bulk of the bytes are rows of 32 KiB |
+| The limit | The *floor*: the bytes that must leave the initial nodes for relief, over the new nodes' links, in the rack that gains only 6 nodes. It ignores the load's own traffic and the boot |
+| Limit of a second | The first that applies: the node has not answered yet; it has no move; its link is 85% used; its CPUs or its busiest shard are, stolen time included; the CPU throttle is active on half of the shards; moves wait for the disk scheduler. Otherwise it waits for its peers |
+
+## `ac860f4`
+
+One run, with 20 load machines. Times count from the start of the first new node.
+
+Relief: 278.0 s, 11.26 times the floor of 24.7 s.
+
+| Phase, in seconds | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- |
+| New node: process started | 0.5 | 1.0 | 1.7 | 0.7 |
+| New node: answers | 6.6 | 8.0 | 9.8 | 1.8 |
+| New node: first move | 7.3 | 8.1 | 9.9 | 1.8 |
+| New node: filled | 76.0 | 142.5 | 158.0 | 15.5 |
+| Initial node: relief | 81.5 | 106.5 | 278.0 | 171.5 |
+| Initial node: moved | 112.5 | 150.3 | 179.7 | 29.4 |
+| Any node: last upload | 279.6 | 368.2 | 444.4 | 76.2 |
+
+| Requests, in a client's median second | Per second | p50, ms | p99, ms | Worst p99, ms | Failed |
+| --- | --- | --- | --- | --- | --- |
+| Before: writes | 745,348 | 73 | 495 | 10,066 | 934,528 |
+| Before: reads | 39,213 | 69 | 491 | 10,066 | 49,405 |
+| During: writes | 748,960 | 156 | 923 | 10,201 | 8,937,251 |
+| During: reads | 39,426 | 152 | 940 | 10,201 | 466,459 |
+
+| Limit until 90% had relief | booting | no move | link | cpu | cpu throttle | disk | peers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Initial nodes | 0% | 6% | 0% | 13% | 31% | 2% | 47% |
+| New nodes | 6% | 1% | 9% | 4% | 65% | 6% | 8% |
+
+| Mean use until then | cpu | stolen_cpu | busiest_shard | link | disk | cpu_throttle | disk_waiting_count |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Initial nodes | 0.54 | 0.14 | 0.71 | 0.25 | 0.82 | 0.50 | 2.15 |
+| New nodes | 0.49 | 0.18 | 0.62 | 0.35 | 0.79 | 0.80 | 193.35 |
+
+The first row is the median node, and the others are the last tenth.
+
+| Node | Relief, s | Moved, s | Moved MB | Held by the backup | CPU | Stolen | Busiest shard | Limits |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 29 | 81.5 | 90.9 | 971 | 0.0% | 49% | 21% | 63% | cpu throttle 47 s, peers 22 s, disk 7 s |
+| 22 | 106.5 | 150.9 | 975 | 0.0% | 56% | 7% | 69% | peers 52 s, cpu throttle 48 s, no move 6 s |
+| 50 | 115.5 | 125.8 | 990 | 0.1% | 40% | 41% | 66% | cpu 64 s, cpu throttle 32 s, peers 12 s |
+| 46 | 131.0 | 151.3 | 980 | 0.9% | 42% | 42% | 74% | cpu 64 s, cpu throttle 61 s, no move 6 s |
+| 20 | 134.0 | 150.3 | 1,008 | 0.9% | 50% | 32% | 77% | cpu 68 s, cpu throttle 60 s, no move 6 s |
+| 10 | 135.5 | 154.1 | 994 | 1.4% | 41% | 48% | 76% | cpu 115 s, cpu throttle 14 s, no move 7 s |
+| 34 | 139.5 | 139.1 | 984 | 0.0% | 58% | 13% | 87% | cpu 87 s, peers 28 s, cpu throttle 19 s |
+| 55 | 278.0 | 179.7 | 959 | 12.2% | 24% | 65% | 64% | cpu 224 s, no move 39 s, cpu throttle 15 s |
+
+
+**The run is invalid by the project's rules:** 10.9 of 317 million requests failed. Seven load machines were saturated and never sent 10.1 million of those. The other 13 had 9 to 35 failures each, at the slowest
+nodes. No read was stale, and none of the 320 million rows that were read back was missing. That is all of `positions`, and the archive's rows of 9 clients. The load ended after 265 s. The backup was at 98% when the machines were released, and was not restored.
+
+| Where the time went | Cause | Change |
+|---|---|---|
+| 7 s before the first move | 20 nodes fetch 32,000 records at once. At the real size this is 0.2% of the floor | None |
+| The median node took 3.3 times the floor, at 35% link use | **Coordination.** The CPU throttle was at its floor, because the network's own latency was above its fixed threshold. Moves waited 7 to 36 s for their last round | [The threshold follows the latency at the floor](background-backoff.md#a-latency-that-the-throttle-cannot-cure) |
+| 193 requests of each new node waited for the disk scheduler | It took stolen CPU time for a saturated disk. On node 55 flushes waited too, and writes timed out | [Disk scheduler](disk-scheduler.md) |
+| The tail of 171 s | **A slower machine.** Node 55 lost 65% of its CPU time, and kept 12% of its disk in files that only the backup held. Its peers could not copy them, because it gave them its listening address, 0.0.0.0 | The advertised address is sent |
+| Node 34 | **More work.** It was the leader, whose first shard used 60% of a core where the others used 37% | |
+| A p50 of 73 ms before the event | **Packets.** A node sent 3.2 for each write, which saturated its tunnel | [Write batching](write-batching.md) |
+| The backup was `preparing` for 110 s, and ended last on the two slowest machines | Each round of captures waits for the slowest shard, and nobody repeats a slow node's uploads | |
+| Clients took up to 40 s to start | The load generator asked for the token ring on every connection | It no longer does |
+
+Before the fill, 20 clients without a rate limit reached about 0.9 million writes/s, but were saturated themselves and started up to 30 s apart. The fill without a rate limit left node 55 19 points
+behind the others; it caught up at 4 MB/s, and 0.25% of the large writes timed out.
