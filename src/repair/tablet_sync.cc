@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "topology/batch_log_table.h"
+#include "topology/loss_markers.h"
 
 namespace tabletdb::repair {
 
@@ -36,29 +37,57 @@ Task<Result<>> TabletSync::run(const coordinator::RequestContext& context,
                                const topology::TabletRecord& tablet, std::stop_token stop) {
   const std::vector<std::size_t> slots = list_repaired_slots(*context.view.get_snapshot(), tablet);
   const auto other_slots = slots | std::views::drop(1);
-  if (tablet.range != range_ || tablet.replicas != replicas_ || slots != slots_) {
+  if (tablet.range != range_ || tablet.replicas != replicas_ || slots != slots_ ||
+      tablet.is_shrinking != is_shrinking_) {
     slots_ = slots;
     range_ = tablet.range;
     replicas_ = tablet.replicas;
-    differing_ranges_ = replica::PullProgress().differing_ranges;
+    is_shrinking_ = tablet.is_shrinking;
+    differing_ranges_ = replica::ComparisonProgress().differing_ranges;
     pulls_.clear();
+    comparison_ = {};
+    has_compared_digests_ = false;
+  }
+  if (!has_compared_digests_) {
+    CO_RETURN_IF_ERROR(co_await compare_digests(context, tablet, stop));
+    has_compared_digests_ = true;
     for (const std::size_t slot : other_slots) {
-      pulls_.push_back({slots.front(), slot, make_dirty_range(range_)});
+      for (const DirtyRange& range : comparison_.differing_ranges.ranges) {
+        pulls_.push_back({slots.front(), slot, range});
+      }
     }
   }
   CO_RETURN_IF_ERROR(co_await run_pulls(context, tablet, stop));
   if (const std::optional<DirtyRanges> differing = std::exchange(differing_ranges_, {})) {
     // Since an earlier comparison, the first voter may have received old data by a catch-up or read repair.
-    const std::vector whole_range{make_dirty_range(range_)};
     for (const std::size_t slot : other_slots) {
-      // In a shrinking tablet a pull also copies the purge history, which can differ although no row does.
-      const bool needs_whole_range = slot != slots.back() || tablet.is_shrinking;
-      for (const DirtyRange& range : needs_whole_range ? whole_range : differing->ranges) {
+      const bool needs_all_ranges = slot != slots.back() || tablet.is_shrinking;
+      for (const DirtyRange& range : (needs_all_ranges ? comparison_.differing_ranges : *differing).ranges) {
         pulls_.push_back({slot, slots.front(), range});
       }
     }
   }
   co_return co_await run_pulls(context, tablet, stop);
+}
+
+Task<Result<>> TabletSync::compare_digests(const coordinator::RequestContext& context,
+                                           const topology::TabletRecord& tablet, std::stop_token stop) {
+  // In a shrinking tablet a pull also copies the purge history, which can differ although no row does.
+  if (tablet.is_shrinking || slots_.size() < 2) {
+    comparison_.differing_ranges.add(make_dirty_range(range_));
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(replica::ComparisonOptions options,
+                      replica::create_comparison_options(*context.view.get_snapshot(), tablet, slots_));
+  options.scheduling_class = SchedulingClass::catch_up;
+  options.stop = std::move(stop);
+  // After these repairs, fewer or other copies may stand for the data, so none of them may be damaged.
+  options.reads_all_data =
+      tablet.is_repair_required() || tablet.repair_time == topology::rolled_back_repair_time;
+  const Result<> result =
+      co_await replica::compare_replicas(context.runtime, context.rpc, options, comparison_);
+  page_count_ += std::exchange(comparison_.page_count, 0);
+  co_return result;
 }
 
 Task<Result<>> TabletSync::run_pulls(const coordinator::RequestContext& context,

@@ -1,11 +1,12 @@
-// Gives every voter of a tablet what any voter has applied since the tablet's last repair. The first voter
-// pulls from each of the others, which then pull from it; the last of them only the ranges that differed.
-// Single shard.
+// Gives every voter of a tablet what any voter has applied since the tablet's last repair. Their digests tell
+// in which ranges they may differ. The first voter pulls those from each of the others, which then pull from
+// it; the last of them only the ranges that differed. Single shard.
 #pragma once
 
 #include <deque>
 
 #include "repair/replica_pull.h"
+#include "replica/sync/replica_comparison.h"
 
 namespace tabletdb::repair {
 
@@ -32,12 +33,18 @@ class TabletSync {
     std::optional<ReadPosition> resume_after;
   };
 
+  // Sets comparison_.differing_ranges.
+  Task<Result<>> compare_digests(const coordinator::RequestContext& context,
+                                 const topology::TabletRecord& tablet, std::stop_token stop);
   Task<Result<>> run_pulls(const coordinator::RequestContext& context, const topology::TabletRecord& tablet,
                            std::stop_token stop);
 
   TabletRange range_;
   std::vector<topology::ReplicaLocation> replicas_;
   std::vector<std::size_t> slots_;
+  bool is_shrinking_ = false;
+  replica::ComparisonProgress comparison_;
+  bool has_compared_digests_ = false;
   std::deque<Pull> pulls_;
   std::optional<DirtyRanges> differing_ranges_;  // Set until the first voter has pulled everything.
   std::uint64_t partition_count_ = 0;

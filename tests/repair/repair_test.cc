@@ -32,8 +32,10 @@ std::set<std::size_t> list_lagging_nodes(SimulatedCluster& cluster) {
 // Three nodes that each hold all of an RF 3 table.
 class ReplicatedTable {
  public:
-  explicit ReplicatedTable(TableOptions options = {})
-      : cluster({.disk_capacity_bytes = 256 * mebibyte, .shard_memory_bytes = 8 * mebibyte}),
+  explicit ReplicatedTable(TableOptions options = {}, FormatVersion version = newest_format_version)
+      : cluster({.disk_capacity_bytes = 256 * mebibyte,
+                 .shard_memory_bytes = 8 * mebibyte,
+                 .binary_version = version}),
         schema(cluster.create_table("table", 3, 4, std::move(options))) {}
 
   // Appends `row_count` incompressible rows to each partition.
@@ -493,8 +495,26 @@ TEST(ScheduledRepair, FreesExpiredRowsWithoutAnOperator) {
   EXPECT_EQ(table.get_live_bytes(), 0);
 }
 
+constexpr FormatVersion version_without_digests = 3;
+
+TEST(DigestRepair, ReadsNothingOfEqualReplicasAndThenOnlyChanges) {
+  ReplicatedTable table({.target_tablet_bytes = gibibyte});
+  table.append_rows(1500);
+  table.compact_all_replicas();
+  const Traffic first = table.measure_traffic([&] { EXPECT_EQ(table.repair(), 0); });
+  EXPECT_EQ(first.read_bytes, 0);
+  EXPECT_LT(first.sent_bytes, table.get_live_bytes() / 1000);
+
+  table.run_for(5s);
+  table.append_untracked_rows();
+  table.compact_all_replicas();
+  const Traffic second = table.measure_traffic([&] { EXPECT_EQ(table.repair(), partition_count); });
+  EXPECT_LT(second.read_bytes, table.get_live_bytes() / 5);
+  EXPECT_TRUE(table.read_local_rows(2) == table.expected);
+}
+
 TEST(IncrementalRepair, SendsOnlyDifferencesAndReadsOnlyChanges) {
-  ReplicatedTable table;
+  ReplicatedTable table({}, version_without_digests);
   table.append_rows(500);
   table.compact_all_replicas();
   const Traffic first = table.measure_traffic([&] { EXPECT_EQ(table.repair(), 0); });
@@ -508,7 +528,7 @@ TEST(IncrementalRepair, SendsOnlyDifferencesAndReadsOnlyChanges) {
 }
 
 TEST(IncrementalRepair, AMajorCompactionDoesNotMakeRepairedDataCountAsChanged) {
-  ReplicatedTable table({.target_tablet_bytes = gibibyte});
+  ReplicatedTable table({.target_tablet_bytes = gibibyte}, version_without_digests);
   table.append_rows(1500);
   table.compact_all_replicas();
   const Traffic first = table.measure_traffic([&] { EXPECT_EQ(table.repair(), 0); });

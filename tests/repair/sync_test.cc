@@ -4,46 +4,13 @@
 #include "repair/replica_pull.h"
 #include "repair/tablet_sync.h"
 #include "storage/core/replica_state.h"
-#include "tests/model/random_partition.h"
-#include "tests/support/simulated_cluster.h"
+#include "tests/repair/tablet_fixture.h"
 
 namespace tabletdb::test {
 namespace {
 
-// The three replicas of one tablet, which the tests write past the coordinator.
-class SyncTest : public testing::TestWithParam<int> {
+class SyncTest : public TabletFixture {
  protected:
-  void write_partitions(std::size_t slot, const std::vector<Partition>& partitions) {
-    const auto mutations = std::ranges::to<std::vector>(std::views::transform(partitions, encode<Partition>));
-    const topology::TabletRecord tablet = get_tablet();
-    require(cluster.run([&](server::Shard& shard) {
-      return coordinator::write_to_replica(shard.coordinator->get_context(), tablet, slot, mutations,
-                                           messages::WriteOrigin::repair,
-                                           shard.runtime.executor.get_deadline(60s), {});
-    }));
-  }
-
-  void flush_replica(std::size_t slot) {
-    require(cluster.run_on_shard(
-        get_shard(slot), [replica = get_replica(slot)](server::Shard&) { return replica->flush({}); }));
-  }
-
-  // As a compaction would leave them.
-  std::vector<Partition> read_partitions(std::size_t slot, Timestamp min_timestamp = no_timestamp) {
-    const ReadCommand command{.table = schema.id,
-                              .row_limit = UINT32_MAX,
-                              .byte_limit = UINT32_MAX,
-                              .min_timestamp = min_timestamp};
-    const auto replica = get_replica(slot);
-    ReadResult result = require(
-        cluster.run_on_shard(get_shard(slot), [&](server::Shard&) { return replica->read(command); }));
-    for (Partition& partition : result.partitions) {
-      normalize_partition(partition);
-      compact_partition(partition, limits);
-    }
-    return result.partitions;
-  }
-
   // Returns the bytes that the two nodes have exchanged.
   std::uint64_t pull_from_first_replica(DirtyRange range = {}, WallSeconds next_purge_horizon = {},
                                         const std::vector<FileId>& copied_files = {}) {
@@ -79,16 +46,6 @@ class SyncTest : public testing::TestWithParam<int> {
     return cluster.run_on_shard(get_shard(1),
                                 [&](server::Shard&) { return start_file_copy(tablet, missed); });
   }
-
-  topology::TabletRecord get_tablet() { return cluster.list_tablets(schema.id).at(0); }
-  server::Shard& get_shard(std::size_t slot) { return cluster.get_shard(get_tablet().replicas[slot]); }
-  std::shared_ptr<storage::TabletReplica> get_replica(std::size_t slot) {
-    return get_shard(slot).storage->find_replica(get_tablet().replicas[slot].incarnation, 0);
-  }
-
-  SimulatedCluster cluster{{.disk_capacity_bytes = 512 * mebibyte}};
-  TableSchema schema = cluster.create_table("table", 3, 1, {.target_tablet_bytes = gibibyte});
-  const PurgeLimits limits{.now = make_time(PartitionGenerator::max_time)};
 };
 
 TEST_P(SyncTest, ARepairGivesEveryReplicaTheMergeOfRandomData) {

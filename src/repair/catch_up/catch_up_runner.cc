@@ -190,12 +190,8 @@ Task<Result<>> CatchUpRunner::pull_backlog(const LocalTablet& tablet, std::size_
     request.copied_files =
         co_await replicas_.copy_missed_files(tablet.record, tablet.slot, source_slot, missed, stop);
   }
-  for (const DirtyRange& range : plan.writes.ranges.ranges) {
-    request.range = range;
-    CO_RETURN_IF_ERROR(
-        co_await pull_range(context_, tablet, request, /*includes_repaired_data=*/false, stop));
-  }
-  co_return {};
+  PullScope scope{plan.writes.ranges.ranges, plan.row_count};
+  co_return co_await pull_ranges(context_, tablet, std::move(request), std::move(scope), stop);
 }
 
 }  // namespace tabletdb::repair

@@ -214,8 +214,10 @@ Task<Result<>> ReplicaConfirmer::confirm_replica(const LocalTablet& tablet, std:
     if (source.min_recent_timestamp != max_timestamp) {
       context_.runtime.sync_points.mark("repair.confirmation.pulled");
       request.source_slot = slot;
-      request.range = make_dirty_range(record->range, {source.min_recent_timestamp, max_timestamp});
-      CO_RETURN_IF_ERROR(co_await pull_range(context_, tablet, request, window->is_copy_incomplete, stop));
+      const PullScope scope{{make_dirty_range(record->range, {source.min_recent_timestamp, max_timestamp})},
+                            source.backlog_row_count,
+                            window->is_copy_incomplete};
+      CO_RETURN_IF_ERROR(co_await pull_ranges(context_, tablet, request, scope, stop));
     }
   }
   // The copy that a move or rebuild has put into a slot since its description can hold other timestamps.

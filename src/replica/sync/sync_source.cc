@@ -32,6 +32,11 @@ SyncSource::SyncSource(Runtime& runtime, rpc::RpcService& rpc, ReplicaService& r
     const SchedulingClass scheduling_class = std::min(request.scheduling_class, SchedulingClass::catch_up);
     return run_in_class(scheduling_class, summarize_page(std::move(request), std::move(context)));
   });
+  rpc.register_handler<ComputeDigestsRequest>([this](ComputeDigestsRequest request,
+                                                     rpc::CallContext context) {
+    const SchedulingClass scheduling_class = std::min(request.scheduling_class, SchedulingClass::catch_up);
+    return run_in_class(scheduling_class, compute_digests(std::move(request), std::move(context)));
+  });
   rpc.register_handler<FetchItemsRequest>([this](FetchItemsRequest request, rpc::CallContext context) {
     const auto page = pages_.find(request.page_id);
     return run_in_class(page != pages_.end() ? page->second.fetch_class : SchedulingClass::foreground,
@@ -144,6 +149,34 @@ Task<Result<PageSummary>> SyncSource::summarize_page(SummarizePageRequest reques
                                is_foreground ? SchedulingClass::foreground : SchedulingClass::streaming};
   }
   co_return summary;
+}
+
+Task<Result<storage::ReplicaDigests>> SyncSource::compute_digests(ComputeDigestsRequest request,
+                                                                  rpc::CallContext context) {
+  const storage::DigestQuery& query = request.query;
+  CO_RETURN_IF_ERROR(storage::validate_digest_query(query));
+  if (request.scheduling_class != SchedulingClass::foreground) {
+    CO_RETURN_IF_ERROR(co_await throttle_.wait_for_cpu(context.stop));
+  }
+  Semaphore::Permit permit;
+  if (query.scan) {
+    CO_ASSIGN_OR_RETURN(permit, co_await digest_scan_permits_.acquire(1, context.stop, context.deadline));
+  }
+  storage::ReplicaDigests digests;
+  // Several replicas cover the tokens if this shard is ahead in a split or behind in a merge.
+  for (Token token = query.tokens.first;; ++token) {
+    CO_ASSIGN_OR_RETURN(const auto replica, co_await replicas_.find_serving_replica(
+                                                request.table, request.target, token, context));
+    const TabletRange range = replica->get_descriptor().range;
+    if (token != query.tokens.first && token != range.get_first_token()) {
+      co_return make_error(ErrorCode::closed, "tablet {} was merged while its digests were computed", range);
+    }
+    CO_RETURN_IF_ERROR(co_await storage::add_replica_digests(replica, query, context.stop, digests));
+    token = range.get_last_token();
+    if (token >= query.tokens.last) {
+      co_return digests;
+    }
+  }
 }
 
 Task<Result<FetchedItems>> SyncSource::fetch_items(FetchItemsRequest request, rpc::CallContext /*context*/) {

@@ -1,10 +1,11 @@
-// The source's side of replica/sync/sync.h. Single shard.
+// The source's side of replica/sync/sync.h and replica/sync/replica_comparison.h. Single shard.
 #pragma once
 
 #include <map>
 
 #include "replica/replica_service.h"
 #include "replica/sync/hashed_page.h"
+#include "replica/sync/replica_comparison.h"
 
 namespace tabletdb::replica {
 
@@ -34,6 +35,8 @@ class SyncSource {
 
   Task<Result<PageSummary>> summarize_page(SummarizePageRequest request, rpc::CallContext context);
   Task<Result<FetchedItems>> fetch_items(FetchItemsRequest request, rpc::CallContext context);
+  Task<Result<storage::ReplicaDigests>> compute_digests(ComputeDigestsRequest request,
+                                                        rpc::CallContext context);
   Task<Result<Semaphore::Permit>> acquire_permit(PageLimits& limits, const rpc::CallContext& context);
   [[nodiscard]] TimestampRange choose_timestamps(const storage::TabletReplica& replica,
                                                  const SummarizePageRequest& request, NodeId caller) const;
@@ -48,7 +51,8 @@ class SyncSource {
   ReplicaService& replicas_;
   RangeWidener widen_range_;
   PageLimits background_limits_;
-  PageLimits foreground_limits_;  // Of read repairs, which must not wait for background work.
+  PageLimits foreground_limits_;      // Of read repairs, which must not wait for background work.
+  Semaphore digest_scan_permits_{2};  // A scan holds a block of every file.
   std::map<std::uint64_t, KeptPage> pages_;
   std::uint64_t last_page_id_;  // Starts at random, so that a request from before a restart finds no page.
 };

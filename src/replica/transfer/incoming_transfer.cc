@@ -1,6 +1,7 @@
 #include "replica/transfer/incoming_transfer.h"
 
 #include "replica/purge_service.h"
+#include "replica/sync/replica_comparison.h"
 #include "replica/sync/sync.h"
 #include "replica/tablet_records.h"
 #include "replica/transfer/snapshot_io.h"
@@ -41,6 +42,21 @@ bool has_same_voter(const topology::TabletRecord& older, const topology::TabletR
   const IncarnationId incarnation = newer.replicas[slot].incarnation;
   return incarnation == older.replicas[slot].incarnation ||
          (older.move && older.move->slot == slot && incarnation == older.move->destination.incarnation);
+}
+
+Task<Result<>> compare_with_source(const ReplicaContext& shard, const PullOptions& pull,
+                                   ReplicaPointer replica, ComparisonProgress& progress) {
+  const topology::TablePointer table = shard.get_topology().find_table(pull.table);
+  const ComparisonOptions options{
+      .table = pull.table,
+      .range = replica->get_descriptor().range,
+      .replicas = {{pull.source, pull.target}},
+      .compaction = table ? table->schema.options.compaction : CompactionOptions{},
+      .repaired_version = pull.repaired_version,
+      .purge_horizon = pull.purge_horizon,
+      .stop = pull.stop,
+      .local_replica = replica};
+  co_return co_await compare_replicas(shard.runtime, shard.rpc, options, progress);
 }
 
 }  // namespace
@@ -276,8 +292,9 @@ Task<Result<>> IncomingTransfer::pull_missing_rows(const topology::TabletRecord&
           [&](const std::vector<Bytes>& mutations) {
             return write_mutations(shard_, *replica, mutations, shard_.get_time() + transfer_call_timeout);
           }};
+  ComparisonProgress comparison;
+  std::size_t range_index = 0;
   PullProgress progress;
-  bool has_rows = false;
   TimePoint deadline = no_deadline;
   for (Retry retry(shard_.runtime.random, {10ms, 1s}, stop);; co_await retry.wait()) {
     CO_RETURN_IF_ERROR(check_stop(stop));
@@ -288,24 +305,30 @@ Task<Result<>> IncomingTransfer::pull_missing_rows(const topology::TabletRecord&
     }
     const ReplicaLocation& voter = newest->replicas[slot];
     CO_ASSIGN_OR_RETURN(const ShardAddress address, shard_.get_address(voter));
-    const PullOptions options{.source = address,
-                              .table = table_,
-                              .target = {voter.incarnation, newest->version},
-                              .range = make_dirty_range(tablet.range),
-                              .repaired_version = tablet.is_data_loss_accepted ? 0 : tablet.repaired_version,
-                              .purge_horizon = tablet.purge_horizon,
-                              .stop = stop,
-                              .scheduler = &fetcher_.get_receiver().scheduler};
-    const std::optional<ReadPosition> start_position = progress.position;
-    Result<> result;
-    if (!has_rows) {
+    PullOptions options{.source = address,
+                        .table = table_,
+                        .target = {voter.incarnation, newest->version},
+                        .repaired_version = tablet.is_data_loss_accepted ? 0 : tablet.repaired_version,
+                        .purge_horizon = tablet.purge_horizon,
+                        .stop = stop,
+                        .scheduler = &fetcher_.get_receiver().scheduler};
+    const auto get_position = [&] {
+      return std::tuple(comparison.last_token, range_index, progress.position);
+    };
+    const auto start_position = get_position();
+    Result<> result = co_await compare_with_source(shard_, options, replica, comparison);
+    while (result && range_index < comparison.differing_ranges.ranges.size()) {
+      options.range = comparison.differing_ranges.ranges[range_index];
       result = co_await pull_differences(shard_.runtime, shard_.rpc, options, destination, progress);
-      has_rows = result.has_value();
+      if (result) {
+        progress = {};
+        ++range_index;
+      }
     }
-    if (has_rows) {
+    if (result) {
       result = co_await copy_purge_history(shard_.rpc, address, options.target, replica, stop);
     }
-    if (deadline == no_deadline || progress.position != start_position) {
+    if (deadline == no_deadline || get_position() != start_position) {
       deadline = shard_.get_time() + failing_voter_timeout;
     }
     if (result || !is_transient_transfer_error(result.error()) || shard_.get_time() >= deadline) {
