@@ -4,6 +4,7 @@
 
 #include "coordinator/batch_coordinator.h"
 #include "coordinator/read_coordinator.h"
+#include "coordinator/scan_coordinator.h"
 #include "coordinator/write_admission.h"
 #include "coordinator/write_coordinator.h"
 
@@ -42,6 +43,7 @@ class Coordinator {
 
   [[nodiscard]] const RequestContext& get_context() const { return context_; }
   [[nodiscard]] ReadCoordinator& get_read_coordinator() { return reads_; }
+  [[nodiscard]] ScanCoordinator& get_scan_coordinator() { return scans_; }
   [[nodiscard]] WriteCoordinator& get_write_coordinator() { return writes_; }
   [[nodiscard]] BatchCoordinator& get_batch_coordinator() { return batches_; }
   [[nodiscard]] WriteAdmission& get_write_admission() { return write_admission_; }
@@ -51,6 +53,7 @@ class Coordinator {
   RequestContext context_;
   WriteCoordinator writes_;
   ReadCoordinator reads_;
+  ScanCoordinator scans_{context_};
   BatchCoordinator batches_;
   WriteAdmission write_admission_;
   Timestamp last_timestamp_ = no_timestamp;

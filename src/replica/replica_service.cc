@@ -166,7 +166,7 @@ ReadSnapshots& ReplicaService::get_read_snapshots() {
   return components_->request_handler.get_read_snapshots();
 }
 
-const Admission& ReplicaService::get_admission() const { return components_->admission; }
+Admission& ReplicaService::get_admission() const { return components_->admission; }
 UnconfirmedReplicas& ReplicaService::get_unconfirmed_replicas() { return components_->shard.unconfirmed; }
 
 ActivityRecorder& ReplicaService::get_activity() { return components_->admission.get_activity(); }

@@ -59,7 +59,7 @@ class ReplicaService {
   [[nodiscard]] ActivityRecorder& get_activity();
   [[nodiscard]] RecentWrites& get_recent_writes();
   [[nodiscard]] ReadSnapshots& get_read_snapshots();
-  [[nodiscard]] const Admission& get_admission() const;
+  [[nodiscard]] Admission& get_admission() const;
   [[nodiscard]] UnconfirmedReplicas& get_unconfirmed_replicas();
 
   // Copies any file that the shard `source` has, within this node's receive window, unless this shard has it

@@ -36,7 +36,7 @@ constexpr int rebuild_rate_factor = 4;
 // unlike one of the wall time, also holds for a shard that gets a fraction of a core. Moves and
 // compactions have the highest floors, because they free space. 0 is for the classes that are never
 // throttled.
-constexpr std::array<int, scheduling_class_count> floor_divisors{0, 0, 4, 8, 16, 16};
+constexpr std::array<int, scheduling_class_count> floor_divisors{0, 0, 4, 8, 16, 16, 16};
 // A shard with few requests is credited as if they took the wall time divided by this.
 constexpr int min_load_divisor = 10;
 constexpr Duration max_cpu_credit = 5ms;

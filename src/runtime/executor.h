@@ -8,13 +8,26 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/format_version.h"
 #include "runtime/clock.h"
 
 namespace tabletdb {
 
 // When the core is saturated, each class that has runnable tasks gets a weighted share of it.
-enum class SchedulingClass : std::uint8_t { foreground, flush, streaming, compaction, backup, catch_up };
-inline constexpr std::size_t scheduling_class_count = 6;
+enum class SchedulingClass : std::uint8_t {
+  foreground,
+  flush,
+  streaming,
+  compaction,
+  backup,
+  catch_up,
+  scan
+};
+inline constexpr std::size_t scheduling_class_count = 7;
+
+constexpr FormatVersion get_first_format_version(SchedulingClass scheduling_class) {
+  return scheduling_class == SchedulingClass::scan ? 4 : 1;
+}
 
 // Totals since the start of an executor.
 struct CpuUsage {

@@ -1,1 +1,1 @@
-add_module(server tabletdb_admin tabletdb_clock tabletdb_cql)
+add_module(server tabletdb_admin tabletdb_clock tabletdb_scan)

@@ -241,6 +241,8 @@ Task<Result<>> Node::create_services() {
         return position_tracker_->wait_until_published(shard.index, position.manifest);
       });
     });
+    shard.scans =
+        std::make_unique<scan::ScanService>(runtime, shard.view, *shard.rpc, *shard.replicas, memory_limits);
     shard.coordinator =
         std::make_unique<coordinator::Coordinator>(runtime, shard.view, *shard.rpc, memory_limits);
     shard.repair = std::make_unique<repair::RepairService>(*shard.coordinator, *shard.catalog,

@@ -12,6 +12,7 @@
 #include "repair/batch_replayer.h"
 #include "repair/repair_service.h"
 #include "replica/replica_service.h"
+#include "scan/scan_service.h"
 
 namespace tabletdb::server {
 
@@ -28,6 +29,7 @@ struct Shard {
   replica::UnconfirmedReplicas unconfirmed_replicas;
   rpc::RpcService* rpc = nullptr;
   std::unique_ptr<replica::ReplicaService> replicas;
+  std::unique_ptr<scan::ScanService> scans;
   std::unique_ptr<coordinator::Coordinator> coordinator;
   std::unique_ptr<repair::RepairService> repair;
   std::unique_ptr<repair::BatchReplayer> batch_replayer;

@@ -9,7 +9,7 @@ namespace tabletdb::admin {
 namespace {
 
 constexpr std::array<std::string_view, scheduling_class_count> scheduling_class_names{
-    "foreground", "flush", "streaming", "compaction", "backup", "catch_up"};
+    "foreground", "flush", "streaming", "compaction", "backup", "catch_up", "scan"};
 
 void add_disk_scheduler_metrics(MetricWriter& writer, const DiskStatistics& disk) {
   writer.add_metric("disk_limit_bytes_per_second", disk.limits.bytes.value_or(0),

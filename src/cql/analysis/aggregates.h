@@ -30,6 +30,13 @@ class Accumulator {
   [[nodiscard]] virtual std::unique_ptr<Accumulator> clone() const = 0;
   // Null values are not added. For row_count, the caller adds an empty value for each row.
   virtual void add_value(BytesView value) = 0;
+  // Adds `count` concatenated values of one size. With `can_reorder`, a sum of floating-point numbers is as
+  // precise as in sequence, but can differ in its last bit.
+  virtual void add_values(BytesView values, std::size_t count, bool can_reorder);
+  // merge_state() adds what another accumulator of the same call had, as values that follow the own ones. A
+  // sum is as with `can_reorder`, unless this accumulator is empty.
+  [[nodiscard]] virtual Bytes encode_state() const = 0;
+  virtual void merge_state(BytesView state) = 0;
   [[nodiscard]] virtual std::optional<Bytes> compute_result() const = 0;
   // The size of the value that it keeps, which has a sort key of about the same size.
   [[nodiscard]] virtual std::size_t get_value_bytes() const { return 0; }

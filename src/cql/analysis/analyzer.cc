@@ -28,6 +28,9 @@ std::string Analyzer::resolve_keyspace_name(const ast::QualifiedName& name) {
 }
 
 topology::TablePointer Analyzer::resolve_table(const ast::QualifiedName& name) {
+  if (fixed_table_) {
+    return fixed_table_;
+  }
   const std::string keyspace = resolve_keyspace_name(name);
   if (topology_.has_unfenced_drop(keyspace, name.name)) {
     throw CqlException(
@@ -37,8 +40,9 @@ topology::TablePointer Analyzer::resolve_table(const ast::QualifiedName& name) {
              keyspace, name.name),
          .is_awaiting_fence = true});
   }
-  topology::TablePointer table = is_system_keyspace(keyspace) ? system_tables_.find_table(keyspace, name.name)
-                                                              : topology_.find_table(keyspace, name.name);
+  topology::TablePointer table = is_system_keyspace(keyspace)
+                                     ? system_tables_->find_table(keyspace, name.name)
+                                     : topology_.find_table(keyspace, name.name);
   if (!table) {
     check_keyspace_exists(keyspace);
     throw_unknown_name(keyspace, fmt::format("Table {}.{} does not exist", keyspace, name.name));

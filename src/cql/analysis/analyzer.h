@@ -17,7 +17,16 @@ class Analyzer {
   // `session_keyspace` is empty before USE. The arguments must outlive the analyzer.
   Analyzer(const topology::Topology& topology, const SystemTables& system_tables,
            std::string_view session_keyspace)
-      : topology_(topology), system_tables_(system_tables), session_keyspace_(session_keyspace) {}
+      : topology_(topology), system_tables_(&system_tables), session_keyspace_(session_keyspace) {}
+  // For a statement that another node has analyzed: every table name resolves to `table`.
+  Analyzer(const topology::Topology& topology, topology::TablePointer table)
+      : topology_(topology),
+        fixed_table_(std::move(table)),
+        session_keyspace_(fixed_table_->schema.keyspace) {}
+
+  // `text` must outlive the analyzer.
+  void set_statement_text(std::string_view text) { statement_text_ = text; }
+  [[nodiscard]] std::string_view get_statement_text() const { return statement_text_; }
 
   [[nodiscard]] std::string resolve_keyspace_name(const ast::QualifiedName& name);
   [[nodiscard]] topology::TablePointer resolve_table(const ast::QualifiedName& name);
@@ -36,7 +45,8 @@ class Analyzer {
 
   // For terms whose bind markers are not those of the statement.
   [[nodiscard]] Analyzer create_nested_analyzer() const {
-    return {topology_, system_tables_, session_keyspace_};
+    return fixed_table_ ? Analyzer(topology_, fixed_table_)
+                        : Analyzer(topology_, *system_tables_, session_keyspace_);
   }
   void declare_variable(std::size_t index, ColumnSpecification variable);
   [[nodiscard]] std::vector<ColumnSpecification> take_variables() { return std::move(variables_); }
@@ -44,7 +54,9 @@ class Analyzer {
 
  private:
   const topology::Topology& topology_;
-  const SystemTables& system_tables_;
+  const SystemTables* system_tables_ = nullptr;  // Null if fixed_table_ is set.
+  topology::TablePointer fixed_table_;
+  std::string_view statement_text_;
   std::string_view session_keyspace_;
   bool has_used_session_keyspace_ = false;
   std::set<const ast::Term*> redundant_casts_;

@@ -5,6 +5,7 @@
 #include "cql/analysis/restrictions.h"
 #include "cql/limits.h"
 #include "cql/values/composite.h"
+#include "cql/values/number_order.h"
 #include "model/key_encoding.h"
 
 namespace tabletdb::cql {
@@ -335,19 +336,41 @@ bool RowFilter::matches_row(const EvaluationContext& context) const {
 bool RowFilter::Predicate::matches(const EvaluationContext& context) const {
   Bytes buffer;
   const ValueView value = evaluate_expression(target, context, buffer);
-  if (!value.is_present()) {
-    return false;
-  }
+  return value.is_present() && matches_value(value.bytes);
+}
+
+bool RowFilter::Predicate::matches_value(BytesView value) const {
   switch (comparison) {
     case Operator::contains:
     case Operator::contains_key:
     case Operator::contains_entry:
-      return matches_collection(value.bytes);
+      return matches_collection(value);
     case Operator::in:
-      return std::ranges::binary_search(operand_keys, get_sort_key(target.type, value.bytes));
+      return std::ranges::binary_search(operand_keys, get_sort_key(target.type, value));
     default:
-      return satisfies_comparison(comparison,
-                                  get_sort_key(target.type, value.bytes) <=> operand_keys.front());
+      return satisfies_comparison(comparison, get_sort_key(target.type, value) <=> operand_keys.front());
+  }
+}
+
+void RowFilter::Predicate::match_values(BytesView values, std::span<std::uint8_t> matches) const {
+  const std::size_t size = get_fixed_size(target.type.kind);
+  const auto compare_numbers = [&]<typename Order>(Order /*order*/) {
+    const auto operand = Order::read_sort_key(operand_keys.front());
+    const std::uint8_t if_less = satisfies_comparison(comparison, std::strong_ordering::less) ? 1 : 0;
+    const std::uint8_t if_equal = satisfies_comparison(comparison, std::strong_ordering::equal) ? 1 : 0;
+    const std::uint8_t if_greater = satisfies_comparison(comparison, std::strong_ordering::greater) ? 1 : 0;
+    for (std::size_t index = 0; index < matches.size(); ++index) {
+      const auto key = Order::read_key(values, index);
+      matches[index] =
+          (key < operand ? if_less : 0) | (key == operand ? if_equal : 0) | (key > operand ? if_greater : 0);
+    }
+  };
+  // The sort key of an empty operand is shorter.
+  if (comparison == Operator::in || operand_keys.front().size() <= size ||
+      !visit_number_order(target.type.kind, compare_numbers)) {
+    for (std::size_t index = 0; index < matches.size(); ++index) {
+      matches[index] = matches_value(values.substr(index * size, size)) ? 1 : 0;
+    }
   }
 }
 

@@ -89,23 +89,28 @@ struct TokenRange {
 // The filters of one execution, with their operands evaluated.
 class RowFilter {
  public:
-  RowFilter(const TableSchema& table, const Restrictions& restrictions, const EvaluationContext& context);
-
-  // Applies the filters on partition key and static columns. REQUIRES: context.row is set.
-  [[nodiscard]] bool matches_partition(const EvaluationContext& context) const;
-  // Applies the other filters. REQUIRES: context.row is set.
-  [[nodiscard]] bool matches_row(const EvaluationContext& context) const;
-
- private:
   struct Predicate {
     Expression target;
     ast::Operator comparison = ast::Operator::equal;
     std::vector<Bytes> operand_keys;  // Sort keys; ascending for IN.
 
     [[nodiscard]] bool matches(const EvaluationContext& context) const;
+    // For a value of `target` that is not null.
+    [[nodiscard]] bool matches_value(BytesView value) const;
+    // The same for concatenated values of get_fixed_size(), with one element of `matches` for each.
+    void match_values(BytesView values, std::span<std::uint8_t> matches) const;
     [[nodiscard]] bool matches_collection(BytesView collection) const;
   };
 
+  RowFilter(const TableSchema& table, const Restrictions& restrictions, const EvaluationContext& context);
+
+  // Applies the filters on partition key and static columns. REQUIRES: context.row is set.
+  [[nodiscard]] bool matches_partition(const EvaluationContext& context) const;
+  // Applies the other filters. REQUIRES: context.row is set.
+  [[nodiscard]] bool matches_row(const EvaluationContext& context) const;
+  [[nodiscard]] std::span<const Predicate> get_row_predicates() const { return row_predicates_; }
+
+ private:
   std::vector<Predicate> partition_predicates_;
   std::vector<Predicate> row_predicates_;
 };

@@ -40,6 +40,7 @@ void describe_result(SelectPlan& plan) {
     collect_columns(expression, columns);
     plan.result_columns.push_back({table.keyspace, table.name, name, expression.type});
   }
+  plan.has_unaggregated_columns = !columns.empty();
   if (plan.is_json) {
     plan.result_columns = {{table.keyspace, table.name, "[json]", {TypeKind::text}}};
   }

@@ -35,6 +35,7 @@ struct SelectPlan {
   // For ORDER BY with IN on the partition key, the number of clustering columns by which to sort the result.
   std::size_t sort_column_count = 0;
   bool returns_static_only_rows = false;
+  bool has_unaggregated_columns = false;  // A selector reads a column outside of an aggregate.
 
   // True if all rows are one group, which gives one result row even if it is empty.
   [[nodiscard]] bool is_single_group() const { return !aggregates.empty() && !grouping; }

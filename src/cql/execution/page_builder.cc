@@ -18,6 +18,9 @@ constexpr std::uint64_t max_reread_row_count = max_round_bytes / 8;
 // Read repair cannot copy omitted values, so only a result far above every byte limit goes without them.
 constexpr std::size_t min_omitting_result_bytes = 32 * mebibyte;
 constexpr std::size_t max_read_concurrency = 16;
+// A scan begins when the reads have passed this many rows, and scan_selectivity for each result row.
+constexpr std::uint64_t min_row_count_before_scan = 2000;
+constexpr std::uint64_t scan_selectivity = 8;
 constexpr std::uint64_t no_row_limit = std::numeric_limits<std::uint64_t>::max();
 
 std::uint64_t evaluate_limit(const std::optional<Expression>& expression, const EvaluationContext& context,
@@ -121,7 +124,6 @@ std::size_t PageBuilder::get_memory_bytes() const {
   return cursor_.get_memory_bytes() + rows_.get_size_bytes() + (group_ ? group_->get_memory_bytes() : 0);
 }
 
-// A lower bound on the rows that the current command must read.
 std::uint64_t PageBuilder::count_needed_rows() const {
   std::uint64_t count = no_row_limit;
   if (!plan_.is_single_group() && !plan_.sorts_across_partitions()) {
@@ -143,6 +145,7 @@ KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
   KeyList<ReadCommand> commands;
   for (std::size_t offset = 0; offset < command_count; ++offset) {
     ReadCommand& command = commands.emplace_back(cursor_.build_command(offset));
+    command.last_token = last_read_token_.value_or(command.last_token);
     if (snapshot_start_) {
       command.first_token = command.last_token = snapshot_start_->key.token;
       command.partition_key = snapshot_start_->key.bytes;
@@ -160,6 +163,7 @@ KeyList<ReadCommand> PageBuilder::plan_reads(std::size_t read_bytes) {
   }
   read_concurrency_ = std::min(read_concurrency_ * 2, max_read_concurrency);
   pause_bytes_ = rows_.get_size_bytes() + (2 * read_bytes);
+  planned_result_row_count_ = rows_.get_row_count();
   return commands;
 }
 
@@ -179,6 +183,7 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now,
   if (is_suspended()) {
     return false;
   }
+  update_scan_start(result);
   if (std::optional<PartitionKey> key = std::exchange(reread_key_, std::nullopt)) {
     plan_reread(result, *std::move(key));
     return false;
@@ -196,11 +201,66 @@ bool PageBuilder::add_result(const PackedResult& result, WallSeconds now,
     max_read_row_count_ = std::min(max_read_row_count_, read_row_count_limit);
     min_read_row_count_ = std::min(min_read_row_count_ * read_row_count_growth, max_read_row_count_);
   }
+  if (!position && last_read_token_) {
+    position = ReadPosition{*last_read_token_};
+  }
   if (!cursor_.advance_to(std::move(position))) {
+    awaits_scan_ = last_read_token_ && cursor_.has_passed(*last_read_token_);
     read_concurrency_ = 1;
     return false;
   }
   return !must_pause() && cursor_.get_command_count() > 0;
+}
+
+void PageBuilder::update_scan_start(const PackedResult& result) {
+  // Such reads seek past the rest of a partition, which a scan would read.
+  const bool skips_rows = plan_.reads_first_rows_only || (plan_.partition_limit && plan_.aggregates.empty() &&
+                                                          plan_.restrictions.filters.empty());
+  if (skips_rows || !plan_.restrictions.partition_key.empty() || !result.stopped_at) {
+    return;
+  }
+  const std::uint64_t row_count = count_read_rows(result);
+  read_row_count_ += reread_key_ ? 0 : row_count;
+  // The rows were large, or hidden by tombstones.
+  const bool has_reached_byte_limit = result.stopped_at->partition_key &&
+                                      row_count < read_limits_.row_count &&
+                                      read_limits_.byte_count >= max_round_bytes / 4;
+  if (read_row_count_ >= min_row_count_before_scan + (scan_selectivity * rows_.get_row_count()) ||
+      (has_reached_byte_limit && !reread_key_ && rows_.get_row_count() == planned_result_row_count_)) {
+    scan_start_token_ = result.stopped_at->token;
+  }
+}
+
+std::optional<TokenRange> PageBuilder::try_begin_scan() {
+  const std::optional<Token> token = std::exchange(scan_start_token_, std::nullopt);
+  if (!token || last_read_token_ || *token >= cursor_.get_last_token()) {
+    return std::nullopt;
+  }
+  read_rows_until(*token);
+  return TokenRange{*token + 1, cursor_.get_last_token()};
+}
+
+void PageBuilder::read_rows_until(Token last_token) {
+  last_read_token_ = last_token;
+  awaits_scan_ = cursor_.has_passed(last_token);
+}
+
+void PageBuilder::add_scanned_group(messages::ScanGroup group, const messages::ScanGroup* next,
+                                    WallSeconds now) {
+  context_.now = now;
+  if (plan_.is_single_group()) {
+    return group_->merge_group(std::move(group));
+  }
+  const PartitionKey key = group.first_row.value().key;
+  group_.emplace(plan_).merge_group(std::move(group));
+  finish_group();
+  if (next != nullptr && next->first_row.value().key == key) {
+    partition_.has_live_rows = true;
+    cursor_.advance_to(get_position_before_row(key, next->first_row->rows.at(0).clustering_key, false));
+  } else {
+    partition_ = {};
+    cursor_.advance_to(ReadPosition{key.token, key.bytes});
+  }
 }
 
 PageBuilder::PartitionStart PageBuilder::get_partition_start(std::size_t index) const {

@@ -45,6 +45,22 @@ class PageBuilder {
   // Discards what those reads have added. REQUIRES: needs_snapshot().
   void restart_snapshot();
 
+  // A scan evaluates the rest of a token range on the replicas (parallel_scan.h). Returns its tokens, once,
+  // if the reads so far have passed many rows for few result rows. The reads then end before those tokens.
+  [[nodiscard]] std::optional<TokenRange> try_begin_scan();
+  // True if the next data must come from the scan, and not from plan_reads().
+  [[nodiscard]] bool awaits_scan() const { return awaits_scan_; }
+  // These three take the pieces of the scan in order. REQUIRES: awaits_scan(), and !is_complete().
+  // The tokens up to `last_token` come from plan_reads() again.
+  void read_rows_until(Token last_token);
+  // `next` is the following group of its piece, or null.
+  void add_scanned_group(messages::ScanGroup group, const messages::ScanGroup* next, WallSeconds now);
+  void finish_scanned_piece(Token last_token) { cursor_.advance_to(ReadPosition{last_token}); }
+
+  // A lower bound on the rows that the current command must read.
+  [[nodiscard]] std::uint64_t count_needed_rows() const;
+  [[nodiscard]] std::uint64_t get_partition_row_limit() const { return partition_row_limit_; }
+
  private:
   struct ReadLimits {
     std::uint64_t row_count = 0;
@@ -77,7 +93,7 @@ class PageBuilder {
   [[nodiscard]] bool has_reached_limit() const;
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool must_pause() const { return is_full() || rows_.get_size_bytes() >= pause_bytes_; }
-  [[nodiscard]] std::uint64_t count_needed_rows() const;
+  void update_scan_start(const PackedResult& result);
 
   void restore_state(BytesView encoded_state);
   [[nodiscard]] std::optional<ReadPosition> add_partitions(const PackedResult& result);
@@ -123,6 +139,12 @@ class PageBuilder {
   std::size_t read_concurrency_ = 1;
   bool omits_unused_values_ = false;
   std::size_t pause_bytes_ = 0;
+
+  std::uint64_t read_row_count_ = 0;            // Of all results, including dead and filtered rows.
+  std::uint32_t planned_result_row_count_ = 0;  // Of rows_, at the last plan_reads().
+  std::optional<Token> scan_start_token_;       // A scan should take the tokens after this one.
+  std::optional<Token> last_read_token_;        // Set once a scan has begun.
+  bool awaits_scan_ = false;
 };
 
 }  // namespace tabletdb::cql

@@ -25,6 +25,10 @@ class ReadCursor {
   void rewind_to(std::optional<ReadPosition> position) { position_ = std::move(position); }
   // REQUIRES: advance_to() was called, and get_command_count() > 0.
   [[nodiscard]] ReadPosition get_position() const;
+  [[nodiscard]] Token get_last_token() const { return template_.last_token; }
+  [[nodiscard]] bool has_passed(Token token) const {
+    return position_ && !position_->partition_key && position_->token >= token;
+  }
   [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:

@@ -5,6 +5,7 @@
 
 #include "cql/limits.h"
 #include "cql/values/value.h"
+#include "model/key_encoding.h"
 #include "model/reconcile.h"
 
 namespace tabletdb::cql {
@@ -60,22 +61,52 @@ void RowGroup::keep_first_row(const EvaluationContext& context) {
 }
 
 void RowGroup::add_row(const EvaluationContext& context) {
-  if (partition_values_.empty()) {
+  if (!has_first_row()) {
     keep_first_row(context);
   }
   Bytes buffer;
-  for (const auto& [call, accumulator] : std::views::zip(plan_.aggregates, accumulators_)) {
+  for (const auto& [index, call] : std::views::enumerate(plan_.aggregates)) {
     const ValueView value = call.kind == AggregateKind::row_count
                                 ? ValueView(BytesView())
                                 : evaluate_expression(call.argument, context, buffer);
     if (value.is_present()) {
-      value_bytes_ -= accumulator->get_value_bytes();
-      accumulator->add_value(value.bytes);
-      value_bytes_ += accumulator->get_value_bytes();
+      update_accumulator(index, [&](Accumulator& accumulator) { accumulator.add_value(value.bytes); });
     }
-    if (value_bytes_ > max_result_bytes) {
-      throw_invalid("The aggregates exceed the limit of {} bytes for one response", max_result_bytes);
+  }
+}
+
+void RowGroup::check_value_bytes() const {
+  if (value_bytes_ > max_result_bytes) {
+    throw_invalid("The aggregates exceed the limit of {} bytes for one response", max_result_bytes);
+  }
+}
+
+messages::ScanGroup RowGroup::export_group() && {
+  messages::ScanGroup group{.aggregate_states = accumulators_ |
+                                                std::views::transform(&Accumulator::encode_state) |
+                                                std::ranges::to<std::vector>()};
+  if (has_first_row() && (plan_.has_unaggregated_columns || !plan_.is_single_group())) {
+    group.first_row = std::move(first_row_);
+  }
+  return group;
+}
+
+void RowGroup::merge_group(messages::ScanGroup group) {
+  if (!has_first_row() && group.first_row) {
+    const TableSchema& schema = plan_.table->schema;
+    first_row_ = *std::move(group.first_row);
+    partition_values_ =
+        get_value_or_throw(decode_partition_key(schema, first_row_.key.bytes), CqlErrorCode::server);
+    if (!first_row_.rows.empty()) {
+      clustering_values_ =
+          get_value_or_throw(decode_clustering_values(schema, first_row_.rows.front()), CqlErrorCode::server);
     }
+    memory_bytes_ = estimate_size(first_row_);
+  }
+  for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+    const WorkBudget aggregate_budget;
+    update_accumulator(
+        index, [&](Accumulator& accumulator) { accumulator.merge_state(group.aggregate_states.at(index)); });
   }
 }
 

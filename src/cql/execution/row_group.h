@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cql/analysis/select_plan.h"
+#include "messages/scan_messages.h"
 
 namespace tabletdb::cql {
 
@@ -18,6 +19,24 @@ class RowGroup {
   // REQUIRES: context.row is set.
   void add_row(const EvaluationContext& context);
 
+  // For a caller that adds the values of many rows to the accumulators itself.
+  [[nodiscard]] bool has_first_row() const { return !partition_values_.empty(); }
+  void keep_first_row(const EvaluationContext& context);
+  // Calls update(Accumulator&) for the aggregate with this index.
+  template <typename Function>
+  void update_accumulator(std::size_t index, Function update) {
+    Accumulator& accumulator = *accumulators_[index];
+    value_bytes_ -= accumulator.get_value_bytes();
+    update(accumulator);
+    value_bytes_ += accumulator.get_value_bytes();
+    check_value_bytes();
+  }
+
+  [[nodiscard]] messages::ScanGroup export_group() &&;
+  // Adds the rows of an exported group, which follow the own ones. includes_row() must not be used
+  // afterwards.
+  void merge_group(messages::ScanGroup group);
+
   // Calls `use_context` with the context in which the selectors give the result row.
   void visit_result(EvaluationContext context,
                     const std::function<void(const EvaluationContext&)>& use_context) const;
@@ -25,7 +44,7 @@ class RowGroup {
 
  private:
   [[nodiscard]] std::optional<Bytes> evaluate_grouping_function(const EvaluationContext& context) const;
-  void keep_first_row(const EvaluationContext& context);
+  void check_value_bytes() const;
 
   const SelectPlan& plan_;
   std::vector<std::unique_ptr<Accumulator>> accumulators_;

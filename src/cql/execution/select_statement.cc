@@ -1,8 +1,10 @@
 #include "cql/admission/request_queue.h"
 #include "cql/execution/error_mapping.h"
 #include "cql/execution/page_builder.h"
+#include "cql/execution/parallel_scan.h"
 #include "cql/execution/result_memory.h"
 #include "cql/execution/system_table_read.h"
+#include "cql/functions/value_generator.h"
 #include "cql/limits.h"
 #include "cql/system/system_tables.h"
 #include "runtime/task_group.h"
@@ -22,6 +24,11 @@ constexpr std::size_t reservation_factor = 4;
 
 // Two replicas read each row, and the coordinator merges it.
 constexpr std::size_t read_cost_factor = 3;
+
+// Each request of a scan carries the text and the bound values.
+constexpr std::size_t max_scanned_statement_bytes = 32 * kibibyte;
+// How often a statement that waits for its scan checks its timeout and its connection.
+constexpr Duration scan_wait_interval = 100ms;
 
 // A statement fails when it has lost this many snapshots of one partition.
 constexpr int max_snapshot_loss_count = 6;
@@ -83,8 +90,12 @@ Task<CqlResult<bool>> evaluate_result(const ExecutionContext& context, PageBuild
 
 class SelectStatement final : public Statement {
  public:
-  explicit SelectStatement(SelectPlan plan)
+  SelectStatement(SelectPlan plan, std::string_view text)
       : plan_(std::move(plan)), is_system_table_(is_system_keyspace(plan_.table->schema.keyspace)) {
+    if (!is_system_table_ && plan_.restrictions.partition_key.empty() &&
+        text.size() <= max_scanned_statement_bytes) {
+      scanned_text_ = text;
+    }
     metadata.partition_key_indexes = get_partition_key_indexes(plan_.restrictions);
     metadata.result_columns = plan_.result_columns;
   }
@@ -105,39 +116,118 @@ class SelectStatement final : public Statement {
     }
     std::optional<PageBuilder> builder;
     CO_RETURN_IF_ERROR(catch_cql_error([&] { builder.emplace(plan_, context.evaluation, context.options); }));
-    const Clock& clock = context.services.runtime.executor;
-    const TimePoint start_time = clock.get_time();
-    const Duration page_timeout = std::max(timeout, default_page_timeout);
-    std::unique_ptr<coordinator::QuorumSnapshot> snapshot;
-    for (bool is_first_round = true; !builder->is_complete(); is_first_round = false) {
-      CO_RETURN_IF_ERROR(co_await read_round(context, *builder, snapshot, read_bytes, start_time,
-                                             clock.get_deadline(timeout), is_first_round));
-      if (builder->is_complete()) {
-        break;
-      }
-      const Duration elapsed = clock.get_time() - start_time;
-      CO_RETURN_IF_ERROR(check_scan_stop(context, elapsed));
-      if (builder->is_paged() && elapsed >= page_timeout) {
-        co_return std::unexpected(make_page_timeout_error(context, page_timeout));
-      }
-      memory.set_bytes(builder->get_memory_bytes());
-      // The running statements can wait for memory, so those that wait for them may hold only half of it.
-      if (context.output.get_budget().get_share_bytes() > 0) {
-        co_await context.permit.wait_for_turn(builder->get_memory_bytes() > request_overhead_bytes);
-      }
-      read_bytes = choose_read_bytes(context, builder->get_min_read_bytes(), builder->get_memory_bytes());
-      // Overload is shed before the first round. A statement that has begun waits for its turn.
-      if (!memory.try_grow(read_bytes * reservation_factor)) {
-        CO_RETURN_IF_ERROR(co_await wait_for_memory(context, memory, read_bytes, page_timeout));
-      }
-      co_await maybe_yield();
+    std::unique_ptr<ParallelScan> scan;
+    const CqlResult<> filled = co_await fill_page(context, *builder, scan, memory, read_bytes, timeout);
+    if (scan) {
+      co_await scan->close();
     }
+    CO_RETURN_IF_ERROR(filled);
     co_return catch_cql_error([&] {
       return encode_rows_result(plan_.result_columns, builder->finish_page(), context.options.skips_metadata);
     });
   }
 
  private:
+  // May create `scan`. REQUIRES: `memory` has the reservation for `read_bytes`.
+  Task<CqlResult<>> fill_page(const ExecutionContext& context, PageBuilder& builder,
+                              std::unique_ptr<ParallelScan>& scan, ResultBudget::Reservation& memory,
+                              std::size_t read_bytes, Duration timeout) const {
+    const Clock& clock = context.services.runtime.executor;
+    const TimePoint start_time = clock.get_time();
+    const Duration page_timeout = std::max(timeout, default_page_timeout);
+    std::unique_ptr<coordinator::QuorumSnapshot> snapshot;
+    for (bool is_first_round = true; !builder.is_complete(); is_first_round = false) {
+      if (!builder.needs_snapshot()) {
+        snapshot.reset();
+      }
+      if (builder.awaits_scan()) {
+        CO_RETURN_IF_ERROR(co_await add_scanned_rows(context, builder, *scan, read_bytes));
+      } else {
+        CO_RETURN_IF_ERROR(co_await read_round(context, builder, snapshot, read_bytes, start_time,
+                                               clock.get_deadline(timeout), is_first_round));
+      }
+      if (builder.is_complete()) {
+        break;
+      }
+      const Duration elapsed = clock.get_time() - start_time;
+      CO_RETURN_IF_ERROR(check_scan_stop(context, elapsed));
+      if (builder.is_paged() && elapsed >= page_timeout) {
+        co_return std::unexpected(make_page_timeout_error(context, page_timeout));
+      }
+      if (!scan && can_scan(context)) {
+        scan = try_begin_scan(context, builder, read_bytes);
+      }
+      memory.set_bytes(builder.get_memory_bytes() + (scan ? scan->get_memory_bytes() : 0));
+      // The running statements can wait for memory, so those that wait for them may hold only half of it.
+      if (context.output.get_budget().get_share_bytes() > 0) {
+        co_await context.permit.wait_for_turn(builder.get_memory_bytes() > request_overhead_bytes);
+      }
+      read_bytes = builder.awaits_scan()
+                       ? PageBuilder::initial_min_read_bytes
+                       : choose_read_bytes(context, builder.get_min_read_bytes(), builder.get_memory_bytes());
+      // Overload is shed before the first round. A statement that has begun waits for its turn.
+      if (!memory.try_grow(read_bytes * reservation_factor)) {
+        CO_RETURN_IF_ERROR(co_await wait_for_memory(context, memory, read_bytes, page_timeout));
+      }
+      co_await maybe_yield();
+    }
+    co_return {};
+  }
+
+  [[nodiscard]] bool can_scan(const ExecutionContext& context) const {
+    if (scanned_text_.empty() || !context.services.runtime.version_gate.is_active(4)) {
+      return false;
+    }
+    std::size_t statement_bytes = scanned_text_.size();
+    for (const ValueView& variable : context.evaluation.variables) {
+      statement_bytes += variable.bytes.size();
+    }
+    return statement_bytes <= max_scanned_statement_bytes;
+  }
+
+  // Returns null unless the builder asks for a scan. That takes the memory of one round of `read_bytes`.
+  std::unique_ptr<ParallelScan> try_begin_scan(const ExecutionContext& context, PageBuilder& builder,
+                                               std::size_t read_bytes) const {
+    const std::optional<TokenRange> tokens = builder.try_begin_scan();
+    if (!tokens) {
+      return nullptr;
+    }
+    messages::ScanQuery query{.text = scanned_text_,
+                              .schema = plan_.table->schema,
+                              .function_time = context.evaluation.generator->get_default_timestamp(),
+                              .seed = context.services.runtime.random(),
+                              .partition_row_limit = builder.get_partition_row_limit()};
+    for (const ValueView& variable : context.evaluation.variables) {
+      query.variables.emplace_back(
+          variable.is_present() ? std::optional<Bytes>(variable.bytes) : std::nullopt, variable.is_unset());
+    }
+    return std::make_unique<ParallelScan>(
+        context.services.coordinator, plan_, std::move(query),
+        ParallelScan::Options{context.options.consistency, *tokens, builder.count_needed_rows(),
+                              read_bytes * reservation_factor});
+  }
+
+  // Adds what the scan has ready, until the page has grown by `read_bytes`.
+  Task<CqlResult<>> add_scanned_rows(const ExecutionContext& context, PageBuilder& builder,
+                                     ParallelScan& scan, std::size_t read_bytes) const {
+    context.permit.set_cost(request_overhead_bytes);
+    Executor& executor = context.services.runtime.executor;
+    const TimePoint deadline = executor.get_deadline(scan_wait_interval);
+    const std::size_t pause_bytes = builder.get_memory_bytes() + read_bytes;
+    while (builder.awaits_scan() && !builder.is_complete() && builder.get_memory_bytes() < pause_bytes &&
+           executor.get_time() < deadline) {
+      if (const bool is_ready = co_await scan.wait_for_piece(deadline); !is_ready) {
+        break;
+      }
+      if (is_plan_outdated(context.services, false)) {
+        co_return std::unexpected(CqlError{.has_newer_schema = true});
+      }
+      CO_RETURN_IF_ERROR(catch_cql_error([&] { scan.feed_builder(builder); }));
+      co_await maybe_yield();
+    }
+    co_return {};
+  }
+
   // After a read, the view has the newest table record that any of its replicas had. A change after the first
   // round is concurrent with the statement, so it restarts a long scan only if rows now read differently.
   [[nodiscard]] bool is_plan_outdated(const ShardServices& services, bool is_first_round) const {
@@ -162,9 +252,7 @@ class SelectStatement final : public Statement {
                                std::unique_ptr<coordinator::QuorumSnapshot>& snapshot, std::size_t read_bytes,
                                TimePoint start_time, TimePoint deadline, bool is_first_round) const {
     const ShardServices& services = context.services;
-    if (!builder.needs_snapshot()) {
-      snapshot.reset();
-    } else if (!snapshot) {
+    if (builder.needs_snapshot() && !snapshot) {
       snapshot = services.coordinator.get_read_coordinator().create_snapshot();
     }
     const int loss_count = snapshot ? snapshot->get_loss_count() : 0;
@@ -210,12 +298,13 @@ class SelectStatement final : public Statement {
 
   SelectPlan plan_;
   bool is_system_table_;
+  std::string scanned_text_;  // Empty unless the replicas can evaluate the statement.
 };
 
 }  // namespace
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Select& syntax) {
-  return std::make_unique<SelectStatement>(analyze_select(analyzer, syntax));
+  return std::make_unique<SelectStatement>(analyze_select(analyzer, syntax), analyzer.get_statement_text());
 }
 
 }  // namespace tabletdb::cql

@@ -37,6 +37,7 @@ CqlResult<> order_named_values(const StatementMetadata& metadata, BoundValues& b
 
 CqlResult<StatementPointer> compile_statement(Analyzer& analyzer, std::string_view text) {
   ASSIGN_OR_RETURN(const ast::Statement syntax, parse_statement(text));
+  analyzer.set_statement_text(text);
   return catch_cql_error([&] {
     auto statement = std::visit([&](const auto& node) { return create_statement(analyzer, node); }, syntax);
     statement->metadata.variables = analyzer.take_variables();

@@ -10,7 +10,7 @@ namespace tabletdb {
 namespace {
 
 // Indexed by SchedulingClass. Writes wait for flushes, and moves relieve a full disk.
-constexpr std::array<double, scheduling_class_count> disk_weights{0, 32, 16, 2, 1, 2};
+constexpr std::array<double, scheduling_class_count> disk_weights{0, 32, 16, 2, 1, 2, 1};
 // In a class's share, an operation counts as this many bytes.
 constexpr std::uint64_t operation_weight_bytes = 16 * kibibyte;
 // Background I/O gets this fraction of a limit, whatever the foreground takes.

@@ -15,7 +15,7 @@
 namespace tabletdb::real {
 
 // Indexed by SchedulingClass. Flushes free memory and log space, on which foreground writes wait.
-inline constexpr std::array<std::uint64_t, scheduling_class_count> scheduling_weights{20, 10, 5, 4, 2, 5};
+inline constexpr std::array<std::uint64_t, scheduling_class_count> scheduling_weights{20, 10, 5, 4, 2, 5, 2};
 
 class RunQueues {
  public:

@@ -44,6 +44,18 @@ std::optional<DataBlock> DataBlock::decode_outline(BytesView bytes) {
   return block;
 }
 
+std::optional<Token> DataBlock::decode_first_token(BytesView bytes) {
+  ByteReader reader(bytes);
+  reader.read_length_prefixed();  // The bounds.
+  reader.read_length_prefixed();
+  const std::size_t piece_count = reader.read_varint();
+  reader.read_varint();  // The counts of rows and shapes.
+  reader.read_varint();
+  skip_integers(reader, std::min(piece_count, max_piece_count));
+  const Token token = reader.read_signed_varint();
+  return reader.has_failed() ? std::nullopt : std::optional(token);
+}
+
 bool DataBlock::decode_cells(BytesView bytes, const ColumnFilter& is_selected) {
   ByteReader reader(bytes.substr(outline_bytes_));
   rows_.decode_cells(reader, is_selected);

@@ -19,7 +19,8 @@ struct BlockSummary {
 
 class DataBlock {
  public:
-  // These two return nothing if `bytes` is malformed.
+  // These three return nothing if `bytes` is malformed.
+  [[nodiscard]] static std::optional<Token> decode_first_token(BytesView bytes);
   [[nodiscard]] static std::optional<DataBlock> decode(BytesView bytes);
   [[nodiscard]] static std::optional<DataBlock> decode_outline(BytesView bytes);
   // Returns false if `bytes` is malformed. A later call replaces the cells.

@@ -163,6 +163,17 @@ Task<Result<EncodedBlock>> SectionLoader::load_encoded_block(SectionLocation loc
   co_return EncodedBlock{std::make_shared<DataBlock>(*std::move(outline)), contents};
 }
 
+Task<Result<>> SectionLoader::prefetch_extent(SectionLocation extent) {
+  if (extent.offset > file_bytes_ || extent.size > file_bytes_ - extent.offset) {
+    co_return make_corruption_error("a section lies outside the file", extent.offset);
+  }
+  if (is_buffered(extent)) {
+    co_return {};
+  }
+  Bytes().swap(buffer_);  // Joining an overlap would copy the whole extent, and the memory can be reused.
+  co_return co_await fill_buffer(extent);
+}
+
 std::uint64_t SectionLoader::plan_read_ahead(SectionLocation location) {
   is_backward_ = location.offset < previous_block_.offset;
   const std::uint64_t gap_bytes = is_backward_ ? previous_block_.offset - location.get_end()

@@ -36,6 +36,10 @@ class SectionLoader {
   // Ignores the cache. The contents are valid until the next call of any function.
   Task<Result<EncodedBlock>> load_encoded_block(SectionLocation location);
   [[nodiscard]] bool has_cache() const { return cache_ != nullptr; }
+  // Reads `extent` with one request, so that the sections in it need no other.
+  Task<Result<>> prefetch_extent(SectionLocation extent);
+  // Returns the verified contents, valid until the next read.
+  Task<Result<BytesView>> read_section(SectionLocation location, std::uint64_t read_ahead_bytes = 0);
 
   [[nodiscard]] std::unexpected<Error> make_corruption_error(std::string_view cause,
                                                              std::uint64_t offset) const;
@@ -54,8 +58,6 @@ class SectionLoader {
   }
   // REQUIRES: `extent` is not wholly in the buffer.
   Task<Result<>> fill_buffer(SectionLocation extent);
-  // Returns the verified contents, valid until the next read.
-  Task<Result<BytesView>> read_section(SectionLocation location, std::uint64_t read_ahead_bytes = 0);
 
   std::shared_ptr<ByteSource> source_;
   std::shared_ptr<SectionCache> cache_;

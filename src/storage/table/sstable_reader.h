@@ -47,6 +47,8 @@ class SSTableReader {
                                                                const FileInfo& file, ReadCommand command,
                                                                CachePolicy cache_policy = CachePolicy::use);
 
+  [[nodiscard]] const std::shared_ptr<SectionCache>& get_cache() const { return cache_; }
+
   // The file does not affect a read of clustering keys outside the result. Null unless the root is cached.
   [[nodiscard]] std::shared_ptr<const ClusteringRange> find_clustering_bounds(FileId file);
   // The same, but loads the root into the cache.

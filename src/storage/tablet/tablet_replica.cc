@@ -131,6 +131,16 @@ Result<ReadSnapshot> TabletReplica::take_read_snapshot(const PartitionKey& key) 
   return snapshot;
 }
 
+Result<ScanSources> TabletReplica::open_scan_sources(const ReadCommand& command) const {
+  RETURN_IF_ERROR(state_->check_open());
+  ScanSources sources{.files = pin_read_files({command.first_token, command.last_token}, no_timestamp, {}),
+                      .cache = shard_.reader.get_cache()};
+  for (const GroupContents& group : state_->get_groups()) {
+    group.memtables.add_streams(command, sources.memtable_streams);
+  }
+  return sources;
+}
+
 Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command, TimestampLimit limit,
                                                       TimePoint deadline, const ReadSnapshot* snapshot) {
   CO_RETURN_IF_ERROR(state_->check_open());

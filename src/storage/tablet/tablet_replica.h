@@ -10,6 +10,7 @@
 #include "storage/core/logged_write.h"
 #include "storage/log/replica_descriptor.h"
 #include "storage/read/read_snapshot.h"
+#include "storage/read/scan_sources.h"
 #include "storage/tablet/compaction_control.h"
 #include "storage/tablet/replica_exporter.h"
 #include "storage/tablet/replica_purges.h"
@@ -63,6 +64,9 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
                                          TimePoint deadline = no_deadline,
                                          const ReadSnapshot* snapshot = nullptr);
   [[nodiscard]] Result<ReadSnapshot> take_read_snapshot(const PartitionKey& key) const;
+  // The unmerged sources of a forward read, which see every write applied before this call.
+  // REQUIRES: the replica covers the tokens of `command`.
+  [[nodiscard]] Result<ScanSources> open_scan_sources(const ReadCommand& command) const;
   Task<Result<ReadResult>> read(const ReadCommand& command);
   // A lower bound of the timestamps of the data within `tokens` that the repairs up to `repaired_version`
   // have not covered; max_timestamp if there is none.

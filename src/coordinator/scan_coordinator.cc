@@ -1,0 +1,223 @@
+#include "coordinator/scan_coordinator.h"
+
+#include "coordinator/read_time.h"
+#include "runtime/task_group.h"
+#include "topology/read_quorum.h"
+
+namespace tabletdb::coordinator {
+
+namespace {
+
+constexpr Duration scan_call_timeout = 10s;
+constexpr Duration scan_retry_timeout = 5s;
+constexpr Duration scan_poll_interval = 100ms;
+// Large segments keep the responses small. Small ones leave few rows to reconcile around a difference.
+constexpr std::uint64_t first_segment_row_count = 65'536;
+constexpr std::uint64_t second_segment_row_count = 512;
+// More ranges are compared again with one request, because each request opens all files of the tablet.
+constexpr std::size_t max_repeated_range_count = 4;
+// Writes in flight explain fewer differences.
+constexpr std::size_t min_lagging_segment_count = 4;
+constexpr Duration scan_lag_duration = 10s;
+// After a failure, this part of the tablet's tokens is read by rows.
+constexpr std::uint64_t failed_range_divisor = 64;
+
+bool is_unresolved(const ScanPiece& piece) { return !piece.groups; }
+
+void join_unresolved_pieces(std::vector<ScanPiece>& pieces) {
+  if (std::cmp_greater(std::ranges::count_if(pieces, is_unresolved), max_repeated_range_count)) {
+    const auto first = std::ranges::find_if(pieces, is_unresolved);
+    const auto last = std::ranges::find_last_if(pieces, is_unresolved).begin();
+    first->last_token = last->last_token;
+    pieces.erase(first + 1, last + 1);
+  }
+}
+
+ScanPiece make_failed_piece(const messages::ScanRequest& request, const topology::TabletPointer& tablet) {
+  const TabletRange range = tablet ? tablet->range : TabletRange();
+  const auto measure_distance = [](Token first, Token last) {
+    return static_cast<std::uint64_t>(last) - static_cast<std::uint64_t>(first);
+  };
+  const std::uint64_t distance =
+      std::min(measure_distance(range.get_first_token(), range.get_last_token()) / failed_range_divisor,
+               measure_distance(request.first_token, request.last_token));
+  return {request.first_token,
+          static_cast<Token>(static_cast<std::uint64_t>(request.first_token) + distance)};
+}
+
+}  // namespace
+
+struct ScanCoordinator::Round {
+  Quorum quorum;
+  messages::ScanRequest request;
+  bool asks_all_replicas = false;
+  TaskGroup calls;
+  ReplicaRanking::SlotList pending_slots;
+  ReplicaRanking::SlotList responding_slots;
+  std::vector<messages::ScanResponse> responses;
+  bool is_redirected = false;
+  std::optional<Error> error;
+  Condition changed;
+
+  [[nodiscard]] std::size_t get_required_count() const {
+    return topology::get_required_response_count(
+        *quorum.tablet, quorum.required_count,
+        std::ranges::count(responses, false, &messages::ScanResponse::is_confirmed));
+  }
+};
+
+Task<std::vector<ScanPiece>> ScanCoordinator::scan_range(const messages::ScanQuery& query,
+                                                         Consistency consistency, Token first_token,
+                                                         Token last_token, std::stop_token stop) {
+  messages::ScanRequest request{.query = query,
+                                .first_token = first_token,
+                                .last_token = last_token,
+                                .segment_row_count = first_segment_row_count};
+  std::vector<ScanPiece> first_pieces = co_await scan_prefix(request, consistency, false, stop);
+  join_unresolved_pieces(first_pieces);
+  request.segment_row_count = second_segment_row_count;
+  std::vector<ScanPiece> pieces;
+  for (ScanPiece& piece : first_pieces) {
+    if (piece.groups || stop.stop_requested()) {
+      pieces.push_back(std::move(piece));
+      continue;
+    }
+    // A write that was in flight has probably arrived by now, and a replica that is behind gets outvoted.
+    context_.runtime.sync_points.mark("coordinator.scan.repeated");
+    request.first_token = piece.first_token;
+    request.last_token = piece.last_token;
+    std::vector<ScanPiece> second_pieces = co_await scan_prefix(request, consistency, true, stop);
+    pieces.append_range(std::views::as_rvalue(second_pieces));
+    if (pieces.back().last_token < piece.last_token) {
+      break;
+    }
+  }
+  co_return pieces;
+}
+
+Task<std::vector<ScanPiece>> ScanCoordinator::scan_prefix(messages::ScanRequest request,
+                                                          Consistency consistency, bool asks_all_replicas,
+                                                          std::stop_token stop) {
+  Runtime& runtime = context_.runtime;
+  const TableSchema& schema = request.query.schema;
+  TimePoint retry_deadline = no_deadline;
+  while (const topology::TablePointer table = context_.view.get_snapshot()->find_table(schema.id)) {
+    RequestResult<Quorum> quorum = co_await plan_quorum(
+        context_, schema, request.first_token, table->is_floor_repair_due ? Consistency::all : consistency,
+        runtime.executor.get_deadline(scan_retry_timeout));
+    if (!quorum) {
+      break;
+    }
+    Round round{*std::move(quorum), request, asks_all_replicas, TaskGroup(runtime.executor)};
+    const topology::TabletRecord& tablet = *round.quorum.tablet;
+    round.request.table_version = round.quorum.table_version;
+    round.request.last_token = std::min(request.last_token, tablet.range.get_last_token());
+    round.request.now = runtime.cluster_clock.get_lower_bound_seconds();
+    round.request.horizons.purge_horizon = tablet.purge_horizon;
+    if (table->lifetime_bound != unbounded_lifetime) {
+      round.request.horizons.lifetime_horizon =
+          make_lifetime_horizon(table->lifetime_bound, round.request.now, table->schema.options.gc_grace);
+    }
+    Result<std::vector<ScanPiece>> pieces = co_await run_round(round, stop);
+    if (pieces) {
+      co_return *std::move(pieces);
+    }
+    retry_deadline = std::min(retry_deadline, runtime.executor.get_deadline(scan_retry_timeout));
+    if (!is_transient(pieces.error().code)) {
+      break;
+    }
+    if (!co_await wait_for_retry(context_, tablet, request.first_token, retry_deadline, stop)) {
+      break;
+    }
+    runtime.sync_points.mark("coordinator.scan.retried");
+  }
+  runtime.sync_points.mark("coordinator.scan.failed");
+  co_return std::vector{
+      make_failed_piece(request, context_.view.get_snapshot()->find_tablet(schema.id, request.first_token))};
+}
+
+Task<Result<std::vector<ScanPiece>>> ScanCoordinator::run_round(Round& round, std::stop_token stop) {
+  const Result<> collected = co_await collect_responses(round, std::move(stop));
+  co_await round.calls.close();
+  CO_RETURN_IF_ERROR(collected);
+  ScanAgreement agreement = find_agreement(round.request, round.responses, round.quorum,
+                                           get_last_possible_second(context_.runtime));
+  for (const auto& [slot, outvoted_count] :
+       std::views::zip(round.responding_slots, agreement.outvoted_counts)) {
+    if (outvoted_count >= min_lagging_segment_count) {
+      get_state(round.quorum.tablet->replicas[slot]).lag_end_time =
+          context_.runtime.executor.get_deadline(scan_lag_duration);
+    }
+  }
+  co_return std::move(agreement.pieces);
+}
+
+ReplicaRanking::SlotList ScanCoordinator::rank_slots(const topology::TabletRecord& tablet) {
+  const TimePoint now = context_.runtime.executor.get_time();
+  std::array<std::tuple<bool, bool, std::size_t, std::uint64_t>, topology::max_replication_factor> ranks;
+  ReplicaRanking::SlotList slots;
+  for (std::size_t slot = 0; slot < tablet.replicas.size(); ++slot) {
+    if (const topology::ReplicaLocation& replica = tablet.replicas[slot]; replica.is_voter()) {
+      const ShardState state = get_state(replica);
+      ranks[slot] = {!context_.is_responsive(replica), now < state.lag_end_time, state.pending_count,
+                     context_.runtime.random()};
+      slots.push_back(slot);
+    }
+  }
+  std::ranges::sort(slots, {}, [&](std::size_t slot) { return ranks[slot]; });
+  return slots;
+}
+
+// Asks a further replica for each one that fails or stops responding.
+Task<Result<>> ScanCoordinator::collect_responses(Round& round, std::stop_token stop) {
+  const topology::TabletRecord& tablet = *round.quorum.tablet;
+  const ReplicaRanking::SlotList slots = rank_slots(tablet);
+  const auto is_responsive = [&](std::size_t slot) { return context_.is_responsive(tablet.replicas[slot]); };
+  const auto count_expected_responses = [&] {
+    return round.responses.size() + std::ranges::count_if(round.pending_slots, is_responsive);
+  };
+  for (auto next = slots.begin(); !round.is_redirected;) {
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    for (; next != slots.end() && (count_expected_responses() < round.get_required_count() ||
+                                   (round.asks_all_replicas && is_responsive(*next)));
+         ++next) {
+      round.pending_slots.push_back(*next);
+      ++get_state(tablet.replicas[*next]).pending_count;
+      round.calls.spawn(call_replica(round, *next));
+    }
+    if (round.responses.size() >= round.get_required_count() &&
+        (!round.asks_all_replicas || count_expected_responses() == round.responses.size())) {
+      co_return {};
+    }
+    if (round.pending_slots.empty()) {
+      co_return std::unexpected(round.error.value_or(Error{ErrorCode::unavailable, "too few replicas vote"}));
+    }
+    co_await round.changed.wait(stop, context_.runtime.executor.get_deadline(scan_poll_interval));
+  }
+  co_return make_error(ErrorCode::closed, "the replicas redirected the scan");
+}
+
+Task<> ScanCoordinator::call_replica(Round& round, std::size_t slot) {
+  const topology::TabletRecord& tablet = *round.quorum.tablet;
+  Result<messages::ScanResponse> response;
+  do {
+    response = co_await context_.call_replica(tablet, slot, round.request,
+                                              context_.runtime.executor.get_deadline(scan_call_timeout),
+                                              round.calls.get_stop_token());
+  } while (response && response->is_busy);
+  --get_state(tablet.replicas[slot]).pending_count;
+  round.pending_slots.erase(std::ranges::find(round.pending_slots, slot));
+  if (!response) {
+    if (!round.error || !is_transient(round.error->code)) {
+      round.error = std::move(response).error();
+    }
+  } else if (response->redirect) {
+    round.is_redirected = true;
+  } else if (!response->segments.empty()) {
+    round.responding_slots.push_back(slot);
+    round.responses.push_back(*std::move(response));
+  }
+  round.changed.notify_all();
+}
+
+}  // namespace tabletdb::coordinator

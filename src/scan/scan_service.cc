@@ -1,0 +1,75 @@
+#include "scan/scan_service.h"
+
+#include "replica/admission.h"
+#include "scan/replica_scan.h"
+
+namespace tabletdb::scan {
+
+namespace {
+
+// One computes while the other waits for the disk.
+constexpr std::size_t max_running_scan_count = 2;
+constexpr std::size_t min_scan_memory_bytes = 4 * mebibyte;
+
+}  // namespace
+
+ScanService::ScanService(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc,
+                         replica::ReplicaService& replicas, const RequestMemoryLimits& memory_limits)
+    : runtime_(runtime),
+      view_(view),
+      replicas_(replicas),
+      scan_memory_bytes_(std::max(memory_limits.replica_read_bytes, min_scan_memory_bytes)),
+      running_scans_(max_running_scan_count) {
+  rpc.register_handler<messages::ScanRequest>(std::bind_front(&ScanService::handle_scan, this),
+                                              SchedulingClass::scan);
+  rpc.limit_running_requests(messages::ScanRequest::verb, memory_limits.replica_request_bytes / 8);
+}
+
+Task<Result<messages::ScanResponse>> ScanService::handle_scan(messages::ScanRequest request,
+                                                              rpc::CallContext context) {
+  // The wait for a turn and the scan each get a third of the caller's timeout.
+  const Duration step_timeout = (context.deadline - runtime_.executor.get_time()) / 3;
+  const Result<Semaphore::Permit> permit =
+      co_await running_scans_.acquire(1, context.stop, runtime_.executor.get_deadline(step_timeout));
+  if (!permit) {
+    CO_RETURN_IF_ERROR(check_stop(context.stop));
+    co_return messages::ScanResponse{.is_busy = true};
+  }
+  CO_RETURN_IF_ERROR(co_await runtime_.background_throttle.wait_for_cpu(context.stop));
+
+  co_await runtime_.sync_points.reach("scan.before_admission", context.stop);
+  const replica::ReplicaQuery query{.table = request.query.schema.id,
+                                    .target = request.target,
+                                    .token = request.first_token,
+                                    .table_version = request.table_version};
+  replica::Admission& admission = replicas_.get_admission();
+  Result<replica::ServingReplica> serving = co_await admission.admit(query, context);
+  if (!serving && serving.error().code == ErrorCode::closed) {
+    co_return messages::ScanResponse{.redirect = admission.make_redirect(query)};
+  }
+  CO_RETURN_IF_ERROR(serving);
+
+  std::optional<ScanPlan> plan;
+  if (const auto planned = cql::catch_cql_error([&] { plan.emplace(*view_.get_snapshot(), request); });
+      !planned) {
+    co_return make_error(ErrorCode::unsupported, "cannot evaluate the statement: {}",
+                         planned.error().message);
+  }
+  const TabletRange range = serving->replica->get_descriptor().range;
+  const ScanLimits limits{.last_token = std::min(request.last_token, range.get_last_token()),
+                          .deadline = runtime_.executor.get_deadline(step_timeout),
+                          .memory_bytes = scan_memory_bytes_};
+  messages::ScanResponse response{.is_confirmed =
+                                      replicas_.get_unconfirmed_replicas().is_confirmed(query.table, range)};
+  CO_ASSIGN_OR_RETURN(storage::ScanSources sources,
+                      std::exchange(serving->replica, nullptr)
+                          ->open_scan_sources({.table = query.table,
+                                               .first_token = request.first_token,
+                                               .last_token = limits.last_token,
+                                               .clustering_ranges = plan->clustering_ranges}));
+  CO_ASSIGN_OR_RETURN(response.segments,
+                      co_await scan_replica(runtime_, *plan, std::move(sources), limits, context.stop));
+  co_return response;
+}
+
+}  // namespace tabletdb::scan

@@ -1,0 +1,28 @@
+// Serves messages::ScanRequest, in SchedulingClass::scan. docs/internals/scans.md has the design. Single
+// shard.
+#pragma once
+
+#include "base/request_memory_limits.h"
+#include "messages/scan_messages.h"
+#include "replica/replica_service.h"
+#include "runtime/semaphore.h"
+
+namespace tabletdb::scan {
+
+class ScanService {
+ public:
+  // Registers the RPC handler.
+  ScanService(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc,
+              replica::ReplicaService& replicas, const RequestMemoryLimits& memory_limits);
+
+ private:
+  Task<Result<messages::ScanResponse>> handle_scan(messages::ScanRequest request, rpc::CallContext context);
+
+  Runtime& runtime_;
+  topology::TopologyView& view_;
+  replica::ReplicaService& replicas_;
+  std::size_t scan_memory_bytes_;  // Of each running scan.
+  Semaphore running_scans_;
+};
+
+}  // namespace tabletdb::scan

@@ -1,0 +1,1 @@
+add_module_test(scan tabletdb_scan tabletdb_test_support)
