@@ -150,13 +150,15 @@ int main(int argument_count, char** arguments) {
       ->required()
       ->check(CLI::PositiveNumber);
   app.add_option("--days", options.archive.day_count)->check(CLI::Range(1, 10'000));
+  app.add_option("--rows-per-partition", options.archive.workload.rows_per_partition)
+      ->check(CLI::Range(1U, tabletdb::bench::Workload::max_rows_per_partition));
   app.add_flag("--corrections", options.archive.has_corrections, "Adds 5% late rows, and some deletions");
   app.add_option("--first-expiry", options.archive.first_expiry_seconds,
                  "Sets a TTL, with which the first day has expired at this Unix time")
       ->check(CLI::Range(std::int64_t{1'750'000'000}, std::int64_t{2'300'000'000}));
   app.add_option("--target-tablet-bytes", options.target_tablet_bytes, "0 derives it from the disk capacity");
   app.add_option("--tablet-depth", options.tablet_depth, "There are 2^depth tablets")
-      ->check(CLI::Range(0, 10));
+      ->check(CLI::Range(0, 15));
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 256));
   CLI11_PARSE(app, argument_count, arguments);
   if (const tabletdb::Result<> result = tabletdb::generate_backup(options); !result) {

@@ -62,7 +62,9 @@ ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaServi
       requests_(requests),
       clock_(clock) {
   rpc.register_handler<ShardStatusRequest>(
-      [this](ShardStatusRequest, rpc::CallContext) -> Task<Result<ShardStatus>> { co_return get_status(); });
+      [this](ShardStatusRequest, rpc::CallContext) -> Task<Result<ShardStatus>> {
+        co_return get_status(co_await storage_.estimate_reclaimable_space());
+      });
   rpc.register_handler<BackupSpaceRequest>(
       [this](BackupSpaceRequest, rpc::CallContext) -> Task<Result<BackupSpaceRequest::Response>> {
         co_return storage_.get_durable_pins().get_pinned_bytes_by_owner();
@@ -79,7 +81,7 @@ ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaServi
       });
   rpc.register_handler<ShardReportRequest>(
       [this](ShardReportRequest request, rpc::CallContext) -> Task<Result<ShardReport>> {
-        co_return create_report(request.start_time);
+        co_return create_report(request.start_time, co_await storage_.estimate_reclaimable_space());
       });
   rpc.register_handler<ListMovesRequest>(
       [this](ListMovesRequest, rpc::CallContext) -> Task<Result<ListMovesRequest::Response>> {
@@ -90,10 +92,10 @@ ShardService::ShardService(storage::ShardStorage& storage, replica::ReplicaServi
   });
 }
 
-ShardStatus ShardService::get_status() const {
+ShardStatus ShardService::get_status(const storage::ReclaimableSpace& reclaimable) const {
   ShardStatus status{.node_used_bytes = storage_.get_budget().get_used_bytes(),
                      .space = storage_.get_file_registry().get_space_usage(),
-                     .reclaimable = storage_.get_reclaimable_space(),
+                     .reclaimable = reclaimable,
                      .storage = storage_.get_statistics(),
                      .uploads = backup_.get_statistics(),
                      .clients = clients_};
@@ -113,10 +115,11 @@ ShardStatus ShardService::get_status() const {
   return status;
 }
 
-ShardReport ShardService::create_report(WallTime start_time) const {
+ShardReport ShardService::create_report(WallTime start_time,
+                                        const storage::ReclaimableSpace& reclaimable) const {
   const replica::ReplicaStatus replica_status = replicas_.get_status();
   ShardReport report{
-      .status = get_status(),
+      .status = get_status(reclaimable),
       .node_write_limit_bytes = storage_.get_budget().get_limit_bytes(storage::SpacePriority::write),
       .lost_replica_count = replica_status.lost_replica_count,
       .rebuilding_replica_count = replica_status.rebuild_count,

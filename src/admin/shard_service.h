@@ -123,8 +123,9 @@ class ShardService {
                const cql::RequestStatistics& requests, const ClusterClock& clock, rpc::RpcService& rpc);
 
  private:
-  [[nodiscard]] ShardStatus get_status() const;
-  [[nodiscard]] ShardReport create_report(WallTime start_time) const;
+  [[nodiscard]] ShardStatus get_status(const storage::ReclaimableSpace& reclaimable) const;
+  [[nodiscard]] ShardReport create_report(WallTime start_time,
+                                          const storage::ReclaimableSpace& reclaimable) const;
   void start_major_compaction(std::uint64_t compaction_id,
                               const std::vector<std::shared_ptr<storage::TabletReplica>>& replicas);
   Task<Result<std::uint64_t>> run_maintenance(MaintenanceRequest request, std::stop_token stop);

@@ -43,7 +43,7 @@ std::vector<std::shared_ptr<CompactionGroup>> list_open_groups(const ShardEngine
 
 Task<> check_groups_periodically(ShardEngine& shard) {
   while (co_await sleep_for(group_check_interval, shard.tasks.get_stop_token())) {
-    shard.compactions.check_groups(list_open_groups(shard));
+    co_await shard.compactions.check_groups(list_open_groups(shard));
     for (const auto& replica : shard.replicas.list_open()) {
       replica->get_compactions().update_stored_request();
     }
@@ -236,14 +236,15 @@ PartitionReadStatistics ShardStorage::get_partition_read_statistics() const {
   return shard_->reader.get_statistics();
 }
 
-ReclaimableSpace ShardStorage::get_reclaimable_space() const {
+Task<ReclaimableSpace> ShardStorage::estimate_reclaimable_space() const {
   ReclaimableSpace space;
   for (const auto& group : list_open_groups(*shard_)) {
     if (const std::optional<GroupHolder> holder = group->try_enter()) {
       add_reclaimable_space(*shard_, **holder, shard_->compactions.is_paused(), space);
     }
+    co_await maybe_yield();
   }
-  return space;
+  co_return space;
 }
 
 TaskGroup& ShardStorage::get_tasks() { return shard_->tasks; }

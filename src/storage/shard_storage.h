@@ -98,7 +98,7 @@ class ShardStorage {
   [[nodiscard]] std::uint64_t get_memory_limit_bytes() const;
   [[nodiscard]] StorageStatistics get_statistics() const;
   [[nodiscard]] PartitionReadStatistics get_partition_read_statistics() const;
-  [[nodiscard]] ReclaimableSpace get_reclaimable_space() const;
+  Task<ReclaimableSpace> estimate_reclaimable_space() const;
   // For this shard; 0 means unlimited. Flushes are never throttled.
   void set_compaction_rate(std::uint64_t bytes_per_second);
   void set_compaction_paused(bool is_paused);

@@ -49,7 +49,7 @@ TEST_F(ExpiryTest, ValuesLeaveAnIdleDiskAndTheirMarkersStay) {
   node.run_for(7s);
   EXPECT_EQ(replica->get_live_bytes(), block_bytes);
   EXPECT_EQ(node.read_stored_data(replica).size(), 50);
-  EXPECT_EQ(node.get_storage().get_reclaimable_space().repair_bytes, block_bytes);
+  EXPECT_EQ(node.run(node.get_storage().estimate_reclaimable_space()).repair_bytes, block_bytes);
 
   node.crash_and_restart();
   node.find_successor(replica)->get_compactions().set_paused(false);
@@ -126,7 +126,7 @@ TEST_F(ExpiryTest, ASplittingParentExpires) {
   get_value(node.run(replica->begin_split()));
   node.run_for(20s);
   ASSERT_FALSE(replica->is_split_ready());
-  EXPECT_GT(node.get_storage().get_reclaimable_space().paused_bytes, 100'000);
+  EXPECT_GT(node.run(node.get_storage().estimate_reclaimable_space()).paused_bytes, 100'000);
   confirm_bound(12s);
   EXPECT_EQ(replica->get_file_count(), 0);
 }

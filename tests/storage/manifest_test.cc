@@ -1,9 +1,48 @@
+#include "base/codec.h"
 #include "storage/log/manifest_state.h"
 #include "storage/log/record_file.h"
 #include "tests/storage/test_node.h"
 
 namespace tabletdb::storage {
 namespace {
+
+// Uses few keys and ids, so that edits replace and remove what others have added.
+ManifestEdit draw_edit(Random& random, std::uint64_t key_count) {
+  const auto draw_key = [&] { return RangeKey{IncarnationId{0, random() % key_count}}; };
+  const auto draw_id = [&] { return FileId{0, random() % (4 * key_count)}; };
+  const auto draw_file = [&] { return FileInfo{.id = draw_id(), .size_bytes = random() % 1000}; };
+  ManifestEdit edit{.stored_replicas = {{.incarnation = draw_key().incarnation}},
+                    .groups = {{draw_key(), {}, {draw_file(), draw_file()}, {draw_id()}}},
+                    .durable_pins = {{PinOwnerId{0, random() % 2}, {}, {draw_file()}, {draw_id()}}}};
+  edit.stored_replicas[0].fence = random() % 1000;
+  if (random() % 4 == 0) {
+    edit.removed_keys = {draw_key()};
+  }
+  return edit;
+}
+
+TEST(Manifest, ACheckpointInPiecesEqualsTheStateAfterTheNewEdits) {
+  TestNode node;
+  Random& random = node.get_random();
+  for (const std::uint64_t key_count : {1, 3, 30, 300, 1000}) {
+    SCOPED_TRACE(fmt::format("key_count {}", key_count));
+    ManifestState state;
+    for (int round = 0; round < 10; ++round) {
+      std::vector<ManifestEdit> new_edits(random() % (key_count + 2));
+      std::ranges::generate(new_edits, [&] { return draw_edit(random, key_count); });
+      ManifestState restored;
+      std::size_t entry_count = 0;
+      node.run(state.visit_checkpoint(new_edits, [&](const ManifestEdit& edit) {
+        restored.apply(edit);
+        entry_count += edit.count_entries();
+        EXPECT_LT(edit.count_entries(), 400);
+      }));
+      std::ranges::for_each(new_edits, [&](const ManifestEdit& edit) { state.apply(edit); });
+      ASSERT_TRUE(encode(restored) == encode(state));
+      EXPECT_EQ(entry_count, state.count_entries());
+    }
+  }
+}
 
 TEST(Manifest, SurvivesCheckpointsAndPowerLoss) {
   TestNode node({.capacity_bytes = 4 * mebibyte});

@@ -281,6 +281,37 @@ std::vector<std::string> TestNode::list_data_files() {
   return paths;
 }
 
+namespace {
+
+// Compares the totals that storage updates with each change to those of its files.
+testing::AssertionResult has_consistent_totals(ShardStorage& shard) {
+  std::map<FileId, std::uint64_t> live_sizes;
+  std::uint64_t excess_bytes = 0;
+  for (const ReplicaPointer& replica : shard.list_replicas()) {
+    excess_bytes += replica->get_live_bytes();
+    for (const FileInfo& file : replica->list_files()) {
+      excess_bytes -= live_sizes[file.id] = round_up_to_blocks(file.size_bytes);
+    }
+  }
+  std::map<FileId, std::uint64_t> pinned_sizes;
+  for (const DurablePin& pin : shard.get_durable_pins().list_pins()) {
+    pinned_sizes[pin.file.id] = pin.file.size_bytes;
+  }
+  const auto sum_sizes = [](const auto& sizes) {
+    return std::ranges::fold_left(std::views::values(sizes), 0UL, std::plus());
+  };
+  const std::array expected{0UL, sum_sizes(live_sizes), pinned_sizes.size(), sum_sizes(pinned_sizes)};
+  const std::array actual{excess_bytes, shard.get_file_registry().get_space_usage().live_bytes,
+                          shard.get_durable_pins().get_file_count(),
+                          shard.get_durable_pins().get_file_bytes()};
+  return actual == expected ? testing::AssertionSuccess()
+                            : testing::AssertionFailure()
+                                  << "the totals are " << testing::PrintToString(actual) << "; expected "
+                                  << testing::PrintToString(expected);
+}
+
+}  // namespace
+
 testing::AssertionResult TestNode::has_consistent_space() {
   for (const auto& shard : shards_) {
     for (const ReplicaPointer& replica : shard->list_replicas()) {
@@ -296,6 +327,9 @@ testing::AssertionResult TestNode::has_consistent_space() {
 
   std::set<std::string> expected_paths;
   for (const auto& shard : shards_) {
+    if (testing::AssertionResult result = has_consistent_totals(*shard); !result) {
+      return result;
+    }
     for (const ReplicaPointer& replica : shard->list_replicas()) {
       for (const FilePin& file : get_value(replica->get_exporter().take_snapshot(FileHolder::reader)).files) {
         expected_paths.insert(file.get_path());

@@ -70,6 +70,35 @@ Task<Result<LoadReport>> DiagnosticsService::report_load(LoadReportRequest reque
   co_return report;
 }
 
+Task<DiagnosticsService::ExaminedReplica> DiagnosticsService::examine_replica(
+    storage::TabletReplica& replica, ExaminedReplica previous, TimePoint deadline,
+    std::uint64_t& pending_file_count) {
+  ExaminedReplica examined{replica.get_descriptor().table, replica.get_file_set_hash()};
+  auto files = replica.get_exporter()
+                   .take_snapshot(storage::FileHolder::reader)
+                   .transform([](storage::ReplicaSnapshot snapshot) { return std::move(snapshot.files); });
+  for (std::size_t index = 0; files && index < files->size(); ++index) {
+    const FileId id = (*files)[index].get_info().id;
+    if (std::ranges::binary_search(previous.files, id)) {
+      examined.partitions.insert(previous.partitions.extract(id));
+    } else if (context_.runtime.executor.get_time() >= deadline) {
+      ++pending_file_count;
+      continue;
+    } else if (auto partitions = co_await storage::find_large_partitions(std::move((*files)[index]));
+               !partitions) {
+      continue;  // A damaged file is reported, and replaced, by other means.
+    } else if (!partitions->empty()) {
+      examined.partitions[id] = *std::move(partitions);
+    }
+    examined.files.push_back(id);
+  }
+  std::ranges::sort(examined.files);
+  if (!files || examined.files.size() < files->size()) {
+    examined.file_set_hash.reset();
+  }
+  co_return examined;
+}
+
 Task<Result<LargePartitionReport>> DiagnosticsService::report_large_partitions(
     LargePartitionRequest request) {
   const Clock& clock = context_.runtime.executor;
@@ -81,34 +110,23 @@ Task<Result<LargePartitionReport>> DiagnosticsService::report_large_partitions(
     if (!request.tables.contains(table)) {
       continue;
     }
-    auto files = replica->get_exporter()
-                     .take_snapshot(storage::FileHolder::reader)
-                     .transform([](storage::ReplicaSnapshot snapshot) { return std::move(snapshot.files); });
-    for (std::size_t index = 0; files && index < files->size(); ++index) {
-      const FileId id = (*files)[index].get_info().id;
-      if (!examined_files_.contains(id)) {
-        if (clock.get_time() - start_time >= request.scan_duration) {
-          ++report.pending_file_count;
-          continue;
-        }
-        // A damaged file is reported, and replaced, by other means.
-        auto partitions = co_await storage::find_large_partitions(std::move((*files)[index]));
-        if (!partitions) {
-          continue;
-        }
-        examined_files_[id] = {table, *std::move(partitions)};
-      }
-      ExaminedFile& file = examined_files_[id];
-      file.use_time = clock.get_time();
-      for (const auto& [key, size_bytes] : file.partitions) {
-        tables[table][{table, key}] += size_bytes;
-      }
+    const std::pair replica_key(replica->get_descriptor().incarnation, replica->get_descriptor().range);
+    if (examined_replicas_[replica_key].file_set_hash != replica->get_file_set_hash()) {
+      ExaminedReplica examined =
+          co_await examine_replica(*replica, examined_replicas_[replica_key],
+                                   start_time + request.scan_duration, report.pending_file_count);
+      examined_replicas_[replica_key] = std::move(examined);
+    }
+    ExaminedReplica& examined = examined_replicas_[replica_key];
+    examined.use_time = clock.get_time();
+    for (const auto& [key, size_bytes] : examined.partitions | std::views::values | std::views::join) {
+      tables[table][{table, key}] += size_bytes;
     }
     co_await maybe_yield();
   }
-  std::erase_if(examined_files_, [&](const auto& entry) {
-    const ExaminedFile& file = entry.second;
-    return file.use_time < start_time - (request.tables.contains(file.table) ? 0h : 1h);
+  std::erase_if(examined_replicas_, [&](const auto& entry) {
+    const ExaminedReplica& examined = entry.second;
+    return examined.use_time < start_time - (request.tables.contains(examined.table) ? 0h : 1h);
   });
   for (const auto& partitions : tables | std::views::values) {
     report.partitions.insert_range(select_top_entries(partitions, request.limit, std::identity()));

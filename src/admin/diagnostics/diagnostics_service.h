@@ -23,17 +23,24 @@ class DiagnosticsService {
   Task<Result<ThrottleStatus>> report_throttle(ThrottleStatusRequest request);
   Task<Result<Duration>> report_repair_age(RepairAgeRequest request);
 
-  struct ExaminedFile {
+  using PartitionsByFile = std::map<FileId, std::vector<storage::PartitionSize>>;
+  struct ExaminedReplica {
     TableId table;
-    std::vector<storage::PartitionSize> partitions;
+    std::optional<std::uint64_t> file_set_hash;  // Absent if a file could not be examined.
+    std::vector<FileId> files;                   // Sorted.
+    PartitionsByFile partitions;                 // Only of the files that have a large one.
     TimePoint use_time;
   };
+
+  // Reads the files that are not in `previous` until `deadline`, and counts the rest in `pending_file_count`.
+  Task<ExaminedReplica> examine_replica(storage::TabletReplica& replica, ExaminedReplica previous,
+                                        TimePoint deadline, std::uint64_t& pending_file_count);
 
   const coordinator::RequestContext& context_;
   storage::ShardStorage& storage_;
   replica::ActivityRecorder& activity_;
   cql::CqlServer& cql_;
-  std::map<FileId, ExaminedFile> examined_files_;
+  std::map<std::pair<IncarnationId, TabletRange>, ExaminedReplica> examined_replicas_;
   // Stands in for the repair time of the tablets that have had no repair.
   std::map<TableId, TimePoint> unrepaired_start_times_;
 };

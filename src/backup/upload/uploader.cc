@@ -348,28 +348,25 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
       job.check_time = context_.get_time() + job_check_interval;
     }
   }
-  for (const storage::DurablePin& pin : context_.storage.get_durable_pins().list_pins()) {
-    if (pin.owner == request.backup && request.lists_files) {
+  context_.storage.get_durable_pins().visit_pins(request.backup, [&](const storage::DurablePin& pin) {
+    if (request.lists_files) {
       progress.pinned_files.push_back(pin.file.id);
     }
-    progress.is_deferred |= pin.owner == request.backup && !find_pin_generation(pin);
-    if (pin.owner == request.backup && !context_.is_spare(pin)) {
+    progress.is_deferred |= !find_pin_generation(pin);
+    if (!context_.is_spare(pin)) {
       ++progress.pinned_file_count;
       progress.remaining_bytes +=
           pin.file.size_bytes - (queue != nullptr ? queue->get_sent_bytes(pin.file.id) : 0);
     }
-  }
+  });
   progress.adoption_number = pin_receiver_.get_adoption_number();
   co_return progress;
 }
 
 UploadStatistics Uploader::get_statistics() const {
   UploadStatistics statistics = resources_.statistics;
-  boost::unordered_flat_set<FileId> files;
-  for (const storage::DurablePin& pin : context_.storage.get_durable_pins().list_pins()) {
-    statistics.pending_bytes += files.insert(pin.file.id).second ? pin.file.size_bytes : 0;
-  }
-  statistics.pending_file_count = files.size();
+  statistics.pending_bytes = context_.storage.get_durable_pins().get_file_bytes();
+  statistics.pending_file_count = context_.storage.get_durable_pins().get_file_count();
   return statistics;
 }
 

@@ -247,11 +247,8 @@ class CompactionPlanner {
   }
 
   [[nodiscard]] std::vector<Run> pick_purged_runs(const std::vector<Run>& runs) {
-    const auto is_purgeable = [&](const FilePin& file) {
-      return file.get_info().min_expiry_time < group_.policy.purge_horizon;
-    };
     if (state_.purge_attempt_count >= max_purge_attempt_count ||
-        std::ranges::none_of(group_.files, is_purgeable)) {
+        group_.files.get_min_expiry_time() >= group_.policy.purge_horizon) {
       return {};
     }
     PurgePick pick =

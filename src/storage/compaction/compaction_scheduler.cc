@@ -65,7 +65,7 @@ void CompactionScheduler::schedule(const std::weak_ptr<CompactionGroup>& group) 
   }
 }
 
-void CompactionScheduler::check_groups(const std::vector<std::shared_ptr<CompactionGroup>>& groups) {
+Task<> CompactionScheduler::check_groups(std::vector<std::shared_ptr<CompactionGroup>> groups) {
   const WallSeconds now = shard_.runtime.cluster_clock.get_lower_bound_seconds();
   const bool is_new_second = std::exchange(last_check_time_, now) != now;
   const SpacePressure pressure = shard_.budget.get_pressure();
@@ -74,6 +74,7 @@ void CompactionScheduler::check_groups(const std::vector<std::shared_ptr<Compact
   };
   std::size_t flush_count = 0;
   for (const std::shared_ptr<CompactionGroup>& pointer : groups) {
+    co_await maybe_yield();
     const std::optional<GroupHolder> holder = pointer->try_enter();
     if (!holder || (*holder)->policy.is_paused) {
       continue;
@@ -93,7 +94,8 @@ void CompactionScheduler::check_groups(const std::vector<std::shared_ptr<Compact
       }
     }
     if (std::exchange(group.compaction.is_blocked, false) || pressure != SpacePressure::none ||
-        (is_new_second && std::ranges::any_of(group.files, has_expired_values))) {
+        (is_new_second && group.files.get_min_expiry_time() <= now &&
+         std::ranges::any_of(group.files, has_expired_values))) {
       schedule(pointer);
     }
   }

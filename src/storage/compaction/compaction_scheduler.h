@@ -22,7 +22,7 @@ class CompactionScheduler {
   // Call after any change that may make a compaction of the group due or possible.
   void schedule(const std::weak_ptr<CompactionGroup>& group);
   // Call periodically. Schedules the work that time or the state of the disk has made due.
-  void check_groups(const std::vector<std::shared_ptr<CompactionGroup>>& groups);
+  Task<> check_groups(std::vector<std::shared_ptr<CompactionGroup>> groups);
   // Starts no job of this kind for `duration`. Has no effect during another delay.
   void delay(const GroupHolder& group, CompactionKind kind, Duration duration);
   void set_rate(std::uint64_t bytes_per_second) { rate_limiter_.set_rate(bytes_per_second); }

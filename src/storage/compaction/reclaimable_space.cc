@@ -9,10 +9,7 @@ namespace tabletdb::storage {
 void add_reclaimable_space(const ShardCore& shard, const GroupContents& group, bool is_shard_paused,
                            ReclaimableSpace& space) {
   const ExpiryCriteria criteria = create_expiry_criteria(shard, group);
-  const auto has_dead_data = [&](const FilePin& file) {
-    return file.get_info().min_expiry_time <= criteria.now;
-  };
-  if (std::ranges::none_of(group.files, has_dead_data)) {
+  if (group.files.get_min_expiry_time() > criteria.now) {
     return;
   }
   const bool is_paused = group.policy.is_paused || is_shard_paused || group.has_damaged_file();

@@ -19,19 +19,13 @@ GroupEdit create_group_edit(const RangeKey& key, const GroupChange& change) {
 
 void apply_change(GroupContents& group, const GroupChange& change) {
   for (const FilePin& file : change.added_files) {
-    if (!std::ranges::contains(group.files, get_file_id(file), get_file_id)) {
-      group.files.push_back(file.clone(FileHolder::live_set));
+    if (!group.files.contains(get_file_id(file))) {
+      group.files.add_file(file.clone(FileHolder::live_set));
       group.compaction.has_unmerged_deletions |=
           file.get_info().may_have_tombstones() && !group.compaction.is_claimed(get_file_id(file));
     }
   }
-  for (const FileInfo& removed : change.removed_files) {
-    if (const auto file = std::ranges::find(group.files, removed.id, get_file_id);
-        file != group.files.end()) {
-      file->set_dropped_state(FileState::compacted);
-      group.files.erase(file);
-    }
-  }
+  group.files.remove_files(change.removed_files);
 }
 
 Result<std::vector<GroupHolder>> enter_groups(const std::vector<GroupChange>& changes,

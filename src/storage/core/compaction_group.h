@@ -12,8 +12,8 @@
 #include "model/purge_history.h"
 #include "model/schema.h"
 #include "runtime/gate.h"
+#include "storage/core/live_set.h"
 #include "storage/core/memtable_list.h"
-#include "storage/files/file_pin.h"
 #include "storage/log/replica_descriptor.h"
 
 namespace tabletdb::storage {
@@ -112,7 +112,7 @@ struct GroupContents {
   // Grows before the data that it describes leaves. Each edit of the group stores it, so it is durable by
   // then. That of a splitting replica is the merge of its three groups'.
   PurgeHistory purge_history;
-  std::vector<FilePin> files;  // The live set.
+  LiveSet files;
   std::size_t pending_edit_count = 0;
   // The live set is being handed to a merged replica. Writes go on; flushes and compactions do not publish.
   bool is_merging = false;

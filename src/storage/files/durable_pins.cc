@@ -15,7 +15,7 @@ Task<Result<>> DurablePins::add_pins(PinOwnerId owner, TableId table, const std:
   ManifestEdit edit{.durable_pins = {{owner, table, infos}}};
   co_return co_await manifest_.commit(std::move(edit), [&] {
     for (const FilePin& file : files) {
-      pins_.emplace(std::pair(owner, file.get_info().id), file.clone(FileHolder::durable_pin));
+      hold_file(owner, file);
     }
     changed_.notify_all();
   });
@@ -25,7 +25,7 @@ Task<Result<>> DurablePins::release_pins(PinOwnerId owner, std::vector<FileId> f
   ManifestEdit edit{.durable_pins = {{.owner = owner, .removed_files = files}}};
   CO_RETURN_IF_ERROR(co_await manifest_.commit(std::move(edit), [&] {
     for (const FileId file : files) {
-      pins_.erase({owner, file});
+      release_file(owner, file);
     }
   }));
   co_await registry_.wait_for_deletions();
@@ -42,8 +42,23 @@ std::vector<DurablePin> DurablePins::list_pins() const {
   return pins;
 }
 
+void DurablePins::visit_pins(PinOwnerId owner, const std::function<void(const DurablePin&)>& visit) const {
+  DurablePin pin{owner};
+  auto stored = manifest_.get_state().durable_pins.lower_bound({owner, FileId()});
+  for (auto held = pins_.lower_bound({owner, FileId()}); held != pins_.end() && held->first.first == owner;
+       ++held, ++stored) {
+    pin.table = stored->second.table;
+    pin.file = stored->second.file;
+    pin.state = held->second.get_state();
+    visit(pin);
+  }
+}
+
 std::map<PinOwnerId, std::uint64_t> DurablePins::get_pinned_bytes_by_owner() const {
   std::map<PinOwnerId, std::uint64_t> usage;
+  if (pinned_bytes_ == 0) {
+    return usage;
+  }
   for (const auto& [key, pin] : pins_) {
     if (!pin.is_held_by(FileHolder::live_set)) {
       usage[key.first] += round_up_to_blocks(pin.get_info().size_bytes);
@@ -91,8 +106,19 @@ void DurablePins::update_pinned_bytes(RegistryEntry& entry) {
   set_counted(entry, entry.is_held_by(FileHolder::durable_pin) && !entry.is_held_by(FileHolder::live_set));
 }
 
-void DurablePins::recover_pin(PinOwnerId owner, const FilePin& file) {
-  pins_.emplace(std::pair(owner, file.get_info().id), file.clone(FileHolder::durable_pin));
+void DurablePins::hold_file(PinOwnerId owner, const FilePin& file) {
+  const FileInfo& info = file.get_info();
+  if (pins_.emplace(std::pair(owner, info.id), file.clone(FileHolder::durable_pin)).second &&
+      ++owner_counts_[info.id] == 1) {
+    file_bytes_ += info.size_bytes;
+  }
+}
+
+void DurablePins::release_file(PinOwnerId owner, FileId file) {
+  if (const auto pin = pins_.extract({owner, file}); pin && --owner_counts_.at(file) == 0) {
+    owner_counts_.erase(file);
+    file_bytes_ -= pin.mapped().get_info().size_bytes;
+  }
 }
 
 }  // namespace tabletdb::storage

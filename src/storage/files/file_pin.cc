@@ -6,6 +6,7 @@ namespace tabletdb::storage {
 
 FilePin::FilePin(RegistryEntry& entry, FileHolder holder) : entry_(&entry, Release{holder}) {
   if (entry.pin_counts[std::to_underlying(holder)]++ == 0 && holder == FileHolder::live_set) {
+    entry.registry.update_space_usage(entry);
     entry.registry.durable_pins_.notify_if_pinned(entry);
   }
   entry.registry.durable_pins_.update_pinned_bytes(entry);

@@ -36,6 +36,7 @@ struct RegistryEntry {
   bool is_being_replaced = false;
   bool is_being_deleted = false;
   std::weak_ptr<SpaceReservation> space_recipient;
+  std::uint64_t live_bytes = 0;                    // Counted by FileRegistry::update_space_usage().
   std::int64_t pinned_bytes = 0;                   // Counted by DiskBudget::add_pinned_bytes().
   FileState dropped_state = FileState::compacted;  // Applies while no live set holds the file.
   std::array<std::uint32_t, 5> pin_counts{};       // Indexed by FileHolder.

@@ -64,7 +64,7 @@ Task<Result<std::map<FileId, FilePin>>> FileRegistry::load(bool has_manifest) {
   }
   for (const auto& [key, pin] : manifest_.get_state().durable_pins) {
     files.emplace(pin.file.id, FilePin(get_or_add_entry(pin.file), FileHolder::reader));
-    durable_pins_.recover_pin(key.first, files.at(pin.file.id));
+    durable_pins_.hold_file(key.first, files.at(pin.file.id));
   }
   if (!has_manifest) {
     CO_ASSIGN_OR_RETURN(const auto paths, co_await unlisted_files_.find_paths());
@@ -114,8 +114,22 @@ std::string FileRegistry::get_path(FileId file) const {
 }
 
 RegistryEntry& FileRegistry::get_or_add_entry(const FileInfo& info) {
-  return entries_.try_emplace(info.id, *this, info, SpaceReservation(budget_, SpacePriority::committed))
-      .first->second;
+  RegistryEntry& entry =
+      entries_.try_emplace(info.id, *this, info, SpaceReservation(budget_, SpacePriority::committed))
+          .first->second;
+  update_space_usage(entry);
+  return entry;
+}
+
+void FileRegistry::update_space_usage(RegistryEntry& entry) {
+  const bool is_counted = entry.charge && entry.is_held_by(FileHolder::live_set);
+  const std::uint64_t live_bytes = is_counted ? round_up_to_blocks(entry.info.size_bytes) : 0;
+  live_bytes_ += live_bytes - std::exchange(entry.live_bytes, live_bytes);
+  if (is_counted) {
+    uncounted_entries_.erase(&entry);
+  } else {
+    uncounted_entries_.insert(&entry);
+  }
 }
 
 FilePin FileRegistry::allocate_file(FileHolder holder) {
@@ -135,6 +149,7 @@ Task<Result<>> FileRegistry::charge_file(RegistryEntry& entry) {
   entry.charge = budget_.add_charge(
       {entry.info.id, status.inode, round_up_to_blocks(status.size_bytes) + status.metadata_bytes},
       entry.reservation);
+  update_space_usage(entry);
   entry.is_complete = true;
   if (status.size_bytes != entry.info.size_bytes) {
     co_return damage_.mark_damaged(entry.info.id,
@@ -205,10 +220,10 @@ std::optional<FilePin> FileRegistry::try_pin(FileId file, FileHolder holder) {
 }
 
 SpaceUsage FileRegistry::get_space_usage() const {
-  SpaceUsage usage;
-  for (const auto& [id, entry] : entries_) {
-    select_counter(usage, entry) +=
-        entry.charge ? round_up_to_blocks(entry.info.size_bytes) : entry.reservation.get_bytes();
+  SpaceUsage usage{.live_bytes = live_bytes_};
+  for (const RegistryEntry* entry : uncounted_entries_) {
+    select_counter(usage, *entry) +=
+        entry->charge ? round_up_to_blocks(entry->info.size_bytes) : entry->reservation.get_bytes();
   }
   return usage;
 }
@@ -244,6 +259,9 @@ void FileRegistry::release_pin(RegistryEntry& entry, FileHolder holder) {
   if (--entry.pin_counts[std::to_underlying(holder)] > 0) {
     return;
   }
+  if (holder == FileHolder::live_set) {
+    update_space_usage(entry);
+  }
   if (!is_deletion_enabled_) {
     return durable_pins_.update_pinned_bytes(entry);
   }
@@ -275,6 +293,7 @@ Task<> FileRegistry::run_deletion(RegistryEntry& entry, std::uint64_t deletion_n
     entries_changed_.notify_all();
     if (result) {
       damage_.clear_damage(entry.info.id);
+      uncounted_entries_.erase(&entry);
       entries_.erase(FileId(entry.info.id));
       co_return;
     }

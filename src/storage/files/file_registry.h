@@ -7,6 +7,8 @@
 #include <variant>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "runtime/semaphore.h"
 #include "storage/files/damage_monitor.h"
 #include "storage/files/descriptor_cache.h"
@@ -76,6 +78,8 @@ class FileRegistry {
 
   RegistryEntry& get_or_add_entry(const FileInfo& info);
   Task<Result<>> charge_file(RegistryEntry& entry);
+  // Call when the entry was added, was charged, or has entered or left a live set.
+  void update_space_usage(RegistryEntry& entry);
   void release_pin(RegistryEntry& entry, FileHolder holder);
   Task<> run_deletion(RegistryEntry& entry, std::uint64_t deletion_number);
   Task<Result<>> delete_file(RegistryEntry& entry);
@@ -85,6 +89,9 @@ class FileRegistry {
   Manifest& manifest_;
   const std::string directory_;
   std::map<FileId, RegistryEntry> entries_;
+  // Nearly all entries are live and charged. get_space_usage() has their sum, and visits only the others.
+  std::uint64_t live_bytes_ = 0;
+  boost::unordered_flat_set<const RegistryEntry*> uncounted_entries_;
   DescriptorCache descriptors_;
   Condition entries_changed_;
   std::set<std::uint64_t> pending_deletions_;

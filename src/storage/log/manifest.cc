@@ -21,14 +21,62 @@ struct ManifestFrame {
 constexpr std::uint64_t max_checkpoint_bytes = 4 * gibibyte;
 constexpr std::uint64_t checkpoint_buffer_growth = 2;
 
-Result<Bytes> compress_checkpoint(BytesView bytes) {
-  Bytes output(ZSTD_compressBound(bytes.size()), '\0');
-  const std::size_t size = ZSTD_compress(output.data(), output.size(), bytes.data(), bytes.size(), 1);
-  if (ZSTD_isError(size) != 0) {
-    return make_error(ErrorCode::internal, "cannot compress the manifest: {}", ZSTD_getErrorName(size));
+// A ManifestFrame in pieces, so that no step of a shard with tens of thousands of files is long.
+struct EncodedCheckpoint {
+  std::vector<Bytes> pieces;
+  std::size_t entry_count = 0;
+};
+
+// Returns nothing if an edit needs a newer version than `version`.
+Task<std::optional<EncodedCheckpoint>> encode_checkpoint(const ManifestState& state,
+                                                         const std::vector<ManifestEdit>& new_edits,
+                                                         std::uint64_t edit_count, FormatVersion version) {
+  EncodedCheckpoint checkpoint;
+  checkpoint.pieces.emplace_back();
+  bool has_newer_value = false;
+  co_await state.visit_checkpoint(new_edits, [&](const ManifestEdit& edit) {
+    ByteWriter writer(checkpoint.pieces.emplace_back(), version);
+    encode_value(writer, edit);
+    has_newer_value |= writer.has_newer_value();
+    checkpoint.entry_count += edit.count_entries();
+  });
+  if (has_newer_value) {
+    co_return std::nullopt;
   }
-  output.resize(size);
-  return output;
+  ByteWriter writer(checkpoint.pieces.front(), version);
+  writer.write_varint(version);
+  encode_value(writer, edit_count);
+  writer.write_varint(checkpoint.pieces.size() - 1);
+  co_return checkpoint;
+}
+
+Task<Result<Bytes>> compress_checkpoint(std::vector<Bytes> pieces) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  if (!context) {
+    co_return make_error(ErrorCode::internal, "cannot compress the manifest: out of memory");
+  }
+  const std::size_t input_bytes =
+      std::ranges::fold_left(std::views::transform(pieces, &Bytes::size), 0UZ, std::plus());
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setPledgedSrcSize(context.get(), input_bytes);
+  Bytes compressed;
+  compressed.resize_and_overwrite(ZSTD_compressBound(input_bytes),
+                                  [](char*, std::size_t size) { return size; });
+  ZSTD_outBuffer output{compressed.data(), compressed.size()};
+  for (Bytes& piece : pieces) {
+    const ZSTD_EndDirective directive = &piece == &pieces.back() ? ZSTD_e_end : ZSTD_e_continue;
+    ZSTD_inBuffer input{piece.data(), piece.size()};
+    // The output has space for everything, so one call takes the whole piece.
+    const std::size_t status = ZSTD_compressStream2(context.get(), &output, &input, directive);
+    if (ZSTD_isError(status) != 0 || input.pos < input.size || (directive == ZSTD_e_end && status != 0)) {
+      co_return make_error(ErrorCode::internal, "cannot compress the manifest: {}",
+                           ZSTD_getErrorName(status));
+    }
+    Bytes().swap(piece);
+    co_await maybe_yield();
+  }
+  compressed.resize(output.pos);
+  co_return compressed;
 }
 
 // The buffer grows with the decoded data, because the size in the frame's header can be damaged.
@@ -178,6 +226,9 @@ Task<Result<>> Manifest::write_batch(Batch& batch) {
     if (batch.callbacks[index]) {
       batch.callbacks[index]();
     }
+    if (index + 1 < frame.edits.size()) {
+      co_await maybe_yield();
+    }
   }
   co_return {};
 }
@@ -209,22 +260,19 @@ Task<Result<>> Manifest::extend_slots(std::uint64_t checkpoint_bytes, bool adds_
 Task<Result<>> Manifest::write_checkpoint(const std::vector<ManifestEdit>& new_edits,
                                           std::uint64_t edit_count) {
   // The new edits are folded in, so that one which removes something never needs a larger slot.
-  ManifestState state = state_;
-  for (const ManifestEdit& edit : new_edits) {
-    state.apply(edit);
+  std::optional<EncodedCheckpoint> checkpoint;
+  for (FormatVersion version = runtime_.version_gate.get_active_version(); !checkpoint; ++version) {
+    CO_RETURN_IF_ERROR(runtime_.version_gate.check_writable(version, "the manifest"));
+    checkpoint = co_await encode_checkpoint(state_, new_edits, edit_count, version);
   }
-  ManifestFrame frame{edit_count};
-  frame.edits.push_back(state.create_checkpoint());
-  CO_ASSIGN_OR_RETURN(
-      const Bytes payload,
-      encode_gated(frame, runtime_.version_gate, "the manifest").and_then(compress_checkpoint));
+  CO_ASSIGN_OR_RETURN(const Bytes payload, co_await compress_checkpoint(std::move(checkpoint->pieces)));
 
-  CO_RETURN_IF_ERROR(co_await extend_slots(payload.size(), state.count_entries() > state_.count_entries()));
+  CO_RETURN_IF_ERROR(co_await extend_slots(payload.size(), checkpoint->entry_count > state_.count_entries()));
   RecordFile& slot = slots_[1 - active_slot_];
   CO_RETURN_IF_ERROR(co_await slot.reset(std::max(slots_[0].get_sequence(), slots_[1].get_sequence()) + 1));
   CO_RETURN_IF_ERROR(co_await slot.append(payload));
   active_slot_ = 1 - active_slot_;
-  checkpoint_entry_count_ = state.count_entries();
+  checkpoint_entry_count_ = checkpoint->entry_count;
   runtime_.sync_points.mark("storage.manifest.checkpoint");
   for (RecordFile& file : slots_) {
     // The edits are durable, and the next checkpoint tries again.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace tabletdb::storage {
 namespace {
@@ -17,7 +18,58 @@ Result<> validate_file(const FileInfo& file) {
   return {};
 }
 
+constexpr std::size_t checkpoint_edit_entry_count = 256;
+
+using PinKey = std::pair<PinOwnerId, FileId>;
+
+// The part of a state that some edits refer to, after those edits.
+struct ChangedState {
+  std::set<RangeKey> keys;
+  std::set<PinKey> pin_keys;
+  ManifestState state;
+
+  void add_edit(const ManifestState& base, const ManifestEdit& edit) {
+    const auto copy_entry = [](const auto& source, const auto& key, auto& target) {
+      if (const auto entry = source.find(key); entry != source.end()) {
+        target.insert(*entry);
+      }
+    };
+    const auto add_key = [&](const RangeKey& key) {
+      if (keys.insert(key).second) {
+        copy_entry(base.replicas, key, state.replicas);
+        copy_entry(base.groups, key, state.groups);
+      }
+    };
+    std::ranges::for_each(edit.removed_keys, add_key);
+    for (const ReplicaDescriptor& descriptor : edit.stored_replicas) {
+      add_key({descriptor.incarnation, descriptor.range});
+    }
+    std::ranges::for_each(edit.groups, add_key, &GroupEdit::key);
+    // An edit replaces or removes a whole pin.
+    for (const DurablePinEdit& pin_edit : edit.durable_pins) {
+      for (const FileInfo& file : pin_edit.added_files) {
+        pin_keys.emplace(pin_edit.owner, file.id);
+      }
+      for (const FileId file : pin_edit.removed_files) {
+        pin_keys.emplace(pin_edit.owner, file);
+      }
+    }
+    state.apply(edit);
+  }
+};
+
 }  // namespace
+
+std::size_t ManifestEdit::count_entries() const {
+  std::size_t entry_count = groups.size();
+  for (const GroupEdit& group : groups) {
+    entry_count += group.added_files.size();
+  }
+  for (const DurablePinEdit& pin : durable_pins) {
+    entry_count += pin.added_files.size();
+  }
+  return entry_count;
+}
 
 void ManifestState::apply(const ManifestEdit& edit) {
   for (const RangeKey& key : edit.removed_keys) {
@@ -87,19 +139,52 @@ LogPosition ManifestState::get_max_log_position() const {
   return position;
 }
 
-ManifestEdit ManifestState::create_checkpoint() const {
-  ManifestEdit edit{.stored_replicas = std::ranges::to<std::vector>(std::views::values(replicas))};
-  for (const auto& [key, group] : groups) {
-    edit.groups.push_back({key,
-                           group.flushed_position,
-                           std::ranges::to<std::vector>(std::views::values(group.files)),
-                           {},
-                           group.purge_history});
+Task<> ManifestState::visit_checkpoint(const std::vector<ManifestEdit>& new_edits,
+                                       std::function<void(const ManifestEdit&)> visit) const {
+  ChangedState changed;
+  for (const ManifestEdit& new_edit : new_edits) {
+    changed.add_edit(*this, new_edit);
+    co_await maybe_yield();
   }
-  for (const auto& [key, pin] : durable_pins) {
-    edit.durable_pins.push_back({key.first, pin.table, {pin.file}});
+  ManifestEdit edit;
+  std::size_t entry_count = 0;
+  const auto add_entries = [&](std::size_t added_count) {
+    if (entry_count >= checkpoint_edit_entry_count) {
+      visit(std::exchange(edit, {}));
+      entry_count = 0;
+    }
+    entry_count += added_count;
+  };
+  for (const ManifestState* source : {this, &std::as_const(changed.state)}) {
+    const auto is_current = [&](const auto& changed_keys, const auto& key) {
+      return source != this || !changed_keys.contains(key);
+    };
+    for (const auto& [key, descriptor] : source->replicas) {
+      if (is_current(changed.keys, key)) {
+        add_entries(1);
+        edit.stored_replicas.push_back(descriptor);
+      }
+    }
+    for (const auto& [key, group] : source->groups) {
+      if (is_current(changed.keys, key)) {
+        add_entries(1 + group.files.size());
+        edit.groups.push_back({key,
+                               group.flushed_position,
+                               std::ranges::to<std::vector>(std::views::values(group.files)),
+                               {},
+                               group.purge_history});
+        co_await maybe_yield();
+      }
+    }
+    for (const auto& [key, pin] : source->durable_pins) {
+      if (is_current(changed.pin_keys, key)) {
+        add_entries(1);
+        edit.durable_pins.push_back({key.first, pin.table, {pin.file}});
+        co_await maybe_yield();
+      }
+    }
   }
-  return edit;
+  visit(edit);
 }
 
 }  // namespace tabletdb::storage

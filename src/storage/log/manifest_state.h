@@ -1,11 +1,13 @@
 // What the manifest of a shard says, and the edits that change it. Plain values.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
 #include "base/result.h"
 #include "model/purge_history.h"
+#include "runtime/task.h"
 #include "storage/log/log_position.h"
 #include "storage/log/replica_descriptor.h"
 #include "storage/table/file_info.h"
@@ -37,6 +39,8 @@ struct ManifestEdit {
   std::vector<GroupEdit> groups;
   std::vector<DurablePinEdit> durable_pins;
 
+  // Of the groups, added files and added durable pins.
+  [[nodiscard]] std::size_t count_entries() const;
   [[nodiscard]] bool is_empty() const {
     return removed_keys.empty() && stored_replicas.empty() && groups.empty() && durable_pins.empty();
   }
@@ -66,8 +70,10 @@ struct ManifestState {
   [[nodiscard]] std::size_t count_entries() const;
   // Of all positions that the state refers to.
   [[nodiscard]] LogPosition get_max_log_position() const;
-  // Returns the edit that builds this state from an empty one.
-  [[nodiscard]] ManifestEdit create_checkpoint() const;
+  // Visits edits of a few hundred entries each, and at least one, that build from an empty state what this
+  // one would be after `new_edits`. Yields between them. REQUIRES: neither changes meanwhile.
+  Task<> visit_checkpoint(const std::vector<ManifestEdit>& new_edits,
+                          std::function<void(const ManifestEdit&)> visit) const;
 };
 
 }  // namespace tabletdb::storage

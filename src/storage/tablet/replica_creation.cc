@@ -43,7 +43,7 @@ void recover_replica(TabletReplica& replica, const std::map<FileId, FilePin>& fi
     group.purge_history = record.purge_history.value_or(PurgeHistory());
     group.memtables.complete_flush({}, record.flushed_position);
     for (const auto& [id, info] : record.files) {
-      group.files.push_back(files.at(id).clone(FileHolder::live_set));
+      group.files.add_file(files.at(id).clone(FileHolder::live_set));
     }
   }
 }

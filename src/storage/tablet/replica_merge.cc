@@ -81,7 +81,9 @@ void transfer_groups(TabletReplica& replica, GroupContents& merged) {
   replica.get_removal().close_groups();
   for (GroupContents& group : state.get_groups()) {
     merged.memtables.take_from(group.memtables);
-    std::ranges::move(std::exchange(group.files, {}), std::back_inserter(merged.files));
+    for (FilePin& file : group.files.take_files()) {
+      merged.files.add_file(std::move(file));
+    }
   }
   state.phase = ReplicaPhase::replaced;
   state.groups.clear();

@@ -34,10 +34,9 @@ void ReplicaRemoval::close_groups() {
 void ReplicaRemoval::release_contents() {
   for (GroupContents& group : state_.get_groups()) {
     group.memtables.clear();
-    for (const FilePin& file : group.files) {
+    for (const FilePin& file : group.files.take_files()) {
       file.set_dropped_state(FileState::cleaned_up);
     }
-    group.files.clear();
   }
   state_.groups.clear();
 }

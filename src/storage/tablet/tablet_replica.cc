@@ -57,12 +57,17 @@ std::vector<FileInfo> TabletReplica::list_files() const {
 std::uint64_t TabletReplica::get_live_bytes() const {
   std::uint64_t live_bytes = 0;
   for (const GroupContents& group : state_->get_groups()) {
-    live_bytes += group.memtables.estimate_disk_bytes();
-    for (const FilePin& file : group.files) {
-      live_bytes += round_up_to_blocks(file.get_info().size_bytes);
-    }
+    live_bytes += group.memtables.estimate_disk_bytes() + group.files.get_size_bytes();
   }
   return live_bytes;
+}
+
+std::uint64_t TabletReplica::get_file_set_hash() const {
+  std::uint64_t hash = 0;
+  for (const GroupContents& group : state_->get_groups()) {
+    hash += group.files.get_hash();
+  }
+  return hash;
 }
 
 std::size_t TabletReplica::get_file_count() const {

@@ -46,6 +46,7 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
 
   [[nodiscard]] std::uint64_t get_live_bytes() const;  // Live files and memtables.
   [[nodiscard]] std::size_t get_file_count() const;
+  [[nodiscard]] std::uint64_t get_file_set_hash() const;  // Of the ids of the live files.
   [[nodiscard]] std::vector<FileInfo> list_files() const;
   [[nodiscard]] ReplicaActivity get_activity() const;
   // A live file is missing, truncated, fails a checksum or stays unreadable. The replica stops compacting,
