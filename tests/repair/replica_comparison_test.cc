@@ -312,6 +312,8 @@ TEST_F(UpgradedComparisonTest, FilesWithoutDigestsAreScanned) {
   for (std::size_t node_index = 0; node_index < 3; ++node_index) {
     cluster.restart_node(node_index);
   }
+  // A compaction would add digests.
+  get_shard(1).runtime.sync_points.hold("storage.compaction.regular.before_publish");
   require(cluster.run(run_finalize_command));
   ASSERT_TRUE(cluster.run_until_converged());
   // As in a node that has yet to learn of the activation.
