@@ -63,7 +63,7 @@ The first row is the median node, and the others are the last tenth.
 
 
 **The run is invalid by the project's rules:** 10.9 of 317 million requests failed. Seven load machines were saturated and never sent 10.1 million of those. The other 13 had 9 to 35 failures each, at the slowest
-nodes. No read was stale, and none of the 320 million rows that were read back was missing. That is all of `positions`, and the archive's rows of 9 clients. The load ended after 265 s. The backup was at 98% when the machines were released, and was not restored.
+nodes. No read was stale, and none of the 320 million rows that were read back was missing. That is all of `positions`, and the archive's rows of 10 clients. The load ended after 265 s. The backup was at 98% when the machines were released, and was not restored.
 
 | Where the time went | Cause | Change |
 |---|---|---|
@@ -77,4 +77,4 @@ nodes. No read was stale, and none of the 320 million rows that were read back w
 | Clients took up to 40 s to start | The load generator asked for the token ring on every connection | It no longer does |
 
 Before the fill, 20 clients without a rate limit reached about 0.9 million writes/s, but were saturated themselves and started up to 30 s apart. The fill without a rate limit left node 55 19 points
-behind the others; it caught up at 4 MB/s, and 0.25% of the large writes timed out.
+behind the others; it caught up at about 10 MB/s, and 0.25% of the large writes timed out.

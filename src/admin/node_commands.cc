@@ -41,11 +41,13 @@ CommandResult store_node(const Command& command, NodeRecord node,
 }
 
 CommandResult check_and_store_node(const Command& command, NodeRecord node, balancer::ClusterLoads loads) {
+  CO_ASSIGN_OR_RETURN(const bool accepts_fewer_racks, command.get_flag("accept_fewer_racks"));
   for (int check_count = 1;; ++check_count) {
     CO_ASSIGN_OR_RETURN(const topology::Revision revision,
                         co_await command.context.catalog.refresh_for_departure(command.stop));
     CO_RETURN_IF_ERROR(check_node_version(node, *command.get_topology()->find_node(node.id)));
-    const Result<> allowed = co_await balancer::check_decommission(*command.get_topology(), loads, node);
+    const Result<> allowed =
+        co_await balancer::check_decommission(*command.get_topology(), loads, node, accepts_fewer_racks);
     if (!allowed) {
       co_return add_context(allowed.error(), "node {} cannot leave", node.name);
     }

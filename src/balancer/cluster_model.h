@@ -134,6 +134,7 @@ struct ReplicaModel {
   bool is_voter : 1 = false;
   bool is_failed : 1 = false;   // Lost, or on a removed node.
   bool is_corrupt : 1 = false;  // Failed, but it keeps its slot and replaces its damaged files.
+  bool is_split_ready : 1 = false;
   bool is_blocked : 1 = false;  // Its rebuild does not fit on its disk.
 };
 

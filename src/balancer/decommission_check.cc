@@ -133,11 +133,12 @@ class PlacementTrial {
       if (source.id != node_.id) {
         return {};
       }
-      return make_error(
-          ErrorCode::invalid_argument, "no reachable node can take {}: {}", model_.describe_tablet(tablet),
-          min_peer_count ? fmt::format("it would have {} replicas in one rack, where rack {} has {}",
-                                       *min_peer_count + 1, source.rack, max_peer_count + 1)
-                         : "each one has a replica of it");
+      return make_error(ErrorCode::invalid_argument, "no reachable node can take {}: {}",
+                        model_.describe_tablet(tablet),
+                        min_peer_count ? fmt::format("it would have {} replicas in one rack, where rack {} "
+                                                     "has {}; pass --accept-fewer-racks to accept that",
+                                                     *min_peer_count + 1, source.rack, max_peer_count + 1)
+                                       : "each one has a replica of it");
     }
     total_bytes_ += replica.bytes;
     if (try_assign(tablet, slot, max_peer_count) ||
@@ -190,7 +191,7 @@ class PlacementTrial {
 
   ClusterModel& model_;
   const NodeRecord& node_;
-  bool is_accepted_;  // node_ is already leaving.
+  bool is_accepted_;  // node_ is already leaving, or the operator accepts fewer racks.
   DestinationSelector selector_;
   double total_bytes_ = 0;
   double placed_bytes_ = 0;
@@ -198,8 +199,9 @@ class PlacementTrial {
 
 }  // namespace
 
-Task<Result<>> check_decommission(topology::Topology topology, ClusterLoads loads, NodeRecord node) {
-  const bool is_accepted = !topology.find_node(node.id)->is_active();
+Task<Result<>> check_decommission(topology::Topology topology, ClusterLoads loads, NodeRecord node,
+                                  bool accepts_fewer_racks) {
+  const bool is_accepted = accepts_fewer_racks || !topology.find_node(node.id)->is_active();
   ++node.version;
   topology.apply({.nodes = {node}});
   topology.apply(omit_outgoing_moves(topology, node.id));

@@ -303,7 +303,7 @@ class ModelBuilder {
         return std::nullopt;
       }
       const messages::ReplicaLoad* reported = find_reported(*node, record, location);
-      const ReplicaModel replica = create_replica(*node, record, location, reported);
+      ReplicaModel replica = create_replica(*node, record, location, reported);
       const bool is_exact = replica.is_intact() && reported != nullptr && reported->range == record.range;
       if (is_exact) {
         tablet.reported_bytes += static_cast<double>(reported->live_bytes);
@@ -314,7 +314,8 @@ class ModelBuilder {
       }
       tablet.is_intact &= replica.is_intact();
       tablet.is_reported &= is_exact && node->is_reachable;
-      tablet.is_split_ready &= is_exact && reported->is_split_ready;
+      replica.is_split_ready = is_exact && reported->is_split_ready;
+      tablet.is_split_ready &= replica.is_split_ready;
       tablet.should_abort_move |= replica.is_failed;
       tablet.replicas[tablet.replica_count++] = replica;
     }

@@ -10,6 +10,7 @@
 #include "balancer/resize_planner.h"
 #include "balancer/schedule_planner.h"
 #include "balancer/space_planner.h"
+#include "balancer/wait_description.h"
 #include "topology/loss_markers.h"
 
 namespace tabletdb::balancer {
@@ -20,8 +21,6 @@ using topology::TabletRecord;
 
 // Tablets are between one and two times the target, so a full shard has 70 to 135 replicas.
 constexpr double target_tablets_per_shard_capacity = 150;
-// A node this far below its target is worth waiting for, as a fraction of its capacity.
-constexpr double significant_deficit = 0.03;
 
 // Aborts a move, finishes a split, or clears what a finished merge or rebuild has left in the record.
 void conclude_transition(PlanDraft& draft, TabletModel& tablet) {
@@ -77,64 +76,6 @@ Task<bool> plan_balance(PlanDraft& draft) {
     draft.plan.schedule.next_regroup_time = draft.input.now + regroup_delay;
   }
   co_return is_balanced;
-}
-
-std::string describe_work_in_flight(const PlanDraft& draft) {
-  const std::size_t move_count = std::ranges::count_if(
-      draft.plan.moves, [&](const ActiveMove& move) { return !is_regrouping_move(draft, move.tablet); });
-  if (move_count + draft.split_count + draft.merge_count + draft.rebuild_count == 0) {
-    return "";
-  }
-  return fmt::format("{} moves and {} splits{}{} in flight", move_count, draft.split_count,
-                     draft.merge_count > 0 ? fmt::format(" and {} merges", draft.merge_count) : "",
-                     draft.rebuild_count > 0 ? fmt::format(" and {} rebuilds", draft.rebuild_count) : "");
-}
-
-std::string describe_wait(const PlanDraft& draft, bool has_withheld_moves) {
-  if (!draft.data_loss_reason.empty()) {
-    return draft.data_loss_reason;
-  }
-  for (const NodeModel& node : draft.model.nodes) {
-    if (!node.is_reachable && !node.is_excluded) {
-      return fmt::format("node {} to report its load", node.record->name);
-    }
-  }
-  if (std::string work = describe_work_in_flight(draft); !work.empty()) {
-    return work;
-  }
-  const auto is_background = [&](const topology::TabletChange& change) {
-    return is_regrouping_move(draft, change.replacements.front());
-  };
-  if (!std::ranges::all_of(draft.plan.changes, is_background)) {
-    return fmt::format("{} changes of tablet records", draft.plan.changes.size());
-  }
-  if (draft.input.history.has_backoff(draft.input.now)) {
-    return "the retry of aborted moves";
-  }
-  if (!draft.blocked_reason.empty()) {
-    return draft.blocked_reason;
-  }
-  if (has_withheld_moves) {
-    return "the balancer to be resumed: it is paused, and the cluster is not balanced";
-  }
-  if (!draft.input.is_node_set_stable) {
-    return "further new nodes to register";
-  }
-  for (const NodeModel& node : draft.model.nodes) {
-    const double deficit = node.target.bytes - node.load.bytes;
-    if (node.is_eligible() && deficit > significant_deficit * node.capacity &&
-        deficit > node.admissible_bytes) {
-      return fmt::format("free disk space on node {}", node.record->name);
-    }
-  }
-  for (const TabletModel& tablet : draft.model.tablets) {
-    if (tablet.record->is_repair_required() ||
-        tablet.record->repair_time == topology::rolled_back_repair_time ||
-        draft.model.tables[tablet.table].record->is_floor_repair_due) {
-      return fmt::format("the repair of {}", draft.model.describe_tablet(tablet));
-    }
-  }
-  return draft.plan.schedule.is_regrouping ? "" : draft.model.missing_report;
 }
 
 }  // namespace

@@ -49,9 +49,10 @@ void add_node_commands(CLI::App& app, Invocation& invocation) {
     removal.add_detach_flag().add_argument("name", "The node that leaves")->required();
     return removal;
   };
-  add_removal_command("decommission", "Move all replicas off a running node, then remove it",
-                      "node/decommission")
-      .add_flag("--cancel", "Keep a decommissioning node");
+  OperatorCommand decommission = add_removal_command(
+      "decommission", "Move all replicas off a running node, then remove it", "node/decommission");
+  decommission.add_flag("--cancel", "Keep a decommissioning node");
+  decommission.add_flag("--accept-fewer-racks", "Go on even if more replicas of a tablet then share a rack");
   OperatorCommand remove =
       add_removal_command("remove", "Rebuild the replicas of a dead node on the others", "node/remove");
   OperatorCommand replace =

@@ -195,13 +195,14 @@ Plan PlannedCluster::compute_next_plan() {
 }
 
 Result<> PlannedCluster::check_decommission(NodeId node, topology::NodeState state,
-                                            bool is_data_loss_accepted) {
+                                            bool is_data_loss_accepted, bool accepts_fewer_racks) {
   topology::NodeRecord record = *topology.find_node(node);
   record.state = state;
   record.is_data_loss_accepted = is_data_loss_accepted;
   poll_loads();
-  return simulation_.run(simulation_.get_executor(),
-                         [&] { return balancer::check_decommission(topology, loads_, record); });
+  return simulation_.run(simulation_.get_executor(), [&] {
+    return balancer::check_decommission(topology, loads_, record, accepts_fewer_racks);
+  });
 }
 
 Plan PlannedCluster::run_planner() {

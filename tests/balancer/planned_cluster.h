@@ -61,7 +61,8 @@ class PlannedCluster {
   void poll_loads();
   // Only computes the plan.
   Plan compute_next_plan();
-  Result<> check_decommission(NodeId node, topology::NodeState state, bool is_data_loss_accepted = false);
+  Result<> check_decommission(NodeId node, topology::NodeState state, bool is_data_loss_accepted = false,
+                              bool accepts_fewer_racks = false);
   // Computes a plan, checks it and commits it.
   Plan run_planner();
   void commit_move(const topology::TabletRecord& tablet);

@@ -342,6 +342,20 @@ TEST_P(LastNodeOfRackTest, WaitsForADestinationThatIsOnlyUnreachable) {
   expect_settled(3, 2);
 }
 
+TEST_P(ReplicationPlannerTest, DecommissionsTheOnlyNodeOfARackIfTheOperatorAcceptsFewerRacks) {
+  create_cluster(5, 3, 3, 0.1);
+  const Result<> refusal = cluster.check_decommission(nodes[2], decommissioning);
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("--accept-fewer-racks"));
+  ASSERT_TRUE(cluster.check_decommission(nodes[2], decommissioning, /*is_data_loss_accepted=*/false,
+                                         /*accepts_fewer_racks=*/true));
+  cluster.set_node_state(nodes[2], decommissioning);
+  cluster.can_drain_join_more_peers = true;
+  expect_settled(3, 2);
+  EXPECT_TRUE(cluster.topology.find_node(nodes[2])->is_removed());
+  EXPECT_EQ(cluster.statistics.rebuild_count, 0);
+}
+
 TEST_P(ReplicationPlannerTest, DrainsANodeAfterAHigherReplicationFactorHasTakenItsDestinations) {
   create_cluster(5, 3, 2, 0.1);
   ASSERT_TRUE(cluster.check_decommission(nodes[2], decommissioning));

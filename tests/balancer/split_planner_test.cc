@@ -45,6 +45,28 @@ TEST_F(SplitPlannerTest, StartsAboveTwiceTheTarget) {
   EXPECT_THAT(cluster.run_planner().waiting_for, HasSubstr("1 splits"));
 }
 
+TEST_F(SplitPlannerTest, NamesTheNodeThatASplitWaitsFor) {
+  plan_with_first_tablet_bytes(3 * mebibyte);
+  mark_ready(2);
+  const std::string name = cluster.topology.find_node(get_first_tablet().replicas[2].node)->name;
+  EXPECT_THAT(cluster.run_planner().waiting_for,
+              HasSubstr(fmt::format("split compactions are due on node {} (1)", name)));
+}
+
+TEST_F(SplitPlannerTest, NamesTheNodesThatMovesWaitFor) {
+  const NodeId added = cluster.add_nodes(1)[0];
+  const TabletRecord tablet = get_first_tablet();
+  cluster.set_paused(true);
+  cluster.update_tablet(
+      topology::add_move(cluster.topology, tablet, 1, added, 0, cluster.get_random()).value(),
+      [](TabletRecord&) {});
+  cluster.poll_loads();
+  EXPECT_THAT(cluster.run_planner().waiting_for,
+              HasSubstr(fmt::format("from node {} (1) and to node {} (1)",
+                                    cluster.topology.find_node(tablet.replicas[1].node)->name,
+                                    cluster.topology.find_node(added)->name)));
+}
+
 TEST_F(SplitPlannerTest, DefaultTargetGivesAFullShardAboutAHundredReplicas) {
   set_target_bytes(0);
   cluster.set_paused(true);

@@ -748,7 +748,7 @@ paths:
             schema:
               type: object
               required: [name]
-              properties: {name: *text, cancel: *flag}
+              properties: {name: *text, cancel: *flag, accept_fewer_racks: *flag}
       responses:
         default: *error
         "200":

@@ -122,7 +122,7 @@ export function renderWaiting({ overview, settlement, upNodes, moveCount }) {
     [cluster.is_compaction_paused, "Compaction is paused", "warning"],
     [cluster.is_upload_paused, "Backup uploads are paused", "warning"],
     [moveCount > 0, `${formatCount(moveCount, "move")} in flight`, ""],
-    [settlement.waiting_for && !(moveCount > 0 && settlement.waiting_for.endsWith(" 0 splits in flight")),
+    [settlement.waiting_for && !(moveCount > 0 && settlement.waiting_for.includes(" 0 splits in flight")),
       `Waiting for ${settlement.waiting_for}`, ""],
     [settlement.error, `The balancer's state is unknown: ${settlement.error}`, "warning"],
   ].filter(([isPresent]) => isPresent);
