@@ -31,7 +31,7 @@ Each fix since `ad0f51c` has its own entry; search this directory for its id. `t
 | Fixed by [purge marks](backdated-writes.md), [voter lifetimes](voter-lifetimes.md) and other work on storage | K25, N17, K51, restart-forgets-raised-bound, new-node-permits-purge |
 | Fixed by the [order of schema statements](order-of-schema-statements.md) and other work on CQL | K45, truncate-hides-table, wide-alter-refuses-other-drops, import-races-whole-lists, import-keeps-emptied-rows (by an error) |
 | Fixed by [unconfirmed replicas](returning-node.md), the [metadata quorum](metadata-history.md) and the [start without etcd](start-without-etcd.md) | K18 and K21 but for the cases below, K83, K85 with `--config`, L19, rollback-damaged-parent-stuck, pause-in-comparison-skips-changes, restart-deletes-unsaved-source, unsaved-merge-loses-rows, unsaved-splits-block-backups |
-| Fixed by the [backup catalog](backup-catalog.md) and [whole writes](whole-writes.md) | K16, K134, deletion-waits-for-foreign-backup, cancelled-backup-blocks-full-volume, large-static-row-blocks-repair, catch-up-splits-batch, most of K35 |
+| Fixed by the [backup catalog](backup-catalog.md) and [whole writes](whole-writes.md) | K16, K134, deletion-waits-for-foreign-backup, cancelled-backup-blocks-full-volume, large-static-row-blocks-repair, catch-up-splits-batch, K35 |
 
 Later finds that are fixed: repair-skips-replica, wait-misses-backlog, truncate-during-factor-increase, write-fails-truncate, removal-during-floor-raise,
 deletion-fails-backup, moved-pins-share-one-node, roles-restore-does-nothing, three of the [import of lists](import-of-lists.md), speculative-truncate-runs-late,
@@ -70,7 +70,6 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | Gaps of the metadata quorum | A move's source crashes just after its commit, and etcd is restored while the destination and another replica run without it. A node without space for the records counts in a quorum. Four further gaps. None was reproduced | [metadata-history](metadata-history.md#known-gaps) |
 | K21, the rest | After a restore of etcd, a step that needs no quorum, such as lowering the consistency floor, can contradict a change that only absent nodes know. No test: two batch logs are not merged | Merge the batch logs |
 | K19 | etcd and all disks are rolled back together | Needs an outside witness |
-| K35, the rest | A batch with several timestamps whose only holder missed the coordinator's report, or whose second holder at RF 5 got it by a pull. No test | [whole-writes](whole-writes.md) |
 | K36, K67 | Nothing was built | [repeated-append](repeated-append.md) and [open-request-bugs](open-request-bugs.md) have the arguments |
 | K25, the rest | The lifetime bound also purges tombstones whose timestamps are version numbers, so it can refuse a write of an unrelated key. No test | [backdated-writes](backdated-writes.md) |
 | Timed-out long TTL | After a restore of etcd, a node that returns keeps an unacknowledged value whose overwrite was purged. No test | [voter-lifetimes](voter-lifetimes.md) |

@@ -28,8 +28,15 @@ A read repair again compares up to 128 KiB whole, and otherwise starts a second 
 The source now keeps the timestamps of stopped coordinators; marking them as minority writes would have doubled the catch-up of every restarted node. A move's source refused files for the whole move, though only its last
 round cannot carry them. A failed pull kept its snapshot for a minute, abandoned pulls of reads queued for 5 s, and a backfill with descending timestamps made a source read one page for ever.
 
-**Still open.** A source does not know of a batch whose coordinator reported it only to another replica, because the source did not respond at that moment. Until the catch-up, a read repair from that source
-can cut the batch if its timestamps differ. At RF 5 the same holds for a second holder that got the batch by a pull, and for a holder whose log sync outlasts the write's timeout and the catch-up.
+**The last three gaps** were sources that held a write without a quorum and did not know it. The simulator reproduced each.
+
+| The source | Now |
+|---|---|
+| Did not respond when the coordinator reported the write, and was later told that it had finished | The coordinator repeats the report to that shard, and until then does not advance the progress that it sends to that node. Holding it for all nodes would widen every catch-up while one node is dead |
+| Applied the write after the catch-up that ended its backlog | The timestamps of such a report stay, like those of a stopped coordinator. A shard keeps 16 ranges, and joins the closest two |
+| Got the write by a pull, at RF 4 or 5 | It keeps the timestamps of each pulled partition in the same way |
+
+Remembering every write with several timestamps at the replica would need no report. But an application that always sends such batches would make every pull compare all unrepaired data.
 
 **Memory.** With this design `test_write_overload.py` had [exceeded its 512 MiB](unmerged-designs.md), and the catch-up was suspected. A temporary `operator new` that recorded a backtrace for each large allocation refuted that:
 no allocation of a pull's pages or snapshots was among the largest on any node, and copied files had 3 MiB. The two fullest nodes are those that coordinate the writes, and their peak comes with the large reads. In MiB, at a peak of 451:

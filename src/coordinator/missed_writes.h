@@ -57,7 +57,16 @@ class MissedWrites {
   void set_first_unfinished_interval(std::uint64_t interval) {
     progress_.first_unfinished_interval = interval;
   }
-  [[nodiscard]] const messages::WriteProgress& get_progress() const { return progress_; }
+  // `node` learns of no further finished interval until release_progress(), because it lacks a report.
+  void hold_progress(NodeId node) { held_intervals_.try_emplace(node, progress_.first_unfinished_interval); }
+  void release_progress(NodeId node) { held_intervals_.erase(node); }
+  [[nodiscard]] messages::WriteProgress get_progress(NodeId destination) const {
+    messages::WriteProgress progress = progress_;
+    if (const auto held = held_intervals_.find(destination); held != held_intervals_.end()) {
+      progress.first_unfinished_interval = held->second;
+    }
+    return progress;
+  }
 
   // The replica in `slot` has not acknowledged a write that another replica may have.
   void add(const topology::TabletRecord& tablet, std::size_t slot, Token token, TimestampRange timestamps,
@@ -75,6 +84,7 @@ class MissedWrites {
  private:
   std::map<Key, Writes> entries_;
   messages::WriteProgress progress_;
+  std::map<NodeId, std::uint64_t> held_intervals_;
   std::deque<std::size_t> running_counts_{0};  // Of the writes of each interval, the current one first.
 };
 

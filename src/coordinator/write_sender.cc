@@ -226,8 +226,9 @@ Task<> WriteSender::send_batch(BatchPointer batch) {
 Task<Result<messages::WriteBatchResponse>> WriteSender::call_destination(const OutgoingWriteBatch& batch) {
   CO_ASSIGN_OR_RETURN(ShardAddress address, context_.find_address(batch.entries.front().get_replica()));
   const auto build_request = [&] {
-    messages::WriteBatchRequest request{.can_wait = batch.is_deferred || batch.entries.size() == 1,
-                                        .progress = missed_writes_.get_progress()};
+    messages::WriteBatchRequest request{
+        .can_wait = batch.is_deferred || batch.entries.size() == 1,
+        .progress = missed_writes_.get_progress(batch.entries.front().get_replica().node)};
     request.writes.reserve(batch.entries.size());
     request.partitions.reserve(batch.size_bytes + (batch.entries.size() * sizeof(std::uint16_t)));
     for (const OutgoingWriteBatch::Entry& entry : batch.entries) {

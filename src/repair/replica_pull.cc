@@ -22,17 +22,22 @@ constexpr Duration page_pull_timeout = 1h;
 constexpr Duration destination_poll_interval = 1s;
 constexpr std::uint64_t max_logged_difference_bytes = 4 * mebibyte;
 
+// Two holders of a write are a quorum only up to this many replicas.
+constexpr std::size_t max_two_holder_quorum_slot_count = 3;
+
 // One chunk for each page: first those that were fetched already, and then the rest of the pull.
 class PulledPartitionStream final : public storage::PartitionStream {
  public:
-  PulledPartitionStream(PartitionPull& pull, std::deque<PartitionPull::Page> pages)
-      : pull_(pull), pages_(std::move(pages)), header_{.key = pull.get_key()} {}
+  PulledPartitionStream(PartitionPull& pull, std::deque<PartitionPull::Page> pages,
+                        std::function<void(TimestampRange)> on_end)
+      : pull_(pull), pages_(std::move(pages)), on_end_(std::move(on_end)), header_{.key = pull.get_key()} {}
 
   Task<Result<std::optional<storage::PartitionChunk>>> read_chunk() override {
     if (pages_.empty() && !pull_.has_finished()) {
       CO_ASSIGN_OR_RETURN(pages_.emplace_back(), co_await pull_.fetch_next_page());
     }
     if (pages_.empty()) {
+      on_end_(timestamps_);
       co_return std::nullopt;
     }
     const PartitionPull::Page page = std::move(pages_.front());
@@ -43,6 +48,7 @@ class PulledPartitionStream final : public storage::PartitionStream {
       CO_ASSIGN_OR_RETURN(Partition partition, decode<Partition>(joined));
       merge_partition(chunk.partition, std::move(partition));
     }
+    timestamps_.add(chunk.partition);
     header_.deletion = chunk.partition.deletion;
     header_.static_cells = chunk.partition.static_cells;
     co_return chunk;
@@ -51,6 +57,8 @@ class PulledPartitionStream final : public storage::PartitionStream {
  private:
   PartitionPull& pull_;
   std::deque<PartitionPull::Page> pages_;
+  std::function<void(TimestampRange)> on_end_;
+  TimestampRange timestamps_;
   Partition header_;  // Every chunk repeats it.
 };
 
@@ -72,11 +80,26 @@ struct DifferenceWriter {
         {call.caller, context.runtime.executor.get_deadline(pull_step_timeout), call.stop});
   }
 
+  [[nodiscard]] bool may_pull_minority_write() const {
+    return request.tablet.replicas.size() > max_two_holder_quorum_slot_count;
+  }
+
+  // This replica can become the source of such a write, which no coordinator has sent to it.
+  void record_difference(TimestampRange timestamps) const {
+    if (may_pull_minority_write()) {
+      replicas.get_recent_writes().add_abandoned_timestamps(timestamps);
+    }
+  }
+
   // The ordinary write path checks the fence, and forwards to the destination of a move.
   [[nodiscard]] Task<Result<>> write_pieces(const std::vector<Bytes>& pieces) const {
     std::vector<Bytes> mutations;
     for (const std::span<const Bytes> run : replica::group_by_partition(pieces)) {
       CO_ASSIGN_OR_RETURN(mutations.emplace_back(), replica::join_partition(run));
+      if (may_pull_minority_write()) {
+        CO_ASSIGN_OR_RETURN(const Partition difference, decode<Partition>(mutations.back()));
+        record_difference(get_timestamp_range(difference));
+      }
     }
     co_return co_await coordinator::write_to_replica(
         context, request.tablet, request.destination_slot, mutations, request.origin,
@@ -144,7 +167,8 @@ struct DifferenceWriter {
     CO_ASSIGN_OR_RETURN(const replica::ReplicaPointer replica, co_await find_replica(token));
     const bool is_read_repair = request.origin == messages::WriteOrigin::read_repair;
     storage::PartitionImport partition{
-        std::make_unique<PulledPartitionStream>(pull, std::move(pages)),
+        std::make_unique<PulledPartitionStream>(pull, std::move(pages),
+                                                std::bind_front(&DifferenceWriter::record_difference, this)),
         is_read_repair ? storage::SpacePriority::recovery : storage::SpacePriority::write,
         request.tablet.version, [&] { return admit_files(replica, token); }, call.stop};
     co_return co_await storage::import_partition(replica, std::move(partition));

@@ -574,7 +574,7 @@ TEST(RecentWrites, HasExactlyTheIntervalsSinceTheOldestUnfinishedWrite) {
     replica::RecentWrites recent_writes;
     for (Timestamp timestamp = 1; timestamp <= 100; ++timestamp) {
       const std::uint64_t interval = sender.begin_write();
-      recent_writes.record_writes({}, sender.get_progress(), {timestamp, timestamp});
+      recent_writes.record_writes({}, sender.get_progress(NodeId()), {timestamp, timestamp});
       if (timestamp != 2 || is_second_write_finished) {
         sender.end_write(interval);
       }

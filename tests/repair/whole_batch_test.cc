@@ -18,8 +18,8 @@ enum class Tracking : std::uint8_t { unfinished, reported, lost_in_restart };
 // One partition. Slot 0 is the source and slot 1 the destination. No catch-up runs by itself.
 class WholeBatch : public testing::TestWithParam<Tracking> {
  protected:
-  WholeBatch() {
-    for (const std::size_t slot : {0, 1, 2}) {
+  explicit WholeBatch(std::uint32_t factor = 3) : replication_factor(factor) {
+    for (std::size_t slot = 0; slot < replication_factor; ++slot) {
       get_shard(slot).runtime.sync_points.hold("repair.catch_up.before_pull");
     }
   }
@@ -130,6 +130,24 @@ class WholeBatch : public testing::TestWithParam<Tracking> {
     return sync_points;
   }
 
+  // The destination has caught up from a replica that lacks the write.
+  void release_backlog() {
+    const repair::BacklogKey key{schema.id, tablet.range, tablet.replicas[1].incarnation};
+    const auto call_source = [&](const auto& request) {
+      require(cluster.run_on_shard(get_shard(0), [&](server::Shard& shard) {
+        return shard.rpc->call(shard.rpc->get_local_address(), request);
+      }));
+    };
+    call_source(repair::ClaimBacklogRequest{key});
+    call_source(repair::ReleaseBacklogRequest{key});
+  }
+
+  [[nodiscard]] Partition make_batch_with_distant_timestamps(std::int64_t row_count = 2) const {
+    Partition batch = make_rows(0, 1, "batch", 2);
+    merge_partition(batch, make_rows(1, row_count, Bytes(4000, 'v'), late_timestamp));
+    return batch;
+  }
+
   Partition read_replica(std::size_t slot) {
     const ReadCommand command{.table = schema.id, .row_limit = UINT32_MAX, .byte_limit = UINT32_MAX};
     const auto replica = get_shard(slot).storage->list_replicas().at(0);
@@ -144,9 +162,11 @@ class WholeBatch : public testing::TestWithParam<Tracking> {
   std::size_t get_node_index(std::size_t slot) { return cluster.get_node_index(tablet.replicas[slot].node); }
 
   static constexpr Timestamp late_timestamp = 1'000'000'000;
-  SimulatedCluster cluster{{.shard_count = 1, .disk_capacity_bytes = 4 * gibibyte}};
+  std::uint32_t replication_factor;
+  SimulatedCluster cluster{
+      {.node_count = replication_factor, .shard_count = 1, .disk_capacity_bytes = 4 * gibibyte}};
   TableSchema schema = cluster.create_table(
-      "table", 3, 1,
+      "table", replication_factor, 1,
       {.compaction = {CompactionStrategy::time_window, 1min}, .target_tablet_bytes = gibibyte});
   topology::TabletRecord tablet = cluster.list_tablets(schema.id).at(0);
   std::uint64_t sender_count = 0;
@@ -385,7 +405,6 @@ TEST_F(WholeBatch, LastRoundOfAMoveRefusesAnImportAndThePullReleasesItsSnapshot)
   }
 }
 
-// The destination has caught up from the third replica, and so releases the backlog of the source.
 TEST_F(WholeBatch, PullCopiesABatchOfAStoppedCoordinatorAfterACatchUp) {
   Partition batch = make_rows(0, 1, "batch", 2);
   merge_partition(batch, make_rows(1, 2, "batch", late_timestamp));
@@ -394,16 +413,89 @@ TEST_F(WholeBatch, PullCopiesABatchOfAStoppedCoordinatorAfterACatchUp) {
   cluster.crash_node(get_node_index(2));
   cluster.get_simulation().run_for(15s);
   ASSERT_GT(get_shard(0).runtime.sync_points.get_hit_count("repair.coordinator_stopped"), 0);
-  const repair::BacklogKey key{schema.id, tablet.range, tablet.replicas[1].incarnation};
-  const auto call_source = [&](const auto& request) {
-    require(cluster.run_on_shard(get_shard(0), [&](server::Shard& shard) {
-      return shard.rpc->call(shard.rpc->get_local_address(), request);
-    }));
-  };
-  call_source(repair::ClaimBacklogRequest{key});
-  call_source(repair::ReleaseBacklogRequest{key});
+  release_backlog();
   run_pull({late_timestamp, late_timestamp});
   EXPECT_EQ(read_replica(1), batch);
+}
+
+// The batch was delayed in the network or in the commit log.
+TEST_F(WholeBatch, PullCopiesABatchThatIsAppliedAfterItsCatchUp) {
+  const Partition batch = make_batch_with_distant_timestamps();
+  report_missed_write({1, 2}, get_timestamp_range(batch));
+  release_backlog();
+  write_to_replicas({0}, batch);
+  run_pull({late_timestamp, late_timestamp});
+  EXPECT_TRUE(read_replica(1) == batch);
+}
+
+TEST_F(WholeBatch, PullCopiesABatchWhoseOnlyHolderHasMissedTheReport) {
+  const std::size_t coordinator_index = cluster.add_node();
+  server::Shard& coordinator_shard = cluster.get_shard(coordinator_index);
+  const auto write = [&](const Partition& partition) {
+    return cluster.run_on_shard(coordinator_shard, [&](server::Shard& shard) {
+      return shard.coordinator->write(schema, partition, Consistency::quorum,
+                                      shard.runtime.executor.get_deadline(1s));
+    });
+  };
+  const auto block_source = [&](bool is_blocked) {
+    const std::array hosts{cluster.get_host(coordinator_index), cluster.get_host(get_node_index(0))};
+    cluster.get_simulation().set_link_blocked(hosts[0], hosts[1], is_blocked);
+    cluster.get_simulation().set_link_blocked(hosts[1], hosts[0], is_blocked);
+  };
+  const Partition batch = make_batch_with_distant_timestamps();
+  cluster.kill_node(get_node_index(1));
+  cluster.kill_node(get_node_index(2));
+  TaskGroup writes(coordinator_shard.runtime.executor);
+  writes.spawn([&]() -> Task<> {
+    const TimePoint deadline = coordinator_shard.runtime.executor.get_deadline(100ms);
+    EXPECT_FALSE(co_await coordinator_shard.coordinator->write(schema, batch, Consistency::quorum, deadline));
+  });
+  cluster.get_simulation().run_for(50ms);
+  ASSERT_TRUE(read_replica(0) == batch);
+  block_source(true);
+  cluster.run_on_shard(coordinator_shard, [&](server::Shard&) { return writes.join(); });
+  for (const std::size_t slot : {1, 2}) {
+    cluster.begin_restart_node(get_node_index(slot));
+    cluster.get_process(get_node_index(slot)).get_runtime().sync_points.hold("repair.catch_up.before_pull");
+  }
+  cluster.get_simulation().run_for(1700ms);
+  cluster.get_simulation().reset_connections(cluster.get_host(coordinator_index));
+  block_source(false);
+  // Each later write tells the source which earlier ones are finished.
+  for (Timestamp step = 1; step <= 200; ++step) {
+    require(write(make_row_write(schema, 1, 0, "later", late_timestamp + step)));
+    cluster.get_simulation().run_for(20ms);
+  }
+  run_pull({late_timestamp, late_timestamp});
+  ASSERT_EQ(get_shard(0).runtime.sync_points.get_hit_count("repair.coordinator_stopped"), 0);
+  const ReadCommand command{schema.id, batch.key.token, batch.key.token, batch.key.bytes};
+  const auto replica = get_shard(1).storage->list_replicas().at(0);
+  const ReadResult copy =
+      require(cluster.run_on_shard(get_shard(1), [&](server::Shard&) { return replica->read(command); }));
+  EXPECT_EQ(copy.partitions.at(0).rows.size(), batch.rows.size());
+}
+
+class WholeBatchOfFiveReplicas : public WholeBatch {
+ protected:
+  WholeBatchOfFiveReplicas() : WholeBatch(5) {}
+
+  void expect_whole_copy_from_second_holder(const Partition& batch) {
+    write_to_replicas({2}, batch);
+    const repair::PullPageRequest request{tablet, 0, 2, make_dirty_range(tablet.range)};
+    require(cluster.run([&](server::Shard& shard) {
+      return repair::request_page_pull(shard.coordinator->get_context(), request, {});
+    }));
+    run_pull({late_timestamp, late_timestamp});
+    EXPECT_TRUE(read_replica(1) == batch);
+  }
+};
+
+TEST_F(WholeBatchOfFiveReplicas, PullCopiesABatchThatItsSourceHasPulled) {
+  expect_whole_copy_from_second_holder(make_batch_with_distant_timestamps());
+}
+
+TEST_F(WholeBatchOfFiveReplicas, PullCopiesABatchThatItsSourceHasPulledAsFiles) {
+  expect_whole_copy_from_second_holder(make_batch_with_distant_timestamps(2000));
 }
 
 }  // namespace

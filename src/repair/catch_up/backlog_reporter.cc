@@ -16,16 +16,17 @@ constexpr Duration stopped_coordinator_timeout = 10s;
 
 using ShardKey = std::pair<NodeId, ShardIndex>;
 
-// Calls `on_success(request)` for each request that its shard has acknowledged.
+// Skips the nodes that do not respond. Calls `on_success(shard)` for each acknowledged request.
 template <typename Request, typename Function>
 Task<> send_to_shards(const coordinator::RequestContext& context, const std::map<ShardKey, Request>& requests,
                       std::stop_token stop, Function on_success) {
   const rpc::CallOptions options{.timeout = backlog_report_timeout, .stop = std::move(stop)};
   std::ignore = co_await for_each_concurrently(
       requests, backlog_report_concurrency, [&](const auto& entry) -> Task<Result<>> {
-        if (auto address = context.find_address({entry.first.first, entry.first.second})) {
+        const topology::ReplicaLocation shard{entry.first.first, entry.first.second};
+        if (auto address = context.find_address(shard); address && context.is_responsive(shard)) {
           if (const auto response = co_await context.rpc.call(*std::move(address), entry.second, options)) {
-            on_success(entry.second);
+            on_success(entry.first);
           }
         }
         co_return {};
@@ -62,6 +63,7 @@ Task<> BacklogReporter::run(std::stop_token stop) {
   do {
     check_stopped_coordinators();
     co_await report_missed_writes(stop);
+    co_await send_delayed_reports(stop);
     co_await announce_backlogs(stop);
   } while (co_await sleep_for(backlog_report_interval, stop));
 }
@@ -84,7 +86,7 @@ Task<> BacklogReporter::report_missed_writes(std::stop_token stop) {
         has_other_replica |= slot != lagging_slot;
         if (slot == lagging_slot) {
           coordinator_.get_read_coordinator().get_ranking().record_lag(replica);
-        } else if (context_.is_responsive(replica)) {
+        } else {
           shards.emplace(replica.node, replica.shard);
         }
       }
@@ -94,18 +96,54 @@ Task<> BacklogReporter::report_missed_writes(std::stop_token stop) {
     }
     return !has_other_replica;
   });
-  co_await send_to_shards(context_, requests, stop, [&](const ReportMissedWritesRequest& request) {
-    for (const auto& [key, writes] : request.entries) {
+  std::set<ShardKey> informed_shards;
+  co_await send_to_shards(context_, requests, stop, [&](ShardKey shard) {
+    informed_shards.insert(shard);
+    for (const auto& [key, writes] : requests.at(shard).entries) {
       reports_in_flight_.erase(key);
     }
   });
+  for (const auto& [shard, request] : requests) {
+    for (const auto& [key, writes] : request.entries) {
+      if (writes.has_minority_write && !informed_shards.contains(shard) &&
+          !reports_in_flight_.contains(key)) {
+        delayed_reports_[shard][key].add(writes);
+        missed_writes.hold_progress(shard.first);
+      }
+    }
+  }
   if (reports_in_flight_.empty()) {
     missed_writes.set_first_unfinished_interval(first_running_interval);
   }
 }
 
+Task<> BacklogReporter::send_delayed_reports(std::stop_token stop) {
+  const auto finish_reports = [this](ShardKey shard) {
+    delayed_reports_.erase(shard);
+    const auto next = delayed_reports_.lower_bound({shard.first, 0});
+    if (next == delayed_reports_.end() || next->first.first != shard.first) {
+      coordinator_.get_missed_writes().release_progress(shard.first);
+    }
+  };
+  std::map<ShardKey, ReportMissedWritesRequest> requests;
+  for (const ShardKey& shard : delayed_reports_ | std::views::keys | std::ranges::to<std::vector>()) {
+    if (const auto* node = context_.view.get_snapshot()->find_node(shard.first);
+        node == nullptr || node->is_removed()) {
+      finish_reports(shard);
+    } else if (context_.rpc.is_responsive(shard.first)) {
+      requests[shard].entries.assign_range(delayed_reports_.at(shard));
+    }
+  }
+  co_await send_to_shards(context_, requests, std::move(stop), finish_reports);
+}
+
 void BacklogReporter::add_missed_writes(const ReportMissedWritesRequest& request) {
   for (const auto& [key, writes] : request.entries) {
+    if (writes.has_minority_write) {
+      for (const DirtyRange& range : writes.ranges.ranges) {
+        recent_writes_.add_abandoned_timestamps({range.min_timestamp, range.max_timestamp});
+      }
+    }
     for (const auto& tablet : tablets_.list_overlapping(key.table, key.range)) {
       if (const auto slot = find_current_slot(*tablet->record, key.node, key.slot);
           slot && slot != tablet->slot) {
@@ -157,7 +195,7 @@ Task<> BacklogReporter::announce_backlogs(std::stop_token stop) {
       }
     }
   }
-  co_await send_to_shards(context_, requests, stop, [](const AnnounceBacklogsRequest&) {});
+  co_await send_to_shards(context_, requests, stop, [](ShardKey) {});
 }
 
 Result<PeerBacklog*> BacklogReporter::find_backlog(const BacklogKey& key) const {

@@ -22,6 +22,7 @@ class BacklogReporter {
 
  private:
   Task<> report_missed_writes(std::stop_token stop);
+  Task<> send_delayed_reports(std::stop_token stop);
   Task<> announce_backlogs(std::stop_token stop);
   // Assumes that every replica has missed the last writes of each coordinator that has stopped.
   void check_stopped_coordinators();
@@ -35,6 +36,8 @@ class BacklogReporter {
   LocalTablets& tablets_;
   replica::RecentWrites& recent_writes_;
   std::map<MissedWrites::Key, MissedWrites::Writes> reports_in_flight_;
+  // Of writes without a quorum, for the shards that have missed them. Such a shard can be the only holder.
+  std::map<std::pair<NodeId, ShardIndex>, std::map<MissedWrites::Key, MissedWrites::Writes>> delayed_reports_;
   std::shared_ptr<const topology::Topology> checked_topology_ = context_.view.get_snapshot();
 };
 

@@ -3,6 +3,8 @@
 // replicas compare them. Single shard.
 #pragma once
 
+#include <ranges>
+
 #include <boost/container/flat_map.hpp>
 
 #include "messages/replica_messages.h"
@@ -39,17 +41,34 @@ class RecentWrites {
         ++entry;
       }
     }
-    if (!timestamps.is_empty()) {
-      if (abandoned_timestamps_.size() == max_interval_count) {
-        abandoned_timestamps_[1].add(abandoned_timestamps_[0]);
-        abandoned_timestamps_.erase(abandoned_timestamps_.begin());
-      }
-      abandoned_timestamps_.push_back(timestamps);
-    }
+    add_abandoned_timestamps(timestamps);
     return timestamps;
   }
 
-  // Cover all results of take_timestamps(). A catch-up from another replica does not spread those writes.
+  // For writes that this shard may hold, now or later, while no quorum does.
+  void add_abandoned_timestamps(TimestampRange timestamps) {
+    if (timestamps.is_empty()) {
+      return;
+    }
+    std::vector<TimestampRange>& ranges = abandoned_timestamps_;
+    std::erase_if(ranges, [&](const TimestampRange& range) {
+      const bool overlaps = range.min <= timestamps.max && timestamps.min <= range.max;
+      timestamps.add(overlaps ? range : timestamps);
+      return overlaps;
+    });
+    ranges.insert(std::ranges::upper_bound(ranges, timestamps.min, {}, &TimestampRange::min), timestamps);
+    if (ranges.size() > max_interval_count) {
+      const auto get_gap = [&](std::size_t index) {
+        return static_cast<std::uint64_t>(ranges[index].min) -
+               static_cast<std::uint64_t>(ranges[index - 1].max);
+      };
+      const std::size_t index = std::ranges::min(std::views::iota(1UZ, ranges.size()), {}, get_gap);
+      ranges[index - 1].add(ranges[index]);
+      ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+  }
+
+  // They stay, because a catch-up from another replica ends a backlog without spreading those writes.
   [[nodiscard]] const std::vector<TimestampRange>& get_abandoned_timestamps() const {
     return abandoned_timestamps_;
   }
@@ -76,7 +95,7 @@ class RecentWrites {
 
   // By coordinator and WriteProgress::sender_id.
   boost::container::flat_map<std::pair<NodeId, std::uint64_t>, std::vector<Interval>> intervals_;
-  std::vector<TimestampRange> abandoned_timestamps_;
+  std::vector<TimestampRange> abandoned_timestamps_;  // Ascending and disjoint.
 };
 
 }  // namespace tabletdb::replica
