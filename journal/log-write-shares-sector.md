@@ -9,10 +9,12 @@ Files without padding frames load as before.
 **Cost.** A sync takes at least 4 KiB of the log. The device wrote that much already, but the default log of 256 MiB now fills after 65,536 syncs. Small writes that share no sync are therefore
 flushed more often, into smaller files.
 
-**Still open.** Smaller files are not padded, because a log of 2 MiB would fill in 500 syncs. Boot still rewrites each header and last frame in place, which it must after a failed sync, and the reuse of a segment rewrites its header.
+**A start** rewrote each header and last frame in place, because after a failed sync the page cache can have bytes that the device lacks. It now compares them with a direct read, and writes only those that differ, which nobody
+has acknowledged. A file system without direct reads gets the old rewrite.
+
+**Still open.** Smaller files are not padded, because a log of 2 MiB would fill in 500 syncs. The reuse of a segment rewrites its header; if that is destroyed, no write is lost, but the node takes its log for damaged.
 
 **Test.** `DestroyedSectorTest` in `tests/storage`.
 
 **Designs for the rest, none built.** Padding every file makes small disks flush after a few hundred syncs, and a second copy of each tail block doubles their writes; both would cost the scale-out of small nodes. The cheapest keeps the incomplete
-last block of a file alternately in two spare blocks, and writes a block in place only once it is full. That takes 8 KiB of each of 18 files, and a second write when a frame crosses a block. It does not cover the headers, which need two copies, or the
-rewrites at boot, which need a direct read to tell whether the page cache differs from the disk.
+last block of a file alternately in two spare blocks, and writes a block in place only once it is full. That takes 8 KiB of each of 18 files, and a second write when a frame crosses a block. It does not cover the headers, which need two copies.

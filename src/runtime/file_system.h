@@ -54,6 +54,9 @@ class File {
   virtual Task<Result<>> append_durably(std::uint64_t offset, BytesView bytes) {
     return write_durably(offset, bytes);
   }
+  // True if the device, and not only the cache, has `bytes` at `offset` once the next sync() has succeeded.
+  // After a failed sync() of any process the two can differ. False if that is unknown.
+  virtual Task<bool> is_stored(std::uint64_t /*offset*/, BytesView /*bytes*/) { co_return false; }
   // Waits for the descriptor to close, so that the space of an unlinked file is free on return.
   virtual Task<> close() = 0;
 };

@@ -59,6 +59,13 @@ void Inode::fail_sync() {
   }
 }
 
+bool Inode::has_failed_sync(std::uint64_t begin, std::uint64_t end) const {
+  return std::ranges::any_of(undo_log_, [&](const WriteRecord& record) {
+    return record.state == WriteState::sync_failed && record.offset < end &&
+           begin < record.offset + record.size;
+  });
+}
+
 void Inode::lose_power(PowerLoss& power_loss) {
   if (undo_log_.empty()) {
     return;

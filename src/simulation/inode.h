@@ -35,6 +35,7 @@ class Inode {
   void complete_sync(std::uint64_t write_count);
   // As in Linux, the unsynced writes stay readable, but no later sync makes them durable.
   void fail_sync();
+  [[nodiscard]] bool has_failed_sync(std::uint64_t begin, std::uint64_t end) const;
   // Reverts each unsynced sector, and independently the size, to one of its earlier versions.
   void lose_power(PowerLoss& power_loss);
   void flip_bit(std::uint64_t offset) { contents_.at(offset) ^= 1; }

@@ -136,6 +136,11 @@ Task<Result<>> SimulatedFile::sync() {
                                           {std::exchange(dirty_bytes_, 0), device_sync_operation_count});
 }
 
+Task<bool> SimulatedFile::is_stored(std::uint64_t offset, BytesView bytes) {
+  const Result<Bytes> cached = co_await read(offset, bytes.size());
+  co_return cached && *cached == bytes && inode_ && !inode_->has_failed_sync(offset, offset + bytes.size());
+}
+
 Task<> SimulatedFile::close() {
   co_await sleep_for(choose_latency(file_system_.random_, minimum_access_latency));
   release_inode();

@@ -28,6 +28,7 @@ class SimulatedFile final
   Task<Result<>> truncate(std::uint64_t size) override;
   Task<Result<>> write_back(std::uint64_t offset, std::uint32_t size, PageRetention retention) override;
   Task<Result<>> sync() override;
+  Task<bool> is_stored(std::uint64_t offset, BytesView bytes) override;
   Task<> close() override;
 
   void release_inode();

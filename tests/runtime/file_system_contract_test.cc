@@ -113,6 +113,21 @@ TEST_P(FileSystemContractTest, DurableAppendsKeepWhatPrecedesThem) {
   });
 }
 
+TEST_P(FileSystemContractTest, IsStoredIsFalseForOtherBytes) {
+  run([&]() -> Task<> {
+    const Bytes contents = Bytes(5000, 'x') + "frame" + Bytes(5000, 'y');
+    const auto file = co_await open_file("/file", OpenMode::create_new);
+    EXPECT_TRUE(co_await file->write_durably(0, contents));
+    EXPECT_FALSE(co_await file->is_stored(5001, "frame"));
+    EXPECT_FALSE(co_await file->is_stored(contents.size() - 1, "yy"));
+    // A file system without direct reads cannot confirm any range.
+    const bool has_direct_reads = co_await file->is_stored(0, "x");
+    EXPECT_EQ(co_await file->is_stored(5000, "frame"), has_direct_reads);
+    EXPECT_EQ(co_await file->is_stored(4000, BytesView(contents).substr(4000)), has_direct_reads);
+    RecordProperty("has_direct_reads", has_direct_reads ? 1 : 0);
+  });
+}
+
 TEST_P(FileSystemContractTest, ReadAcceptsAnyOffsetAndSize) {
   run([&]() -> Task<> {
     const Bytes contents(20 * mebibyte, 'x');

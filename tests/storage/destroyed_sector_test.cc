@@ -48,5 +48,16 @@ TEST_F(DestroyedSectorTest, ManifestWriteSparesTheEarlierEdits) {
   EXPECT_TRUE(node.matches_model(replica));
 }
 
+TEST_F(DestroyedSectorTest, StartDoesNotRewriteTheBlocksOfAcknowledgedData) {
+  node.write_and_flush(replica, 1);
+  node.write_rows(replica, 1);
+  node.stop();
+  node.fail_operations("write", "segment-00");
+  node.fail_operations("write", "manifest-1");  // The first checkpoint is in this slot.
+  ASSERT_THAT(node.start(), IsOk());
+  node.clear_faults();
+  EXPECT_TRUE(node.matches_model(node.find_successor(replica)));
+}
+
 }  // namespace
 }  // namespace tabletdb::storage

@@ -90,6 +90,9 @@ class ScheduledFile final : public File {
     return file_->allocate(offset, size);
   }
   Task<Result<>> truncate(std::uint64_t size) override { return file_->truncate(size); }
+  Task<bool> is_stored(std::uint64_t offset, BytesView bytes) override {
+    return file_->is_stored(offset, bytes);
+  }
   Task<> close() override { return file_->close(); }
   [[nodiscard]] std::uint64_t count_uncached_bytes(std::uint64_t offset, std::uint64_t size) const override {
     return file_->count_uncached_bytes(offset, size);

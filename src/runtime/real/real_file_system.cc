@@ -124,6 +124,23 @@ class RealFile final : public File {
     co_return check_status(status, "sync", path_);
   }
 
+  // A direct read first writes back the dirty pages of its range, and then bypasses the cache.
+  Task<bool> is_stored(std::uint64_t offset, BytesView bytes) override {
+    return blocking_thread_.run([=, number = descriptor_.get_number()] {
+      struct alignas(append_block_bytes) Block {
+        std::array<char, append_block_bytes> bytes;
+      };
+      const std::size_t skipped_bytes = offset % sizeof(Block);
+      std::vector<Block> blocks((skipped_bytes + bytes.size() + sizeof(Block) - 1) / sizeof(Block));
+      const FileDescriptor direct(
+          open(fmt::format("/proc/self/fd/{}", number).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+      const ssize_t count = pread(direct.get_number(), blocks.data(), blocks.size() * sizeof(Block),
+                                  static_cast<off_t>(offset - skipped_bytes));
+      return std::cmp_greater_equal(count, skipped_bytes + bytes.size()) &&
+             BytesView(reinterpret_cast<const char*>(blocks.data()) + skipped_bytes, bytes.size()) == bytes;
+    });
+  }
+
   // Not IORING_OP_CLOSE, which frees the blocks of an unlinked file on the submitting thread.
   Task<> close() override {
     appender_.close();

@@ -34,6 +34,14 @@ Bytes encode_header_prefix(std::uint32_t version, std::uint64_t sequence, std::u
   return header;
 }
 
+// A power loss can destroy the blocks of a write, and with them acknowledged data.
+Task<Result<>> write_unless_stored(File& file, std::uint64_t offset, BytesView bytes) {
+  if (co_await file.is_stored(offset, bytes)) {
+    co_return {};
+  }
+  co_return co_await file.write(offset, bytes);
+}
+
 }  // namespace
 
 Bytes RecordFile::encode_header() const {
@@ -58,9 +66,9 @@ Task<Result<>> RecordFile::make_writable(std::uint64_t min_size_bytes, Prewrite 
     // The last write of a killed process may be only in the page cache. If its sync failed, the pages count
     // as clean, and another sync alone would not store them.
     const Bytes header = encode_header();
-    CO_RETURN_IF_ERROR(co_await file_.get_descriptor().write(0, header));
-    CO_RETURN_IF_ERROR(
-        co_await file_.get_descriptor().write(loaded_end_offset_ - last_frame_.size(), last_frame_));
+    CO_RETURN_IF_ERROR(co_await write_unless_stored(file_.get_descriptor(), 0, header));
+    CO_RETURN_IF_ERROR(co_await write_unless_stored(file_.get_descriptor(),
+                                                    loaded_end_offset_ - last_frame_.size(), last_frame_));
     CO_RETURN_IF_ERROR(co_await file_.get_descriptor().sync());
     Bytes().swap(last_frame_);
   } else if (get_size_bytes() > 0) {
