@@ -88,6 +88,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Damage that looked like absence, and copies that looked like rollbacks](damage-and-clones.md)
 - [One rule for a returning node (K18)](returning-node.md)
 - [A rollback during a repair or a rebuild (K18)](rollback-during-comparison.md)
+- [Why the remaining losses and wrong answers are still listed](remaining-losses.md)
 - [A node starts while etcd is down or full (K83, L19)](start-without-etcd.md)
 - [An empty node founded a second cluster in a wiped etcd (K85)](explicit-cluster-creation.md)
 - [Starting 1,000 nodes at once](power-loss-boot.md)

@@ -61,6 +61,8 @@ Every round of independent checks has found new bugs, the last one too. The chec
 
 ### Open losses and wrong answers
 
+[remaining-losses](remaining-losses.md) says why each row of the README stays.
+
 | Id | What remains | Next step |
 |---|---|---|
 | N59, speculative-truncate-runs-twice | A challenge that overtakes an acknowledgement beside a second writer; copies of two clients with a short delay; a repeated timestamp is refused. Two abandoned copies without timestamps have no fix | [order-of-schema-statements](order-of-schema-statements.md) |
