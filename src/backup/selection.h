@@ -23,6 +23,10 @@ struct RowSelection {
   static constexpr std::array earlier_field_counts{3, 3};
 
   [[nodiscard]] bool has_partitions() const { return !partitions.empty() || !key_values.empty(); }
+  [[nodiscard]] bool includes_all_rows(TabletRange range) const {
+    return !has_partitions() && first_token <= range.get_first_token() &&
+           range.get_last_token() <= last_token;
+  }
   // `first` and `last` are inclusive.
   [[nodiscard]] bool overlaps(Token first, Token last) const {
     if (partitions.empty()) {

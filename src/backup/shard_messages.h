@@ -207,7 +207,12 @@ struct ImportRequest {
   FileList files;
   std::vector<Partition> batch_partitions;
   RowSelection rows;
-  std::uint32_t slot_count = 1;  // Of the captures that `files` come from. They have mostly the same rows.
+  // These are those of ImportPlan.
+  std::uint32_t slot_count = 1;
+  std::vector<FileId> adopted_files;
+  std::vector<FileId> unrepaired_files;
+
+  static constexpr std::array earlier_field_counts{8, 8, 8};
 };
 
 }  // namespace tabletdb::backup

@@ -83,7 +83,8 @@ TEST_F(Restore, OntoALargerClusterKeepsNamesSchemaAndRanges) {
   BackupCluster target({.seed = 2, .node_count = 5, .shard_count = 3});
   target.copy_store_from(cluster);
   const JobStatus job = target.expect_complete(target.start_restore(""));
-  EXPECT_GT(job.total_bytes, 6 * 1000 * 4096);
+  // The two captures have the same rows, so each replica downloads one.
+  EXPECT_THAT(job.total_bytes, AllOf(testing::Gt(3 * 1000 * 4096), testing::Lt(3 * 1100 * 4096)));
   EXPECT_EQ(target.read_table("test_rf3", "events"), rows);
 
   TableSchema schema = target.get_shard(0).view.get_snapshot()->find_table("test_rf3", "events")->schema;

@@ -308,6 +308,13 @@ TEST_F(BackupTopology, RestoredFilesDoNotKeepTheEpochsOfTheirSource) {
     });
   }
   cluster.write_rows(schema, rows);
+  // Captures with different overwritten values would count as unrepaired.
+  cluster.flush_all_replicas();
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(schema.id)) {
+    for (std::size_t slot = 0; slot < tablet.replicas.size(); ++slot) {
+      cluster.compact_replica(tablet, slot);
+    }
+  }
   cluster.expect_complete(cluster.start_backup());
   ASSERT_EQ(cluster.list_newest_files().at(0).epoch, 1);
   cluster.expect_complete(cluster.start_restore());

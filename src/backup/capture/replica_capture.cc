@@ -19,6 +19,20 @@ std::optional<CaptureBasis> find_basis(const BackupContext& context, TableId tab
   return basis;
 }
 
+// 0 while a replica may lack repaired data.
+topology::RecordVersion find_repaired_version(const BackupContext& context, TableId table,
+                                              TabletRange range) {
+  std::optional<topology::RecordVersion> version;
+  for (const topology::TabletPointer& tablet : context.get_topology()->list_tablets(table, range)) {
+    if (tablet->is_repair_required() || tablet->is_data_loss_accepted || !tablet->accepted_losses.empty() ||
+        !tablet->diverged_incarnations.empty()) {
+      return 0;
+    }
+    version = std::min(version.value_or(tablet->repaired_version), tablet->repaired_version);
+  }
+  return version.value_or(0);
+}
+
 Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, MemtableUploader& uploader,
                                                 const CaptureRequest& request, const rpc::CallContext& call) {
   const topology::TabletRecord& tablet = request.tablet;
@@ -43,6 +57,7 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
   // The horizon before the flush bounds the deletions that the files must have; the one after it bounds
   // those that compaction can have purged.
   const auto basis = find_basis(context, tablet.table, range);
+  const topology::RecordVersion repaired_version = find_repaired_version(context, tablet.table, range);
   const StopScope scope(context.runtime.executor, call.stop, call.deadline);
   const bool should_flush = request.location.empty();
   if (should_flush) {
@@ -98,6 +113,11 @@ Task<Result<CaptureResponse>> pin_replica_files(BackupContext& context, Memtable
   capture.purged_write_time = std::max(snapshot.purge_history.get_max_write_time(),
                                        table ? table->restored_purge_time : no_timestamp);
   capture.max_lifetime = snapshot.purge_history.max_lifetime;
+  // The files of uploaded memtables have no epoch.
+  if (should_flush && context.runtime.version_gate.is_active(4)) {
+    capture.repaired_version =
+        std::min(repaired_version, find_repaired_version(context, tablet.table, range));
+  }
   co_return CaptureResponse{.capture = std::move(capture)};
 }
 

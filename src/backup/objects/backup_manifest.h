@@ -47,8 +47,10 @@ struct Capture {
   // From the replica's PurgeHistory.
   Timestamp purged_write_time = no_timestamp;
   Lifetime max_lifetime{};
+  // Every replica had the data of the files with a lower epoch, and this one had all such data of the others.
+  topology::RecordVersion repaired_version = 0;
 
-  static constexpr std::array earlier_field_counts{6, 7};
+  static constexpr std::array earlier_field_counts{6, 7, 9};
 
   [[nodiscard]] bool is_late_file(std::size_t index) const {
     return std::ranges::binary_search(late_file_indexes, index);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "backup/objects/backup_manifest.h"
+#include "backup/store/object_download.h"
 
 namespace tabletdb::backup {
 
@@ -13,6 +14,11 @@ namespace tabletdb::backup {
 Task<Result<Bytes>> read_file_range(ObjectStore& store, storage::FileInfo file, Generation generation,
                                     std::uint64_t offset, std::size_t size, std::stop_token stop,
                                     Duration retry_timeout = {});
+
+// download_ranges() from `offset` to the end of the file, with the same errors.
+Task<Result<>> download_file_object(ObjectStore& store, storage::FileInfo file, Generation generation,
+                                    std::uint64_t offset, DownloadOptions options, RangeConsumer consume,
+                                    std::stop_token stop);
 
 // Writes the damage marker if the store permits it. Returns an error that names the object.
 Task<Error> mark_object_corrupt(ObjectStore& store, ObjectId object, Error cause, std::stop_token stop);

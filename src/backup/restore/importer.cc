@@ -1,5 +1,6 @@
 #include "backup/restore/importer.h"
 
+#include "backup/jobs/running_job.h"
 #include "backup/restore/restore_plan.h"
 #include "backup/restore/restore_selection.h"
 #include "storage/table/memtable.h"
@@ -12,6 +13,7 @@ namespace {
 // One merge has its read-ahead blocks, and a buffer for each input run and output window.
 constexpr std::uint64_t shard_memory_bytes_for_each_merge = 128 * mebibyte;
 constexpr std::uint64_t max_merge_count = 8;
+constexpr std::size_t file_rename_concurrency = 16;
 constexpr Duration download_retry_timeout = 10min;
 constexpr Duration max_response_delay = 500ms;
 
@@ -48,10 +50,21 @@ std::vector<ReadCommand> plan_import_reads(const ImportRequest& request) {
   return commands;
 }
 
+Task<Result<>> attach_files(storage::TabletReplica& replica, std::vector<AdoptedFile> adopted_files,
+                            std::vector<storage::FilePin> merged_files) {
+  std::vector<std::unique_ptr<storage::StagedFile>> staged_files(
+      std::from_range, adopted_files | std::views::transform(&AdoptedFile::staged) | std::views::as_rvalue);
+  CO_RETURN_IF_ERROR(co_await for_each_concurrently(staged_files, file_rename_concurrency,
+                                                    [](const auto& file) { return file->finish(); }));
+  co_return co_await storage::ReplicaImporter(replica).attach_files(std::move(staged_files),
+                                                                    std::move(merged_files));
+}
+
 }  // namespace
 
 Importer::Importer(BackupContext& context)
     : context_(context),
+      adopter_(context, download_retry_timeout),
       merge_permits_(std::clamp<std::uint64_t>(
           context.storage.get_memory_limit_bytes() / shard_memory_bytes_for_each_merge, 1, max_merge_count)),
       tasks_(context.runtime.executor, SchedulingClass::backup) {}
@@ -114,7 +127,8 @@ Task<Result<ImportProgress>> Importer::get_progress(ImportProgressRequest reques
     imports_.erase(current);
   }
   ImportProgress progress = import->progress;
-  progress.downloaded_bytes = import->objects != nullptr ? import->objects->get_downloaded_bytes() : 0;
+  progress.downloaded_bytes =
+      import->count_downloaded_bytes ? import->count_downloaded_bytes() : import->downloaded_bytes;
   if (!has_ended()) {
     progress.error = context_.stores.find_lasting_error(import->location, context_.get_time());
   }
@@ -136,39 +150,84 @@ Task<Result<>> Importer::import_replica(const ImportRequest& request, Import& im
   if (!replica || !tablet) {
     co_return make_error(ErrorCode::closed, "the replica of tablet {} has not been created", request.range);
   }
-  if (replica->get_file_count() == 0 && !(request.files.empty() && request.batch_partitions.empty())) {
-    CO_RETURN_IF_ERROR(co_await fill_replica(request, import, replica));
+  // Only the merges that precede this fence count as repaired.
+  if (!request.unrepaired_files.empty()) {
+    CO_RETURN_IF_ERROR(co_await replica->raise_fence(tablet->repaired_version));
   }
-  // Only the data that precedes this fence counts as repaired.
+  if (replica->get_file_count() == 0 && !(request.files.empty() && request.batch_partitions.empty())) {
+    const Result<> result = co_await fill_replica(request, import, *replica, tablet->repaired_version);
+    // The balancer frees the refused bytes.
+    replica->set_refused_bytes(!result && result.error().code == ErrorCode::disk_full
+                                   ? request.files.get_summary().total_bytes + storage::block_bytes
+                                   : 0);
+    CO_RETURN_IF_ERROR(result);
+  }
   co_return co_await replica->raise_fence(tablet->repaired_version);
 }
 
 Task<Result<>> Importer::fill_replica(const ImportRequest& request, Import& import,
-                                      std::shared_ptr<storage::TabletReplica> replica) {
+                                      storage::TabletReplica& replica, std::uint64_t unrepaired_epoch) {
   const std::stop_token stop = import.stop_source.get_token();
   CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await merge_permits_.acquire(1, stop));
   CO_RETURN_IF_ERROR(co_await context_.runtime.background_throttle.wait_for_job(BackgroundJob::import, stop));
   co_await context_.runtime.sync_points.reach("backup.import_started", stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
-  ObjectReader objects(*store, request.files.decode_generations(), co_await get_task_context(), stop,
-                       download_retry_timeout);
-  import.objects = &objects;
-  Result<> result = co_await merge_objects(request, objects, *replica, stop);
-  import.objects = nullptr;
-  if (!result) {
-    result = std::unexpected(co_await objects.describe_failure(result.error()));
+  const GenerationMap generations = request.files.decode_generations();
+  std::vector<AdoptedFile> adopted_files;
+  std::vector<storage::FileInfo> merged_files;
+  for (const storage::FileInfo& file : request.files.decode_files()) {
+    if (std::ranges::binary_search(request.adopted_files, file.id)) {
+      const std::uint64_t epoch =
+          std::ranges::binary_search(request.unrepaired_files, file.id) ? unrepaired_epoch : 0;
+      adopted_files.push_back(
+          {file, find_generation(generations, file.id), make_adopted_info(file, request.table, epoch)});
+    } else {
+      merged_files.push_back(file);
+    }
   }
+  ObjectReader objects(*store, generations, co_await get_task_context(), stop, download_retry_timeout);
+  import.count_downloaded_bytes = [&] {
+    std::uint64_t byte_count = objects.get_downloaded_bytes();
+    for (const AdoptedFile& file : adopted_files) {
+      byte_count += file.staged ? file.staged->get_received_bytes() : 0;
+    }
+    return byte_count;
+  };
+  const auto download_files = [&]() -> Task<Result<std::vector<storage::FilePin>>> {
+    CO_RETURN_IF_ERROR(co_await adopter_.download_files(*store, adopted_files, get_space_priority(), stop));
+    auto outputs = co_await merge_objects(request, std::move(merged_files), objects, replica, stop);
+    if (!outputs) {
+      co_return std::unexpected(co_await objects.describe_failure(outputs.error()));
+    }
+    co_await context_.runtime.sync_points.reach("backup.import_downloaded", stop);
+    co_return outputs;
+  };
+  Result<std::vector<storage::FilePin>> outputs = co_await download_files();
+  import.downloaded_bytes = std::exchange(import.count_downloaded_bytes, nullptr)();
   co_await objects.close();
-  // The balancer frees the refused bytes.
-  replica->set_refused_bytes(!result && result.error().code == ErrorCode::disk_full
-                                 ? request.files.get_summary().total_bytes + storage::block_bytes
-                                 : 0);
-  co_return result;
+  if (!outputs) {
+    if (!stop.stop_requested() && !is_permanent_error(outputs.error()) &&
+        outputs.error().code != ErrorCode::disk_full) {
+      adopter_.retain_files(adopted_files);
+    }
+    co_return std::unexpected(outputs.error());
+  }
+  co_return co_await attach_files(replica, std::move(adopted_files), *std::move(outputs));
 }
 
-Task<Result<>> Importer::merge_objects(const ImportRequest& request, ObjectReader& objects,
-                                       storage::TabletReplica& replica, std::stop_token stop) {
+// Only tables that serve need the reserves for deletions and compactions.
+storage::SpacePriority Importer::get_space_priority() const {
+  return has_serving_tables(*context_.get_topology()) ? storage::SpacePriority::recovery
+                                                      : storage::SpacePriority::overhead;
+}
+
+Task<Result<std::vector<storage::FilePin>>> Importer::merge_objects(
+    const ImportRequest& request, std::vector<storage::FileInfo> input_files, ObjectReader& objects,
+    storage::TabletReplica& replica, std::stop_token stop) {
+  if (input_files.empty() && request.batch_partitions.empty()) {
+    co_return std::vector<storage::FilePin>();
+  }
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await merge_permits_.acquire(1, stop));
   const auto batch_rows = std::make_shared<storage::Memtable>();
   for (const Partition& partition : request.batch_partitions) {
     batch_rows->apply(partition);
@@ -176,7 +235,7 @@ Task<Result<>> Importer::merge_objects(const ImportRequest& request, ObjectReade
   const std::vector<ReadCommand> commands = plan_import_reads(request);
   CO_RETURN_IF_ERROR(replica.check_open());
   const auto merges =
-      storage::plan_window_merges(request.files.decode_files(), replica.get_compactions().get_options());
+      storage::plan_window_merges(std::move(input_files), replica.get_compactions().get_options());
   const auto open_merge = [&](std::size_t index) {
     storage::MergeInputs inputs{.files = merges[index]};
     for (const ReadCommand& command : commands) {
@@ -203,13 +262,9 @@ Task<Result<>> Importer::merge_objects(const ImportRequest& request, ObjectReade
         {.first_token = request.range.get_first_token(), .last_token = request.range.get_last_token()});
     return inputs;
   };
-  // Only tables that serve need the reserves for deletions and compactions.
-  storage::SpaceReservation space(context_.storage.get_budget(), has_serving_tables(*context_.get_topology())
-                                                                     ? storage::SpacePriority::recovery
-                                                                     : storage::SpacePriority::overhead);
-  co_return co_await storage::ReplicaImporter(replica).import_merges(merges.size(), open_merge,
-                                                                     std::move(space), stop,
-                                                                     /*may_split=*/false);
+  storage::SpaceReservation space(context_.storage.get_budget(), get_space_priority());
+  co_return co_await storage::ReplicaImporter(replica).write_merges(merges.size(), open_merge, space, stop,
+                                                                    /*may_split=*/false);
 }
 
 }  // namespace tabletdb::backup

@@ -53,8 +53,16 @@ class RestoreDriver {
     IncarnationId incarnation;
     std::size_t table_index = 0;
     TabletRange range;
+    std::size_t slot = 0;
+    std::size_t replica_count = 0;
     std::uint64_t total_bytes = 0;
     std::uint64_t downloaded_bytes = 0;
+  };
+
+  struct NodeImports {
+    Semaphore start_slots{import_starts_in_flight_for_each_node};
+    std::uint64_t allocated_bytes = 0;  // Of those in `imports_`.
+    std::optional<bool> may_adopt;      // Decided before the first of them starts.
   };
 
   Task<Result<>> fill_tables();
@@ -72,7 +80,11 @@ class RestoreDriver {
   Task<Result<>> refresh_tables();
   Task<Result<>> plan_imports();
   Task<Result<>> plan_tablet(std::size_t table_index, const topology::TabletRecord& tablet);
+  Task<Result<std::vector<ImportPlan>>> plan_replicas(std::size_t table_index, TabletRange range,
+                                                      std::size_t replica_count);
   Task<Result<>> run_imports();
+  // A merge can take less space than its inputs, so a node whose files would not fit adopts none.
+  Task<Result<bool>> check_may_adopt(NodeId node);
   Task<Result<>> import_replica(ReplicaImport& import);
   Task<Result<>> start_import(const ReplicaImport& import);
   Task<Result<ImportProgress>> request_progress(const ReplicaImport& import, bool is_started);
@@ -91,7 +103,7 @@ class RestoreDriver {
   std::vector<TableId> table_ids_;        // Of each table of the manifest.
   std::vector<CaptureSet> capture_sets_;  // The same. They replace the captures of `manifest_`.
   std::map<ShardKey, std::vector<ReplicaImport>> imports_;
-  std::map<NodeId, Semaphore> start_slots_;
+  std::map<NodeId, NodeImports> nodes_;
   std::set<std::pair<IncarnationId, TabletRange>> complete_replicas_;
   std::map<NodeId, TimePoint> disk_full_times_;  // The first since the node's last complete import.
   std::uint64_t total_bytes_ = 0;
@@ -188,6 +200,8 @@ Task<Result<>> RestoreDriver::run_imports() {
     co_return result;
   };
   std::ignore = co_await for_each_concurrently(imports_, imports_.size(), [&](auto& shard) {
+    // A large import that started last would run alone.
+    std::ranges::stable_sort(shard.second, std::greater(), &ReplicaImport::total_bytes);
     return for_each_concurrently(shard.second, imports_in_flight_for_each_shard, import_or_stop);
   });
   job_.set_wait_cause("");
@@ -326,6 +340,7 @@ Task<Result<>> RestoreDriver::plan_imports() {
   CO_RETURN_IF_ERROR(co_await refresh_tables());
   const auto topology = context_.get_topology();
   imports_.clear();
+  nodes_.clear();
   total_bytes_ = downloaded_bytes_;
   for (const auto& [table_index, id] : std::views::enumerate(table_ids_)) {
     // A restored etcd can hold a record of this job from before its commit.
@@ -351,20 +366,22 @@ Task<Result<>> RestoreDriver::plan_imports() {
 
 // A replica on a removed node is left to its rebuild, which starts only once the table serves.
 Task<Result<>> RestoreDriver::plan_tablet(std::size_t table_index, const topology::TabletRecord& tablet) {
-  const RowSelection rows = job_.get_record().selection.rows;
-  CO_ASSIGN_OR_RETURN(const auto files,
-                      co_await list_files_of_range(capture_sets_[table_index], tablet.range, rows));
-  const std::uint64_t tablet_bytes = compute_total_bytes(files);
+  CO_ASSIGN_OR_RETURN(const auto plans,
+                      co_await plan_replicas(table_index, tablet.range, tablet.replicas.size()));
   std::size_t voter_count = 0;
-  for (const topology::ReplicaLocation& replica : tablet.replicas) {
+  for (std::size_t slot = 0; slot < plans.size(); ++slot) {
+    const topology::ReplicaLocation& replica = tablet.replicas[slot];
     if (context_.is_removed(replica.node)) {
       continue;
     }
     ++voter_count;
     if (!complete_replicas_.contains({replica.incarnation, tablet.range})) {
       const ShardKey shard(replica.node, replica.shard);
-      imports_[shard].push_back({shard, replica.incarnation, table_index, tablet.range, tablet_bytes});
-      total_bytes_ += tablet_bytes;
+      const std::uint64_t byte_count = compute_total_bytes(plans[slot].files);
+      imports_[shard].push_back(
+          {shard, replica.incarnation, table_index, tablet.range, slot, plans.size(), byte_count});
+      nodes_[replica.node].allocated_bytes += plans[slot].allocated_bytes;
+      total_bytes_ += byte_count;
     }
   }
   if (voter_count < tablet.get_required_source_count()) {
@@ -375,6 +392,40 @@ Task<Result<>> RestoreDriver::plan_tablet(std::size_t table_index, const topolog
         tablet.replicas.size());
   }
   co_return {};
+}
+
+Task<Result<std::vector<ImportPlan>>> RestoreDriver::plan_replicas(std::size_t table_index, TabletRange range,
+                                                                   std::size_t replica_count) {
+  const RowSelection rows = job_.get_record().selection.rows;
+  CO_ASSIGN_OR_RETURN(const auto tablet,
+                      co_await read_captured_tablet(capture_sets_[table_index], range, rows));
+  // This must not change during the job. Without the repaired versions of format version 4, the first repair
+  // would compare everything.
+  const bool may_replicas_differ =
+      manifest_.stored_format_version >= 4 && rows.includes_all_rows(range) &&
+      manifest_.tables[table_index].schema.options.consistency_floor != Consistency::one;
+  const bool is_version_active = context_.runtime.version_gate.is_active(4);
+  if (may_replicas_differ && !is_version_active) {
+    co_return make_error(ErrorCode::unavailable, "format version 4 is not active; repeat `upgrade finalize`");
+  }
+  std::vector<ImportPlan> plans = plan_replica_imports(tablet, replica_count, may_replicas_differ);
+  for (ImportPlan& plan : plans) {
+    if (!is_version_active || !rows.includes_all_rows(range)) {
+      plan.adopted_files.clear();
+    }
+  }
+  co_return plans;
+}
+
+Task<Result<bool>> RestoreDriver::check_may_adopt(NodeId node) {
+  NodeImports& imports = nodes_.at(node);
+  if (!imports.may_adopt) {
+    CO_ASSIGN_OR_RETURN(const NodeSpace space,
+                        co_await measure_node_space(context_, node, import_scope_.get_token()));
+    imports.may_adopt =
+        imports.may_adopt.value_or(std::cmp_less_equal(imports.allocated_bytes, space.below_restore_limit));
+  }
+  co_return *imports.may_adopt;
 }
 
 Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
@@ -426,11 +477,12 @@ bool RestoreDriver::has_stayed_full(NodeId node) {
 Task<Result<>> RestoreDriver::start_import(const ReplicaImport& import) {
   const rpc::CallOptions options{.stop = import_scope_.get_token()};
   const auto [node, shard] = import.shard;
-  Semaphore& slots = start_slots_.try_emplace(node, import_starts_in_flight_for_each_node).first->second;
-  CO_ASSIGN_OR_RETURN(const auto slot, co_await slots.acquire(1, options.stop));
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await nodes_.at(node).start_slots.acquire(1, options.stop));
+  CO_ASSIGN_OR_RETURN(const bool may_adopt, co_await check_may_adopt(node));
+  CO_ASSIGN_OR_RETURN(const auto plans,
+                      co_await plan_replicas(import.table_index, import.range, import.replica_count));
+  const ImportPlan& plan = plans[import.slot];
   const CaptureSet& captures = capture_sets_[import.table_index];
-  const std::set<std::uint8_t> captured_slots(
-      std::from_range, captures.find_overlapping(import.range) | std::views::transform(&Capture::slot));
   ImportRequest request{
       .location = job_.get_record().status.location,
       .table = table_ids_[import.table_index],
@@ -438,10 +490,11 @@ Task<Result<>> RestoreDriver::start_import(const ReplicaImport& import) {
       .range = import.range,
       .batch_partitions = list_batch_partitions(manifest_.tables[import.table_index], import.range),
       .rows = job_.get_record().selection.rows,
-      .slot_count = static_cast<std::uint32_t>(captured_slots.size())};
-  CO_ASSIGN_OR_RETURN(const auto files, co_await list_files_of_range(captures, import.range, request.rows));
+      .slot_count = plan.slot_count,
+      .adopted_files = may_adopt ? plan.adopted_files : std::vector<FileId>(),
+      .unrepaired_files = plan.unrepaired_files};
   CO_ASSIGN_OR_RETURN(const auto generations, co_await read_generations(captures, import.range));
-  request.files = FileList(files, generations);
+  request.files = FileList(plan.files, generations);
   CO_RETURN_IF_ERROR(co_await context_.call_shard(node, shard, request, options));
   co_return {};
 }

@@ -27,30 +27,11 @@ struct AvailableSpace {
 Task<Result<AvailableSpace>> measure_available_space(BackupContext& context, std::stop_token stop) {
   const auto nodes = context.list_nodes();
   AvailableSpace space;
-  // A restore is admitted one priority below the one at which it writes, which covers the error of its
-  // estimate. An empty cluster admits all that a source can have held.
-  const storage::DiskBudget& budget = context.storage.get_budget();
-  const bool is_empty = !has_serving_tables(*context.get_topology());
-  const auto priority = is_empty ? storage::SpacePriority::reclaim : storage::SpacePriority::write;
-  const std::uint64_t margin_bytes = is_empty ? empty_node_margin_bytes : 0;
-  const double limit_ratio = static_cast<double>(budget.get_limit_bytes(priority)) /
-                             static_cast<double>(budget.get_limit_bytes(storage::SpacePriority::recovery));
   const auto measure_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
-    const rpc::CallOptions options{.timeout = load_request_timeout, .stop = stop};
-    const auto load = co_await context.call_shard(node.id, 0, messages::LoadRequest{}, options);
-    if (!load) {
-      co_return make_error(ErrorCode::unavailable,
-                           "a restore needs every node, but node {} does not answer: {}", node.name,
-                           load.error());
-    }
+    CO_ASSIGN_OR_RETURN(const NodeSpace node_space, co_await measure_node_space(context, node.id, stop));
     if (node.is_active()) {
-      const auto get_free_bytes = [&](std::uint64_t limit_bytes) {
-        return static_cast<std::int64_t>(limit_bytes - std::min(limit_bytes, load->node_used_bytes));
-      };
-      space.below_move_limit[node.id] = get_free_bytes(load->node_stream_limit_bytes);
-      space.below_restore_limit[node.id] = get_free_bytes(
-          static_cast<std::uint64_t>(limit_ratio * static_cast<double>(load->node_rebuild_limit_bytes)) +
-          margin_bytes);
+      space.below_move_limit[node.id] = node_space.below_move_limit;
+      space.below_restore_limit[node.id] = node_space.below_restore_limit;
     }
     co_return {};
   };
@@ -221,6 +202,31 @@ class RestorePlanner {
 };
 
 }  // namespace
+
+Task<Result<NodeSpace>> measure_node_space(BackupContext& context, NodeId node, std::stop_token stop) {
+  const rpc::CallOptions options{.timeout = load_request_timeout, .stop = stop};
+  const auto load = co_await context.call_shard(node, 0, messages::LoadRequest{}, options);
+  if (!load) {
+    co_return make_error(ErrorCode::unavailable,
+                         "a restore needs every node, but node {} does not answer: {}",
+                         context.get_node_name(node), load.error());
+  }
+  // A restore is admitted one priority below the one at which it writes, which covers the error of its
+  // estimate. An empty cluster admits all that a source can have held.
+  const storage::DiskBudget& budget = context.storage.get_budget();
+  const bool is_empty = !has_serving_tables(*context.get_topology());
+  const auto priority = is_empty ? storage::SpacePriority::reclaim : storage::SpacePriority::write;
+  const std::uint64_t margin_bytes = is_empty ? empty_node_margin_bytes : 0;
+  const double limit_ratio = static_cast<double>(budget.get_limit_bytes(priority)) /
+                             static_cast<double>(budget.get_limit_bytes(storage::SpacePriority::recovery));
+  const auto get_free_bytes = [&](std::uint64_t limit_bytes) {
+    return static_cast<std::int64_t>(limit_bytes - std::min(limit_bytes, load->node_used_bytes));
+  };
+  co_return NodeSpace{get_free_bytes(load->node_stream_limit_bytes),
+                      get_free_bytes(static_cast<std::uint64_t>(
+                                         limit_ratio * static_cast<double>(load->node_rebuild_limit_bytes)) +
+                                     margin_bytes)};
+}
 
 Task<Result<RestorePlacement>> place_restored_tablets(BackupContext& context, const BackupManifest& manifest,
                                                       RowSelection rows, std::stop_token stop) {

@@ -10,6 +10,15 @@ namespace tabletdb::backup {
 // The replicas of each tablet of each table of a manifest.
 using RestorePlacement = std::vector<std::vector<std::vector<topology::ReplicaLocation>>>;
 
+// The free bytes of one node.
+struct NodeSpace {
+  std::int64_t below_move_limit = 0;
+  std::int64_t below_restore_limit = 0;
+};
+
+// Fails with `unavailable` if the node does not answer.
+Task<Result<NodeSpace>> measure_node_space(BackupContext& context, NodeId node, std::stop_token stop);
+
 // Returns the first of these that fits: the placement of a new table, if it leaves every node below the limit
 // of moves; that of the cluster that was backed up; the largest tablets first, on the nodes with the most
 // space. Fails with `disk_full` and the numbers if none does, and with `unavailable` if a node does not

@@ -27,12 +27,15 @@ std::uint32_t get_replication_factor(const topology::Topology& topology, const B
   return (existing != nullptr ? *existing : manifest.keyspaces.at(table.schema.keyspace)).replication_factor;
 }
 
-Task<Result<std::vector<storage::FileInfo>>> list_files_of_range(const CaptureSet& captures,
-                                                                 TabletRange range,
-                                                                 const RowSelection& rows) {
-  std::map<FileId, storage::FileInfo> files;
+Task<Result<CapturedTablet>> read_captured_tablet(const CaptureSet& captures, TabletRange range,
+                                                  const RowSelection& rows) {
+  CapturedTablet tablet{.range = range, .repaired_version = UINT64_MAX};
+  std::map<std::uint8_t, std::map<FileId, storage::FileInfo>> files_by_slot;
   for (const Capture* capture :
        rows.overlaps(range) ? captures.find_overlapping(range) : std::vector<const Capture*>()) {
+    tablet.repaired_version = std::min(tablet.repaired_version, capture->repaired_version);
+    tablet.purge_horizon = std::max(tablet.purge_horizon, capture->basis.purge_horizon);
+    auto& files = files_by_slot[capture->slot];
     CO_ASSIGN_OR_RETURN(const auto captured_files, co_await capture->files.read_files());
     for (const storage::FileInfo& file : captured_files) {
       if (storage::overlaps(file, range.get_first_token(), range.get_last_token()) &&
@@ -41,7 +44,11 @@ Task<Result<std::vector<storage::FileInfo>>> list_files_of_range(const CaptureSe
       }
     }
   }
-  co_return files | std::views::values | std::ranges::to<std::vector>();
+  for (const auto& [slot, files] : files_by_slot) {
+    tablet.slots.push_back(
+        {std::ranges::to<std::vector>(files | std::views::values), captures.is_covered(range, slot)});
+  }
+  co_return tablet;
 }
 
 bool has_serving_tables(const topology::Topology& topology) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "backup/objects/capture_set.h"
+#include "backup/restore/import_plan.h"
 #include "backup/selection.h"
 #include "topology/topology.h"
 
@@ -11,9 +12,9 @@ namespace tabletdb::backup {
 [[nodiscard]] std::uint32_t get_replication_factor(const topology::Topology& topology,
                                                    const BackupManifest& manifest, const TableBackup& table);
 
-// The captured files that can hold a selected row of `range`, each once.
-Task<Result<std::vector<storage::FileInfo>>> list_files_of_range(const CaptureSet& captures,
-                                                                 TabletRange range, const RowSelection& rows);
+// With only the files that can hold a selected row.
+Task<Result<CapturedTablet>> read_captured_tablet(const CaptureSet& captures, TabletRange range,
+                                                  const RowSelection& rows);
 
 [[nodiscard]] std::vector<Partition> list_batch_partitions(const TableBackup& table, TabletRange range);
 

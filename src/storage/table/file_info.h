@@ -72,7 +72,10 @@ struct FileInfo {
   // Refines `min_unrepaired_timestamp` for a file whose oldest unrepaired data is in a few partitions.
   std::optional<MinTimestamps> unrepaired_timestamps;
   std::optional<std::uint64_t> digest;  // Of exactly the rows and headers in the file; see row_hash.h.
+  // Set by a restore, which gives a file another id. The checksums of its sections depend on this one.
+  std::optional<FileId> original_id;
 
+  [[nodiscard]] FileId get_original_id() const { return original_id.value_or(id); }
   // A lower bound of the data that was flushed after `time`; the greatest timestamp if there is none.
   [[nodiscard]] Timestamp get_min_timestamp_since(WallTime time) const {
     Timestamp timestamp = flush_time <= time ? std::numeric_limits<Timestamp>::max() : min_timestamp;

@@ -21,7 +21,7 @@ class SectionLoader {
         file_id_(file.id),
         file_bytes_(file.size_bytes),
         file_checksum_(file.checksum),
-        checksum_salt_(compute_checksum_salt(file.id)),
+        checksum_salt_(compute_checksum_salt(file.get_original_id())),
         has_checksum_salt_(file.summary.has_value()) {}
 
   Task<Result<std::shared_ptr<const IndexNode>>> load_root();

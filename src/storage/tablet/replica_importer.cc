@@ -92,9 +92,11 @@ Task<Result<std::vector<FilePin>>> ReplicaImporter::pin_durable_files(
   co_return pins;
 }
 
-Task<Result<>> ReplicaImporter::attach_files(std::vector<std::unique_ptr<StagedFile>> files) {
+Task<Result<>> ReplicaImporter::attach_files(std::vector<std::unique_ptr<StagedFile>> files,
+                                             std::vector<FilePin> merged_files) {
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   CO_ASSIGN_OR_RETURN(std::vector<FilePin> pins, co_await pin_durable_files(std::move(files)));
+  pins.append_range(merged_files | std::views::as_rvalue);
   co_return co_await add_files(std::move(pins), {});
 }
 
@@ -109,7 +111,16 @@ Task<Result<>> ReplicaImporter::attach_files_to_voter(std::vector<std::unique_pt
 
 Task<Result<>> ReplicaImporter::import_merges(std::size_t merge_count,
                                               std::function<MergeInputs(std::size_t)> open_merge,
-                                              SpaceReservation space, std::stop_token stop, bool may_split) {
+                                              SpaceReservation space, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
+  CO_ASSIGN_OR_RETURN(std::vector<FilePin> files, co_await write_merges(merge_count, std::move(open_merge),
+                                                                        space, stop, /*may_split=*/true));
+  co_return co_await add_files(std::move(files), stop);
+}
+
+Task<Result<std::vector<FilePin>>> ReplicaImporter::write_merges(
+    std::size_t merge_count, std::function<MergeInputs(std::size_t)> open_merge, SpaceReservation& space,
+    std::stop_token stop, bool may_split) {
   CO_ASSIGN_OR_RETURN(const auto operation, shard_.begin_operation());
   std::vector<FilePin> outputs;
   for (std::size_t index = 0; index < merge_count; ++index) {
@@ -125,7 +136,7 @@ Task<Result<>> ReplicaImporter::import_merges(std::size_t merge_count,
     CO_ASSIGN_OR_RETURN(std::vector<FilePin> files, co_await writer.write_fragments(fragments, limits));
     outputs.append_range(files | std::views::as_rvalue);
   }
-  co_return co_await add_files(std::move(outputs), stop);
+  co_return outputs;
 }
 
 Task<Result<>> ReplicaImporter::import_replicas(std::vector<SourceReplica> replicas, SpaceReservation space,

@@ -35,17 +35,24 @@ class ReplicaImporter {
 
   // Adds the files unchanged. One that spans both halves of a splitting replica goes to the parent.
   // REQUIRES: they are finished and within the range; not is_split_ready() with such a file.
-  Task<Result<>> attach_files(std::vector<std::unique_ptr<StagedFile>> files);
+  // `merged_files` are from write_merges().
+  Task<Result<>> attach_files(std::vector<std::unique_ptr<StagedFile>> files,
+                              std::vector<FilePin> merged_files = {});
   // The same for a replica that serves requests. Like a write, the files count from the step in which
   // `admit` succeeds: a later fence waits for them, and a later transfer gets them.
   Task<Result<>> attach_files_to_voter(std::vector<std::unique_ptr<StagedFile>> files,
                                        std::function<Result<>()> admit);
   // Runs the merges that `open_merge` returns for the indexes below `merge_count`, one after another. Their
-  // streams are within the range. The new files take `space` first. Unless `may_split`, the replica must not
-  // become split-ready meanwhile.
+  // streams are within the range. The new files take `space` first.
   Task<Result<>> import_merges(std::size_t merge_count, std::function<MergeInputs(std::size_t)> open_merge,
-                               SpaceReservation space, std::stop_token stop, bool may_split = true);
-  // The same for the files of other replicas. REQUIRES: no unflushed data.
+                               SpaceReservation space, std::stop_token stop);
+  // The same, but returns the new files instead of adding them. Unless `may_split`, the replica must not
+  // become split-ready before they are added.
+  Task<Result<std::vector<FilePin>>> write_merges(std::size_t merge_count,
+                                                  std::function<MergeInputs(std::size_t)> open_merge,
+                                                  SpaceReservation& space, std::stop_token stop,
+                                                  bool may_split);
+  // import_merges() for the files of other replicas. REQUIRES: no unflushed data.
   Task<Result<>> import_replicas(std::vector<SourceReplica> replicas, SpaceReservation space,
                                  std::stop_token stop);
 
