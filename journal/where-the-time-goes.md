@@ -78,3 +78,20 @@ nodes. No read was stale, and none of the 320 million rows that were read back w
 
 Before the fill, 20 clients without a rate limit reached about 0.9 million writes/s, but were saturated themselves and started up to 30 s apart. The fill without a rate limit left node 55 19 points
 behind the others; it caught up at about 10 MB/s, and 0.25% of the large writes timed out.
+
+## 12 to 15 machines
+
+The same ratios, with 7 load machines. One run of each commit on the same machines, the newer first; no row was read back. `7ed310d` has the changes above to the throttle, the disk scheduler, the address and the write batches.
+
+| | `ac860f4` | `7ed310d` |
+|---|---|---|
+| Relief, over the floor of 24.7 s | 1.51 | 1.42 |
+| The initial nodes had moved 95% of their bytes: half; last, s | 31.5; 51.3 | 31.5; 36.6 |
+| Seconds in which a new node's link was the limit | 77% | 82% |
+| Requests of a new node that waited for the disk scheduler | 86 | 3 |
+| Packets that a node sent each second, before the event | 40,700 | 22,000 |
+| Write p99 before; during, ms | 35; 54 | 48; 80 |
+| Stolen CPU time of the initial nodes | 6% | 11% |
+| Failed requests | 0 of 18 million | 0 of 28 million |
+
+At this size the steady latency is below 50 ms, so the old throttle stayed mostly inactive. The small cluster does not show the large one's problem.

@@ -1,15 +1,18 @@
 """The result files of separate machines merge without hiding a violation."""
 
 import math
+from collections import Counter
 
 import pytest
 
 from tools.demo.disk_monitor import DiskSample
+from tools.demo.machines.activity import Machine
 from tools.demo.machines.client import lock_client_state
 from tools.demo.machines.merge import merge_disk_samples, merge_windows, require_verifications
 from tools.demo.machines.plan import Plan
 from tools.demo.machines.records import append_records
 from tools.demo.machines.relief import measure_relief
+from tools.demo.machines.timeline import find_quantile
 from tools.demo.observations import Observations, list_uploads
 from tools.support.local_cluster import CommandError
 
@@ -60,6 +63,7 @@ def test_relief_and_its_floor_are_those_of_the_slowest_rack():
     ]
     relief = measure_relief(plan, observed)
     assert (relief.seconds, relief.floor_seconds) == (60, (900 - 450 - 30) / 10)
+    assert (relief.node_seconds["a"], relief.node_seconds["b"]) == (50, 40)
 
 
 def test_final_level_keeps_the_logs_and_leaves_out_held_files():
@@ -92,3 +96,28 @@ def test_earlier_upload_of_an_overwritten_object_keeps_its_own_end_time(tmp_path
             f'time=1970-01-01T00:00:{second}.000Z source=shard-0 message="uploaded file f state=live bytes=1"'
         )
     assert [upload.end_time for upload in list_uploads(log_files, {"files/f.sst": 20})] == [10, 20]
+
+
+def test_quantiles_are_times_at_which_that_many_machines_had_finished():
+    assert [find_quantile(range(60, 0, -1), fraction) for fraction in (0.5, 0.9, 1)] == [30, 54, 60]
+
+
+def test_each_second_counts_for_the_first_resource_that_limited_it():
+    increments = [
+        {},  # The node does not answer yet.
+        {"rx_bytes": 100},  # It has no move yet.
+        {"rx_bytes": 90, "busy_seconds": 1},
+        {"busy_seconds": 0.5, "stolen_seconds": 0.4},
+        {"shard": 0.9},
+        {"cpu_throttle_seconds_total": 1.5, "disk_wait_seconds_total:streaming": 3},
+        {"cpu_throttle_seconds_total": 0.5, "disk_wait_seconds_total:streaming": 3},
+        {"tx_bytes": 50, "disk_busy_seconds": 1},
+    ]
+    totals = Counter()
+    records = []
+    for time, increment in enumerate([{}, *increments]):
+        totals.update(increment)
+        records.append({**totals, "time": time, "shard_seconds": {"shard-0": 0, "shard-1": totals["shard"]}})
+    machine = Machine(records, records[1:], [{"start_time": 2, "end_time": 8}], link_bytes_per_second=100)
+    expected_states = ["booting", "no move", "link", "cpu", "cpu", "cpu throttle", "disk", "peers"]
+    assert [next(iter(machine.count_states(time, time + 1))) for time in range(8)] == expected_states
