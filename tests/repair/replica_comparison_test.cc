@@ -316,6 +316,7 @@ TEST_F(UpgradedComparisonTest, FilesWithoutDigestsAreScanned) {
   get_shard(1).runtime.sync_points.hold("storage.compaction.regular.before_publish");
   require(cluster.run(run_finalize_command));
   ASSERT_TRUE(cluster.run_until_converged());
+  cluster.get_simulation().run_for(2s);  // A late event of the watch would activate the gate again.
   // As in a node that has yet to learn of the activation.
   const Partition missed = make_row_write(schema, 7, 99, "missed", 2 * window_us);
   VersionGate& gate = get_shard(1).runtime.version_gate;
