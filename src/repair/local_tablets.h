@@ -11,6 +11,8 @@
 
 namespace tabletdb::repair {
 
+struct RepairChain;
+
 // What the local replica knows that another replica of its tablet lacks.
 struct Backlog {
   coordinator::MissedWrites::Writes writes;
@@ -61,6 +63,7 @@ struct LocalTablet {
 
   TimePoint next_repair_time = TimePoint::min();
   std::size_t repair_failure_count = 0;
+  std::shared_ptr<RepairChain> repair_chain;
 };
 
 // The slot that is on `node` now, or else `former_slot`: a merge or a lower replication factor renumbers the

@@ -16,71 +16,79 @@ using topology::TabletRecord;
 constexpr Duration step_timeout = 30s;
 constexpr std::size_t max_repair_attempt_count = 3;
 
+// The horizon then lags by at most a tenth of the grace period: three intervals of an hour.
+constexpr std::chrono::seconds min_overlapping_gc_grace = 30h;
+
+// What a repair publishes once the replicas have been compared and fenced again.
+struct RepairOutcome {
+  topology::RecordVersion fence = 0;
+  WallSeconds purge_horizon;  // The epoch if a logged batch holds it back.
+};
+
+}  // namespace
+
+// The later steps of a repair are the earlier steps of the next two.
+struct RepairChain {
+  replica::RestartDetector restarts;
+  topology::RecordVersion version =
+      0;                   // Of the record after the last repair. Any other change ends the chain.
+  RepairOutcome compared;  // Lacks its second fence.
+  RepairOutcome fenced;    // Its second fence is in the record.
+};
+
+namespace {
+
 class RangeRepair {
  public:
   RangeRepair(coordinator::Coordinator& coordinator, topology::Catalog& catalog, topology::TablePointer table,
-              TabletRange range, std::stop_token stop)
+              TabletRange range, replica::RestartDetector& restarts, std::stop_token stop)
       : coordinator_(coordinator),
         context_(coordinator.get_context()),
         catalog_(catalog),
         table_(std::move(table)),
         range_(range),
+        restarts_(restarts),
         stop_(std::move(stop)) {}
 
-  Task<Result<std::uint64_t>> run() {
-    if (!context_.runtime.cluster_clock.get_bounds().is_synchronized) {
-      co_return make_error(ErrorCode::unavailable,
-                           "repair needs the cluster time, which this node does not know yet");
-    }
-    const WallSeconds start_time = context_.runtime.cluster_clock.get_lower_bound_seconds();
-    const WallSeconds horizon = start_time - table_->schema.options.gc_grace;
-    std::vector<TabletRange> rolled_back_ranges;
+  Task<Result<RepairOutcome>> run() {
     // After this fence, no tombstone from before the horizon can reach a replica except by repair.
     CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
-      tablet.next_purge_horizon = std::max(tablet.next_purge_horizon, horizon);
+      set_next_horizon(tablet);
       if (tablet.repair_time == topology::rolled_back_repair_time) {
-        rolled_back_ranges.push_back(tablet.range);
+        rolled_back_ranges_.push_back(tablet.range);
       }
     }));
-    CO_ASSIGN_OR_RETURN(const topology::RecordVersion fence, co_await raise_fences());
-    CO_RETURN_IF_ERROR(co_await for_each_tablet(std::bind_front(&RangeRepair::sync_tablet, this), true));
-    // A logged batch from before the tombstones must not be replayed after their purge.
-    const Result<> batches =
-        co_await wait_for_logged_batches(coordinator_, catalog_, table_->schema.id, stop_);
-    if (!batches) {
-      context_.runtime.sync_points.mark("repair.horizon_held_by_batch");
-      context_.runtime.logger.info("the purge horizon of tablet {} of {}.{} is not advanced: {}", range_,
-                                   table_->schema.keyspace, table_->schema.name, batches.error());
-    }
+    CO_ASSIGN_OR_RETURN(const RepairOutcome outcome, co_await fence_and_sync(get_next_horizon()));
     // After this fence, no read repair or replay can deliver data that it read before the tombstones had
     // spread.
     CO_RETURN_IF_ERROR(co_await update_tablets([](TabletRecord& /*tablet*/) {}));
     CO_RETURN_IF_ERROR(co_await raise_fences());
     // A rollback before the check is a restart, and a node that starts after it finds the bounds.
-    CO_RETURN_IF_ERROR(co_await publish_fence_bounds());
-    const Result<> checked = co_await restarts_.check_observed_nodes(stop_);
-    is_interrupted_ = !checked;
-    CO_RETURN_IF_ERROR(checked);
-    co_await context_.runtime.sync_points.reach("repair.before_publish", stop_);
-    CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
-      // A replica can have been rolled back since its comparison.
-      if (tablet.repair_time == topology::rolled_back_repair_time &&
-          std::ranges::none_of(rolled_back_ranges,
-                               [&](TabletRange range) { return range.contains(tablet.range); })) {
-        return;
-      }
-      if (fence >= tablet.required_repair_version) {
-        tablet.repaired_version = std::max(tablet.repaired_version, fence);
-      }
-      // A replica that joined after the first fence can lack tombstones that this repair wrote to the voters.
-      if (batches && !tablet.is_repair_required()) {
-        tablet.purge_horizon = std::max(tablet.purge_horizon, horizon);
-      }
-      tablet.repair_time = start_time;
-      topology::clear_rollback_markers(tablet);
-    }));
-    co_return sync_.get_partition_count();
+    if (context_.runtime.version_gate.is_active(4)) {
+      CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) { set_fence_bounds(tablet); }));
+    }
+    CO_RETURN_IF_ERROR(co_await check_restarts());
+    CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) { set_outcome(tablet, outcome); }));
+    co_return outcome;
   }
+
+  // The same steps with one fence and one change of the record, which each serve three consecutive repairs.
+  // REQUIRES: `tablet` is the record that `chain` has left, and format version 4 is active.
+  Task<Result<>> continue_chain(const TabletRecord& tablet, RepairChain& chain) {
+    chain_ = &chain;
+    CO_ASSIGN_OR_RETURN(const RepairOutcome outcome, co_await fence_and_sync(tablet.next_purge_horizon));
+    CO_RETURN_IF_ERROR(co_await check_restarts());
+    CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& replacement) {
+      set_next_horizon(replacement);
+      set_fence_bounds(replacement);
+      set_outcome(replacement, chain.fenced);
+    }));
+    chain.fenced = std::exchange(chain.compared, outcome);
+    co_return {};
+  }
+
+  [[nodiscard]] std::uint64_t get_partition_count() const { return sync_.get_partition_count(); }
+  [[nodiscard]] std::size_t get_update_count() const { return update_count_; }
 
   // True if run() has failed because a replica may have lost what the comparison had seen or sent.
   [[nodiscard]] bool is_interrupted() const { return is_interrupted_; }
@@ -136,6 +144,7 @@ class RangeRepair {
 
   // Every update raises the record's version.
   Task<Result<>> update_tablets(std::function<void(TabletRecord&)> update) {
+    ++update_count_;
     co_return co_await for_each_tablet([&](const TabletRecord& tablet) {
       TabletRecord replacement = tablet;
       update(replacement);
@@ -155,21 +164,62 @@ class RangeRepair {
     co_return fence;
   }
 
-  Task<Result<>> publish_fence_bounds() {
-    if (!context_.runtime.version_gate.is_active(4)) {
-      co_return {};
+  Task<Result<RepairOutcome>> fence_and_sync(WallSeconds horizon) {
+    CO_ASSIGN_OR_RETURN(const topology::RecordVersion fence, co_await raise_fences());
+    CO_RETURN_IF_ERROR(co_await for_each_tablet(std::bind_front(&RangeRepair::sync_tablet, this), true));
+    // A logged batch from before the tombstones must not be replayed after their purge.
+    const Result<> batches =
+        co_await wait_for_logged_batches(coordinator_, catalog_, table_->schema.id, stop_);
+    if (!batches) {
+      context_.runtime.sync_points.mark("repair.horizon_held_by_batch");
+      context_.runtime.logger.info("the purge horizon of tablet {} of {}.{} is not advanced: {}", range_,
+                                   table_->schema.keyspace, table_->schema.name, batches.error());
     }
-    co_return co_await update_tablets([&](TabletRecord& tablet) {
-      // The tablet can have split or merged since it was fenced.
-      const auto first = std::prev(fences_.upper_bound(tablet.range.get_first_token()));
-      const auto fences = std::ranges::subrange(first, fences_.upper_bound(tablet.range.get_last_token()));
-      const topology::RecordVersion fence = std::ranges::min(fences | std::views::values);
-      // An accepted rollback can have lowered a fence again.
-      if (tablet.repair_time != topology::rolled_back_repair_time &&
-          fence > topology::get_fence_bound(tablet, tablet.range)) {
-        tablet.fence_bounds = {{tablet.range, fence}};
-      }
-    });
+    co_return RepairOutcome{fence, batches ? horizon : WallSeconds()};
+  }
+
+  Task<Result<>> check_restarts() {
+    const Result<> checked = co_await restarts_.check_observed_nodes(stop_);
+    is_interrupted_ = !checked;
+    CO_RETURN_IF_ERROR(checked);
+    co_await context_.runtime.sync_points.reach("repair.before_publish", stop_);
+    co_return {};
+  }
+
+  [[nodiscard]] WallSeconds get_next_horizon() const { return start_time_ - table_->schema.options.gc_grace; }
+
+  void set_next_horizon(TabletRecord& tablet) const {
+    tablet.next_purge_horizon = std::max(tablet.next_purge_horizon, get_next_horizon());
+  }
+
+  void set_fence_bounds(TabletRecord& tablet) const {
+    // The tablet can have split or merged since it was fenced.
+    const auto first = std::prev(fences_.upper_bound(tablet.range.get_first_token()));
+    const auto fences = std::ranges::subrange(first, fences_.upper_bound(tablet.range.get_last_token()));
+    const topology::RecordVersion fence = std::ranges::min(fences | std::views::values);
+    // An accepted rollback can have lowered a fence again.
+    if (tablet.repair_time != topology::rolled_back_repair_time &&
+        fence > topology::get_fence_bound(tablet, tablet.range)) {
+      tablet.fence_bounds = {{tablet.range, fence}};
+    }
+  }
+
+  void set_outcome(TabletRecord& tablet, const RepairOutcome& outcome) const {
+    // A replica can have been rolled back since its comparison.
+    if (tablet.repair_time == topology::rolled_back_repair_time &&
+        std::ranges::none_of(rolled_back_ranges_,
+                             [&](TabletRange range) { return range.contains(tablet.range); })) {
+      return;
+    }
+    if (outcome.fence >= tablet.required_repair_version) {
+      tablet.repaired_version = std::max(tablet.repaired_version, outcome.fence);
+    }
+    // A replica that joined after the first fence can lack tombstones that this repair wrote to the voters.
+    if (!tablet.is_repair_required()) {
+      tablet.purge_horizon = std::max(tablet.purge_horizon, outcome.purge_horizon);
+    }
+    tablet.repair_time = start_time_;
+    topology::clear_rollback_markers(tablet);
   }
 
   Task<Result<>> raise_fence(const TabletRecord& tablet) {
@@ -185,10 +235,14 @@ class RangeRepair {
     });
   }
 
-  Task<Result<>> sync_tablet(const TabletRecord& tablet) {
+  Task<Result<>> sync_tablet(TabletRecord tablet) {
     co_await context_.runtime.sync_points.reach("repair.before_sync", stop_);
     for (const std::size_t slot : list_repaired_slots(*context_.view.get_snapshot(), tablet)) {
       CO_RETURN_IF_ERROR(co_await restarts_.observe_node(tablet.replicas[slot].node, stop_));
+    }
+    // If a replica has since lost what the previous repair compared, neither outcome is published.
+    if (chain_ != nullptr && tablet.version == chain_->version) {
+      tablet.repaired_version = std::max(tablet.repaired_version, chain_->compared.fence);
     }
     CO_RETURN_IF_ERROR(co_await sync_.run(context_, tablet, stop_));
     co_await context_.runtime.sync_points.reach("repair.after_sync", stop_);
@@ -200,9 +254,13 @@ class RangeRepair {
   topology::Catalog& catalog_;
   topology::TablePointer table_;
   TabletRange range_;
+  replica::RestartDetector& restarts_;
   std::stop_token stop_;
+  const WallSeconds start_time_ = context_.runtime.cluster_clock.get_lower_bound_seconds();
+  const RepairChain* chain_ = nullptr;  // If this repair continues one.
+  std::vector<TabletRange> rolled_back_ranges_;
+  std::size_t update_count_ = 0;
   TabletSync sync_;
-  replica::RestartDetector restarts_{context_.runtime, context_.rpc, context_.view};
   std::map<Token, topology::RecordVersion>
       fences_;  // Of the last raise_fences(), by each tablet's first token.
   bool is_interrupted_ = false;
@@ -220,16 +278,45 @@ bool can_repair(const coordinator::RequestContext& context, const TabletRecord& 
 }
 
 Task<Result<std::uint64_t>> repair_range(coordinator::Coordinator& coordinator, topology::Catalog& catalog,
-                                         TableId table, TabletRange range, std::stop_token stop) {
-  topology::TablePointer record = catalog.get_view().get_snapshot()->find_table(table);
+                                         TableId table, TabletRange range, std::stop_token stop,
+                                         std::shared_ptr<RepairChain>* saved_chain) {
+  const coordinator::RequestContext& context = coordinator.get_context();
+  std::shared_ptr<RepairChain> chain = saved_chain != nullptr ? std::move(*saved_chain) : nullptr;
+  const topology::TablePointer record = catalog.get_view().get_snapshot()->find_table(table);
   if (!record || record->state != topology::TableState::serving) {
     co_return make_error(ErrorCode::not_found, "table {} does not exist", table);
   }
-  for (std::size_t attempt_count = 1;; ++attempt_count) {
-    RangeRepair repair(coordinator, catalog, record, range, stop);
-    Result<std::uint64_t> result = co_await repair.run();
+  const auto find_tablet = [&] {
+    return context.view.get_snapshot()->find_tablet(table, range.get_first_token());
+  };
+  for (std::size_t attempt_count = 1;; ++attempt_count, chain.reset()) {
+    if (!context.runtime.cluster_clock.get_bounds().is_synchronized) {
+      co_return make_error(ErrorCode::unavailable,
+                           "repair needs the cluster time, which this node does not know yet");
+    }
+    const topology::TabletPointer tablet = find_tablet();
+    const bool continues_chain = chain && tablet && tablet->version == chain->version &&
+                                 !tablet->is_repair_required() &&
+                                 record->schema.options.gc_grace >= min_overlapping_gc_grace;
+    const bool has_fence_bounds = context.runtime.version_gate.is_active(4);
+    if (!continues_chain) {
+      chain =
+          std::make_shared<RepairChain>(replica::RestartDetector(context.runtime, context.rpc, context.view));
+    }
+    RangeRepair repair(coordinator, catalog, record, range, chain->restarts, stop);
+    Result<> result;
+    if (continues_chain) {
+      result = co_await repair.continue_chain(*tablet, *chain);
+    } else {
+      const Result<RepairOutcome> outcome = co_await repair.run();
+      result = outcome.transform([&](RepairOutcome value) { chain->compared = chain->fenced = value; });
+    }
+    if (result && saved_chain != nullptr && tablet && has_fence_bounds) {
+      chain->version = tablet->version + repair.get_update_count();
+      *saved_chain = std::move(chain);
+    }
     if (!repair.is_interrupted() || attempt_count == max_repair_attempt_count) {
-      co_return result;
+      co_return result.transform([&] { return repair.get_partition_count(); });
     }
   }
 }

@@ -11,8 +11,13 @@ namespace tabletdb::repair {
 [[nodiscard]] bool can_repair(const coordinator::RequestContext& context,
                               const topology::TabletRecord& tablet, bool allows_joining_replica = false);
 
-// Returns the number of partitions that were sent to a replica. Needs every replica.
+// What the scheduled repairs of one tablet pass on to the next.
+struct RepairChain;
+
+// Returns the number of partitions that were sent to a replica. Needs every replica. With `saved_chain`, the
+// repair may leave its outcome to be published by later calls, and then changes the record only once.
 Task<Result<std::uint64_t>> repair_range(coordinator::Coordinator& coordinator, topology::Catalog& catalog,
-                                         TableId table, TabletRange range, std::stop_token stop);
+                                         TableId table, TabletRange range, std::stop_token stop,
+                                         std::shared_ptr<RepairChain>* saved_chain = nullptr);
 
 }  // namespace tabletdb::repair

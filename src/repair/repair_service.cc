@@ -100,8 +100,8 @@ bool RepairService::is_due(const LocalTablet& local) const {
 Task<> RepairService::repair_tablet(LocalTablet& tablet) {
   const TableId table = tablet.record->table;
   const TabletRange range = tablet.record->range;
-  const Result<std::uint64_t> partition_count =
-      co_await repair_range(coordinator_, catalog_, table, range, tasks_.get_stop_token());
+  const Result<std::uint64_t> partition_count = co_await repair_range(
+      coordinator_, catalog_, table, range, tasks_.get_stop_token(), &tablet.repair_chain);
   if (!partition_count) {
     context_.runtime.sync_points.mark("repair.scheduled_failed");
     context_.runtime.logger.debug("repair of tablet {} of table {} is postponed: {}", range, table,

@@ -481,6 +481,58 @@ TEST(ScheduledRepair, FindsMissedWritesThatNoBacklogHas) {
   EXPECT_TRUE(table.read_local_rows(2) == table.expected);
 }
 
+// Calls the repairs as the schedule does, without its interval of an hour.
+class RepairChainTest : public testing::Test {
+ protected:
+  topology::TabletRecord get_tablet() { return table.cluster.list_tablets(table.schema.id).front(); }
+
+  // Returns the number of changes of the record.
+  std::uint64_t run_repair() {
+    const topology::TabletRecord tablet = get_tablet();
+    table.run_for(10s);
+    require(table.cluster.run_on_shard(table.cluster.get_shard(0), [&](Shard& shard) {
+      return repair::repair_range(*shard.coordinator, *shard.catalog, table.schema.id, tablet.range, {},
+                                  &chain);
+    }));
+    return get_tablet().version - tablet.version;
+  }
+
+  ReplicatedTable table{{.target_tablet_bytes = gibibyte}};
+  std::shared_ptr<repair::RepairChain> chain;
+};
+
+TEST_F(RepairChainTest, PublishesAnOutcomeAfterItsSecondFenceAndTheBoundOfThat) {
+  EXPECT_EQ(run_repair(), 4);
+  std::vector<topology::TabletRecord> records{get_tablet()};
+  for (int count = 0; count < 5; ++count) {
+    table.append_untracked_rows();
+    EXPECT_EQ(run_repair(), 1);
+    records.push_back(get_tablet());
+    const auto is_in_tablet = [&](const auto& row) {
+      return records[0].range.contains(make_partition_key(row.first.first).token);
+    };
+    EXPECT_EQ(std::ranges::count_if(table.read_local_rows(2), is_in_tablet),
+              std::ranges::count_if(table.expected, is_in_tablet));
+    table.compact_all_replicas();
+  }
+  for (std::size_t index = 3; index < records.size(); ++index) {
+    EXPECT_EQ(records[index].repaired_version, records[index - 3].version);
+    EXPECT_EQ(records[index].purge_horizon, records[index - 3].next_purge_horizon);
+    EXPECT_GT(records[index].next_purge_horizon, records[index - 1].next_purge_horizon);
+    EXPECT_GT(records[index - 1].fence_bounds.at(0).version, records[index].repaired_version);
+  }
+}
+
+TEST_F(RepairChainTest, StartsAgainAfterARestartOrAnotherChangeOfTheRecord) {
+  EXPECT_EQ(run_repair(), 4);
+  EXPECT_EQ(run_repair(), 1);
+  table.cluster.restart_node(2);
+  EXPECT_EQ(run_repair(), 4);
+  EXPECT_EQ(run_repair(), 1);
+  table.repair();
+  EXPECT_EQ(run_repair(), 4);
+}
+
 TEST(ScheduledRepair, FreesExpiredRowsWithoutAnOperator) {
   ReplicatedTable table({.gc_grace = 0s});
   for (std::int64_t key = 0; key < partition_count; ++key) {
