@@ -16,7 +16,9 @@ using NodeCounts = std::map<NodeId, std::size_t>;
 // The node with the highest count. REQUIRES: `counts` is not empty.
 std::string describe_busiest_node(const PlanDraft& draft, const NodeCounts& counts) {
   const auto& [node, count] = *std::ranges::max_element(counts, {}, &NodeCounts::value_type::second);
-  return fmt::format("node {} ({})", draft.input.topology.find_node(node)->name, count);
+  // A tablet's record can reach the view before the record of one of its nodes.
+  const topology::NodeRecord* record = draft.input.topology.find_node(node);
+  return fmt::format("node {} ({})", record != nullptr ? record->name : fmt::format("{}", node), count);
 }
 
 std::string describe_moves(const PlanDraft& draft) {
