@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <xxhash.h>
 
+#include "storage/table/index_node.h"
 #include "storage/table/section.h"
 #include "tests/sstable/position_rows.h"
 #include "tests/sstable/stream_fixture.h"
@@ -152,6 +153,31 @@ TEST_F(SSTableTest, FilterAvoidsReadsOfAbsentPartitions) {
     ASSERT_TRUE(read_file(file, make_partition_command({compute_token(key), key}))->partitions.empty());
   }
   EXPECT_LT(file->read_count, 50);
+}
+
+TEST_F(SSTableTest, CachedFilterExcludesOnlyAbsentPartitions) {
+  // One leaf; several; and partitions that span leaves.
+  for (const auto& [vehicle_count, row_count] : {std::pair(100U, 1U), {20'000U, 1U}, {5U, 80'000U}}) {
+    SCOPED_TRACE(fmt::format("vehicle_count {}", vehicle_count));
+    const auto chunks = generate_positions({.vehicle_count = vehicle_count, .rows_per_partition = row_count});
+    const auto file = write_memory_file(chunks, vehicle_count);
+    const auto may_contain = [&](const PartitionKey& key) {
+      return reader.may_contain(file->info.id, key.token, encode_position(key, {}));
+    };
+    const auto count_absent_matches = [&] {
+      return std::ranges::count_if(chunks, [&](const PartitionChunk& chunk) {
+        return may_contain({chunk.partition.key.token - 1, "absent"});
+      });
+    };
+    EXPECT_EQ(count_absent_matches(), vehicle_count);
+    for (const PartitionChunk& chunk : chunks) {
+      ReadCommand command = make_partition_command(chunk.partition.key);
+      command.row_limit = 1;
+      ASSERT_TRUE(read_file(file, command));
+      ASSERT_TRUE(may_contain(chunk.partition.key));
+    }
+    EXPECT_LE(count_absent_matches(), 1 + (vehicle_count / 20));
+  }
 }
 
 TEST_F(SSTableTest, BlockReadTwiceStaysCachedDuringScan) {

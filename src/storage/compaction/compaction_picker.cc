@@ -56,15 +56,15 @@ std::map<std::int64_t, std::vector<Run>> group_by_window(const std::vector<Run>&
 std::vector<Run> group_into_runs(std::vector<FileInfo> files) {
   std::ranges::sort(files, {}, get_run_order);
   std::vector<Run> runs;
-  for (const FileInfo& file : files) {
+  for (FileInfo& file : files) {
     if (runs.empty() || !continues_run(runs.back().files.back(), file)) {
       runs.emplace_back();
     }
     Run& run = runs.back();
-    run.files.push_back(file);
     run.size_bytes += round_up_to_blocks(file.size_bytes);
     run.max_file_bytes = std::max(run.max_file_bytes, round_up_to_blocks(file.size_bytes));
     run.max_timestamp = std::max(run.max_timestamp, file.max_timestamp);
+    run.files.push_back(std::move(file));
   }
   std::ranges::stable_sort(runs, {}, &Run::size_bytes);
   return runs;

@@ -276,6 +276,19 @@ Task<Result<ClusteringRange>> SSTableReader::load_clustering_bounds(std::shared_
   co_return root->get_clustering_bounds();
 }
 
+bool SSTableReader::may_contain(FileId file, Token token, BytesView position) {
+  const auto find_node = [&](std::uint64_t offset) {
+    const auto* node = std::get_if<std::shared_ptr<const IndexNode>>(cache_->find({file, offset}));
+    return node != nullptr ? node->get() : nullptr;
+  };
+  const IndexNode* node = find_node(SectionCache::root_offset);
+  if (node != nullptr && !node->is_leaf()) {
+    const std::optional<SectionLocation> leaf = node->find_child(position);
+    node = leaf ? find_node(leaf->offset) : nullptr;
+  }
+  return node == nullptr || !node->is_leaf() || node->may_contain(token);
+}
+
 Semaphore& SSTableReader::get_large_merge_permits() { return cache_->get_large_merge_permits(); }
 
 PartitionReadStatistics SSTableReader::get_statistics() const { return cache_->get_statistics(); }

@@ -4,6 +4,7 @@
 #include "model/omitted_values.h"
 #include "storage/read/file_merge.h"
 #include "storage/read/result_builder.h"
+#include "storage/table/index_node.h"
 #include "storage/tablet/replica_removal.h"
 #include "storage/tablet/replica_split.h"
 #include "storage/tablet/shard_engine.h"
@@ -113,13 +114,19 @@ Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command) {
 }
 
 std::vector<SourceFile> TabletReplica::pin_read_files(TokenInterval tokens, Timestamp min_timestamp,
-                                                      const TimestampLimit& limit) const {
+                                                      const TimestampLimit& limit,
+                                                      const Bytes* partition_key) const {
+  const Bytes position =
+      partition_key != nullptr ? encode_position({tokens.first, *partition_key}, {}) : Bytes();
+  const auto may_contain_key = [&](FileId file) {
+    return partition_key == nullptr || shard_.reader.may_contain(file, tokens.first, position);
+  };
   std::vector<SourceFile> files;
-  files.reserve(get_file_count());
   for (const GroupContents& group : state_->get_groups()) {
     for (const FilePin& file : group.files) {
       if (overlaps(file.get_info(), tokens.first, tokens.last) &&
-          file.get_info().max_timestamp >= min_timestamp && !limit.excludes(file.get_info())) {
+          file.get_info().max_timestamp >= min_timestamp && !limit.excludes(file.get_info()) &&
+          may_contain_key(file.get_info().id)) {
         files.emplace_back(file.get_info(), create_byte_source(file.clone(FileHolder::reader)));
       }
     }
@@ -129,7 +136,8 @@ std::vector<SourceFile> TabletReplica::pin_read_files(TokenInterval tokens, Time
 
 Result<ReadSnapshot> TabletReplica::take_read_snapshot(const PartitionKey& key) const {
   RETURN_IF_ERROR(state_->check_open());
-  ReadSnapshot snapshot{.key = key, .files = pin_read_files({key.token, key.token}, no_timestamp, {})};
+  ReadSnapshot snapshot{.key = key,
+                        .files = pin_read_files({key.token, key.token}, no_timestamp, {}, &key.bytes)};
   for (const GroupContents& group : state_->get_groups()) {
     group.memtables.add_to_snapshot(snapshot);
   }
@@ -171,7 +179,8 @@ Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command
     for (const GroupContents& group : state_->get_groups()) {
       group.memtables.add_streams(command, sources, limit);
     }
-    files = pin_read_files({start_token, last_token}, command.min_timestamp, limit);
+    files = pin_read_files({start_token, last_token}, command.min_timestamp, limit,
+                           command.partition_key ? &*command.partition_key : nullptr);
   }
   const auto stream = merge_files(shard_.reader, std::move(files), command, std::move(sources), deadline);
   std::function<void(Partition&)> filter;

@@ -115,7 +115,8 @@ class TabletReplica : public std::enable_shared_from_this<TabletReplica> {
 
  private:
   [[nodiscard]] std::vector<SourceFile> pin_read_files(TokenInterval tokens, Timestamp min_timestamp,
-                                                       const TimestampLimit& limit) const;
+                                                       const TimestampLimit& limit,
+                                                       const Bytes* partition_key = nullptr) const;
   template <typename Predicate>
   Task<Result<>> flush_groups(Predicate needs_flush, bool is_running_flush_enough, std::stop_token stop);
 

@@ -75,6 +75,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--added-nodes", type=count, dest="added_node_count", help="default: a third of each rack")
     add("--shards", type=count, default=1, help="of each node")
     add("--shard-mib", type=count, dest="shard_mebibytes", help="disk capacity of each shard")
+    add("--replicas-per-core", type=count, help="fewer replicas have larger files")
     add("--load-fraction", type=number, help="multiplies the offered request rate")
     add("--peak-fraction", type=number, help="offers this fraction of the measured peak")
     add("--retries", type=count, dest="retry_count", help="of each failed request")
