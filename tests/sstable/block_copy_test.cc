@@ -166,6 +166,7 @@ class BlockCopyTest : public StreamFixture {
     std::vector<std::int64_t> fields{static_cast<std::int64_t>(info.row_count), info.first_token,
                                      info.last_token, info.min_timestamp, info.max_timestamp};
     const ContentSummary& summary = info.summary.value();
+    fields.push_back(summary.has_only_overwrites ? 1 : 0);
     for (const WallSeconds time : {info.min_expiry_time, info.max_expiry_time, summary.max_deletion_time,
                                    summary.value_expiry_times.first, summary.value_expiry_times.last}) {
       fields.push_back(time.time_since_epoch().count());

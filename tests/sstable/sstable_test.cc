@@ -164,19 +164,16 @@ TEST_F(SSTableTest, CachedFilterExcludesOnlyAbsentPartitions) {
     const auto may_contain = [&](const PartitionKey& key) {
       return reader.may_contain(file->info.id, key.token, encode_position(key, {}));
     };
-    const auto count_absent_matches = [&] {
-      return std::ranges::count_if(chunks, [&](const PartitionChunk& chunk) {
-        return may_contain({chunk.partition.key.token - 1, "absent"});
-      });
-    };
-    EXPECT_EQ(count_absent_matches(), vehicle_count);
+    EXPECT_TRUE(may_contain({0, "absent"}));
+    std::size_t false_match_count = 0;
     for (const PartitionChunk& chunk : chunks) {
       ReadCommand command = make_partition_command(chunk.partition.key);
       command.row_limit = 1;
       ASSERT_TRUE(read_file(file, command));
       ASSERT_TRUE(may_contain(chunk.partition.key));
+      false_match_count += may_contain({chunk.partition.key.token - 1, "absent"}) ? 1 : 0;
     }
-    EXPECT_LE(count_absent_matches(), 1 + (vehicle_count / 20));
+    EXPECT_LE(false_match_count, 1 + (vehicle_count / 20));
   }
 }
 

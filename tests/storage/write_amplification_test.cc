@@ -11,7 +11,8 @@ constexpr std::chrono::seconds run_duration = 6 * time_window;
 
 // Each second, every partition gets a row, and every replica is flushed. One row in 20 is up to a window
 // late.
-double measure_write_amplification(std::uint64_t used_permille, bool has_future_row) {
+double measure_write_amplification(std::uint64_t used_permille, bool has_future_row,
+                                   bool has_collections = false) {
   TestNode node({.capacity_bytes = 256 * mebibyte});
   DiskBudget& budget = node.get_budget();
   SpaceReservation other_data(budget, SpacePriority::committed);
@@ -33,10 +34,15 @@ double measure_write_amplification(std::uint64_t used_permille, bool has_future_
       for (std::size_t index = 0; index < series_count; ++index) {
         const auto delay =
             (node.get_random()() % 20 == 0 ? node.get_random()() % time_window.count() : 0) * 1s;
-        node.write(replica,
-                   create_insert(compute_token(std::to_string(index)), fmt::format("{:06}", second.count()),
-                                 node.create_random_bytes(1000),
-                                 {convert_to_timestamp(node.get_wall_seconds() - delay)}));
+        const Timestamp timestamp = convert_to_timestamp(node.get_wall_seconds() - delay);
+        Partition write =
+            create_insert(compute_token(std::to_string(index)), fmt::format("{:06}", second.count()),
+                          node.create_random_bytes(1000), {timestamp});
+        if (has_collections) {
+          write.rows[0].cells.push_back(
+              {ColumnId{99}, CellKind::collection_deleted, {timestamp - 1, 0, node.get_wall_seconds()}});
+        }
+        node.write(replica, write);
       }
       node.flush(replica);
     }
@@ -60,6 +66,11 @@ TEST_P(WriteAmplificationTest, IsAtMostFiveAndDoesNotGrowOnAFullDisk) {
   EXPECT_LE(amplification, 5);
   // Writes are refused at 96%. The merge thresholds are random.
   EXPECT_LE(measure_write_amplification(958, GetParam()), amplification * 1.05);
+}
+
+// An INSERT writes a tombstone for each of its collections and nulls.
+TEST(WriteAmplificationOfInsertsTest, TombstonesOfInsertsDoNotRaiseItOnAFullDisk) {
+  EXPECT_LE(measure_write_amplification(958, false, true), 5);
 }
 
 INSTANTIATE_TEST_SUITE_P(HasFutureRow, WriteAmplificationTest, testing::Bool());

@@ -37,7 +37,7 @@ bool may_have_work(const GroupContents& group, CompactionKind kind) {
 bool may_hold_deleted_data(const GroupContents& group) {
   return group.compaction.has_unmerged_deletions && !group.compaction.is_major_pending() &&
          group.children.empty() &&
-         std::ranges::any_of(group.files, &FileInfo::may_have_tombstones, &FilePin::get_info) &&
+         std::ranges::any_of(group.files, &FileInfo::may_have_deletions, &FilePin::get_info) &&
          group_into_runs(group.list_files()).size() > 1;
 }
 

@@ -22,7 +22,7 @@ void apply_change(GroupContents& group, const GroupChange& change) {
     if (!group.files.contains(get_file_id(file))) {
       group.files.add_file(file.clone(FileHolder::live_set));
       group.compaction.has_unmerged_deletions |=
-          file.get_info().may_have_tombstones() && !group.compaction.is_claimed(get_file_id(file));
+          file.get_info().may_have_deletions() && !group.compaction.is_claimed(get_file_id(file));
     }
   }
   group.files.remove_files(change.removed_files);

@@ -82,11 +82,14 @@ void ContentSummarizer::add_header(const Partition& header) {
   add_item(compute_time_bounds(header.deletion, header.static_cells));
   add_tombstone(header.deletion);
   add_cells(header.static_cells);
+  has_deletions_ |=
+      header.deletion.is_present() || std::ranges::any_of(header.static_cells, &Cell::is_tombstone);
 }
 
 void ContentSummarizer::add_range_tombstone(const RangeTombstone& tombstone) {
   add_item(compute_time_bounds(tombstone.deletion));
   add_tombstone(tombstone.deletion);
+  has_deletions_ = true;
 }
 
 Timestamp ContentSummarizer::add_row(const Row& row) {
@@ -95,6 +98,13 @@ Timestamp ContentSummarizer::add_row(const Row& row) {
   total_bytes_ += row.clustering_key.size();
   add_tombstone(row.deletion);
   add_cells(row.cells);
+  const auto is_value = [](const Cell& cell) {
+    return cell.kind == CellKind::value && cell.column != original_key_column;
+  };
+  has_deletions_ =
+      has_deletions_ ||
+      is_row_deletion(row.deletion.is_present(), std::ranges::any_of(row.cells, &Cell::is_tombstone),
+                      row.marker.is_present() || std::ranges::any_of(row.cells, is_value));
   return bounds.max_timestamp;
 }
 
@@ -131,6 +141,9 @@ Timestamp ContentSummarizer::add_rows(const RowColumns& rows, std::size_t first,
                : rows.compute_times(first + index, first + index + 1).bounds.max_end_time;
   });
   max_deletion_time_ = std::max(max_deletion_time_, times.max_deletion_time);
+  if (times.has_deletions && !has_deletions_) {
+    rows.visit_runs(first, last, [&](const RowRun& run) { has_deletions_ |= run.shape.is_deletion; });
+  }
   total_bytes_ += sizes.key_bytes + sizes.cell_count + sizes.cell_bytes;
   if (times.min_value_expiry_time < WallSeconds::max()) {
     rows.visit_runs(first, last, [&](const RowRun& run) { add_values(run); });
@@ -147,6 +160,8 @@ void ContentSummarizer::finish(FileInfo& info) {
   info.median_expiry_time =
       item_samples_.empty() ? WallSeconds::max() : item_samples_[(item_samples_.size() - 1) / 2];
   ContentSummary& summary = info.summary.emplace(max_deletion_time_);
+  // The field belongs to format version 4, as the digest does.
+  summary.has_only_overwrites = info.digest && max_deletion_time_ != WallSeconds() && !has_deletions_;
   if (!byte_samples_.empty()) {
     std::ranges::sort(byte_samples_);
     summary.expiring_percent = static_cast<std::uint8_t>(100 * expiring_bytes_ / total_bytes_);

@@ -46,6 +46,7 @@ class ContentSummarizer {
   boost::random::splitmix64 generator_;  // With a fixed seed: the same data gives the same FileInfo.
 
   WallSeconds max_deletion_time_;
+  bool has_deletions_ = false;  // See ContentSummary::has_only_overwrites.
   WallSeconds first_expiry_time_ = WallSeconds::max();
   WallSeconds last_expiry_time_;
   std::uint64_t total_bytes_ = 0;

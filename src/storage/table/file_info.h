@@ -22,10 +22,15 @@ struct ExpiryTimes {
 
 // Tells expiring values from the markers that they leave, and both from tombstones.
 struct ContentSummary {
+  static constexpr std::array earlier_field_counts{4, 4, 4};
+
   WallSeconds max_deletion_time;      // The epoch if there is no tombstone.
   std::uint8_t expiring_percent = 0;  // The share of the uncompressed bytes that is in values with a TTL.
   ExpiryTimes value_expiry_times;     // Of those bytes.
   bool has_mixed_windows = false;     // A rewrite would cut it into several time windows.
+  // Every tombstone is a cell of a row that also has a marker or a value, as when a write has a null or
+  // replaces a collection.
+  bool has_only_overwrites = false;
 
   friend bool operator==(const ContentSummary&, const ContentSummary&) = default;
 };
@@ -105,6 +110,10 @@ struct FileInfo {
   [[nodiscard]] bool has_mixed_windows() const { return summary && summary->has_mixed_windows; }
   [[nodiscard]] bool may_have_tombstones_since(WallSeconds deletion_time) const {
     return may_have_tombstones() && (summary ? summary->max_deletion_time : max_expiry_time) >= deletion_time;
+  }
+  // Unlike an overwrite, a deletion can hide far more than its own size.
+  [[nodiscard]] bool may_have_deletions() const {
+    return may_have_tombstones() && !(summary && summary->has_only_overwrites);
   }
   [[nodiscard]] bool may_have_tombstones() const {
     return summary ? summary->max_deletion_time != WallSeconds() : min_expiry_time != WallSeconds::max();

@@ -62,6 +62,10 @@ bool parse_shape(RowColumns& rows, BytesView encoded) {
     shape.is_inserted = shape.is_inserted && cell.flags == inserted_cell_flags;
   }
   shape.time_count = rows.time_uses.size() - shape.first_time_use;
+  const auto uses = std::span(rows.time_uses).subspan(shape.first_time_use);
+  shape.is_deletion = is_row_deletion((shape.flags & shape_flags::has_deletion) != 0,
+                                      std::ranges::any_of(uses, &TimeEntryUse::has_tombstone),
+                                      std::ranges::any_of(uses, &TimeEntryUse::has_lifetime));
   rows.row_shapes.push_back(shape);
   return !reader.has_failed();
 }

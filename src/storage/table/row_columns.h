@@ -48,7 +48,14 @@ struct RowShape {
   std::size_t first_time_use = 0;
   std::size_t time_count = 0;
   bool is_inserted = false;  // See InsertedRow.
+  bool is_deletion = false;  // See is_row_deletion().
 };
+
+// False for a row whose tombstones are only part of an overwrite.
+[[nodiscard]] inline bool is_row_deletion(bool has_row_tombstone, bool has_cell_tombstone,
+                                          bool has_live_data) {
+  return has_row_tombstone || (has_cell_tombstone && !has_live_data);
+}
 
 // What refers to one time entry of a shape.
 struct TimeEntryUse {
