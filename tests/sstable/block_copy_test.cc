@@ -292,7 +292,7 @@ TEST_F(BlockCopyTest, ACopiedBlockNeedsNeitherOfItsNeighbours) {
     for (Partition& partition : written) {
       chunks.push_back({std::move(partition)});
     }
-    expect_equal_reads(file, write_memory_file(chunks, ++file_count));
+    expect_equal_reads(file, write_memory_file(chunks, ++file_count, /*has_digests=*/true));
   }
   EXPECT_GT(copy_count, 100);
 }

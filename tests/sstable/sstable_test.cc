@@ -155,6 +155,33 @@ TEST_F(SSTableTest, FilterAvoidsReadsOfAbsentPartitions) {
   EXPECT_LT(file->read_count, 50);
 }
 
+TEST_F(SSTableTest, FileInfoTellsDeletionsFromTheTombstonesOfOverwrites) {
+  const Tombstone tombstone{10, make_time(100)};
+  const Cell null_cell{ColumnId{1}, CellKind::deleted, {10, 0, make_time(100)}};
+  const Cell value{ColumnId{2}, CellKind::value, {10}, {}, "value"};
+  const std::vector<std::pair<Partition, bool>> cases = {
+      {{.rows = {{"a", {10}, {}, {value}}}}, false},
+      {{.rows = {{"a", {10}, {}, {null_cell}}}}, false},
+      {{.rows = {{"a", {}, {}, {null_cell, value}}}}, false},
+      {{.rows = {{"a", {10}, {}, {null_cell}}, {"b", {}, {}, {null_cell}}}}, true},
+      {{.rows = {{"a", {11}, tombstone}}}, true},
+      {{.deletion = tombstone}, true},
+      {{.static_cells = {null_cell}}, true},
+      {{.range_tombstones = {{{"a", "b"}, tombstone}}}, true},
+  };
+  for (std::uint64_t number = 0; const auto& [partition, has_deletions] : cases) {
+    SCOPED_TRACE(fmt::format("case {}", ++number));
+    const auto file = write_memory_file(std::array{PartitionChunk{partition}}, number, /*has_digests=*/true);
+    EXPECT_EQ(file->info.may_have_deletions(), has_deletions);
+    const auto stream = reader.create_stream(file, file->info, {}, CachePolicy::bypass);
+    stream->set_chunk_format(ChunkFormat::blocks);
+    std::vector<PartitionChunk> chunks = read_all_chunks(*stream);
+    std::erase_if(chunks, [](const PartitionChunk& chunk) { return chunk.offered_block != nullptr; });
+    EXPECT_EQ(write_memory_file(chunks, number, /*has_digests=*/true)->info.may_have_deletions(),
+              has_deletions);
+  }
+}
+
 TEST_F(SSTableTest, CachedFilterExcludesOnlyAbsentPartitions) {
   // One leaf; several; and partitions that span leaves.
   for (const auto& [vehicle_count, row_count] : {std::pair(100U, 1U), {20'000U, 1U}, {5U, 80'000U}}) {

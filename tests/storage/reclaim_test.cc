@@ -148,28 +148,6 @@ TEST_F(ReclaimTest, AFullDiskAcceptsDeletionsAndThenWritesResume) {
   }
 }
 
-TEST_F(ReclaimTest, DeletionsOfCellsAndOfRowsAreFreed) {
-  write_initial_rows(200);
-  for (const bool deletes_cell : {true, false}) {
-    SCOPED_TRACE(fmt::format("deletes_cell {}", deletes_cell));
-    occupy_until(961);
-    for (const ReplicaPointer& replica : replicas) {
-      for (Partition deletion :
-           rows[replica] | std::views::drop(deletes_cell ? 0 : 20) | std::views::take(20)) {
-        const Tombstone tombstone{node.get_next_timestamp(), node.get_wall_seconds()};
-        Row& row = deletion.rows.at(0);
-        const Cell cell{
-            row.cells.at(0).column, CellKind::deleted, {tombstone.timestamp, 0, tombstone.deletion_time}};
-        row = deletes_cell ? Row{row.clustering_key, {}, {}, {cell}} : Row{row.clustering_key, {}, tombstone};
-        node.write(replica, deletion);
-      }
-    }
-    EXPECT_TRUE(node.run_until([&] { return get_used_percent() < 95; }, 5s));
-    node.run_for(5s);
-  }
-  EXPECT_GE(get_hit_count("storage.compaction.reclaims_deletions"), 2);
-}
-
 TEST_F(ReclaimTest, SplitsOnAFullDiskLeaveTheReserveAndApplyDeletions) {
   for (const ReplicaPointer& replica : replicas) {
     replica->get_compactions().set_options({CompactionStrategy::time_window, 1s});

@@ -50,7 +50,7 @@ class Benchmark:
 
     def fill_and_restart(self) -> None:
         cluster, arguments = self._cluster, self._arguments
-        cluster.start(node_count=1, shard_count=arguments.shards, disk_capacity=f"{4 * arguments.shards}GiB")
+        cluster.start(node_count=1, shard_count=arguments.shards, disk_capacity=f"{2 * arguments.shards}GiB")
         cluster.kill_nodes()
         cluster.restart_nodes()
         empty_resident_bytes = read_resident_bytes(cluster.get_nodes()[0].pid)

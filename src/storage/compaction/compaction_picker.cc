@@ -17,10 +17,13 @@ constexpr std::uint64_t tier_size_ratio = 3;
 constexpr std::size_t min_merge_threshold = 4;
 constexpr std::size_t max_merge_threshold = 8;
 constexpr std::size_t max_input_run_count = 32;
-// Without a merge, a split copies the blocks of a run. For a smaller run, that saves less than a job costs.
-constexpr std::uint64_t min_separately_split_bytes = 256 * kibibyte;
-// For a smaller run, it saves less than two more files cost.
+// Without a merge, a split copies the blocks of a run. For a smaller run, that saves less than two more files
+// cost.
 constexpr std::uint64_t min_unmerged_split_bytes = 64 * kibibyte;
+// A smaller run is always split together with others, which shares the cost of a job.
+constexpr std::uint64_t min_separately_split_bytes = 256 * kibibyte;
+// Larger ones are up to this total, above which that cost is negligible.
+constexpr std::uint64_t max_split_batch_bytes = 32 * mebibyte;
 // A past window is merged into one run once the other runs add up to this fraction of its largest.
 constexpr std::uint64_t past_window_divisor = 4;
 
@@ -120,7 +123,9 @@ std::uint64_t choose_fragment_bytes(const std::vector<Run>& runs, const Compacti
 std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOptions& options,
                                    const StorageSizes& sizes) {
   runs = limit_inputs(std::move(runs), sizes);
-  while (runs.size() > 1 && runs.back().size_bytes >= min_separately_split_bytes) {
+  const std::uint64_t max_batch_bytes = std::min(max_split_batch_bytes, sizes.fragment_bytes);
+  while (runs.size() > 1 && runs.back().size_bytes >= min_separately_split_bytes &&
+         sum_sizes(runs) > max_batch_bytes) {
     runs.pop_back();
   }
   while (sum_sizes(runs) >= sizes.max_working_bytes &&
@@ -132,14 +137,15 @@ std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOption
 
 std::vector<std::vector<FileInfo>> group_split_inputs(const std::vector<Run>& runs,
                                                       const CompactionOptions& options) {
-  std::vector<FileInfo> files = list_files(runs);
-  if (std::ranges::any_of(files, &FileInfo::has_mixed_windows)) {
-    return {std::move(files)};
-  }
+  // The pieces of mixed windows are tiny unless they are merged with the other runs of their windows.
+  const bool has_mixed_windows = std::ranges::any_of(list_files(runs), &FileInfo::has_mixed_windows);
+  const std::uint64_t min_unmerged_bytes =
+      has_mixed_windows ? min_separately_split_bytes : min_unmerged_split_bytes;
   std::vector<std::vector<FileInfo>> groups;
-  for (const auto& [window, window_runs] : group_by_window(runs, options)) {
+  for (const auto& [window, window_runs] :
+       group_by_window(runs, has_mixed_windows ? CompactionOptions() : options)) {
     for (const Run& run : window_runs) {
-      if (&run == &window_runs.front() || run.size_bytes >= min_unmerged_split_bytes) {
+      if (&run == &window_runs.front() || run.size_bytes >= min_unmerged_bytes) {
         groups.emplace_back();
       }
       groups.back().append_range(run.files);

@@ -40,8 +40,8 @@ struct Run {
 // REQUIRES: `runs` is not empty.
 [[nodiscard]] std::uint64_t get_max_window_bytes(const std::vector<Run>& runs,
                                                  const CompactionOptions& options);
-// Takes several runs only if they are small, and several windows only if those fit the working space.
-// REQUIRES: `runs` is not empty.
+// Takes several runs only if they are small or fit one fragment, and several windows only if those fit the
+// working space. REQUIRES: `runs` is not empty.
 [[nodiscard]] std::vector<Run> pick_split_inputs(std::vector<Run> runs, const CompactionOptions& options,
                                                  const StorageSizes& sizes);
 // The sets of files that a split of `runs` merges: the smallest runs of a window, or else one run, whose

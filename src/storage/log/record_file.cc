@@ -203,6 +203,7 @@ Task<Result<>> RecordFile::reset(std::uint64_t sequence, Bytes annotation) {
 
 Task<Result<>> RecordFile::append(BytesView payload) {
   Bytes frame(frame_header_bytes, '\0');
+  frame.reserve(payload.size() + (2 * frame_header_bytes) + block_bytes);  // With the padding.
   co_return co_await append_in_place(frame.append(payload));
 }
 
