@@ -125,6 +125,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Backup: deleting shared files](backup-deletion.md) — *replaced by [backup-catalog](backup-catalog.md)*
 - [K16: one catalog orders the backups and deletions of a location](backup-catalog.md)
 - [S3: where a failed request is repeated](s3-retries.md)
+- [Backup: a slow node and a slow etcd](backup-slow-node.md)
 - [Restore by adopting files](restore-by-adoption.md)
 - [Restore: space and selection](backup-selective-restore.md)
 - [Restore: progress without a progress record](restore-progress.md)

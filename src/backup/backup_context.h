@@ -29,6 +29,7 @@ struct BackupContext {
   std::set<std::string> denied_locations;  // This shard's last upload to them was refused access.
   // The pinned files of spare captures. The driver sends them again after a restart or an adoption.
   std::map<BackupId, std::set<FileId>> spare_files;
+  std::map<BackupId, std::set<FileId>> urgent_files;  // From the last ReleasePinsRequest.
   // From AssignGenerationsRequest. A capture adds its backup, and removes its files, unless its generation is
   // 0.
   std::map<BackupId, GenerationMap> assigned_generations;

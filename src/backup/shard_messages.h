@@ -107,6 +107,10 @@ struct ReleasePinsRequest {
   BackupId backup;
   std::optional<std::vector<FileId>> files;  // Sorted. Absent: all.
   std::vector<FileId> spare_files;           // The shard uploads all others.
+  std::vector<FileId>
+      urgent_files;  // They go before other live files, so that a slow node can release its own.
+
+  static constexpr std::array earlier_field_counts{3, 3, 3};
 };
 
 struct DeferredFiles {

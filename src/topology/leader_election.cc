@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration heartbeat_interval = 400ms;
 constexpr Duration leadership_timeout = 2s;
+constexpr Duration max_leadership_timeout = 8s;
 constexpr Duration resignation_timeout = 200ms;
 constexpr Duration garbage_collection_interval = 10s;
 // The history is compacted this often, up to the revision of one interval ago.
@@ -17,6 +18,9 @@ constexpr Duration compaction_interval = 60s;
 struct Heartbeat {
   NodeId node;
   std::uint64_t nonce = 0;
+  Duration timeout = leadership_timeout;  // Longer while the store is slow.
+
+  static constexpr std::array earlier_field_counts{2, 2, 2};
 };
 
 }  // namespace
@@ -39,7 +43,7 @@ Task<> LeaderElection::resign() {
     co_return;
   }
   // Long enough for a takeover even if the key is not deleted.
-  candidacy_time_ = runtime_.executor.get_time() + leadership_timeout + (3 * heartbeat_interval);
+  candidacy_time_ = runtime_.executor.get_time() + compute_timeout() + (3 * heartbeat_interval);
   leadership_end_time_ = TimePoint::min();
   std::stop_source timeout;
   const ScopedTimer timer(runtime_.executor, runtime_.executor.get_deadline(resignation_timeout),
@@ -54,25 +58,32 @@ bool LeaderElection::is_leader() const { return runtime_.executor.get_time() < l
 
 Task<> LeaderElection::run_election() {
   do {
-    co_await observe_heartbeat();
+    // The compare-and-swap needs no read while the last write has succeeded.
+    co_await (is_leader() && has_written_heartbeat_ ? write_heartbeat() : observe_heartbeat());
   } while (co_await sleep_for(heartbeat_interval, tasks_.get_stop_token()));
 }
 
+// A heartbeat counts from its start, and must last until the next one has been committed.
+Duration LeaderElection::compute_timeout() const {
+  return runtime_.version_gate.is_active(4) ? std::clamp((3 * store_latency_) + heartbeat_interval,
+                                                         leadership_timeout, max_leadership_timeout)
+                                            : leadership_timeout;
+}
+
 Task<> LeaderElection::observe_heartbeat() {
+  const TimePoint start_time = runtime_.executor.get_time();
   auto heartbeat = co_await store_.get_value(std::string(leader_key), tasks_.get_stop_token());
   if (!heartbeat) {
     co_return;
   }
   const TimePoint now = runtime_.executor.get_time();
+  store_latency_ = now - start_time;
+  const Heartbeat decoded = decode_stored<Heartbeat>(heartbeat->value_or(Bytes())).value_or(Heartbeat());
   if (*heartbeat != heartbeat_) {
     heartbeat_ = *std::move(heartbeat);
-    takeover_time_ = now + leadership_timeout;
+    takeover_time_ = now + std::min(decoded.timeout, max_leadership_timeout);
   }
-  const auto is_local = [this](const Bytes& value) {
-    const auto decoded = decode_stored<Heartbeat>(value);
-    return decoded && decoded->node == local_node_;
-  };
-  if (now >= candidacy_time_ && (!heartbeat_ || is_local(*heartbeat_) || now >= takeover_time_)) {
+  if (now >= candidacy_time_ && (!heartbeat_ || decoded.node == local_node_ || now >= takeover_time_)) {
     co_await write_heartbeat();
   } else {
     leadership_end_time_ = TimePoint::min();
@@ -81,18 +92,25 @@ Task<> LeaderElection::observe_heartbeat() {
 
 Task<> LeaderElection::write_heartbeat() {
   const TimePoint start_time = runtime_.executor.get_time();
-  const KeyValue entry = encode_entry(std::string(leader_key), Heartbeat{local_node_, runtime_.random()});
+  const Duration timeout = compute_timeout();
+  const KeyValue entry =
+      encode_entry(std::string(leader_key), Heartbeat{local_node_, runtime_.random(), timeout});
   Transaction transaction{{{entry.key, heartbeat_}}, {entry}};
   const Result<Revision> revision = co_await store_.commit(std::move(transaction), tasks_.get_stop_token());
+  has_written_heartbeat_ = revision.has_value();
+  if (!revision && revision.error().code == ErrorCode::conflict) {
+    leadership_end_time_ = TimePoint::min();
+  }
   if (!revision || start_time < candidacy_time_) {
     co_return;
   }
+  store_latency_ = runtime_.executor.get_time() - start_time;
   if (!is_leader()) {
     runtime_.logger.info("this node is the cluster leader");
   }
   heartbeat_ = entry.value;
   revision_ = *revision;
-  leadership_end_time_ = start_time + leadership_timeout;
+  leadership_end_time_ = start_time + timeout;
 }
 
 Task<> LeaderElection::run_maintenance() {

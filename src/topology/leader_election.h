@@ -29,6 +29,7 @@ class LeaderElection {
   Task<> observe_heartbeat();
   Task<> write_heartbeat();
   Task<> run_maintenance();
+  [[nodiscard]] Duration compute_timeout() const;
 
   Runtime& runtime_;
   MetadataStore& store_;
@@ -37,7 +38,9 @@ class LeaderElection {
   TimePoint takeover_time_;                      // When this node may replace heartbeat_.
   TimePoint candidacy_time_ = TimePoint::min();  // Before this, the node writes no heartbeat.
   TimePoint leadership_end_time_ = TimePoint::min();
-  Revision revision_ = 0;  // Of this node's last heartbeat.
+  bool has_written_heartbeat_ = false;  // The last attempt has succeeded.
+  Duration store_latency_{};            // Of the last successful request.
+  Revision revision_ = 0;               // Of this node's last heartbeat.
   TaskGroup tasks_;
 };
 

@@ -40,7 +40,7 @@ void SimulatedS3::put_object(const std::string& key, Bytes contents, TimePoint n
 
 Task<Result<HttpResponse>> SimulatedS3::send(HttpRequest request, std::stop_token stop) {
   const Executor& executor = *(co_await get_task_context()).executor;
-  co_await sleep_for(latency, stop);
+  co_await sleep_for(latency + (get_extra_latency ? get_extra_latency(request) : Duration()), stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
   const std::optional<Fault> fault = select_fault ? select_fault(request) : std::nullopt;
   if (!fault || fault->is_applied) {

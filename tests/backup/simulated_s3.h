@@ -25,6 +25,7 @@ class SimulatedS3 final : public HttpClient {
 
   std::map<std::string, Object> objects;
   Duration latency = 1ms;
+  std::function<Duration(const HttpRequest&)> get_extra_latency;
   std::function<std::optional<Fault>(const HttpRequest&)> select_fault;
   // Of the bodies of the requests that were executed, and of their responses.
   std::uint64_t uploaded_bytes = 0;

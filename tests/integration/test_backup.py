@@ -20,7 +20,7 @@ from tools.support.minio_server import HOST, MinioServer
 DEVICE_COUNT = 200
 READING_COUNT = 20
 UPLOAD_LINE = re.compile(
-    r'uploaded file ([0-9a-f]{32}) state=(?:cleaned_up|adopted|compacted|moving|live) bytes=\d+"$'
+    r'uploaded file ([0-9a-f]{32}) state=(?:cleaned_up|adopted|compacted|urgent|moving|live) bytes=\d+"$'
 )
 
 

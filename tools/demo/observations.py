@@ -17,7 +17,7 @@ HANDOVER_LINE = re.compile(r"time=(\S+) .*source=shard-(\d+) .*handed over file 
 class Upload:
     node: str
     file_id: str
-    state: str  # As the node logged it: cleaned_up, compacted, moving or live.
+    state: str  # As the node logged it: cleaned_up, compacted, urgent, moving or live.
     size_bytes: int
     end_time: float  # As the object store recorded it.
     shard: int = 0

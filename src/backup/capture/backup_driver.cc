@@ -30,7 +30,7 @@ class BackupDriver {
         stop_(job.get_stop_token()),
         spool_(context.runtime, context.storage, &job),
         collector_(context, job, spool_),
-        uploads_(context, job, files_, spare_files_, objects_) {}
+        uploads_(context, job, files_, spare_files_, urgent_files_, objects_) {}
 
   Task<> run();
   // The destructor would stall the shard.
@@ -38,6 +38,7 @@ class BackupDriver {
     co_await collector_.load_manifest({});
     co_await files_.clear();
     co_await spare_files_.clear();
+    co_await urgent_files_.clear();
     co_await reused_files_.clear();
     co_await objects_.clear();
     co_await spool_.close();
@@ -52,6 +53,10 @@ class BackupDriver {
   Task<Result<>> replace_lost_captures();
   // Returns false if a capture is lost: no reachable shard pins one of its files, and the store lacks it.
   Task<Result<bool>> upload_files(Duration unreachable_timeout);
+  Task<Result<>> index_captured_files();
+  // Ends early if spare captures should replace those of slow nodes, and returns those.
+  Task<Result<std::vector<CaptureExchange>>> wait_for_reachable_shards(bool waits_for_capture_list);
+  Task<Result<std::vector<CaptureExchange>>> plan_exchanges();
   Task<Result<>> save_pending_manifest(std::stop_token stop);
   Task<> watch_stored_files(std::stop_token stop);
   Task<Result<>> review_pins();
@@ -71,11 +76,13 @@ class BackupDriver {
   CaptureCollector collector_;
   FileIndex files_;  // Also those of lost captures, whose pins may be needed again.
   FileIndex spare_files_;
+  FileIndex urgent_files_;  // Of the tablets whose capture on a slow node has become the spare one.
   // Stored at the first listing after the captures, so perhaps by an earlier backup, and not verified yet.
   FileIndex reused_files_;
   bool has_listed_reused_files_ = false;  // Since the last captures.
   bool has_listed_store_ = false;
   bool has_first_captures_ = false;
+  bool has_lost_captures_ = false;
   BackupSummary summary_;  // Of the last captures.
   ReusableObjects objects_;
   std::optional<CatalogWriter> catalog_;
@@ -192,6 +199,7 @@ Task<Result<>> BackupDriver::replace_lost_captures() {
     }
     co_return file.has_value();
   };
+  has_lost_captures_ = true;
   LossCounts totals;
   for (bool is_stored = false; !is_stored;) {
     context_.runtime.sync_points.mark("backup.captures_lost");
@@ -239,8 +247,8 @@ Task<Result<BackupManifest>> BackupDriver::load_pending_manifest() {
   co_return BackupManifest{.id = id_, .start_time = record.status.start_time, .series = record.series};
 }
 
-Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
-  const bool has_lost_files = files_.get_file_count() > 0;
+Task<Result<>> BackupDriver::index_captured_files() {
+  const bool has_earlier_files = files_.get_file_count() > 0;
   const auto add_files = [this](const Capture& /*capture*/, std::span<const storage::FileInfo> files) {
     for (const storage::FileInfo& file : files) {
       if (files_.add_file(file) && has_listed_store_) {
@@ -248,14 +256,63 @@ Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
       }
     }
   };
-  CO_RETURN_IF_ERROR(co_await visit_captures(collector_.get_manifest(), add_files));
+  const auto add_captures = [&] { return visit_captures(collector_.get_manifest(), add_files); };
+  // A file that is no longer in the index can be a spare one.
+  CO_RETURN_IF_ERROR(co_await (has_lost_captures_ ? add_captures() : files_.replace_files(add_captures)));
   has_listed_reused_files_ = false;
   summary_ = make_summary(collector_.get_manifest(), files_.get_file_count(), files_.get_total_bytes());
-  if (has_lost_files) {
+  if (has_earlier_files) {
     CO_ASSIGN_OR_RETURN(summary_, co_await summarize_captures());
   }
+  co_return co_await review_pins();
+}
+
+Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
+  CO_RETURN_IF_ERROR(co_await index_captured_files());
   CO_RETURN_IF_ERROR(co_await uploads_.estimate_remaining_bytes(collector_.get_manifest()));
-  CO_RETURN_IF_ERROR(co_await review_pins());
+  // An unreachable shard may have no pins, so the store is checked before any wait for one.
+  CO_ASSIGN_OR_RETURN(auto exchanges, co_await wait_for_reachable_shards(/*waits_for_capture_list=*/true));
+  while (!exchanges.empty()) {
+    context_.runtime.sync_points.mark("backup.captures_exchanged");
+    context_.runtime.logger.info("backup {}: spare captures replace {} captures of slow nodes", id_,
+                                 exchanges.size());
+    CO_RETURN_IF_ERROR(co_await collector_.exchange_captures(std::move(exchanges), urgent_files_));
+    catalog_->invalidate_captures();
+    CO_RETURN_IF_ERROR(co_await index_captured_files());
+    CO_ASSIGN_OR_RETURN(exchanges, co_await wait_for_reachable_shards(/*waits_for_capture_list=*/false));
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_stored, co_await job_.retry([this] { return check_stored_files(); }));
+  if (is_stored || !uploads_.has_unreachable_shard()) {
+    co_return is_stored;
+  }
+  CO_RETURN_IF_ERROR(co_await uploads_.wait_for_uploads(summary_.total_bytes, unreachable_timeout));
+  co_return co_await job_.retry([this] { return check_stored_files(); });
+}
+
+Task<Result<std::vector<CaptureExchange>>> BackupDriver::plan_exchanges() {
+  std::map<FileId, NodeId> slow_pins = co_await uploads_.list_slow_pins();
+  const auto should_exchange = [&](const Capture& capture, const Capture& spare) -> Task<Result<bool>> {
+    CO_ASSIGN_OR_RETURN(const auto files, co_await capture.files.read_files());
+    std::optional<NodeId> slow_node;
+    std::uint64_t pinned_bytes = 0;
+    for (const storage::FileInfo& file : files) {
+      if (const auto pin = slow_pins.find(file.id); pin != slow_pins.end()) {
+        slow_node = pin->second;
+        pinned_bytes += file.size_bytes;
+      }
+    }
+    co_return slow_node&& uploads_.get_forecast().try_move_work(*slow_node, pinned_bytes, spare.node,
+                                                                spare.files.get_summary().total_bytes);
+  };
+  auto exchanges = co_await collector_.plan_exchanges(should_exchange);
+  for (; !slow_pins.empty(); slow_pins.erase(slow_pins.begin())) {
+    co_await maybe_yield();
+  }
+  co_return exchanges;
+}
+
+Task<Result<std::vector<CaptureExchange>>> BackupDriver::wait_for_reachable_shards(
+    bool waits_for_capture_list) {
   TaskGroup store_tasks(co_await get_task_context());
   bool is_saved = false;
   bool has_save_failed = false;
@@ -272,23 +329,27 @@ Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
     }
     co_await watch_stored_files(stop);
   });
-  const TimePoint start_time = context_.get_time();
-  co_await save_ended.wait_until([&] { return is_saved; }, stop_,
-                                 start_time + failed_pending_manifest_timeout);
-  co_await save_ended.wait_until([&] { return is_saved || has_save_failed; }, stop_,
-                                 start_time + slow_pending_manifest_timeout);
+  if (const TimePoint start_time = context_.get_time(); waits_for_capture_list) {
+    co_await save_ended.wait_until([&] { return is_saved; }, stop_,
+                                   start_time + failed_pending_manifest_timeout);
+    co_await save_ended.wait_until([&] { return is_saved || has_save_failed; }, stop_,
+                                   start_time + slow_pending_manifest_timeout);
+  }
   job_.set_transferring();
   has_first_captures_ = true;
-  // An unreachable shard may have no pins, so the store is checked before any wait for one.
-  const Result<> result = co_await uploads_.wait_for_uploads(summary_.total_bytes, Duration());
+  std::vector<CaptureExchange> exchanges;
+  // After a loss the index has files of no capture, whose pins may be needed again.
+  const auto find_exchanges = [&]() -> Task<Result<bool>> {
+    if (!has_lost_captures_) {
+      CO_ASSIGN_OR_RETURN(exchanges, co_await plan_exchanges());
+    }
+    co_return !exchanges.empty();
+  };
+  const Result<> result =
+      co_await uploads_.wait_for_uploads(summary_.total_bytes, Duration(), find_exchanges);
   co_await store_tasks.close();
   CO_RETURN_IF_ERROR(result);
-  CO_ASSIGN_OR_RETURN(const bool is_stored, co_await job_.retry([this] { return check_stored_files(); }));
-  if (is_stored || !uploads_.has_unreachable_shard()) {
-    co_return is_stored;
-  }
-  CO_RETURN_IF_ERROR(co_await uploads_.wait_for_uploads(summary_.total_bytes, unreachable_timeout));
-  co_return co_await job_.retry([this] { return check_stored_files(); });
+  co_return exchanges;
 }
 
 // Counts each file once. Several passes avoid a second index of all files.
@@ -330,7 +391,9 @@ Task<> BackupDriver::watch_stored_files(std::stop_token stop) {
     } else {
       // After a failure no more pins are released early, and check_stored_files() reports it.
       std::ignore = co_await review_pins();
-      delay = std::max(min_listing_interval, (context_.get_time() - start_time) * listing_pause_factor);
+      // A slow node frees its files only after a listing.
+      const int pause_factor = urgent_files_.get_file_count() > 0 ? 2 : listing_pause_factor;
+      delay = std::max(min_listing_interval, (context_.get_time() - start_time) * pause_factor);
     }
     co_await sleep_for(delay, stop);
   }

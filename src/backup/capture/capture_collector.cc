@@ -39,6 +39,7 @@ constexpr Duration min_batch_retention_duration = 35s;
 constexpr Duration max_batch_retention_duration = 10min;
 // For a capture that must upload its memtables, and that no other replica can replace.
 constexpr Duration memtable_upload_timeout = 10min;
+constexpr Duration slow_round_report_interval = 3s;
 constexpr Duration min_round_delay = 10ms;
 constexpr Duration max_round_delay = 500ms;
 
@@ -322,6 +323,8 @@ Task<Result<>> CaptureCollector::run_rounds(const BatchRecorder* batches) {
         co_await remove_incompatible_captures();
       }
       remaining_spare_round_count_ -= std::min(remaining_spare_round_count_, 1UZ);
+    } else {
+      job_.set_wait_cause(fmt::format("the schema cannot be read from etcd: {}", result.error()));
     }
     co_await retry.wait();
     CO_RETURN_IF_ERROR(check_stop(stop));
@@ -399,6 +402,53 @@ bool CaptureCollector::try_replace_by_spare(std::size_t table_index, const Captu
     }
   }
   return is_replaced();
+}
+
+Task<Result<std::vector<CaptureExchange>>> CaptureCollector::plan_exchanges(
+    ExchangePredicate should_exchange) const {
+  std::vector<CaptureExchange> exchanges;
+  for (std::size_t index = 0; index < table_ids_.size(); ++index) {
+    std::set<const Capture*> exchanged_captures;
+    for (const Capture& spare : spare_captures_[index].list_captures()) {
+      co_await maybe_yield();
+      const std::vector<const Capture*> captures = capture_sets_[index].find_overlapping(spare.range);
+      if (std::ranges::contains(captures, spare.slot, &Capture::slot)) {
+        continue;
+      }
+      for (const Capture* capture : captures) {
+        if (capture->range != spare.range || capture->basis != spare.basis ||
+            !capture->late_file_indexes.empty() || exchanged_captures.contains(capture)) {
+          continue;
+        }
+        CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await should_exchange(*capture, spare));
+        if (is_accepted) {
+          exchanged_captures.insert(capture);
+          exchanges.push_back({index, *capture, spare});
+          break;
+        }
+      }
+    }
+  }
+  co_return exchanges;
+}
+
+Task<Result<>> CaptureCollector::exchange_captures(std::vector<CaptureExchange> exchanges, FileIndex& files) {
+  for (const auto& [index, capture, spare] : exchanges) {
+    capture_sets_[index].remove_capture(capture);
+    capture_sets_[index].add_capture(spare);
+    spare_captures_[index].remove_capture(spare);
+    spare_captures_[index].add_capture(capture);
+    for (const Capture* needed : capture_sets_[index].find_overlapping(spare.range)) {
+      CO_ASSIGN_OR_RETURN(const auto needed_files, co_await needed->files.read_files());
+      std::ranges::for_each(needed_files, std::bind_front(&FileIndex::add_file, &files));
+    }
+    co_await maybe_yield();
+  }
+  for (std::size_t index = 0; index < table_ids_.size(); ++index) {
+    manifest_.tables[index].captures = co_await capture_sets_[index].copy_captures();
+    manifest_.tables[index].spare_captures = co_await spare_captures_[index].copy_captures();
+  }
+  co_return {};
 }
 
 Task<Result<>> CaptureCollector::add_spare_files(FileIndex& files, CapturePredicate is_at_risk) const {
@@ -542,6 +592,10 @@ Task<Result<>> CaptureCollector::run_round(const Round& round) {
   const std::size_t captures_in_flight_for_each_shard = std::clamp(
       max_capture_task_count / (round.captures.size() + 1), 1UZ, max_captures_in_flight_for_each_shard);
   Semaphore permits(max_captures_in_flight);
+  std::map<NodeId, std::size_t> remaining_counts;
+  for (const auto& [shard, captures] : round.captures) {
+    remaining_counts[shard.first] += captures.size();
+  }
   const auto capture_on_shard = [&](const auto& entry) -> Task<Result<>> {
     const ShardKey shard = entry.first;
     const Result<> result = co_await for_each_concurrently(
@@ -549,6 +603,7 @@ Task<Result<>> CaptureCollector::run_round(const Round& round) {
         [&](const PlannedCapture& planned) -> Task<Result<>> {
           CO_ASSIGN_OR_RETURN(const auto permit, co_await permits.acquire());
           const Result<> captured = co_await request_capture(shard, planned);
+          --remaining_counts[shard.first];
           if (!captured && captured.error().code == ErrorCode::corruption &&
               planned.tablet->replicas.size() == 1) {
             outcome = make_error(ErrorCode::corruption,
@@ -567,7 +622,18 @@ Task<Result<>> CaptureCollector::run_round(const Round& round) {
     }
     co_return {};
   };
+  TaskGroup reporter(co_await get_task_context());
+  reporter.spawn([&]() -> Task<> {
+    while (co_await sleep_for(slow_round_report_interval, reporter.get_stop_token())) {
+      const auto& [node, count] =
+          *std::ranges::max_element(remaining_counts, {}, [](const auto& entry) { return entry.second; });
+      job_.set_progress_cause(
+          fmt::format("node {} has {} captures left", context_.get_node_name(node), count));
+    }
+  });
   std::ignore = co_await for_each_concurrently(round.captures, max_captures_in_flight, capture_on_shard);
+  co_await reporter.close();
+  job_.set_progress_cause("");
   // Above, an error of the spool has counted as one of a shard.
   CO_RETURN_IF_ERROR(co_await spool_.spill());
   co_return outcome;

@@ -16,12 +16,19 @@ struct LossCounts {
   std::size_t missing_count = 0;
 };
 
+struct CaptureExchange {
+  std::size_t table_index = 0;
+  Capture capture;
+  Capture spare;
+};
+
 // The number of slots whose captures cover each range.
 using SlotCounts = std::vector<std::pair<TabletRange, std::size_t>>;
 
 class CaptureCollector {
  public:
   using CapturePredicate = std::function<Task<Result<bool>>(const Capture&)>;
+  using ExchangePredicate = std::function<Task<Result<bool>>(const Capture& capture, const Capture& spare)>;
 
   // The file lists of new captures go to `spool`.
   CaptureCollector(BackupContext& context, RunningJob& job, Spool& spool);
@@ -34,6 +41,11 @@ class CaptureCollector {
   Task<Result<>> capture_missing_ranges();
   // Replaces them by spare captures where it can. The next captures avoid their shards.
   Task<Result<LossCounts>> remove_captures_if(CapturePredicate is_lost);
+
+  // Finds the captures for which `should_exchange` accepts a spare one of the same range and basis.
+  Task<Result<std::vector<CaptureExchange>>> plan_exchanges(ExchangePredicate should_exchange) const;
+  // Each capture becomes the spare one. Adds the files of all other captures of those ranges to `files`.
+  Task<Result<>> exchange_captures(std::vector<CaptureExchange> exchanges, FileIndex& files);
 
   [[nodiscard]] const BackupManifest& get_manifest() const { return manifest_; }
   // Of the spare captures that overlap a capture which `is_at_risk`.

@@ -7,6 +7,9 @@ namespace tabletdb::backup {
 namespace {
 
 constexpr std::size_t poll_concurrency = 256;
+constexpr std::size_t slow_shard_concurrency = 16;
+// Bounds the memory. The next forecast finds the other files.
+constexpr std::size_t max_slow_pin_count = 200'000;
 constexpr Duration min_poll_interval = 100ms;
 constexpr Duration poll_interval_for_each_shard = 200us;
 constexpr Duration poll_timeout = 5s;
@@ -36,8 +39,10 @@ Task<Result<>> UploadMonitor::estimate_remaining_bytes(const BackupManifest& man
   });
 }
 
-Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Duration unreachable_timeout) {
+Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Duration unreachable_timeout,
+                                               std::function<Task<Result<bool>>()> should_stop) {
   const std::stop_token stop = job_.get_stop_token();
+  update_forecast();
   const auto are_all_shards = [&](bool ShardUploads::* state) {
     return std::ranges::all_of(shards_ | std::views::values, [&](const ShardUploads& uploads) {
       return uploads.is_reachable ? uploads.*state
@@ -46,9 +51,16 @@ Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Durati
   };
   for (bool was_idle = false; !stop.stop_requested();) {
     co_await poll_shards();
+    const bool has_slow_nodes = update_forecast();
     report_progress(total_bytes);
     if (are_all_shards(&ShardUploads::has_stayed_idle)) {
       break;
+    }
+    if (has_slow_nodes && should_stop) {
+      // After an error, the slow nodes keep their work until the next forecast.
+      if (const Result<bool> is_stopped = co_await should_stop(); is_stopped.value_or(false)) {
+        break;
+      }
     }
     const bool is_idle = are_all_shards(&ShardUploads::is_idle);
     if (!std::exchange(was_idle, is_idle) && is_idle) {
@@ -59,6 +71,65 @@ Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Durati
     }
   }
   co_return check_stop(stop);
+}
+
+bool UploadMonitor::update_forecast() {
+  std::map<NodeId, std::uint64_t> remaining_bytes;
+  for (const auto& [shard, uploads] : shards_) {
+    if (context_.rpc.is_responsive(shard.first)) {
+      // The bytes of a request count as sent before the store has confirmed it.
+      remaining_bytes[shard.first] +=
+          std::max<std::uint64_t>(uploads.remaining_bytes, uploads.is_idle ? 0 : 1);
+    }
+  }
+  return forecast_.update(remaining_bytes, context_.get_time()) && !forecast_.get_slow_nodes().empty() &&
+         !context_.get_topology()->get_cluster().background_work.is_upload_paused;
+}
+
+std::string UploadMonitor::describe_slow_nodes() const {
+  for (const NodeId node : forecast_.get_slow_nodes()) {
+    if (const std::uint64_t byte_count = forecast_.get_remaining_bytes(node); byte_count > 0) {
+      return fmt::format("node {} uploads {:.0f} bytes/s, against a median of {:.0f}, and has {} bytes left",
+                         context_.get_node_name(node), forecast_.get_rate(node), forecast_.get_median_rate(),
+                         byte_count);
+    }
+  }
+  return "";
+}
+
+Task<std::map<FileId, NodeId>> UploadMonitor::list_slow_pins() {
+  std::vector<ShardKey> shards(std::from_range, shards_ | std::views::keys);
+  std::erase_if(shards, [this](ShardKey shard) { return !forecast_.get_slow_nodes().contains(shard.first); });
+  std::map<FileId, NodeId> nodes_by_file;
+  const UploadProgressRequest request{job_.get_record().status.id, /*lists_files=*/true};
+  const auto add_pins = [&](ShardKey shard) -> Task<Result<>> {
+    const auto progress = co_await context_.call_shard(shard.first, shard.second, request,
+                                                       get_call_options(shard.first, job_.get_stop_token()));
+    if (!progress) {
+      co_return {};
+    }
+    record_losses(shard, *progress);
+    for (const FileId file : progress->pinned_files) {
+      if (nodes_by_file.size() < max_slow_pin_count && index_.contains(file) && !index_.is_stored(file)) {
+        nodes_by_file.emplace(file, shard.first);
+      }
+      co_await maybe_yield();
+    }
+    co_return {};
+  };
+  std::ignore = co_await for_each_concurrently(shards, slow_shard_concurrency, add_pins);
+  co_return nodes_by_file;
+}
+
+void UploadMonitor::record_losses(ShardKey shard, const UploadProgress& progress) {
+  const std::string node_name = context_.get_node_name(shard.first);
+  shards_.at(shard).abandoned_bytes += progress.abandoned_bytes;
+  if (progress.has_dropped_pins) {
+    job_.set_note(NoteKind::dropped_pins, describe_dropped_pins(node_name));
+  }
+  if (!progress.read_error.empty()) {
+    read_error_ = fmt::format("node {} reported: {}", node_name, progress.read_error);
+  }
 }
 
 Task<> UploadMonitor::poll_shards() {
@@ -93,6 +164,8 @@ Task<Result<UploadProgress>> UploadMonitor::request_progress(ShardKey shard, Sha
         release.spare_files.push_back(file);
       } else if (!is_captured || index_.is_stored(file)) {
         release.files->push_back(file);
+      } else if (urgent_index_.contains(file) && context_.runtime.version_gate.is_active(4)) {
+        release.urgent_files.push_back(file);
       }
       co_await maybe_yield();
     }
@@ -160,17 +233,12 @@ Task<Result<>> UploadMonitor::poll_shard(ShardKey shard, ShardUploads& uploads) 
   const bool has_adopted =
       std::exchange(uploads.adoption_number, progress->adoption_number) != progress->adoption_number;
   uploads.has_stayed_idle = was_idle && uploads.is_idle && !has_adopted;
-  uploads.remaining_bytes = progress->remaining_bytes;
-  uploads.abandoned_bytes += progress->abandoned_bytes;
+  const std::uint64_t previous_bytes = std::exchange(uploads.remaining_bytes, progress->remaining_bytes);
+  forecast_.add_progress(shard.first, previous_bytes - std::min(previous_bytes, uploads.remaining_bytes));
+  record_losses(shard, *progress);
   uploads.wait_cause = progress->store_error.empty()
                            ? ""
                            : fmt::format("node {} cannot upload: {}", node_name, progress->store_error);
-  if (progress->has_dropped_pins) {
-    job_.set_note(NoteKind::dropped_pins, describe_dropped_pins(node_name));
-  }
-  if (!progress->read_error.empty()) {
-    read_error_ = fmt::format("node {} reported: {}", node_name, progress->read_error);
-  }
   co_return {};
 }
 
@@ -190,7 +258,10 @@ void UploadMonitor::report_progress(std::uint64_t total_bytes) {
                                    static_cast<double>(total_bytes));
   }
   job_.set_byte_counts(total_bytes, total_bytes - std::min(total_bytes, missing_bytes));
-  job_.set_wait_cause(wait_cause.empty() && !objects_.is_loaded() ? deferral_cause_ : wait_cause);
+  if (wait_cause.empty()) {
+    wait_cause = objects_.is_loaded() ? describe_slow_nodes() : deferral_cause_;
+  }
+  job_.set_wait_cause(std::move(wait_cause));
 }
 
 bool UploadMonitor::has_unreachable_shard() const {

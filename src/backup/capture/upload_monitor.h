@@ -5,6 +5,7 @@
 #pragma once
 
 #include "backup/capture/reusable_objects.h"
+#include "backup/capture/upload_forecast.h"
 #include "backup/jobs/running_job.h"
 #include "backup/objects/file_index.h"
 #include "backup/shard_messages.h"
@@ -13,10 +14,16 @@ namespace tabletdb::backup {
 
 class UploadMonitor {
  public:
-  // The backup needs the files of `index` that are not stored, and may need those of `spare_index`.
+  // The backup needs the files of `index` that are not stored, and may need those of `spare_index`. The
+  // shards upload those of `urgent_index` before other live files.
   UploadMonitor(BackupContext& context, RunningJob& job, const FileIndex& index, const FileIndex& spare_index,
-                const ReusableObjects& objects)
-      : context_(context), job_(job), index_(index), spare_index_(spare_index), objects_(objects) {}
+                const FileIndex& urgent_index, const ReusableObjects& objects)
+      : context_(context),
+        job_(job),
+        index_(index),
+        spare_index_(spare_index),
+        urgent_index_(urgent_index),
+        objects_(objects) {}
 
   // Call after new captures. Sets the progress of the shards that have not answered yet.
   Task<Result<>> estimate_remaining_bytes(const BackupManifest& manifest);
@@ -27,8 +34,13 @@ class UploadMonitor {
   // Repeats only this part of a poll, which needs no index, while `is_capturing()`.
   Task<> assign_generations_while(std::function<bool()> is_capturing, std::stop_token stop);
   Task<> poll_shards();
-  // Goes on without a shard that has not answered for `unreachable_timeout`.
-  Task<Result<>> wait_for_uploads(std::uint64_t total_bytes, Duration unreachable_timeout);
+  // Goes on without a shard that has not answered for `unreachable_timeout`. Awaits `should_stop`, if that is
+  // set, each time the forecast has found slow nodes, and returns early if it is true.
+  Task<Result<>> wait_for_uploads(std::uint64_t total_bytes, Duration unreachable_timeout,
+                                  std::function<Task<Result<bool>>()> should_stop = nullptr);
+  [[nodiscard]] UploadForecast& get_forecast() { return forecast_; }
+  // The pinned files of the slow nodes, with their nodes. Skips a shard that does not answer.
+  Task<std::map<FileId, NodeId>> list_slow_pins();
   // A shard that misses this call reads from the job's record that its pins have ended.
   Task<> release_all_pins(std::stop_token stop);
 
@@ -55,13 +67,20 @@ class UploadMonitor {
   Task<Result<UploadProgress>> request_progress(ShardKey shard, ShardUploads& uploads);
   Task<Result<>> assign_generations(ShardKey shard, std::stop_token stop);
   [[nodiscard]] rpc::CallOptions get_call_options(NodeId node, std::stop_token stop) const;
+  // A shard reports each loss once.
+  void record_losses(ShardKey shard, const UploadProgress& progress);
   void report_progress(std::uint64_t total_bytes);
+  // Returns true if it has new rates, and some node is slow.
+  bool update_forecast();
+  [[nodiscard]] std::string describe_slow_nodes() const;
 
   BackupContext& context_;
   RunningJob& job_;
   const FileIndex& index_;
   const FileIndex& spare_index_;
+  const FileIndex& urgent_index_;
   const ReusableObjects& objects_;
+  UploadForecast forecast_;
   std::map<ShardKey, ShardUploads> shards_;
   std::uint64_t review_number_ = 0;
   Semaphore review_slots_{32};        // Each review has all pins of a shard in memory.

@@ -61,9 +61,10 @@ Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update)
     if (!record.snapshot_time && (progress_.is_transferring || record.has_pending_manifest)) {
       record.snapshot_time = progress_.snapshot_time;
     }
+    const std::string& error_cause =
+        progress_.wait_cause.empty() ? progress_.retried_error : progress_.wait_cause;
     record.status.message = compose_message(
-        record, {progress_.wait_cause.empty() ? progress_.retried_error : progress_.wait_cause,
-                 progress_.stall_cause});
+        record, {error_cause.empty() ? progress_.progress_cause : error_cause, progress_.stall_cause});
   };
   const auto stop_if_finished = [this](const Error& error) {
     if (error.code == ErrorCode::aborted) {

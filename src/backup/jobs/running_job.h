@@ -31,6 +31,8 @@ class RunningJob {
   void set_wait_cause(std::string wait_cause) { progress_.wait_cause = std::move(wait_cause); }
   // Shown beside the wait cause, which a driver that is blocked in a call cannot update.
   void set_stall_cause(std::string stall_cause) { progress_.stall_cause = std::move(stall_cause); }
+  // Shown if there is no error to show.
+  void set_progress_cause(std::string cause) { progress_.progress_cause = std::move(cause); }
   void set_note(NoteKind kind, std::string note) { progress_.notes[kind] = std::move(note); }
 
   // These retry until they succeed or the driver must stop.
@@ -80,6 +82,7 @@ class RunningJob {
     std::optional<WallTime> snapshot_time;
     std::string wait_cause;
     std::string stall_cause;
+    std::string progress_cause;
     std::string retried_error;  // Of a request of this shard to the store.
     std::map<NoteKind, std::string> notes;
 

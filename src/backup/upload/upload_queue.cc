@@ -30,7 +30,8 @@ constexpr std::size_t max_read_error_count = 4096;
 constexpr Duration stored_file_check_delay = 400ms;
 
 std::string_view get_state_name(const PendingFile& file) {
-  constexpr std::array<std::string_view, 5> names = {"cleaned_up", "compacted", "moving", "live", "spare"};
+  constexpr std::array<std::string_view, 6> names = {"cleaned_up", "compacted", "urgent",
+                                                     "moving",     "live",      "spare"};
   return file.is_adopted && file.rank != UploadRank::cleaned_up ? "adopted"
                                                                 : names[std::to_underlying(file.rank)];
 }
@@ -70,6 +71,12 @@ void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
     }
   }
   checked_files_ = std::move(still_checked_files);
+  // All nodes take live files in token order, so tablets become complete one by one, which frees their
+  // spares.
+  for (const UploadRank rank : {UploadRank::urgent, UploadRank::live}) {
+    std::ranges::stable_sort(files_by_rank[rank], {},
+                             [](const PendingFile* file) { return file->info.first_token; });
+  }
   waiting_files_.clear();
   for (PendingFile* file : files_by_rank | std::views::values | std::views::join) {
     waiting_files_.push_back(std::move(*file));
@@ -118,7 +125,7 @@ Task<> UploadQueue::close() {
 
 bool UploadQueue::is_uploading(BackupId backup) const {
   return std::ranges::any_of(uploads_ | std::views::values, [&](const Upload& upload) {
-    return std::ranges::contains(upload.file.backups, backup);
+    return !upload.file.is_spare && std::ranges::contains(upload.file.backups, backup);
   });
 }
 

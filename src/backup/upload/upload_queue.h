@@ -22,7 +22,7 @@ namespace tabletdb::backup {
 
 // The most urgent first. Only backups hold the files of the first two ranks. A `spare` file is not uploaded
 // now, but is released if the store has it.
-enum class UploadRank : std::uint8_t { cleaned_up, compacted, moving, live, spare };
+enum class UploadRank : std::uint8_t { cleaned_up, compacted, urgent, moving, live, spare };
 
 struct PendingFile {
   storage::FileInfo info;
@@ -31,6 +31,7 @@ struct PendingFile {
   WallTime start_time;            // Of the newest of them.
   bool is_adopted = false;        // Another shard has handed its pin over. Only for the log.
   Generation generation = 0;      // Of the object that `backups` need.
+  bool is_spare = false;          // For all `backups`, so none waits for its upload.
 };
 
 // What the queues of one shard share.

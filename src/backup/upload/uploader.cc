@@ -147,6 +147,7 @@ void Uploader::rank_pins(const std::vector<storage::DurablePin>& pins) {
       }
       if (generation == file.generation) {
         file.rank = std::min(file.rank, rank);
+        file.is_spare = (file.is_spare || file.backups.empty()) && context_.is_spare(pin);
         file.backups.push_back(pin.owner);
         file.start_time = std::max(file.start_time, job.start_time);
       }
@@ -187,6 +188,10 @@ UploadRank Uploader::compute_rank(const topology::Topology& topology, const stor
       pin_receiver_.may_sender_be_uploading(pin.file.id)) {
     return UploadRank::spare;
   }
+  if (const auto files = context_.urgent_files.find(pin.owner);
+      files != context_.urgent_files.end() && files->second.contains(pin.file.id)) {
+    return UploadRank::urgent;
+  }
   const topology::TabletPointer tablet = topology.find_tablet(pin.table, pin.file.first_token);
   if (!tablet) {
     return UploadRank::moving;
@@ -209,6 +214,7 @@ Task<> Uploader::run_job_checks() {
       co_await pins_ranked_.wait(stop, job == jobs_.end() ? no_deadline : job->second.check_time);
     } else if (!job->second.has_pins && (job->second.is_released || !job->second.has_dropped_pins)) {
       context_.spare_files.erase(job->first);
+      context_.urgent_files.erase(job->first);
       context_.assigned_generations.erase(job->first);
       jobs_.erase(job);
     } else {
@@ -260,6 +266,10 @@ Task<Result<ReleasedPins>> Uploader::release_pins(ReleasePinsRequest request, rp
         co_await context_.storage.get_durable_pins().release_pins(request.backup, std::move(files)));
   }
   context_.spare_files.erase(request.backup);
+  context_.urgent_files.erase(request.backup);
+  if (!request.urgent_files.empty()) {
+    context_.urgent_files[request.backup].insert_range(request.urgent_files);
+  }
   if (!request.files) {
     context_.assigned_generations.erase(request.backup);
   }
