@@ -13,7 +13,10 @@ constexpr Duration scan_retry_timeout = 5s;
 constexpr Duration scan_poll_interval = 100ms;
 // Large segments keep the responses small. Small ones leave few rows to reconcile around a difference.
 constexpr std::uint64_t first_segment_row_count = 65'536;
-constexpr std::uint64_t second_segment_row_count = 512;
+constexpr std::uint64_t second_segment_row_count = 2048;
+constexpr std::uint64_t second_target_result_bytes = 64 * kibibyte;
+constexpr std::size_t max_stored_digest_penalty = 32;
+constexpr std::size_t max_differing_table_count = 1024;
 // More ranges are compared again with one request, because each request opens all files of the tablet.
 constexpr std::size_t max_repeated_range_count = 4;
 // Writes in flight explain fewer differences.
@@ -31,6 +34,14 @@ void join_unresolved_pieces(std::vector<ScanPiece>& pieces) {
     first->last_token = last->last_token;
     pieces.erase(first + 1, last + 1);
   }
+}
+
+bool have_equal_stored_data(std::span<const messages::ScanResponse> responses) {
+  const messages::ScanResponse& first = responses.front();
+  return first.stored_digest && std::ranges::all_of(responses, [&](const messages::ScanResponse& response) {
+           return response.stored_digest == first.stored_digest &&
+                  response.segments.back().last_token == first.segments.back().last_token;
+         });
 }
 
 ScanPiece make_failed_piece(const messages::ScanRequest& request, const topology::TabletPointer& tablet) {
@@ -52,6 +63,7 @@ struct ScanCoordinator::Round {
   messages::ScanRequest request;
   bool asks_all_replicas = false;
   TaskGroup calls;
+  ReplicaRanking::SlotList unasked_slots;  // The best is last.
   ReplicaRanking::SlotList pending_slots;
   ReplicaRanking::SlotList responding_slots;
   std::vector<messages::ScanResponse> responses;
@@ -60,6 +72,9 @@ struct ScanCoordinator::Round {
   Condition changed;
 
   [[nodiscard]] std::size_t get_required_count() const {
+    if (request.mode == messages::ScanMode::evaluate_and_sum) {
+      return 1;
+    }
     return topology::get_required_response_count(
         *quorum.tablet, quorum.required_count,
         std::ranges::count(responses, false, &messages::ScanResponse::is_confirmed));
@@ -73,9 +88,10 @@ Task<std::vector<ScanPiece>> ScanCoordinator::scan_range(const messages::ScanQue
                                 .first_token = first_token,
                                 .last_token = last_token,
                                 .segment_row_count = first_segment_row_count};
-  std::vector<ScanPiece> first_pieces = co_await scan_prefix(request, consistency, false, stop);
+  std::vector<ScanPiece> first_pieces = co_await scan_first_pass(request, consistency, stop);
   join_unresolved_pieces(first_pieces);
   request.segment_row_count = second_segment_row_count;
+  request.query.target_result_bytes = std::max(query.target_result_bytes, second_target_result_bytes);
   std::vector<ScanPiece> pieces;
   for (ScanPiece& piece : first_pieces) {
     if (piece.groups || stop.stop_requested()) {
@@ -84,15 +100,45 @@ Task<std::vector<ScanPiece>> ScanCoordinator::scan_range(const messages::ScanQue
     }
     // A write that was in flight has probably arrived by now, and a replica that is behind gets outvoted.
     context_.runtime.sync_points.mark("coordinator.scan.repeated");
-    request.first_token = piece.first_token;
     request.last_token = piece.last_token;
-    std::vector<ScanPiece> second_pieces = co_await scan_prefix(request, consistency, true, stop);
-    pieces.append_range(std::views::as_rvalue(second_pieces));
-    if (pieces.back().last_token < piece.last_token) {
-      break;
+    for (request.first_token = piece.first_token;; request.first_token = pieces.back().last_token + 1) {
+      std::vector<ScanPiece> second_pieces = co_await scan_prefix(request, consistency, true, stop);
+      const bool has_failed = std::ranges::all_of(second_pieces, is_unresolved);
+      pieces.append_range(std::views::as_rvalue(second_pieces));
+      if (pieces.back().last_token == piece.last_token) {
+        break;
+      }
+      if (has_failed) {
+        co_return pieces;
+      }
     }
   }
   co_return pieces;
+}
+
+Task<std::vector<ScanPiece>> ScanCoordinator::scan_first_pass(messages::ScanRequest request,
+                                                              Consistency consistency, std::stop_token stop) {
+  const TableId table = request.query.schema.id;
+  if (const auto entry = differing_tables_.find(table);
+      entry != differing_tables_.end() && entry->second.skipped_request_count > 0) {
+    --entry->second.skipped_request_count;
+  } else {
+    request.mode = messages::ScanMode::evaluate_and_sum;
+    std::vector<ScanPiece> pieces = co_await scan_prefix(request, consistency, false, stop);
+    if (differing_tables_.size() >= max_differing_table_count) {
+      differing_tables_.clear();
+    }
+    TableState& state = differing_tables_[table];
+    if (!pieces.empty()) {
+      state.penalty /= 2;
+      co_return pieces;
+    }
+    context_.runtime.sync_points.mark("coordinator.scan.stored_digests_differed");
+    state.skipped_request_count = state.penalty;
+    state.penalty = std::min((2 * state.penalty) + 1, max_stored_digest_penalty);
+  }
+  request.mode = messages::ScanMode::compare;
+  co_return co_await scan_prefix(std::move(request), consistency, false, std::move(stop));
 }
 
 Task<std::vector<ScanPiece>> ScanCoordinator::scan_prefix(messages::ScanRequest request,
@@ -110,6 +156,10 @@ Task<std::vector<ScanPiece>> ScanCoordinator::scan_prefix(messages::ScanRequest 
     }
     Round round{*std::move(quorum), request, asks_all_replicas, TaskGroup(runtime.executor)};
     const topology::TabletRecord& tablet = *round.quorum.tablet;
+    round.unasked_slots = rank_slots(tablet);
+    if (topology::get_required_response_count(tablet, round.quorum.required_count, 1) == 1) {
+      round.request.mode = messages::ScanMode::evaluate;
+    }
     round.request.table_version = round.quorum.table_version;
     round.request.last_token = std::min(request.last_token, tablet.range.get_last_token());
     round.request.now = runtime.cluster_clock.get_lower_bound_seconds();
@@ -137,9 +187,20 @@ Task<std::vector<ScanPiece>> ScanCoordinator::scan_prefix(messages::ScanRequest 
 }
 
 Task<Result<std::vector<ScanPiece>>> ScanCoordinator::run_round(Round& round, std::stop_token stop) {
-  const Result<> collected = co_await collect_responses(round, std::move(stop));
+  const bool sums_stored_data = round.request.mode == messages::ScanMode::evaluate_and_sum;
+  Task<Result<>> collection =
+      sums_stored_data ? collect_stored_digests(round, stop) : collect_responses(round, stop);
+  const Result<> collected = co_await collection;
   co_await round.calls.close();
   CO_RETURN_IF_ERROR(collected);
+  if (sums_stored_data) {
+    if (!have_equal_stored_data(round.responses)) {
+      co_return std::vector<ScanPiece>();
+    }
+    round.quorum.required_count = 1;
+    round.responses.resize(1);
+    round.responses.front().is_confirmed = true;
+  }
   ScanAgreement agreement = find_agreement(round.request, round.responses, round.quorum,
                                            get_last_possible_second(context_.runtime));
   for (const auto& [slot, outvoted_count] :
@@ -164,26 +225,26 @@ ReplicaRanking::SlotList ScanCoordinator::rank_slots(const topology::TabletRecor
       slots.push_back(slot);
     }
   }
-  std::ranges::sort(slots, {}, [&](std::size_t slot) { return ranks[slot]; });
+  std::ranges::sort(slots, std::greater(), [&](std::size_t slot) { return ranks[slot]; });
   return slots;
 }
 
 // Asks a further replica for each one that fails or stops responding.
 Task<Result<>> ScanCoordinator::collect_responses(Round& round, std::stop_token stop) {
   const topology::TabletRecord& tablet = *round.quorum.tablet;
-  const ReplicaRanking::SlotList slots = rank_slots(tablet);
+  ReplicaRanking::SlotList& slots = round.unasked_slots;
   const auto is_responsive = [&](std::size_t slot) { return context_.is_responsive(tablet.replicas[slot]); };
   const auto count_expected_responses = [&] {
     return round.responses.size() + std::ranges::count_if(round.pending_slots, is_responsive);
   };
-  for (auto next = slots.begin(); !round.is_redirected;) {
+  while (!round.is_redirected) {
     CO_RETURN_IF_ERROR(check_stop(stop));
-    for (; next != slots.end() && (count_expected_responses() < round.get_required_count() ||
-                                   (round.asks_all_replicas && is_responsive(*next)));
-         ++next) {
-      round.pending_slots.push_back(*next);
-      ++get_state(tablet.replicas[*next]).pending_count;
-      round.calls.spawn(call_replica(round, *next));
+    for (; !slots.empty() && (count_expected_responses() < round.get_required_count() ||
+                              (round.asks_all_replicas && is_responsive(slots.back())));
+         slots.pop_back()) {
+      round.pending_slots.push_back(slots.back());
+      ++get_state(tablet.replicas[slots.back()]).pending_count;
+      round.calls.spawn(call_replica(round, slots.back()));
     }
     if (round.responses.size() >= round.get_required_count() &&
         (!round.asks_all_replicas || count_expected_responses() == round.responses.size())) {
@@ -195,6 +256,18 @@ Task<Result<>> ScanCoordinator::collect_responses(Round& round, std::stop_token 
     co_await round.changed.wait(stop, context_.runtime.executor.get_deadline(scan_poll_interval));
   }
   co_return make_error(ErrorCode::closed, "the replicas redirected the scan");
+}
+
+// One replica evaluates the statement. The others then report what they store for the tokens that it has
+// reached.
+Task<Result<>> ScanCoordinator::collect_stored_digests(Round& round, std::stop_token stop) {
+  CO_RETURN_IF_ERROR(co_await collect_responses(round, stop));
+  if (!round.responses.front().stored_digest) {
+    co_return {};
+  }
+  round.request.mode = messages::ScanMode::sum;
+  round.request.last_token = round.responses.front().segments.back().last_token;
+  co_return co_await collect_responses(round, std::move(stop));
 }
 
 Task<> ScanCoordinator::call_replica(Round& round, std::size_t slot) {

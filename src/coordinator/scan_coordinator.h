@@ -24,11 +24,21 @@ class ScanCoordinator {
     TimePoint lag_end_time = TimePoint::min();
   };
 
-  // Repeats its round after redirects and transient errors.
+  // Replicas that have compacted an overwrite at different times store different rows, which can last. So the
+  // requests for such a table mostly compare segments at once.
+  struct TableState {
+    std::size_t skipped_request_count = 0;  // Before stored digests are tried again.
+    std::size_t penalty = 0;                // What a difference adds to that.
+  };
+
+  Task<std::vector<ScanPiece>> scan_first_pass(messages::ScanRequest request, Consistency consistency,
+                                               std::stop_token stop);
+  // Repeats its round after redirects and transient errors. Returns no piece if stored digests differ.
   Task<std::vector<ScanPiece>> scan_prefix(messages::ScanRequest request, Consistency consistency,
                                            bool asks_all_replicas, std::stop_token stop);
   Task<Result<std::vector<ScanPiece>>> run_round(Round& round, std::stop_token stop);
   Task<Result<>> collect_responses(Round& round, std::stop_token stop);
+  Task<Result<>> collect_stored_digests(Round& round, std::stop_token stop);
   Task<> call_replica(Round& round, std::size_t slot);
   [[nodiscard]] ReplicaRanking::SlotList rank_slots(const topology::TabletRecord& tablet);
   [[nodiscard]] ShardState& get_state(const topology::ReplicaLocation& replica) {
@@ -37,6 +47,7 @@ class ScanCoordinator {
 
   const RequestContext& context_;
   boost::unordered_flat_map<std::pair<NodeId, ShardIndex>, ShardState> states_;  // Never iterated.
+  std::map<TableId, TableState> differing_tables_;
 };
 
 }  // namespace tabletdb::coordinator

@@ -46,12 +46,22 @@ struct ScanResponse {
   bool is_busy = false;               // Other scans have kept this one from starting. The sender repeats it.
   bool is_confirmed = true;           // See get_required_response_count().
   std::vector<ScanSegment> segments;  // At least one if it was served. They can end before `last_token`.
+  // Of all rows and tombstones that the replica stores for the segments' tokens; see
+  // storage/table/row_hash.h. Absent if a file has no digests, or a segment is refused.
+  std::optional<std::uint64_t> stored_digest;
 };
 
 // Dead data that a replica may have purged, and that therefore is in no digest.
 struct ScanHorizons {
   WallSeconds purge_horizon;
   LifetimeHorizon lifetime_horizon;
+};
+
+enum class ScanMode : std::uint8_t {
+  compare,           // Evaluates the statement, and gives each segment its digest.
+  evaluate,          // Without digests, for a quorum of one.
+  evaluate_and_sum,  // The same, with ScanResponse::stored_digest.
+  sum,               // Only ScanResponse::stored_digest, and one empty segment.
 };
 
 // Served by the replica that covers `first_token`.
@@ -68,6 +78,7 @@ struct ScanRequest {
   WallSeconds now;
   ScanHorizons horizons;
   std::uint64_t segment_row_count = 1;  // On average. A segment has whole tokens.
+  ScanMode mode = ScanMode::compare;
 };
 
 }  // namespace tabletdb::messages

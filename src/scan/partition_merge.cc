@@ -1,24 +1,70 @@
 #include "scan/partition_merge.h"
 
+#include <boost/container/static_vector.hpp>
+
+#include "cql/values/number_order.h"
 #include "model/range_tombstones.h"
 #include "model/reconcile.h"
-#include "storage/table/vector_clones.h"
 
 namespace tabletdb::scan {
 
 namespace {
 
-// A comparison of hashes costs about a hundredth of a step of the ordered merge.
-constexpr std::size_t max_hash_comparison_count = 65'536;
+// Some ascending keys of one size, concatenated.
+struct KeySpan {
+  BytesView data;
+  std::size_t key_size = 0;
 
-VECTOR_CLONES bool have_common_hash(std::span<const std::uint64_t> few, std::span<const std::uint64_t> many) {
-  std::uint64_t match_count = 0;
-  for (const std::uint64_t hash : few) {
-    for (const std::uint64_t other : many) {
-      match_count += hash == other ? 1 : 0;
+  [[nodiscard]] std::size_t get_count() const { return data.size() / key_size; }
+  template <typename Word>
+  [[nodiscard]] Word read_suffix(std::size_t index) const {
+    return cql::read_number<Word>({data.data() + (((index + 1) * key_size) - sizeof(Word)), sizeof(Word)}, 0);
+  }
+  // True if all keys have the same bytes as the first of `other`, except for their last `suffix_size`.
+  [[nodiscard]] bool has_prefix_of(const KeySpan& other, std::size_t suffix_size) const {
+    const BytesView prefix = other.data.substr(0, key_size - suffix_size);
+    return data.starts_with(prefix) && data.substr(data.size() - key_size).starts_with(prefix);
+  }
+};
+
+// The searches have no branches that depend on the keys, and several advance together, so they overlap.
+template <typename Word>
+bool have_disjoint_suffixes(const KeySpan& few, const KeySpan& many) {
+  constexpr std::size_t search_count = 4;
+  if (!few.has_prefix_of(few, sizeof(Word)) || !many.has_prefix_of(few, sizeof(Word))) {
+    return false;
+  }
+  const std::size_t few_count = few.get_count();
+  const std::size_t many_count = many.get_count();
+  bool has_match = false;
+  for (std::size_t first = 0; first < few_count && !has_match; first += search_count) {
+    std::array<Word, search_count> keys{};
+    std::array<std::size_t, search_count> indexes{};
+    for (std::size_t search = 0; search < search_count; ++search) {
+      keys[search] = few.read_suffix<Word>(std::min(first + search, few_count - 1));
+    }
+    for (std::size_t count = many_count; count > 1; count -= count / 2) {
+      for (std::size_t search = 0; search < search_count; ++search) {
+        const bool is_later = many.read_suffix<Word>(indexes[search] + (count / 2)) <= keys[search];
+        indexes[search] += (count / 2) & (0 - static_cast<std::size_t>(is_later));
+      }
+    }
+    for (std::size_t search = 0; search < search_count; ++search) {
+      has_match |= many.read_suffix<Word>(indexes[search]) == keys[search];
     }
   }
-  return match_count > 0;
+  return !has_match;
+}
+
+// False also if the keys differ in more than their last word.
+bool are_keys_disjoint(const KeySpan& left, const KeySpan& right) {
+  if (left.key_size != right.key_size || left.key_size < sizeof(std::uint32_t)) {
+    return false;
+  }
+  const auto [few, many] =
+      std::ranges::minmax({left, right}, {}, [](const KeySpan& keys) { return keys.data.size(); });
+  return left.key_size < sizeof(std::uint64_t) ? have_disjoint_suffixes<std::uint32_t>(few, many)
+                                               : have_disjoint_suffixes<std::uint64_t>(few, many);
 }
 
 }  // namespace
@@ -76,7 +122,7 @@ void PartitionMerge::merge_rows(std::span<ScanSource* const> sources, BytesView 
   for (ScanSource* source : sources) {
     source->row = source->find_row(start, source->end_row);
     const Input input{source, source->find_row(end, source->end_row)};
-    const RowBatch* batch = source->find_batch();
+    RowBatch* batch = source->find_batch();
     if (input.get_row_count() == 0 ||
         (deleted_through != no_timestamp && batch != nullptr &&
          batch->compute_time_bounds(source->row, input.end).max_timestamp <= deleted_through)) {
@@ -94,25 +140,19 @@ void PartitionMerge::merge_rows(std::span<ScanSource* const> sources, BytesView 
 }
 
 bool PartitionMerge::are_inputs_disjoint() const {
-  std::size_t comparison_count = 0;
-  for (std::size_t row_count = 0; const Input& input : inputs_) {
-    comparison_count += row_count * input.get_row_count();
-    row_count += input.get_row_count();
-    if (input.source->find_batch() == nullptr || comparison_count > max_hash_comparison_count) {
+  constexpr std::size_t max_input_count = 4;  // Each pair is compared.
+  boost::container::static_vector<KeySpan, max_input_count> spans;
+  for (const Input& input : inputs_) {
+    RowBatch* batch = input.source->find_batch();
+    if (inputs_.size() > max_input_count || batch == nullptr || !batch->get_keys().get_uniform_size()) {
       return false;
     }
-  }
-  const auto get_hashes = [](const Input& input) {
-    input.source->find_batch()->evaluate_rows();
-    return input.source->find_batch()->get_key_hashes(input.source->row, input.end);
-  };
-  for (auto left = inputs_.begin(); left != inputs_.end(); ++left) {
-    for (auto right = inputs_.begin(); right != left; ++right) {
-      const auto [few, many] = std::ranges::minmax({*left, *right}, {}, &Input::get_row_count);
-      if (have_common_hash(get_hashes(few), get_hashes(many))) {
-        return false;
-      }
+    const KeySpan keys{batch->get_keys().get_data(input.source->row, input.end),
+                       *batch->get_keys().get_uniform_size()};
+    if (!std::ranges::all_of(spans, [&](const KeySpan& other) { return are_keys_disjoint(keys, other); })) {
+      return false;
     }
+    spans.push_back(keys);
   }
   return true;
 }

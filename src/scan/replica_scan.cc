@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "scan/partition_merge.h"
+#include "scan/stored_digest.h"
 
 namespace tabletdb::scan {
 
@@ -25,7 +26,7 @@ class ReplicaScan {
       storage::SectionLoader loader(std::move(file.contents), file.info, sources.cache);
       push_source(&sources_.emplace_back(
           plan, pool_, std::make_unique<storage::BlockCursor>(std::move(loader), tokens, read_bytes),
-          file.info.first_token));
+          file.info));
     }
     for (std::unique_ptr<storage::PartitionStream>& stream : sources.memtable_streams) {
       push_source(&sources_.emplace_back(plan, pool_, std::move(stream)));
@@ -208,13 +209,52 @@ class ReplicaScan {
   std::size_t block_bytes_ = 0;
 };
 
+bool needs_stored_digest(const messages::ScanRequest& request) {
+  return request.mode == messages::ScanMode::evaluate_and_sum || request.mode == messages::ScanMode::sum;
+}
+
+Task<Result<>> drain_stream(Runtime& runtime, storage::PartitionStream& stream, std::stop_token stop) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await runtime.background_throttle.wait_for_cpu(stop));
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    CO_ASSIGN_OR_RETURN(const std::optional<storage::PartitionChunk> chunk, co_await stream.read_chunk());
+    if (!chunk) {
+      co_return {};
+    }
+  }
+}
+
 }  // namespace
 
-Task<Result<std::vector<messages::ScanSegment>>> scan_replica(Runtime& runtime, const ScanPlan& plan,
-                                                              storage::ScanSources sources, ScanLimits limits,
-                                                              std::stop_token stop) {
-  ReplicaScan scan(runtime, plan, std::move(sources), limits, std::move(stop));
-  co_return co_await scan.run();
+std::vector<ClusteringRange> get_stream_ranges(const ScanPlan& plan) {
+  if (needs_stored_digest(plan.request)) {
+    return std::vector<ClusteringRange>(1);
+  }
+  return plan.clustering_ranges;
+}
+
+Task<Result<messages::ScanResponse>> scan_replica(Runtime& runtime, const ScanPlan& plan,
+                                                  storage::ScanSources sources, ScanLimits limits,
+                                                  std::stop_token stop) {
+  std::optional<StoredDigest> stored_digest;
+  if (needs_stored_digest(plan.request)) {
+    stored_digest.emplace(sources);
+  }
+  messages::ScanResponse response;
+  if (plan.request.mode == messages::ScanMode::sum) {
+    for (const std::unique_ptr<storage::PartitionStream>& stream : sources.memtable_streams) {
+      CO_RETURN_IF_ERROR(co_await drain_stream(runtime, *stream, stop));
+    }
+    response.segments.push_back({.last_token = limits.last_token});
+  } else {
+    ReplicaScan scan(runtime, plan, std::move(sources), limits, stop);
+    CO_ASSIGN_OR_RETURN(response.segments, co_await scan.run());
+  }
+  if (stored_digest && !response.segments.back().is_refused) {
+    const storage::TokenInterval tokens{plan.request.first_token, response.segments.back().last_token};
+    CO_ASSIGN_OR_RETURN(response.stored_digest, co_await stored_digest->finish(tokens, stop));
+  }
+  co_return response;
 }
 
 }  // namespace tabletdb::scan

@@ -40,8 +40,12 @@ void visit_values(const BytesColumn& column, Visitor visit) {
 
 }  // namespace
 
-void RowBatch::set_block(storage::EncodedBlock block) {
+void RowBatch::set_block(storage::EncodedBlock block, const storage::DeferredColumns& deferred,
+                         WallSeconds min_expiry_time) {
   block_ = std::move(block);
+  deferred_ = deferred;
+  min_expiry_time_ = min_expiry_time;
+  has_keys_ = has_timestamps_ = false;
   decoded_cells_ = DecodedCells::none;
   is_evaluated_ = false;
   column_uses_.clear();
@@ -51,19 +55,50 @@ void RowBatch::set_block(storage::EncodedBlock block) {
   }
 }
 
+void RowBatch::decode_timestamps() {
+  if (!std::exchange(has_timestamps_, true) && !block_.outline->decode_timestamps(deferred_)) {
+    throw MalformedBlock(*this);
+  }
+}
+
+std::size_t RowBatch::find_state(RowState state, std::size_t first, std::size_t last) const {
+  if (states_.empty()) {
+    return state == common_state_ ? first : last;
+  }
+  const BytesView bytes(reinterpret_cast<const char*>(states_.data()), last);
+  return std::min(bytes.find(static_cast<char>(state), first), last);
+}
+
+std::size_t RowBatch::count_state(RowState state, std::size_t first, std::size_t last) const {
+  if (states_.empty()) {
+    return state == common_state_ ? last - first : 0;
+  }
+  std::uint32_t count = 0;  // A narrow sum vectorizes better.
+  for (const RowState other : std::span(states_).subspan(first, last - first)) {
+    count += other == state ? 1 : 0;
+  }
+  return count;
+}
+
 void RowBatch::decode_cells(DecodedCells level) {
   if (decoded_cells_ >= level) {
     return;
   }
   const RowColumns& rows = get_rows();
-  const auto is_selected = [&](ColumnId id) {
-    const std::size_t index =
-        std::ranges::lower_bound(rows.cell_columns, id, {}, &CellColumn::id) - rows.cell_columns.begin();
+  const auto needs_column = [&](std::size_t index) {
     return column_uses_[index].is_needed ||
            (level == DecodedCells::with_all_paths && rows.cell_counts[index].path > 0);
   };
-  if (std::ranges::any_of(rows.cell_columns, is_selected, &CellColumn::id) &&
-      !block_.outline->decode_cells(block_.contents, std::ref(is_selected))) {
+  const auto is_selected = [&](ColumnId id) {
+    return needs_column(std::ranges::lower_bound(rows.cell_columns, id, {}, &CellColumn::id) -
+                        rows.cell_columns.begin());
+  };
+  std::size_t column_count = rows.cell_columns.size();
+  while (column_count > 0 && !needs_column(column_count - 1)) {
+    --column_count;
+  }
+  if (column_count > 0 &&
+      !block_.outline->decode_leading_cells(block_.contents, std::ref(is_selected), column_count)) {
     throw MalformedBlock(*this);
   }
   decoded_cells_ = level;
@@ -72,7 +107,8 @@ void RowBatch::decode_cells(DecodedCells level) {
 void RowBatch::read_row(std::size_t index, bool has_all_cells, Row& row) {
   decode_cells(has_all_cells ? DecodedCells::with_all_paths : DecodedCells::needed);
   const RowColumns& rows = get_rows();
-  row.clustering_key = rows.clustering_keys[index];
+  decode_timestamps();
+  row.clustering_key = get_keys()[index];
   row.cells.clear();
   rows.get_run(index, index + 1).visit_cells(index, row, [&](const storage::CellView& view) {
     const ColumnUse use = column_uses_[&view.column - rows.cell_columns.data()];
@@ -95,8 +131,7 @@ void RowBatch::evaluate_rows() {
   }
   states_.clear();
   next_expiry_time_ = WallSeconds::max();
-  digest_sums_.resize(get_rows().get_row_count() + 1);
-  hash_keys();
+  digest_sums_.clear();
   if (!try_evaluate_inserted_rows()) {
     evaluate_mixed_rows();
   }
@@ -108,13 +143,15 @@ void RowBatch::evaluate_rows() {
   for (const ScanPlan::ColumnPredicate& predicate : plan_.column_predicates) {
     apply_predicate(predicate);
   }
-  if (!states_.empty() && std::cmp_equal(std::ranges::count(states_, states_.front()), states_.size())) {
+  if (!states_.empty() && count_state(states_.front(), 0, states_.size()) == states_.size()) {
     common_state_ = states_.front();
     states_.clear();
   }
 }
 
-void RowBatch::hash_keys() {
+void RowBatch::begin_digests() {
+  decode_timestamps();
+  digest_sums_.resize(get_rows().get_row_count() + 1);
   key_hashes_.resize(get_rows().get_row_count());
   visit_values(get_keys(), [hasher = hasher_, hashes = key_hashes_.data()](std::size_t row, BytesView key) {
     hashes[row] = hasher.hash_key(key);
@@ -127,13 +164,14 @@ bool RowBatch::try_evaluate_inserted_rows() {
       (!rows.cell_columns.empty() && rows.cell_columns.back().id >= retained_deletion_column)) {
     return false;
   }
-  if (rows.ttls.size() > 1 || rows.ttls.front() != 0) {
+  if (min_expiry_time_ > plan_.request.now) {
+    next_expiry_time_ = min_expiry_time_;
+  } else if (rows.ttls.size() > 1 || rows.ttls.front() != 0) {
     const TimeBounds times = compute_time_bounds(0, rows.get_row_count());
     const messages::ScanHorizons& horizons = plan_.request.horizons;
     if (times.max_end_time <= plan_.request.now) {
       common_state_ = RowState::dead;
-      if (is_expiry_purgeable(horizons, times.max_timestamp, times.max_end_time)) {
-        std::ranges::fill(digest_sums_, 0);
+      if (!plan_.needs_digests() || is_expiry_purgeable(horizons, times.max_timestamp, times.max_end_time)) {
         return true;
       }
       if (is_expiry_purgeable(horizons, times.min_timestamp, times.min_end_time)) {
@@ -149,6 +187,9 @@ bool RowBatch::try_evaluate_inserted_rows() {
   }
   common_state_ = RowState::selected;
   decode_cells(DecodedCells::needed);
+  if (!plan_.needs_digests()) {
+    return true;
+  }
   hash_markers(ElementState::live);
   for (const auto& [column, use] : std::views::zip(rows.cell_columns, column_uses_)) {
     if (use.is_needed) {
@@ -159,6 +200,7 @@ bool RowBatch::try_evaluate_inserted_rows() {
 }
 
 void RowBatch::hash_markers(ElementState state) {
+  begin_digests();
   const RowColumns& rows = get_rows();
   const std::size_t count = rows.get_row_count();
   marker_hashes_.resize(count);
@@ -200,10 +242,10 @@ void RowBatch::hash_inserted_cells(const CellColumn& column) {
 void RowBatch::evaluate_mixed_rows() {
   const RowColumns& rows = get_rows();
   states_.assign(rows.get_row_count(), RowState::irregular);
-  std::ranges::fill(digest_sums_, 0);
   if (!rows.cell_columns.empty() && rows.cell_columns.back().id >= retained_deletion_column) {
     return;
   }
+  begin_digests();
   decode_cells(DecodedCells::needed);
   rows.visit_runs(0, rows.get_row_count(), [&](const RowRun& run) {
     for (std::size_t row = run.first; row < run.last; ++row) {
@@ -296,7 +338,7 @@ void RowBatch::locate_values() {
   }
 }
 
-void RowBatch::decode_clustering_column(const Column& column, BytesColumn& output) const {
+void RowBatch::decode_clustering_column(const Column& column, BytesColumn& output) {
   const std::span<const Column> columns = plan_.select.table->schema.get_columns(ColumnKind::clustering);
   const BytesColumn& keys = get_keys();
   output.clear();

@@ -49,13 +49,21 @@ class RowBatch {
   RowBatch(const ScanPlan& plan, const DigestHasher& hasher)
       : plan_(plan), hasher_(hasher), columns_(plan.batch_columns.size()) {}
 
-  // The contents of `block` must stay valid until the next call. The buffers are reused.
-  void set_block(storage::EncodedBlock block);
+  // The contents of `block` must stay valid until the next call. The buffers are reused. Nothing in the block
+  // expires before `min_expiry_time`.
+  void set_block(storage::EncodedBlock block, const storage::DeferredColumns& deferred,
+                 WallSeconds min_expiry_time);
   void release_block() { block_ = {}; }
   [[nodiscard]] const storage::DataBlock& get_block() const { return *block_.outline; }
-  [[nodiscard]] const storage::BytesColumn& get_keys() const { return get_rows().clustering_keys; }
+  [[nodiscard]] const storage::BytesColumn& get_keys() {
+    if (!std::exchange(has_keys_, true) && !block_.outline->decode_keys(deferred_)) {
+      throw MalformedBlock(*this);
+    }
+    return get_rows().clustering_keys;
+  }
   // Needs no cells. REQUIRES: first < last.
-  [[nodiscard]] TimeBounds compute_time_bounds(std::size_t first, std::size_t last) const {
+  [[nodiscard]] TimeBounds compute_time_bounds(std::size_t first, std::size_t last) {
+    decode_timestamps();
     return get_rows().compute_times(first, last).bounds;
   }
 
@@ -69,12 +77,12 @@ class RowBatch {
   [[nodiscard]] RowState get_state(std::size_t row) const {
     return states_.empty() ? common_state_ : states_[row];
   }
-  [[nodiscard]] std::span<const std::uint64_t> get_key_hashes(std::size_t first, std::size_t last) const {
-    return std::span(key_hashes_).subspan(first, last - first);
-  }
-  // Its next_expiry_time is that of the whole block.
+  // The first of the rows [first, last) that has `state`, or `last`.
+  [[nodiscard]] std::size_t find_state(RowState state, std::size_t first, std::size_t last) const;
+  [[nodiscard]] std::size_t count_state(RowState state, std::size_t first, std::size_t last) const;
+  // Its next_expiry_time is that of the whole block. The sum counts only if ScanPlan::needs_digests().
   [[nodiscard]] DigestSum get_digest(std::size_t first, std::size_t last) const {
-    return {digest_sums_[last] - digest_sums_[first], next_expiry_time_};
+    return {digest_sums_.empty() ? 0 : digest_sums_[last] - digest_sums_[first], next_expiry_time_};
   }
   [[nodiscard]] const ValueColumn& get_column(std::size_t index) const { return columns_[index]; }
 
@@ -83,7 +91,9 @@ class RowBatch {
 
   [[nodiscard]] const storage::RowColumns& get_rows() const { return block_.outline->get_rows(); }
   void decode_cells(DecodedCells level);
-  void hash_keys();
+  void decode_timestamps();
+  // Sets key_hashes_, and sizes digest_sums_.
+  void begin_digests();
   // Returns false unless all rows are inserted ones, and are all live or all expired.
   bool try_evaluate_inserted_rows();
   void hash_markers(ElementState state);
@@ -92,12 +102,16 @@ class RowBatch {
   // Returns the digest, and sets states_[row].
   DigestSum evaluate_row(const storage::RowRun& run, std::size_t row);
   void locate_values();
-  void decode_clustering_column(const Column& column, storage::BytesColumn& output) const;
+  void decode_clustering_column(const Column& column, storage::BytesColumn& output);
   void apply_predicate(const ScanPlan::ColumnPredicate& predicate);
 
   const ScanPlan& plan_;
   const DigestHasher& hasher_;
   storage::EncodedBlock block_;
+  storage::DeferredColumns deferred_;
+  WallSeconds min_expiry_time_;
+  bool has_keys_ = false;
+  bool has_timestamps_ = false;
   DecodedCells decoded_cells_ = DecodedCells::none;
   bool is_evaluated_ = false;
 

@@ -22,6 +22,7 @@ class ScanPlan {
   ScanPlan& operator=(const ScanPlan&) = delete;
 
   [[nodiscard]] const TableSchema& get_schema() const { return request.query.schema; }
+  [[nodiscard]] bool needs_digests() const { return request.mode == messages::ScanMode::compare; }
   // True if the values of the column can affect the result.
   [[nodiscard]] bool needs_column(ColumnId column) const {
     return std::ranges::binary_search(needed_column_ids_, column);

@@ -19,7 +19,8 @@ ScanService::ScanService(Runtime& runtime, topology::TopologyView& view, rpc::Rp
       view_(view),
       replicas_(replicas),
       scan_memory_bytes_(std::max(memory_limits.replica_read_bytes, min_scan_memory_bytes)),
-      running_scans_(max_running_scan_count) {
+      running_scans_(max_running_scan_count),
+      running_sums_(max_running_scan_count) {
   rpc.register_handler<messages::ScanRequest>(std::bind_front(&ScanService::handle_scan, this),
                                               SchedulingClass::scan);
   rpc.limit_running_requests(messages::ScanRequest::verb, memory_limits.replica_request_bytes / 8);
@@ -30,7 +31,8 @@ Task<Result<messages::ScanResponse>> ScanService::handle_scan(messages::ScanRequ
   // The wait for a turn and the scan each get a third of the caller's timeout.
   const Duration step_timeout = (context.deadline - runtime_.executor.get_time()) / 3;
   const Result<Semaphore::Permit> permit =
-      co_await running_scans_.acquire(1, context.stop, runtime_.executor.get_deadline(step_timeout));
+      co_await (request.mode == messages::ScanMode::sum ? running_sums_ : running_scans_)
+          .acquire(1, context.stop, runtime_.executor.get_deadline(step_timeout));
   if (!permit) {
     CO_RETURN_IF_ERROR(check_stop(context.stop));
     co_return messages::ScanResponse{.is_busy = true};
@@ -59,16 +61,16 @@ Task<Result<messages::ScanResponse>> ScanService::handle_scan(messages::ScanRequ
   const ScanLimits limits{.last_token = std::min(request.last_token, range.get_last_token()),
                           .deadline = runtime_.executor.get_deadline(step_timeout),
                           .memory_bytes = scan_memory_bytes_};
-  messages::ScanResponse response{.is_confirmed =
-                                      replicas_.get_unconfirmed_replicas().is_confirmed(query.table, range)};
+  const bool is_confirmed = replicas_.get_unconfirmed_replicas().is_confirmed(query.table, range);
   CO_ASSIGN_OR_RETURN(storage::ScanSources sources,
                       std::exchange(serving->replica, nullptr)
                           ->open_scan_sources({.table = query.table,
                                                .first_token = request.first_token,
                                                .last_token = limits.last_token,
-                                               .clustering_ranges = plan->clustering_ranges}));
-  CO_ASSIGN_OR_RETURN(response.segments,
+                                               .clustering_ranges = get_stream_ranges(*plan)}));
+  CO_ASSIGN_OR_RETURN(messages::ScanResponse response,
                       co_await scan_replica(runtime_, *plan, std::move(sources), limits, context.stop));
+  response.is_confirmed = is_confirmed;
   co_return response;
 }
 

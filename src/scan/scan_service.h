@@ -23,6 +23,7 @@ class ScanService {
   replica::ReplicaService& replicas_;
   std::size_t scan_memory_bytes_;  // Of each running scan.
   Semaphore running_scans_;
+  Semaphore running_sums_;  // They are short, and a finished scan waits for each.
 };
 
 }  // namespace tabletdb::scan

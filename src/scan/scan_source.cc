@@ -24,6 +24,7 @@ void ScanSource::select_piece(std::size_t piece) {
   token_ = block.get_token(piece);
   partition_key_ = block.get_partition_key(piece);
   header_ = block.has_header(piece) ? &headers_[next_header_index_++] : nullptr;
+  start_bound_ = piece == 0 ? BytesView(block.get_bounds().start) : BytesView();
   bound_ = piece + 1 == block.get_piece_count() ? BytesView(block.get_bounds().end) : partition_end_bound;
   std::tie(row, end_row) = block.get_piece_rows(piece);
   first_row_ = row;
@@ -59,7 +60,8 @@ Task<Result<bool>> ScanSource::read_blocks() {
 }
 
 Result<> ScanSource::decode_block() {
-  ASSIGN_OR_RETURN(storage::EncodedBlock block, blocks_->take_block());
+  storage::DeferredColumns deferred;
+  ASSIGN_OR_RETURN(storage::EncodedBlock block, blocks_->take_block(deferred));
   std::optional<std::vector<Partition>> headers = block.outline->read_headers();
   if (!headers) {
     return blocks_->make_block_error();
@@ -68,7 +70,7 @@ Result<> ScanSource::decode_block() {
   next_header_index_ = 0;
   piece_bytes_ = block.outline->get_memory_bytes();
   batch_ = pool_.take_batch();
-  batch_->set_block(std::move(block));
+  batch_->set_block(std::move(block), deferred, min_expiry_time_);
   select_piece(0);
   while (has_piece_ && token_ < plan_.request.first_token) {
     advance();
@@ -101,10 +103,10 @@ Task<Result<bool>> ScanSource::load_chunk() {
 // The merge mostly takes few rows or all, so the search tries the last row, and then doubles its step.
 std::size_t ScanSource::find_row(BytesView key, std::size_t end) const {
   const auto is_before = [&](std::size_t index) { return get_row_key(index) < key; };
-  if (row == end || key.empty()) {
+  if (row == end || key <= start_bound_) {
     return row;
   }
-  if (key == partition_end_bound || is_before(end - 1)) {
+  if (key >= bound_ || is_before(end - 1)) {
     return end;
   }
   std::size_t first = row;

@@ -10,10 +10,13 @@ namespace tabletdb::scan {
 
 class ScanSource {
  public:
-  // `first_token` is a lower bound of the file's tokens.
   ScanSource(const ScanPlan& plan, RowBatchPool& pool, std::unique_ptr<storage::BlockCursor> blocks,
-             Token first_token)
-      : plan_(plan), pool_(pool), blocks_(std::move(blocks)), token_(first_token) {}
+             const storage::FileInfo& file)
+      : plan_(plan),
+        pool_(pool),
+        blocks_(std::move(blocks)),
+        min_expiry_time_(file.min_expiry_time),
+        token_(file.first_token) {}
   ScanSource(const ScanPlan& plan, RowBatchPool& pool, std::unique_ptr<storage::PartitionStream> memtable)
       : plan_(plan), pool_(pool), memtable_(std::move(memtable)) {}
 
@@ -60,6 +63,7 @@ class ScanSource {
   const ScanPlan& plan_;
   RowBatchPool& pool_;
   std::unique_ptr<storage::BlockCursor> blocks_;
+  WallSeconds min_expiry_time_;
   bool is_file_open_ = false;
   std::unique_ptr<RowBatch> batch_;
   std::size_t piece_ = 0;
@@ -72,6 +76,7 @@ class ScanSource {
   Token token_ = min_token;
   BytesView partition_key_;
   const Partition* header_ = nullptr;
+  BytesView start_bound_;
   BytesView bound_;
   std::size_t first_row_ = 0;
   std::size_t piece_bytes_ = 0;  // Of the block or the chunk.

@@ -92,35 +92,24 @@ void SegmentBuilder::add_rows(RowBatch& batch, std::size_t first, std::size_t la
   }
   batch.evaluate_rows();
   partition_digest_.add(batch.get_digest(first, last));
-  const std::span<const RowState> states = batch.get_states();
   while (first < last) {
-    if (batch.get_state(first) == RowState::irregular) {
-      add_single_row(first++);
-      continue;
+    const std::size_t end = batch.find_state(RowState::irregular, first, last);
+    add_regular_rows(batch, first, end);
+    if (end < last) {
+      add_single_row(end);
     }
-    const BytesView state_bytes(reinterpret_cast<const char*>(states.data()), states.empty() ? 0 : last);
-    const std::size_t end = std::min(state_bytes.find(static_cast<char>(RowState::irregular), first), last);
-    add_regular_rows(batch, std::exchange(first, end), end);
+    first = end + 1;
   }
 }
 
 void SegmentBuilder::add_regular_rows(RowBatch& batch, std::size_t first, std::size_t last) {
-  const std::span<const RowState> states = batch.get_states();
-  if (states.empty()) {
-    live_row_count_ += batch.get_state(first) == RowState::dead ? 0 : last - first;
-    if (batch.get_state(first) != RowState::selected) {
-      return;
-    }
-  } else {
-    live_row_count_ += last - first - std::ranges::count(states.subspan(first, last - first), RowState::dead);
-  }
+  live_row_count_ += last - first - batch.count_state(RowState::dead, first, last);
   if (plan_.has_column_aggregates) {
     return aggregate_groups(batch, first, last);
   }
-  for (std::size_t index = first; index < last && !is_partition_full(); ++index) {
-    if (batch.get_state(index) == RowState::selected) {
-      evaluate_row(read_live_row(batch, index));
-    }
+  for (std::size_t index = batch.find_state(RowState::selected, first, last);
+       index < last && !is_partition_full(); index = batch.find_state(RowState::selected, index + 1, last)) {
+    evaluate_row(read_live_row(batch, index));
   }
 }
 
@@ -161,9 +150,7 @@ void SegmentBuilder::aggregate_groups(RowBatch& batch, std::size_t first, std::s
   const std::optional<cql::Grouping>& grouping = plan_.select.grouping;
   const bool has_row_groups = grouping && (grouping->clustering_column_count > 0 || grouping->function);
   while (true) {
-    while (first < last && batch.get_state(first) != RowState::selected) {
-      ++first;
-    }
+    first = batch.find_state(RowState::selected, first, last);
     if (first == last || is_partition_full()) {
       return;
     }
@@ -205,16 +192,12 @@ std::size_t SegmentBuilder::find_group_end(RowBatch& batch, std::size_t first, s
 }
 
 void SegmentBuilder::aggregate_columns(const RowBatch& batch, std::size_t first, std::size_t last) {
-  const std::span<const RowState> states = batch.get_states();
   for (std::size_t index = 0; index < plan_.aggregate_column_indexes.size(); ++index) {
     group_->update_accumulator(index, [&](cql::Accumulator& accumulator) {
       if (plan_.aggregate_column_indexes[index]) {
         return aggregate_column(batch, first, last, index, accumulator);
       }
-      const std::size_t count =
-          states.empty() ? last - first
-                         : std::ranges::count(states.subspan(first, last - first), RowState::selected);
-      accumulator.add_values({}, count, false);
+      accumulator.add_values({}, batch.count_state(RowState::selected, first, last), false);
     });
   }
 }
@@ -234,11 +217,10 @@ void SegmentBuilder::aggregate_column(const RowBatch& batch, std::size_t first, 
   }
   selected_values_.clear();
   // Each step takes the values of consecutive selected rows.
-  for (std::size_t row = first; row < last; ++row) {
+  for (std::size_t row = batch.find_state(RowState::selected, first, last); row < last;
+       row = batch.find_state(RowState::selected, row, last)) {
     const std::size_t first_value = column.get_offset(row);
-    while (row < last && batch.get_state(row) == RowState::selected) {
-      ++row;
-    }
+    row = batch.find_state(RowState::dead, row, batch.find_state(RowState::filtered, row, last));
     if (values) {
       selected_values_.append(column.values->get_data(first_value, column.get_offset(row)));
       continue;

@@ -53,12 +53,16 @@ class ClusterScan : public testing::Test {
     run_batches(texts);
   }
 
+  void flush_replicas(std::size_t node) {
+    for (const auto& replica : cluster.get_shard(node).storage->list_replicas()) {
+      test::require(
+          cluster.run_on_shard(cluster.get_shard(node), [&](server::Shard&) { return replica->flush({}); }));
+    }
+  }
+
   void flush_replicas() {
     for (std::size_t node = 0; node < cluster.get_node_count(); ++node) {
-      for (const auto& replica : cluster.get_shard(node).storage->list_replicas()) {
-        test::require(cluster.run_on_shard(cluster.get_shard(node),
-                                           [&](server::Shard&) { return replica->flush({}); }));
-      }
+      flush_replicas(node);
     }
   }
 
@@ -179,8 +183,21 @@ TEST_F(ClusterScan, EqualReplicasNeedNoRows) {
                                {cql::serialize_integer(30), cql::serialize_integer<std::int64_t>(1)}),
               has_sum(std::int64_t{30} * partition_count));
   EXPECT_GE(count_hits("cql.scan.used_replica_result"), 10);
+  EXPECT_EQ(count_hits("coordinator.scan.stored_digests_differed"), 0);
   EXPECT_EQ(count_hits("coordinator.scan.repeated"), 0);
   EXPECT_EQ(count_hits("cql.scan.read_rows"), 0);
+}
+
+TEST_F(ClusterScan, ReplicasThatStoreOtherVersionsAgreeOnSegments) {
+  create_counted_table();
+  for (std::size_t node = 0; node < cluster.get_node_count(); ++node) {
+    run_statement(fmt::format("UPDATE fleet.t SET v = 1 WHERE p IN ({}) AND c = 0",
+                              fmt::join(std::views::iota(0, partition_count), ", ")));
+    flush_replicas(node);
+  }
+  EXPECT_THAT(client.run_query(sum_query), has_sum(row_count));
+  EXPECT_GT(count_hits("coordinator.scan.stored_digests_differed"), 0);
+  EXPECT_EQ(count_hits("coordinator.scan.repeated"), 0);
 }
 
 TEST_F(ClusterScan, OutvotesAReplicaThatIsBehind) {

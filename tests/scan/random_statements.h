@@ -32,7 +32,7 @@ class RandomStatements {
     return fmt::format(
         "CREATE TABLE fleet.t (p int, c int, d {}, s int STATIC, i int, b bigint, f float, g double, x text, "
         "n decimal, m map<text, int>, old int, PRIMARY KEY (p, c, d)) WITH CLUSTERING ORDER BY (c {}, d ASC)",
-        draw_element({"bigint", "bigint", "varint", "bigint", "decimal"}), draw_element({"ASC", "DESC"}));
+        draw_element({"bigint", "int", "varint", "bigint", "decimal"}), draw_element({"ASC", "DESC"}));
   }
 
   // The timestamps are from `first_timestamp` on, and some are equal.

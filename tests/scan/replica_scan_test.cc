@@ -80,24 +80,27 @@ class ReplicaScanTest : public cql::SchemaFixture {
     }
     for (PartitionMap& contents : files) {
       const bool is_compacted = random.draw_chance(2);
-      std::vector<storage::PartitionChunk> chunks;
       for (auto& [key, partition] : contents) {
         if (is_compacted) {
           compact_partition(partition, {.now = scan_time});
           remove_dropped_cells(partition, request.query.schema.dropped_column_ids);
         }
-        if (!partition.is_empty()) {
-          chunks.emplace_back(std::move(partition));
-        }
       }
-      if (!chunks.empty()) {
-        replica.files.push_back(storage::write_memory_file(chunks, ++file_count));
+      std::erase_if(contents, [](const auto& entry) { return entry.second.is_empty(); });
+      if (!contents.empty()) {
+        replica.files.push_back(write_file(contents));
       }
     }
     return replica;
   }
 
-  Result<std::vector<ScanSegment>> scan(const StoredReplica& replica, ScanLimits limits = {}) {
+  Result<std::vector<ScanSegment>> scan(const StoredReplica& replica, const ScanLimits& limits = {}) {
+    return get_response(replica, limits).transform([](messages::ScanResponse response) {
+      return std::move(response.segments);
+    });
+  }
+
+  Result<messages::ScanResponse> get_response(const StoredReplica& replica, ScanLimits limits = {}) {
     const ScanPlan plan(*view.get_snapshot(), request);
     limits.last_token = request.last_token;
     storage::ScanSources sources{.files = storage::list_source_files(replica.files),
@@ -105,7 +108,7 @@ class ReplicaScanTest : public cql::SchemaFixture {
     sources.memtable_streams.push_back(
         replica.memtable->create_stream({.first_token = request.first_token,
                                          .last_token = request.last_token,
-                                         .clustering_ranges = plan.clustering_ranges}));
+                                         .clustering_ranges = get_stream_ranges(plan)}));
     return simulation.run(runtime.executor,
                           [&] { return scan_replica(runtime, plan, std::move(sources), limits, {}); });
   }
@@ -166,11 +169,15 @@ class ReplicaScanTest : public cql::SchemaFixture {
     for (const Partition& write : evaluate_writes(texts)) {
       add_write(contents, write);
     }
+    return {{write_file(contents)}};
+  }
+
+  std::shared_ptr<storage::MemoryFile> write_file(const PartitionMap& contents) {
     std::vector<storage::PartitionChunk> chunks;
-    for (auto& [key, partition] : contents) {
-      chunks.emplace_back(std::move(partition));
+    for (const auto& [key, partition] : contents) {
+      chunks.emplace_back(partition);
     }
-    return {{storage::write_memory_file(chunks, ++file_count)}};
+    return storage::write_memory_file(chunks, ++file_count, true);
   }
 
   bool have_equal_digests(const std::vector<std::string>& left, const std::vector<std::string>& right) {
@@ -218,6 +225,9 @@ TEST_P(RandomReplicaScan, MatchesTheRowPathWithOneDigestForAllLayouts) {
     ASSERT_TRUE(build_page_from_segments(results[0]) == expected);
     ASSERT_TRUE(build_page_from_segments(results[1]) == expected);
     ASSERT_EQ(list_digests(results[0]), list_digests(results[1]));
+    request.mode = messages::ScanMode::evaluate_and_sum;
+    ASSERT_TRUE(build_page_from_segments(scan(replicas.at(count % 2)).value()) == expected);
+    request.mode = messages::ScanMode::compare;
   }
 }
 
@@ -254,6 +264,42 @@ TEST_P(RandomReplicaScan, ResumesAfterItsLimit) {
     segments.append_range(scan(replica, {.row_count = 100}).value());
   }
   EXPECT_TRUE(build_page_from_segments(segments) == expected) << request.query.text;
+}
+
+TEST_P(RandomReplicaScan, StoredDigestCoversExactlyTheScannedTokens) {
+  std::vector<Partition> writes = draw_writes(6000, 1'000'000);
+  // Each row is stored once and unchanged, in any source.
+  const auto store_once = [&] {
+    StoredReplica replica;
+    std::array<PartitionMap, 2> files;
+    for (const Partition& write : writes) {
+      random.draw_chance(20) ? replica.memtable->apply(write)
+                             : add_write(files.at(random.draw_below(2)), write);
+    }
+    for (const PartitionMap& contents : files) {
+      replica.files.push_back(write_file(contents));
+    }
+    return replica;
+  };
+  const auto sum_stored_data = [&](const StoredReplica& replica) {
+    request.mode = messages::ScanMode::sum;
+    return get_response(replica).value().stored_digest.value();
+  };
+  set_statement(random.draw_select());
+  request.first_token = std::min(random.draw_element(writes).key.token, request.last_token);
+  request.mode = messages::ScanMode::evaluate_and_sum;
+  const messages::ScanResponse response = get_response(store_once(), {.row_count = 1000}).value();
+  request.last_token = response.segments.back().last_token;
+  const auto is_scanned = [&](const Partition& write) {
+    return request.first_token <= write.key.token && write.key.token <= request.last_token;
+  };
+  EXPECT_EQ(response.stored_digest, sum_stored_data(store_once()));
+  std::erase_if(writes, [&](const Partition& write) { return !is_scanned(write) && random.draw_chance(2); });
+  EXPECT_EQ(response.stored_digest, sum_stored_data(store_once()));
+  if (const auto write = std::ranges::find_if(writes, is_scanned); write != writes.end()) {
+    writes.erase(write);
+    EXPECT_NE(response.stored_digest, sum_stored_data(store_once()));
+  }
 }
 
 TEST_P(RandomReplicaScan, FailsOnADamagedBlock) {

@@ -188,13 +188,18 @@ struct FloatSum {
     std::array<double, lane_count> sums{};
     std::array<double, lane_count> compensations{};
     for (std::size_t index = 0; index < count; index += lane_count) {
+#pragma GCC unroll 8
       for (std::size_t lane = 0; lane < lane_count; ++lane) {
-        add_compensated(sums[lane], compensations[lane],
-                        std::bit_cast<Float>(read_number<Bits>(values, index + lane)));
+        const double number = std::bit_cast<Float>(read_number<Bits>(values, index + lane));
+        if constexpr (std::same_as<Float, float>) {
+          sums[lane] += number;  // A double has 29 bits more than the result needs.
+        } else {
+          add_compensated(sums[lane], compensations[lane], number);
+        }
       }
     }
     const double lane_compensation = std::reduce(compensations.begin(), compensations.end());
-    if (!std::isfinite(lane_compensation)) {
+    if (!std::isfinite(std::reduce(sums.begin(), sums.end(), lane_compensation))) {
       return 0;
     }
     compensation += lane_compensation;

@@ -17,7 +17,7 @@ constexpr std::size_t piece_overhead_bytes = 512;  // With that of its lane.
 std::size_t estimate_group_bytes(const messages::ScanGroup& group) {
   std::size_t size = sizeof group + (group.first_row ? estimate_size(*group.first_row) : 0);
   for (const Bytes& state : group.aggregate_states) {
-    size += sizeof state + state.size();
+    size += sizeof(Bytes) + state.size();
   }
   return size;
 }

@@ -21,8 +21,12 @@ class BlockCursor {
   [[nodiscard]] bool has_block() const { return !unread_blocks_.empty(); }
   // These two are for the next block. Its contents are valid until read_blocks(). REQUIRES: has_block().
   [[nodiscard]] Token get_first_token() const { return unread_blocks_.back().first_token; }
-  [[nodiscard]] Result<EncodedBlock> take_block();
+  [[nodiscard]] Result<EncodedBlock> take_block(DeferredColumns& deferred);
   [[nodiscard]] std::size_t get_buffer_bytes() const { return buffer_bytes_; }
+  // The digest (row_hash.h) of the file's data within the tokens, or nothing if the file has no digests. It
+  // reads at most two blocks. REQUIRES: `file` is that of the loader, and no other function is called.
+  Task<Result<std::optional<std::uint64_t>>> compute_digest(const FileInfo& file);
+
   // Reports that the cells or headers of the last block are malformed.
   [[nodiscard]] std::unexpected<Error> make_block_error() const {
     return loader_.make_corruption_error("malformed section", block_offset_);
@@ -42,11 +46,15 @@ class BlockCursor {
     BytesView contents;
   };
 
+  // Returns false at the end, and otherwise makes `blocks_` non-empty.
+  Task<Result<bool>> load_next_leaf();
+  Task<Result<std::uint64_t>> hash_selected_pieces(SectionLocation location);
   [[nodiscard]] EntryRange select_entries(std::shared_ptr<const IndexNode> node) const;
   // Starts at the next block, and ends with a later one of the same leaf.
   [[nodiscard]] SectionLocation plan_read() const;
 
   SectionLoader loader_;
+  TokenInterval tokens_;
   Bytes start_position_;
   Bytes end_position_;
   std::uint64_t max_read_bytes_;

@@ -22,7 +22,7 @@ std::optional<DataBlock> DataBlock::decode(BytesView bytes) {
   return block;
 }
 
-std::optional<DataBlock> DataBlock::decode_outline(BytesView bytes) {
+std::optional<DataBlock> DataBlock::decode_outline(BytesView bytes, DeferredColumns* deferred) {
   ByteReader reader(bytes);
   DataBlock block;
   block.bounds_ = {Bytes(reader.read_length_prefixed()), Bytes(reader.read_length_prefixed())};
@@ -35,7 +35,7 @@ std::optional<DataBlock> DataBlock::decode_outline(BytesView bytes) {
   }
   block.decode_pieces(reader, piece_count, row_count);
   if (!reader.has_failed()) {
-    block.rows_.decode_outline(reader, row_count, shape_count);
+    block.rows_.decode_outline(reader, row_count, shape_count, deferred);
   }
   if (reader.has_failed()) {
     return std::nullopt;
@@ -60,6 +60,13 @@ bool DataBlock::decode_cells(BytesView bytes, const ColumnFilter& is_selected) {
   ByteReader reader(bytes.substr(outline_bytes_));
   rows_.decode_cells(reader, is_selected);
   return !reader.has_failed() && reader.get_remaining().empty();
+}
+
+bool DataBlock::decode_leading_cells(BytesView bytes, const ColumnFilter& is_selected,
+                                     std::size_t column_count) {
+  ByteReader reader(bytes.substr(outline_bytes_));
+  rows_.decode_cells(reader, is_selected, column_count);
+  return !reader.has_failed();
 }
 
 void DataBlock::decode_pieces(ByteReader& reader, std::size_t piece_count, std::size_t row_count) {

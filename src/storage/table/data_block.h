@@ -22,11 +22,20 @@ class DataBlock {
   // These three return nothing if `bytes` is malformed.
   [[nodiscard]] static std::optional<Token> decode_first_token(BytesView bytes);
   [[nodiscard]] static std::optional<DataBlock> decode(BytesView bytes);
-  [[nodiscard]] static std::optional<DataBlock> decode_outline(BytesView bytes);
+  [[nodiscard]] static std::optional<DataBlock> decode_outline(BytesView bytes,
+                                                               DeferredColumns* deferred = nullptr);
   // Returns false if `bytes` is malformed. A later call replaces the cells.
   // REQUIRES: the outline was decoded from `bytes`.
   [[nodiscard]] bool decode_cells(
       BytesView bytes, const ColumnFilter& is_selected = [](ColumnId) { return true; });
+
+  // The same for the first `column_count` table columns. The later ones do not even have their sizes.
+  [[nodiscard]] bool decode_leading_cells(BytesView bytes, const ColumnFilter& is_selected,
+                                          std::size_t column_count);
+  [[nodiscard]] bool decode_keys(const DeferredColumns& deferred) { return rows_.decode_keys(deferred); }
+  [[nodiscard]] bool decode_timestamps(const DeferredColumns& deferred) {
+    return rows_.decode_timestamps(deferred);
+  }
 
   // Makes later calls of compute_summary() and RowSlice::estimate_times() cheap.
   void cache_times() { rows_.cached_times = rows_.compute_times(0, rows_.get_row_count()); }

@@ -261,20 +261,42 @@ bool RowColumns::set_shapes(const IntegerColumn& shape_indexes, std::size_t row_
   return parse_shapes(*this) && add_shape_runs(*this, shape_indexes, row_count);
 }
 
-void RowColumns::decode_outline(ByteReader& reader, std::size_t row_count, std::size_t shape_count) {
+void RowColumns::decode_outline(ByteReader& reader, std::size_t row_count, std::size_t shape_count,
+                                DeferredColumns* deferred) {
   encoded_shapes = BytesColumn::decode(reader, shape_count);
   const IntegerColumn shape_indexes = decode_compact_integers(reader, reader.has_failed() ? 0 : row_count);
   if (reader.has_failed() || !set_shapes(shape_indexes, row_count)) {
     return reader.set_failed();
   }
-  clustering_keys = BytesColumn::decode(reader, row_count);
-  for (IntegerColumn* column : {&timestamps, &ttls, &expiry_offsets}) {
-    *column = decode_compact_integers(reader, count_time_entries(*this));
+  const std::size_t time_count = count_time_entries(*this);
+  if (deferred != nullptr) {
+    deferred->keys = reader.get_remaining();
+    clustering_keys = BytesColumn::decode_sizes(reader, row_count);
+    deferred->timestamps = reader.get_remaining();
+    skip_integers(reader, time_count);
+  } else {
+    clustering_keys = BytesColumn::decode(reader, row_count);
+    timestamps = decode_compact_integers(reader, time_count);
   }
+  ttls = decode_compact_integers(reader, time_count);
+  expiry_offsets = decode_compact_integers(reader, time_count);
 }
 
-void RowColumns::decode_cells(ByteReader& reader, const ColumnFilter& is_selected) {
-  for (auto [column, counts] : std::views::zip(cell_columns, cell_counts)) {
+bool RowColumns::decode_keys(const DeferredColumns& deferred) {
+  ByteReader reader(deferred.keys);
+  clustering_keys = BytesColumn::decode(reader, get_row_count());
+  return !reader.has_failed();
+}
+
+bool RowColumns::decode_timestamps(const DeferredColumns& deferred) {
+  ByteReader reader(deferred.timestamps);
+  timestamps = decode_compact_integers(reader, count_time_entries(*this));
+  return !reader.has_failed();
+}
+
+void RowColumns::decode_cells(ByteReader& reader, const ColumnFilter& is_selected, std::size_t column_count) {
+  for (auto [column, counts] : std::views::zip(
+           std::span(cell_columns).first(std::min(column_count, cell_columns.size())), cell_counts)) {
     const auto decode = is_selected(column.id) ? &BytesColumn::decode : &BytesColumn::decode_sizes;
     column.paths = decode(reader, counts.path);
     column.values = decode(reader, counts.value);
@@ -283,7 +305,8 @@ void RowColumns::decode_cells(ByteReader& reader, const ColumnFilter& is_selecte
   const auto is_uniform = [](const CellColumn& column) {
     return column.paths.get_uniform_size() && column.values.get_uniform_size();
   };
-  if (shape_runs.size() == 1 && !reader.has_failed() && std::ranges::all_of(cell_columns, is_uniform)) {
+  if (shape_runs.size() == 1 && column_count >= cell_columns.size() && !reader.has_failed() &&
+      std::ranges::all_of(cell_columns, is_uniform)) {
     uniform_cell_bytes = get_run(0, 1).get_cell_bytes();
   }
 }

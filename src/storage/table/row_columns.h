@@ -107,6 +107,13 @@ struct ShapeRun {
   std::size_t first_offsets = 0;  // RowColumns::run_offsets has one element for each column of the shape.
 };
 
+// The encoded clustering keys and timestamps, for a reader that may not need them. Until they are decoded,
+// the keys have only their sizes.
+struct DeferredColumns {
+  BytesView keys;
+  BytesView timestamps;
+};
+
 struct RowRun;
 
 struct RowColumns {
@@ -136,9 +143,13 @@ struct RowColumns {
   // each row, or one for all. Returns false if a shape or an index is malformed.
   [[nodiscard]] bool set_shapes(const IntegerColumn& shape_indexes, std::size_t row_count);
   // Decodes the shapes, keys and times. The rows must not be used if the reader has failed.
-  void decode_outline(ByteReader& reader, std::size_t row_count, std::size_t shape_count);
-  // Decodes what follows the outline. A later call replaces the result.
-  void decode_cells(ByteReader& reader, const ColumnFilter& is_selected);
+  void decode_outline(ByteReader& reader, std::size_t row_count, std::size_t shape_count,
+                      DeferredColumns* deferred = nullptr);
+  // These two decode what decode_outline() has left in `deferred`. They return false if it is malformed.
+  [[nodiscard]] bool decode_keys(const DeferredColumns& deferred);
+  [[nodiscard]] bool decode_timestamps(const DeferredColumns& deferred);
+  // Decodes what follows the outline, up to `column_count` of cell_columns. A later call replaces the result.
+  void decode_cells(ByteReader& reader, const ColumnFilter& is_selected, std::size_t column_count = SIZE_MAX);
 
   [[nodiscard]] std::size_t get_row_count() const { return clustering_keys.get_count(); }
   [[nodiscard]] std::size_t get_memory_bytes() const;

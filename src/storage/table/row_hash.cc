@@ -269,12 +269,16 @@ std::uint64_t hash_header(const Partition& partition) {
   return hash_static_data(seed, partition) + hash_range_tombstones(seed, partition);
 }
 
-std::uint64_t hash_block(const DataBlock& block, std::span<const Partition> headers) {
+std::uint64_t hash_block(const DataBlock& block, std::span<const Partition> headers, TokenInterval tokens) {
+  const auto is_selected = [&](Token token) { return tokens.first <= token && token <= tokens.last; };
   std::uint64_t sum = 0;
   for (const Partition& header : headers) {
-    sum += hash_header(header);
+    sum += is_selected(header.key.token) ? hash_header(header) : 0;
   }
   for (std::size_t piece = 0; piece < block.get_piece_count(); ++piece) {
+    if (!is_selected(block.get_token(piece))) {
+      continue;
+    }
     const std::uint64_t seed = hash_partition_key(block.copy_key(piece));
     const auto [first, last] = block.get_piece_rows(piece);
     block.get_rows().visit_runs(first, last, [&](const RowRun& run) { sum += hash_rows(seed, run); });

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "storage/table/data_block.h"
+#include "storage/table/token_interval.h"
 
 namespace tabletdb::storage {
 
@@ -22,8 +23,10 @@ namespace tabletdb::storage {
 // The parts of a range tombstone have the same sum as the whole.
 [[nodiscard]] std::uint64_t hash_range_tombstones(std::uint64_t seed, const Partition& partition);
 
-// The digest of a data block. REQUIRES: all columns are decoded; `headers` is from read_headers().
-[[nodiscard]] std::uint64_t hash_block(const DataBlock& block, std::span<const Partition> headers);
+// The digest of the `tokens` of a data block. REQUIRES: all columns are decoded; `headers` is from
+// read_headers().
+[[nodiscard]] std::uint64_t hash_block(const DataBlock& block, std::span<const Partition> headers,
+                                       TokenInterval tokens = {});
 // Of everything but the rows.
 [[nodiscard]] std::uint64_t hash_header(const Partition& partition);
 
