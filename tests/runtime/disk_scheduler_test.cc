@@ -256,6 +256,17 @@ TEST_P(DiskSchedulerTest, SharesTheDeviceByWeight) {
   EXPECT_GT(measurement.get_rate(SchedulingClass::backup), 5);
 }
 
+TEST_P(DiskSchedulerTest, DoesNotHoldAFlushForWhichWritesWait) {
+  DiskWorkload& node = start_node({30 * megabyte});
+  node.start_logs(2ms);
+  node.start_writers(SchedulingClass::streaming);
+  node.start_writers(SchedulingClass::flush);
+  ASSERT_TRUE(simulation.run_until([&] { return node.get_statistics().limits.bytes.has_value(); }));
+  set_speed({250 * megabyte});
+  node.get_runtime().disk_scheduler.add_flush_waiters(node.get_runtime().executor, 1);
+  EXPECT_GT(node.measure_after(0s, 300ms).get_rate(SchedulingClass::flush), 150);
+}
+
 TEST_P(DiskSchedulerTest, GivesBackgroundWorkAFloor) {
   DiskWorkload& node = start_node(volume_speed);
   node.start_logs(1ms, 100'000);

@@ -97,6 +97,12 @@ Task<> DiskScheduler::wait_for_commit() {
   }
 }
 
+void DiskScheduler::add_flush_waiters(Executor& executor, int count) {
+  const std::scoped_lock lock(mutex_);
+  flush_waiter_count_ += count;
+  admit_waiters(executor);
+}
+
 // Stores are rare, so that the shards keep their copies of the cache line.
 void DiskScheduler::record_client_activity(TimePoint now) {
   if (now >= client_time_.load(std::memory_order_relaxed) + client_activity_resolution) {
@@ -186,9 +192,11 @@ void DiskScheduler::admit_waiters(Executor& executor, const Waiter* caller) {
     return waiter->request.window == nullptr || waiter->request.window->has_space(request_bytes);
   };
   while (true) {
-    ClassQueue* next_queue = nullptr;
+    ClassQueue& flushes = queues_[std::to_underlying(SchedulingClass::flush)];
+    const bool is_urgent = flush_waiter_count_ > 0 && std::ranges::any_of(flushes.waiters, fits_window);
+    ClassQueue* next_queue = is_urgent ? &flushes : nullptr;
     for (ClassQueue& queue : queues_) {
-      if ((next_queue == nullptr || queue.virtual_time < next_queue->virtual_time) &&
+      if (!is_urgent && (next_queue == nullptr || queue.virtual_time < next_queue->virtual_time) &&
           std::ranges::any_of(queue.waiters, fits_window)) {
         next_queue = &queue;
       }
@@ -196,7 +204,7 @@ void DiskScheduler::admit_waiters(Executor& executor, const Waiter* caller) {
     if (next_queue == nullptr) {
       return;
     }
-    if (const TimePoint admission_time = check_limits(); now_ < admission_time) {
+    if (const TimePoint admission_time = is_urgent ? now_ : check_limits(); now_ < admission_time) {
       return start_timer(executor, admission_time);
     }
     const auto position = std::ranges::find_if(next_queue->waiters, fits_window);

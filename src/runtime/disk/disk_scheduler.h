@@ -57,6 +57,9 @@ class DiskScheduler {
   // Awaited before a commit log closes a batch. Under a limit on operations, larger batches keep the syncs
   // below it.
   Task<> wait_for_commit();
+  // Call with 1 when writes begin to wait for a flush, and with -1 afterwards. Meanwhile flushes go first,
+  // and ignore the limits.
+  void add_flush_waiters(Executor& executor, int count);
   void record_client_activity(TimePoint now);
 
   [[nodiscard]] DiskStatistics get_statistics() const;
@@ -106,6 +109,7 @@ class DiskScheduler {
   RequestSizer sizer_;
   PerDiskResource<Pacer> pacers_;
   std::array<ClassQueue, scheduling_class_count> queues_;
+  int flush_waiter_count_ = 0;
   double virtual_time_ = 0;  // Of the last admitted request.
   TimePoint timer_deadline_;
   std::array<DiskStatistics::ClassTotals, scheduling_class_count> class_totals_;

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/prefetch.h"
+#include "runtime/disk/disk_scheduler.h"
 #include "storage/core/shard_core.h"
 
 namespace tabletdb::storage {
@@ -197,9 +198,11 @@ Task<Result<>> WritePath::wait_for_capacity(std::uint64_t payload_bytes, TimePoi
   WaitStatus status = WaitStatus::timed_out;
   if (const auto permit = co_await admission_.acquire(1, stop, deadline)) {
     flusher_.set_blocked_write(payload_bytes);
+    shard_.runtime.disk_scheduler.add_flush_waiters(shard_.runtime.executor, 1);
     status = co_await shard_.log.get_release_condition().wait_until(
         [&] { return shard_.has_write_capacity(payload_bytes) || flusher_.is_out_of_space(); }, stop,
         deadline);
+    shard_.runtime.disk_scheduler.add_flush_waiters(shard_.runtime.executor, -1);
     flusher_.set_blocked_write(std::nullopt);
   }
   --waiting_batch_count_;
