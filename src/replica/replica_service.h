@@ -7,7 +7,7 @@
 #include "replica/move_report.h"
 #include "replica/sync/file_copy_filter.h"
 #include "replica/sync/recent_writes.h"
-#include "replica/transfer/delay_window.h"
+#include "replica/transfer/inbound_link.h"
 #include "replica/unconfirmed_replicas.h"
 #include "rpc/rpc_service.h"
 #include "storage/shard_storage.h"

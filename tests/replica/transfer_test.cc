@@ -191,6 +191,21 @@ TEST_F(Transfer, FillsTheLinkButNotItsQueueAndFinishesInOrder) {
   EXPECT_LT(queue_p99_ms, 3);
 }
 
+TEST_F(Transfer, LeavesNoStandingQueueOnceItKnowsTheRate) {
+  const auto [floor_ratio, median_queue_ms] = measure_transfer_medians<2>([](TransferCluster& run) {
+    run.create_tables(6, 8 * mebibyte);
+    for (std::size_t table = 0; table < run.tables.size(); ++table) {
+      run.begin_move(table, table % 3);
+    }
+    const double ratio = run.measure_transfers(6);
+    std::ranges::sort(run.queue_delays);
+    return std::array{
+        ratio, run.queue_delays[run.queue_delays.size() / 2] / std::chrono::duration<double, std::milli>(1)};
+  });
+  EXPECT_LT(floor_ratio, 1.10);
+  EXPECT_LT(median_queue_ms, 0.75);
+}
+
 TEST_F(Transfer, FillsTheLinkDespiteDelayThatItDoesNotCause) {
   const auto [floor_ratio, changed_source_count] = measure_transfer_medians<2>([](TransferCluster& run) {
     run.create_tables(6, 6 * mebibyte);

@@ -13,14 +13,6 @@ constexpr double max_window_bytes = 64 * mebibyte;
 // Once the target has been reached, one response that finds the queue empty must not double the window.
 constexpr double max_steady_growth = 1.15;
 constexpr double min_congested_load = 0.65;
-// Busy cores delay responses too, and a smaller window then only leaves the link idle. So the link's window
-// keeps the bytes that the link has proven to carry in this time. They cannot queue for longer than that.
-constexpr Duration min_link_window_delay = 1ms;
-// Below this fraction of its peak rate the link has no standing queue, and the time is several target delays.
-constexpr double min_link_utilization = 0.85;
-constexpr int underused_target_factor = 3;
-constexpr double link_rate_sample_weight = 0.25;
-constexpr double link_peak_rate_decay = 0.999;  // For each interval.
 
 }  // namespace
 
@@ -67,32 +59,5 @@ std::optional<DelayWindow::Interval> DelayWindow::add_sample(double load, std::u
 }
 
 void DelayWindow::raise_to(double byte_count) { bytes_ = std::clamp(byte_count, bytes_, max_window_bytes); }
-
-void InboundLink::add_receiving_shards(int count) {
-  const std::scoped_lock lock(mutex_);
-  shard_count_ += count;
-}
-
-std::uint64_t InboundLink::get_share_bytes() const {
-  const std::scoped_lock lock(mutex_);
-  return window_.get_bytes() / std::max(shard_count_, 1);
-}
-
-void InboundLink::add_sample(const Sample& sample, TimePoint now) {
-  const std::scoped_lock lock(mutex_);
-  if (sample.was_full) {
-    window_.mark_full();
-  }
-  using Seconds = std::chrono::duration<double>;
-  const double load = sample.round_trip / Seconds(sample.base_round_trip + sample.target_delay);
-  if (const auto interval = window_.add_sample(load, sample.byte_count, sample.request_time, now)) {
-    bytes_per_second_ = std::lerp(bytes_per_second_, interval->bytes_per_second, link_rate_sample_weight);
-    peak_bytes_per_second_ = std::max(bytes_per_second_, peak_bytes_per_second_ * link_peak_rate_decay);
-    const bool is_underused = bytes_per_second_ < min_link_utilization * peak_bytes_per_second_;
-    const Duration delay = std::max(
-        min_link_window_delay, is_underused ? underused_target_factor * sample.target_delay : Duration());
-    window_.raise_to(peak_bytes_per_second_ * Seconds(sample.base_round_trip + delay).count());
-  }
-}
 
 }  // namespace tabletdb::replica

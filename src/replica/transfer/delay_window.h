@@ -3,7 +3,6 @@
 // notice. journal/receiver-scheduled-transfers.md has the measurements.
 #pragma once
 
-#include <mutex>
 #include <optional>
 
 #include "base/bytes.h"
@@ -50,30 +49,6 @@ class DelayWindow {
   std::uint64_t received_bytes_ = 0;
   std::size_t sample_count_ = 0;
   double min_load_ = 0;
-};
-
-// The window of a node's inbound link, of which each receiving shard gets an equal share. Thread-safe.
-class InboundLink {
- public:
-  struct Sample {
-    TimePoint request_time;
-    Duration round_trip;
-    Duration base_round_trip;
-    Duration target_delay;
-    std::uint64_t byte_count = 0;
-    bool was_full = false;
-  };
-
-  void add_receiving_shards(int count);
-  [[nodiscard]] std::uint64_t get_share_bytes() const;
-  void add_sample(const Sample& sample, TimePoint now);
-
- private:
-  mutable std::mutex mutex_;
-  DelayWindow window_;
-  double bytes_per_second_ = 0;  // A moving average.
-  double peak_bytes_per_second_ = 0;
-  int shard_count_ = 0;
 };
 
 }  // namespace tabletdb::replica

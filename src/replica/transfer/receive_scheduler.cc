@@ -60,11 +60,11 @@ Duration ReceiveScheduler::Source::get_target_delay() const {
 }
 
 // A response takes the link for half of the target delay, so that another can be queued behind it.
-std::uint64_t ReceiveScheduler::Source::get_response_bytes(std::uint64_t link_bytes) const {
+std::uint64_t ReceiveScheduler::Source::get_response_bytes(InboundLink::Share share) const {
   const Duration target = get_target_delay();
-  const std::uint64_t queued_bytes =
-      std::min(link_bytes, window.get_bytes()) * target.count() / (target + get_base_round_trip()).count();
-  return std::max(queued_bytes / 2, min_window_bytes);
+  const std::uint64_t queued_bytes = std::min(share.window_bytes, window.get_bytes()) * target.count() /
+                                     (target + get_base_round_trip()).count();
+  return std::max(std::min(queued_bytes / 2, share.max_response_bytes), min_window_bytes);
 }
 
 void ReceiveScheduler::Grant::complete(std::uint64_t received_bytes, Duration service_time) {
@@ -76,7 +76,7 @@ Task<Result<ReceiveScheduler::Grant>> ReceiveScheduler::acquire(NodeId source, R
                                                                 std::uint64_t max_bytes,
                                                                 std::stop_token stop) {
   CO_RETURN_IF_ERROR(check_stop(stop));
-  Waiter waiter{sources_.try_emplace(source, source == local_node_).first->second, max_bytes};
+  Waiter waiter{sources_.try_emplace(source, source, source == local_node_).first->second, max_bytes};
   const auto position = waiters_.emplace(priority, &waiter);
   grant_requests();
   if (!waiter.grant) {
@@ -109,20 +109,24 @@ void ReceiveScheduler::grant_requests() {
     link_.add_receiving_shards(is_receiving ? 1 : -1);
   }
   const bool is_calibrating = is_calibration_time();
-  const std::uint64_t link_bytes = is_calibrating ? 0 : link_.get_share_bytes();
+  const InboundLink::Share share = is_calibrating ? InboundLink::Share() : link_.get_share();
   for (auto next = waiters_.begin(); next != waiters_.end();) {
+    if (executor_.get_time() < next_request_time_) {
+      start_timer(pacing_timer_, next_request_time_);
+      break;
+    }
     Waiter& waiter = *next->second;
     Source& source = waiter.source;
     const bool measures_base = is_calibrating || source.sample_count < initial_base_sample_count;
     const std::uint64_t byte_count =
-        std::min(waiter.max_bytes, measures_base ? base_sample_bytes : source.get_response_bytes(link_bytes));
+        std::min(waiter.max_bytes, measures_base ? base_sample_bytes : source.get_response_bytes(share));
     if (source.requested_bytes + byte_count > (measures_base ? byte_count : source.window.get_bytes())) {
       source.window.mark_full();
       ++next;
       continue;
     }
     if (const std::uint64_t expected_bytes = count_expected_bytes();
-        expected_bytes > 0 && expected_bytes >= link_bytes) {
+        expected_bytes > 0 && expected_bytes >= share.window_bytes) {
       was_link_full_ = !is_calibrating;
       // The delay of one source does not show whose link has the queue, so another gets a request now and
       // then.
@@ -140,9 +144,16 @@ void ReceiveScheduler::grant_requests() {
   }
   if (waiters_.empty()) {
     stall_timer_.reset();
-  } else if (!stall_timer_ && count_expected_bytes() > 0) {
-    stall_timer_.emplace(executor_, executor_.get_time() + source_stall_timeout, [this] {
-      stall_timer_.reset();
+    pacing_timer_.reset();
+  } else if (count_expected_bytes() > 0) {
+    start_timer(stall_timer_, executor_.get_time() + source_stall_timeout);
+  }
+}
+
+void ReceiveScheduler::start_timer(std::optional<ScopedTimer>& timer, TimePoint deadline) {
+  if (!timer) {
+    timer.emplace(executor_, deadline, [this, &timer] {
+      timer.reset();
       grant_requests();
     });
   }
@@ -155,6 +166,9 @@ void ReceiveScheduler::grant_request(Waiter& waiter, std::uint64_t byte_count) {
     busy_sources_.push_back(&source);
   }
   source.requested_bytes += byte_count;
+  if (!source.is_local) {
+    next_request_time_ = link_.add_request(source.node, byte_count, executor_.get_time());
+  }
   Grant grant;
   grant.scheduler_ = {this, {&source, byte_count}};
   waiter.grant = std::move(grant);
@@ -205,9 +219,9 @@ void ReceiveScheduler::add_sample(Source& source, std::uint64_t byte_count, Time
       std::min(source_jitter_factor * source.total_jitter.get_jitter(), 2 * max_allowance);
   const std::chrono::duration<double> source_round_trip = base + source_delay;
   if (!source.is_local) {
-    link_.add_sample(
-        {request_time, network_time, base, link_delay, byte_count, std::exchange(was_link_full_, false)},
-        now);
+    link_.add_sample({source.node, request_time, network_time, base, link_delay, byte_count,
+                      std::exchange(was_link_full_, false)},
+                     now);
   }
   if (const auto interval =
           source.window.add_sample(round_trip / source_round_trip, byte_count, request_time, now)) {

@@ -4,13 +4,13 @@
 // of its source also counts the time in the source's disk and rate limit, and has a higher target, so it
 // binds only when the source is the bottleneck. Room goes to the waiter with the earliest priority whose
 // source has room too. So transfers finish one after another, and a slow source leaves the rest of the link
-// to others.
+// to others. Once the link's rate is known, the requests are also paced just below it.
 #pragma once
 
 #include <map>
 
 #include "model/ids.h"
-#include "replica/transfer/delay_window.h"
+#include "replica/transfer/inbound_link.h"
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
 #include "runtime/scoped_timer.h"
@@ -65,6 +65,7 @@ class ReceiveScheduler {
 
  private:
   struct Source {
+    NodeId node;
     bool is_local = false;
     DelayWindow window;
     std::uint64_t requested_bytes = 0;
@@ -84,7 +85,7 @@ class ReceiveScheduler {
 
     [[nodiscard]] Duration get_base_round_trip() const;
     [[nodiscard]] Duration get_target_delay() const;
-    [[nodiscard]] std::uint64_t get_response_bytes(std::uint64_t link_bytes) const;
+    [[nodiscard]] std::uint64_t get_response_bytes(InboundLink::Share share) const;
   };
 
   struct Waiter {
@@ -95,6 +96,8 @@ class ReceiveScheduler {
   };
 
   void grant_requests();
+  // Calls grant_requests() at `deadline`, unless `timer` is already running.
+  void start_timer(std::optional<ScopedTimer>& timer, TimePoint deadline);
   void grant_request(Waiter& waiter, std::uint64_t byte_count);
   void release(Source& source, std::uint64_t byte_count);
   void add_sample(Source& source, std::uint64_t byte_count, TimePoint request_time, Duration service_time);
@@ -113,9 +116,11 @@ class ReceiveScheduler {
   std::vector<Source*> busy_sources_;  // Those with requested bytes.
   std::multimap<ReceivePriority, Waiter*> waiters_;
   TimePoint next_comparison_time_;
+  TimePoint next_request_time_;
   bool is_receiving_ = false;
   bool was_link_full_ = false;
   std::optional<ScopedTimer> stall_timer_;
+  std::optional<ScopedTimer> pacing_timer_;
 };
 
 }  // namespace tabletdb::replica
