@@ -35,6 +35,8 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Memtable: encoded rows in an arena, under two-level sorted arrays](memtable-layout.md)
 - [SSTable blocks: columns without a schema](sstable-block-encoding.md)
 - [Compaction](compaction.md)
+- [Splits and compactions by the block and the column](block-copies.md)
+- [A node with 675,000 files](many-files.md)
 - [Merging two replicas on a shard](replica-merge.md)
 - [Levels of the disk budget](disk-budget-levels.md) — *replaced by [disk-space-allocator](disk-space-allocator.md)*
 - [One allocator for disk space](disk-space-allocator.md)

@@ -185,12 +185,13 @@ The figures of [fair admission](fair-admission.md) are from three runs on three 
 
 The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md) of the scale model have only single runs.
 
-- Before block copies, a small `dense` run took 7.5 times the floor and completed no split.
-- With block copies, a major compaction reached 37 MB/s and a split 197 MB/s, in single runs on a busy core. The sample of overwrites before a reclaim is an estimate.
+- **Missed: relief on small rows.** From 3 to 4 nodes on a busy machine, `small-rows` took 1.48 times the floor and `dense` 8.3 to 9.0, on saturated cores ([many-files](many-files.md)).
+- **Missed: the speed of splits,** and the write amplification above 95%: 5.6 on `positions` and 65 on the untuned schema ([block-copies](block-copies.md)). Above 95%, each flush with a deletion still starts a major compaction, and any tombstone a flush.
+- A node with 675,000 files stalls during a backup. Its stalls under load were not measured again after the change of the metrics, and its start only on tmpfs.
 - There is no full-size baseline with cloud disks. The fill of 1.3 billion rows was generated, but never restored or checked. Disks of 200 MiB refuse the restore as too large.
 - `small-rows` failed its restore on `f53864a`, by the code because that refuses the newer manifest. So that release has no figure.
-- Never run: 4 and 8 shards, the 30-minute `soak`, `amplification-90`, and the untuned `compaction` and `repair` to their end. No command measures the case of 675,000 files.
-- `repair-difference` includes a boot and a catch-up, and `amplification-96` peaked at 95.0%. At full size the model's disks take 2 of the 8 client CPUs.
+- Never run: 4 and 8 shards, the 30-minute `soak`, and the untuned `repair` to its end.
+- `repair-difference` includes a boot and a catch-up, and `amplification-96` peaks at 95.1 to 95.7%. At full size the model's disks take 2 of the 8 client CPUs.
 
 ## Transfers
 
@@ -245,7 +246,7 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 - Large reads or writes without a rate limit fill capped links, and then time out instead of being refused quickly: 17 reads and up to 22 writes in those runs.
 - **The 30-minute run at 70% of the peak failed,** and was not repeated with the fair queue: at 300,000 writes/s, 0.11% of the writes failed, the first with `Overloaded` ([sustained-writes](sustained-writes.md)).
 - With [tablets of 4 GB](tablet-sizes.md), no split that rewrites its tablet was timed to its end; it would take about 8 minutes. The restore under load grew 15 times for ten times the data,
-  and stalled a shard for up to 98 ms of CPU time. A shard with 11,000 files still stalls for 12 to 25 ms during a backup.
+  and stalled a shard for up to 98 ms of CPU time.
 - After a replacement, a backup uploads some shared files twice, and its progress stays at 0 bytes for a while.
 - With 90 time windows, a backup of the reference cluster has about 5.9 million files, and only 2.4 million were measured.
 - A backup's leader still needs 16 bytes for each file in each of up to four indexes, and more for each replica and each object that is marked as damaged. The stall of all shards when a

@@ -76,6 +76,16 @@ void add_tablet_metrics(MetricWriter& writer, const TableLabels& labels, const L
   }
 }
 
+// Leaves those that add_tablet_metrics() could select, so that no step visits all replicas of the node.
+void keep_top_tablets(LoadReport& load) {
+  const auto tablets = std::exchange(load.tablets, {});
+  for (const bool is_by_latency : {false, true}) {
+    load.tablets.insert_range(
+        select_top_entries(tablets, max_labeled_sample_count,
+                           [&](const RecentLoad& recent) { return recent.get_rank(is_by_latency); }));
+  }
+}
+
 // Keys are not labels, because they are user data and unbounded in number.
 template <typename Value, typename GetSample>
 void add_partition_maximums(MetricWriter& writer, const TableLabels& labels,
@@ -101,10 +111,13 @@ Task<Result<>> add_load_metrics(MetricWriter& writer, const Command& command) {
   const LargePartitionRequest size_request{load_request.tables, 1, scrape_scan_duration};
   CO_ASSIGN_OR_RETURN(const auto totals,
                       co_await call_local_shards(command.context, ShardTotalsRequest{}, command.stop));
-  CO_ASSIGN_OR_RETURN(const auto loads,
-                      co_await call_local_shards(command.context, load_request, command.stop));
+  CO_ASSIGN_OR_RETURN(auto loads, co_await call_local_shards(command.context, load_request, command.stop));
   CO_ASSIGN_OR_RETURN(const auto sizes,
                       co_await call_local_shards(command.context, size_request, command.stop));
+  for (LoadReport& shard_load : loads) {
+    keep_top_tablets(shard_load);
+    co_await maybe_yield();
+  }
   LoadReport load = sum_counters(loads);
   add_table_metrics(writer, labels, sum_counters(totals), load);
   add_tablet_metrics(writer, labels, load);
