@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration scan_call_timeout = 10s;
 constexpr Duration scan_retry_timeout = 5s;
+// A replica ends a request after half a second, so a later response shows that it is slow or has a long
+// queue.
+constexpr Duration min_scan_hedge_delay = 600ms;
 constexpr Duration scan_poll_interval = 100ms;
 // Large segments keep the responses small. Small ones leave few rows to reconcile around a difference.
 constexpr std::uint64_t first_segment_row_count = 65'536;
@@ -66,6 +69,7 @@ struct ScanCoordinator::Round {
   ReplicaRanking::SlotList unasked_slots;  // The best is last.
   ReplicaRanking::SlotList pending_slots;
   ReplicaRanking::SlotList responding_slots;
+  std::array<TimePoint, topology::max_replication_factor> send_times;  // By slot.
   std::vector<messages::ScanResponse> responses;
   bool is_redirected = false;
   std::optional<Error> error;
@@ -229,13 +233,19 @@ ReplicaRanking::SlotList ScanCoordinator::rank_slots(const topology::TabletRecor
   return slots;
 }
 
-// Asks a further replica for each one that fails or stops responding.
+bool ScanCoordinator::is_late(const Round& round, std::size_t slot) const {
+  return context_.runtime.executor.get_time() - round.send_times[slot] >=
+         std::max(min_scan_hedge_delay, 3 * average_latency_);
+}
+
+// Asks a further replica for each one that fails, stops responding or is late.
 Task<Result<>> ScanCoordinator::collect_responses(Round& round, std::stop_token stop) {
   const topology::TabletRecord& tablet = *round.quorum.tablet;
   ReplicaRanking::SlotList& slots = round.unasked_slots;
   const auto is_responsive = [&](std::size_t slot) { return context_.is_responsive(tablet.replicas[slot]); };
+  const auto is_expected = [&](std::size_t slot) { return is_responsive(slot) && !is_late(round, slot); };
   const auto count_expected_responses = [&] {
-    return round.responses.size() + std::ranges::count_if(round.pending_slots, is_responsive);
+    return round.responses.size() + std::ranges::count_if(round.pending_slots, is_expected);
   };
   while (!round.is_redirected) {
     CO_RETURN_IF_ERROR(check_stop(stop));
@@ -243,6 +253,7 @@ Task<Result<>> ScanCoordinator::collect_responses(Round& round, std::stop_token 
                               (round.asks_all_replicas && is_responsive(slots.back())));
          slots.pop_back()) {
       round.pending_slots.push_back(slots.back());
+      round.send_times[slots.back()] = context_.runtime.executor.get_time();
       ++get_state(tablet.replicas[slots.back()]).pending_count;
       round.calls.spawn(call_replica(round, slots.back()));
     }
@@ -272,13 +283,22 @@ Task<Result<>> ScanCoordinator::collect_stored_digests(Round& round, std::stop_t
 
 Task<> ScanCoordinator::call_replica(Round& round, std::size_t slot) {
   const topology::TabletRecord& tablet = *round.quorum.tablet;
+  const bool evaluates_statement = round.request.mode != messages::ScanMode::sum;
   Result<messages::ScanResponse> response;
   do {
     response = co_await context_.call_replica(tablet, slot, round.request,
                                               context_.runtime.executor.get_deadline(scan_call_timeout),
                                               round.calls.get_stop_token());
   } while (response && response->is_busy);
-  --get_state(tablet.replicas[slot]).pending_count;
+  ShardState& state = get_state(tablet.replicas[slot]);
+  --state.pending_count;
+  if (is_late(round, slot)) {
+    state.lag_end_time = context_.runtime.executor.get_deadline(scan_lag_duration);
+  }
+  if (response && evaluates_statement) {
+    average_latency_ +=
+        (context_.runtime.executor.get_time() - round.send_times[slot] - average_latency_) / 8;
+  }
   round.pending_slots.erase(std::ranges::find(round.pending_slots, slot));
   if (!response) {
     if (!round.error || !is_transient(round.error->code)) {

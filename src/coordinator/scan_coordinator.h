@@ -39,6 +39,7 @@ class ScanCoordinator {
   Task<Result<std::vector<ScanPiece>>> run_round(Round& round, std::stop_token stop);
   Task<Result<>> collect_responses(Round& round, std::stop_token stop);
   Task<Result<>> collect_stored_digests(Round& round, std::stop_token stop);
+  [[nodiscard]] bool is_late(const Round& round, std::size_t slot) const;
   Task<> call_replica(Round& round, std::size_t slot);
   [[nodiscard]] ReplicaRanking::SlotList rank_slots(const topology::TabletRecord& tablet);
   [[nodiscard]] ShardState& get_state(const topology::ReplicaLocation& replica) {
@@ -48,6 +49,7 @@ class ScanCoordinator {
   const RequestContext& context_;
   boost::unordered_flat_map<std::pair<NodeId, ShardIndex>, ShardState> states_;  // Never iterated.
   std::map<TableId, TableState> differing_tables_;
+  Duration average_latency_{};  // Exponentially weighted, so that a busy cluster gets no further requests.
 };
 
 }  // namespace tabletdb::coordinator

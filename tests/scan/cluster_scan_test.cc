@@ -270,6 +270,16 @@ TEST_F(ClusterScan, AsksAnotherReplicaIfOneIsPaused) {
   cluster.get_process(2).set_paused(false);
 }
 
+TEST_F(ClusterScan, AsksAnotherReplicaIfOneIsSlow) {
+  create_counted_table();
+  cluster.get_shard(2).runtime.sync_points.hold(held_point);
+  const TimePoint start_time = simulation.get_executor().get_time();
+  EXPECT_THAT(client.run_query(sum_query), has_sum(row_count));
+  EXPECT_LT(simulation.get_executor().get_time() - start_time, 2s);
+  EXPECT_GT(cluster.get_shard(2).runtime.sync_points.get_held_count(held_point), 0);
+  EXPECT_EQ(count_hits("cql.scan.read_rows"), 0);
+}
+
 TEST_F(ClusterScan, FailsWithoutAQuorum) {
   create_counted_table();
   begin_held_scan(sum_query);
