@@ -128,6 +128,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [K16: one catalog orders the backups and deletions of a location](backup-catalog.md)
 - [S3: where a failed request is repeated](s3-retries.md)
 - [Backup: a slow node and a slow etcd](backup-slow-node.md)
+- [Backup: reuse without a download](backup-reuse-by-checksum.md)
 - [Restore by adopting files](restore-by-adoption.md)
 - [Restore: space and selection](backup-selective-restore.md)
 - [Restore: progress without a progress record](restore-progress.md)

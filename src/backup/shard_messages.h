@@ -177,6 +177,9 @@ struct VerifyFileRequest {
   storage::FileInfo file;
   Generation generation = 0;
   bool is_throttled = false;  // The reads get only what uploads leave of their limit.
+  bool trusts_store = false;  // An object is not read if ObjectStore::check_unchanged() is true.
+
+  static constexpr std::array earlier_field_counts{5, 5, 5};
 };
 
 struct ImportProgress {

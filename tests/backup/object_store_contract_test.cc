@@ -113,11 +113,25 @@ TEST_P(EncryptedBucket, EncryptsSmallAndMultipartObjects) {
       require(run(encrypting_store.put_whole_object("files/a", contents, {})));
       EXPECT_TRUE(require(run(encrypting_store.read_whole_object("files/a", {}))) == contents);
       EXPECT_EQ(require(run(encrypting_store.list_objects("files", {}))).at("files/a"), size);
+      EXPECT_TRUE(require(run(encrypting_store.check_unchanged("files/a", {}))));
       const std::string url = fmt::format("{}/{}/files/a", options.endpoint, options.bucket);
       HttpResponse response = require(run(machine->get_http_client().send(
           {.method = "HEAD", .url = url, .s3_credentials = options.credentials}, {})));
       EXPECT_EQ(response.headers["x-amz-server-side-encryption"], encryption);
     }
+  }
+}
+
+TEST_P(ObjectStoreContract, ReportsAnObjectAsUnchangedOnlyIfItCanTell) {
+  for (const std::size_t size : {100UL, part_bytes + 1}) {
+    require(run(store->put_whole_object("files/a", generate_bytes(size), {})));
+    EXPECT_EQ(require(run(store->check_unchanged("files/a", {}))), GetParam() == StoreKind::s3);
+  }
+  if (minio) {
+    S3Options options = make_s3_options();
+    options.prefix += "files/";
+    require(run(S3Store(machine->get_http_client(), options).put_whole_object("a", "other", {})));
+    EXPECT_FALSE(require(run(store->check_unchanged("files/a", {}))));
   }
 }
 

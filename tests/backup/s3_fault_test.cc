@@ -31,7 +31,7 @@ class S3Transfer : public testing::Test {
     ObjectListing listing;
     for (Random random(1); listing.size() < file_count;) {
       const std::string key = get_file_key(FileId::generate(random), 0);
-      bucket.put_object(key, "x", get_time());
+      bucket.put_object(key, "x");
       listing[key] = 1;
     }
     return listing;
@@ -73,7 +73,7 @@ TEST_F(S3Transfer, WaitsAsLongAsRetryAfterSays) {
 }
 
 TEST_F(S3Transfer, RepeatsAnUnansweredReadWithinSeconds) {
-  bucket.put_object("files/a", contents, get_time());
+  bucket.put_object("files/a", contents);
   plan_outage(0, 1ms, {});
   const TimePoint start_time = get_time();
   EXPECT_EQ(require(run(store.read_whole_object("files/a", {}))), contents);
@@ -112,7 +112,7 @@ TEST_F(S3Transfer, ALongListingRequestsSeveralPagesAtOnce) {
 }
 
 TEST_F(S3Transfer, ADownloadIsConcurrentOrderedAndResumed) {
-  bucket.put_object("files/a", contents, get_time());
+  bucket.put_object("files/a", contents);
   bucket.latency = 100ms;
   Semaphore buffer_bytes(2000);
   const auto download = [&](std::uint64_t size) {

@@ -3,7 +3,8 @@
 #include <ranges>
 
 #include <boost/url/parse.hpp>
-#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+#include <openssl/evp.h>
 
 #include "runtime/condition.h"
 
@@ -11,11 +12,7 @@ namespace tabletdb::backup {
 
 namespace {
 
-std::string format_modification_time(TimePoint time) {
-  constexpr WallSeconds start_time(1'800'000'000s);
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.000Z",
-                     start_time + std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()));
-}
+constexpr const char* origin_header_name = "x-amz-meta-tabletdb-origin";
 
 HttpResponse read_object_range(const Bytes& contents, const std::string& range) {
   const std::uint64_t first_offset = std::stoull(range.substr(range.find('=') + 1));
@@ -33,19 +30,19 @@ HttpResponse make_error_response(int status, std::string_view code) {
           .body = fmt::format("<Error><Code>{}</Code><Message>text</Message></Error>", code)};
 }
 
-void SimulatedS3::put_object(const std::string& key, Bytes contents, TimePoint now) {
-  std::string entity_tag = fmt::format("\"{:032x}\"", std::hash<Bytes>()(contents));
-  objects[key] = {std::move(contents), std::move(entity_tag), now};
+void SimulatedS3::put_object(const std::string& key, Bytes contents, std::string origin) {
+  std::array<unsigned char, 16> digest{};
+  EVP_Digest(contents.data(), contents.size(), digest.data(), nullptr, EVP_md5(), nullptr);
+  objects[key] = {std::move(contents), fmt::format("\"{:02x}\"", fmt::join(digest, "")), std::move(origin)};
 }
 
 Task<Result<HttpResponse>> SimulatedS3::send(HttpRequest request, std::stop_token stop) {
-  const Executor& executor = *(co_await get_task_context()).executor;
   co_await sleep_for(latency + (get_extra_latency ? get_extra_latency(request) : Duration()), stop);
   CO_RETURN_IF_ERROR(check_stop(stop));
   const std::optional<Fault> fault = select_fault ? select_fault(request) : std::nullopt;
   if (!fault || fault->is_applied) {
     uploaded_bytes += request.body.size();
-    HttpResponse response = execute_request(request, executor.get_time());
+    HttpResponse response = execute_request(request);
     downloaded_bytes += response.body.size();
     if (!fault) {
       co_return response;
@@ -59,7 +56,7 @@ Task<Result<HttpResponse>> SimulatedS3::send(HttpRequest request, std::stop_toke
   co_return make_error(ErrorCode::timeout, "no response");
 }
 
-HttpResponse SimulatedS3::execute_request(HttpRequest& request, TimePoint now) {
+HttpResponse SimulatedS3::execute_request(HttpRequest& request) {
   const boost::urls::url_view url(request.url);
   const std::string key = url.path().substr(std::string_view("/bucket/").size());
   Parameters parameters;
@@ -75,10 +72,10 @@ HttpResponse SimulatedS3::execute_request(HttpRequest& request, TimePoint now) {
                                                      : "<ListMultipartUploadsResult/>"};
   }
   if (!parameters.empty()) {
-    return execute_multipart_request(request, key, parameters, now);
+    return execute_multipart_request(request, key, parameters);
   }
   if (request.method == "PUT") {
-    put_object(key, std::move(request.body), now);
+    put_object(key, std::move(request.body), request.headers[origin_header_name]);
     return {.status = 200};
   }
   if (request.method == "DELETE") {
@@ -90,15 +87,19 @@ HttpResponse SimulatedS3::execute_request(HttpRequest& request, TimePoint now) {
     return request.method == "HEAD" ? HttpResponse{.status = 404} : make_error_response(404, "NoSuchKey");
   }
   if (request.method == "HEAD") {
-    return {.status = 200, .headers = {{"content-length", std::to_string(object->second.contents.size())}}};
+    return {.status = 200,
+            .headers = {{"content-length", std::to_string(object->second.contents.size())},
+                        {"etag", object->second.entity_tag},
+                        {origin_header_name, object->second.origin}}};
   }
   return read_object_range(object->second.contents, request.headers.at("Range"));
 }
 
 HttpResponse SimulatedS3::execute_multipart_request(HttpRequest& request, const std::string& key,
-                                                    Parameters& parameters, TimePoint now) {
+                                                    Parameters& parameters) {
   if (parameters.contains("uploads")) {
     parts_.try_emplace(std::to_string(++upload_count_));
+    origins_[std::to_string(upload_count_)] = request.headers[origin_header_name];
     return {.status = 200, .body = fmt::format("<Result><UploadId>{}</UploadId></Result>", upload_count_)};
   }
   const auto upload = parts_.find(parameters["uploadId"]);
@@ -114,7 +115,8 @@ HttpResponse SimulatedS3::execute_multipart_request(HttpRequest& request, const 
     for (const Bytes& part : upload->second | std::views::values) {
       contents += part;
     }
-    put_object(key, std::move(contents), now);
+    put_object(key, std::move(contents), origins_[upload->first]);
+    objects[key].entity_tag.insert(33, fmt::format("-{}", upload->second.size()));
   }
   parts_.erase(upload);
   return {.status = 200, .body = "<CompleteMultipartUploadResult/>"};
@@ -129,10 +131,8 @@ HttpResponse SimulatedS3::list_objects(Parameters& parameters) const {
   std::string last_key;
   for (int count = std::stoi(parameters["max-keys"]); count > 0 && has_next(); --count, ++object) {
     last_key = object->first;
-    entries += fmt::format(
-        "<Contents><Key>{}</Key><LastModified>{}</LastModified><ETag>{}</ETag><Size>{}</Size></Contents>",
-        last_key, format_modification_time(object->second.modification_time), object->second.entity_tag,
-        object->second.contents.size());
+    entries += fmt::format("<Contents><Key>{}</Key><ETag>{}</ETag><Size>{}</Size></Contents>", last_key,
+                           object->second.entity_tag, object->second.contents.size());
   }
   return {.status = 200,
           .body = fmt::format("<ListBucketResult>{}<IsTruncated>{}</IsTruncated><NextContinuationToken>{}"

@@ -13,7 +13,7 @@ class SimulatedS3 final : public HttpClient {
   struct Object {
     Bytes contents;
     std::string entity_tag;
-    TimePoint modification_time;
+    std::string origin;  // The only user metadata.
   };
   struct Fault {
     std::optional<Result<HttpResponse>> response;  // Absent: no response until the request times out.
@@ -21,7 +21,7 @@ class SimulatedS3 final : public HttpClient {
   };
 
   Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) override;
-  void put_object(const std::string& key, Bytes contents, TimePoint now);
+  void put_object(const std::string& key, Bytes contents, std::string origin = "");
 
   std::map<std::string, Object> objects;
   Duration latency = 1ms;
@@ -34,12 +34,13 @@ class SimulatedS3 final : public HttpClient {
  private:
   using Parameters = std::map<std::string, std::string>;
 
-  HttpResponse execute_request(HttpRequest& request, TimePoint now);
-  HttpResponse execute_multipart_request(HttpRequest& request, const std::string& key, Parameters& parameters,
-                                         TimePoint now);
+  HttpResponse execute_request(HttpRequest& request);
+  HttpResponse execute_multipart_request(HttpRequest& request, const std::string& key,
+                                         Parameters& parameters);
   [[nodiscard]] HttpResponse list_objects(Parameters& parameters) const;
 
   std::map<std::string, std::map<int, Bytes>> parts_;  // By upload id and part number.
+  std::map<std::string, std::string> origins_;         // By upload id.
   std::uint64_t upload_count_ = 0;
 };
 

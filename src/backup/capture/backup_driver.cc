@@ -83,6 +83,7 @@ class BackupDriver {
   bool has_listed_store_ = false;
   bool has_first_captures_ = false;
   bool has_lost_captures_ = false;
+  bool trusts_store_ = true;
   BackupSummary summary_;  // Of the last captures.
   ReusableObjects objects_;
   std::optional<CatalogWriter> catalog_;
@@ -462,7 +463,16 @@ Task<Result<>> BackupDriver::verify_reused_files() {
   report_progress(0);
   FileVerifier verifier(context_, job_, get_probe_key(id_), reused_files_, report_progress,
                         std::bind_front(&FileIndex::get_generation, &files_));
+  if (trusts_store_ && context_.runtime.version_gate.is_active(4) &&
+      !job_.get_record().status.location.starts_with('/')) {
+    verifier.trust_store(job_.get_record().status.start_time);
+  }
   Result<> result = co_await verifier.verify_files(collector_.get_manifest());
+  if (verifier.has_scrub_failed()) {
+    context_.runtime.logger.warn("backup {}: the scrub has found damage, so all objects are read", id_);
+    trusts_store_ = false;
+    CO_RETURN_IF_ERROR(co_await reused_files_.add_files(collector_.get_manifest()));
+  }
   if (!result) {
     result.error().code = ErrorCode::unavailable;
   }

@@ -493,12 +493,6 @@ Result<> CaptureCollector::check_table(const topology::Topology& topology, std::
 
 Task<Result<CaptureCollector::Round>> CaptureCollector::plan_round(const topology::Topology& topology) const {
   Round round;
-  for (const CaptureSet& captures : capture_sets_) {
-    for (const Capture& capture : captures.list_captures()) {
-      ++round.capture_counts[capture.node];
-      co_await maybe_yield();
-    }
-  }
   for (std::size_t index = 0; index < manifest_.tables.size(); ++index) {
     if (!manifest_.tables[index].ranges.empty()) {
       continue;
@@ -547,14 +541,23 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
   const auto is_history_missing = [&](const topology::ReplicaLocation& replica) {
     return replicas_without_history_.contains({replica.incarnation, tablet->range});
   };
+  // The range decides unless that overloads a node, so the next backup takes mostly the same replicas, and
+  // can reuse their files.
+  const std::size_t rotation = select_slot_rotation(tablet->range, tablet->replicas.size());
   std::ranges::stable_sort(open_slots, {}, [&](std::uint8_t slot) {
     const topology::ReplicaLocation& replica = tablet->replicas[slot];
     return std::tuple(is_history_missing(replica), get_failure_count(replica),
-                      !context_.rpc.is_responsive(replica.node), round.capture_counts[replica.node]);
+                      !context_.rpc.is_responsive(replica.node), round.shares[replica.node].get_imbalance(),
+                      (slot + rotation) % tablet->replicas.size());
   });
+  const std::size_t missing_count = required_count - std::min(required_count, covered_count);
   for (const std::uint8_t slot : open_slots) {
     const topology::ReplicaLocation& replica = tablet->replicas[slot];
+    NodeShare& share = round.shares[replica.node];
+    ++share.replica_count;
+    share.excess_count -= static_cast<double>(missing_count) / static_cast<double>(open_slots.size());
     if (covered_count++ < required_count) {
+      ++share.excess_count;
       if (is_history_missing(replica)) {
         round.outcome = make_changed_data_error(
             job_.get_record().status.tables[table_index],
@@ -562,7 +565,6 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
                         tablet->range));
       }
       round.captures[{replica.node, replica.shard}].push_back({table_index, tablet, slot});
-      ++round.capture_counts[replica.node];
     } else if (!spare_captures_[table_index].is_covered(tablet->range, slot)) {
       plan_spare_capture({table_index, tablet, slot, true}, round);
     }

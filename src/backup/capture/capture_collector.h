@@ -59,9 +59,19 @@ class CaptureCollector {
     std::uint8_t slot = 0;
     bool is_spare = false;
   };
+  struct NodeShare {
+    double replica_count = 0;
+    double excess_count = 0;  // Of planned captures, over the node's even share.
+
+    // 1 or -1 if the node has clearly more or less than its share, and otherwise 0.
+    [[nodiscard]] int get_imbalance() const {
+      const double tolerance = std::max(1.5, replica_count / 100);
+      return static_cast<int>(excess_count > tolerance) - static_cast<int>(excess_count < -tolerance);
+    }
+  };
   struct Round {
+    std::map<NodeId, NodeShare> shares;
     std::map<ShardKey, std::vector<PlannedCapture>> captures;
-    std::map<NodeId, std::size_t> capture_counts;  // Taken and planned.
     bool has_incomplete_topology = false;
     bool is_spare_missing = false;
     bool has_unreachable_spare = false;  // Only before `spare_deadline_`.

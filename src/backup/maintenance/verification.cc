@@ -73,18 +73,29 @@ Task<Result<bool>> ObjectVerifier::continue_read(ObjectStore& store, const Verif
 Task<Result<FileVerification>> ObjectVerifier::verify_file(VerifyFileRequest request, rpc::CallContext call) {
   CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
   const StopScope scope(context_.runtime.executor, call.stop, call.deadline);
+  const std::tuple key(request.location, request.manifest_key, ObjectId{request.file.id, request.generation});
+  if (request.trusts_store && !partial_reads_.contains(key)) {
+    // After an error, the read below shows its cause.
+    const Result<bool> is_unchanged =
+        co_await store->check_unchanged(get_file_key(request.file.id, request.generation), scope.get_token());
+    if (is_unchanged.value_or(false)) {
+      co_return FileVerification{};
+    }
+  }
   // A node that lacks the mount of a directory must not report the files as missing.
   CO_RETURN_IF_ERROR(co_await store->get_object_size(request.manifest_key, scope.get_token()));
-  const std::tuple key(request.location, request.manifest_key, ObjectId{request.file.id, request.generation});
   auto earlier_read = partial_reads_.extract(key);
   PartialRead read = earlier_read ? std::move(earlier_read.mapped()) : PartialRead();
   const Result<bool> result = co_await run_in_class(
       SchedulingClass::backup, [&] { return continue_read(*store, request, read, scope.get_token()); });
-  if (result && !*result) {
+  // After a failure of the store too, so that this shard can continue at the same range.
+  if (result ? !*result : !is_permanent_error(result.error())) {
     std::erase_if(partial_reads_,
                   [this](const auto& entry) { return entry.second.expiry_time < context_.get_time(); });
     read.expiry_time = context_.get_time() + partial_read_lifetime;
     partial_reads_.emplace(key, std::move(read));
+  }
+  if (result && !*result) {
     co_return FileVerification{.is_unfinished = true};
   }
   context_.runtime.sync_points.mark("backup.file_verified");

@@ -38,6 +38,12 @@ class CaptureSet {
   std::map<Key, Capture> captures_;
 };
 
+// A number below `slot_count`. The multiples of the golden ratio spread the ranges of any one node evenly,
+// whatever the period of the placement is.
+[[nodiscard]] inline std::size_t select_slot_rotation(TabletRange range, std::size_t slot_count) {
+  return (((range.index * 0x9e3779b97f4a7c15) >> 32U) * slot_count) >> 32U;
+}
+
 // REQUIRES: `captures` does not change until the task ends.
 Task<CaptureSet> build_capture_set(const std::vector<Capture>& captures);
 // Of the files of the captures that overlap `range`.

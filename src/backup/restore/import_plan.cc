@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "backup/objects/capture_set.h"
 #include "storage/files/file_stream.h"
 
 namespace tabletdb::backup {
@@ -167,10 +168,9 @@ std::vector<ImportPlan> plan_replica_imports(const CapturedTablet& tablet, std::
     std::ranges::set_intersection(storage::collect_ids(plan.files), unmatched_ids,
                                   std::back_inserter(plan.unrepaired_files));
   }
-  // Each node must get its share of the replicas that take both captures. Multiples of the golden ratio are
-  // spread evenly, whatever the period of the placement is.
-  const std::uint64_t fraction = (tablet.range.index * 0x9e3779b97f4a7c15) >> 32U;
-  std::ranges::rotate(plans, plans.begin() + static_cast<std::ptrdiff_t>((fraction * replica_count) >> 32U));
+  // Each node must get its share of the replicas that take both captures.
+  std::ranges::rotate(
+      plans, plans.begin() + static_cast<std::ptrdiff_t>(select_slot_rotation(tablet.range, replica_count)));
   return plans;
 }
 

@@ -58,6 +58,11 @@ class ObjectStore {
   virtual Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
                                           std::stop_token stop) = 0;
   virtual Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) = 0;
+  // True if the store verified a checksum when put_object() wrote the object under this key, and nothing has
+  // replaced it since. A store without checksums of its own cannot tell.
+  virtual Task<Result<bool>> check_unchanged(std::string /*key*/, std::stop_token /*stop*/) {
+    co_return false;
+  }
   // Passes the listing in pages of bounded size, one at a time and in any order. `visit` may delete the
   // objects that it has received. In files_directory, it may skip the names that start with no hexadecimal
   // digit.

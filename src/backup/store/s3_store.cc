@@ -31,6 +31,8 @@ constexpr std::chrono::days min_archive_tier_age(89);
 constexpr std::size_t metadata_concurrency = 32;
 // A longer listing of files_directory goes on for each first digit of the names at once.
 constexpr std::size_t max_sequential_page_count = 4;
+// Metadata with the key, and the Content-MD5 or "parts". Another program that replaces the object drops it.
+constexpr const char* origin_header = "x-amz-meta-tabletdb-origin";
 constexpr std::string_view hexadecimal_digits = "0123456789abcdef";
 
 // Each partition of AWS has its own domain.
@@ -59,6 +61,14 @@ Duration compute_timeout(std::uint64_t transfer_bytes) {
   return base_request_timeout + std::chrono::seconds(transfer_bytes / min_transfer_bytes_per_second);
 }
 
+using Md5Digest = std::array<unsigned char, 16>;
+
+std::string encode_md5(const Md5Digest& digest) {
+  std::array<unsigned char, 25> base64{};
+  EVP_EncodeBlock(base64.data(), digest.data(), static_cast<int>(digest.size()));
+  return {base64.begin(), base64.end() - 1};
+}
+
 Task<std::string> compute_content_md5(BytesView body) {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   EVP_DigestInit_ex(context.get(), EVP_md5(), nullptr);
@@ -67,11 +77,24 @@ Task<std::string> compute_content_md5(BytesView body) {
     EVP_DigestUpdate(context.get(), slice.data(), slice.size());
     co_await maybe_yield();
   }
-  std::array<unsigned char, 16> digest{};
+  Md5Digest digest{};
   EVP_DigestFinal_ex(context.get(), digest.data(), nullptr);
-  std::array<unsigned char, 25> base64{};
-  EVP_EncodeBlock(base64.data(), digest.data(), digest.size());
-  co_return std::string(base64.begin(), base64.end() - 1);
+  co_return encode_md5(digest);
+}
+
+// Empty unless the tag is 32 hexadecimal digits in quotes.
+std::string convert_to_content_md5(std::string_view entity_tag) {
+  Md5Digest digest{};
+  if (entity_tag.size() != (2 * digest.size()) + 2) {
+    return "";
+  }
+  for (std::size_t index = 0; index < digest.size(); ++index) {
+    const std::string_view digits = entity_tag.substr(1 + (2 * index), 2);
+    if (std::from_chars(digits.begin(), digits.end(), digest[index], 16).ptr != digits.end()) {
+      return "";
+    }
+  }
+  return encode_md5(digest);
 }
 
 Task<HttpRequest> make_upload_request(std::string method, std::string url, Bytes body) {
@@ -159,7 +182,9 @@ Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest re
                            random_, get_retried_requests(), std::move(stop));
 }
 
-void S3Store::add_encryption_headers(HttpRequest& request) const {
+void S3Store::add_object_headers(std::string_view key, HttpRequest& request) const {
+  request.headers[origin_header] =
+      fmt::format("{}:{}", key, request.method == "PUT" ? request.headers.at("Content-MD5") : "parts");
   if (!options_.encryption.empty()) {
     request.headers["x-amz-server-side-encryption"] = options_.encryption;
   }
@@ -176,12 +201,12 @@ Task<Result<>> S3Store::put_object(std::string key, std::uint64_t size_bytes, Ch
   if (size_bytes <= part_bytes) {
     CO_ASSIGN_OR_RETURN(Bytes body, co_await parts.read_part());
     HttpRequest request = co_await make_upload_request("PUT", url, std::move(body));
-    add_encryption_headers(request);
+    add_object_headers(key, request);
     CO_RETURN_IF_ERROR(co_await send_request(key, std::move(request), stop));
     co_return {};
   }
   HttpRequest request = co_await make_upload_request("POST", url + "?uploads=", "");
-  add_encryption_headers(request);
+  add_object_headers(key, request);
   CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(key, std::move(request), stop));
   const std::string upload_id =
       encode_query_value(parse_xml(response.body).document_element().child_value("UploadId"));
@@ -264,6 +289,19 @@ Task<Result<S3Store::ObjectMetadata>> S3Store::read_metadata(std::string key, st
 Task<Result<std::uint64_t>> S3Store::get_object_size(std::string key, std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const ObjectMetadata object, co_await read_metadata(std::move(key), std::move(stop)));
   co_return object.size_bytes;
+}
+
+Task<Result<bool>> S3Store::check_unchanged(std::string key, std::stop_token stop) {
+  HttpRequest request{.method = "HEAD", .url = get_object_url(key), .timeout = base_request_timeout};
+  CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop));
+  const std::string& origin = response.headers[origin_header];
+  const std::string& entity_tag = response.headers["etag"];
+  // The entity tag is the MD5 of the contents, unless the object has parts or a KMS key.
+  if (response.headers["x-amz-server-side-encryption"].starts_with("aws:kms")) {
+    co_return origin.starts_with(key + ":");
+  }
+  co_return origin ==
+      fmt::format("{}:{}", key, entity_tag.contains('-') ? "parts" : convert_to_content_md5(entity_tag));
 }
 
 Task<Result<>> S3Store::load_lifecycle_rules(std::string directory, std::stop_token stop) {

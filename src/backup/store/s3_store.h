@@ -36,6 +36,7 @@ class S3Store final : public ObjectStore {
   Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
                                   std::stop_token stop) override;
   Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) override;
+  Task<Result<bool>> check_unchanged(std::string key, std::stop_token stop) override;
   Task<Result<>> visit_listing(std::string directory, ListingPageVisitor visit,
                                std::stop_token stop) override;
   Task<Result<std::uint64_t>> get_reusable_object_size(std::string key, WallTime start_time,
@@ -90,8 +91,8 @@ class S3Store final : public ObjectStore {
   // Retries transient failures. Returns a response with a 2xx status or with 416 (past the end).
   Task<Result<HttpResponse>> send_request(std::string key, HttpRequest request, std::stop_token stop,
                                           RequestOrder order = RequestOrder::first);
-  // For a request that creates an object or begins an upload. S3 refuses them in any other.
-  void add_encryption_headers(HttpRequest& request) const;
+  // For a request that creates an object or begins an upload. S3 refuses the encryption headers in any other.
+  void add_object_headers(std::string_view key, HttpRequest& request) const;
   // Succeeds if the object or upload at `url` is missing.
   Task<Result<>> send_delete(std::string key, std::string url, std::stop_token stop);
   Task<Result<>> upload_parts(std::string key, std::string upload_id, PartReader& parts,

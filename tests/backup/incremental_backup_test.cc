@@ -1,0 +1,75 @@
+// A later backup to S3 transfers what has changed, and still finds damaged objects.
+#include "tests/backup/backup_cluster.h"
+#include "tests/backup/simulated_s3.h"
+
+namespace tabletdb::backup {
+namespace {
+
+class IncrementalBackup : public testing::Test {
+ protected:
+  void take_first_backup(std::uint32_t tablet_count, std::int64_t row_count, std::size_t value_bytes) {
+    schema = cluster.create_table("events", 3, tablet_count, make_unsplit_options());
+    rows = generate_rows(0, row_count, value_bytes);
+    cluster.write_rows(schema, rows);
+    cluster.flush_all_replicas();
+    cluster.get_simulation().run_for(5s);
+    first_bytes = cluster.expect_complete(cluster.start_backup(location)).total_bytes;
+    bucket.uploaded_bytes = bucket.downloaded_bytes = 0;
+  }
+  auto list_file_objects() {
+    return bucket.objects |
+           std::views::filter([](const auto& entry) { return entry.first.starts_with("files/"); });
+  }
+  void expect_restorable_backup() {
+    cluster.expect_complete(cluster.start_backup(location));
+    cluster.expect_complete(require(cluster.call_operator(StartVerificationRequest{location})).id);
+    cluster.expect_complete(require(cluster.call_operator(StartRestoreRequest{location, {}, "restored"})).id);
+    EXPECT_TRUE(cluster.read_table("restored", "events") == rows);
+  }
+
+  const std::string location{SimulatedS3::location};
+  SimulatedS3 bucket;
+  BackupCluster cluster{{.node_count = 4,
+                         .shard_count = 1,
+                         .disk_capacity_bytes = 4 * gibibyte,
+                         .shard_memory_bytes = 512 * mebibyte,
+                         .s3_client = &bucket}};
+  TableSchema schema;
+  RowMap rows;
+  std::uint64_t first_bytes = 0;
+};
+
+TEST_F(IncrementalBackup, TransfersUnderTwoPercentAfterOnePercentOfChangeAndMoves) {
+  take_first_backup(8, 1000, 10'000);
+  const std::size_t new_node_index = cluster.add_node();
+  for (const topology::TabletRecord& tablet : cluster.list_tablets(schema.id) | std::views::take(3)) {
+    cluster.begin_move(schema.id, tablet.range, 0, new_node_index);
+  }
+  ASSERT_TRUE(cluster.run_until_converged());
+  cluster.write_rows(schema, generate_rows(1000, 10, 10'000));
+  cluster.expect_complete(cluster.start_backup(location));
+  EXPECT_GT(bucket.uploaded_bytes, first_bytes / 100);
+  EXPECT_LT(bucket.uploaded_bytes + bucket.downloaded_bytes, first_bytes / 50);
+}
+
+TEST_F(IncrementalBackup, FindsObjectsThatWereReplaced) {
+  take_first_backup(4, 100, 1000);
+  bool keeps_metadata = false;
+  for (auto& [key, object] : list_file_objects()) {
+    object.contents.at(100) ^= 1;
+    keeps_metadata = !keeps_metadata;
+    bucket.put_object(key, object.contents, keeps_metadata ? object.origin : "");
+  }
+  expect_restorable_backup();
+}
+
+TEST_F(IncrementalBackup, ReadsEverythingOnceItsScrubFindsSilentDamage) {
+  take_first_backup(1024, 4000, 100);
+  for (auto& [key, object] : list_file_objects()) {
+    object.contents.at(100) ^= 1;
+  }
+  expect_restorable_backup();
+}
+
+}  // namespace
+}  // namespace tabletdb::backup
