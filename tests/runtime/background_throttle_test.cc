@@ -115,6 +115,18 @@ TEST_F(BackgroundThrottleTest, LeavesTheFloorIfTheLatencyHasAnotherCause) {
   EXPECT_EQ(throttle.get_level(), BackgroundThrottle::max_level);
 }
 
+TEST_F(BackgroundThrottleTest, StaysActiveIfTheFloorLowersTheLatency) {
+  start_requests();
+  start_neighbors();
+  int min_level = BackgroundThrottle::max_level;
+  for (int step = 0; step < 1200; ++step) {
+    request_latency = throttle.get_level() == BackgroundThrottle::max_level ? 20ms : 100ms;
+    simulation.run_for(50ms);
+    min_level = step < 40 ? min_level : std::min(min_level, throttle.get_level());
+  }
+  EXPECT_GT(min_level, 0);
+}
+
 TEST_F(BackgroundThrottleTest, ForgetsAHighLatencyOnceItHasEnded) {
   request_latency = 300ms;
   start_requests();
