@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 
+#include "coordinator/paxos/paxos_coordinator.h"
 #include "model/dropped_columns.h"
 #include "model/reconcile.h"
 #include "runtime/cluster_clock_wait.h"
@@ -12,9 +13,13 @@ Coordinator::Coordinator(Runtime& runtime, topology::TopologyView& view, rpc::Rp
       writes_(context_),
       reads_(context_),
       batches_(context_, writes_, reads_),
+      paxos_(std::make_unique<PaxosCoordinator>(context_, writes_, reads_)),
       write_admission_{.running_bytes = Semaphore(memory_limits.running_write_bytes)} {}
 
+Coordinator::~Coordinator() = default;
+
 Task<> Coordinator::close() {
+  co_await paxos_->close();
   co_await batches_.close();
   co_await writes_.close();
   co_await reads_.close();
@@ -24,6 +29,9 @@ Task<RequestResult<ReconciledRead>> Coordinator::read_packed(const TableSchema& 
                                                              const ReadCommand& command,
                                                              Consistency consistency, TimePoint deadline,
                                                              QuorumSnapshot* snapshot) {
+  if (is_serial(consistency) && command.partition_key) {
+    return paxos_->read_serially(schema, command, consistency, deadline, snapshot);
+  }
   if (const auto record = context_.view.get_snapshot()->get_tables().find(schema.id);
       record != context_.view.get_snapshot()->get_tables().end() && record->second->is_floor_repair_due) {
     consistency = Consistency::all;  // An acknowledged write can still be on one replica only.

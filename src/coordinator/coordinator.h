@@ -10,10 +10,13 @@
 
 namespace tabletdb::coordinator {
 
+class PaxosCoordinator;
+
 class Coordinator {
  public:
   Coordinator(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc,
               const RequestMemoryLimits& memory_limits);
+  ~Coordinator();
   // Waits for the requests that continue to the remaining replicas after their quorum was reached.
   Task<> close();
 
@@ -46,6 +49,7 @@ class Coordinator {
   [[nodiscard]] ScanCoordinator& get_scan_coordinator() { return scans_; }
   [[nodiscard]] WriteCoordinator& get_write_coordinator() { return writes_; }
   [[nodiscard]] BatchCoordinator& get_batch_coordinator() { return batches_; }
+  [[nodiscard]] PaxosCoordinator& get_paxos_coordinator() { return *paxos_; }
   [[nodiscard]] WriteAdmission& get_write_admission() { return write_admission_; }
   [[nodiscard]] MissedWrites& get_missed_writes() { return writes_.get_missed_writes(); }
 
@@ -55,6 +59,7 @@ class Coordinator {
   ReadCoordinator reads_;
   ScanCoordinator scans_{context_};
   BatchCoordinator batches_;
+  std::unique_ptr<PaxosCoordinator> paxos_;
   WriteAdmission write_admission_;
   Timestamp last_timestamp_ = no_timestamp;
 };

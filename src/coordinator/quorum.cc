@@ -60,10 +60,6 @@ std::uint32_t count_live_voters(const RequestContext& context, const Quorum& quo
   });
 }
 
-bool is_serial(Consistency consistency) {
-  return consistency == Consistency::serial || consistency == Consistency::local_serial;
-}
-
 std::unexpected<RequestError> make_request_error(std::unexpected<Error> error, Consistency consistency) {
   return std::unexpected(RequestError{std::move(error).error(), consistency});
 }
@@ -131,8 +127,8 @@ Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const Tab
                                         Consistency consistency, TimePoint deadline) {
   if (is_serial(consistency)) {
     co_return make_request_error(make_error(ErrorCode::invalid_argument,
-                                            "SERIAL and LOCAL_SERIAL need lightweight transactions, which "
-                                            "are not supported"),
+                                            "SERIAL and LOCAL_SERIAL apply only to conditional writes, and to "
+                                            "reads of one partition"),
                                  consistency);
   }
   const Clock& clock = context.runtime.executor;

@@ -22,6 +22,10 @@ struct RequestError {
 template <typename T = void>
 using RequestResult = std::expected<T, RequestError>;
 
+[[nodiscard]] inline bool is_serial(Consistency consistency) {
+  return consistency == Consistency::serial || consistency == Consistency::local_serial;
+}
+
 // For the failure of a step that precedes the first write of a request.
 [[nodiscard]] inline RequestError mark_not_written(RequestError failure) {
   failure.error.outcome = RequestOutcome::not_applied;

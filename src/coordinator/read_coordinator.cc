@@ -246,7 +246,7 @@ Task<Result<ReconciledRead>> ReadCoordinator::run_round(std::shared_ptr<Round> r
     co_return ReconciledRead{.result = largest};
   }
   if (PackedResult* response = find_unanimous_response(round->responses)) {
-    ReconciledRead read{.result = std::move(*response)};
+    ReconciledRead read{.result = std::move(*response), .is_unanimous = true};
     round->responses.clear();
     co_return read;
   }

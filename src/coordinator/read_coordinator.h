@@ -15,6 +15,7 @@ struct ReconciledRead {
   // From read_with_time(): when to evaluate the expiry of `result`. An error if that needs the cluster time,
   // and the node does not know it.
   Result<WallSeconds> time;
+  bool is_unanimous = false;  // Each replica of the quorum has responded with `result`.
 };
 
 class ReadCoordinator {

@@ -49,23 +49,6 @@ void for_each_purge_time(PartitionType& partition, Function function) {
   }
 }
 
-// A repair covers all tombstones before its horizon. One that is dated earlier by a slow clock or a long
-// pause, but arrives later, could be purged before every replica has it; so it is dated at the horizon.
-Bytes encode_after_horizon(const Partition& partition, WallSeconds horizon) {
-  bool is_before_horizon = false;
-  for_each_purge_time(partition, [&](WallSeconds time) { is_before_horizon |= time < horizon; });
-  if (!is_before_horizon) {
-    Bytes encoded;
-    encoded.reserve(typical_mutation_bytes);
-    ByteWriter writer(encoded);
-    encode_value(writer, partition);
-    return encoded;
-  }
-  Partition redated = partition;
-  for_each_purge_time(redated, [&](WallSeconds& time) { time = std::max(time, horizon); });
-  return encode(redated);
-}
-
 WriteRoundPointer create_round(Quorum quorum, const Partition& partition, messages::WriteOrigin origin,
                                TimePoint deadline) {
   auto round = std::make_shared<WriteRound>();
@@ -114,6 +97,21 @@ Task<> wait_for_remaining_refusals(const WriteRoundPointer& round) {
 }
 
 }  // namespace
+
+Bytes encode_after_horizon(const Partition& partition, WallSeconds horizon) {
+  bool is_before_horizon = false;
+  for_each_purge_time(partition, [&](WallSeconds time) { is_before_horizon |= time < horizon; });
+  if (!is_before_horizon) {
+    Bytes encoded;
+    encoded.reserve(typical_mutation_bytes);
+    ByteWriter writer(encoded);
+    encode_value(writer, partition);
+    return encoded;
+  }
+  Partition redated = partition;
+  for_each_purge_time(redated, [&](WallSeconds& time) { time = std::max(time, horizon); });
+  return encode(redated);
+}
 
 RequestResult<> check_columns(const RequestContext& context, const TableSchema& schema,
                               const Partition& partition) {

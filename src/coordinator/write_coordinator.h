@@ -18,6 +18,10 @@ namespace tabletdb::coordinator {
 [[nodiscard]] RequestResult<> check_columns(const RequestContext& context, const TableSchema& schema,
                                             const Partition& partition);
 
+// A repair covers all tombstones before its horizon. One that is dated earlier by a slow clock or a long
+// pause, but arrives later, could be purged before every replica has it; so it is dated at the horizon.
+[[nodiscard]] Bytes encode_after_horizon(const Partition& partition, WallSeconds horizon);
+
 // The commit log of every node takes a mutation of several times this size.
 inline constexpr std::size_t small_write_bytes = 16 * kibibyte;
 // Fails with `invalid_argument` if too few replicas for `quorum` take a mutation of `byte_count` bytes.

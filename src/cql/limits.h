@@ -19,6 +19,7 @@ inline constexpr std::size_t max_prepared_text_bytes = mebibyte;
 inline constexpr std::size_t max_identifier_bytes = 255;
 inline constexpr std::size_t max_number_literal_bytes = 4096;
 inline constexpr std::size_t max_batch_statement_count = 10'000;
+inline constexpr std::size_t max_transaction_statement_count = 1000;  // Different ones, in a BATCH request.
 inline constexpr std::size_t max_key_combination_count = 10'000;  // The product of the IN list sizes.
 inline constexpr std::size_t max_term_count = 200'000;
 inline constexpr std::size_t max_variable_count = 65535;

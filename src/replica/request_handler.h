@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/request_memory_limits.h"
+#include "replica/paxos/acceptor.h"
 #include "replica/read_limiter.h"
 #include "replica/read_snapshots.h"
 #include "replica/reconciler.h"
@@ -39,6 +40,7 @@ class RequestHandler {
   ReadSnapshots read_snapshots_{shard_};
   RecentWrites recent_writes_;
   WriteHandler writes_{shard_, admission_, recent_writes_, memory_limits_};
+  Acceptor acceptor_{shard_, admission_, writes_, read_limiter_};
 };
 
 }  // namespace tabletdb::replica

@@ -14,11 +14,12 @@ class WriteHandler {
   WriteHandler(ReplicaContext shard, Admission& admission, RecentWrites& recent_writes,
                const RequestMemoryLimits& memory_limits);
 
+  Task<Result<messages::WriteBatchResponse>> handle_writes(messages::WriteBatchRequest request,
+                                                           rpc::CallContext context);
+
  private:
   struct Batch;
 
-  Task<Result<messages::WriteBatchResponse>> handle_writes(messages::WriteBatchRequest request,
-                                                           rpc::CallContext context);
   // Sets the inputs of `batch`, which must reach the storage in this step, so that a fence can revoke them.
   // Stops at a write that has to wait for its replica, and returns its index.
   std::optional<std::uint32_t> admit_writes(Batch& batch) const;

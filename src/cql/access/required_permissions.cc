@@ -9,7 +9,12 @@ namespace {
 // Has no default case, so a new kind of statement does not compile until it names its permissions.
 struct PermissionCollector {
   void operator()(const ast::Select& syntax) { require_on_table(Permission::select, syntax.table); }
-  void operator()(const ast::Modification& syntax) { require_on_table(Permission::modify, syntax.table); }
+  void operator()(const ast::Modification& syntax) {
+    require_on_table(Permission::modify, syntax.table);
+    if (syntax.is_conditional()) {
+      require_on_table(Permission::select, syntax.table);
+    }
+  }
   void operator()(const ast::Truncate& syntax) { require_on_table(Permission::modify, syntax.table); }
   void operator()(const ast::Batch& syntax) {
     for (const ast::Modification& modification : syntax.modifications) {

@@ -133,7 +133,9 @@ void WriteSet::group_by_partition() {
 ModificationPlan::ModificationPlan(Analyzer& analyzer, const ast::Modification& statement)
     : table_(analyzer.resolve_table(statement.table)),
       kind_(statement.kind),
-      attributes_(analyzer, get_table(), statement.using_clause) {
+      attributes_(analyzer, get_table(), statement.using_clause),
+      existence_(statement.existence),
+      has_timestamp_(statement.using_clause.timestamp.has_value()) {
   check_keyspace_writable(get_table().keyspace);
   if (kind_ != ModificationKind::deletion) {
     check_assignments_compatible(statement.assignments, kind_ == ModificationKind::update
@@ -145,7 +147,16 @@ ModificationPlan::ModificationPlan(Analyzer& analyzer, const ast::Modification& 
   } else {
     analyze_assignments(analyzer, statement.assignments, statement.relations);
   }
+  for (const ast::Condition& condition : statement.conditions) {
+    conditions_.emplace_back(analyzer, get_table(), condition);
+  }
+  std::ranges::stable_partition(conditions_, [](const ColumnCondition& condition) {
+    return condition.get_column().kind == ColumnKind::regular;
+  });
   check_restrictions();
+  if (is_conditional()) {
+    check_conditional_use();
+  }
 }
 
 // The key columns of an INSERT become `relations`.
@@ -200,17 +211,27 @@ void ModificationPlan::check_restrictions() const {
                     filter.column->name);
     }
   }
-  const bool restricts_rows = restrictions_.restricts_clustering_key() || !restrictions_.filters.empty();
-  if (writes_only_static_cells() && !restricts_rows) {
+  if (uses_only_static_cells() && !restricts_rows()) {
     return;
   }
-  if (writes_only_static_cells() && kind_ != ModificationKind::insert) {
+  if (uses_only_static_cells() && kind_ != ModificationKind::insert) {
     throw_invalid("Clustering columns cannot be restricted by a statement that modifies only static columns");
   }
-  if (!has_full_clustering_key() && (!deletes_rows() || !restrictions_.filters.empty())) {
+  if (!has_full_clustering_key() && (!deletes_rows() || !restrictions_.filters.empty() || is_conditional())) {
     throw_invalid(
         "Clustering column {} needs a value, or a restriction by = or IN",
         get_table().get_columns(ColumnKind::clustering)[restrictions_.get_clustering_prefix_length()].name);
+  }
+}
+
+void ModificationPlan::check_conditional_use() const {
+  if (has_timestamp_) {
+    throw_invalid("A write with conditions cannot have a TIMESTAMP");
+  }
+  const auto is_in = [](const Restriction& restriction) { return restriction.comparison == ast::Operator::in; };
+  if (std::ranges::any_of(restrictions_.partition_key, is_in) ||
+      std::ranges::any_of(restrictions_.clustering_prefix, is_in)) {
+    throw_invalid("A write with conditions cannot restrict its PRIMARY KEY by IN");
   }
 }
 
@@ -218,13 +239,45 @@ bool ModificationPlan::deletes_rows() const {
   return kind_ == ModificationKind::deletion && static_assignments_.empty() && regular_assignments_.empty();
 }
 
-bool ModificationPlan::writes_only_static_cells() const {
-  return !static_assignments_.empty() && regular_assignments_.empty();
+bool ModificationPlan::uses_only_static_cells() const {
+  return !static_assignments_.empty() && regular_assignments_.empty() &&
+ (conditions_.empty() || conditions_.front().get_column().kind == ColumnKind::static_column);
 }
 
 bool ModificationPlan::has_full_clustering_key() const {
   return restrictions_.get_clustering_prefix_length() ==
          get_table().get_columns(ColumnKind::clustering).size();
+}
+
+template <typename Function>
+void ModificationPlan::with_column_values(const EvaluationContext& context, Function function) const {
+  if (!json_) {
+    return function(context);
+  }
+  Bytes buffer;
+  const ValueView text = evaluate_expression(*json_, context, buffer);
+  if (!text.is_present()) {
+    throw_invalid("Invalid {} value for INSERT JSON", text.is_null() ? "null" : "unset");
+  }
+  const std::vector<JsonColumnValue> members = parse_json_row(get_table(), text.bytes);
+  std::vector<ValueView> values(get_table().columns.size(), omitted_json_value_);
+  for (const auto& [column, value] : members) {
+    values[column - get_table().columns.data()] = value ? ValueView(*value) : ValueView();
+  }
+  EvaluationContext column_context = context;
+  column_context.variables = values;
+  function(column_context);
+}
+
+RowAddress ModificationPlan::evaluate_address(const EvaluationContext& context) const {
+  RowAddress address;
+  with_column_values(context, [&](const EvaluationContext& columns) {
+    address.partition_key = std::move(compute_partition_keys(restrictions_, columns).front());
+    if (has_full_clustering_key()) {
+      address.clustering_key = std::move(compute_clustering_keys(get_table(), restrictions_, columns).front().bytes);
+    }
+  });
+  return address;
 }
 
 void ModificationPlan::add_mutations(const EvaluationContext& context, Timestamp default_timestamp,
@@ -238,31 +291,10 @@ void ModificationPlan::add_mutations(const EvaluationContext& context, Timestamp
   if (context.generator != nullptr) {
     context.generator->note_timestamp(timestamp);
   }
-  if (json_) {
-    add_json_mutation(context, liveness, writes);
-  } else {
-    add_content(context, liveness, writes);
-  }
+  with_column_values(context, [&](const EvaluationContext& columns) { add_content(columns, liveness, writes); });
   if (context.generator != nullptr && context.generator->is_used()) {
     writes.mark_non_idempotent();
   }
-}
-
-void ModificationPlan::add_json_mutation(const EvaluationContext& context, const Liveness& liveness,
-                                         WriteSet& writes) const {
-  Bytes buffer;
-  const ValueView text = evaluate_expression(*json_, context, buffer);
-  if (!text.is_present()) {
-    throw_invalid("Invalid {} value for INSERT JSON", text.is_null() ? "null" : "unset");
-  }
-  const std::vector<JsonColumnValue> members = parse_json_row(get_table(), text.bytes);
-  std::vector<ValueView> values(get_table().columns.size(), omitted_json_value_);
-  for (const auto& [column, value] : members) {
-    values[column - get_table().columns.data()] = value ? ValueView(*value) : ValueView();
-  }
-  EvaluationContext column_context = context;
-  column_context.variables = values;
-  add_content(column_context, liveness, writes);
 }
 
 void ModificationPlan::add_content(const EvaluationContext& context, const Liveness& liveness,

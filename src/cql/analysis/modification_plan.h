@@ -3,6 +3,7 @@
 #pragma once
 
 #include "coordinator/mutation.h"
+#include "cql/analysis/column_condition.h"
 #include "cql/analysis/column_update.h"
 #include "cql/analysis/request_attributes.h"
 #include "cql/analysis/restrictions.h"
@@ -18,6 +19,11 @@ struct RowListEdits {
   std::optional<Bytes> clustering_key;  // Absent for the static row.
   std::vector<ListEdit> edits;
   std::vector<Cell> key_cells;  // The cell of original_key_column, if the row needs one.
+};
+
+struct RowAddress {
+  PartitionKey partition_key;
+  std::optional<Bytes> clustering_key;  // Absent unless the statement names one row.
 };
 
 // The mutations of one request.
@@ -68,16 +74,35 @@ class ModificationPlan {
 
   void add_mutations(const EvaluationContext& context, Timestamp default_timestamp, WriteSet& writes) const;
 
+  // Such a statement is not written by add_mutations() alone; see cql/execution/transaction_execution.h.
+  [[nodiscard]] bool is_transactional() const { return is_conditional(); }
+  [[nodiscard]] bool is_conditional() const {
+    return existence_ != ast::Existence::any || !conditions_.empty();
+  }
+  [[nodiscard]] ast::Existence get_existence() const { return existence_; }
+  // Those on regular columns first.
+  [[nodiscard]] std::span<const ColumnCondition> get_conditions() const { return conditions_; }
+  [[nodiscard]] bool writes_static_cells() const { return !static_assignments_.empty(); }
+  [[nodiscard]] bool restricts_rows() const {
+    return restrictions_.restricts_clustering_key() || !restrictions_.filters.empty();
+  }
+  // Throws unless the statement can be conditional, or in a batch with conditions.
+  void check_conditional_use() const;
+  // Uses context.generator as the start of add_mutations() does. REQUIRES: check_conditional_use() passes.
+  [[nodiscard]] RowAddress evaluate_address(const EvaluationContext& context) const;
+
  private:
   void analyze_assignments(Analyzer& analyzer, std::span<const ast::Assignment> assignments,
                            std::vector<ast::Relation> relations);
   void analyze_json(Analyzer& analyzer, const ast::Modification& statement);
   void check_restrictions() const;
   [[nodiscard]] bool deletes_rows() const;
-  [[nodiscard]] bool writes_only_static_cells() const;
+  [[nodiscard]] bool uses_only_static_cells() const;
   [[nodiscard]] bool has_full_clustering_key() const;
 
-  void add_json_mutation(const EvaluationContext& context, const Liveness& liveness, WriteSet& writes) const;
+  // Calls `function` with the context for the assignments and restrictions, which INSERT JSON replaces.
+  template <typename Function>
+  void with_column_values(const EvaluationContext& context, Function function) const;
   void add_content(const EvaluationContext& context, const Liveness& liveness, WriteSet& writes) const;
   static CellSink build_cells(std::span<const ColumnUpdate> updates, const EvaluationContext& context,
                               const Liveness& liveness, WriteSet& writes);
@@ -97,6 +122,9 @@ class ModificationPlan {
   // In INSERT JSON, the variables of the assignments and restrictions are the table's columns, in order.
   std::optional<Expression> json_;
   ValueView omitted_json_value_;
+  ast::Existence existence_;
+  std::vector<ColumnCondition> conditions_;
+  bool has_timestamp_;
 };
 
 }  // namespace tabletdb::cql

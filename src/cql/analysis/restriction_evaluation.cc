@@ -182,22 +182,6 @@ RangeList intersect_ranges(const RangeList& left, const RangeList& right) {
   return ranges;
 }
 
-// `order` compares a value with the operand. REQUIRES: `comparison` is = or a slice.
-bool satisfies_comparison(Operator comparison, std::strong_ordering order) {
-  switch (comparison) {
-    case Operator::less:
-      return std::is_lt(order);
-    case Operator::less_or_equal:
-      return std::is_lteq(order);
-    case Operator::greater:
-      return std::is_gt(order);
-    case Operator::greater_or_equal:
-      return std::is_gteq(order);
-    default:
-      return std::is_eq(order);
-  }
-}
-
 Token evaluate_token(const Restriction& restriction, const EvaluationContext& context) {
   const std::optional<Token> token = evaluate_integer(restriction.operands.front(), context, "token()");
   if (!token) {
@@ -222,6 +206,21 @@ void apply_token_bounds(std::span<const Restriction> bounds, const EvaluationCon
 }
 
 }  // namespace
+
+bool satisfies_comparison(Operator comparison, std::strong_ordering order) {
+  switch (comparison) {
+    case Operator::less:
+      return std::is_lt(order);
+    case Operator::less_or_equal:
+      return std::is_lteq(order);
+    case Operator::greater:
+      return std::is_gt(order);
+    case Operator::greater_or_equal:
+      return std::is_gteq(order);
+    default:
+      return std::is_eq(order);
+  }
+}
 
 KeyList<PartitionKey> compute_partition_keys(const Restrictions& restrictions,
                                              const EvaluationContext& context) {

@@ -86,6 +86,9 @@ struct TokenRange {
 [[nodiscard]] TokenRange compute_token_range(const Restrictions& restrictions,
                                              const EvaluationContext& context);
 
+// `order` compares a value with the operand. An operator other than a slice needs equality.
+[[nodiscard]] bool satisfies_comparison(ast::Operator comparison, std::strong_ordering order);
+
 // The filters of one execution, with their operands evaluated.
 class RowFilter {
  public:

@@ -66,6 +66,19 @@ void add_edited_row(const RowListEdits& row, std::vector<Cell> stored_cells, Wri
 
 }  // namespace
 
+void apply_list_edits(const Partition& stored, WriteSet& writes) {
+  for (const RowListEdits& row : writes.take_list_edits()) {
+    std::vector<Cell> cells;
+    if (!row.clustering_key) {
+      cells = stored.static_cells;
+    } else if (const auto rows = std::ranges::equal_range(stored.rows, *row.clustering_key, {}, &Row::clustering_key);
+               !rows.empty()) {
+      cells = rows.front().cells;
+    }
+    add_edited_row(row, std::move(cells), writes);
+  }
+}
+
 Task<CqlResult<>> resolve_list_edits(const ShardServices& services, WriteSet& writes,
                                      Consistency consistency) {
   if (consistency == Consistency::any) {

@@ -11,4 +11,7 @@ namespace tabletdb::cql {
 [[nodiscard]] Task<CqlResult<>> resolve_list_edits(const ShardServices& services, WriteSet& writes,
                                                    Consistency consistency);
 
+// The same for edits of one partition, whose live data is `stored`. Throws CqlException.
+void apply_list_edits(const Partition& stored, WriteSet& writes);
+
 }  // namespace tabletdb::cql

@@ -4,6 +4,7 @@
 #include "cql/admission/request_queue.h"
 #include "cql/execution/list_edits.h"
 #include "cql/execution/schema_refresher.h"
+#include "cql/execution/transaction_execution.h"
 
 namespace tabletdb::cql {
 
@@ -246,7 +247,7 @@ std::optional<SingleWrite> try_start_single_write(const ShardServices& services,
   coordinator::WriteAdmission& admission = services.coordinator.get_write_admission();
   const std::optional<Semaphore::Permit> evaluation_permit = admission.evaluation_permits.try_acquire();
   WriteSet writes;
-  if (!evaluation_permit ||
+  if (!evaluation_permit || plan.is_transactional() ||
       !catch_cql_error([&] { plan.add_mutations(evaluation, *options.default_timestamp, writes); }) ||
       writes.has_list_edits() || writes.get_mutations().size() != 1 ||
       !coordinator::is_within_lifetime_bound(services.catalog, writes.get_mutations().front())) {
@@ -322,10 +323,16 @@ Task<CqlResult<Response>> execute_writes(const ShardServices& services, RequestP
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Modification& syntax) {
+  if (is_transactional(analyzer, syntax)) {
+    return create_transaction_statement(analyzer, syntax);
+  }
   return std::make_unique<ModificationStatement>(ModificationPlan(analyzer, syntax));
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Batch& syntax) {
+  if (std::ranges::any_of(syntax.modifications, std::bind_front(is_transactional, std::ref(analyzer)))) {
+    return create_transaction_statement(analyzer, syntax);
+  }
   return std::make_unique<BatchStatement>(analyzer, syntax);
 }
 

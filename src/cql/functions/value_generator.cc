@@ -61,7 +61,7 @@ Bytes encode_list_position(BytesView position) { return serialize_integer(sign_b
 Bytes ValueGenerator::generate_list_path(bool is_prepended) {
   const std::uint64_t mask = is_prepended ? ~std::uint64_t{0} : 0;
   const std::uint64_t suffix = (get_request_id() << 24) | list_path_count_++;
-  return serialize_integer((static_cast<std::uint64_t>(get_time()) | sign_bit) ^ mask) +
+  return serialize_integer((static_cast<std::uint64_t>(list_time_.value_or(get_time())) | sign_bit) ^ mask) +
          serialize_integer(suffix ^ mask).substr(1);
 }
 

@@ -34,6 +34,8 @@ class ValueGenerator {
   [[nodiscard]] Bytes generate_random_uuid();
   // A cell path after those of all earlier elements or, if `is_prepended`, before them.
   [[nodiscard]] Bytes generate_list_path(bool is_prepended);
+  // Orders the paths by `time` instead of the request's time.
+  void set_list_time(Timestamp time) { list_time_ = time; }
 
  private:
   // Distinguishes this request from those of other shards that have the same time.
@@ -45,6 +47,7 @@ class ValueGenerator {
   bool is_synchronized_;
   bool is_time_refused_ = false;
   bool needs_commit_wait_ = false;
+  std::optional<Timestamp> list_time_;
   std::optional<std::uint64_t> request_id_;
   std::uint32_t time_uuid_count_ = 0;
   std::uint32_t list_path_count_ = 0;

@@ -21,6 +21,15 @@ struct Assignment {
   Term selector;
 };
 
+struct Condition {
+  Assignment target;  // A column, an element or a field; it has no value.
+  Operator comparison = Operator::equal;
+  bool is_negated = false;  // "!=".
+  Term operand;             // For IN, a tuple or a bind marker.
+};
+
+enum class Existence : std::uint8_t { any, exists, not_exists };
+
 enum class ModificationKind : std::uint8_t { insert, update, deletion };
 
 struct Modification {
@@ -31,6 +40,10 @@ struct Modification {
   bool leaves_omitted_unset = false;  // DEFAULT UNSET.
   std::vector<Relation> relations;
   UsingClause using_clause;
+  Existence existence = Existence::any;
+  std::vector<Condition> conditions;
+
+  [[nodiscard]] bool is_conditional() const { return existence != Existence::any || !conditions.empty(); }
 };
 
 struct Batch {

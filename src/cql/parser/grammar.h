@@ -13,6 +13,8 @@ namespace tabletdb::cql {
 // select_grammar.cc. The cursor is at the first keyword of the statement or clause.
 [[nodiscard]] ast::Select parse_select(ParserCursor& cursor);
 [[nodiscard]] std::vector<ast::Relation> parse_where_clause(ParserCursor& cursor);
+// The cursor is after condition.target.
+void parse_condition_comparison(ParserCursor& cursor, ast::Condition& condition);
 [[nodiscard]] ast::UsingClause parse_using_clause(ParserCursor& cursor,
                                                   std::initializer_list<std::string_view> keywords);
 

@@ -1,15 +1,12 @@
+#include <algorithm>
+#include <array>
+
 #include "cql/cql_error.h"
 #include "cql/parser/grammar.h"
 
 namespace tabletdb::cql {
 
 namespace {
-
-void reject_conditions(const ParserCursor& cursor) {
-  if (cursor.is_at("if")) {
-    throw_unsupported("lightweight transactions (IF conditions)");
-  }
-}
 
 void parse_inserted_json(ParserCursor& cursor, ast::Modification& insert) {
   if (cursor.get_current().kind != LexemeKind::string && !cursor.is_at_any({"?", ":"})) {
@@ -45,7 +42,9 @@ ast::Modification parse_insert(ParserCursor& cursor) {
   } else {
     parse_inserted_values(cursor, insert);
   }
-  reject_conditions(cursor);
+  if (cursor.accept_phrase({"if", "not", "exists"})) {
+    insert.existence = ast::Existence::not_exists;
+  }
   insert.using_clause = parse_using_clause(cursor, {"ttl", "timestamp", "timeout"});
   return insert;
 }
@@ -94,12 +93,34 @@ ast::Assignment parse_assignment(ParserCursor& cursor) {
   return assignment;
 }
 
+ast::Condition parse_condition(ParserCursor& cursor) {
+  ast::Condition condition{parse_target(cursor)};
+  parse_condition_comparison(cursor, condition);
+  return condition;
+}
+
+// EXISTS is not reserved, and so can be a column name.
+void parse_if_clause(ParserCursor& cursor, ast::Modification& modification) {
+  if (!cursor.accept("if")) {
+    return;
+  }
+  const std::array<std::string_view, 10> texts_after_column{"=", "!=", "<",  "<=",       ">",
+                                                            ">=", "in", "[", "contains", "."};
+  const auto is_next = [&](std::string_view text) { return cursor.is_before(text); };
+  if (std::ranges::none_of(texts_after_column, is_next) && cursor.accept("exists")) {
+    modification.existence = ast::Existence::exists;
+  } else {
+    modification.conditions = cursor.parse_list("and", parse_condition);
+  }
+}
+
 ast::Modification parse_update(ParserCursor& cursor) {
   ast::Modification update{ast::ModificationKind::update, cursor.expect_table_name()};
   update.using_clause = parse_using_clause(cursor, {"ttl", "timestamp", "timeout"});
   cursor.expect("set");
   update.assignments = cursor.parse_list(",", parse_assignment);
   update.relations = parse_where_clause(cursor);
+  parse_if_clause(cursor, update);
   return update;
 }
 
@@ -112,10 +133,13 @@ ast::Modification parse_delete(ParserCursor& cursor) {
   deletion.table = cursor.expect_table_name();
   deletion.using_clause = parse_using_clause(cursor, {"timestamp", "timeout"});
   deletion.relations = parse_where_clause(cursor);
+  parse_if_clause(cursor, deletion);
   return deletion;
 }
 
-ast::Modification parse_unconditional_modification(ParserCursor& cursor) {
+}  // namespace
+
+ast::Modification parse_modification(ParserCursor& cursor) {
   if (cursor.accept_phrase({"insert", "into"})) {
     return parse_insert(cursor);
   }
@@ -126,14 +150,6 @@ ast::Modification parse_unconditional_modification(ParserCursor& cursor) {
     return parse_delete(cursor);
   }
   cursor.throw_expected("'insert', 'update' or 'delete'");
-}
-
-}  // namespace
-
-ast::Modification parse_modification(ParserCursor& cursor) {
-  ast::Modification modification = parse_unconditional_modification(cursor);
-  reject_conditions(cursor);
-  return modification;
 }
 
 ast::Batch parse_batch(ParserCursor& cursor) {

@@ -153,6 +153,22 @@ std::vector<ast::Relation> parse_where_clause(ParserCursor& cursor) {
   return cursor.parse_list("and", parse_relation);
 }
 
+void parse_condition_comparison(ParserCursor& cursor, ast::Condition& condition) {
+  if (cursor.accept("in")) {
+    condition.comparison = Operator::in;
+    condition.operand = parse_in_operand(cursor, parse_term);
+    return;
+  }
+  if (condition.target.kind == ast::AssignmentKind::set && cursor.accept("contains")) {
+    condition.comparison = cursor.accept("key") ? Operator::contains_key : Operator::contains;
+  } else if (cursor.accept("!=")) {
+    condition.is_negated = true;
+  } else {
+    condition.comparison = parse_comparison(cursor);
+  }
+  condition.operand = parse_term(cursor);
+}
+
 ast::UsingClause parse_using_clause(ParserCursor& cursor, std::initializer_list<std::string_view> keywords) {
   ast::UsingClause clause;
   if (!cursor.accept("using")) {

@@ -80,7 +80,7 @@ QueryOptions read_query_options(ByteReader& reader, BoundValues* bound) {
     }
   }
   if ((flags & serial_consistency_flag) != 0) {
-    read_consistency(reader);  // Applies only to lightweight transactions.
+    options.serial_consistency = read_consistency(reader);
   }
   if ((flags & default_timestamp_flag) != 0) {
     options.default_timestamp = reader.read_big_endian<Timestamp>();

@@ -28,6 +28,7 @@ struct QueryOptions {
   std::optional<BytesView> paging_state;
   std::optional<Timestamp> default_timestamp;
   bool has_client_timestamp = false;  // Otherwise the server sets default_timestamp.
+  Consistency serial_consistency = Consistency::serial;
 };
 
 struct BoundValues {

@@ -5,6 +5,7 @@
 
 #include "cql/access/login.h"
 #include "cql/execution/schema_retry.h"
+#include "cql/execution/transaction_execution.h"
 #include "cql/execution/write_execution.h"
 #include "cql/functions/value_generator.h"
 #include "cql/protocol/compression.h"
@@ -357,6 +358,12 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
     CO_ASSIGN_OR_RETURN(const ResolvedStatement resolved,
                         shard_.statements.resolve_statement(call, keyspace, can_rebind_values(driver_kind_)));
     if (const ModificationPlan* plan = resolved.statement->find_modification()) {
+      if (plan->is_transactional()) {
+        evaluation_permit.reset();
+        CqlResult<Response> response = co_await execute_transaction_batch(request, keyspace, permit);
+        record_request(shard_, shard_.requests.writes, start_time, response);
+        co_return response;
+      }
       const topology::TablePointer& table = plan->get_table_record();
       if (tables.try_emplace({table->schema.keyspace, table->schema.name}, table).first->second != table) {
         co_return std::unexpected(CqlError{.has_newer_schema = true});
@@ -376,15 +383,46 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
   co_return response;
 }
 
-CqlResult<> RequestHandler::evaluate_batch_member(const Statement& statement, BoundValues& bound,
-                                                  Timestamp timestamp, ValueGenerator& generator,
-                                                  WriteSet& writes) const {
+// Its statements are evaluated in each round, so they are kept.
+Task<CqlResult<Response>> RequestHandler::execute_transaction_batch(BatchRequest& request,
+                                                                    std::string_view keyspace,
+                                                                    RequestPermit& permit) {
+  std::map<std::pair<bool, BytesView>, StatementPointer> statements;
+  TransactionRequest transaction{.options = request.options, .is_batch = true};
+  for (StatementCall& call : request.calls) {
+    StatementPointer& statement = statements[{call.is_prepared, call.text_or_id}];
+    if (statements.size() > max_transaction_statement_count) {
+      co_return make_cql_error(CqlErrorCode::invalid,
+                               "A batch with conditions can have at most {} different statements",
+                               max_transaction_statement_count);
+    }
+    if (!statement || call.is_prepared) {
+      CO_ASSIGN_OR_RETURN(const ResolvedStatement resolved,
+                          shard_.statements.resolve_statement(call, keyspace, can_rebind_values(driver_kind_)));
+      statement = statement ? statement : resolved.statement;
+    }
+    CO_ASSIGN_OR_RETURN(const ModificationPlan* plan, bind_batch_member(*statement, call.bound));
+    transaction.modifications.push_back({plan, call.bound.values});
+    co_await maybe_yield();
+  }
+  co_return co_await execute_transaction(shard_.services, permit, transaction);
+}
+
+CqlResult<const ModificationPlan*> RequestHandler::bind_batch_member(const Statement& statement,
+                                                                     BoundValues& bound) const {
   const ModificationPlan* plan = statement.find_modification();
   if (plan == nullptr) {
     return make_cql_error(CqlErrorCode::invalid, "A batch can hold only INSERT, UPDATE and DELETE");
   }
   RETURN_IF_ERROR(authorize_statement(statement));
   RETURN_IF_ERROR(bind_values(statement.metadata, bound));
+  return plan;
+}
+
+CqlResult<> RequestHandler::evaluate_batch_member(const Statement& statement, BoundValues& bound,
+                                                  Timestamp timestamp, ValueGenerator& generator,
+                                                  WriteSet& writes) const {
+  ASSIGN_OR_RETURN(const ModificationPlan* plan, bind_batch_member(statement, bound));
   return catch_cql_error([&] {
     plan->add_mutations({.variables = bound.values, .now = generator.get_seconds(), .generator = &generator},
                         timestamp, writes);

@@ -85,6 +85,9 @@ class RequestHandler {
                                               ValueGenerator& generator, RequestPermit& permit);
   Task<CqlResult<Response>> execute_batch(BatchRequest& request, std::string_view keyspace,
                                           ValueGenerator& generator, RequestPermit& permit);
+  Task<CqlResult<Response>> execute_transaction_batch(BatchRequest& request, std::string_view keyspace,
+                                                      RequestPermit& permit);
+  CqlResult<const ModificationPlan*> bind_batch_member(const Statement& statement, BoundValues& bound) const;
   CqlResult<> evaluate_batch_member(const Statement& statement, BoundValues& bound, Timestamp timestamp,
                                     ValueGenerator& generator, WriteSet& writes) const;
   void report_routing(const ResolvedStatement& resolved, std::span<const ValueView> values,

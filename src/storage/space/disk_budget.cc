@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "model/lifetime.h"
+#include "model/paxos_state.h"
 #include "storage/space/charge_table.h"
 #include "storage/space/rewrite_limiter.h"
 #include "storage/space/space_limits.h"
@@ -44,9 +45,9 @@ Result<> SpaceReservation::grow_for_write(std::uint64_t bytes, BytesView partiti
     return result;
   }
   const Result<Partition> decoded = decode<Partition>(partition);
-  SpaceReservation space(*budget_, decoded && !decoded->is_empty() && has_only_deletions(*decoded)
-                                       ? SpacePriority::reclaim
-                                       : priority_);
+  const bool is_deletion =
+      decoded && !decoded->is_empty() && has_only_deletions(*decoded) && !has_paxos_state(*decoded);
+  SpaceReservation space(*budget_, is_deletion ? SpacePriority::reclaim : priority_);
   if (space.priority_ <= SpacePriority::write) {
     return result;
   }

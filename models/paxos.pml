@@ -1,0 +1,241 @@
+/*
+ * Conditional writes to one partition (docs/internals/paxos.md). Two coordinators each run one transaction, in up to
+ * BALLOT_COUNT rounds together, and can stall at any step. A replica has a promise, its latest proposal and its data,
+ * which is the set of the proposals that it has applied. Once, the tablet moves, splits and merges, has a replica
+ * rebuilt while the old one still answers, has a replica's disk rolled back, or has one replica repaired from another.
+ *
+ * Invariants: of two committed proposals, exactly one has read the other. A transaction is committed at most once.
+ * It is acknowledged only when a majority has its write.
+ *
+ * Assumption: a round ends before a replica that voted in it has been rolled back and confirmed (mutant 7).
+ *
+ * Mutants:
+ *   1 a move leaves the promise behind
+ *   2 a split or merge drops the uncommitted proposal
+ *   3 a rebuild raises no fence
+ *   4 a rebuild copies only one voter
+ *   5 a replica votes before it is confirmed
+ *   6 a round does not spread a commit that only some of its replicas have
+ *   7 a replica is confirmed while a round from before its rollback goes on
+ *   8 a repeated round ignores the history, and so evaluates a committed transaction again
+ *   9 the first vote for a proposal commits it
+ */
+#ifndef MUTANT
+#define MUTANT 0
+#endif
+
+#define BALLOT_COUNT 3
+#define SPARE 3 /* The replica that a move or rebuild creates. */
+#define bit_of(id) (1 << (id))
+#define max(left, right) ((left) > (right) -> (left) : (right))
+/* A rank is twice the ballot, plus one for a committed proposal. */
+#define is_committed(rank) ((rank) % 2 == 1)
+#define locate(slot) ((slot) == 2 && record == 2 -> SPARE : (slot))
+#define is_serving(replica) (is_open[replica] && record >= fence[replica])
+#define may_vote(replica) (is_serving(replica) && (!is_unconfirmed[replica] || MUTANT == 5))
+
+byte version = 1; /* Version 2 has SPARE in slot 2. Version 3 is that of a merge. */
+bool is_open[4] = {true, true, true, false};
+bool is_unconfirmed[4];
+byte fence[4], promised[4], rank[4], proposal[4], data[4];
+
+byte last_ballot;
+/* A proposal is named by the ballot at which it was made. */
+byte base[BALLOT_COUNT + 1], history[BALLOT_COUNT + 1];
+byte committed;
+bool is_in_round[2], spans_rollback[2];
+
+inline store_proposal(replica, new_rank, new_proposal) {
+  if
+  :: new_rank > rank[replica] -> rank[replica] = new_rank; proposal[replica] = new_proposal
+  :: else
+  fi
+}
+
+inline copy_replica(source, destination) {
+  promised[destination] = max(promised[destination], promised[source]);
+  store_proposal(destination, rank[source], proposal[source]);
+  data[destination] = data[destination] | data[source]
+}
+
+inline commit_at(replica) {
+  store_proposal(replica, 2 * ballot + 1, id);
+  promised[replica] = max(promised[replica], ballot);
+  data[replica] = data[replica] | bit_of(id);
+  for (index : 1 .. BALLOT_COUNT) {
+    assert(index == id || (committed & bit_of(index)) == 0 ||
+           ((base[id] & bit_of(index)) != 0) != ((base[index] & bit_of(id)) != 0))
+  }
+  index = 0;
+  committed = committed | bit_of(id)
+}
+
+inline read_replica(replica) {
+  is_unanimous = is_unanimous && (count == 0 || rank[replica] == seen_rank);
+  if
+  :: rank[replica] > seen_rank -> seen_rank = rank[replica]; id = proposal[replica]
+  :: else
+  fi;
+  seen_data = seen_data | data[replica]
+}
+
+/* Two different slots, in either order. */
+inline select_slots() {
+  select(first : 0 .. 2);
+  if
+  :: second = (first + 1) % 3
+  :: second = (first + 2) % 3
+  fi;
+  count = 0; current = 0
+}
+
+inline select_replica() { current = (count == 0 -> locate(first) : locate(second)) }
+
+proctype run_transaction(byte self) {
+  byte record, ballot, first, second, current, count, index, seen_rank, seen_data, id, own;
+  bool is_unanimous;
+retry:
+  atomic {
+    is_in_round[self] = false; spans_rollback[self] = false;
+    ballot = 0; first = 0; second = 0; current = 0; count = 0; seen_rank = 0; seen_data = 0; id = 0; record = 0;
+    is_unanimous = true
+  }
+  atomic {
+    if
+    :: last_ballot == BALLOT_COUNT -> goto finished
+    :: else
+    fi;
+    last_ballot++;
+    ballot = last_ballot;
+    is_in_round[self] = true;
+    if
+    :: record = version
+    :: version > 1 -> record = 1
+    fi;
+    select_slots()
+  }
+  do /* Prepare. */
+  :: atomic {
+       count < 2 -> select_replica();
+       if
+       :: may_vote(current) && promised[current] < ballot -> promised[current] = ballot; read_replica(current); count++
+       :: else -> goto retry
+       fi
+     }
+  :: else -> break
+  od;
+  if
+  :: is_committed(seen_rank) && !is_unanimous && MUTANT != 6 -> /* A quorum read, with its read repair. */
+     atomic { seen_rank = 0; seen_data = 0; id = 0; select_slots() }
+     do
+     :: atomic {
+          count < 2 -> select_replica();
+          if
+          :: is_serving(current) && !is_unconfirmed[current] && rank[current] < 2 * ballot -> read_replica(current); count++
+          :: else -> goto retry
+          fi
+        }
+     :: else -> break
+     od;
+     atomic {
+       if
+       :: is_serving(locate(first)) && is_serving(locate(second)) ->
+          first = locate(first); second = locate(second);
+          copy_replica(first, second);
+          copy_replica(second, first)
+       :: else -> goto retry
+       fi
+     }
+  :: else
+  fi;
+  atomic {
+    if
+    :: seen_rank > 0 && !is_committed(seen_rank) /* Proposes `id` again. */
+    :: (seen_rank == 0 || is_committed(seen_rank)) && (history[id] & own) != 0 && MUTANT != 8 -> goto acknowledged
+    :: else ->
+       base[ballot] = seen_data;
+       history[ballot] = history[id] | bit_of(ballot);
+       id = ballot;
+       own = own | bit_of(ballot)
+    fi;
+    seen_rank = 0; seen_data = 0; is_unanimous = true;
+    select_slots()
+  }
+  do /* Accept. The vote that completes the majority can commit in the same write. */
+  :: atomic {
+       count < 2 -> select_replica();
+       if
+       :: may_vote(current) && promised[current] <= ballot ->
+          promised[current] = ballot;
+          store_proposal(current, 2 * ballot, id);
+          if
+          :: count == 1 || MUTANT == 9 -> commit_at(current)
+          :: true
+          fi;
+          count++
+       :: true -> goto retry
+       fi
+     }
+  :: else -> break
+  od;
+  atomic { select_slots() }
+  do /* Commit. */
+  :: atomic {
+       count < 2 -> select_replica();
+       if
+       :: is_serving(current) -> commit_at(current); count++
+       :: true -> goto retry
+       fi
+     }
+  :: else -> break
+  od;
+  if
+  :: (history[id] & own) == 0 -> goto retry
+  :: else
+  fi;
+acknowledged:
+  atomic {
+    count = 0;
+    for (index : 0 .. SPARE) {
+      count = count + ((data[index] & own) != 0 || is_unconfirmed[index] || spans_rollback[self] -> 1 : 0)
+    }
+    assert(count >= 2)
+  }
+finished:
+  atomic {
+    is_in_round[self] = false; spans_rollback[self] = false;
+    ballot = 0; first = 0; second = 0; current = 0; count = 0; index = 0; id = 0; record = 0
+  }
+  timeout;
+  assert(((committed & own) & ((committed & own) - 1)) == 0)
+}
+
+proctype change_tablet() {
+  if
+  :: atomic { /* A move. models/handoff.pml shows that the destination has all that the source has acknowledged. */
+       copy_replica(2, SPARE);
+       promised[SPARE] = (MUTANT == 1 -> 0 : promised[SPARE]);
+       is_open[2] = false; is_open[SPARE] = true; version = 2
+     }
+  :: version = 3; /* A split and a merge, which one replica carries out in its own time. A repair then fences it. */
+     atomic { rank[0] = (MUTANT == 2 && !is_committed(rank[0]) -> 0 : rank[0]); proposal[0] = (rank[0] == 0 -> 0 : proposal[0]) }
+     fence[0] = 3
+  :: version = 2; /* A rebuild. */
+     fence[0] = (MUTANT == 3 -> 0 : 2);
+     fence[1] = (MUTANT == 3 -> 0 : 2);
+     atomic { copy_replica(0, SPARE) }
+     atomic { if :: MUTANT != 4 -> copy_replica(1, SPARE) :: else fi; is_open[SPARE] = true }
+  :: atomic { /* A rollback. */
+       promised[2] = 0; rank[2] = 0; proposal[2] = 0; data[2] = 0; is_unconfirmed[2] = true;
+       spans_rollback[0] = is_in_round[0]; spans_rollback[1] = is_in_round[1]
+     }
+     MUTANT == 7 || (!spans_rollback[0] && !spans_rollback[1]);
+     atomic { copy_replica(0, 2) }
+     atomic { copy_replica(1, 2); is_unconfirmed[2] = false }
+  :: atomic { copy_replica(0, 1) } /* A repair. */
+  fi
+}
+
+init {
+  atomic { run run_transaction(0); run run_transaction(1); run change_tablet() }
+}

@@ -1,0 +1,461 @@
+#include "coordinator/paxos/paxos_coordinator.h"
+
+#include "model/dropped_columns.h"
+#include "model/reconcile.h"
+#include "runtime/cluster_clock_wait.h"
+
+namespace tabletdb::coordinator {
+
+namespace {
+
+constexpr FormatVersion paxos_format_version = 4;
+
+// A round takes no further transaction beyond these.
+constexpr std::size_t max_member_count = 256;
+constexpr std::size_t max_shared_write_bytes = 64 * kibibyte;
+
+constexpr std::uint32_t first_row_limit = 32;
+constexpr std::size_t max_transaction_read_bytes = 64 * mebibyte;
+
+// The lease doubles with each interruption, so that rounds end however slow the replicas are.
+constexpr RetryPolicy lease_policy{250ms, 2s};
+constexpr RetryPolicy interruption_retry_policy{100us, 20ms};
+// Separates the ballots of proposers that are behind the partition's timestamps.
+constexpr std::uint64_t ballot_jitter = 64;
+constexpr Ballot max_ballot = max_timestamp - (1 << 20);
+
+// A write is ordered after a plain one that it has read, unless that client's clock is further ahead than
+// this. Concurrent plain writes could prevent that for ever, so the attempts are limited.
+constexpr Timestamp max_client_skew_us = 60'000'000;
+constexpr std::size_t max_reordering_count = 2;
+
+Timestamp get_current_timestamp(const Runtime& runtime) {
+  return runtime.cluster_clock.get_upper_bound().time_since_epoch().count();
+}
+
+// A proposal that is older than the purge horizon is on all replicas, and some may have purged it.
+bool is_proposal_open(const std::optional<Proposal>& proposal, const topology::TabletRecord& tablet) {
+  return proposal && !proposal->is_committed && proposal->table == tablet.table &&
+         proposal->time >= tablet.purge_horizon;
+}
+
+WallSeconds get_state_time(const Runtime& runtime, const topology::TabletRecord& tablet) {
+  return std::max(runtime.cluster_clock.get_upper_bound_seconds(), tablet.next_purge_horizon);
+}
+
+RequestResult<> check_paxos_active(const Runtime& runtime) {
+  if (runtime.version_gate.is_active(paxos_format_version)) {
+    return {};
+  }
+  const auto refusal = make_refusal(ErrorCode::invalid_argument,
+                                    "lightweight transactions need format version {}, but the cluster is at "
+                                    "version {}; run 'tabletdb upgrade finalize'",
+                                    paxos_format_version, runtime.version_gate.get_active_version());
+  return std::unexpected(RequestError{refusal.error(), Consistency::serial});
+}
+
+}  // namespace
+
+struct PaxosCoordinator::Member {
+  const Transaction& transaction;
+  bool needs_more_replicas = false;  // Than the majority that commits.
+  bool is_taken = false;             // By the running batch, which then refers to it.
+  std::size_t evaluation_count = 0;
+  std::optional<RequestResult<std::size_t>> result;
+  Partition write;  // With needs_more_replicas, that of `result`.
+  Ballot ballot = no_timestamp;
+  Condition changed;
+};
+
+// The evaluations behind one proposal, for the first members of the queue.
+struct PaxosCoordinator::Attempt {
+  struct Evaluation {
+    RequestResult<std::size_t> index;  // An error if the write was refused.
+    bool has_write = false;
+    Partition write;  // Only for Member::needs_more_replicas.
+  };
+
+  Ballot ballot = no_timestamp;
+  std::vector<Evaluation> evaluations;
+};
+
+struct PaxosCoordinator::Batch {
+  Queue& queue;
+  const Transaction& first = queue.front()->transaction;
+  std::vector<Member*> members;  // The first of `queue` that the current round can evaluate.
+  std::vector<ClusteringRange> clustering_ranges;
+  std::vector<Attempt> open_attempts;  // Their writes may still take effect.
+  Ballot min_ballot = no_timestamp;
+  std::size_t interruption_count = 0;
+  std::size_t reordering_count = 0;
+
+  [[nodiscard]] bool reads_first_rows() const { return first.clustering_keys.empty(); }
+
+  void complete_members(Attempt attempt) {
+    for (auto [member, evaluation] : std::views::zip(queue, attempt.evaluations)) {
+      member->result = std::move(evaluation.index);
+      member->write = std::move(evaluation.write);
+      member->ballot = evaluation.has_write ? attempt.ballot : no_timestamp;
+    }
+  }
+
+  // The others stay in the queue.
+  void fail_members(const RequestError& failure) {
+    std::size_t index = 0;
+    for (Member* member : queue) {
+      const auto has_member = [&](const Attempt& attempt) { return index < attempt.evaluations.size(); };
+      const auto has_write = [&](const Attempt& attempt) {
+        return has_member(attempt) && attempt.evaluations[index].has_write;
+      };
+      const bool shares_cause = failure.error.code == ErrorCode::unavailable ||
+                                (failure.error.code != ErrorCode::timeout && index < members.size());
+      if (index > 0 && !shares_cause && std::ranges::none_of(open_attempts, has_member)) {
+        break;
+      }
+      member->is_taken = true;
+      member->result = std::unexpected(failure);
+      member->result->error().error.set_may_be_applied(std::ranges::any_of(open_attempts, has_write));
+      ++index;
+    }
+  }
+};
+
+PaxosCoordinator::PaxosCoordinator(const RequestContext& context, WriteCoordinator& writes,
+                                   ReadCoordinator& reads)
+    : context_(context), writes_(writes), reads_(reads), senders_{context, writes.get_missed_writes()} {}
+
+Task<RequestResult<std::size_t>> PaxosCoordinator::run_transaction(const Transaction& transaction) {
+  Runtime& runtime = context_.runtime;
+  CO_RETURN_IF_ERROR(check_paxos_active(runtime));
+  Member member{transaction};
+  if (std::ranges::contains(std::array{Consistency::two, Consistency::three, Consistency::all},
+                            transaction.consistency)) {
+    const auto quorum = co_await plan_quorum(context_, transaction.table, transaction.key.token,
+                                             transaction.consistency, transaction.deadline);
+    CO_RETURN_IF_ERROR(quorum.transform_error(mark_not_written));
+    member.needs_more_replicas = quorum->required_count > quorum->tablet->get_majority_count();
+  }
+  const auto entry = queues_.try_emplace({transaction.key, transaction.table.id}).first;
+  Queue& queue = entry->second;
+  const auto position = queue.insert(queue.end(), &member);
+  while (!member.result && queue.front() != &member) {
+    if (!member.is_taken && runtime.executor.get_time() >= transaction.deadline) {
+      queue.erase(position);
+      const auto refusal =
+          make_refusal(ErrorCode::timeout, "earlier conditional writes to the partition have not ended");
+      co_return std::unexpected(RequestError{refusal.error(), Consistency::serial, 1});
+    }
+    co_await member.changed.wait({}, member.is_taken ? no_deadline : transaction.deadline);
+  }
+  if (!member.result) {
+    co_await run_batch(queue);
+    for (auto next = queue.begin(); next != queue.end() && std::exchange((*next)->is_taken, false);) {
+      (*next)->changed.notify_all();
+      next = (*next)->result ? queue.erase(next) : std::next(next);
+    }
+    if (queue.empty()) {
+      queues_.erase(entry);
+    } else {
+      queue.front()->changed.notify_all();
+    }
+  }
+  if (!*member.result || member.ballot == no_timestamp) {
+    co_return *std::move(member.result);
+  }
+  if (member.needs_more_replicas) {
+    auto written =
+        co_await writes_.write(transaction.table, member.write, transaction.consistency, transaction.deadline);
+    if (!written) {
+      written.error().error.set_may_be_applied(true);
+      co_return std::unexpected(std::move(written).error());
+    }
+  }
+  // The commit wait, which orders later plain writes after this one.
+  const WallTime commit_time(WallTime::duration(std::min(member.ballot, get_current_timestamp(runtime))));
+  if (Result<> waited = co_await wait_for_cluster_time(runtime, commit_time); !waited) {
+    co_return std::unexpected(RequestError{std::move(waited).error(), Consistency::serial, 1});
+  }
+  co_return *std::move(member.result);
+}
+
+Task<> PaxosCoordinator::run_batch(Queue& queue) {
+  Runtime& runtime = context_.runtime;
+  Batch batch{queue};
+  const Transaction& first = batch.first;
+  queue.front()->is_taken = true;
+  while (proposer_id_ == 0) {
+    proposer_id_ = runtime.random();
+  }
+  RequestError failure{.consistency = Consistency::serial, .required_count = 1};
+  AttemptErrors errors;
+  while (true) {
+    auto quorum =
+        co_await plan_quorum(context_, first.table, first.key.token, Consistency::quorum, first.deadline);
+    if (!quorum) {
+      failure = std::move(quorum).error();
+      failure.consistency = Consistency::serial;
+      break;
+    }
+    failure.required_count = quorum->required_count;
+    if (Result<> synchronized = co_await wait_for_synchronization(runtime); !synchronized) {
+      failure.error = std::move(synchronized).error();
+      break;
+    }
+    if (batch.min_ballot >= max_ballot) {
+      failure.error = {ErrorCode::invalid_argument,
+                       fmt::format("the partition was deleted with the timestamp {}, which no conditional "
+                                   "write can exceed",
+                                   batch.min_ballot)};
+      break;
+    }
+    messages::PrepareRequest request = plan_round(batch, *quorum);
+    const Timestamp first_timestamp = request.first_timestamp;
+    const auto round = std::make_shared<PaxosRound>(senders_, *quorum, std::move(request), first.deadline);
+    Result<bool> has_ended = co_await run_round(batch, *round, first_timestamp);
+    round->finish();
+    if (has_ended && *has_ended) {
+      co_return;
+    }
+    batch.min_ballot = std::max({batch.min_ballot, round->get_ballot(), round->get_higher_ballot()});
+    failure.received_count = round->get_response_count();
+    const ErrorCode code = has_ended ? ErrorCode::conflict : has_ended.error().code;
+    errors.add_error(has_ended.error_or(Error{code, "other conditional writes to the partition came first"}));
+    failure.error = errors.combine_errors();
+    if (code != ErrorCode::conflict && !is_transient(code)) {
+      break;
+    }
+    std::optional<Duration> delay;
+    if (code == ErrorCode::conflict) {
+      runtime.sync_points.mark("coordinator.paxos.interrupted");
+      delay = has_ended ? Duration() : interruption_retry_policy.draw_delay(batch.interruption_count++, runtime.random);
+    }
+    if (const bool may_retry = co_await wait_for_retry(context_, *quorum->tablet, first.key.token, first.deadline,
+                                                       senders_.tasks.get_stop_token(), delay);
+        !may_retry) {
+      failure.error.code = ErrorCode::timeout;
+      break;
+    }
+  }
+  batch.fail_members(failure);
+}
+
+messages::PrepareRequest PaxosCoordinator::plan_round(Batch& batch, const Quorum& quorum) {
+  Runtime& runtime = context_.runtime;
+  std::vector<BytesView> keys;
+  batch.members.clear();
+  for (Member* member : batch.queue) {
+    const Transaction& transaction = member->transaction;
+    if (batch.members.size() == max_member_count || transaction.deadline < batch.first.deadline ||
+        transaction.clustering_keys.empty() != batch.reads_first_rows() ||
+        (!batch.members.empty() && keys.size() + transaction.clustering_keys.size() > max_member_count)) {
+      break;
+    }
+    member->is_taken = true;
+    batch.members.push_back(member);
+    keys.append_range(transaction.clustering_keys);
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  batch.clustering_ranges.assign(batch.reads_first_rows() ? 1 : 0, {});
+  for (const BytesView key : keys) {
+    batch.clustering_ranges.push_back({Bytes(key), Bytes(key) + '\0'});
+  }
+  Timestamp first_timestamp = get_current_timestamp(runtime);
+  if (first_timestamp <= batch.min_ballot) {
+    first_timestamp = batch.min_ballot + 1 + static_cast<Timestamp>(runtime.random() % ballot_jitter);
+  }
+  return {.round = {batch.first.table.id, quorum.table_version, batch.first.key,
+                    first_timestamp + std::ssize(batch.members) + state_timestamp_count - 1},
+          .first_timestamp = first_timestamp,
+          .time = get_state_time(runtime, *quorum.tablet),
+          .lease = lease_policy.get_mean_delay(batch.interruption_count),
+          .clustering_ranges = batch.clustering_ranges,
+          .row_limit = batch.reads_first_rows() ? first_row_limit : static_cast<std::uint32_t>(keys.size() + 1)};
+}
+
+Task<Result<bool>> PaxosCoordinator::run_round(Batch& batch, PaxosRound& round, Timestamp first_timestamp) {
+  Runtime& runtime = context_.runtime;
+  const topology::TabletRecord& tablet = *round.get_quorum().tablet;
+  CO_ASSIGN_OR_RETURN(Promises promises, co_await round.collect_promises());
+  CO_ASSIGN_OR_RETURN(std::optional<Proposal> latest, take_proposal(promises.data));
+  // A proposal replaces its predecessor in the state, so a quorum must have the predecessor's write first.
+  if (!is_proposal_open(latest, tablet) &&
+      (!promises.is_unanimous || (promises.is_truncated && !batch.reads_first_rows()))) {
+    CO_RETURN_IF_ERROR(co_await read_from_quorum(batch, promises));
+    CO_ASSIGN_OR_RETURN(latest, take_proposal(promises.data));
+    if (const Ballot ballot = std::max(latest ? latest->ballot : no_timestamp, promises.data.deletion.timestamp);
+        ballot >= first_timestamp) {
+      batch.min_ballot = std::max(batch.min_ballot, ballot);
+      co_return false;
+    }
+  }
+  co_await runtime.sync_points.reach("coordinator.paxos.before_proposal", {});
+  if (is_proposal_open(latest, tablet)) {
+    runtime.sync_points.mark("coordinator.paxos.finished_proposal");
+    latest->ballot = round.get_ballot();
+    latest->time = get_state_time(runtime, tablet);
+    CO_RETURN_IF_ERROR(co_await round.commit_proposal(*latest));
+    co_return resolve_attempts(batch, latest->history, latest->ballot);
+  }
+
+  Proposal proposal{.ballot = round.get_ballot(), .table = tablet.table, .write = {.key = batch.first.key}};
+  if (latest && latest->is_committed) {
+    proposal.history = std::move(latest->history);
+  } else {
+    proposal.history.start_ballot = std::max(
+        {latest ? latest->ballot : no_timestamp, promises.data.deletion.timestamp, promises.purged_timestamp});
+    proposal.history.start_ballot += proposal.history.start_ballot != no_timestamp ? 1 : 0;
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_resolved,
+                      resolve_attempts(batch, proposal.history, latest ? latest->ballot : no_timestamp));
+  if (is_resolved) {
+    co_return true;
+  }
+  if (const Timestamp newest = get_timestamp_range(promises.data).max;
+      newest >= first_timestamp && newest <= get_current_timestamp(runtime) + max_client_skew_us &&
+      batch.reordering_count++ < max_reordering_count) {
+    batch.min_ballot = std::max(batch.min_ballot, newest);
+    co_return false;
+  }
+
+  // No node takes data for live that has expired at this time.
+  CO_RETURN_IF_ERROR(co_await wait_for_synchronization(runtime));
+  proposal.time = get_state_time(runtime, tablet);
+  CO_RETURN_IF_ERROR(co_await wait_for_cluster_time(runtime, proposal.time));
+  Attempt attempt =
+      co_await evaluate_members(batch, round.get_quorum(), std::move(promises.data), first_timestamp, proposal);
+  if (!proposal.write.is_empty()) {
+    proposal.history.add_entry({proposer_id_, proposal.ballot});
+    batch.open_attempts.push_back(attempt);
+  }
+  proposal.history.drop_old_entries(proposal.ballot);
+  CO_RETURN_IF_ERROR(co_await round.commit_proposal(proposal));
+  batch.complete_members(std::move(attempt));
+  co_return true;
+}
+
+Task<Result<>> PaxosCoordinator::read_from_quorum(const Batch& batch, Promises& promises) {
+  context_.runtime.sync_points.mark("coordinator.paxos.read_from_quorum");
+  const Transaction& first = batch.first;
+  ReadCommand command{.table = first.table.id,
+                      .first_token = first.key.token,
+                      .last_token = first.key.token,
+                      .partition_key = first.key.bytes,
+                      .clustering_ranges = batch.clustering_ranges};
+  command.row_limit = batch.reads_first_rows() ? first_row_limit : command.row_limit;
+  promises.data = {.key = first.key};
+  do {
+    auto read = co_await reads_.read(first.table, command, Consistency::quorum, first.deadline);
+    if (!read) {
+      co_return std::unexpected(std::move(read).error().error);
+    }
+    CO_ASSIGN_OR_RETURN(ReadResult page, unpack_result(std::move(read->result)));
+    for (Partition& partition : page.partitions) {
+      merge_partition(promises.data, std::move(partition));
+    }
+    if (estimate_size(promises.data) > max_transaction_read_bytes) {
+      co_return make_error(ErrorCode::invalid_argument, "the conditions read more than the limit of {} bytes",
+                           max_transaction_read_bytes);
+    }
+    command.resume_after = std::move(page.stopped_at);
+  } while (command.resume_after && command.resume_after->clustering_bound && !batch.reads_first_rows());
+  co_return {};
+}
+
+Task<PaxosCoordinator::Attempt> PaxosCoordinator::evaluate_members(Batch& batch, const Quorum& quorum,
+                                                                   Partition data, Timestamp first_timestamp,
+                                                                   Proposal& proposal) {
+  Attempt attempt{proposal.ballot};
+  remove_dropped_cells(
+      data, context_.view.get_snapshot()->get_tables().at(proposal.table)->schema.dropped_column_ids);
+  remove_dead_data(data, proposal.time);
+  std::size_t write_bytes = 0;
+  for (Member* member : batch.members) {
+    const Transaction& transaction = member->transaction;
+    const TransactionView view{data, first_timestamp + std::ssize(attempt.evaluations), proposal.time};
+    Attempt::Evaluation evaluation{member->evaluation_count++};
+    Partition write = co_await transaction.evaluate(view);
+    write_bytes += estimate_size(write);
+    if (write_bytes > max_shared_write_bytes && !attempt.evaluations.empty()) {
+      break;
+    }
+    RequestResult<> checked = check_columns(context_, transaction.table, write);
+    if (checked && write_bytes > small_write_bytes) {
+      // Allows for the state, and for the earlier members.
+      checked = check_write_size(context_, quorum, encode(write).size() + (2 * max_shared_write_bytes));
+    }
+    if (!checked) {
+      evaluation.index = std::unexpected(mark_not_written(std::move(checked).error()));
+    } else if (!write.is_empty()) {
+      evaluation.has_write = true;
+      evaluation.write = member->needs_more_replicas ? write : Partition();
+      if (member != batch.members.back()) {
+        merge_partition(data, write);
+        remove_dead_data(data, proposal.time);
+      }
+      merge_partition(proposal.write, std::move(write));
+    }
+    attempt.evaluations.push_back(std::move(evaluation));
+  }
+  co_return attempt;
+}
+
+Result<bool> PaxosCoordinator::resolve_attempts(Batch& batch, const ProposalHistory& history,
+                                                Ballot ballot) const {
+  for (Attempt& attempt : batch.open_attempts) {
+    if (std::ranges::contains(history.entries, ProposalHistory::Entry{proposer_id_, attempt.ballot})) {
+      context_.runtime.sync_points.mark("coordinator.paxos.found_in_history");
+      batch.complete_members(std::move(attempt));
+      return true;
+    }
+  }
+  if (!batch.open_attempts.empty() && batch.open_attempts.front().ballot <= history.start_ballot) {
+    return make_error(ErrorCode::aborted,
+                      "the conditional write was interrupted, and the partition no longer shows its outcome");
+  }
+  std::erase_if(batch.open_attempts, [&](const Attempt& attempt) { return attempt.ballot < ballot; });
+  return false;
+}
+
+// Replicas that agree on a committed proposal, and have promised nothing later, hold all that was chosen.
+// Otherwise the read is repeated within a round, whose commit shows that nothing was chosen meanwhile.
+Task<RequestResult<ReconciledRead>> PaxosCoordinator::read_serially(const TableSchema& schema,
+                                                                    const ReadCommand& command, Consistency consistency, TimePoint deadline,
+                                                                    QuorumSnapshot* snapshot) {
+  CO_RETURN_IF_ERROR(check_paxos_active(context_.runtime));
+  const auto report_level = [consistency](RequestError failure) {
+    failure.consistency = consistency;
+    return failure;
+  };
+  if (snapshot == nullptr || snapshot->is_open()) {
+    auto read = co_await reads_.read_with_time(schema, command, Consistency::quorum, deadline, snapshot);
+    if (!read || snapshot != nullptr || read->result.refused_bytes > 0 ||
+        (read->is_unanimous &&
+         std::ranges::none_of(read->result.partitions, has_open_round, &PackedPartition::header))) {
+      co_return std::move(read).transform_error(report_level);
+    }
+  }
+  context_.runtime.sync_points.mark("coordinator.paxos.read_in_round");
+  std::vector<RequestResult<ReconciledRead>> reads;
+  const auto read_partition = [&](const TransactionView& /*view*/) -> Task<Partition> {
+    if (reads.empty() || snapshot == nullptr) {
+      auto read = co_await reads_.read_with_time(schema, command, Consistency::quorum, deadline, snapshot);
+      reads.push_back(std::move(read));
+    }
+    co_return Partition();
+  };
+  const Transaction transaction{.table = schema,
+                                .key = {command.first_token, *command.partition_key},
+                                .clustering_keys = {Bytes()},
+                                .evaluate = read_partition,
+                                .deadline = deadline};
+  CO_ASSIGN_OR_RETURN(const std::size_t index, (co_await run_transaction(transaction)).transform_error(report_level));
+  if (index > 0 && snapshot != nullptr) {
+    snapshot->record_loss();
+    co_return std::unexpected(RequestError{
+        {ErrorCode::timeout, "conditional writes to the partition interrupted the read"}, consistency, 1});
+  }
+  co_return std::move(reads[index]).transform_error(report_level);
+}
+
+}  // namespace tabletdb::coordinator

@@ -1,0 +1,75 @@
+// Runs transactions on single partitions, linearizably; see docs/internals/paxos.md. The transactions that
+// wait for one partition on this shard share a round. Single shard.
+#pragma once
+
+#include <list>
+
+#include "coordinator/paxos/paxos_round.h"
+#include "coordinator/read_coordinator.h"
+#include "coordinator/write_coordinator.h"
+
+namespace tabletdb::coordinator {
+
+// What one evaluation of a transaction sees.
+struct TransactionView {
+  const Partition& data;  // Live at `now`. Has the static cells and at least the selected rows.
+  // For the write. It is the cluster time, or later than every earlier transaction if that is ahead.
+  Timestamp timestamp = 0;
+  WallSeconds now;
+};
+
+struct Transaction {
+  const TableSchema& table;
+  PartitionKey key;
+  std::vector<Bytes> clustering_keys;  // Of the rows that it reads. Without any, it sees the first rows.
+  // Returns the normalized write, which can be empty. It runs again after an interrupted round.
+  // REQUIRES: the table's lifetime bound covers the write.
+  std::function<Task<Partition>(const TransactionView&)> evaluate;
+  Consistency consistency = Consistency::quorum;  // Of the commit; at least a majority.
+  TimePoint deadline;
+};
+
+class PaxosCoordinator {
+ public:
+  PaxosCoordinator(const RequestContext& context, WriteCoordinator& writes, ReadCoordinator& reads);
+  // Waits for the commits that continue to the remaining replicas.
+  Task<> close() { return senders_.tasks.close(); }
+
+  // Returns the index of the evaluation that took effect; no other ever does. After an error that is
+  // `not_applied`, none does. Fails with `invalid_argument` until format version 4 is active.
+  Task<RequestResult<std::size_t>> run_transaction(const Transaction& transaction);
+
+  // ReadCoordinator::read_with_time() for one partition, in the order of its transactions. A transaction that
+  // has failed before this read and is not in its result never takes effect.
+  Task<RequestResult<ReconciledRead>> read_serially(const TableSchema& schema, const ReadCommand& command,
+                                                    Consistency consistency, TimePoint deadline, QuorumSnapshot* snapshot);
+
+ private:
+  struct Member;
+  struct Attempt;
+  struct Batch;
+  using Queue = std::list<Member*>;  // The first member runs the rounds for the others.
+
+  // Ends at least the first member of `queue`.
+  Task<> run_batch(Queue& queue);
+  // Returns true if the batch has ended, and false if it needs another round.
+  Task<Result<bool>> run_round(Batch& batch, PaxosRound& round, Timestamp first_timestamp);
+  [[nodiscard]] messages::PrepareRequest plan_round(Batch& batch, const Quorum& quorum);
+  // Replaces promises.data with what a quorum holds.
+  Task<Result<>> read_from_quorum(const Batch& batch, Promises& promises);
+  // Adds the writes of the members to `proposal`.
+  Task<Attempt> evaluate_members(Batch& batch, const Quorum& quorum, Partition data,
+                                 Timestamp first_timestamp, Proposal& proposal);
+  // `history` is that of the committed proposal of `ballot`. Returns true if it has one of the batch's.
+  [[nodiscard]] Result<bool> resolve_attempts(Batch& batch, const ProposalHistory& history,
+                                              Ballot ballot) const;
+
+  const RequestContext& context_;
+  WriteCoordinator& writes_;
+  ReadCoordinator& reads_;
+  PaxosSenders senders_;
+  std::uint64_t proposer_id_ = 0;  // Random; 0 until the first transaction.
+  std::map<std::pair<PartitionKey, TableId>, Queue> queues_;
+};
+
+}  // namespace tabletdb::coordinator
