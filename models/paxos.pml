@@ -30,6 +30,8 @@
 #define max(left, right) ((left) > (right) -> (left) : (right))
 /* A rank is twice the ballot, plus one for a committed proposal. */
 #define is_committed(rank) ((rank) % 2 == 1)
+#define has_several(set) (((set) & ((set) - 1)) != 0)
+#define is_majority(slots) has_several(slots)
 #define locate(slot) ((slot) == 2 && record == 2 -> SPARE : (slot))
 #define is_serving(replica) (is_open[replica] && record >= fence[replica])
 #define may_vote(replica) (is_serving(replica) && (!is_unconfirmed[replica] || MUTANT == 5))
@@ -42,7 +44,7 @@ byte fence[4], promised[4], rank[4], proposal[4], data[4];
 byte last_ballot;
 /* A proposal is named by the ballot at which it was made. */
 byte base[BALLOT_COUNT + 1], history[BALLOT_COUNT + 1];
-byte committed;
+byte committed, owned[2];
 bool is_in_round[2], spans_rollback[2];
 
 inline store_proposal(replica, new_rank, new_proposal) {
@@ -67,11 +69,12 @@ inline commit_at(replica) {
            ((base[id] & bit_of(index)) != 0) != ((base[index] & bit_of(id)) != 0))
   }
   index = 0;
-  committed = committed | bit_of(id)
+  committed = committed | bit_of(id);
+  assert(!has_several(committed & owned[0]) && !has_several(committed & owned[1]))
 }
 
 inline read_replica(replica) {
-  is_unanimous = is_unanimous && (count == 0 || rank[replica] == seen_rank);
+  is_unanimous = is_unanimous && (!is_majority(visited) || rank[replica] == seen_rank);
   if
   :: rank[replica] > seen_rank -> seen_rank = rank[replica]; id = proposal[replica]
   :: else
@@ -79,135 +82,119 @@ inline read_replica(replica) {
   seen_data = seen_data | data[replica]
 }
 
-/* Two different slots, in either order. */
-inline select_slots() {
-  select(first : 0 .. 2);
-  if
-  :: second = (first + 1) % 3
-  :: second = (first + 2) % 3
-  fi;
-  count = 0; current = 0
+inline repair_replica(replica) {
+  store_proposal(replica, seen_rank, id);
+  data[replica] = data[replica] | seen_data
 }
 
-inline select_replica() { current = (count == 0 -> locate(first) : locate(second)) }
+/* Any slot that the step has not used yet. */
+inline select_replica() {
+  if
+  :: (visited & 1) == 0 -> current = 0
+  :: (visited & 2) == 0 -> current = 1
+  :: (visited & 4) == 0 -> current = 2
+  fi;
+  visited = visited | bit_of(current);
+  current = locate(current)
+}
 
+inline end_round() {
+  is_in_round[self] = false; spans_rollback[self] = false;
+  ballot = 0; record = 0; current = 0; visited = 0; seen_rank = 0; seen_data = 0; id = 0; is_unanimous = true
+}
+
+/* The atomic steps are those of one replica, each followed by what the coordinator does with the response. */
 proctype run_transaction(byte self) {
-  byte record, ballot, first, second, current, count, index, seen_rank, seen_data, id, own;
-  bool is_unanimous;
-retry:
+  byte record, ballot, current, visited, first, index, seen_rank, seen_data, id, own;
+  bool is_unanimous = true;
+begin:
   atomic {
-    is_in_round[self] = false; spans_rollback[self] = false;
-    ballot = 0; first = 0; second = 0; current = 0; count = 0; seen_rank = 0; seen_data = 0; id = 0; record = 0;
-    is_unanimous = true
-  }
-  atomic {
-    if
-    :: last_ballot == BALLOT_COUNT -> goto finished
-    :: else
-    fi;
+    last_ballot < BALLOT_COUNT && (self == 0 || last_ballot > 0) ->
     last_ballot++;
-    ballot = last_ballot;
+    ballot = last_ballot
+  }
+prepare: /* A round can begin long after the choice of its ballot, as with a slow clock. */
+  atomic {
     is_in_round[self] = true;
     if
-    :: record = version
-    :: version > 1 -> record = 1
+    :: record == 0 -> record = version
+    :: record == 0 && version == 2 -> record = 1
+    :: else
     fi;
-    select_slots()
+    select_replica();
+    if
+    :: may_vote(current) && promised[current] < ballot -> promised[current] = ballot; read_replica(current)
+    :: else -> end_round(); goto begin
+    fi;
+    current = 0;
+    if
+    :: !is_majority(visited) -> goto prepare
+    :: is_majority(visited) && is_committed(seen_rank) && !is_unanimous && MUTANT != 6 ->
+       visited = 0; seen_rank = 0; seen_data = 0; id = 0; is_unanimous = true; goto read
+    :: else -> goto propose
+    fi
   }
-  do /* Prepare. */
-  :: atomic {
-       count < 2 -> select_replica();
-       if
-       :: may_vote(current) && promised[current] < ballot -> promised[current] = ballot; read_replica(current); count++
-       :: else -> goto retry
-       fi
-     }
-  :: else -> break
-  od;
-  if
-  :: is_committed(seen_rank) && !is_unanimous && MUTANT != 6 -> /* A quorum read, with its read repair. */
-     atomic { seen_rank = 0; seen_data = 0; id = 0; select_slots() }
-     do
-     :: atomic {
-          count < 2 -> select_replica();
-          if
-          :: is_serving(current) && !is_unconfirmed[current] && rank[current] < 2 * ballot -> read_replica(current); count++
-          :: else -> goto retry
-          fi
-        }
-     :: else -> break
-     od;
-     atomic {
-       if
-       :: is_serving(locate(first)) && is_serving(locate(second)) ->
-          first = locate(first); second = locate(second);
-          copy_replica(first, second);
-          copy_replica(second, first)
-       :: else -> goto retry
-       fi
-     }
-  :: else
-  fi;
+read: /* A quorum read, with its read repair. */
   atomic {
+    select_replica();
+    if
+    :: is_serving(current) && !is_unconfirmed[current] && rank[current] < 2 * ballot -> read_replica(current)
+    :: else -> first = 0; end_round(); goto begin
+    fi;
+    if
+    :: !is_majority(visited) -> first = current; current = 0; goto read
+    :: is_majority(visited) && is_serving(first) -> repair_replica(first); repair_replica(current)
+    :: else -> first = 0; end_round(); goto begin
+    fi;
+    first = 0; current = 0;
+propose:
     if
     :: seen_rank > 0 && !is_committed(seen_rank) /* Proposes `id` again. */
-    :: (seen_rank == 0 || is_committed(seen_rank)) && (history[id] & own) != 0 && MUTANT != 8 -> goto acknowledged
+    :: is_committed(seen_rank) && (history[id] & own) != 0 && MUTANT != 8 -> goto acknowledge
     :: else ->
        base[ballot] = seen_data;
        history[ballot] = history[id] | bit_of(ballot);
        id = ballot;
-       own = own | bit_of(ballot)
+       own = own | bit_of(ballot);
+       owned[self] = own
     fi;
-    seen_rank = 0; seen_data = 0; is_unanimous = true;
-    select_slots()
+    visited = 0; seen_rank = 0; seen_data = 0; is_unanimous = true
   }
-  do /* Accept. The vote that completes the majority can commit in the same write. */
-  :: atomic {
-       count < 2 -> select_replica();
-       if
-       :: may_vote(current) && promised[current] <= ballot ->
-          promised[current] = ballot;
-          store_proposal(current, 2 * ballot, id);
-          if
-          :: count == 1 || MUTANT == 9 -> commit_at(current)
-          :: true
-          fi;
-          count++
-       :: true -> goto retry
-       fi
-     }
-  :: else -> break
-  od;
-  atomic { select_slots() }
-  do /* Commit. */
-  :: atomic {
-       count < 2 -> select_replica();
-       if
-       :: is_serving(current) -> commit_at(current); count++
-       :: true -> goto retry
-       fi
-     }
-  :: else -> break
-  od;
-  if
-  :: (history[id] & own) == 0 -> goto retry
-  :: else
-  fi;
-acknowledged:
+send_accept: /* The vote that completes the majority can commit in the same write. */
   atomic {
-    count = 0;
+    select_replica();
+    if
+    :: may_vote(current) && promised[current] <= ballot -> promised[current] = ballot; store_proposal(current, 2 * ballot, id)
+    :: true -> end_round(); goto begin
+    fi;
+    if
+    :: is_majority(visited) || MUTANT == 9 -> commit_at(current); visited = bit_of((current == SPARE -> 2 : current))
+    :: is_majority(visited) -> visited = 0
+    :: !is_majority(visited) -> current = 0; goto send_accept
+    fi;
+    current = 0
+  }
+commit:
+  atomic {
+    select_replica();
+    if
+    :: is_serving(current) -> commit_at(current)
+    :: true -> end_round(); goto begin
+    fi;
+    current = 0;
+    if
+    :: !is_majority(visited) -> goto commit
+    :: is_majority(visited) && (history[id] & own) == 0 -> end_round(); goto begin
+    :: else
+    fi;
+acknowledge:
     for (index : 0 .. SPARE) {
-      count = count + ((data[index] & own) != 0 || is_unconfirmed[index] || spans_rollback[self] -> 1 : 0)
+      first = first + ((data[index] & own) != 0 || is_unconfirmed[index] || spans_rollback[self] -> 1 : 0)
     }
-    assert(count >= 2)
+    assert(first >= 2);
+    first = 0; index = 0; own = 0;
+    end_round()
   }
-finished:
-  atomic {
-    is_in_round[self] = false; spans_rollback[self] = false;
-    ballot = 0; first = 0; second = 0; current = 0; count = 0; index = 0; id = 0; record = 0
-  }
-  timeout;
-  assert(((committed & own) & ((committed & own) - 1)) == 0)
 }
 
 proctype change_tablet() {

@@ -126,10 +126,11 @@ std::optional<Quorum> try_plan_quorum(const RequestContext& context, TableId tab
 Task<RequestResult<Quorum>> plan_quorum(const RequestContext& context, const TableSchema& schema, Token token,
                                         Consistency consistency, TimePoint deadline) {
   if (is_serial(consistency)) {
-    co_return make_request_error(make_error(ErrorCode::invalid_argument,
-                                            "SERIAL and LOCAL_SERIAL apply only to conditional writes, and to "
-                                            "reads of one partition"),
-                                 consistency);
+    co_return make_request_error(
+        make_error(ErrorCode::invalid_argument,
+                   "SERIAL and LOCAL_SERIAL apply only to conditional writes, and to "
+                   "reads of one partition"),
+        consistency);
   }
   const Clock& clock = context.runtime.executor;
   const TimePoint wait_deadline = std::min(deadline, clock.get_time() + max_availability_wait);

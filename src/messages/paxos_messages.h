@@ -15,9 +15,9 @@ struct PaxosRound {
 
 struct PrepareResponse {
   std::optional<Redirect> redirect;
-  std::optional<Ballot> higher_ballot;  // If set, nothing was promised.
-  Partition data;                       // With tombstones and the latest proposal.
-  bool is_truncated = false;            // `data` lacks rows that the request has selected.
+  std::optional<Ballot> higher_ballot;        // If set, nothing was promised.
+  Partition data;                             // With tombstones and the latest proposal.
+  bool is_truncated = false;                  // `data` lacks rows that the request has selected.
   Timestamp purged_timestamp = no_timestamp;  // The replica may have purged state up to this.
 };
 

@@ -25,6 +25,7 @@ struct Options {
   std::size_t job_count = 1;
   std::set<std::string> disabled_actions;
   bool is_upgrade = false;
+  bool has_transactions = false;
   bool is_verbose = false;
 };
 
@@ -47,7 +48,7 @@ std::pair<pid_t, Child> start_child(std::uint64_t seed, const Options& options) 
     setrlimit(RLIMIT_CPU, &limit);
     const auto allocation_cache = std::make_unique<AllocationCache>();
     std::ofstream(get_descriptor_path(child.report_descriptor))
-        << encode(run_seed(seed, options.disabled_actions, options.is_upgrade));
+        << encode(run_seed(seed, options.disabled_actions, options.is_upgrade, options.has_transactions));
     std::exit(0);
   }
   return {pid, child};
@@ -116,6 +117,8 @@ int run_program(int argument_count, char** arguments) {
       ->delimiter(',')
       ->check(CLI::IsMember(list_action_names()));
   application.add_flag("--upgrade", options.is_upgrade, "Mix two binary versions, and finalize the upgrade");
+  application.add_flag("--transactions", options.has_transactions, "Add transactions and serial reads")
+      ->excludes("--upgrade");
   application.add_flag("--verbose", options.is_verbose, "Also print the seeds that pass");
   CLI11_PARSE(application, argument_count, arguments);
   options.seeds = std::minmax(seeds.front(), seeds.back());

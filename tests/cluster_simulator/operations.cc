@@ -37,7 +37,9 @@ void update_random_tablet(RunState& state, Update update) {
   }
   const auto topology = shard->view.get_snapshot();
   const Table& table = state.draw_one_in(2) ? state.tables.front() : state.draw_element(state.tables);
-  if (const auto tablets = topology->list_tablets(table.schema.id); !tablets.empty()) {
+  const TableId id =
+      state.transaction_table && !state.draw_one_in(3) ? state.transaction_table->id : table.schema.id;
+  if (const auto tablets = topology->list_tablets(id); !tablets.empty()) {
     const TabletRecord& tablet = *state.draw_element(tablets);
     TabletRecord replacement = tablet;
     update(*topology, replacement);
@@ -89,7 +91,9 @@ void flush_replica(RunState& state) {
   }
 }
 
-void repair_table(RunState& state) { start_repair(state, state.tables.front().schema.id); }
+void repair_table(RunState& state) {
+  start_repair(state, state.transaction_table ? state.transaction_table->id : state.tables.front().schema.id);
+}
 
 void update_cluster(RunState& state, const std::function<void(topology::ClusterRecord&)>& update) {
   spawn_on_any_shard(state, [update](server::Shard& shard) {

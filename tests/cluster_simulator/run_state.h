@@ -6,6 +6,7 @@
 
 #include "tests/cluster_simulator/change_counter.h"
 #include "tests/cluster_simulator/schema_workload.h"
+#include "tests/cluster_simulator/transaction_history.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::simulator {
@@ -20,6 +21,7 @@ struct Configuration {
   std::size_t round_count = 0;
   bool has_faults = false;
   bool has_logged_batches = false;
+  bool has_transactions = false;
   std::set<std::string> actions;
 };
 
@@ -118,6 +120,8 @@ class RunState {
   std::deque<Table> tables;
   std::optional<TableSchema> marker_table;
   std::deque<BatchRecord> batches;
+  std::optional<TableSchema> transaction_table;
+  std::deque<TransactionHistory> transaction_histories;  // By key.
   std::optional<SchemaWorkload> schema_workload;
   std::deque<NodeState> nodes;
   std::vector<BackupRecord> backups;

@@ -11,6 +11,7 @@
 #include "tests/cluster_simulator/space_progress.h"
 #include "tests/cluster_simulator/staged_races.h"
 #include "tests/cluster_simulator/timing_checks.h"
+#include "tests/cluster_simulator/transaction_workload.h"
 #include "tests/cluster_simulator/workload.h"
 
 namespace tabletdb::simulator {
@@ -139,6 +140,7 @@ void run_steps(RunState& state, std::size_t step_count, Duration mean_interval,
   for (std::size_t step = 0; step < step_count && !state.report.violation; ++step) {
     send_random_request(state);
     send_schema_request(state);
+    send_transaction_request(state);
     if (state.draw_one_in(3)) {
       run_random_action(state, fault_period ? list_operations() : list_tablet_operations(), "operations");
     }
@@ -256,20 +258,24 @@ std::set<std::string> list_action_names() {
   return names;
 }
 
-SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_actions, bool is_upgrade) {
+SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_actions, bool is_upgrade,
+                    bool has_transactions) {
   Configuration configuration = draw_configuration(seed, disabled_actions);
   configuration.cluster.binary_version -= is_upgrade ? 1 : 0;
+  configuration.has_transactions = has_transactions;
   RunState state(std::move(configuration));
   state.report.configuration = describe_configuration(state.configuration);
   state.log_event(state.report.configuration);
   const TimePoint start_time = state.get_time();
-  for (const auto run_phase :
-       {create_tables,        create_marker_table,  restore_metadata, create_changing_table,
-        run_rounds,           end_faults,           check_settled,    check_schema_changes,
-        check_batches_atomic, check_replicas_equal, check_tables,     replace_scaled_in_node,
-        run_timing_phase,     check_settled,        run_staged_race,  install_new_binary,
-        restart_all_nodes,    finalize_upgrade,     check_settled,    check_tables,
-        restore_under_faults, check_space_progress}) {
+  for (const auto run_phase : {create_tables,        create_marker_table,    create_transaction_table,
+                               restore_metadata,     create_changing_table,  run_rounds,
+                               end_faults,           check_settled,          check_schema_changes,
+                               check_batches_atomic, check_transactions,     check_replicas_equal,
+                               check_tables,         replace_scaled_in_node, run_timing_phase,
+                               check_settled,        run_staged_race,        install_new_binary,
+                               restart_all_nodes,    finalize_upgrade,       check_settled,
+                               check_transactions,   check_tables,           restore_under_faults,
+                               check_space_progress}) {
     if (!state.report.violation) {
       run_phase(state);
     }

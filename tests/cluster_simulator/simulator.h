@@ -22,7 +22,8 @@ struct SeedReport {
 
 // Without `disabled_actions` a seed draws the same configuration, but its schedule differs.
 // With `is_upgrade` the cluster starts at the previous format version; see rolling_upgrade.h.
+// `has_transactions` adds the requests of transaction_workload.h. REQUIRES: not both.
 [[nodiscard]] SeedReport run_seed(std::uint64_t seed, const std::set<std::string>& disabled_actions = {},
-                                  bool is_upgrade = false);
+                                  bool is_upgrade = false, bool has_transactions = false);
 
 }  // namespace tabletdb::simulator

@@ -8,14 +8,14 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
 from pathlib import Path
 
-from tools.differential.case import STATEMENTS_PER_CASE, generate_case
+from tools.differential.case import STATEMENTS_PER_CASE, generate_case, generate_transaction_case
 from tools.differential.report import find_coverage_gaps, format_failure, print_statistics
 from tools.differential.runner import Failure, Servers, Statistics, reduce_failure, run_case
-from tools.differential.steps import format_step, load_steps, save_steps
+from tools.differential.steps import Step, format_step, load_steps, save_steps
 from tools.support.cassandra_server import CQL_PORT, CassandraServer
 from tools.support.local_cluster import REPOSITORY, LocalCluster
 
@@ -36,6 +36,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--statements", type=int, default=10_000, help="the minimum number to compare")
+    parser.add_argument(
+        "--transaction-statements", type=int, default=2000, help="further ones, in cases with conditional writes"
+    )
     parser.add_argument("--jobs", type=int, default=4, help="the number of cases that run at once")
     parser.add_argument("--replay", type=Path, help="runs the saved case in this file instead")
     parser.add_argument(
@@ -68,8 +71,10 @@ def start_servers(cassandra_host: str | None) -> Iterator[Servers]:
                 sys.exit("\n".join(["A node crashed:", *crash_reports]))
 
 
-def run_generated_case(servers: Servers, seed: int, case_index: int) -> tuple[Statistics, list[Failure]]:
-    return run_case(servers, generate_case(seed, case_index))
+def run_generated_case(
+    servers: Servers, generate_steps: Callable[[int, int], list[Step]], seed: int, case_index: int
+) -> tuple[Statistics, list[Failure]]:
+    return run_case(servers, generate_steps(seed, case_index))
 
 
 def report_failures(
@@ -101,13 +106,18 @@ def run_generated_cases(servers: Servers, arguments: argparse.Namespace) -> bool
     with ProcessPoolExecutor(
         arguments.jobs, initializer=signal.signal, initargs=(signal.SIGTERM, signal.SIG_DFL)
     ) as executor:
-        while not failures and (missing_count := arguments.statements - statistics.requests["all"]) > 0:
-            indexes = range(case_count, case_count + -(-missing_count // STATEMENTS_PER_CASE))
-            case_count += len(indexes)
-            run = functools.partial(run_generated_case, servers, arguments.seed)
-            for case_statistics, case_failures in executor.map(run, indexes):
-                statistics.merge(case_statistics)
-                failures += case_failures
+        for generate_steps, statement_count in (
+            (generate_case, arguments.statements),
+            (generate_transaction_case, arguments.transaction_statements),
+        ):
+            end_count = statistics.requests["all"] + statement_count
+            while not failures and (missing_count := end_count - statistics.requests["all"]) > 0:
+                indexes = range(case_count, case_count + -(-missing_count // STATEMENTS_PER_CASE))
+                case_count += len(indexes)
+                run = functools.partial(run_generated_case, servers, generate_steps, arguments.seed)
+                for case_statistics, case_failures in executor.map(run, indexes):
+                    statistics.merge(case_statistics)
+                    failures += case_failures
         elapsed_seconds = time.monotonic() - start_time
         print_statistics(statistics)
         report_failures(executor, servers, failures, arguments)

@@ -16,6 +16,7 @@ VALUES_FLAG, PAGE_SIZE_FLAG, PAGING_STATE_FLAG, TIMESTAMP_FLAG, NAMES_FLAG = 0x0
 GLOBAL_TABLE_FLAG, MORE_PAGES_FLAG, NO_METADATA_FLAG = 0x01, 0x02, 0x04
 WARNING_FLAG = 0x08
 CONSISTENCY_ONE = b"\x00\x01"
+CONSISTENCY_SERIAL = b"\x00\x08"
 SOCKET_TIMEOUT_SECONDS = 120
 MAX_PAGE_COUNT = 2000
 MAX_PREPARE_COUNT = 5
@@ -240,13 +241,15 @@ def encode_parameters(request: Request, paging_state: bytes | None) -> bytes:
     if request.timestamp is not None:
         flags |= TIMESTAMP_FLAG
         body += struct.pack(">q", request.timestamp)
-    return CONSISTENCY_ONE + bytes([flags]) + body
+    return (CONSISTENCY_SERIAL if request.is_serial else CONSISTENCY_ONE) + bytes([flags]) + body
 
 
 def encode_batch(request: Request, queries: list[bytes]) -> bytes:
     body = struct.pack(">BH", request.batch_type, len(queries))
     for statement, query in zip(request.statements, queries, strict=True):
         body += bytes([statement.is_prepared]) + query + encode_values(statement)
+    if request.timestamp is None:
+        return body + CONSISTENCY_ONE + b"\x00"
     return body + CONSISTENCY_ONE + struct.pack(">Bq", TIMESTAMP_FLAG, request.timestamp)
 
 

@@ -49,6 +49,8 @@ class Statistics:
 
     def add_request(self, request: Request, outcome: Outcome) -> None:
         features = ["all", *request.features, *(["several pages"] if outcome.page_count > 1 else [])]
+        if outcome.rows and outcome.columns[0][0] == "[applied]":
+            features.append(f"[applied]: {outcome.rows[0][0] != bytes(1)}")
         self.requests.update(features)
         if not outcome.is_success():
             self.error_classes[outcome.kind] += 1

@@ -34,6 +34,7 @@ class Request:
     node_index: int = 0
     # Appended to the text for tabletdb alone: the table option `tablets`.
     tabletdb_suffix: str = ""
+    is_serial: bool = False
 
 
 @dataclass(frozen=True)
@@ -81,6 +82,8 @@ def format_step(step: Step) -> str:
             notes.append(", ".join(f"{n}={v}".lstrip("=") for n, v in zip(names, values, strict=True)))
         if step.batch_type is not None:
             notes.append(f"in BATCH message of type {step.batch_type}")
+        if step.is_serial:
+            notes.append("at SERIAL")
         if step.kind == "write":
             notes.append(f"default timestamp {step.timestamp}")
         if step.page_size:

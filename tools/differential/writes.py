@@ -108,17 +108,17 @@ class WriteGenerator:
 
     def _generate_modification(self, builder: StatementBuilder, can_set_timestamp: bool = True) -> list[str]:
         if builder.draw(0.45):
-            return [*self._generate_insert(builder), self._generate_using(builder, can_set_timestamp)]
+            return [*self.generate_insert(builder), self.generate_using(builder, can_set_timestamp)]
         if builder.draw(0.62, "UPDATE"):
             columns, where = choose_cells(builder)
             assignments = [text for column in columns for text in generate_assignments(builder, column)]
-            using = self._generate_using(builder, can_set_timestamp)
+            using = self.generate_using(builder, can_set_timestamp)
             return ["UPDATE", builder.format_table_name(), using, "SET", ", ".join(assignments), where]
         targets, where = generate_deletion(builder)
-        using = self._generate_using(builder, can_set_timestamp, can_set_ttl=builder.draw_error(0.03))
+        using = self.generate_using(builder, can_set_timestamp, can_set_ttl=builder.draw_error(0.03))
         return ["DELETE", targets, "FROM", builder.format_table_name(), using, where]
 
-    def _generate_insert(self, builder: StatementBuilder) -> list[str]:
+    def generate_insert(self, builder: StatementBuilder) -> list[str]:
         random, table = self._random, builder.table
         key = builder.choose_key(0.15)
         values = dict(key)
@@ -152,7 +152,7 @@ class WriteGenerator:
             terms += ["null"] * random.randint(0, 1)
         return [*prefix, f"({format_names(columns)})", "VALUES", f"({', '.join(terms)})"]
 
-    def _generate_using(
+    def generate_using(
         self, builder: StatementBuilder, can_set_timestamp: bool, can_set_ttl: bool = True
     ) -> str:
         random = self._random

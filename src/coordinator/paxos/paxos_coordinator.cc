@@ -163,8 +163,8 @@ Task<RequestResult<std::size_t>> PaxosCoordinator::run_transaction(const Transac
     co_return *std::move(member.result);
   }
   if (member.needs_more_replicas) {
-    auto written =
-        co_await writes_.write(transaction.table, member.write, transaction.consistency, transaction.deadline);
+    auto written = co_await writes_.write(transaction.table, member.write, transaction.consistency,
+                                          transaction.deadline);
     if (!written) {
       written.error().error.set_may_be_applied(true);
       co_return std::unexpected(std::move(written).error());
@@ -227,10 +227,12 @@ Task<> PaxosCoordinator::run_batch(Queue& queue) {
     std::optional<Duration> delay;
     if (code == ErrorCode::conflict) {
       runtime.sync_points.mark("coordinator.paxos.interrupted");
-      delay = has_ended ? Duration() : interruption_retry_policy.draw_delay(batch.interruption_count++, runtime.random);
+      delay = has_ended ? Duration()
+                        : interruption_retry_policy.draw_delay(batch.interruption_count++, runtime.random);
     }
-    if (const bool may_retry = co_await wait_for_retry(context_, *quorum->tablet, first.key.token, first.deadline,
-                                                       senders_.tasks.get_stop_token(), delay);
+    if (const bool may_retry =
+            co_await wait_for_retry(context_, *quorum->tablet, first.key.token, first.deadline,
+                                    senders_.tasks.get_stop_token(), delay);
         !may_retry) {
       failure.error.code = ErrorCode::timeout;
       break;
@@ -264,13 +266,14 @@ messages::PrepareRequest PaxosCoordinator::plan_round(Batch& batch, const Quorum
   if (first_timestamp <= batch.min_ballot) {
     first_timestamp = batch.min_ballot + 1 + static_cast<Timestamp>(runtime.random() % ballot_jitter);
   }
-  return {.round = {batch.first.table.id, quorum.table_version, batch.first.key,
-                    first_timestamp + std::ssize(batch.members) + state_timestamp_count - 1},
-          .first_timestamp = first_timestamp,
-          .time = get_state_time(runtime, *quorum.tablet),
-          .lease = lease_policy.get_mean_delay(batch.interruption_count),
-          .clustering_ranges = batch.clustering_ranges,
-          .row_limit = batch.reads_first_rows() ? first_row_limit : static_cast<std::uint32_t>(keys.size() + 1)};
+  return {
+      .round = {batch.first.table.id, quorum.table_version, batch.first.key,
+                first_timestamp + std::ssize(batch.members) + state_timestamp_count - 1},
+      .first_timestamp = first_timestamp,
+      .time = get_state_time(runtime, *quorum.tablet),
+      .lease = lease_policy.get_mean_delay(batch.interruption_count),
+      .clustering_ranges = batch.clustering_ranges,
+      .row_limit = batch.reads_first_rows() ? first_row_limit : static_cast<std::uint32_t>(keys.size() + 1)};
 }
 
 Task<Result<bool>> PaxosCoordinator::run_round(Batch& batch, PaxosRound& round, Timestamp first_timestamp) {
@@ -283,7 +286,8 @@ Task<Result<bool>> PaxosCoordinator::run_round(Batch& batch, PaxosRound& round, 
       (!promises.is_unanimous || (promises.is_truncated && !batch.reads_first_rows()))) {
     CO_RETURN_IF_ERROR(co_await read_from_quorum(batch, promises));
     CO_ASSIGN_OR_RETURN(latest, take_proposal(promises.data));
-    if (const Ballot ballot = std::max(latest ? latest->ballot : no_timestamp, promises.data.deletion.timestamp);
+    if (const Ballot ballot =
+            std::max(latest ? latest->ballot : no_timestamp, promises.data.deletion.timestamp);
         ballot >= first_timestamp) {
       batch.min_ballot = std::max(batch.min_ballot, ballot);
       co_return false;
@@ -302,8 +306,8 @@ Task<Result<bool>> PaxosCoordinator::run_round(Batch& batch, PaxosRound& round, 
   if (latest && latest->is_committed) {
     proposal.history = std::move(latest->history);
   } else {
-    proposal.history.start_ballot = std::max(
-        {latest ? latest->ballot : no_timestamp, promises.data.deletion.timestamp, promises.purged_timestamp});
+    proposal.history.start_ballot = std::max({latest ? latest->ballot : no_timestamp,
+                                              promises.data.deletion.timestamp, promises.purged_timestamp});
     proposal.history.start_ballot += proposal.history.start_ballot != no_timestamp ? 1 : 0;
   }
   CO_ASSIGN_OR_RETURN(const bool is_resolved,
@@ -322,8 +326,8 @@ Task<Result<bool>> PaxosCoordinator::run_round(Batch& batch, PaxosRound& round, 
   CO_RETURN_IF_ERROR(co_await wait_for_synchronization(runtime));
   proposal.time = get_state_time(runtime, tablet);
   CO_RETURN_IF_ERROR(co_await wait_for_cluster_time(runtime, proposal.time));
-  Attempt attempt =
-      co_await evaluate_members(batch, round.get_quorum(), std::move(promises.data), first_timestamp, proposal);
+  Attempt attempt = co_await evaluate_members(batch, round.get_quorum(), std::move(promises.data),
+                                              first_timestamp, proposal);
   if (!proposal.write.is_empty()) {
     proposal.history.add_entry({proposer_id_, proposal.ballot});
     batch.open_attempts.push_back(attempt);
@@ -420,7 +424,9 @@ Result<bool> PaxosCoordinator::resolve_attempts(Batch& batch, const ProposalHist
 // Replicas that agree on a committed proposal, and have promised nothing later, hold all that was chosen.
 // Otherwise the read is repeated within a round, whose commit shows that nothing was chosen meanwhile.
 Task<RequestResult<ReconciledRead>> PaxosCoordinator::read_serially(const TableSchema& schema,
-                                                                    const ReadCommand& command, Consistency consistency, TimePoint deadline,
+                                                                    const ReadCommand& command,
+                                                                    Consistency consistency,
+                                                                    TimePoint deadline,
                                                                     QuorumSnapshot* snapshot) {
   CO_RETURN_IF_ERROR(check_paxos_active(context_.runtime));
   const auto report_level = [consistency](RequestError failure) {
@@ -449,7 +455,8 @@ Task<RequestResult<ReconciledRead>> PaxosCoordinator::read_serially(const TableS
                                 .clustering_keys = {Bytes()},
                                 .evaluate = read_partition,
                                 .deadline = deadline};
-  CO_ASSIGN_OR_RETURN(const std::size_t index, (co_await run_transaction(transaction)).transform_error(report_level));
+  CO_ASSIGN_OR_RETURN(const std::size_t index,
+                      (co_await run_transaction(transaction)).transform_error(report_level));
   if (index > 0 && snapshot != nullptr) {
     snapshot->record_loss();
     co_return std::unexpected(RequestError{

@@ -42,7 +42,8 @@ class PaxosCoordinator {
   // ReadCoordinator::read_with_time() for one partition, in the order of its transactions. A transaction that
   // has failed before this read and is not in its result never takes effect.
   Task<RequestResult<ReconciledRead>> read_serially(const TableSchema& schema, const ReadCommand& command,
-                                                    Consistency consistency, TimePoint deadline, QuorumSnapshot* snapshot);
+                                                    Consistency consistency, TimePoint deadline,
+                                                    QuorumSnapshot* snapshot);
 
  private:
   struct Member;

@@ -203,8 +203,8 @@ Task<> PaxosRound::send_step(std::shared_ptr<PaxosRound> /*self*/, std::size_t s
   messages::ProposalRequest request{.round = prepare_.round, .step = step};
   if (step == ProposalStep::release) {
     const TimePoint deadline = context_.runtime.executor.get_deadline(lease_release_timeout);
-    std::ignore =
-        co_await context_.call_replica(*quorum_.tablet, slot, request, deadline, senders_.tasks.get_stop_token());
+    std::ignore = co_await context_.call_replica(*quorum_.tablet, slot, request, deadline,
+                                                 senders_.tasks.get_stop_token());
     co_return;
   }
   request.timestamps = timestamps_;

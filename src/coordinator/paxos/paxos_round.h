@@ -19,7 +19,7 @@ struct PaxosSenders {
 };
 
 struct Promises {
-  Partition data;  // Merged; with tombstones and the latest proposal.
+  Partition data;            // Merged; with tombstones and the latest proposal.
   bool is_unanimous = true;  // A majority has exactly `data`.
   bool is_truncated = false;
   Timestamp purged_timestamp = no_timestamp;

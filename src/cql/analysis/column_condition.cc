@@ -47,7 +47,8 @@ std::string ColumnCondition::analyze_target(Analyzer& analyzer, const TableSchem
   const DataType& type = column_->type;
   if (target_kind_ == ast::AssignmentKind::set_field) {
     if (type.kind != TypeKind::user_defined) {
-      throw_invalid("Column {} has type {}, which has no field {}", column_->name, type, target.selector.text);
+      throw_invalid("Column {} has type {}, which has no field {}", column_->name, type,
+                    target.selector.text);
     }
     field_index_ = resolve_field_index(type, target.selector.text);
     operand_type_ = type.parameters[field_index_];
@@ -110,8 +111,8 @@ ColumnCondition::Operands ColumnCondition::evaluate_operands(const EvaluationCon
     } else if (value.is_present()) {
       std::ranges::for_each(split_elements(operand.type, value.bytes), add_value);
     } else {
-      throw_invalid("Invalid {} list for IN in the condition on column {}", value.is_null() ? "null" : "unset",
-                    column_->name);
+      throw_invalid("Invalid {} list for IN in the condition on column {}",
+                    value.is_null() ? "null" : "unset", column_->name);
     }
   }
   return operands;

@@ -10,7 +10,7 @@ class ColumnCondition {
   // The evaluated operands, as sort keys.
   struct Operands {
     Bytes map_key;
-    std::size_t element_index = 0;  // Of a list element or a field.
+    std::size_t element_index = 0;             // Of a list element or a field.
     std::vector<std::optional<Bytes>> values;  // Several for IN.
   };
 

@@ -228,7 +228,9 @@ void ModificationPlan::check_conditional_use() const {
   if (has_timestamp_) {
     throw_invalid("A write with conditions cannot have a TIMESTAMP");
   }
-  const auto is_in = [](const Restriction& restriction) { return restriction.comparison == ast::Operator::in; };
+  const auto is_in = [](const Restriction& restriction) {
+    return restriction.comparison == ast::Operator::in;
+  };
   if (std::ranges::any_of(restrictions_.partition_key, is_in) ||
       std::ranges::any_of(restrictions_.clustering_prefix, is_in)) {
     throw_invalid("A write with conditions cannot restrict its PRIMARY KEY by IN");
@@ -241,7 +243,7 @@ bool ModificationPlan::deletes_rows() const {
 
 bool ModificationPlan::uses_only_static_cells() const {
   return !static_assignments_.empty() && regular_assignments_.empty() &&
- (conditions_.empty() || conditions_.front().get_column().kind == ColumnKind::static_column);
+         (conditions_.empty() || conditions_.front().get_column().kind == ColumnKind::static_column);
 }
 
 bool ModificationPlan::has_full_clustering_key() const {
@@ -274,7 +276,8 @@ RowAddress ModificationPlan::evaluate_address(const EvaluationContext& context) 
   with_column_values(context, [&](const EvaluationContext& columns) {
     address.partition_key = std::move(compute_partition_keys(restrictions_, columns).front());
     if (has_full_clustering_key()) {
-      address.clustering_key = std::move(compute_clustering_keys(get_table(), restrictions_, columns).front().bytes);
+      address.clustering_key =
+          std::move(compute_clustering_keys(get_table(), restrictions_, columns).front().bytes);
     }
   });
   return address;
@@ -291,7 +294,8 @@ void ModificationPlan::add_mutations(const EvaluationContext& context, Timestamp
   if (context.generator != nullptr) {
     context.generator->note_timestamp(timestamp);
   }
-  with_column_values(context, [&](const EvaluationContext& columns) { add_content(columns, liveness, writes); });
+  with_column_values(context,
+                     [&](const EvaluationContext& columns) { add_content(columns, liveness, writes); });
   if (context.generator != nullptr && context.generator->is_used()) {
     writes.mark_non_idempotent();
   }

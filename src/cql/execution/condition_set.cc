@@ -17,7 +17,8 @@ const Row* find_condition_row(const Partition& data, const std::optional<Bytes>&
   return row != data.rows.end() && row->clustering_key == *key ? &*row : nullptr;
 }
 
-ValueView read_column_value(const TableSchema& table, const Column& column, const RowView& row, Bytes& buffer) {
+ValueView read_column_value(const TableSchema& table, const Column& column, const RowView& row,
+                            Bytes& buffer) {
   return evaluate_expression(make_column_expression(table, column), {.row = &row}, buffer);
 }
 
@@ -71,7 +72,8 @@ bool ConditionSet::is_satisfied(const Partition& data) const {
     return std::ranges::all_of(conditions.columns, [&](const auto& bound) {
       const auto& [condition, operands] = bound;
       Bytes buffer;
-      return condition->is_satisfied(operands, read_column_value(table_, condition->get_column(), view, buffer));
+      return condition->is_satisfied(operands,
+                                     read_column_value(table_, condition->get_column(), view, buffer));
     });
   });
 }
@@ -117,8 +119,8 @@ Partition ConditionSet::select_shown_data(const Partition& data) const {
   }
   // With only static conditions, the first row shows that the partition exists.
   const bool has_only_static_conditions = !rows_.rbegin()->first;
-  for (auto row = data.rows.begin(); has_only_static_conditions && shown.rows.empty() && row != data.rows.end();
-       ++row) {
+  for (auto row = data.rows.begin();
+       has_only_static_conditions && shown.rows.empty() && row != data.rows.end(); ++row) {
     shown.rows.push_back(*row);
     if (!updates_regular_rows_) {
       std::erase_if(shown.rows.back().cells, has_no_condition);
@@ -148,8 +150,8 @@ Response ConditionSet::encode_failure(const Partition& data) const {
     write_value(writer, ValueView(serialize_boolean(false)));
     for (const Column* column : columns) {
       Bytes buffer;
-      write_value(writer,
-                  read_column_value(table_, *column, {shown, row, partition_values, clustering_values}, buffer));
+      write_value(writer, read_column_value(table_, *column,
+                                            {shown, row, partition_values, clustering_values}, buffer));
     }
   }
   return encode_rows_result(specifications, std::move(page), /*skips_metadata=*/false);

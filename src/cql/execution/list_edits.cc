@@ -71,7 +71,8 @@ void apply_list_edits(const Partition& stored, WriteSet& writes) {
     std::vector<Cell> cells;
     if (!row.clustering_key) {
       cells = stored.static_cells;
-    } else if (const auto rows = std::ranges::equal_range(stored.rows, *row.clustering_key, {}, &Row::clustering_key);
+    } else if (const auto rows =
+                   std::ranges::equal_range(stored.rows, *row.clustering_key, {}, &Row::clustering_key);
                !rows.empty()) {
       cells = rows.front().cells;
     }

@@ -20,7 +20,8 @@ constexpr std::size_t transaction_cost_factor = 4;
 void check_transaction_levels(const QueryOptions& options) {
   if (coordinator::is_serial(options.consistency)) {
     throw_invalid(
-        "SERIAL and LOCAL_SERIAL are not levels for the commit of a conditional write; set them as its serial "
+        "SERIAL and LOCAL_SERIAL are not levels for the commit of a conditional write; set them as its "
+        "serial "
         "consistency");
   }
   if (!coordinator::is_serial(options.serial_consistency)) {
@@ -74,7 +75,8 @@ class ConditionalWrite {
     WriteSet writes;
     writes.add_timeout(request.timeout);
     for (const auto& [plan, variables] : request.modifications) {
-      EvaluationContext context{.variables = variables, .now = generator.get_seconds(), .generator = &generator};
+      EvaluationContext context{
+          .variables = variables, .now = generator.get_seconds(), .generator = &generator};
       const auto saved_state = std::pair(random, generator);
       const RowAddress address = plan->evaluate_address(context);
       std::tie(random, generator) = saved_state;
@@ -99,13 +101,12 @@ class ConditionalWrite {
   Task<CqlResult<Response>> execute(RequestPermit& permit) {
     permit.set_cost(transaction_cost_factor * (request_overhead_bytes + size_bytes_));
     deadline_ = services_.runtime.executor.get_deadline(timeout_);
-    const coordinator::Transaction transaction{
-        .table = table_.schema,
-        .key = *key_,
-        .clustering_keys = std::move(clustering_keys_),
-        .evaluate = std::bind_front(&ConditionalWrite::evaluate, this),
-        .consistency = request_.options.consistency,
-        .deadline = deadline_};
+    const coordinator::Transaction transaction{.table = table_.schema,
+                                               .key = *key_,
+                                               .clustering_keys = std::move(clustering_keys_),
+                                               .evaluate = std::bind_front(&ConditionalWrite::evaluate, this),
+                                               .consistency = request_.options.consistency,
+                                               .deadline = deadline_};
     const auto index = co_await services_.coordinator.get_paxos_coordinator().run_transaction(transaction);
     if (!index) {
       co_return std::unexpected(map_transaction_error(index.error(), request_.options));
@@ -125,7 +126,8 @@ class ConditionalWrite {
     }
     apply_list_edits(view.data, writes);
     writes.group_by_partition();
-    return writes.get_mutations().empty() ? Mutation{&table_.schema} : std::move(writes.get_mutations().front());
+    return writes.get_mutations().empty() ? Mutation{&table_.schema}
+                                          : std::move(writes.get_mutations().front());
   }
 
   Task<Partition> evaluate(const coordinator::TransactionView& view) {
@@ -141,7 +143,8 @@ class ConditionalWrite {
       return conditions_.encode_success();
     });
     if (!coordinator::is_within_lifetime_bound(services_.catalog, mutation)) {
-      if (Result<> raised = co_await coordinator::raise_lifetime_bound(services_.catalog, mutation, deadline_);
+      if (Result<> raised =
+              co_await coordinator::raise_lifetime_bound(services_.catalog, mutation, deadline_);
           !raised) {
         response = std::unexpected(map_transaction_error(
             {mark_not_applied(std::move(raised).error()), Consistency::serial}, request_.options));
@@ -214,7 +217,9 @@ class TransactionStatement final : public Statement {
 
 }  // namespace
 
-bool is_transactional(Analyzer& /*analyzer*/, const ast::Modification& syntax) { return syntax.is_conditional(); }
+bool is_transactional(Analyzer& /*analyzer*/, const ast::Modification& syntax) {
+  return syntax.is_conditional();
+}
 
 std::unique_ptr<Statement> create_transaction_statement(Analyzer& analyzer, const ast::Modification& syntax) {
   return std::make_unique<TransactionStatement>(analyzer, syntax);

@@ -104,7 +104,7 @@ void parse_if_clause(ParserCursor& cursor, ast::Modification& modification) {
   if (!cursor.accept("if")) {
     return;
   }
-  const std::array<std::string_view, 10> texts_after_column{"=", "!=", "<",  "<=",       ">",
+  const std::array<std::string_view, 10> texts_after_column{"=",  "!=", "<", "<=",       ">",
                                                             ">=", "in", "[", "contains", "."};
   const auto is_next = [&](std::string_view text) { return cursor.is_before(text); };
   if (std::ranges::none_of(texts_after_column, is_next) && cursor.accept("exists")) {

@@ -397,8 +397,9 @@ Task<CqlResult<Response>> RequestHandler::execute_transaction_batch(BatchRequest
                                max_transaction_statement_count);
     }
     if (!statement || call.is_prepared) {
-      CO_ASSIGN_OR_RETURN(const ResolvedStatement resolved,
-                          shard_.statements.resolve_statement(call, keyspace, can_rebind_values(driver_kind_)));
+      CO_ASSIGN_OR_RETURN(
+          const ResolvedStatement resolved,
+          shard_.statements.resolve_statement(call, keyspace, can_rebind_values(driver_kind_)));
       statement = statement ? statement : resolved.statement;
     }
     CO_ASSIGN_OR_RETURN(const ModificationPlan* plan, bind_batch_member(*statement, call.bound));

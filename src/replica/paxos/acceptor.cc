@@ -14,7 +14,8 @@ namespace {
 constexpr std::uint32_t prepare_read_bytes = 64 * kibibyte;
 
 ReplicaQuery make_round_query(const messages::PaxosRound& round, messages::ReplicaTarget target) {
-  return {.table = round.table, .target = target, .token = round.key.token, .table_version = round.table_version};
+  return {
+      .table = round.table, .target = target, .token = round.key.token, .table_version = round.table_version};
 }
 
 // A purged promise still holds, because the replica remembers the greatest timestamp that it has purged.
@@ -82,7 +83,8 @@ Task<Result<ProposalResponse>> Acceptor::handle_proposal(messages::ProposalReque
   Result<std::optional<Ballot>> higher_ballot;
   if (request.step == ProposalStep::commit) {
     messages::WriteBatchRequest batch{.timestamps = request.timestamps, .progress = request.progress};
-    if (Result<> written = co_await write_state(query, request.partition, std::move(batch), context); !written) {
+    if (Result<> written = co_await write_state(query, request.partition, std::move(batch), context);
+        !written) {
       higher_ballot = std::unexpected(std::move(written).error());
     }
   } else if (request.step != ProposalStep::release) {
@@ -95,7 +97,8 @@ Task<Result<ProposalResponse>> Acceptor::handle_proposal(messages::ProposalReque
   if (!higher_ballot && higher_ballot.error().code == ErrorCode::closed) {
     co_return ProposalResponse{.redirect = admission_.make_redirect(query)};
   }
-  co_return higher_ballot.transform([](std::optional<Ballot> ballot) { return ProposalResponse{{}, ballot}; });
+  co_return higher_ballot.transform(
+      [](std::optional<Ballot> ballot) { return ProposalResponse{{}, ballot}; });
 }
 
 Task<Result<std::optional<Ballot>>> Acceptor::accept_proposal(const messages::ProposalRequest& request,
@@ -154,8 +157,9 @@ Task<Result<PrepareResponse>> Acceptor::read_state(const ReplicaPointer& replica
   CO_ASSIGN_OR_RETURN(PackedResult packed, co_await replica->read_packed(command, {}, context.deadline));
   read_limiter_.limit_result(command, packed);
   if (packed.refused_bytes > 0) {
-    co_return make_error(ErrorCode::invalid_argument, "the conditional write reads {} bytes, but the limit is {}",
-                         packed.refused_bytes, command.max_result_bytes);
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the conditional write reads {} bytes, but the limit is {}", packed.refused_bytes,
+                         command.max_result_bytes);
   }
   CO_ASSIGN_OR_RETURN(ReadResult result, unpack_result(std::move(packed)));
   CO_RETURN_IF_ERROR(replica->check_open());

@@ -29,7 +29,8 @@ Task<Result<std::optional<Ballot>>> RoundQueue::acquire_lease(Ballot ballot,
       result = make_error(ErrorCode::timeout, "earlier conditional writes to the partition have not ended");
       break;
     }
-    co_await changed_.wait(context.stop, std::min(context.deadline, is_first ? lease_end_time_ : no_deadline));
+    co_await changed_.wait(context.stop,
+                           std::min(context.deadline, is_first ? lease_end_time_ : no_deadline));
   }
   waiting_ballots_.erase(ballot);
   if (!result || *result) {
