@@ -283,6 +283,7 @@ void append_body(Bytes& output, const DataType& type, BytesView value) {
     case TypeKind::smallint:
     case TypeKind::int32:
     case TypeKind::bigint:
+    case TypeKind::counter:
     case TypeKind::timestamp:
       output.append(value);
       return flip_sign_bit(output[output.size() - value.size()]);

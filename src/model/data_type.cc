@@ -19,6 +19,7 @@ std::string_view get_kind_name(TypeKind kind) {
     case TypeKind::bigint: return "bigint";
     case TypeKind::blob: return "blob";
     case TypeKind::boolean: return "boolean";
+    case TypeKind::counter: return "counter";
     case TypeKind::decimal: return "decimal";
     case TypeKind::float64: return "double";
     case TypeKind::float32: return "float";
@@ -303,6 +304,7 @@ std::size_t get_fixed_size(TypeKind kind) {
     case TypeKind::date:
       return 4;
     case TypeKind::bigint:
+    case TypeKind::counter:
     case TypeKind::float64:
     case TypeKind::timestamp:
     case TypeKind::time:

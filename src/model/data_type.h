@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/format_version.h"
 #include "base/result.h"
 
 namespace tabletdb {
@@ -18,6 +19,7 @@ enum class TypeKind : std::uint16_t {
   bigint = 0x02,
   blob = 0x03,
   boolean = 0x04,
+  counter = 0x05,  // Its values are those of bigint.
   decimal = 0x06,
   float64 = 0x07,
   float32 = 0x08,
@@ -40,6 +42,9 @@ enum class TypeKind : std::uint16_t {
   tuple = 0x31,
 };
 
+constexpr FormatVersion get_first_format_version(TypeKind kind) { return kind == TypeKind::counter ? 4 : 1; }
+
+// Without counter, which only a column can have.
 inline constexpr auto scalar_kinds = [] {
   using enum TypeKind;
   return std::array{ascii, bigint, blob,     boolean, decimal, float64, float32,  int32,   timestamp, uuid,

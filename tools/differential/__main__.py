@@ -37,7 +37,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--statements", type=int, default=10_000, help="the minimum number to compare")
     parser.add_argument(
-        "--transaction-statements", type=int, default=2000, help="further ones, in cases with conditional writes"
+        "--transaction-statements",
+        type=int,
+        default=2000,
+        help="further ones, in cases with conditions and counters",
     )
     parser.add_argument("--jobs", type=int, default=4, help="the number of cases that run at once")
     parser.add_argument("--replay", type=Path, help="runs the saved case in this file instead")

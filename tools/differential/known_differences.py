@@ -91,6 +91,7 @@ TABLETDB_REJECTIONS = (
         "scalar literal for a tuple or UDT", r"^Invalid value [^({\[].* of type frozen<(tuple|\"?[uU][0-9])"
     ),
     Rejection("duration nested in a set element or map key", "^Durations are not allowed", "^CREATE TABLE"),
+    Rejection("scan at SERIAL", "^A read at SERIAL or LOCAL_SERIAL can select only one partition"),
     Rejection("only static columns and a map literal selected", "selects only static columns", r"\{.* FROM"),
 )
 
@@ -102,6 +103,8 @@ def may_span_partitions(request: Request) -> bool:
         "where: token",
         "batch: logged",
         "batch: unlogged",
+        "batch: conditional",
+        "batch: counter",
         "injected error",
     )
     return any(feature.startswith(prefixes) for feature in request.features)
@@ -217,6 +220,17 @@ def find_row_difference(request: Request, expected: Outcome, actual: Outcome) ->
     )
 
 
+def is_error_of_unapplied_write(request: Request, expected: Outcome, actual: Outcome) -> bool:
+    """Cassandra evaluates the values only if the conditions hold, and stops at the first that fails."""
+    if not expected.columns or expected.columns[0][0] != "[applied]" or expected.rows[0][0] != bytes(1):
+        return False
+    has_several_conditions = len(re.findall(r"\bIF .* (AND|IF) ", format_step(request), re.DOTALL)) > 0
+    return actual.kind in ("Invalid", "FunctionFailure") and (
+        bool(re.search("^(Bind variable|The TTL|Invalid (null|unset) key or index for)", actual.message))
+        or (has_several_conditions and "in the condition" in actual.message)
+    )
+
+
 def find_known_difference(request: Request, expected: Outcome, actual: Outcome) -> str | None:
     """Returns the reason if the outcomes of Cassandra and of tabletdb may differ."""
     if actual.kind in INTERNAL_ERRORS:
@@ -226,6 +240,8 @@ def find_known_difference(request: Request, expected: Outcome, actual: Outcome) 
     if (expected.kind, actual.kind) == ("Void", "SchemaChange") and "TRUNCATE" not in request.features:
         return "schema statement without effect, concurrent with another"
     if expected.is_success():
+        if is_error_of_unapplied_write(request, expected, actual):
+            return "invalid value in a write that is not applied"
         has_empty_in = {"where: empty IN", "injected error"} <= set(request.features)
         has_slice = not {"where: clustering slice", "where: multi-column slice"}.isdisjoint(request.features)
         if actual.kind == "Invalid" and (has_empty_in or (has_slice and "needs a value" in actual.message)):

@@ -85,8 +85,9 @@ class Session:
         self._tabletdb = [Connection(node.host, node.cql_port) for node in cluster.get_nodes()]
 
     def __enter__(self) -> Self:
-        replication = "{'class': 'SimpleStrategy', 'replication_factor': 3}"
-        for connections in (self._cassandra, self._tabletdb):
+        # Cassandra has one node, and a conditional write needs a majority of the replicas.
+        for connections, factor in ((self._cassandra, 1), (self._tabletdb, 3)):
+            replication = f"{{'class': 'SimpleStrategy', 'replication_factor': {factor}}}"
             connections[0].run_query(f"CREATE KEYSPACE {self._keyspace} WITH replication = {replication}")
             for connection in connections:
                 connection.run_query(f"USE {self._keyspace}")

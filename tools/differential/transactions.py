@@ -21,6 +21,7 @@ from tools.differential.writes import (
 )
 
 OPERATOR_WEIGHTS = {"=": 4, "!=": 5, "<": 1, "<=": 1, ">": 1, ">=": 1, "IN": 2}
+SEVERAL_ROW_FEATURES = frozenset(["where: IN on the partition key", "where: IN on clustering"])
 
 
 class PartitionBuilder(StatementBuilder):
@@ -84,19 +85,26 @@ def generate_if_clause(builder: StatementBuilder, where: str) -> str:
     names_row = not table.clustering_key or table.clustering_key[0].name in where
     candidates = table.value_columns if names_row or builder.draw_error() else table.get_static_columns()
     columns = [
-        builder.choose_column(candidates or table.value_columns) for _ in range(builder.random.choice([1, 1, 2]))
+        builder.choose_column(candidates or table.value_columns)
+        for _ in range(builder.random.choice([1, 1, 2]))
     ]
     if any(column.is_static for column in columns):
         builder.features.add("condition: static column")
     return "IF " + " AND ".join(generate_condition(builder, column) for column in columns)
 
 
-def generate_modification(builder: StatementBuilder, writes: WriteGenerator, is_conditional: bool) -> list[str]:
+def generate_modification(
+    builder: StatementBuilder, writes: WriteGenerator, is_conditional: bool
+) -> list[str]:
     can_set_timestamp = is_conditional and builder.draw_error()
     if builder.draw(0.3 if is_conditional else 0.6):
         condition = "IF NOT EXISTS" if is_conditional else ""
         builder.features.add(condition or "INSERT")
-        return [*writes.generate_insert(builder), condition, writes.generate_using(builder, can_set_timestamp)]
+        return [
+            *writes.generate_insert(builder),
+            condition,
+            writes.generate_using(builder, can_set_timestamp),
+        ]
     if builder.draw(0.7, "UPDATE"):
         columns, where = choose_cells(builder)
         assignments = [text for column in columns for text in generate_assignments(builder, column)]
@@ -104,12 +112,23 @@ def generate_modification(builder: StatementBuilder, writes: WriteGenerator, is_
         words = ["UPDATE", builder.format_table_name(), using, "SET", ", ".join(assignments), where]
     else:
         targets, where = generate_deletion(builder)
+        # A conditional DELETE names one row, so a range is deleted only beside another statement.
+        while is_conditional and "DELETE range" in builder.features and builder.draw(0.9):
+            builder.features -= {"DELETE range", "where: clustering slice", "where: multi-column slice"}
+            targets, where = generate_deletion(builder)
         words = ["DELETE", targets, "FROM", builder.format_table_name(), where]
     return [*words, generate_if_clause(builder, where) if is_conditional else ""]
 
 
 def generate_transaction(random: Random, writes: WriteGenerator, tables: list[Table]) -> Request:
-    """Some of the requests are plain writes."""
+    """Some of the requests are plain writes. Most of those with IN, which is invalid, are drawn again."""
+    while True:
+        request = generate_any_write(random, writes, tables)
+        if SEVERAL_ROW_FEATURES.isdisjoint(request.features) or random.random() < 0.15:
+            return request
+
+
+def generate_any_write(random: Random, writes: WriteGenerator, tables: list[Table]) -> Request:
     table = random.choice(tables)
     partition = choose_partition(random, table)
     conditional_flags = [True, *(random.random() < 0.4 for _ in range(random.randint(0, 2)))]

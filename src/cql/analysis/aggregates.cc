@@ -313,6 +313,7 @@ std::unique_ptr<Accumulator> create_sum_accumulator(TypeKind kind, bool is_avera
     case TypeKind::int32:
       return std::make_unique<SumAccumulator<IntegerSum<std::int32_t>>>(is_average);
     case TypeKind::bigint:
+    case TypeKind::counter:
       return std::make_unique<SumAccumulator<IntegerSum<std::int64_t>>>(is_average);
     case TypeKind::varint:
       return std::make_unique<SumAccumulator<VarintSum>>(is_average);

@@ -73,6 +73,11 @@ Function& choose_overload(const Term& call, std::span<Function> overloads,
 
 bool is_temporal(TypeKind kind) { return kind == TypeKind::timestamp || kind == TypeKind::date; }
 
+Expression convert_counter_to_bigint(Expression expression) {
+  expression.type.kind = expression.type.kind == TypeKind::counter ? TypeKind::bigint : expression.type.kind;
+  return expression;
+}
+
 }  // namespace
 
 Expression TermAnalyzer::analyze_call(const Term& call, const Receiver* hint) {
@@ -176,7 +181,8 @@ Expression TermAnalyzer::analyze_operation(const Term& term, const Receiver* hin
   const auto analyze_operand = [&](const Term& operand) {
     // A typed operand is widened to the type of the result, so the hint does not constrain it.
     const TermKind kind = remove_parentheses(&operand)->kind;
-    return analyze_term(operand, uses_hint && kind != TermKind::function_call ? hint : nullptr);
+    return convert_counter_to_bigint(
+        analyze_term(operand, uses_hint && kind != TermKind::function_call ? hint : nullptr));
   };
   Expression left = analyze_operand(term.children.front());
   if (term.children.size() == 1) {
@@ -208,6 +214,7 @@ Expression TermAnalyzer::analyze_cast(const Term& term) {
     analyzer_.mark_redundant_cast(term);
     return operand;
   }
+  operand = convert_counter_to_bigint(std::move(operand));
   std::optional<Function> cast = find_cast(operand.type.kind, *target);
   if (!cast) {
     throw_invalid("A value of type {} cannot be cast to {}", operand.type, term.type->name);

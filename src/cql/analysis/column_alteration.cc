@@ -3,6 +3,7 @@
 #include <array>
 #include <set>
 
+#include "cql/analysis/counter_table.h"
 #include "cql/analysis/schema_alteration.h"
 #include "cql/analysis/schema_definition.h"
 #include "cql/cql_error.h"
@@ -54,6 +55,9 @@ bool has_implicit_length(const DataType& type) {
 // The new column shares no data with the dropped one. The rule exists so that both databases accept the same
 // statements.
 void check_successor(const Column& column, const Column& dropped) {
+  if (dropped.type.kind == TypeKind::counter) {
+    throw_invalid("Cannot add the previously dropped counter {}", column.name);
+  }
   if (column.kind != dropped.kind) {
     throw_invalid("Cannot add the previously dropped column {}: it was {}static", column.name,
                   dropped.kind == ColumnKind::static_column ? "" : "not ");
@@ -82,6 +86,11 @@ void add_columns(TableSchema& table, const ast::AlterColumns& statement,
     if (const auto dropped = table.dropped_columns.find(column.name);
         dropped != table.dropped_columns.end()) {
       check_successor(column, dropped->second.column);
+    }
+    if (const bool has_counters = is_counter_table(table);
+        has_counters != (column.type.kind == TypeKind::counter)) {
+      throw_error(CqlErrorCode::configuration, "Table {} {} counters, so column {} cannot have type {}",
+                  table.name, has_counters ? "has" : "was created without", column.name, column.type);
     }
     column.id = ColumnId{table.next_column_id++};
     const auto position = std::ranges::find_if(table.columns, [&](const Column& other) {

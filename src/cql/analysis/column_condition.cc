@@ -94,13 +94,18 @@ ColumnCondition::Operands ColumnCondition::evaluate_operands(const EvaluationCon
   }
   const bool is_in = comparison_ == ast::Operator::in;
   const auto add_value = [&](ValueView value) {
+    // An empty collection that is not frozen has no cells.
+    if (operand_type_.is_collection() && operand_type_.is_multi_cell() && value.is_present() &&
+        split_elements(operand_type_, value.bytes).empty()) {
+      value = {};
+    }
     if (value.is_present()) {
       operands.values.emplace_back(get_sort_key(operand_type_, value.bytes));
     } else if (value.is_null() && (is_in || comparison_ == ast::Operator::equal)) {
       operands.values.emplace_back();
     } else if (!is_in) {
-      throw_invalid("Invalid {} value in the condition on column {}", value.is_null() ? "null" : "unset",
-                    column_->name);
+      throw_invalid("Invalid {} value in the condition on column {}",
+                    value.is_null() ? "null or empty" : "unset", column_->name);
     }
   };
   for (const Expression& operand : operands_) {
@@ -146,15 +151,10 @@ bool ColumnCondition::is_satisfied(const Operands& operands, ValueView value) co
       return get_sort_key(operand_type_, element.bytes) == operands.values.front();
     });
   }
-  // A collection without cells is both null and empty.
-  std::optional<Bytes> key;
-  if (target.is_present()) {
-    key = get_sort_key(operand_type_, target.bytes);
-  } else if (target_kind_ == ast::AssignmentKind::set && type.is_collection() && type.is_multi_cell()) {
-    key = get_sort_key(type, join_elements(type, {}));
-  }
+  const std::optional<Bytes> key =
+      target.is_present() ? std::optional(get_sort_key(operand_type_, target.bytes)) : std::nullopt;
   const auto matches = [&](const std::optional<Bytes>& operand) {
-    return operand ? key && satisfies_comparison(comparison_, *key <=> *operand) : !target.is_present();
+    return operand ? key && satisfies_comparison(comparison_, *key <=> *operand) : !key;
   };
   return std::ranges::any_of(operands.values, matches) != is_negated_;
 }

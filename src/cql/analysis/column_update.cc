@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "cql/analysis/counter_table.h"
 #include "cql/functions/collection_functions.h"
 #include "cql/functions/value_generator.h"
 #include "cql/values/composite.h"
@@ -57,13 +58,19 @@ Bytes get_equality_key(const DataType& type, BytesView value) {
 
 void check_operation(const Column& column, const ast::Assignment& syntax) {
   const DataType& type = column.type;
+  const bool is_increment = syntax.kind == AssignmentKind::add || syntax.kind == AssignmentKind::remove;
+  if (type.kind == TypeKind::counter) {
+    if (!is_increment && (syntax.kind != AssignmentKind::set || syntax.value)) {
+      throw_invalid("The counter {} can only be incremented, decremented or deleted", column.name);
+    }
+    return;
+  }
   if (syntax.kind == AssignmentKind::set) {
     return;
   }
-  if (type.parameters.empty() &&
-      (syntax.kind == AssignmentKind::add || syntax.kind == AssignmentKind::remove)) {
-    throw_unsupported(
-        fmt::format("counters (column {} of type {} is incremented or decremented)", column.name, type));
+  if (type.parameters.empty() && is_increment) {
+    throw_invalid("Only counters can be incremented or decremented, but column {} has type {}", column.name,
+                  type);
   }
   if (!type.is_multi_cell()) {
     throw_invalid("Column {} has type {}, so it can be changed only as a whole", column.name, type);
@@ -159,6 +166,9 @@ void ColumnUpdate::add_cells(const EvaluationContext& context, CellSink& sink) c
   if (kind_ == AssignmentKind::set_element) {
     return set_element(value, context, sink);
   }
+  if (!is_multi_cell_ && kind_ != AssignmentKind::set) {
+    return add_increment(value, sink);
+  }
   if (!is_multi_cell_ || kind_ == AssignmentKind::set_field) {
     return add_cell(is_multi_cell_ ? encode_field_path(field_index_) : Bytes(), value, context, sink);
   }
@@ -181,6 +191,26 @@ void ColumnUpdate::add_cell(Bytes path, ValueView value, const EvaluationContext
   if (!value.is_unset()) {
     sink.cells.push_back(make_cell(column_->id, std::move(path), value, sink.liveness, context.now));
   }
+}
+
+void ColumnUpdate::add_increment(ValueView value, CellSink& sink) const {
+  if (value.is_unset()) {
+    return;
+  }
+  if (value.bytes.empty()) {
+    throw_invalid("Invalid {} increment of the counter {}", value.is_null() ? "null" : "empty",
+                  column_->name);
+  }
+  const std::int64_t increment = deserialize_integer(value.bytes);
+  if (kind_ == AssignmentKind::remove && increment == std::numeric_limits<std::int64_t>::min()) {
+    throw_invalid("The negation of {} overflows the counter {}", increment, column_->name);
+  }
+  if (sink.cells.empty() || sink.cells.back().column != column_->id) {
+    sink.cells.push_back(
+        {column_->id, CellKind::value, sink.liveness, {}, serialize_integer(std::int64_t{0})});
+  }
+  Bytes& sum = sink.cells.back().value;
+  sum = add_counter_values(sum, serialize_integer(kind_ == AssignmentKind::remove ? -increment : increment));
 }
 
 void ColumnUpdate::add_elements(BytesView value, const EvaluationContext& context, CellSink& sink) const {

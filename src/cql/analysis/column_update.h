@@ -45,6 +45,8 @@ class ColumnUpdate {
 
  private:
   void add_cell(Bytes path, ValueView value, const EvaluationContext& context, CellSink& sink) const;
+  // The value of the cell is the increment, to which a transaction adds the stored value.
+  void add_increment(ValueView value, CellSink& sink) const;
   void add_elements(BytesView value, const EvaluationContext& context, CellSink& sink) const;
   void remove_elements(BytesView value, const EvaluationContext& context, CellSink& sink) const;
   void set_element(ValueView value, const EvaluationContext& context, CellSink& sink) const;

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "cql/analysis/counter_table.h"
 #include "cql/functions/value_generator.h"
 #include "cql/values/json.h"
 #include "model/reconcile.h"
@@ -135,8 +136,13 @@ ModificationPlan::ModificationPlan(Analyzer& analyzer, const ast::Modification& 
       kind_(statement.kind),
       attributes_(analyzer, get_table(), statement.using_clause),
       existence_(statement.existence),
-      has_timestamp_(statement.using_clause.timestamp.has_value()) {
+      has_timestamp_(statement.using_clause.timestamp.has_value()),
+      has_counters_(is_counter_table(get_table())) {
   check_keyspace_writable(get_table().keyspace);
+  if (has_counters_ && (kind_ == ModificationKind::insert || statement.is_conditional() || has_timestamp_ ||
+                        statement.using_clause.ttl)) {
+    throw_invalid("Table {} has counters, so it takes no INSERT, IF, TIMESTAMP or TTL", get_table().name);
+  }
   if (kind_ != ModificationKind::deletion) {
     check_assignments_compatible(statement.assignments, kind_ == ModificationKind::update
                                                             ? CqlErrorCode::syntax

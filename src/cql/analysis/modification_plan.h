@@ -40,6 +40,8 @@ class WriteSet {
     return {mutations_.data(), mutations_.size()};
   }
   [[nodiscard]] std::span<Mutation> get_mutations() { return {mutations_.data(), mutations_.size()}; }
+  // Keeps the size and the timeout.
+  [[nodiscard]] KeyList<Mutation> take_mutations() { return std::exchange(mutations_, {}); }
 
   // These become mutations after a read; see cql/execution/list_edits.h.
   void add_list_edits(RowListEdits row);
@@ -75,7 +77,8 @@ class ModificationPlan {
   void add_mutations(const EvaluationContext& context, Timestamp default_timestamp, WriteSet& writes) const;
 
   // Such a statement is not written by add_mutations() alone; see cql/execution/transaction_execution.h.
-  [[nodiscard]] bool is_transactional() const { return is_conditional(); }
+  [[nodiscard]] bool is_transactional() const { return is_conditional() || has_counters_; }
+  [[nodiscard]] bool has_counters() const { return has_counters_; }
   [[nodiscard]] bool is_conditional() const {
     return existence_ != ast::Existence::any || !conditions_.empty();
   }
@@ -125,6 +128,7 @@ class ModificationPlan {
   ast::Existence existence_;
   std::vector<ColumnCondition> conditions_;
   bool has_timestamp_;
+  bool has_counters_;
 };
 
 }  // namespace tabletdb::cql

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cql/analysis/counter_table.h"
 #include "cql/analysis/table_options.h"
 #include "cql/analysis/type_resolution.h"
 #include "cql/limits.h"
@@ -195,6 +196,9 @@ TableSchema build_table_schema(std::string keyspace, const ast::CreateTable& sta
     column.id = ColumnId{schema.next_column_id++};
   }
   apply_table_options(schema.options, statement.properties);
+  if (const Result<> checked = check_counter_table(schema); !checked) {
+    throw_invalid("{}", checked.error());
+  }
   schema.options.cql_options.try_emplace(topology::typed_ids_option);
   return schema;
 }

@@ -316,7 +316,9 @@ bool is_assignable(const DataType& source, const DataType& target) {
                                                                              {timestamp, bigint},
                                                                              {bigint, timestamp},
                                                                              {int32, date},
-                                                                             {bigint, time}});
+                                                                             {bigint, time},
+                                                                             {counter, bigint},
+                                                                             {bigint, counter}});
   return target.kind == blob || is_same_ignoring_frozen(source, target) ||
          std::ranges::contains(conversions, std::pair(source.kind, target.kind));
 }

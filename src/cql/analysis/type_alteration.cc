@@ -21,6 +21,9 @@ void add_field(DataType& type, const ast::ColumnDefinition& field, const topolog
     throw_invalid("Field {} of a user-defined type cannot have the non-frozen type {}", field.name,
                   field_type);
   }
+  if (field_type.kind == TypeKind::counter) {
+    throw_invalid("A user-defined type cannot hold counters, but field {} is one", field.name);
+  }
   if (count_type_uses(field_type, type.name) > 0) {
     throw_invalid("Field {} of type {} would be a circular reference to type {}", field.name, field_type,
                   type.name);

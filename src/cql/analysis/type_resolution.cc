@@ -55,7 +55,7 @@ struct TypeResolver {
       return {*kind};
     }
     if (type_name.name == "counter" && !type_name.keyspace) {
-      throw_unsupported("counters");
+      return {TypeKind::counter};
     }
     if (type_name.keyspace && *type_name.keyspace != keyspace) {
       throw_invalid("A statement on keyspace {} cannot refer to the user-defined type {}.{}", keyspace,
@@ -94,6 +94,9 @@ struct TypeResolver {
     std::size_t node_count = 0;
     for (const ast::TypeName& parameter : type_name.parameters) {
       type.parameters.push_back(resolve_name(parameter, type.is_frozen));
+      if (type.parameters.back().kind == counter) {
+        throw_invalid("A {} cannot hold counters", name);
+      }
       node_count += check_subtree_size(type.parameters.back(), 0);
       if (node_count > max_type_node_count) {
         check_type_size(type);

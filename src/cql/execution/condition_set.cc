@@ -1,7 +1,6 @@
 #include "cql/execution/condition_set.h"
 
 #include "model/key_encoding.h"
-#include "model/reconcile.h"
 
 namespace tabletdb::cql {
 
@@ -118,13 +117,10 @@ Partition ConditionSet::select_shown_data(const Partition& data) const {
     std::erase_if(shown.static_cells, has_no_condition);
   }
   // With only static conditions, the first row shows that the partition exists.
-  const bool has_only_static_conditions = !rows_.rbegin()->first;
-  for (auto row = data.rows.begin();
-       has_only_static_conditions && shown.rows.empty() && row != data.rows.end(); ++row) {
-    shown.rows.push_back(*row);
+  if (!rows_.rbegin()->first && !data.rows.empty()) {
+    shown.rows.push_back(data.rows.front());
     if (!updates_regular_rows_) {
       std::erase_if(shown.rows.back().cells, has_no_condition);
-      remove_empty_rows(shown);
     }
   }
   return shown;

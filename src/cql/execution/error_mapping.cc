@@ -44,8 +44,8 @@ CqlErrorCode select_error_code(const Error& error, RequestKind kind) {
 }
 
 Bytes encode_error_details(CqlErrorCode code, const RequestError& error, WriteType type) {
-  constexpr std::array<std::string_view, 5> type_names{"SIMPLE", "BATCH", "UNLOGGED_BATCH", "BATCH_LOG",
-                                                       "CAS"};
+  constexpr std::array<std::string_view, 6> type_names{"SIMPLE",    "BATCH", "UNLOGGED_BATCH",
+                                                       "BATCH_LOG", "CAS",   "COUNTER"};
   if (code == CqlErrorCode::overloaded || code == CqlErrorCode::invalid) {
     return {};
   }

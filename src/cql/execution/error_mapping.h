@@ -7,7 +7,7 @@
 
 namespace tabletdb::cql {
 
-enum class WriteType : std::uint8_t { simple, batch, unlogged_batch, batch_log, cas };
+enum class WriteType : std::uint8_t { simple, batch, unlogged_batch, batch_log, cas, counter };
 
 [[nodiscard]] CqlError map_read_error(const coordinator::RequestError& error);
 [[nodiscard]] CqlError map_write_error(const coordinator::RequestError& error, WriteType type);

@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include "cql/access/role_statements.h"
+#include "cql/analysis/counter_table.h"
 #include "cql/analysis/schema_alteration.h"
 #include "cql/analysis/schema_definition.h"
 #include "cql/analysis/table_options.h"
@@ -585,7 +586,7 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Alter
                         "The tablets option initial_count cannot change from {} to {}", initial_count,
                         options.initial_tablet_count);
     }
-    return {};
+    return check_counter_table(table.schema);
   };
   // A coordinator applies these options before any replica can tell it of a newer record.
   // Lowering the floor is the way to go on without a quorum, so it needs no confirmation.

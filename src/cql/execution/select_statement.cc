@@ -4,6 +4,7 @@
 #include "cql/execution/parallel_scan.h"
 #include "cql/execution/result_memory.h"
 #include "cql/execution/system_table_read.h"
+#include "cql/execution/transaction_execution.h"
 #include "cql/functions/value_generator.h"
 #include "cql/limits.h"
 #include "cql/system/system_tables.h"
@@ -116,6 +117,9 @@ class SelectStatement final : public Statement {
     }
     std::optional<PageBuilder> builder;
     CO_RETURN_IF_ERROR(catch_cql_error([&] { builder.emplace(plan_, context.evaluation, context.options); }));
+    if (coordinator::is_serial(context.options.consistency) && !is_system_table_) {
+      CO_RETURN_IF_ERROR(catch_cql_error([&] { check_serial_read(plan_.restrictions, context.evaluation); }));
+    }
     std::unique_ptr<ParallelScan> scan;
     const CqlResult<> filled = co_await fill_page(context, *builder, scan, memory, read_bytes, timeout);
     if (scan) {

@@ -185,7 +185,7 @@ class ModificationStatement final : public Statement {
 class BatchStatement final : public Statement {
  public:
   BatchStatement(Analyzer& analyzer, const ast::Batch& syntax)
-      : type_(syntax.is_logged ? WriteType::batch : WriteType::unlogged_batch) {
+      : type_(syntax.kind == ast::BatchKind::logged ? WriteType::batch : WriteType::unlogged_batch) {
     check_batch_size(syntax.modifications.size());
     for (const ast::Modification& modification : syntax.modifications) {
       if (syntax.using_clause.timestamp && modification.using_clause.timestamp) {
@@ -330,7 +330,8 @@ std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Modif
 }
 
 std::unique_ptr<Statement> create_statement(Analyzer& analyzer, const ast::Batch& syntax) {
-  if (std::ranges::any_of(syntax.modifications, std::bind_front(is_transactional, std::ref(analyzer)))) {
+  if (syntax.kind == ast::BatchKind::counter ||
+      std::ranges::any_of(syntax.modifications, std::bind_front(is_transactional, std::ref(analyzer)))) {
     return create_transaction_statement(analyzer, syntax);
   }
   return std::make_unique<BatchStatement>(analyzer, syntax);

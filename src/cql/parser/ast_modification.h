@@ -46,8 +46,11 @@ struct Modification {
   [[nodiscard]] bool is_conditional() const { return existence != Existence::any || !conditions.empty(); }
 };
 
+// The values are those of the native protocol.
+enum class BatchKind : std::uint8_t { logged, unlogged, counter };
+
 struct Batch {
-  bool is_logged = true;
+  BatchKind kind = BatchKind::logged;
   UsingClause using_clause;
   std::vector<Modification> modifications;
 };

@@ -154,10 +154,12 @@ ast::Modification parse_modification(ParserCursor& cursor) {
 
 ast::Batch parse_batch(ParserCursor& cursor) {
   cursor.expect("begin");
-  if (cursor.is_at("counter")) {
-    throw_unsupported("counters");
+  ast::Batch batch;
+  if (cursor.accept("counter")) {
+    batch.kind = ast::BatchKind::counter;
+  } else if (cursor.accept("unlogged")) {
+    batch.kind = ast::BatchKind::unlogged;
   }
-  ast::Batch batch{.is_logged = !cursor.accept("unlogged")};
   cursor.expect("batch");
   batch.using_clause = parse_using_clause(cursor, {"ttl", "timestamp", "timeout"});
   if (batch.using_clause.ttl) {

@@ -17,8 +17,6 @@ constexpr std::uint8_t value_names_flag = 0x40;
 // Other requests ignore the tracing flag.
 constexpr std::array traceable_opcodes{Opcode::query, Opcode::prepare, Opcode::execute, Opcode::batch};
 
-enum class BatchType : std::uint8_t { logged, unlogged, counter };
-
 // Calls `read_element` for each element of a sequence with a [short] count.
 template <typename Function>
 void read_sequence(ByteReader& reader, Function read_element) {
@@ -106,14 +104,11 @@ StatementRequest read_statement_request(ByteReader& reader, bool is_prepared) {
 }
 
 BatchRequest read_batch(ByteReader& reader) {
-  const auto type = BatchType{reader.read_big_endian<std::uint8_t>()};
-  if (type == BatchType::counter) {
-    throw_unsupported("counters");
-  }
-  if (type > BatchType::counter) {
+  const auto type = ast::BatchKind{reader.read_big_endian<std::uint8_t>()};
+  if (type > ast::BatchKind::counter) {
     throw_error(CqlErrorCode::protocol, "Unknown batch type {}", std::to_underlying(type));
   }
-  BatchRequest request{.is_logged = type == BatchType::logged};
+  BatchRequest request{.kind = type};
   read_sequence(reader, [&] {
     const auto kind = reader.read_big_endian<std::uint8_t>();
     if (kind > 1) {

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "cql/parser/ast_modification.h"
 #include "cql/protocol/frame.h"
 #include "cql/values/value.h"
 #include "model/partition.h"
@@ -67,7 +68,7 @@ struct StatementRequest {
 };
 
 struct BatchRequest {
-  bool is_logged = false;
+  ast::BatchKind kind = ast::BatchKind::unlogged;
   std::vector<StatementCall> calls;
   QueryOptions options;
 };

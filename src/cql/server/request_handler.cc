@@ -347,6 +347,9 @@ void RequestHandler::report_routing(const ResolvedStatement& resolved, std::span
 Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, std::string_view keyspace,
                                                         ValueGenerator& generator, RequestPermit& permit) {
   CO_RETURN_IF_ERROR(catch_cql_error([&] { check_batch_size(request.calls.size()); }));
+  if (request.kind == ast::BatchKind::counter) {
+    co_return co_await execute_transaction_batch(request, keyspace, permit);
+  }
   const TimePoint start_time = shard_.services.runtime.executor.get_time();
   CO_ASSIGN_OR_RETURN(auto evaluation_permit, co_await acquire_evaluation_permit(shard_.services));
   // By keyspace and name. The statements are not kept, because each can be as large as its table's schema.
@@ -360,9 +363,7 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
     if (const ModificationPlan* plan = resolved.statement->find_modification()) {
       if (plan->is_transactional()) {
         evaluation_permit.reset();
-        CqlResult<Response> response = co_await execute_transaction_batch(request, keyspace, permit);
-        record_request(shard_, shard_.requests.writes, start_time, response);
-        co_return response;
+        co_return co_await execute_transaction_batch(request, keyspace, permit);
       }
       const topology::TablePointer& table = plan->get_table_record();
       if (tables.try_emplace({table->schema.keyspace, table->schema.name}, table).first->second != table) {
@@ -378,7 +379,7 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
   CO_RETURN_IF_ERROR(evaluated);
   CqlResult<Response> response = co_await execute_writes(
       shard_.services, permit, std::move(evaluation_permit), writes, request.options.consistency,
-      request.is_logged ? WriteType::batch : WriteType::unlogged_batch);
+      request.kind == ast::BatchKind::logged ? WriteType::batch : WriteType::unlogged_batch);
   record_request(shard_, shard_.requests.writes, start_time, response);
   co_return response;
 }
@@ -387,13 +388,14 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
 Task<CqlResult<Response>> RequestHandler::execute_transaction_batch(BatchRequest& request,
                                                                     std::string_view keyspace,
                                                                     RequestPermit& permit) {
+  const TimePoint start_time = shard_.services.runtime.executor.get_time();
   std::map<std::pair<bool, BytesView>, StatementPointer> statements;
-  TransactionRequest transaction{.options = request.options, .is_batch = true};
+  TransactionRequest transaction{.options = request.options, .batch_kind = request.kind};
   for (StatementCall& call : request.calls) {
     StatementPointer& statement = statements[{call.is_prepared, call.text_or_id}];
     if (statements.size() > max_transaction_statement_count) {
       co_return make_cql_error(CqlErrorCode::invalid,
-                               "A batch with conditions can have at most {} different statements",
+                               "A batch with conditions or counters can have at most {} different statements",
                                max_transaction_statement_count);
     }
     if (!statement || call.is_prepared) {
@@ -406,7 +408,9 @@ Task<CqlResult<Response>> RequestHandler::execute_transaction_batch(BatchRequest
     transaction.modifications.push_back({plan, call.bound.values});
     co_await maybe_yield();
   }
-  co_return co_await execute_transaction(shard_.services, permit, transaction);
+  CqlResult<Response> response = co_await execute_transaction(shard_.services, permit, transaction);
+  record_request(shard_, shard_.requests.writes, start_time, response);
+  co_return response;
 }
 
 CqlResult<const ModificationPlan*> RequestHandler::bind_batch_member(const Statement& statement,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/analysis/counter_table.h"
 #include "cql/analysis/table_options.h"
 #include "cql/protocol/frame.h"
 #include "cql/system/schema_listing.h"
@@ -124,13 +125,14 @@ std::vector<const TableSchema*> list_described_tables(const RowSource& source) {
 }
 
 std::vector<SystemRow> compute_table_rows(const RowSource& source) {
+  const std::array flags{Bytes("compound"), Bytes("counter")};
   std::vector<SystemRow> rows;
   for (const TableSchema* table : list_described_tables(source)) {
     rows.push_back(serialize_table_options(table->options));
     rows.back().insert({{"keyspace_name", table->keyspace},
                         {"table_name", table->name},
                         {"id", serialize_id(table->id)},
-                        {"flags", serialize_list(std::array{Bytes("compound")})}});
+                        {"flags", serialize_list(std::span(flags).first(is_counter_table(*table) ? 2 : 1))}});
   }
   return rows;
 }

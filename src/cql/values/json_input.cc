@@ -46,8 +46,8 @@ Bytes convert_node(const DataType& type, const JsonNode& node);
 
 Bytes convert_scalar(const DataType& type, const JsonNode& node) {
   using enum TypeKind;
-  constexpr std::array numeric_kinds{tinyint, smallint, int32,   bigint,   varint,
-                                     decimal, float32,  float64, timestamp};
+  constexpr std::array numeric_kinds{tinyint, smallint, int32,   bigint,  counter,
+                                     varint,  decimal,  float32, float64, timestamp};
   const bool is_assignable = node.kind == Kind::string ||
                              (node.kind == Kind::boolean && type.kind == boolean) ||
                              (node.kind == Kind::number && std::ranges::contains(numeric_kinds, type.kind));

@@ -38,8 +38,8 @@ void append_name(std::string& output, std::string_view name) {
 
 void append_scalar(std::string& output, TypeKind kind, BytesView value) {
   using enum TypeKind;
-  constexpr std::array unquoted_kinds{boolean, tinyint, smallint, int32,  bigint,
-                                      varint,  decimal, float32,  float64};
+  constexpr std::array unquoted_kinds{boolean, tinyint, smallint, int32,   bigint,
+                                      counter, varint,  decimal,  float32, float64};
   const std::string formatted = format_scalar_text(kind, value);
   if (value.empty() || !std::ranges::contains(unquoted_kinds, kind)) {
     append_string(output, formatted);

@@ -221,6 +221,7 @@ std::string format_scalar_text(TypeKind kind, BytesView value) {
     case TypeKind::int32:
       return std::to_string(read_integer<std::int32_t>(value));
     case TypeKind::bigint:
+    case TypeKind::counter:
       return std::to_string(read_integer<std::int64_t>(value));
     case TypeKind::varint:
       return format_varint(value);

@@ -64,6 +64,7 @@ std::optional<Bytes> serialize_integer_literal(const std::string& text, TypeKind
     case TypeKind::int32:
       return serialize_optional(parse_number<std::int32_t>(text));
     case TypeKind::bigint:
+    case TypeKind::counter:
       return serialize_optional(parse_number<std::int64_t>(text));
     case TypeKind::varint:
       return parse_decimal(text).transform(
