@@ -11,7 +11,7 @@ else()
   target_link_libraries(cluster_simulator PRIVATE PkgConfig::mimalloc)
 endif()
 
-add_executable(simulator_test history_test.cc simulator_test.cc)
+add_executable(simulator_test history_test.cc simulator_test.cc transaction_history_test.cc)
 target_link_libraries(simulator_test PRIVATE tabletdb_simulator GTest::gmock_main)
 if(TABLETDB_SANITIZERS)
   target_compile_definitions(simulator_test PRIVATE TABLETDB_SANITIZED)

@@ -6,10 +6,10 @@ namespace tabletdb::simulator {
 namespace {
 
 // Adds the counters of the seeds to `totals`.
-void run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, Counters& totals,
-               bool is_upgrade = false) {
+void run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, Counters& totals, bool is_upgrade = false,
+               bool has_transactions = false) {
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const SeedReport report = run_seed(seed, {}, is_upgrade);
+    const SeedReport report = run_seed(seed, {}, is_upgrade, has_transactions);
     ASSERT_FALSE(report.violation) << "seed " << seed << " violates " << report.violation->promise << ": "
                                    << report.violation->message << "\n"
                                    << report.configuration;
@@ -29,6 +29,11 @@ INSTANTIATE_TEST_SUITE_P(Single, FixedSeeds, testing::Values(1, 2, 6, 7, 8, 10, 
 TEST_P(FixedSeeds, KeepEveryPromise) {
   Counters totals;
   run_seeds(GetParam(), 1, totals);
+}
+
+TEST(TransactionSeeds, AreLinearizable) {
+  Counters totals;
+  run_seeds(1, 2, totals, /*is_upgrade=*/false, /*has_transactions=*/true);
 }
 
 #else
@@ -81,6 +86,20 @@ TEST(RollingUpgrade, MixedVersionsKeepEveryPromise) {
   EXPECT_GT(totals["upgrades.mixed_rounds"], batch_seed_count);
   EXPECT_GT(totals["upgrades.rollbacks"], 0);
   EXPECT_EQ(totals["upgrades.finalized"], batch_seed_count);
+}
+
+class TransactionSeeds : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Batches, TransactionSeeds, testing::Range<std::uint64_t>(0, 3));
+
+TEST_P(TransactionSeeds, AreLinearizable) {
+  Counters totals;
+  ASSERT_NO_FATAL_FAILURE(run_seeds(1 + (GetParam() * batch_seed_count), batch_seed_count, totals,
+                                    /*is_upgrade=*/false, /*has_transactions=*/true));
+  for (const char* name : {"finished_proposal", "found_in_history", "interrupted", "read_from_quorum",
+                           "read_in_round", "two_round_trips", "three_round_trips"}) {
+    EXPECT_GT(totals[fmt::format("marks.coordinator.paxos.{}", name)], 0) << name;
+  }
 }
 
 TEST(Replay, SeedGivesOneHistory) {

@@ -35,7 +35,7 @@ TEST(Protocol, DecodesAQueryWithEveryOption) {
 
 TEST(Protocol, DecodesABatch) {
   const auto batch = std::get<BatchRequest>(decode_request({.opcode = Opcode::batch}, batch_body).value());
-  EXPECT_FALSE(batch.is_logged);
+  EXPECT_EQ(batch.kind, ast::BatchKind::unlogged);
   ASSERT_EQ(batch.calls.size(), 2);
   EXPECT_EQ(batch.calls[0].text_or_id, "INSERT");
   EXPECT_TRUE(batch.calls[1].is_prepared);
@@ -65,8 +65,7 @@ TEST(Protocol, RejectsEveryTruncationAndSurvivesMutations) {
       const Bytes mutated = mutate_bytes(body, random);
       const auto request = decode_request(header, mutated);
       success_count += request ? 1 : 0;
-      ASSERT_TRUE(request || request.error().code == CqlErrorCode::protocol ||
-                  request.error().message.contains("counters"));
+      ASSERT_TRUE(request || request.error().code == CqlErrorCode::protocol);
     }
   }
   EXPECT_GT(success_count, 1000);

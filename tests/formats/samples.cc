@@ -8,6 +8,7 @@
 #include "coordinator/batch_log_entry.h"
 #include "cql/execution/paging_state.h"
 #include "model/key_encoding.h"
+#include "model/paxos_state.h"
 #include "replica/sync/hashed_page.h"
 #include "rpc/frame.h"
 #include "simulation/simulation.h"
@@ -122,6 +123,7 @@ class SampleWriter {
       get_sample_value(co_await add_commit_log_sample());
       get_sample_value(co_await add_backup_sample());
       get_sample_value(co_await add_repair_sample());
+      add_paxos_sample();
     });
     return std::move(lines_);
   }
@@ -240,6 +242,17 @@ class SampleWriter {
     }
     add_sample("backup catalog objects", objects);
     co_return {};
+  }
+
+  void add_paxos_sample() {
+    if (version_ < 4) {
+      return;
+    }
+    const Proposal proposal{9000,  WallSeconds(7s), {100, {{5, 8000}, {6, 9000}}},
+                            false, {8, 9},          {.key = partition_.key}};
+    add_sample("paxos state", encode(create_promise_write(partition_.key, proposal.ballot, proposal.time)) +
+                                  encode(create_proposal_write(proposal, /*is_committed=*/false)) +
+                                  encode(create_proposal_write(proposal, /*is_committed=*/true)));
   }
 
   Task<Result<>> add_repair_sample() {

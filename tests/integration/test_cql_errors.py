@@ -11,12 +11,6 @@ from tools.support.local_cluster import pause_processes
 ROW = "p = 1 AND c = 1 AND d = 1"
 REPLICATION = "CREATE KEYSPACE other WITH replication = "
 UNSUPPORTED = [
-    ("INSERT INTO t (p, c, d) VALUES (1, 1, 1) IF NOT EXISTS", "lightweight transactions"),
-    (f"UPDATE t SET v = 1 WHERE {ROW} IF v = 2", "lightweight transactions"),
-    (f"DELETE FROM t WHERE {ROW} IF EXISTS", "lightweight transactions"),
-    ("CREATE TABLE u (p int PRIMARY KEY, n counter)", "counters"),
-    (f"UPDATE t SET v = v + 1 WHERE {ROW}", "counters"),
-    ("BEGIN COUNTER BATCH APPLY BATCH", "counters"),
     ("CREATE INDEX ON t (v)", "secondary indexes"),
     ("CREATE MATERIALIZED VIEW m AS SELECT * FROM t", "materialized views"),
     ("CREATE OR REPLACE FUNCTION f ()", "user-defined functions"),
@@ -28,6 +22,12 @@ UNSUPPORTED = [
     (f"UPDATE t SET v = distance(1) WHERE {ROW}", "user-defined functions"),
 ]
 INVALID = [
+    ("INSERT INTO t (p, c, d) VALUES (1, 1, 1) IF NOT EXISTS USING TIMESTAMP 1", "cannot have a TIMESTAMP"),
+    (f"UPDATE t SET v = 1 WHERE {ROW} IF p = 2", "cannot have an IF condition"),
+    ("DELETE FROM t WHERE p = 1 IF EXISTS", "column c needs a value"),
+    ("CREATE TABLE u (p int PRIMARY KEY, n counter, v int)", "counters"),
+    (f"UPDATE t SET v = v + 1 WHERE {ROW}", "counters"),
+    (f"BEGIN COUNTER BATCH DELETE FROM t WHERE {ROW} APPLY BATCH", "counters"),
     ("TRUNCATE missing", "missing does not exist"),
     ("USE missing", "Keyspace missing does not exist"),
     ("SELECT * FROM missing", "missing does not exist"),
@@ -131,8 +131,8 @@ def test_rejected_values_and_options(session):
         (insert.bind((b"p", b"c", bytes(2**24))), "limit is 16777216"),
         (oversized_batch, "limit is 10000"),
         (BatchStatement().add(select), "only INSERT, UPDATE and DELETE"),
-        (BatchStatement(BatchType.COUNTER), "counters"),
-        (SimpleStatement(select, consistency_level=ConsistencyLevel.SERIAL), "lightweight transactions"),
+        (BatchStatement(BatchType.COUNTER).add(insert, (b"p", b"c", b"")), "counters"),
+        (SimpleStatement(select, consistency_level=ConsistencyLevel.SERIAL), "only one partition"),
         (SimpleStatement(select, consistency_level=ConsistencyLevel.ANY), "only to writes"),
     ]:
         with pytest.raises(InvalidRequest, match=message):

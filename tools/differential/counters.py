@@ -53,7 +53,7 @@ def create_counter_table(random: Random, schema: Schema) -> tuple[Table, list[Re
 
 
 def generate_increment(builder: StatementBuilder, column: Column) -> str:
-    term = format_cell(builder, BIGINT, builder.choose_value(column))
+    term = format_cell(builder, column.data_type, builder.choose_value(column))
     forms = ["{0} = {0} + {1}", "{0} = {0} - {1}", "{0} += {1}", "{0} -= {1}"]
     if builder.draw_error():
         forms = ["{0} = {1}", "{0} = {1} + {0}"]

@@ -1,0 +1,274 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "coordinator/paxos/paxos_coordinator.h"
+#include "repair/range_repair.h"
+#include "tests/support/simulated_cluster.h"
+
+namespace tabletdb::test {
+namespace {
+
+using IncrementResult = coordinator::RequestResult<int>;
+
+constexpr const char* before_proposal = "coordinator.paxos.before_proposal";
+
+int decode_count(const Partition& data) {
+  return data.rows.empty() ? 0 : std::stoi(data.rows.front().cells.front().value);
+}
+
+// Returns the count that it has read.
+Task<IncrementResult> increment_count(server::Shard& shard, const TableSchema& schema,
+                                      Duration timeout = 5s) {
+  std::vector<int> counts;
+  const auto evaluate = [&](const coordinator::TransactionView& view) -> Task<Partition> {
+    counts.push_back(decode_count(view.data));
+    co_return make_row_write(schema, 1, 0, std::to_string(counts.back() + 1), view.timestamp);
+  };
+  const coordinator::Transaction transaction{
+      .table = schema,
+      .key = make_partition_key(1),
+      .clustering_keys = {make_row_write(schema, 1, 0, "", 1).rows.front().clustering_key},
+      .evaluate = evaluate,
+      .deadline = shard.runtime.executor.get_deadline(timeout)};
+  CO_ASSIGN_OR_RETURN(const std::size_t index,
+                      co_await shard.coordinator->get_paxos_coordinator().run_transaction(transaction));
+  co_return counts[index];
+}
+
+class Paxos : public testing::Test {
+ protected:
+  explicit Paxos(FormatVersion version = newest_format_version)
+      : cluster({.node_count = 4, .min_purged_write_time = std::nullopt, .binary_version = version}) {
+    const topology::TabletRecord tablet = cluster.list_tablets(schema.id).front();
+    for (const topology::ReplicaLocation& replica : tablet.replicas) {
+      nodes.push_back(cluster.get_node_index(replica.node));
+    }
+    nodes.push_back(0 + 1 + 2 + 3 - nodes[0] - nodes[1] - nodes[2]);
+  }
+
+  server::Shard& get_shard(std::size_t slot) { return cluster.get_shard(nodes[slot]); }
+
+  IncrementResult increment(std::size_t slot) {
+    return cluster.run_on_shard(get_shard(slot),
+                                [&](server::Shard& shard) { return increment_count(shard, schema); });
+  }
+
+  // The increment stops between its promises and its proposal, until finish_held_increment().
+  void begin_held_increment(std::size_t slot, Duration timeout = 60s) {
+    server::Shard& shard = get_shard(slot);
+    shard.runtime.sync_points.hold(before_proposal, HoldMode::cancellable, 1);
+    spawn_detached({&shard.runtime.executor}, run_held_increment(shard, timeout));
+    simulation.run_for(100ms);
+    ASSERT_EQ(shard.runtime.sync_points.get_held_count(before_proposal), 1);
+  }
+
+  IncrementResult finish_held_increment(std::size_t slot) {
+    get_shard(slot).runtime.sync_points.release(before_proposal);
+    while (!held_result) {
+      simulation.run_for(10ms);
+    }
+    return *std::exchange(held_result, std::nullopt);
+  }
+
+  Task<> run_held_increment(server::Shard& shard, Duration timeout) {
+    held_result = co_await increment_count(shard, schema, timeout);
+  }
+
+  [[nodiscard]] ReadCommand make_read_command() const {
+    const PartitionKey key = make_partition_key(1);
+    return {
+        .table = schema.id, .first_token = key.token, .last_token = key.token, .partition_key = key.bytes};
+  }
+
+  int read_count(std::size_t slot, Consistency consistency) {
+    const ReadCommand command = make_read_command();
+    const ReadResult result = require(cluster.run_on_shard(get_shard(slot), [&](server::Shard& shard) {
+      return shard.coordinator->read(schema, command, consistency, shard.runtime.executor.get_deadline(5s));
+    }));
+    return result.partitions.empty() ? 0 : decode_count(result.partitions.front());
+  }
+
+  void set_isolated(std::size_t slot, bool is_isolated) {
+    for (const std::size_t other : nodes) {
+      if (other != nodes[slot]) {
+        simulation.set_link_blocked(cluster.get_host(nodes[slot]), cluster.get_host(other), is_isolated);
+        simulation.set_link_blocked(cluster.get_host(other), cluster.get_host(nodes[slot]), is_isolated);
+      }
+    }
+  }
+
+  // Leaves a proposal that only the replica in slot 0 has accepted.
+  void abandon_proposal() {
+    begin_held_increment(0, 1s);
+    simulation.run_for(10ms);
+    set_isolated(0, true);
+    simulation.run_for(500ms);  // The coordinator stops sending to the others.
+    const IncrementResult result = finish_held_increment(0);
+    ASSERT_FALSE(result);
+    EXPECT_TRUE(result.error().error.may_be_applied());
+    set_isolated(0, false);
+    simulation.run_for(3s);
+  }
+
+  // Compacts the replicas first.
+  std::size_t count_replicas_with_state() {
+    const ReadCommand command = make_read_command();
+    std::size_t count = 0;
+    for (const topology::ReplicaLocation& location : cluster.list_tablets(schema.id).front().replicas) {
+      server::Shard& shard = cluster.get_shard(location);
+      const auto replica = shard.storage->find_replica(location.incarnation, command.first_token);
+      require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
+      cluster.run_on_shard(shard, [&](server::Shard&) -> Task<> {
+        replica->get_compactions().request_major();
+        co_return;
+      });
+      simulation.run_for(1s);
+      const ReadResult result =
+          require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->read(command); }));
+      count += std::ranges::count_if(result.partitions, has_paxos_state);
+    }
+    return count;
+  }
+
+  SimulatedCluster cluster;
+  simulation::Simulation& simulation = cluster.get_simulation();
+  const TableSchema schema = cluster.create_table("counts", 3, 1, {.gc_grace = 30s});
+  std::vector<std::size_t> nodes;  // Those of the three slots, and then the one without a replica.
+  std::optional<IncrementResult> held_result;
+};
+
+TEST_F(Paxos, WriteTakesTwoRoundTripsAndSerialReadOne) {
+  constexpr Duration round_trip = 40ms;
+  ASSERT_EQ(require(increment(0)), 0);
+  for (const std::size_t source : nodes) {
+    for (const std::size_t target : nodes) {
+      if (source != target) {
+        simulation.set_link_delay(cluster.get_host(source), cluster.get_host(target), round_trip / 2);
+      }
+    }
+  }
+  const auto count_round_trips = [&](const auto& request) {
+    simulation.run_for(1s);
+    const TimePoint start_time = simulation.get_executor().get_time();
+    request();
+    return (simulation.get_executor().get_time() - start_time) / round_trip;
+  };
+  EXPECT_EQ(count_round_trips([&] { EXPECT_EQ(require(increment(0)), 1); }), 2);
+  EXPECT_EQ(count_round_trips([&] { EXPECT_EQ(read_count(0, Consistency::serial), 2); }), 1);
+}
+
+TEST_F(Paxos, EveryClientOfOneKeyProgressesWhileItsTabletMovesAndSplits) {
+  constexpr std::size_t client_count = 64;
+  constexpr int increments_per_client = 30;
+  std::set<int> counts;
+  std::size_t running_count = client_count;
+  const auto run_client = [&](server::Shard& shard) -> Task<> {
+    for (int index = 0; index < increments_per_client; ++index) {
+      const IncrementResult count = co_await increment_count(shard, schema);
+      EXPECT_TRUE(count && counts.insert(*count).second)
+          << (count ? "duplicate" : count.error().error.message);
+    }
+    --running_count;
+  };
+  for (std::size_t index = 0; index < client_count; ++index) {
+    server::Shard& shard = cluster.get_shard(index % 4, (index / 4) % 2);
+    spawn_detached({&shard.runtime.executor}, run_client(shard));
+  }
+  simulation.run_for(20ms);
+  cluster.begin_move(schema.id, {}, 0, nodes[3]);
+  while (cluster.list_tablets(schema.id).front().move) {
+    simulation.run_for(1ms);
+  }
+  EXPECT_GT(running_count, 0);
+  cluster.begin_split(schema.id, {});
+  while (running_count > 0) {
+    simulation.run_for(10ms);
+  }
+  EXPECT_EQ(read_count(1, Consistency::quorum), client_count * increments_per_client);
+}
+
+TEST_F(Paxos, StalledRoundDoesNotOverwriteALaterOne) {
+  begin_held_increment(0);
+  EXPECT_EQ(require(increment(1)), 0);
+  EXPECT_EQ(require(finish_held_increment(0)), 1);
+  EXPECT_EQ(read_count(2, Consistency::serial), 2);
+}
+
+TEST_F(Paxos, SerialReadFinishesAProposalThatItFinds) {
+  abandon_proposal();
+  EXPECT_EQ(read_count(1, Consistency::all), 0);
+  EXPECT_EQ(read_count(1, Consistency::serial), 1);
+  EXPECT_EQ(read_count(2, Consistency::quorum), 1);
+}
+
+TEST_F(Paxos, ProposalThatASerialReadHasMissedNeverTakesEffect) {
+  begin_held_increment(0, 1s);
+  set_isolated(0, true);
+  simulation.run_for(500ms);
+  EXPECT_FALSE(finish_held_increment(0));
+  EXPECT_EQ(read_count(1, Consistency::serial), 0);
+  set_isolated(0, false);
+  set_isolated(2, true);
+  simulation.run_for(3s);
+  EXPECT_EQ(read_count(0, Consistency::serial), 0);
+  EXPECT_EQ(require(increment(0)), 0);
+}
+
+TEST_F(Paxos, WriteWithoutAQuorumIsNotApplied) {
+  set_isolated(0, true);
+  simulation.run_for(1s);
+  const IncrementResult result = increment(0);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().error.code, ErrorCode::unavailable);
+  EXPECT_FALSE(result.error().error.may_be_applied());
+}
+
+TEST_F(Paxos, ProposalOfAnotherTableIsIgnored) {
+  const Timestamp now = get_shard(0).coordinator->generate_timestamp();
+  const Proposal restored{.ballot = now,
+                          .time = convert_to_wall_seconds(now),
+                          .table = {1, 2},
+                          .write = make_row_write(schema, 1, 0, "7", now - state_timestamp_count)};
+  require(cluster.run([&](server::Shard& shard) {
+    return write_partition(shard, schema, create_proposal_write(restored, /*is_committed=*/false));
+  }));
+  EXPECT_EQ(require(increment(0)), 0);
+}
+
+TEST_F(Paxos, WriteIsOrderedAfterADeletionFromTheFuture) {
+  const Timestamp future = get_shard(0).coordinator->generate_timestamp() + 3'600'000'000;
+  const Partition deletion{.key = make_partition_key(1),
+                           .deletion = {future, convert_to_wall_seconds(future)}};
+  require(cluster.run([&](server::Shard& shard) { return write_partition(shard, schema, deletion); }));
+  EXPECT_EQ(require(increment(0)), 0);
+  EXPECT_EQ(require(increment(1)), 1);
+}
+
+TEST_F(Paxos, StateIsPurgedAndARoundFromBeforeThatStartsAgain) {
+  begin_held_increment(3, 10min);
+  EXPECT_EQ(require(increment(1)), 0);
+  EXPECT_EQ(count_replicas_with_state(), 3);
+  simulation.run_for(35s);
+  require(cluster.run([&](server::Shard& shard) {
+    return repair::repair_range(*shard.coordinator, *shard.catalog, schema.id, {}, {});
+  }));
+  simulation.run_for(1s);
+  EXPECT_EQ(count_replicas_with_state(), 0);
+  const IncrementResult result = finish_held_increment(3);
+  EXPECT_EQ(read_count(2, Consistency::serial), result ? 2 : 1);
+}
+
+class PaxosBeforeUpgrade : public Paxos {
+ protected:
+  PaxosBeforeUpgrade() : Paxos(3) {}
+};
+
+TEST_F(PaxosBeforeUpgrade, IsRefused) {
+  const IncrementResult result = increment(0);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().error.message, testing::HasSubstr("need format version 4"));
+  EXPECT_FALSE(result.error().error.may_be_applied());
+}
+
+}  // namespace
+}  // namespace tabletdb::test

@@ -1,0 +1,78 @@
+"""Conditional writes and counters through the stock driver. `make differential` covers their semantics."""
+
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cassandra import ConsistencyLevel, InvalidRequest
+from cassandra.concurrent import execute_concurrent_with_args
+from cassandra.query import BatchStatement, BatchType, SimpleStatement
+
+pytestmark = pytest.mark.usefixtures("keyspace")
+
+
+def test_one_of_many_concurrent_inserts_is_applied(session):
+    session.execute("CREATE TABLE locks (name text, region int, owner int, PRIMARY KEY ((name, region)))")
+    insert = session.prepare("INSERT INTO locks (name, region, owner) VALUES ('a', 1, ?) IF NOT EXISTS")
+    outcomes = execute_concurrent_with_args(session, insert, [(owner,) for owner in range(64)])
+    rows = [result.one() for _, result in outcomes]
+    (winner,) = (owner for owner, row in enumerate(rows) if row.applied)
+    assert {row.owner for row in rows if not row.applied} == {winner}
+    text = "SELECT owner FROM locks WHERE name = 'a' AND region = 1"
+    assert session.execute(SimpleStatement(text, consistency_level=ConsistencyLevel.LOCAL_SERIAL)).one() == (
+        winner,
+    )
+    assert session.execute("DELETE FROM locks WHERE name = 'a' AND region = 1 IF EXISTS").was_applied
+    assert list(session.execute("SELECT * FROM locks")) == []
+    assert session.execute("SELECT count(*) FROM locks").one() == (0,)
+
+
+def test_appended_elements_have_the_order_of_their_transactions(session):
+    session.execute("CREATE TABLE logs (p int PRIMARY KEY, size int, entries list<int>)")
+    session.execute("INSERT INTO logs (p, size) VALUES (1, 0)")
+    append = session.prepare("UPDATE logs SET size = ?, entries = entries + ? WHERE p = 1 IF size = ?")
+
+    def append_entry(index: int) -> None:
+        while not session.execute(append, (index + 1, [index], index)).was_applied:
+            pass
+
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(append_entry, range(16)))
+    assert session.execute("SELECT entries FROM logs").one() == (list(range(16)),)
+
+
+def test_generated_key_is_the_one_that_the_condition_reads(session):
+    session.execute("CREATE TABLE events (p uuid, c timeuuid, v int, PRIMARY KEY (p, c))")
+    insert = "INSERT INTO events (p, c, v) VALUES (uuid(), now(), 1) IF NOT EXISTS USING TTL 1000"
+    assert session.execute(insert).was_applied
+    p, c, ttl = session.execute("SELECT p, c, ttl(v) FROM events").one()
+    assert isinstance(p, uuid.UUID) and 900 < ttl <= 1000
+    update = SimpleStatement(
+        "UPDATE events SET v = 2 WHERE p = %s AND c = %s IF v = 1", consistency_level=ConsistencyLevel.ALL
+    )
+    assert session.execute(update, (p, c)).was_applied
+
+
+def test_concurrent_increments_count_once(session):
+    session.execute("CREATE TABLE counts (p int, c int, n counter, total counter STATIC, PRIMARY KEY (p, c))")
+    update = session.prepare("UPDATE counts SET n = n + ?, total = total + 1 WHERE p = ? AND c = ?")
+    execute_concurrent_with_args(session, update, [(2, index % 2, index % 3) for index in range(600)])
+    batch = BatchStatement(BatchType.COUNTER)
+    batch.add_all([update] * 3, [(-5, 0, 0), (-5, 0, 0), (-10, 1, 0)])
+    session.execute(batch)
+    assert session.execute("SELECT n, total FROM counts WHERE p = 0 AND c = 0").one() == (190, 302)
+    assert session.execute("SELECT sum(n) FROM counts").one() == (1180,)
+    session.execute("DELETE FROM counts WHERE p = 0")
+    session.execute(update, (7, 0, 0))
+    assert list(session.execute("SELECT c, n, total FROM counts WHERE p = 0")) == [(0, 7, 1)]
+
+
+def test_serial_levels_are_checked(session):
+    session.execute("CREATE TABLE t (p int PRIMARY KEY, v int)")
+    for text, message in [
+        ("INSERT INTO t (p) VALUES (1)", "only to conditional writes"),
+        ("INSERT INTO t (p) VALUES (1) IF NOT EXISTS", "not levels for the commit"),
+        ("SELECT * FROM t WHERE p IN (1, 2)", "only one partition"),
+    ]:
+        with pytest.raises(InvalidRequest, match=message):
+            session.execute(SimpleStatement(text, consistency_level=ConsistencyLevel.SERIAL))
