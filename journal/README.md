@@ -66,6 +66,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Catch-up and incremental repair](catch-up-and-incremental-repair.md)
 - [Catch-up by files](catch-up-by-files.md)
 - [The batch log](batch-log.md)
+- [Conditional writes and counters](conditional-writes.md)
 
 ### Moves, rebuilds and placement
 

@@ -56,7 +56,7 @@ class Paxos : public testing::Test {
   // The increment stops between its promises and its proposal, until finish_held_increment().
   void begin_held_increment(std::size_t slot, Duration timeout = 60s) {
     server::Shard& shard = get_shard(slot);
-    shard.runtime.sync_points.hold(before_proposal, HoldMode::cancellable, 1);
+    shard.runtime.sync_points.hold(before_proposal, SyncPoints::HoldMode::cancellable, 1);
     spawn_detached({&shard.runtime.executor}, run_held_increment(shard, timeout));
     simulation.run_for(100ms);
     ASSERT_EQ(shard.runtime.sync_points.get_held_count(before_proposal), 1);
@@ -137,24 +137,18 @@ class Paxos : public testing::Test {
   std::optional<IncrementResult> held_result;
 };
 
-TEST_F(Paxos, WriteTakesTwoRoundTripsAndSerialReadOne) {
-  constexpr Duration round_trip = 40ms;
-  ASSERT_EQ(require(increment(0)), 0);
-  for (const std::size_t source : nodes) {
-    for (const std::size_t target : nodes) {
-      if (source != target) {
-        simulation.set_link_delay(cluster.get_host(source), cluster.get_host(target), round_trip / 2);
-      }
-    }
-  }
-  const auto count_round_trips = [&](const auto& request) {
-    simulation.run_for(1s);
-    const TimePoint start_time = simulation.get_executor().get_time();
-    request();
-    return (simulation.get_executor().get_time() - start_time) / round_trip;
+// Each call of a round makes one write.
+TEST_F(Paxos, WriteCallsEachOtherReplicaTwiceAndSerialReadWritesNothing) {
+  const topology::TabletRecord tablet = cluster.list_tablets(schema.id).front();
+  const auto count_writes = [&](std::size_t slot) {
+    simulation.run_for(100ms);
+    return cluster.get_shard(tablet.replicas[slot]).runtime.sync_points.get_hit_count("replica.write.batch");
   };
-  EXPECT_EQ(count_round_trips([&] { EXPECT_EQ(require(increment(0)), 1); }), 2);
-  EXPECT_EQ(count_round_trips([&] { EXPECT_EQ(read_count(0, Consistency::serial), 2); }), 1);
+  EXPECT_EQ(require(increment(0)), 0);
+  EXPECT_EQ(count_writes(1), 2);
+  EXPECT_EQ(read_count(0, Consistency::serial), 1);
+  EXPECT_EQ(count_writes(1), 2);
+  EXPECT_EQ(count_writes(2), 2);
 }
 
 TEST_F(Paxos, EveryClientOfOneKeyProgressesWhileItsTabletMovesAndSplits) {

@@ -208,7 +208,7 @@ Task<> PaxosRound::send_step(std::shared_ptr<PaxosRound> /*self*/, std::size_t s
     co_return;
   }
   request.timestamps = timestamps_;
-  request.progress = senders_.missed_writes.get_progress();
+  request.progress = senders_.missed_writes.get_progress(quorum_.tablet->replicas[slot].node);
   request.partition = step == ProposalStep::accept ? accepted_write_ : committed_write_;
   const bool is_written = record_response(
       co_await context_.call_replica(*quorum_.tablet, slot, request, deadline_, stop_source_.get_token()));

@@ -1,0 +1,54 @@
+# Conditional writes and counters
+
+**Problem.** Lightweight transactions need durable state for each partition, and that state must follow the tablet through moves, splits, merges and rebuilds. The targets were two round trips,
+progress of 64 clients on one key, no slower plain writes, and no stranded space. [The manual](../docs/internals/paxos.md) has the result.
+
+## Where the state lives
+
+| Option | Verdict |
+|---|---|
+| A table of the node | A move would have to copy it in step with the data |
+| A hidden table with co-located tablets | The balancer would have to move, split and merge pairs of tablets atomically |
+| A shadow partition with the same token | Repair copies it apart from the data, so "committed" would not imply that the replica has the write. That needs a further message to drop the payload. Scans and paging states would meet keys that do not decode |
+| **Static tombstones in the partition** | Chosen. A commit is one write, a prepare is one read, and nothing outside Paxos had to learn of the state, except that it may not use the disk's reserve for deletions |
+
+Tombstones, and not values with a TTL, because they are invisible to reads without a filter, do not raise a table's lifetime bound, and are purged behind a repair and not by a clock.
+The price is that a partition deletion hides the state, so its timestamp has to count as a promise. Plain reads of such a partition also carry about 50 more bytes, and see differing replicas while a round runs.
+
+## Two round trips
+
+A plain read, a scan and a backup must see an acknowledged write, so the acknowledgement waits for a commit on a majority. Cassandra's second variant skips that wait only for a commit level of `ANY`.
+
+| Option | Verdict |
+|---|---|
+| Apply the write when it is accepted, as CASPaxos does | A merge cannot undo a proposal that loses, so its cells would surface later |
+| Let plain reads finish accepted proposals | Every read path, also aggregates on replicas and restores, would have to |
+| Skip the prepare after one's own commit | Helps only a repeated key on one coordinator |
+| **The local replica accepts first, and the others accept and commit at once** | Chosen for a majority of two. It has the same three syncs in sequence as the classic three round trips |
+
+The combined write has a hazard of its own. If it is logged but not applied, the replica's next promise omits it, and a later replay would commit a proposal that has lost.
+The replica therefore stores its list of discarded records before it votes again. The simulator reached that 1,390 times in 200 seeds.
+
+## Contention
+
+Random backoff starves some clients and turns every interrupted accept into a timeout. Forwarding to a leader costs a round trip for two thirds of the requests, needs conditions that can be sent, and makes a
+restart of the leader fail them. Instead the acceptors queue the prepares by ballot. A round waits only for lower ballots, so the queues cannot deadlock, and the transactions that wait on one shard share a round.
+
+The first history listed the last 64 decisions, which is 64 ms of a busy key. One entry for each proposer is enough, because a proposer has one batch open for a key.
+
+## Counters
+
+A shard for each replica, as in Cassandra, grows with every move, and an increment whose leader fails cannot be repeated. A counter is instead a plain cell that a transaction rewrites. It costs a round for each
+partition, and the increments of a busy one share rounds.
+
+## What the checks found
+
+- The model's first failure was its own: its read repair copied a replica's current state and not the merged result. Its first mutant passed until a round could begin long after the choice of its ballot.
+- Against Cassandra 5.0.9: a partition or range deletion in a conditional batch precedes the batch's inserts; an empty collection that is not frozen compares as null; and a failed static condition shows the partition's first row.
+- The simulator found no violation in its first 224 seeds.
+
+## Open
+
+- The assumption of [the rule for a returning node](returning-node.md) applies to votes too; mutant 7 of the model shows the run. A vector of boot counts in each vote would remove it.
+- A condition that fails still commits an empty proposal. It could be answered after the prepare.
+- Votes are not batched across partitions as plain writes are.
