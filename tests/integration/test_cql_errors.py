@@ -132,7 +132,7 @@ def test_rejected_values_and_options(session):
         (oversized_batch, "limit is 10000"),
         (BatchStatement().add(select), "only INSERT, UPDATE and DELETE"),
         (BatchStatement(BatchType.COUNTER).add(insert, (b"p", b"c", b"")), "counters"),
-        (SimpleStatement(select, consistency_level=ConsistencyLevel.SERIAL), "only one partition"),
+        (SimpleStatement("SELECT * FROM t", consistency_level=ConsistencyLevel.SERIAL), "only one partition"),
         (SimpleStatement(select, consistency_level=ConsistencyLevel.ANY), "only to writes"),
     ]:
         with pytest.raises(InvalidRequest, match=message):

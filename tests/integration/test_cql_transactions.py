@@ -28,9 +28,9 @@ def test_one_of_many_concurrent_inserts_is_applied(session):
 
 
 def test_appended_elements_have_the_order_of_their_transactions(session):
-    session.execute("CREATE TABLE logs (p int PRIMARY KEY, size int, entries list<int>)")
+    session.execute("CREATE TABLE logs (p int PRIMARY KEY, size int, items list<int>)")
     session.execute("INSERT INTO logs (p, size) VALUES (1, 0)")
-    append = session.prepare("UPDATE logs SET size = ?, entries = entries + ? WHERE p = 1 IF size = ?")
+    append = session.prepare("UPDATE logs SET size = ?, items = items + ? WHERE p = 1 IF size = ?")
 
     def append_entry(index: int) -> None:
         while not session.execute(append, (index + 1, [index], index)).was_applied:
@@ -38,7 +38,7 @@ def test_appended_elements_have_the_order_of_their_transactions(session):
 
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(append_entry, range(16)))
-    assert session.execute("SELECT entries FROM logs").one() == (list(range(16)),)
+    assert session.execute("SELECT items FROM logs").one() == (list(range(16)),)
 
 
 def test_generated_key_is_the_one_that_the_condition_reads(session):

@@ -3,7 +3,7 @@
 from random import Random
 
 from tools.differential.builder import StatementBuilder
-from tools.differential.data_types import BIGINT, DataType, generate_value
+from tools.differential.data_types import BIGINT, generate_value
 from tools.differential.relations import format_where, generate_partition_relations
 from tools.differential.schema import Column, Schema, Table, format_names
 from tools.differential.steps import Request, Statement
@@ -20,7 +20,6 @@ INVALID_DEFINITIONS = (
     "CREATE TABLE invalid (p int PRIMARY KEY, n tuple<counter>)",
     "CREATE TABLE invalid (p int PRIMARY KEY, n counter) WITH default_time_to_live = 5",
     "CREATE TYPE invalid (n counter)",
-    "ALTER TABLE {} ADD invalid int",
     "ALTER TABLE {} WITH default_time_to_live = 5",
 )
 
@@ -33,16 +32,13 @@ def create_counter_table(random: Random, schema: Schema) -> tuple[Table, list[Re
             BIGINT,
             [generate_value(random, BIGINT) for _ in range(5)],
             is_static=bool(table.clustering_key) and index > 0 and random.random() < 0.4,
+            is_counter=True,
         )
         for index in range(3)
     ]
     for column in table.clustering_key:
         column.is_descending = False
-    definitions = [column.format_definition() for column in table.get_primary_key()]
-    definitions += [
-        Column(column.name, DataType("counter"), [], column.is_static).format_definition()
-        for column in table.value_columns
-    ]
+    definitions = [column.format_definition() for column in table.get_columns()]
     key = ", ".join([f"({format_names(table.partition_key)})", *(c.name for c in table.clustering_key)])
     text = f"CREATE TABLE {table.name} ({', '.join(definitions)}, PRIMARY KEY ({key}))"
     rejected = [

@@ -220,9 +220,13 @@ def find_row_difference(request: Request, expected: Outcome, actual: Outcome) ->
     )
 
 
+def is_unapplied(outcome: Outcome) -> bool:
+    return bool(outcome.rows) and outcome.columns[0][0] == "[applied]" and outcome.rows[0][0] == bytes(1)
+
+
 def is_error_of_unapplied_write(request: Request, expected: Outcome, actual: Outcome) -> bool:
     """Cassandra evaluates the values only if the conditions hold, and stops at the first that fails."""
-    if not expected.columns or expected.columns[0][0] != "[applied]" or expected.rows[0][0] != bytes(1):
+    if not is_unapplied(expected):
         return False
     has_several_conditions = len(re.findall(r"\bIF .* (AND|IF) ", format_step(request), re.DOTALL)) > 0
     return actual.kind in ("Invalid", "FunctionFailure") and (
@@ -235,6 +239,8 @@ def find_known_difference(request: Request, expected: Outcome, actual: Outcome) 
     """Returns the reason if the outcomes of Cassandra and of tabletdb may differ."""
     if actual.kind in INTERNAL_ERRORS:
         return None
+    if is_unapplied(expected) and is_unapplied(actual) and "write: static columns only" in request.features:
+        return "first row in the result of a static condition"
     if expected.kind == actual.kind == "Rows":
         return find_row_difference(request, expected, actual)
     if (expected.kind, actual.kind) == ("Void", "SchemaChange") and "TRUNCATE" not in request.features:

@@ -43,9 +43,12 @@ class Column:
     is_static: bool = False
     is_descending: bool = False
     is_clustering: bool = False
+    # Its `data_type` is that of its increments.
+    is_counter: bool = False
 
     def format_definition(self) -> str:
-        return f"{self.name} {self.data_type}" + (" STATIC" if self.is_static else "")
+        data_type = "counter" if self.is_counter else self.data_type
+        return f"{self.name} {data_type}" + (" STATIC" if self.is_static else "")
 
 
 @dataclass

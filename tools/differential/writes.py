@@ -217,9 +217,9 @@ def choose_cells(builder: StatementBuilder) -> tuple[list[Column], str]:
     if all(column.is_static for column in columns) and not builder.draw_error():
         builder.features.add("write: static columns only")
         return columns, format_where(builder, generate_partition_relations(builder, key, 0.1))
-    # Cassandra repeats an operation on a static list for each row that IN selects.
-    has_static_list = any(column.is_static and column.data_type.kind == "list" for column in columns)
-    return columns, format_where(builder, generate_row_relations(builder, key, is_one_row=has_static_list))
+    # Cassandra repeats an operation on a static list or counter for each row that IN selects.
+    is_one_row = any(c.is_static and (c.data_type.kind == "list" or c.is_counter) for c in columns)
+    return columns, format_where(builder, generate_row_relations(builder, key, is_one_row))
 
 
 def format_element(builder: StatementBuilder, column: Column) -> tuple[str, DataType]:

@@ -89,8 +89,8 @@ void add_columns(TableSchema& table, const ast::AlterColumns& statement,
     }
     if (const bool has_counters = is_counter_table(table);
         has_counters != (column.type.kind == TypeKind::counter)) {
-      throw_error(CqlErrorCode::configuration, "Table {} {} counters, so column {} cannot have type {}",
-                  table.name, has_counters ? "has" : "was created without", column.name, column.type);
+      throw_invalid("Table {} {} counters, so column {} cannot have type {}", table.name,
+                    has_counters ? "has" : "was created without", column.name, column.type);
     }
     column.id = ColumnId{table.next_column_id++};
     const auto position = std::ranges::find_if(table.columns, [&](const Column& other) {

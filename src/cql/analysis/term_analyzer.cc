@@ -317,8 +317,7 @@ bool is_assignable(const DataType& source, const DataType& target) {
                                                                              {bigint, timestamp},
                                                                              {int32, date},
                                                                              {bigint, time},
-                                                                             {counter, bigint},
-                                                                             {bigint, counter}});
+                                                                             {counter, bigint}});
   return target.kind == blob || is_same_ignoring_frozen(source, target) ||
          std::ranges::contains(conversions, std::pair(source.kind, target.kind));
 }
