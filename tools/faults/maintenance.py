@@ -11,7 +11,8 @@ MAX_TABLET_COUNT = 96
 
 
 class Maintenance:
-    def __init__(self, environment: Environment) -> None:
+    def __init__(self, environment: Environment, keyspace: str = schema.KEYSPACE) -> None:
+        self._keyspace = keyspace
         self._environment = environment
         self._random = random.Random(f"{environment.settings.seed}/maintenance")
 
@@ -19,12 +20,12 @@ class Maintenance:
         environment = self._environment
         kind = self._random.choices(list(COMMAND_WEIGHTS), list(COMMAND_WEIGHTS.values()))[0]
         if kind == "flush":
-            environment.try_operation("flush", schema.KEYSPACE)
+            environment.try_operation("flush", self._keyspace)
         elif kind == "compact_history":
-            environment.try_operation("compact", schema.KEYSPACE, "--detach")
+            environment.try_operation("compact", self._keyspace, "--detach")
         elif kind == "compact_all":
             environment.try_operation("compact", "--detach")
-        elif listing := environment.try_command("tablet", "list", schema.KEYSPACE):
+        elif listing := environment.try_command("tablet", "list", self._keyspace):
             tablets = listing["tablets"]
             tablet = self._random.choice(tablets)
             if kind == "merge" or (kind == "split" and len(tablets) < MAX_TABLET_COUNT):

@@ -4,7 +4,7 @@ import time
 from typing import Any
 
 from tools.demo.processes import PeriodicThread
-from tools.faults import schema
+from tools.faults import schema, transactions
 from tools.faults.availability import RECOVERY_SECONDS
 from tools.faults.backups import BackupChecker
 from tools.faults.bulk import BulkData
@@ -54,7 +54,8 @@ class Scenario:
             environment.history,
         )
         with clients, self._bulk_data.start_reader() as reader, open_driver_session(nodes) as session:
-            self._run_faults(session)
+            with transactions.check_transactions(environment):
+                self._run_faults(session)
             self._bulk_data.check_answers(reader.stop(), "wrong_answer")
         self._check_final_state()
         disk_thread.stop()
@@ -80,6 +81,9 @@ class Scenario:
             PeriodicThread(truncation_checker.run_random_request, COMMAND_INTERVAL_SECONDS),
             PeriodicThread(scaler.watch_moves, MOVE_SAMPLE_INTERVAL_SECONDS),
         ]
+        if self._settings.transaction_program:
+            maintenance = Maintenance(environment, transactions.KEYSPACE)
+            threads.append(PeriodicThread(maintenance.run_random_command, COMMAND_INTERVAL_SECONDS))
         end_time = time.monotonic() + self._settings.duration
         time.sleep(RECOVERY_SECONDS)
         with FaultSchedule(environment) as schedule:

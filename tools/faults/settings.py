@@ -32,6 +32,7 @@ class Settings:
     replication_factor: int = 3
     clients: int = 4
     rate: float = 1200
+    transaction_program: Path | None = None
 
     def get_capacity_bytes(self) -> int:
         return self.disk_mebibytes * MEBIBYTE
@@ -72,6 +73,7 @@ def parse_settings(transient_names: Collection[str], damage_names: Collection[st
         ),
         ("--clients", int, "Number of client processes"),
         ("--rate", float, "Queries per second of all clients"),
+        ("--transaction-program", Path, "The build of tools/transactions, whose clients then run too"),
     ]:
         default = getattr(Settings, flag.removeprefix("--").replace("-", "_"))
         parser.add_argument(flag, type=value_type, help=description + (f" [{default}]" if default else ""))
