@@ -224,6 +224,14 @@ def is_unapplied(outcome: Outcome) -> bool:
     return bool(outcome.rows) and outcome.columns[0][0] == "[applied]" and outcome.rows[0][0] == bytes(1)
 
 
+def may_show_other_first_row(request: Request, actual: Outcome) -> bool:
+    shows_no_row = len(actual.columns) == 1 and "condition: static column" in request.features
+    edits_list = not {"update: list -", "update: list element", "DELETE elements"}.isdisjoint(
+        request.features
+    )
+    return "write: static columns only" in request.features or (shows_no_row and edits_list)
+
+
 def is_error_of_unapplied_write(request: Request, expected: Outcome, actual: Outcome) -> bool:
     """Cassandra evaluates the values only if the conditions hold, and stops at the first that fails."""
     if not is_unapplied(expected):
@@ -239,7 +247,7 @@ def find_known_difference(request: Request, expected: Outcome, actual: Outcome) 
     """Returns the reason if the outcomes of Cassandra and of tabletdb may differ."""
     if actual.kind in INTERNAL_ERRORS:
         return None
-    if is_unapplied(expected) and is_unapplied(actual) and "write: static columns only" in request.features:
+    if is_unapplied(expected) and is_unapplied(actual) and may_show_other_first_row(request, actual):
         return "first row in the result of a static condition"
     if expected.kind == actual.kind == "Rows":
         return find_row_difference(request, expected, actual)
