@@ -34,7 +34,7 @@ ConditionSet::RowConditions& ConditionSet::add_row(const std::optional<Bytes>& r
 
 void ConditionSet::add_statement(const ModificationPlan& plan, const std::optional<Bytes>& row,
                                  const EvaluationContext& context) {
-  updates_static_row_ |= plan.writes_static_cells();
+  updates_static_row_ |= plan.is_conditional() && plan.writes_static_cells();
   updates_regular_rows_ |= plan.restricts_rows() || table_.get_columns(ColumnKind::clustering).empty();
   if (plan.get_existence() != ast::Existence::any) {
     has_existence_condition_ = true;
