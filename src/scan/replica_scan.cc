@@ -44,6 +44,9 @@ class ReplicaScan {
         }
         continue;
       }
+      if (runtime_.executor.should_yield()) {
+        CO_RETURN_IF_ERROR(co_await end_time_slice());
+      }
       const Token token = heap_.front().token;
       if (previous_token && token != *previous_token && should_stop_after(*previous_token)) {
         co_return builder_.take_segments();
@@ -94,12 +97,16 @@ class ReplicaScan {
     return source;
   }
 
+  Task<Result<>> end_time_slice() {
+    co_await yield();
+    CO_RETURN_IF_ERROR(co_await runtime_.background_throttle.wait_for_cpu(stop_));
+    time_ = runtime_.executor.get_time();
+    co_return check_stop(stop_);
+  }
+
   Task<Result<bool>> load_piece(ScanSource& source) {
     if (runtime_.executor.should_yield()) {
-      co_await yield();
-      time_ = runtime_.executor.get_time();
-      CO_RETURN_IF_ERROR(co_await runtime_.background_throttle.wait_for_cpu(stop_));
-      CO_RETURN_IF_ERROR(check_stop(stop_));
+      CO_RETURN_IF_ERROR(co_await end_time_slice());
     }
     block_bytes_ -= source.get_memory_bytes();
     const Result<bool> has_data = co_await source.load_piece();
@@ -130,6 +137,7 @@ class ReplicaScan {
 
   // Returns false if the evaluation has failed, or has exceeded a limit.
   Result<bool> merge_step(bool is_first_step) {
+    builder_.limit_evaluation(limits_.step_duration);
     try {
       if (is_first_step) {
         merge_.begin_partition(active_);
@@ -196,7 +204,7 @@ class ReplicaScan {
   ScanLimits limits_;
   std::stop_token stop_;
   DigestHasher hasher_{plan_.request.query.seed};
-  SegmentBuilder builder_{plan_, hasher_};
+  SegmentBuilder builder_{plan_, hasher_, runtime_.executor};
   PartitionMerge merge_{plan_, builder_};
   RowBatchPool pool_{plan_, hasher_};
   std::deque<ScanSource> sources_;

@@ -13,6 +13,7 @@ struct ScanLimits {
   std::uint64_t row_count = 16'000'000;  // Including dead rows.
   Duration duration = 250ms;
   TimePoint deadline = no_deadline;  // A segment that is open then is refused.
+  Duration step_duration = 20ms;     // So is one whose rows hold up the shard for longer.
   std::size_t memory_bytes = 16 * mebibyte;
 };
 

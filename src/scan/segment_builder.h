@@ -4,6 +4,7 @@
 #pragma once
 
 #include "cql/execution/row_group.h"
+#include "runtime/clock.h"
 #include "scan/row_batch.h"
 
 namespace tabletdb::scan {
@@ -11,7 +12,15 @@ namespace tabletdb::scan {
 class SegmentBuilder {
  public:
   // The arguments must outlive the builder.
-  SegmentBuilder(const ScanPlan& plan, const DigestHasher& hasher) : plan_(plan), hasher_(hasher) {}
+  SegmentBuilder(const ScanPlan& plan, const DigestHasher& hasher, const Clock& clock)
+      : plan_(plan), hasher_(hasher), clock_(clock) {}
+
+  // Expressions and large decimals can take milliseconds for each row, and the builder cannot yield. So it
+  // throws once it has evaluated single rows or values for `duration` after this call.
+  void limit_evaluation(Duration duration) {
+    evaluation_limit_ = duration;
+    evaluation_start_time_.reset();
+  }
 
   // `header` has the partition tombstone and the static cells of all sources. Returns false if the rows of
   // the partition cannot affect the result, and must then be left out.
@@ -49,6 +58,7 @@ class SegmentBuilder {
   void aggregate_columns(const RowBatch& batch, std::size_t first, std::size_t last);
   void aggregate_column(const RowBatch& batch, std::size_t first, std::size_t last,
                         std::size_t aggregate_index, cql::Accumulator& accumulator);
+  void check_evaluation_time();
   void finish_group();
   [[nodiscard]] bool is_partition_full() const {
     return partition_group_count_ >= plan_.request.query.partition_row_limit;
@@ -56,6 +66,9 @@ class SegmentBuilder {
 
   const ScanPlan& plan_;
   const DigestHasher& hasher_;
+  const Clock& clock_;
+  Duration evaluation_limit_ = Duration::max();
+  std::optional<TimePoint> evaluation_start_time_;
   std::vector<messages::ScanSegment> segments_;
   std::size_t result_bytes_ = 0;
 

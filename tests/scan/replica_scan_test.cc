@@ -394,6 +394,9 @@ TEST_F(SmallReplicaScan, RefusesASegmentWhoseEvaluationFailsOrIsTooLarge) {
   const StoredReplica replica = store_statements({make_insert(1, 1, "1")});
   set_statement("SELECT sum(1 / (x - 1)) FROM t");
   EXPECT_TRUE(scan(replica)->back().is_refused);
+  set_statement("SELECT sum(x + 1) FROM t");
+  EXPECT_FALSE(scan(replica)->back().is_refused);
+  EXPECT_TRUE(scan(replica, {.step_duration = 0s})->back().is_refused);
   set_statement("SELECT * FROM t");
   request.query.target_result_bytes = 1;
   EXPECT_TRUE(scan(replica)->back().is_refused);
