@@ -64,6 +64,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Reads on full disks](reads-on-full-disks.md)
 - [A replica holds each write whole or not at all](whole-writes.md)
 - [Catch-up and incremental repair](catch-up-and-incremental-repair.md)
+- [Repair by digests](repair-digests.md)
 - [Catch-up by files](catch-up-by-files.md)
 - [The batch log](batch-log.md)
 - [Conditional writes and counters](conditional-writes.md)

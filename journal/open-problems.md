@@ -87,7 +87,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | K54 | A node that reaches neither etcd nor an informed peer honours the old right; the revocation fails and names it |
 | N33, N38 | The work limit omits literals and decimals in composite keys (no test); statements that use a huge column, and all scans past a huge set |
 | K84, K85, K101 | K84 holds only the moving replica, and K85 needs a node that is started with flags alone. [K101](open-backup-bugs.md) was not tried |
-| Costs of [unconfirmed replicas](returning-node.md#how-much-of-the-lost-availability-is-forced) | Reads wait for a node that failed while another was without power, also in four cases in which that is not forced. One backdated write in a peer's memtable widens a confirmation to all unrepaired data |
+| Costs of [unconfirmed replicas](returning-node.md#how-much-of-the-lost-availability-is-forced) | Reads wait for a node that failed while another was without power, also in four cases in which that is not forced. One backdated write in a peer's memtable widens a confirmation to all unrepaired data, which is scanned if the digests differ |
 | Cost of the [metadata quorum](metadata-history.md) | Schema and role statements fail, and new nodes wait, while half of the nodes or more are down |
 | Cost of [whole writes](whole-writes.md) | With one replica down, a read times out if another lacks over 4 MiB of the partition while it is damaged or in the last round of a move |
 | ttl-table-write-needs-etcd, paused-survivor-loses-cluster-time, alter-type-add-breaks-prepared | Costs of fixes for losses and wrong values. The last now needs a restart too |
@@ -190,7 +190,7 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 - A node with 675,000 files stalls during a backup. Its stalls under load were not measured again after the change of the metrics, and its start only on tmpfs.
 - There is no full-size baseline with cloud disks. The fill of 1.3 billion rows was generated, but never restored or checked. Disks of 200 MiB refuse the restore as too large.
 - `small-rows` failed its restore on `f53864a`, by the code because that refuses the newer manifest. So that release has no figure.
-- Never run: 4 and 8 shards, the 30-minute `soak`, and the untuned `repair` to its end.
+- Never run: 4 and 8 shards, and the 30-minute `soak`.
 - `repair-difference` includes a boot and a catch-up, and `amplification-96` peaks at 95.1 to 95.7%. At full size the model's disks take 2 of the 8 client CPUs.
 
 ## Transfers
@@ -270,6 +270,7 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 - The short fault run has not had its 40 consecutive runs under ASan. CI misses its targets of 25 and 15 minutes, or was not measured against them ([ci-scheduling](ci-scheduling.md)).
 - `test_write_overload.py` had a thin margin, with peaks of 462 to 534 of 512 MiB ([whole-writes](whole-writes.md)). With the fair queue it peaked at 389, in one run. No single budget bounds all memory.
 - The simulator backdates writes by at most 1 s, so it barely exercises purge marks, and `lifetime_purge.pml` does not model them.
+- [Digests](repair-digests.md#what-stands-in-the-way) spare no scan under overwrites, nor in a dense catch-up with many backdated rows. Nothing reads cold files to find damage.
 - A file that mixes kept and purgeable tombstones can be rewritten up to 16 times after each repair. Read, not run.
 - `server/record_files.cc` stays a second two-slot log ([power-loss-boot](power-loss-boot.md#the-second-two-slot-log)). It sizes and charges its own files, and three frame formats remain, because merging them changes stored bytes ([storage-layers](storage-layers.md)).
 - `Node` still decides whether to trust its disk. The error code `closed` means both "closing" and "outdated record". `is_permanent_error`, `is_transient_transfer_error`, assignments that change

@@ -52,9 +52,10 @@ void write_sstable(benchmark::State& state) {
   const auto rows_per_partition = static_cast<std::uint32_t>(state.range(0));
   const std::vector<PartitionChunk> all_chunks = generate_rows(rows_per_partition, state.range(1) != 0);
   state.counters["bytes_per_row"] =
-      static_cast<double>(write_memory_file(all_chunks)->info.size_bytes) / total_row_count;
+      static_cast<double>(write_memory_file(all_chunks, 1, /*has_digests=*/true)->info.size_bytes) /
+      total_row_count;
   std::vector<PartitionChunk> chunks(all_chunks.begin(), all_chunks.begin() + (2000 / rows_per_partition));
-  SSTableWriter writer({}, {});
+  SSTableWriter writer({}, {}, /*has_digests=*/true);
   std::size_t index = 0;
   while (state.KeepRunning()) {
     PartitionChunk& chunk = chunks[index % chunks.size()];
@@ -108,7 +109,7 @@ Task<std::size_t> write_stream(std::unique_ptr<PartitionStream> stream, bool has
   if (has_row_slices) {
     stream->enable_row_slices();
   }
-  SSTableWriter writer({}, {});
+  SSTableWriter writer({}, {}, /*has_digests=*/true);
   while (true) {
     const std::optional<PartitionChunk> chunk = (co_await stream->read_chunk()).value();
     if (!chunk) {

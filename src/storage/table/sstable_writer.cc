@@ -61,7 +61,7 @@ class SSTableWriter::Encoder {
       }
       split_if_full(row.clustering_key);
       block_.add_row(row);
-      block_digest_ += hash_row(piece_seed_, row);
+      block_digest_ += info_.digest ? hash_row(piece_seed_, row) : 0;
       block_timestamps_.add(summarizer_.add_row(row));
     }
     for (; tombstone != partition.range_tombstones.end(); ++tombstone) {
@@ -209,8 +209,10 @@ class SSTableWriter::Encoder {
       const RowSizes sizes =
           block_.add_rows(rows, first, slice.last, limit_bytes - std::min(limit_bytes, piece_range_bytes_));
       summarize_rows(rows, first, sizes);
-      rows.visit_runs(first, first + sizes.row_count,
-                      [&](const RowRun& run) { block_digest_ += hash_rows(piece_seed_, run); });
+      if (info_.digest) {
+        rows.visit_runs(first, first + sizes.row_count,
+                        [&](const RowRun& run) { block_digest_ += hash_rows(piece_seed_, run); });
+      }
       first += sizes.row_count;
     }
   }
