@@ -60,6 +60,30 @@ No floor gives twice the p99. That needs priority after the admission: a schedul
 - With a mean CPU delay of 200 µs as the sign of saturation, the goodput beside scans was 0.48 and 0.75. The busy time replaced it, together with the change of the read cost.
 - Connections that are shed read less often, to save packets. Its gain was not measured.
 
+## Priority after the admission
+
+`Priority::low` is part of a task's context, and of an RPC frame from format version 4. A scheduling class would have made a client's reads background I/O. Write batches have a stream for each priority.
+
+Three nodes on tmpfs, three cases at once on 10 cores each. An experimental build changed its constants every two seconds under one load; each cell has two runs of two such samples. The peaks are from 8 s
+on empty tables, so the live client's 30% is more of a core than in the table above. Its steady write p99 was 3.0 to 4.7 ms. No rows were read back.
+
+| Write p99 in ms; goodput | Backfill with 192 batches in flight | Five times the capacity, 256 connections, shed | Scans |
+|---|---|---|---|
+| Neither change | 33, 22; 0.51, 0.52 | 196, 329; 0.41, 0.43 | 30, 32; 0.63, 0.67 |
+| Priority | | 51, 308; 0.34, 0.36 | |
+| **Priority, and large reads while shedding** | 12, 11; 0.47, 0.41 | 16, 65; 0.35, 0.35 | 10, 9; 0.45, 0.48 |
+| That, with a floor of 4 MiB | 20, 11; 0.43, 0.44 | 25, 696; 0.35, 0.38 | 13, 11; 0.46, 0.49 |
+| That, with slices of 100 instead of 250 µs | 12, 10; 0.43, 0.39 | 20, 42; 0.34, 0.35 | 9, 7; 0.45, 0.46 |
+
+The second shed run had 3,575 failed live requests. They were not attributed to a variant, and a backlog of one variant reaches into the next.
+
+The two targets conflict. The live client alone keeps most of a core busy, because a low latency means small batches. Its cost falls to 30% only at the latency of the peak.
+
+- At first, a client with waiting requests counted as above its share. The backfill's first 100 ms made the live client wait too, and then nobody was protected. Running and waiting costs are now compared.
+- Half of the time for low priority left the live client too little, with a median of hundreds of milliseconds. It is now a fifth.
+- A client that was alone protected itself, and then ran with low priority.
+- A connection that was shed read 8 KiB at a time, and answered each read with a packet. It now borrows 64 KiB for each turn. The servers sent 21,000 instead of 26,000 packets/s for each core.
+
 ## What remains
 
 - A shard does not see saturated replicas on other nodes, and the flush signal has only a unit test.

@@ -145,3 +145,20 @@ With the tunnel, the median latency at the reference load stayed at 7.5 ms, and 
 - **A minimum time between wake-ups** saves the most CPU time on an idle core, but doubles the median latency, and cut the rate of 8 requests in flight for each core from 4,300 to 2,300 a second. Rejected.
 - **Polling a drained socket before the read,** and **sleeping without a timeout**, changed nothing, so multishot receives were not built.
 - **One connection for each pair of nodes** was not built. A shard has 2 to 4 peers, and the shards of one node have different peer nodes, so it would merge few packets and add a wake-up at each end.
+
+**On separate machines,** 12 nodes of 6 shards at 12,500 writes/s each, one run for each version, with [shared heartbeats](rpc-connections.md) too: a node sent 22,000 instead of 40,700 packets/s, and used 1.70
+instead of 1.93 cores. The median latency fell from 13 to 10 ms, and the p99 went from 33 to 25-41 ms. During a scale-out the p99 was 80 instead of 54 ms, with twice the steal time.
+
+**The local replica** still synced for nearly every write. It now gets two batches for each round trip of the quorum. With the tunnel at 4 ms and a shared disk, in four samples each:
+
+| Local batches | CPU µs | Median; p99, ms |
+|---|---|---|
+| One in flight | 175 | 9.4; 18.7 |
+| **Two for each round trip of the quorum** | 178 | 8.4; 13.7 |
+| One for each, which has had no tests | 167 | 8.1; 12.4 |
+
+**What stands in the way.** A client's request and its response remain a packet each. With 128 connections for each shard, holding the responses or the reads for a round trip saved 0.1 to 0.15 packets and under 5% of
+the CPU time, since TCP acknowledges every second small segment. Only the client can merge requests. At the reference load, sleeping and waking take about 40% of the samples. One log for several shards was not built.
+
+**No regression since `f53864a` was visible.** In three alternating pairs on that contended host, a write at the routed peak took 37, 48 and 51 µs with it, and 53, 47 and 47 µs with `ac860f4`.
+Unrouted, it was 78, 92 and 83 against 85, 91 and 75. A difference of 20% would be within this noise.

@@ -14,12 +14,17 @@ class BatchWindow {
  public:
   static constexpr Duration max_delay = std::chrono::milliseconds(40);
 
-  // Until this time, a small batch waits for the response to the previous one.
-  [[nodiscard]] TimePoint get_open_time() const { return open_time_; }
+  // Until this time, a small batch waits: for the response to the previous one, and while slower replicas
+  // would keep its writes waiting anyway. `quorum_round_trip` is that of the slowest one that they need.
+  [[nodiscard]] TimePoint get_open_time(Duration quorum_round_trip = {}) const {
+    return std::max(open_time_, send_time_ + (quorum_round_trip / 2) - round_trip_);
+  }
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
 
   // Returns the sequence number of the batch.
   [[nodiscard]] std::uint64_t record_send(TimePoint now) {
     open_time_ = now + std::min(round_trip_ * timeout_round_trip_count, max_delay);
+    send_time_ = now;
     return ++last_sequence_;
   }
   // Returns true if the window has opened.
@@ -38,6 +43,7 @@ class BatchWindow {
   static constexpr int smoothing_divisor = 8;
 
   TimePoint open_time_ = TimePoint::min();
+  TimePoint send_time_;
   std::uint64_t last_sequence_ = 0;
   Duration round_trip_{};  // Exponentially weighted.
 };

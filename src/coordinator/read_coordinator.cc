@@ -333,7 +333,8 @@ Task<Result<>> ReadCoordinator::collect_responses(const std::shared_ptr<Round>& 
     }
     for (; sent_count < slots.size() && get_possible_count() < round->get_required_count() + hedge_count;
          ++sent_count) {
-      round->pending_slots[slots[sent_count]] = senders_.spawn(read_from_replica(round, slots[sent_count]));
+      round->pending_slots[slots[sent_count]] = senders_.spawn(
+          read_from_replica(round, slots[sent_count]), context_.runtime.executor.get_running_priority());
     }
     if (get_possible_count() < round->get_required_count()) {
       co_return std::unexpected(round->describe_missing_quorum());

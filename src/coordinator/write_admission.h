@@ -14,6 +14,13 @@ struct WriteAdmission {
 
   Semaphore evaluation_permits{2};
   Semaphore running_bytes;  // A larger write runs alone.
+  // An evaluation that yields waits for all tasks of its priority, and must not make other writes wait as
+  // long.
+  Semaphore low_priority_evaluation_permits{1};
+
+  [[nodiscard]] Semaphore& get_evaluation_permits(Priority priority) {
+    return priority == Priority::low ? low_priority_evaluation_permits : evaluation_permits;
+  }
 };
 
 }  // namespace tabletdb::coordinator

@@ -26,6 +26,7 @@ struct WriteRound {
   // Only the last round of a write records the replicas that have missed it.
   bool has_predecessor = false;
   bool has_successor = false;
+  Priority priority = Priority::normal;
   std::uint32_t row_count = 0;
   std::uint64_t interval = 0;  // See messages::WriteProgress.
   Condition decided;

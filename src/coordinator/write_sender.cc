@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/prefetch.h"
 
 namespace tabletdb::coordinator {
@@ -30,6 +32,20 @@ std::size_t get_backlog_bytes(const WriteRound& round) {
   return (backlog_copy_count * round.request.partition.size()) + round_overhead_bytes;
 }
 
+// The expected time until enough voters have answered.
+Duration compute_quorum_round_trip(const WriteRound& round) {
+  boost::container::static_vector<Duration, topology::max_replication_factor> round_trips;
+  for (std::size_t slot = 0; slot < round.quorum.tablet->replicas.size(); ++slot) {
+    if (round.voting_slots[slot] && round.destinations[slot] != nullptr) {
+      round_trips.push_back(
+          round.destinations[slot]->streams[std::to_underlying(round.priority)].window.get_round_trip());
+    }
+  }
+  std::ranges::sort(round_trips);
+  const std::size_t index = round.quorum.required_count - 1;
+  return index < round_trips.size() ? round_trips[index] : Duration();
+}
+
 }  // namespace
 
 struct OutgoingWriteBatch {
@@ -43,11 +59,14 @@ struct OutgoingWriteBatch {
   };
 
   WriteDestination& destination;
+  Priority priority;
   TimePoint deadline;
   bool is_deferred = false;  // Its writes are for one tablet, and wait for their replica together.
   std::vector<Entry> entries;
   std::size_t size_bytes = 0;
+  Duration quorum_round_trip{};  // That of its first write. See BatchWindow::get_open_time().
 
+  [[nodiscard]] BatchStream& get_stream() const { return destination.streams[std::to_underlying(priority)]; }
   [[nodiscard]] bool can_add(const WriteRound& round) const {
     return entries.size() < max_batch_write_count &&
            size_bytes + round.request.partition.size() <= messages::WriteBatchRequest::target_bytes &&
@@ -58,8 +77,8 @@ struct OutgoingWriteBatch {
     entries.push_back(std::move(entry));
   }
   void seal() {
-    if (destination.open_batch == this) {
-      destination.open_batch = nullptr;
+    if (get_stream().open_batch == this) {
+      get_stream().open_batch = nullptr;
     }
   }
 };
@@ -73,6 +92,7 @@ void WriteSender::start_round(const WriteRoundPointer& round) {
     round->destinations[slot] = &destinations_[{replica.node, replica.shard}];
     round->skipped_slots[slot] = !has_credit(*round->destinations[slot]);
   }
+  round->priority = context_.runtime.executor.get_running_priority();
   ++awaited_round_count_;
   if (!round->has_predecessor) {
     round->interval = missed_writes_.begin_write();
@@ -174,47 +194,50 @@ void WriteSender::add_to_batch(const WriteRoundPointer& round, std::size_t slot)
   round->skipped_slots[slot] = false;
   round->failed_slots[slot] = false;
   WriteDestination& destination = *round->destinations[slot];
-  if (destination.open_batch != nullptr && destination.open_batch->can_add(*round)) {
-    destination.open_batch->add_entry({round, slot});
-    if (destination.open_batch->size_bytes >= max_delayed_batch_bytes) {
-      destination.batch_released.notify_all();
+  BatchStream& stream = destination.streams[std::to_underlying(round->priority)];
+  if (stream.open_batch != nullptr && stream.open_batch->can_add(*round)) {
+    stream.open_batch->add_entry({round, slot});
+    if (stream.open_batch->size_bytes >= max_delayed_batch_bytes) {
+      stream.batch_released.notify_all();
     }
     return;
   }
-  destination.batch_released.notify_all();
-  const auto batch = std::make_shared<OutgoingWriteBatch>(destination, round->deadline);
+  stream.batch_released.notify_all();
+  const auto batch = std::make_shared<OutgoingWriteBatch>(destination, round->priority, round->deadline);
   batch->add_entry({round, slot});
-  destination.open_batch = batch.get();
+  batch->quorum_round_trip = compute_quorum_round_trip(*round);
+  stream.open_batch = batch.get();
   start_batch(batch);
 }
 
 void WriteSender::start_batch(const BatchPointer& batch) {
-  if (!tasks_.spawn(send_batch(batch))) {
+  if (!tasks_.spawn(send_batch(batch), batch->priority)) {
     batch->seal();
     fail_batch(*batch, mark_not_applied({ErrorCode::unavailable, "this node is shutting down"}));
   }
 }
 
 bool WriteSender::should_delay(const OutgoingWriteBatch& batch) const {
-  return batch.destination.open_batch == &batch && batch.size_bytes < max_delayed_batch_bytes &&
-         context_.runtime.executor.get_time() < batch.destination.window.get_open_time();
+  return batch.get_stream().open_batch == &batch && batch.size_bytes < max_delayed_batch_bytes &&
+         context_.runtime.executor.get_time() <
+             batch.get_stream().window.get_open_time(batch.quorum_round_trip);
 }
 
 // Starts after the tasks that were runnable when the batch was opened.
 Task<> WriteSender::send_batch(BatchPointer batch) {
   const Clock& clock = context_.runtime.executor;
-  WriteDestination& destination = batch->destination;
+  BatchStream& stream = batch->get_stream();
   while (should_delay(*batch)) {
-    co_await destination.batch_released.wait({}, destination.window.get_open_time());
+    co_await stream.batch_released.wait({}, stream.window.get_open_time(batch->quorum_round_trip));
   }
   batch->seal();
   context_.runtime.sync_points.mark(batch->is_deferred ? "coordinator.write.deferred"
                                                        : "coordinator.write.batched");
   const TimePoint send_time = clock.get_time();
-  const std::uint64_t sequence = batch->is_deferred ? 0 : destination.window.record_send(send_time);
+  const std::uint64_t sequence = batch->is_deferred ? 0 : stream.window.record_send(send_time);
   const auto response = co_await call_destination(*batch);
-  if (!batch->is_deferred && destination.window.record_response(sequence, clock.get_time() - send_time)) {
-    destination.batch_released.notify_all();
+  if (!batch->is_deferred && stream.window.record_response(sequence, clock.get_time() - send_time)) {
+    stream.batch_released.notify_all();
   }
   if (response) {
     complete_batch(*batch, *response);
@@ -280,7 +303,8 @@ void WriteSender::complete_batch(const OutgoingWriteBatch& batch,
       BatchPointer& deferred =
           deferred_batches[{entry.get_replica().incarnation, round->quorum.tablet->range}];
       if (!deferred) {
-        deferred = std::make_shared<OutgoingWriteBatch>(batch.destination, batch.deadline, true);
+        deferred =
+            std::make_shared<OutgoingWriteBatch>(batch.destination, batch.priority, batch.deadline, true);
       }
       deferred->add_entry(entry);
     }

@@ -18,13 +18,17 @@ namespace tabletdb::coordinator {
 
 struct OutgoingWriteBatch;
 
-struct WriteDestination {
-  std::size_t backlog_bytes = 0;
-  TimePoint acknowledgement_time;            // Of the last batch of which it applied every write.
-  TimePoint lag_end_time;                    // Shortly after it was last skipped.
+struct BatchStream {
   OutgoingWriteBatch* open_batch = nullptr;  // The newest one, until it is sent.
   BatchWindow window;
   Condition batch_released;  // Notified when the batch that waits for `window` may be sent.
+};
+
+struct WriteDestination {
+  std::size_t backlog_bytes = 0;
+  TimePoint acknowledgement_time;                   // Of the last batch of which it applied every write.
+  TimePoint lag_end_time;                           // Shortly after it was last skipped.
+  std::array<BatchStream, priority_count> streams;  // Indexed by Priority.
 };
 
 class WriteSender {

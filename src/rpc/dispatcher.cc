@@ -18,7 +18,8 @@ void Dispatcher::submit(std::unique_ptr<IncomingCall> call) {
 void Dispatcher::dispatch(std::unique_ptr<IncomingCall> call) {
   throttle_.record_call(call->has_caller_late_requests);
   if (Result<Verb*> verb = admit(*call)) {
-    spawn_detached({&executor_, (*verb)->scheduling_class}, run_handler(**verb, std::move(call)));
+    const TaskContext context{&executor_, (*verb)->scheduling_class, call->priority};
+    spawn_detached(context, run_handler(**verb, std::move(call)));
   } else {
     call->message = std::unexpected(std::move(verb).error());
     return_result(std::move(call));

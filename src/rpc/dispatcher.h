@@ -30,6 +30,7 @@ struct IncomingCall {
   NodeId caller;
   TimePoint deadline;
   bool has_caller_late_requests;
+  Priority priority;
   Result<Bytes> message;  // The request, and later the result.
   ShardIndex shard = 0;
   DurablePosition position;  // Of that shard, when the handler returned.

@@ -8,12 +8,15 @@ namespace tabletdb::rpc {
 
 namespace {
 
+constexpr std::uint8_t late_requests_flag = 1;
+constexpr std::uint8_t low_priority_flag = 2;
+
 struct WireHeader {
   VerbId verb;
   CallId call_id;
   Duration::rep timeout_ns;
   FrameType type;
-  std::uint8_t has_late_requests;
+  std::uint8_t flags;
   ShardIndex shard;
   std::uint32_t payload_bytes;
   std::uint32_t payload_checksum;
@@ -45,7 +48,8 @@ void append_frame(Bytes& output, const FrameHeader& header, BytesView payload) {
                   header.call_id,
                   header.timeout.count(),
                   header.type,
-                  static_cast<std::uint8_t>(header.has_late_requests),
+                  static_cast<std::uint8_t>((header.has_late_requests ? late_requests_flag : 0) |
+                                            (header.priority == Priority::low ? low_priority_flag : 0)),
                   header.shard,
                   static_cast<std::uint32_t>(payload.size()),
                   compute_payload_checksum(payload)};
@@ -78,7 +82,8 @@ Result<DecodedFrame> decode_frame(BytesView input, std::size_t max_payload_bytes
     return make_error(ErrorCode::corruption, "RPC frame payload checksum mismatch");
   }
   return DecodedFrame{Frame{{wire.type, wire.shard, wire.call_id, wire.verb, Duration(wire.timeout_ns),
-                             wire.has_late_requests != 0},
+                             (wire.flags & late_requests_flag) != 0,
+                             (wire.flags & low_priority_flag) != 0 ? Priority::low : Priority::normal},
                             payload},
                       size_bytes};
 }

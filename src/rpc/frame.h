@@ -28,11 +28,12 @@ using CallId = std::uint64_t;
 
 struct FrameHeader {
   FrameType type = FrameType::handshake;
-  ShardIndex shard = 0;            // Request, position.
-  CallId call_id = 0;              // Request, response, error.
-  VerbId verb = 0;                 // Request.
-  Duration timeout{};              // Request.
-  bool has_late_requests = false;  // Request. Of the caller's BackgroundThrottle.
+  ShardIndex shard = 0;                  // Request, position.
+  CallId call_id = 0;                    // Request, response, error.
+  VerbId verb = 0;                       // Request.
+  Duration timeout{};                    // Request.
+  bool has_late_requests = false;        // Request. Of the caller's BackgroundThrottle.
+  Priority priority = Priority::normal;  // Request. Low needs format version 4.
 
   friend bool operator==(const FrameHeader&, const FrameHeader&) = default;
 };

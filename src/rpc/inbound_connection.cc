@@ -89,7 +89,7 @@ Result<> InboundConnection::handle_frame(const Frame& frame) {
   dispatchers_.submit(header.shard, std::make_unique<IncomingCall>(
                                         runtime_.executor, sink, *running_calls_.try_enter(), header.call_id,
                                         header.verb, caller_, runtime_.executor.get_deadline(header.timeout),
-                                        header.has_late_requests, Bytes(frame.payload)));
+                                        header.has_late_requests, header.priority, Bytes(frame.payload)));
   return {};
 }
 

@@ -88,7 +88,7 @@ void OutboundConnection::send_queued_calls() {
       continue;
     }
     stream_.send_frame({FrameType::request, call.shard, sent_calls_.add_call(call), call.verb,
-                        call.deadline - executor_.get_time(), call.has_late_requests},
+                        call.deadline - executor_.get_time(), call.has_late_requests, call.priority},
                        request);
     unanswered_bytes_ += request.size();
   }

@@ -25,6 +25,7 @@ class PendingCall : public boost::intrusive::list_base_hook<> {
   Bytes request;  // Unchanged while the call is in a CallQueue.
   TimePoint deadline;
   bool has_late_requests = false;  // Of the caller's BackgroundThrottle.
+  Priority priority = Priority::normal;
   std::optional<Result<Bytes>> result;
   Condition completed;
 

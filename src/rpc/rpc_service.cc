@@ -41,6 +41,9 @@ Task<Result<Bytes>> RpcService::call_raw(ShardAddress target, std::string_view v
   }
   PendingCall call(target.shard, get_verb_id(verb), std::move(request),
                    shard_.get_executor().get_deadline(options.timeout));
+  if (version_gate_.is_active(4)) {
+    call.priority = (co_await get_task_context()).priority;
+  }
   shard_.start_call(target, options.channel, call);
   if (!call.result) {
     co_await call.completed.wait(options.stop, call.deadline);

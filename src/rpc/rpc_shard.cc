@@ -127,7 +127,7 @@ void RpcShard::start_local_call(PendingCall& call) {
   dispatchers_->submit(call.shard, std::make_unique<IncomingCall>(
                                        runtime_.executor, sink, *running_local_calls_.try_enter(),
                                        local_calls_.add_call(call), call.verb, identity_.node, call.deadline,
-                                       call.has_late_requests, std::move(call.request)));
+                                       call.has_late_requests, call.priority, std::move(call.request)));
 }
 
 void RpcShard::deliver_result(IncomingCall& call) {

@@ -29,6 +29,11 @@ constexpr FormatVersion get_first_format_version(SchedulingClass scheduling_clas
   return scheduling_class == SchedulingClass::scan ? 4 : 1;
 }
 
+// Within the foreground class. Low is for the requests of a client that is above its share of a saturated
+// shard. They run after the other tasks, but get at least a fifth of the class's time.
+enum class Priority : std::uint8_t { normal, low };
+inline constexpr std::size_t priority_count = 2;
+
 // Totals since the start of an executor.
 struct CpuUsage {
   std::array<Duration, scheduling_class_count> busy_times{};  // Indexed by SchedulingClass.
@@ -48,8 +53,12 @@ class Executor : public Clock {
  public:
   using Callback = std::move_only_function<void()>;
 
-  // Resumes `coroutine` later, never inside this call. The order within one class is FIFO.
+  // Resumes `coroutine` later, never inside this call. The order within one class and priority is FIFO.
   virtual void schedule(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) = 0;
+  // The same for the foreground class with Priority::low.
+  virtual void schedule_with_low_priority(std::coroutine_handle<> coroutine) = 0;
+  // That with which the running task was scheduled.
+  [[nodiscard]] virtual Priority get_running_priority() const = 0;
   // Thread-safe. Callbacks from one thread run in the order in which they were posted.
   virtual void post(Callback callback) = 0;
   virtual TimerId add_timer(TimePoint deadline, Callback callback) = 0;

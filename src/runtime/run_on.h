@@ -42,7 +42,8 @@ class RemoteCall : public std::suspend_always {
 template <typename Function>
 auto run_on(Executor& target, Function function) -> std::invoke_result_t<Function&> {
   const TaskContext caller = co_await get_task_context();
-  co_return co_await detail::RemoteCall<Function>({&target, caller.scheduling_class}, function);
+  co_return co_await detail::RemoteCall<Function>({&target, caller.scheduling_class, caller.priority},
+                                                  function);
 }
 
 // The same on the caller's shard, in `scheduling_class`.

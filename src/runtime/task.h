@@ -20,6 +20,7 @@ namespace tabletdb {
 struct TaskContext {
   Executor* executor = nullptr;
   SchedulingClass scheduling_class = SchedulingClass::foreground;
+  Priority priority = Priority::normal;  // Ignored in other classes.
 };
 
 // A suspended coroutine and what is needed to resume it. An awaiter builds one in await_suspend.
@@ -31,7 +32,13 @@ class Continuation {
       : coroutine_(coroutine), context_(coroutine.promise().context) {}
 
   // REQUIRES: called once, on the coroutine's shard.
-  void schedule() const { context_.executor->schedule(coroutine_, context_.scheduling_class); }
+  void schedule() const {
+    if (context_.priority == Priority::low && context_.scheduling_class == SchedulingClass::foreground) {
+      context_.executor->schedule_with_low_priority(coroutine_);
+    } else {
+      context_.executor->schedule(coroutine_, context_.scheduling_class);
+    }
+  }
   // The same from any thread.
   void post() const {
     context_.executor->post([continuation = *this] { continuation.schedule(); });
@@ -163,6 +170,16 @@ struct ContextAwaiter : std::suspend_always {
   [[nodiscard]] TaskContext await_resume() const { return context; }
 };
 
+struct PriorityAwaiter : std::suspend_always {
+  Priority priority;
+
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> coroutine) {
+    coroutine.promise().context.priority = priority;
+    return false;
+  }
+};
+
 struct YieldAwaiter : std::suspend_always {
   bool is_conditional = false;
 
@@ -184,6 +201,11 @@ inline void spawn_detached(TaskContext context, Task<> task) {
 }
 
 [[nodiscard]] inline detail::ContextAwaiter get_task_context() { return {}; }
+
+// Applies to the later suspensions of this coroutine and of those that it awaits, but not to its caller.
+[[nodiscard]] inline detail::PriorityAwaiter set_priority(Priority priority) {
+  return {.priority = priority};
+}
 
 // Lets every other runnable task of this class run first.
 [[nodiscard]] inline detail::YieldAwaiter yield() { return {}; }

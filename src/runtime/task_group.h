@@ -17,14 +17,12 @@ class TaskGroup {
   explicit TaskGroup(TaskContext context) : context_(context) {}
 
   // Starts `task` in a later step. Returns false, and drops the task unstarted, once close() has begun.
-  bool spawn(Task<> task) { return spawn(std::move(task), context_.scheduling_class); }
+  bool spawn(Task<> task) { return spawn_in_context(std::move(task), context_); }
   bool spawn(Task<> task, SchedulingClass scheduling_class) {
-    auto holder = gate_.try_enter();
-    if (!holder) {
-      return false;
-    }
-    run_task(std::move(task), *std::move(holder)).schedule({context_.executor, scheduling_class});
-    return true;
+    return spawn_in_context(std::move(task), {context_.executor, scheduling_class});
+  }
+  bool spawn(Task<> task, Priority priority) {
+    return spawn_in_context(std::move(task), {context_.executor, context_.scheduling_class, priority});
   }
   // The same for a coroutine lambda, which is kept alive until its task ends.
   template <std::invocable Function>
@@ -48,6 +46,14 @@ class TaskGroup {
   Task<> join() { return gate_.wait_until_drained(); }
 
  private:
+  bool spawn_in_context(Task<> task, TaskContext context) {
+    auto holder = gate_.try_enter();
+    if (!holder) {
+      return false;
+    }
+    run_task(std::move(task), *std::move(holder)).schedule(context);
+    return true;
+  }
   static detail::DetachedTask run_task(Task<> task, Gate::Holder /*holder*/) {
     // The task's frame is destroyed before the holder, whatever the order in which parameters are.
     Task<> owned_task = std::move(task);

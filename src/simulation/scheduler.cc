@@ -73,6 +73,11 @@ void SimulatedExecutor::schedule(std::coroutine_handle<> coroutine, SchedulingCl
   set_queue_empty(std::to_underlying(scheduling_class), false);
 }
 
+void SimulatedExecutor::schedule_with_low_priority(std::coroutine_handle<> coroutine) {
+  low_priority_tasks_.push_back(coroutine);
+  set_queue_empty(low_priority_queue_index, false);
+}
+
 void SimulatedExecutor::post(Callback callback) {
   posted_callbacks_.push_back(std::move(callback));
   set_queue_empty(posted_queue_index, false);
@@ -140,10 +145,15 @@ void SimulatedExecutor::run_step() {
     set_queue_empty(queue_index, posted_callbacks_.empty());
     callback();
   } else {
-    const std::coroutine_handle<> coroutine = take_front(tasks_[queue_index]);
-    set_queue_empty(queue_index, tasks_[queue_index].empty());
-    cpu_usage_.busy_times[queue_index] += scheduler_.step_duration_;
+    const bool is_low = queue_index == low_priority_queue_index;
+    auto& tasks = is_low ? low_priority_tasks_ : tasks_[queue_index];
+    const std::coroutine_handle<> coroutine = take_front(tasks);
+    set_queue_empty(queue_index, tasks.empty());
+    cpu_usage_.busy_times[is_low ? std::to_underlying(SchedulingClass::foreground) : queue_index] +=
+        scheduler_.step_duration_;
+    running_priority_ = is_low ? Priority::low : Priority::normal;
     coroutine.resume();
+    running_priority_ = Priority::normal;
   }
 }
 

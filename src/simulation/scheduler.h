@@ -63,6 +63,8 @@ class SimulatedExecutor final : public Executor {
   [[nodiscard]] TimePoint get_time() const override { return scheduler_.get_time(); }
   [[nodiscard]] WallTime get_wall_time() const override;
   void schedule(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) override;
+  void schedule_with_low_priority(std::coroutine_handle<> coroutine) override;
+  [[nodiscard]] Priority get_running_priority() const override { return running_priority_; }
   void post(Callback callback) override;
   TimerId add_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override;
@@ -74,9 +76,10 @@ class SimulatedExecutor final : public Executor {
 
  private:
   friend Scheduler;
-  // Queue indexes: the scheduling classes, then these two.
+  // Queue indexes: the scheduling classes, then these three.
   static constexpr std::size_t posted_queue_index = scheduling_class_count;
   static constexpr std::size_t timer_queue_index = scheduling_class_count + 1;
+  static constexpr std::size_t low_priority_queue_index = scheduling_class_count + 2;
 
   [[nodiscard]] bool is_runnable() const { return nonempty_queue_mask_ != 0 && !is_paused_; }
   void set_queue_empty(std::size_t queue_index, bool is_empty);
@@ -86,6 +89,8 @@ class SimulatedExecutor final : public Executor {
 
   Scheduler& scheduler_;
   std::array<std::deque<std::coroutine_handle<>>, scheduling_class_count> tasks_;
+  std::deque<std::coroutine_handle<>> low_priority_tasks_;
+  Priority running_priority_ = Priority::normal;
   std::deque<Callback> posted_callbacks_;
   Scheduler::TimerMap expired_timers_;
   unsigned nonempty_queue_mask_ = 0;

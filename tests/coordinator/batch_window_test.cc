@@ -42,9 +42,8 @@ class BatchWindowTest : public testing::Test {
     return latencies;
   }
 
-  // Those that node 1 has received.
-  std::size_t count_remote_batches() {
-    return cluster.get_shard(1).runtime.sync_points.get_hit_count("replica.write.batch");
+  std::size_t count_received_batches(std::size_t node_index = 1) {
+    return cluster.get_shard(node_index).runtime.sync_points.get_hit_count("replica.write.batch");
   }
   TimePoint get_time() { return cluster.get_simulation().get_executor().get_time(); }
 
@@ -55,11 +54,18 @@ class BatchWindowTest : public testing::Test {
 
 TEST_F(BatchWindowTest, SmallWritesTakeOneCallForEachRoundTrip) {
   constexpr int round_trip_count = 50;
-  const std::size_t initial_count = count_remote_batches();
+  const std::size_t initial_count = count_received_batches();
   const std::vector<Duration> latencies = write_periodically(20 * round_trip_count, round_trip / 20);
-  EXPECT_LE(count_remote_batches() - initial_count, round_trip_count + 2);
+  EXPECT_LE(count_received_batches() - initial_count, round_trip_count + 2);
   EXPECT_LT(latencies[latencies.size() / 2], 2 * round_trip);
   EXPECT_EQ(cluster.read_all_rows(schema).size(), last_key);
+}
+
+TEST_F(BatchWindowTest, TheLocalReplicaTakesFewCallsWhileTheQuorumIsSlow) {
+  constexpr int round_trip_count = 50;
+  const std::size_t initial_count = count_received_batches(0);
+  write_periodically(20 * round_trip_count, round_trip / 20);
+  EXPECT_LE(count_received_batches(0) - initial_count, 3 * round_trip_count);
 }
 
 TEST_F(BatchWindowTest, AWriteToAnIdleReplicaIsNotDelayed) {
@@ -67,10 +73,10 @@ TEST_F(BatchWindowTest, AWriteToAnIdleReplicaIsNotDelayed) {
 }
 
 TEST_F(BatchWindowTest, ALargeWriteIsNotDelayed) {
-  const std::size_t initial_count = count_remote_batches();
+  const std::size_t initial_count = count_received_batches();
   write_periodically(50, round_trip / 4, 16 * kibibyte);
   cluster.get_simulation().run_for(1s);
-  EXPECT_EQ(count_remote_batches() - initial_count, 50);
+  EXPECT_EQ(count_received_batches() - initial_count, 50);
 }
 
 TEST(BatchWindow, AnUnansweredBatchDelaysTheNextForAFewRoundTrips) {

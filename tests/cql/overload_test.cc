@@ -116,6 +116,21 @@ TEST_F(Overload, BackfillOnManyConnectionsTakesNothingFromAClientWithinItsShare)
   }
 }
 
+TEST_F(Overload, BackfillThatSaturatesTheCpuDelaysAnotherClientLittle) {
+  constexpr int request_count = 20'000;
+  SimulatedClient& backfill = add_connection("backfill");
+  simulation.set_step_duration(20us);
+  const Duration idle_latency = measure_latency(insert_text);
+  send_inserts(backfill, request_count);
+  for (const TimePoint end_time = get_time() + 300ms; get_time() < end_time;) {
+    run_statement(insert_text);
+  }
+  EXPECT_LT(measure_latency(insert_text) / 1us, 3 * idle_latency / 1us);
+  EXPECT_LT(cluster.get_shard(0).cql->get_request_statistics().writes.get_request_count(), request_count);
+  simulation.set_step_duration({});
+  EXPECT_EQ(receive_responses(backfill, request_count), 0);
+}
+
 TEST_F(Overload, ConcurrentScansDelayAnotherClientLittle) {
   constexpr StreamId scan_count = 100;
   run_statement(

@@ -1,6 +1,7 @@
 #include "cql/admission/request_queue.h"
 
 #include <deque>
+#include <ranges>
 
 #include <gtest/gtest.h>
 
@@ -79,6 +80,20 @@ class RequestQueueTest : public testing::Test {
     }
   }
 
+  // Each sender adds its count of requests in each cycle, and `completion_count` requests end.
+  void run_cycles_for(Duration duration, const std::vector<std::size_t>& counts,
+                      std::size_t completion_count) {
+    for (auto cycle = duration / 10ms; cycle > 0; --cycle) {
+      for (const auto& [sender, count] : std::views::zip(senders, counts)) {
+        send_requests(sender, count);
+      }
+      simulation.run_for(10ms);
+      for (std::size_t count = completion_count; count > 0 && !running.empty(); --count) {
+        complete_request();
+      }
+    }
+  }
+
   simulation::Simulation simulation{1};
   bool has_flush_backlog = false;
   RequestQueue queue{simulation.get_executor(), {}, [this] { return has_flush_backlog; }};
@@ -146,6 +161,41 @@ TEST_F(RequestQueueTest, FlowsWhoseRequestsDoNotEndLeaveMemoryForOthers) {
   Sender& live = add_sender({.host = "live"});
   send_requests(live, 80);
   EXPECT_EQ(live.backlog_count, 0);
+}
+
+TEST_F(RequestQueueTest, ALastingExcessHasLowPriorityOnlyBesideAClientWithinItsShare) {
+  const Sender& backfill = add_sender({.host = "backfill"});
+  const Sender& live = add_sender({.host = "live"});
+  run_cycles_for(500ms, {10}, 500);
+  run_cycles_for(500ms, {3000}, 500);
+  EXPECT_EQ(queue.get_priority(*backfill.flow), Priority::normal);
+  run_cycles_for(10ms, {3000, 10}, 500);
+  EXPECT_EQ(queue.get_priority(*backfill.flow), Priority::low);
+  EXPECT_EQ(queue.get_priority(*live.flow), Priority::normal);
+  run_cycles_for(1100ms, {3000}, 500);
+  EXPECT_EQ(queue.get_priority(*backfill.flow), Priority::normal);
+}
+
+TEST_F(RequestQueueTest, ABurstKeepsItsPriority) {
+  const Sender& bursty = add_sender({.host = "bursty"});
+  add_sender({.host = "live"});
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    run_cycles_for(50ms, {800, 10}, 100);
+    EXPECT_EQ(queue.get_priority(*bursty.flow), Priority::normal);
+    run_cycles_for(200ms, {10, 10}, 1000);
+  }
+}
+
+TEST_F(RequestQueueTest, TwoClientsWithLastingBacklogsHaveEqualPriority) {
+  Sender& backfill = add_sender({.host = "backfill"});
+  backfill.cost *= 10;
+  add_sender({.host = "other"});
+  run_cycles_for(1s, {1000, 1000}, 200);
+  EXPECT_EQ(queue.get_priority(*backfill.flow), Priority::low);
+  run_cycles_for(3s, {1000, 1000}, 200);
+  for (const Sender& sender : senders) {
+    EXPECT_EQ(queue.get_priority(*sender.flow), Priority::normal);
+  }
 }
 
 TEST_F(RequestQueueTest, FlushBacklogLowersTheLimitUntilItEnds) {

@@ -182,6 +182,18 @@ TEST_F(FaultTest, IdleConnectionsToANodeShareOneHeartbeatAndAllNoticeAPause) {
   }
 }
 
+TEST_F(FaultTest, HandlerHasThePriorityOfItsCaller) {
+  for (const ShardAddress& target : {server.get_address(), client.get_address(1)}) {
+    for (const Priority priority : {Priority::low, Priority::normal}) {
+      const auto call_target = [&]() -> Task<Result<EchoResponse>> {
+        co_await set_priority(priority);
+        co_return co_await service.call(target, EchoRequest{});
+      };
+      EXPECT_EQ(run(client, call_target()).value().priority, priority);
+    }
+  }
+}
+
 TEST_F(FaultTest, SlowPeerFailsNoCallBeforeItsTimeout) {
   EXPECT_TRUE(call_server());
   server.process.set_paused(true);

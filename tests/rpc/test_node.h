@@ -16,6 +16,7 @@ struct EchoResponse {
   NodeId caller;
   Duration remaining_time{};
   SchedulingClass scheduling_class{};
+  Priority priority{};
 };
 
 // Returns `payload` after `delay`, or `error`.
@@ -66,9 +67,12 @@ struct TestNode {
     if (request.error) {
       co_return std::unexpected(*request.error);
     }
-    co_return EchoResponse{std::move(request.payload), shard, context.caller,
+    co_return EchoResponse{std::move(request.payload),
+                           shard,
+                           context.caller,
                            context.deadline - task_context.executor->get_time(),
-                           task_context.scheduling_class};
+                           task_context.scheduling_class,
+                           task_context.priority};
   }
 
   Task<Result<Acknowledgement>> block(ShardIndex shard, BlockRequest /*request*/, CallContext context) {

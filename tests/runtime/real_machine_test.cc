@@ -123,6 +123,23 @@ TEST_F(RealMachineTest, EveryClassAndEventProgressesOnSaturatedShard) {
   });
 }
 
+TEST_F(RealMachineTest, LowPriorityTasksKeepTheirPriority) {
+  machine->run_blocking(0, [&]() -> Task<> {
+    std::vector<Priority> priorities;
+    const auto record_priority = [&]() -> Task<> {
+      priorities.push_back(runtime.executor.get_running_priority());
+      co_await sleep_for(1ms);
+      EXPECT_EQ(runtime.executor.get_running_priority(), (co_await get_task_context()).priority);
+    };
+    TaskGroup tasks(runtime.executor);
+    tasks.spawn(record_priority(), Priority::low);
+    tasks.spawn(record_priority());
+    co_await tasks.join();
+    EXPECT_EQ(std::ranges::count(priorities, Priority::low), 1);
+    EXPECT_EQ(priorities.size(), 2);
+  });
+}
+
 // The kernel hands over a limited number of completions in one system call.
 TEST_F(RealMachineTest, BurstOfCompletionsReachesSaturatedShard) {
   const auto listener = runtime.transport.listen({"127.0.0.1", 0}).value();

@@ -53,6 +53,25 @@ TEST(RunQueuesTest, CatchUpKeepsOnlyASmallShareWhileRequestsQueueUp) {
   }
 }
 
+TEST(RunQueuesTest, LowPriorityRunsLastButGetsAFifthOfTheForegroundTime) {
+  constexpr SchedulingClass foreground = SchedulingClass::foreground;
+  RunQueues queues;
+  queues.push_task(std::noop_coroutine(), foreground, Priority::low);
+  EXPECT_TRUE(queues.has_tasks());
+  EXPECT_EQ(queues.choose_class(), foreground);
+  EXPECT_EQ(queues.choose_priority(foreground), Priority::low);
+  queues.charge_time(foreground, 5ms, Priority::low);
+  queues.push_task(std::noop_coroutine(), foreground);
+  EXPECT_EQ(queues.choose_priority(foreground), Priority::normal);
+  int low_slice_count = 0;
+  for (int slice = 0; slice < 1000; ++slice) {
+    const Priority priority = queues.choose_priority(foreground);
+    queues.charge_time(foreground, low_priority_slice, priority);
+    low_slice_count += priority == Priority::low ? 1 : 0;
+  }
+  EXPECT_EQ(low_slice_count, 200);
+}
+
 TEST(RunQueuesTest, IdleClassEarnsNoCredit) {
   RunQueues queues;
   queues.push_task(std::noop_coroutine(), SchedulingClass::foreground);

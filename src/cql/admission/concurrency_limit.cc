@@ -4,14 +4,11 @@
 #include <numeric>
 #include <utility>
 
-#include "base/bytes.h"
-
 namespace tabletdb::cql {
 
 namespace {
 
-// About 1,000 and 120 single-row writes.
-constexpr std::size_t min_uncontended_cost = 4 * mebibyte;
+// About 120 single-row writes.
 constexpr std::size_t min_contended_cost = 512 * kibibyte;
 // The shard is saturated above this mean wait for the core, or above this percentage of the wall time in
 // tasks. System calls take most of the rest.
@@ -19,8 +16,6 @@ constexpr Duration max_cpu_delay = 2ms;
 constexpr int max_busy_percentage = 80;
 // Requests that take less than the wall time divided by this are not the cause of either.
 constexpr int min_load_divisor = 5;
-// Bridges the gaps between the requests of a client with a low rate.
-constexpr Duration contention_validity = 1s;
 // Each flush ends the backlog for a moment.
 constexpr Duration flush_backlog_validity = 500ms;
 

@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "base/bytes.h"
 #include "runtime/executor.h"
 
 namespace tabletdb::cql {
@@ -14,6 +15,10 @@ namespace tabletdb::cql {
 class ConcurrencyLimit {
  public:
   static constexpr Duration control_period = std::chrono::milliseconds(20);
+  // About 1,000 single-row writes.
+  static constexpr std::size_t min_uncontended_cost = 4 * mebibyte;
+  // Bridges the gaps between the requests of a client with a low rate.
+  static constexpr Duration contention_validity = std::chrono::seconds(1);
 
   // `has_flush_backlog` tells whether the shard's memtables fill faster than they are flushed.
   ConcurrencyLimit(const Executor& executor, std::size_t max_cost, std::function<bool()> has_flush_backlog);
@@ -27,6 +32,7 @@ class ConcurrencyLimit {
     has_client_without_backlog_ |= !has_client_backlog;
   }
   [[nodiscard]] std::size_t get_cost() const { return cost_; }
+  [[nodiscard]] bool is_reduced() const { return cost_ < max_cost_; }
 
  private:
   const Executor& executor_;

@@ -27,14 +27,15 @@ struct RequestQueue::Waiter {
   RequestPermit permit;
   RequestPermit::StartCallback callback;
   TimePoint deadline;
+  std::size_t cost;
 };
 
 struct RequestFlow : ShareNode, boost::intrusive::list_base_hook<> {
-  RequestFlow(RequestQueue& request_queue, const ShareNode& client_node, Pointer kind_node)
+  RequestFlow(RequestQueue& request_queue, ShareNode& client_node, Pointer kind_node)
       : ShareNode(std::move(kind_node)), queue(request_queue), client(client_node) {}
 
   RequestQueue& queue;
-  const ShareNode& client;
+  ShareNode& client;
   std::size_t memory_bytes = 0;  // Of small frames.
   // What recent requests have cost beyond their frames: the rows of a read, or the keys of an IN list.
   std::size_t mean_excess_cost = 0;
@@ -99,12 +100,15 @@ void RequestPermit::set_running_cost(std::size_t cost) {
   flow_->change_running_cost(std::exchange(running_cost_, cost), cost);
 }
 
+Priority RequestPermit::get_priority() const { return flow_->queue.get_priority(*flow_); }
+
 bool RequestPermit::try_start() {
   RequestQueue& queue = flow_->queue;
   if (std::exchange(queue.last_client_, &flow_->client) != &flow_->client) {
     queue.concurrency_limit_.record_contention(flow_->client.is_waiting());
   }
   queue.concurrency_limit_.update_limit(queue.executor_.get_time());
+  queue.record_share_use(flow_->client);
   if (!flow_->waiters.empty() || !queue.can_start(*this)) {
     return false;
   }
@@ -209,11 +213,44 @@ bool RequestQueue::has_memory_waiters(std::size_t memory_bytes) const {
                                                  : memory_waiter_count_) > 0;
 }
 
+Priority RequestQueue::get_priority(const RequestFlow& flow) const {
+  return has_low_priority(flow.client) ? Priority::low : Priority::normal;
+}
+
+bool RequestQueue::has_low_priority(const ShareNode& client) const {
+  return client.get_excess_timer().has_lasting_excess() && executor_.get_time() < protection_end_time_ &&
+         &client != protected_client_;
+}
+
+// Above its share, a client has a quarter more than its part of all running and waiting requests. So a client
+// that another one has pushed into a backlog is not. One that is alone is treated as one of two.
+void RequestQueue::record_share_use(ShareNode& client) {
+  const TimePoint now = executor_.get_time();
+  const bool is_above_share = (client.is_waiting() || concurrency_limit_.is_reduced()) &&
+                              4 * client.get_total_cost() * std::max(client.compute_share_divisor(), 2UZ) >
+                                  5 * root_->get_total_cost();
+  ExcessTimer& timer = client.get_excess_timer();
+  timer.record_request(now, is_above_share, client.is_waiting());
+  if (!is_above_share && timer.deserves_protection()) {
+    protection_end_time_ = now + ConcurrencyLimit::contention_validity;
+    protected_client_ = &client;
+  } else if (has_low_priority(client)) {
+    low_priority_end_time_ = now + ConcurrencyLimit::contention_validity;
+  }
+}
+
 bool RequestQueue::can_start(const RequestPermit& permit) const {
   const std::size_t limit = concurrency_limit_.get_cost();
   const RequestFlow& flow = *permit.flow_;
-  return root_->get_running_cost() < limit || flow.client.get_running_cost() == 0 ||
-         flow.get_running_cost() + permit.estimate_cost() <= limit / flow.compute_share_divisor();
+  if (root_->get_running_cost() < limit || flow.client.get_running_cost() == 0) {
+    return true;
+  }
+  // A limit that is low because of one client does not make the bursts of the others wait.
+  const bool is_protected =
+      executor_.get_time() < low_priority_end_time_ && flow.client.get_excess_timer().deserves_protection();
+  const std::size_t shared_cost =
+      is_protected ? std::max(limit, ConcurrencyLimit::min_uncontended_cost) : limit;
+  return flow.get_running_cost() + permit.estimate_cost() <= shared_cost / flow.compute_share_divisor();
 }
 
 void RequestQueue::enqueue_request(RequestPermit permit, RequestPermit::StartCallback callback,
@@ -223,9 +260,11 @@ void RequestQueue::enqueue_request(RequestPermit permit, RequestPermit::StartCal
     flow.set_waiting(true);
     waiting_flows_.push_back(flow);
   }
+  const std::size_t cost = permit.estimate_cost();
+  flow.change_waiting_cost(0, cost);
   flow.waiters.insert(
       flow.waiters.begin() + static_cast<std::ptrdiff_t>(std::min(max_index, flow.waiters.size())),
-      {std::move(permit), std::move(callback), deadline});
+      {std::move(permit), std::move(callback), deadline, cost});
   if (!check_timer_) {
     schedule_check();
   }
@@ -234,6 +273,7 @@ void RequestQueue::enqueue_request(RequestPermit permit, RequestPermit::StartCal
 void RequestQueue::dequeue_request(RequestFlow& flow, bool should_start) {
   Waiter waiter = std::move(flow.waiters.front());
   flow.waiters.pop_front();
+  flow.change_waiting_cost(waiter.cost, 0);
   if (flow.waiters.empty()) {
     flow.set_waiting(false);
     waiting_flows_.erase(waiting_flows_.iterator_to(flow));
@@ -264,6 +304,9 @@ void RequestQueue::schedule_check() {
   check_timer_.emplace(executor_, executor_.get_deadline(ConcurrencyLimit::control_period), [this] {
     schedule_check();
     concurrency_limit_.update_limit(executor_.get_time());
+    for (const RequestFlow& flow : waiting_flows_) {
+      record_share_use(flow.client);
+    }
     start_waiting_requests();
     shed_expired_requests();
   });

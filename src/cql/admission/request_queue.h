@@ -2,12 +2,11 @@
 // memory of its frame, and its cost while it runs. docs/reference/overload.md has the rules for users.
 //
 // - A request starts at once while the running cost is below the concurrency limit, or if its flow stays
-// within
-//   its share of that limit. Otherwise it waits, and the flow that runs least goes first (share_tree.h).
+//   within its share of that limit. Otherwise it waits, and the flow that runs least goes first.
+// - A client that stays above its share runs with Priority::low while another one is within its own.
 // - A flow above its share of the memory is not read further.
 // - A request is shed when it has waited for max_wait. Most of a long backlog is in the client, where its age
-// is
-//   unknown; so a flow that has been out of memory for max_wait sheds the requests that do not fit.
+//   is unknown; so a flow that has been out of memory for max_wait sheds the requests that do not fit.
 //
 // A cost is in bytes, with request_overhead_bytes for the fixed work of a request. Single shard.
 #pragma once
@@ -39,6 +38,7 @@ class RequestPermit {
   ~RequestPermit() { release_resources(); }
 
   [[nodiscard]] bool is_running() const { return running_cost_ > 0; }
+  [[nodiscard]] Priority get_priority() const;
   // Fails if the request has to wait. REQUIRES: !is_running().
   [[nodiscard]] bool try_start();
   // Calls `callback` in a later step. The request was shed unless the permit then is running.
@@ -80,6 +80,8 @@ class RequestQueue {
 
   [[nodiscard]] FlowPointer create_flow(const ClientIdentity& client, RequestKind kind);
 
+  [[nodiscard]] Priority get_priority(const RequestFlow& flow) const;
+
   // REQUIRES: memory_bytes <= max_small_request_bytes.
   [[nodiscard]] std::optional<RequestPermit> try_acquire(const FlowPointer& flow, std::size_t memory_bytes);
   // Returns nothing if the request is shed. Fails only with `cancelled`.
@@ -93,6 +95,8 @@ class RequestQueue {
   friend RequestFlow;
   struct Waiter;
 
+  [[nodiscard]] bool has_low_priority(const ShareNode& client) const;
+  void record_share_use(ShareNode& client);
   [[nodiscard]] bool can_start(const RequestPermit& permit) const;
   void enqueue_request(RequestPermit permit, RequestPermit::StartCallback callback, TimePoint deadline,
                        std::size_t max_index = SIZE_MAX);
@@ -115,6 +119,9 @@ class RequestQueue {
   boost::intrusive::list<RequestFlow, boost::intrusive::base_hook<boost::intrusive::list_base_hook<>>>
       waiting_flows_;
   std::optional<ScopedTimer> check_timer_;
+  TimePoint protection_end_time_ = TimePoint::min();    // Shortly after the last request within a share.
+  const ShareNode* protected_client_ = nullptr;         // Of that request. Only compared.
+  TimePoint low_priority_end_time_ = TimePoint::min();  // Shortly after the last one with Priority::low.
   bool is_dequeuing_ = false;
 };
 

@@ -43,6 +43,12 @@ void ShareNode::change_running_cost(std::size_t removed_cost, std::size_t added_
   }
 }
 
+void ShareNode::change_waiting_cost(std::size_t removed_cost, std::size_t added_cost) {
+  for (ShareNode* node = this; node != nullptr; node = node->parent_.get()) {
+    node->waiting_cost_ = node->waiting_cost_ - removed_cost + added_cost;
+  }
+}
+
 void ShareNode::set_waiting(bool should_wait) {
   for (ShareNode* node = this; node->parent_ && node->is_linked() != should_wait;
        node = node->parent_.get()) {

@@ -9,6 +9,8 @@
 
 #include <boost/intrusive/set.hpp>
 
+#include "cql/admission/excess_timer.h"
+
 namespace tabletdb::cql {
 
 class ShareNode : public boost::intrusive::set_base_hook<> {
@@ -27,16 +29,21 @@ class ShareNode : public boost::intrusive::set_base_hook<> {
   void add_request();
   void remove_request();
   void change_running_cost(std::size_t removed_cost, std::size_t added_cost);
+  void change_waiting_cost(std::size_t removed_cost, std::size_t added_cost);
   void set_waiting(bool should_wait);
 
   // Of the subtree.
   [[nodiscard]] bool is_waiting() const { return is_linked(); }
   [[nodiscard]] std::size_t get_running_cost() const { return running_cost_; }
+  [[nodiscard]] std::size_t get_total_cost() const { return running_cost_ + waiting_cost_; }
   // The node's share is the capacity divided by this. An inactive node is counted as active.
   [[nodiscard]] std::size_t compute_share_divisor() const;
   // Follows the waiting child with the lowest running cost at each level; among equal ones, that whose cost
   // changed longest ago. Null if no leaf waits.
   [[nodiscard]] ShareNode* find_next_leaf();
+  // Used only in the node of a client.
+  [[nodiscard]] ExcessTimer& get_excess_timer() { return excess_timer_; }
+  [[nodiscard]] const ExcessTimer& get_excess_timer() const { return excess_timer_; }
 
  private:
   struct HasLowerCost {
@@ -48,7 +55,9 @@ class ShareNode : public boost::intrusive::set_base_hook<> {
   Pointer parent_;
   std::size_t active_count_ = 0;  // Of requests in a leaf, and otherwise of children.
   std::size_t running_cost_ = 0;
+  std::size_t waiting_cost_ = 0;
   boost::intrusive::multiset<ShareNode, boost::intrusive::compare<HasLowerCost>> waiting_children_;
+  ExcessTimer excess_timer_;
   std::string name_;  // Empty for the root and the leaves.
   std::map<std::string, std::weak_ptr<ShareNode>> named_children_;
 };

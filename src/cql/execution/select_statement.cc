@@ -165,6 +165,7 @@ class SelectStatement final : public Statement {
       // The running statements can wait for memory, so those that wait for them may hold only half of it.
       if (context.output.get_budget().get_share_bytes() > 0) {
         co_await context.permit.wait_for_turn(builder.get_memory_bytes() > request_overhead_bytes);
+        co_await set_priority(context.permit.get_priority());
       }
       read_bytes = builder.awaits_scan()
                        ? PageBuilder::initial_min_read_bytes

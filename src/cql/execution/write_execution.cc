@@ -233,7 +233,8 @@ void check_batch_size(std::size_t statement_count) {
 }
 
 Task<CqlResult<Semaphore::Permit>> acquire_evaluation_permit(const ShardServices& services) {
-  Semaphore& permits = services.coordinator.get_write_admission().evaluation_permits;
+  Semaphore& permits = services.coordinator.get_write_admission().get_evaluation_permits(
+      services.runtime.executor.get_running_priority());
   if (auto evaluation_permit = permits.try_acquire()) {
     co_return *std::move(evaluation_permit);
   }
@@ -245,7 +246,8 @@ std::optional<SingleWrite> try_start_single_write(const ShardServices& services,
                                                   const EvaluationContext& evaluation,
                                                   const QueryOptions& options) {
   coordinator::WriteAdmission& admission = services.coordinator.get_write_admission();
-  const std::optional<Semaphore::Permit> evaluation_permit = admission.evaluation_permits.try_acquire();
+  const std::optional<Semaphore::Permit> evaluation_permit =
+      admission.get_evaluation_permits(services.runtime.executor.get_running_priority()).try_acquire();
   WriteSet writes;
   if (!evaluation_permit || plan.is_transactional() ||
       !catch_cql_error([&] { plan.add_mutations(evaluation, *options.default_timestamp, writes); }) ||

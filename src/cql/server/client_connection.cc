@@ -175,6 +175,7 @@ Task<Result<>> ClientConnection::read_frames() {
     }
     const BytesView body = unread_.substr(frame_header_bytes, body_bytes);
     const FlowPointer& flow = handler_.select_flow(*header, body);
+    co_await set_priority(shard_.queue.get_priority(*flow));
     std::optional<RequestPermit> permit = shard_.queue.try_acquire(flow, memory_bytes);
     if (!permit) {
       shard_.services.runtime.sync_points.mark("cql.connection_backpressure");
@@ -190,20 +191,18 @@ Task<Result<>> ClientConnection::read_frames() {
 
 Task<Result<>> ClientConnection::fill_buffer() {
   co_await maybe_yield();
-  if (filled_bytes_ < buffer_.size() && std::exchange(has_shed_request_, false)) {
+  const bool is_shedding = std::exchange(has_shed_request_, false);
+  if (is_shedding && filled_bytes_ < buffer_.size()) {
     const Duration delay =
         shedding_read_interval * static_cast<std::int64_t>(shard_.statistics.connection_count);
+    if (unread_.size() < get_buffer_share_bytes()) {
+      resize_buffer(get_buffer_share_bytes());
+      burst_buffer_permit_.reset();
+    }
     co_await sleep_for(std::min(delay, max_shedding_read_delay), socket_tasks_.get_stop_token());
   }
+  resize_buffer(choose_buffer_bytes(is_shedding));
   const std::size_t kept_bytes = unread_.size();
-  if (const std::size_t buffer_bytes = choose_buffer_bytes(); buffer_bytes != buffer_.size()) {
-    Bytes buffer(buffer_bytes, '\0');
-    std::ranges::copy(unread_, buffer.begin());
-    buffer_.swap(buffer);
-  } else if (unread_.begin() != buffer_.data()) {
-    std::ranges::copy(unread_, buffer_.begin());
-  }
-  unread_ = BytesView(buffer_).substr(0, kept_bytes);
   CO_ASSIGN_OR_RETURN(const std::size_t read_bytes,
                       co_await socket_->read_some(std::span(buffer_).subspan(kept_bytes)));
   filled_bytes_ = kept_bytes + read_bytes;
@@ -211,10 +210,34 @@ Task<Result<>> ClientConnection::fill_buffer() {
   co_return {};
 }
 
-std::size_t ClientConnection::choose_buffer_bytes() {
-  const std::size_t share_bytes = std::clamp(
+void ClientConnection::resize_buffer(std::size_t buffer_bytes) {
+  if (buffer_bytes != buffer_.size()) {
+    Bytes buffer(buffer_bytes, '\0');
+    std::ranges::copy(unread_, buffer.begin());
+    buffer_.swap(buffer);
+  } else if (unread_.begin() != buffer_.data()) {
+    std::ranges::copy(unread_, buffer_.begin());
+  }
+  unread_ = BytesView(buffer_).substr(0, unread_.size());
+}
+
+std::size_t ClientConnection::get_buffer_share_bytes() const {
+  return std::clamp(
       std::bit_floor(shard_.memory_limits.socket_buffer_bytes / shard_.statistics.connection_count),
       min_read_buffer_bytes, max_read_buffer_bytes);
+}
+
+std::size_t ClientConnection::choose_buffer_bytes(bool is_shedding) {
+  const std::size_t share_bytes = get_buffer_share_bytes();
+  // Frames that are shed leave the buffer at once, so many connections take turns with a few large buffers.
+  if (is_shedding && buffer_.size() <= max_read_buffer_bytes && share_bytes < max_read_buffer_bytes &&
+      shard_.burst_buffer_bytes.get_available() > shard_.memory_limits.socket_buffer_bytes) {
+    if (auto permit = shard_.burst_buffer_bytes.try_acquire(max_read_buffer_bytes)) {
+      has_waited_for_permit_ = false;
+      burst_buffer_permit_ = *std::move(permit);
+      return max_read_buffer_bytes;
+    }
+  }
   // The second half of that memory is for the connections within their share of the request queue.
   if (std::exchange(has_waited_for_permit_, false) &&
       shard_.burst_buffer_bytes.get_available() < shard_.memory_limits.socket_buffer_bytes) {
@@ -383,7 +406,8 @@ void ClientConnection::submit_request(const FrameHeader& header, Bytes body, Req
 }
 
 void ClientConnection::start_request(const FrameHeader& header, Bytes body, RequestPermit permit) {
-  if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(permit)))) {
+  const Priority priority = permit.get_priority();
+  if (!request_tasks_.spawn(handler_.handle_request(header, std::move(body), std::move(permit)), priority)) {
     writer_.send_response(header.stream, encode_error(make_shutdown_error(get_driver_kind())));
   }
 }

@@ -39,7 +39,10 @@ class ClientConnection {
   Task<Result<>> fill_buffer();
   // This connection's share of the shard's socket buffers, and more while reads fill the buffer. A backlog
   // then moves from the socket to the request queue.
-  [[nodiscard]] std::size_t choose_buffer_bytes();
+  [[nodiscard]] std::size_t choose_buffer_bytes(bool is_shedding);
+  [[nodiscard]] std::size_t get_buffer_share_bytes() const;
+  // Moves the unread bytes to the start.
+  void resize_buffer(std::size_t buffer_bytes);
   Task<Result<>> read_large_frame(FrameHeader header, std::size_t memory_bytes);
   // Reads as much as the shard's memory for incomplete frames allows, and then waits for the body's permit.
   Task<Result<>> admit_body(const FrameHeader& header, LargeBody& body, std::size_t memory_bytes);

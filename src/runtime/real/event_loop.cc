@@ -65,10 +65,19 @@ WallTime EventLoop::get_wall_time() const {
 }
 
 void EventLoop::schedule(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) {
+  push_task(coroutine, scheduling_class, Priority::normal);
+}
+
+void EventLoop::schedule_with_low_priority(std::coroutine_handle<> coroutine) {
+  push_task(coroutine, SchedulingClass::foreground, Priority::low);
+}
+
+void EventLoop::push_task(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class,
+                          Priority priority) {
   if (!run_queues_.has_tasks(scheduling_class)) {
     backlog_start_times_[std::to_underlying(scheduling_class)] = get_time();
   }
-  run_queues_.push_task(coroutine, scheduling_class);
+  run_queues_.push_task(coroutine, scheduling_class, priority);
 }
 
 // A task that ends a sleep is scheduled with the time from before the sleep.
@@ -90,6 +99,9 @@ TimerId EventLoop::add_timer(TimePoint deadline, Callback callback) {
 bool EventLoop::should_yield() {
   const TimePoint now = update_time();
   const Duration elapsed = now - slice_start_time_;
+  if (running_priority_ == Priority::low) {
+    return elapsed >= low_priority_slice;
+  }
   if (running_class_ == SchedulingClass::foreground) {
     return elapsed >= foreground_slice;
   }
@@ -133,14 +145,16 @@ void EventLoop::run_expired_timers() {
 
 void EventLoop::run_time_slice() {
   running_class_ = run_queues_.choose_class();
+  running_priority_ = run_queues_.choose_priority(running_class_);
   slice_start_time_ = update_time();
-  while (const std::coroutine_handle<> coroutine = run_queues_.pop_task(running_class_)) {
+  while (const std::coroutine_handle<> coroutine = run_queues_.pop_task(running_class_, running_priority_)) {
     coroutine.resume();
     if (should_yield()) {
       break;
     }
   }
-  run_queues_.charge_time(running_class_, get_time() - slice_start_time_);
+  run_queues_.charge_time(running_class_, get_time() - slice_start_time_,
+                          std::exchange(running_priority_, Priority::normal));
 }
 
 bool EventLoop::has_pending_events(TimePoint now) const {

@@ -29,6 +29,8 @@ class EventLoop final : public Executor {
   [[nodiscard]] TimePoint get_time() const override { return time_.load(std::memory_order_relaxed); }
   [[nodiscard]] WallTime get_wall_time() const override;
   void schedule(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) override;
+  void schedule_with_low_priority(std::coroutine_handle<> coroutine) override;
+  [[nodiscard]] Priority get_running_priority() const override { return running_priority_; }
   void post(Callback callback) override;
   TimerId add_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override { timers_.erase(timer); }
@@ -38,6 +40,7 @@ class EventLoop final : public Executor {
 
  private:
   TimePoint update_time();
+  void push_task(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class, Priority priority);
   void poll_for_events();
   void wait_for_events();
   void run_expired_timers();
@@ -54,6 +57,7 @@ class EventLoop final : public Executor {
   TimePoint timer_check_time_;
   TimePoint slice_start_time_;
   SchedulingClass running_class_ = SchedulingClass::foreground;
+  Priority running_priority_ = Priority::normal;
   bool is_stop_requested_ = false;
   PostQueue posted_callbacks_;
   FileDescriptor wake_up_event_;

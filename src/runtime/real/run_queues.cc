@@ -5,12 +5,15 @@
 
 namespace tabletdb::real {
 
-void RunQueues::push_task(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class) {
-  queues_[std::to_underlying(scheduling_class)].tasks.push_back(coroutine);
+void RunQueues::push_task(std::coroutine_handle<> coroutine, SchedulingClass scheduling_class,
+                          Priority priority) {
+  (priority == Priority::low ? low_priority_tasks_ : queues_[std::to_underlying(scheduling_class)].tasks)
+      .push_back(coroutine);
 }
 
-std::coroutine_handle<> RunQueues::pop_task(SchedulingClass scheduling_class) {
-  auto& tasks = queues_[std::to_underlying(scheduling_class)].tasks;
+std::coroutine_handle<> RunQueues::pop_task(SchedulingClass scheduling_class, Priority priority) {
+  auto& tasks =
+      priority == Priority::low ? low_priority_tasks_ : queues_[std::to_underlying(scheduling_class)].tasks;
   if (tasks.empty()) {
     return nullptr;
   }
@@ -20,16 +23,19 @@ std::coroutine_handle<> RunQueues::pop_task(SchedulingClass scheduling_class) {
 }
 
 bool RunQueues::has_tasks() const {
-  return std::ranges::any_of(queues_, [](const Queue& queue) { return !queue.tasks.empty(); });
+  return !low_priority_tasks_.empty() ||
+         std::ranges::any_of(queues_, [](const Queue& queue) { return !queue.tasks.empty(); });
 }
 
 bool RunQueues::has_tasks(SchedulingClass scheduling_class) const {
-  return !queues_[std::to_underlying(scheduling_class)].tasks.empty();
+  return !queues_[std::to_underlying(scheduling_class)].tasks.empty() ||
+         (scheduling_class == SchedulingClass::foreground && !low_priority_tasks_.empty());
 }
 
 SchedulingClass RunQueues::choose_class() {
-  const auto chosen = std::ranges::min_element(
-      queues_, {}, [](const Queue& queue) { return queue.tasks.empty() ? UINT64_MAX : queue.virtual_time; });
+  const auto chosen = std::ranges::min_element(queues_, {}, [this](const Queue& queue) {
+    return has_tasks(static_cast<SchedulingClass>(&queue - queues_.data())) ? queue.virtual_time : UINT64_MAX;
+  });
   const std::uint64_t origin = chosen->virtual_time;
   for (Queue& queue : queues_) {
     queue.virtual_time -= std::min(queue.virtual_time, origin);
@@ -37,16 +43,27 @@ SchedulingClass RunQueues::choose_class() {
   return static_cast<SchedulingClass>(chosen - queues_.begin());
 }
 
-void RunQueues::charge_time(SchedulingClass scheduling_class, Duration cpu_time) {
+Priority RunQueues::choose_priority(SchedulingClass scheduling_class) const {
+  const bool is_low = scheduling_class == SchedulingClass::foreground && !low_priority_tasks_.empty() &&
+                      (queues_[std::to_underlying(scheduling_class)].tasks.empty() ||
+                       low_priority_credit_ >= low_priority_slice);
+  return is_low ? Priority::low : Priority::normal;
+}
+
+void RunQueues::charge_time(SchedulingClass scheduling_class, Duration cpu_time, Priority priority) {
   // A longer slice means that the thread was descheduled or paused, for which the class is not responsible.
   constexpr Duration max_charged_time = 5ms;
   constexpr Duration max_foreground_burst = 5ms;
+  constexpr int normal_priority_weight = 4;
   constexpr int backlogged_catch_up_cost = 5;
   cpu_time = std::min(cpu_time, max_charged_time);
   const std::size_t index = std::to_underlying(scheduling_class);
   usage_.busy_times[index] += cpu_time;
   if (scheduling_class == SchedulingClass::foreground) {
     foreground_backlog_time_ = has_tasks(scheduling_class) ? foreground_backlog_time_ + cpu_time : Duration();
+    const Duration credit =
+        low_priority_credit_ + (priority == Priority::low ? -cpu_time : cpu_time / normal_priority_weight);
+    low_priority_credit_ = low_priority_tasks_.empty() ? Duration() : std::max(credit, Duration());
   } else if (scheduling_class == SchedulingClass::catch_up &&
              foreground_backlog_time_ > max_foreground_burst) {
     cpu_time *= backlogged_catch_up_cost;
