@@ -11,7 +11,6 @@
 #include "balancer/schedule_planner.h"
 #include "balancer/space_planner.h"
 #include "balancer/wait_description.h"
-#include "topology/loss_markers.h"
 
 namespace tabletdb::balancer {
 

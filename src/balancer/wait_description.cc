@@ -3,6 +3,7 @@
 #include <map>
 
 #include "balancer/schedule_planner.h"
+#include "topology/loss_markers.h"
 
 namespace tabletdb::balancer {
 
