@@ -84,6 +84,17 @@ class BalanceScheduler {
       co_return;
     }
     const std::vector<std::vector<std::uint32_t>> groups = co_await list_source_groups();
+    // A small table can have all the requests, and the pass for ring shares has spread it. Its replicas would
+    // fill every gap that large tablets leave, so they move for bytes only if those do not suffice.
+    keeps_small_tables_ = metric == &Load::bytes;
+    co_await schedule_groups(groups, step_count);
+    if (std::exchange(keeps_small_tables_, false) &&
+        compute_scheduled_deviation(model_) > 2 * byte_tolerance) {
+      co_await schedule_groups(groups, step_count);
+    }
+  }
+
+  Task<> schedule_groups(const std::vector<std::vector<std::uint32_t>>& groups, int step_count) {
     for (int step = 1; step <= step_count; ++step) {
       withheld_fraction_ = 1 - (static_cast<double>(step) / step_count);
       co_await sweep_groups(groups, Sweep::by_shard);
@@ -199,7 +210,7 @@ class BalanceScheduler {
       return false;
     }
     return metric_ == &Load::bytes
-               ? !is_negligible
+               ? !is_negligible && !(keeps_small_tables_ && model_.tables[tablet.table].is_small)
                : get_table_excess(tablet, node) >= tablet.ring_share / 2 &&
                      (is_negligible || node.get_unscheduled_excess(&Load::bytes) >= load.bytes / 2);
   }
@@ -398,6 +409,7 @@ class BalanceScheduler {
   std::vector<const NodeModel*> receivers_;
   double withheld_fraction_ = 0;  // Of initial_excesses_ and of each group, for later steps.
   double mean_tablet_load_ = 0;
+  bool keeps_small_tables_ = false;
   Sweep sweep_ = Sweep::by_shard;
   int unplaced_tablet_count_ = 0;
 };

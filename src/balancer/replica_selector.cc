@@ -1,5 +1,6 @@
 #include "balancer/replica_selector.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "balancer/load_targets.h"
@@ -15,6 +16,7 @@ constexpr Duration shard_move_interval = 60s;
 // Ranks the replicas that may take a route; the least is chosen.
 struct Penalty {
   bool has_moved = false;
+  bool skews_small_table = false;
   double overshoot = 0;
   bool keeps_racks = false;
   int table_skew = 0;  // The number of the two nodes that get further from their share of the table.
@@ -53,6 +55,18 @@ bool are_bytes_acceptable(const Route& route, double byte_count, bool is_negligi
               destination.target.bytes + get_tolerance(destination, &Load::bytes));
 }
 
+// True if a move for bytes would take a small table, which can have all the requests, from its even spread.
+bool skews_small_table(const ClusterModel& model, const Route& route, const TabletModel& tablet) {
+  const TableModel& table = model.tables[tablet.table];
+  return table.is_small && route.metric == &Load::bytes && &route.source != &route.destination &&
+         (table.get_ring_share_excess(route.source) <= 0 ||
+          table.get_ring_share_excess(route.destination) >= 0);
+}
+
+bool is_nearly_balanced(const NodeModel& node) {
+  return std::abs(node.load.bytes - node.target.bytes) <= 2 * get_tolerance(node, &Load::bytes);
+}
+
 Penalty compute_penalty(const ClusterModel& model, const Route& route, ReplicaReference reference,
                         std::span<const ShardKey> destination_peers) {
   const TabletModel& tablet = model.tablets[reference.tablet];
@@ -63,6 +77,7 @@ Penalty compute_penalty(const ClusterModel& model, const Route& route, ReplicaRe
   };
   return {
       tablet.replicas[reference.slot].has_moved,
+      skews_small_table(model, route, tablet),
       std::max(model.get_load(tablet, reference.slot).*route.metric - route.allowance.preferred, 0.0),
       model.check_placement(reference, route.destination.domain) == topology::PlacementResult::keeps_racks,
       (table.get_ring_share_excess(route.source) < tablet.ring_share / 2 ? 1 : 0) +
@@ -79,11 +94,13 @@ std::optional<ReplicaReference> select_replica(PlanDraft& draft, const Route& ro
   std::optional<ReplicaReference> best_replica;
   Penalty best_penalty;
   std::vector<ShardKey> peers;
+  const bool is_route_balanced = is_nearly_balanced(route.source) && is_nearly_balanced(route.destination);
   const std::size_t start_index = draft.random() >> 1;
   for (std::size_t offset = 0, good_count = 0; offset < shard.replicas.size() && good_count < max_good_count;
        ++offset) {
     const ReplicaReference replica = shard.replicas[(start_index + offset) % shard.replicas.size()];
-    if (!can_take_route(draft, route, replica)) {
+    if (!can_take_route(draft, route, replica) ||
+        (is_route_balanced && skews_small_table(draft.model, route, draft.model.tablets[replica.tablet]))) {
       continue;
     }
     if (!best_replica) {

@@ -479,6 +479,35 @@ TEST(MovePlannerTest, SixtyToEightyNodesInThreeRacks) {
   EXPECT_GE(peers.mean_node_count, 20);
 }
 
+class SmallTableScaleOutTest : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SmallTableScaleOutTest, testing::Range<std::uint64_t>(1, 7));
+
+// Such a table can have all the requests. Its replicas would fill the gaps that large tablets leave.
+TEST_P(SmallTableScaleOutTest, GivesNewNodesOnlyTheirShare) {
+  PlannedCluster cluster(GetParam());
+  const auto add_nodes = [&](std::size_t count) {
+    for (const std::string rack : {"a", "b", "c"}) {
+      cluster.add_nodes(count, {rack, 1, 2 * gibibyte});
+    }
+  };
+  add_nodes(6);
+  cluster.add_table(3, 512, 0.87, 1.2);
+  const TableId small_table = cluster.add_table(3, 128, 0.004);
+  cluster.should_check_load_order = false;
+  ASSERT_TRUE(cluster.run_until_converged());
+  const auto count_most_replicas = [&] {
+    return std::ranges::max(cluster.count_replicas(small_table) | std::views::values);
+  };
+  const std::size_t initial_count = count_most_replicas();
+  add_nodes(2);
+  for (cluster.poll_loads(); !cluster.run_planner().moves.empty(); cluster.poll_loads()) {
+    cluster.commit_moves(0.3);
+    ASSERT_LE(count_most_replicas(), initial_count);
+  }
+  EXPECT_THAT(cluster.count_replicas(small_table), Each(Pair(testing::_, Le(19))));
+  EXPECT_LE(cluster.compute_max_deviation(), point);
+}
+
 TEST(MovePlannerTest, OneNewNodeAmongManyIsFilledConcurrently) {
   PlannedCluster cluster(1);
   cluster.add_nodes(200);
