@@ -11,8 +11,14 @@ using coordinator::ScanPiece;
 constexpr std::size_t lanes_per_shard = 2;
 constexpr std::size_t initial_lane_limit = 2;
 constexpr std::size_t target_row_result_bytes = 64 * kibibyte;
+constexpr std::size_t max_first_lane_result_bytes = 256 * kibibyte;
+constexpr std::size_t typical_row_bytes = 64;
 constexpr std::size_t target_aggregate_result_bytes = 8 * kibibyte;
 constexpr std::size_t piece_overhead_bytes = 512;  // With that of its lane.
+
+double count_tokens(Token first, Token last) {
+  return static_cast<double>(static_cast<std::uint64_t>(last) - static_cast<std::uint64_t>(first)) + 1;
+}
 
 std::size_t estimate_group_bytes(const messages::ScanGroup& group) {
   std::size_t size = sizeof group + (group.first_row ? estimate_size(*group.first_row) : 0);
@@ -44,6 +50,14 @@ ParallelScan::ParallelScan(coordinator::Coordinator& coordinator, const SelectPl
       tasks_(coordinator.get_context().runtime.executor) {
   query_.target_result_bytes =
       plan.is_single_group() ? target_aggregate_result_bytes : target_row_result_bytes;
+  first_lane_query_ = query_;
+  if (!plan.is_single_group()) {
+    const std::uint64_t row_count =
+        std::min<std::uint64_t>(options.needed_row_count, max_first_lane_result_bytes / typical_row_bytes);
+    first_lane_query_.target_result_bytes = std::max<std::uint64_t>(
+        std::min<std::uint64_t>(row_count * typical_row_bytes, options.memory_limit_bytes / 4),
+        query_.target_result_bytes);
+  }
   for (const auto& [id, node] : coordinator.get_context().view.get_snapshot()->get_nodes()) {
     max_lane_count_ += node.is_removed() ? 0 : lanes_per_shard * node.shard_count;
   }
@@ -54,7 +68,9 @@ ParallelScan::ParallelScan(coordinator::Coordinator& coordinator, const SelectPl
 }
 
 bool ParallelScan::can_read_ahead() const {
-  return get_memory_bytes() < options_.memory_limit_bytes && received_row_count_ < options_.needed_row_count;
+  const std::uint64_t expected_row_count = lanes_.empty() ? 0 : lanes_.front()->expected_row_count;
+  return get_memory_bytes() < options_.memory_limit_bytes &&
+         received_row_count_ + expected_row_count < options_.needed_row_count;
 }
 
 void ParallelScan::start_lanes() {
@@ -80,15 +96,21 @@ Task<> ParallelScan::run_lane(std::shared_ptr<Lane> lane) {
     if (stop.stop_requested()) {
       co_return;
     }
-    ++request_count_;
+    const messages::ScanQuery& query = lane == lanes_.front() ? first_lane_query_ : query_;
+    requested_bytes_ += query.target_result_bytes;
     std::vector<ScanPiece> pieces = co_await coordinator_.get_scan_coordinator().scan_range(
-        query_, options_.consistency, *token, lane->tokens.last, stop);
-    --request_count_;
+        query, options_.consistency, *token, lane->tokens.last, stop);
+    requested_bytes_ -= query.target_result_bytes;
     const Token last_token = pieces.back().last_token;
+    const double remaining_ratio =
+        (count_tokens(last_token, lane->tokens.last) - 1) / count_tokens(*token, last_token);
+    const std::uint64_t previous_row_count = received_row_count_;
     token = last_token < lane->tokens.last ? std::optional(last_token + 1) : std::nullopt;
     for (ScanPiece& piece : pieces) {
       append_piece(*lane, std::move(piece));
     }
+    lane->expected_row_count = static_cast<std::uint64_t>(std::min<double>(
+        static_cast<double>(received_row_count_ - previous_row_count) * remaining_ratio, UINT32_MAX));
     running_lane_count_ -= token ? 0 : 1;
     lane_limit_ = std::min(lane_limit_ + 1, max_lane_count_);
     start_lanes();

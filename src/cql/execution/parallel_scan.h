@@ -30,14 +30,13 @@ class ParallelScan {
   // Passes on one group of the next piece, or its end. Throws CqlException. REQUIRES: the piece is ready.
   void feed_builder(PageBuilder& builder);
   // Includes the expected size of the responses in flight.
-  [[nodiscard]] std::size_t get_memory_bytes() const {
-    return buffered_bytes_ + (request_count_ * query_.target_result_bytes);
-  }
+  [[nodiscard]] std::size_t get_memory_bytes() const { return buffered_bytes_ + requested_bytes_; }
 
  private:
   struct Lane {
     TokenRange tokens;
     std::deque<coordinator::ScanPiece> pieces;
+    std::uint64_t expected_row_count = 0;  // Of the tokens that it has yet to request.
   };
 
   [[nodiscard]] bool can_read_ahead() const;
@@ -49,13 +48,14 @@ class ParallelScan {
   coordinator::Coordinator& coordinator_;
   const SelectPlan& plan_;
   messages::ScanQuery query_;
+  messages::ScanQuery first_lane_query_;  // Asks for larger results, because all of them go into the page.
   Options options_;
   std::size_t max_lane_count_ = 0;
   std::size_t lane_limit_;  // Rises with each response, so that a page that fills soon wastes little.
   std::optional<Token> next_token_;  // Of the first lane that has not started.
   std::deque<std::shared_ptr<Lane>> lanes_;
   std::size_t running_lane_count_ = 0;
-  std::size_t request_count_ = 0;
+  std::size_t requested_bytes_ = 0;
   std::size_t buffered_bytes_ = 0;
   std::uint64_t received_row_count_ = 0;
   std::size_t next_group_index_ = 0;  // In the next piece.
