@@ -10,4 +10,6 @@
 
 **Test.** `backup_test ReusedObject.IsReplacedIfItStaysUnreadable` and `ReusedObject.IsNotReadWhileBackupsArePaused`.
 
+A restore does the same for the files of an import that has failed for a minute, or for 30 with an HTTP error, one import at a time (`ReusedObject.EndsARestoreIfItStaysUnreadable`).
+
 **Rejected.** Applying `throttle --upload` to the reads: every incremental backup would take as long as a full one.

@@ -105,7 +105,7 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | node-long-pages-fail-reads, and other costs of [full pages](full-pages.md) | A graceful stop fails a page that takes over 1 s, and limit-one-scan-times-out now holds for every page. A read times out if its data expires in every round, or if its repair needs files at the source of a move. No test |
 | old-full-location-refuses-deletion, limit-one-scan-times-out, new-table-fails-backup, new-table-discards-spares, rack-stop-fails-idempotent-node-requests, slow-client-refused-repeatedly (only Java and Go) | Refusals or waits that fixes have caused. They are kept because the old bugs were worse. A fix of the first [was undone](old-full-location-refuses-deletion.md) |
 | overload-memory-still-exceeds | [Four causes are fixed](overload-memory-margin.md), but the shares are no hard limit. With a reserve of 64 MiB, five runs peaked at 425 to 455 of 512 MiB |
-| unreadable-object-stalls-jobs, restart-fails-node-requests | A restore still waits for an unreadable object. A Node.js client that sends without waiting can still lose a request (no test) |
+| restart-fails-node-requests | A Node.js client that sends without waiting can still lose a request (no test) |
 | restart-aborts-spark-sql | No test: it needs Spark for a minute or more |
 | K73, K77, K78, K92, K97 | Partly fixed by `ad0f51c`, or not reproduced. No test. In K92, up to three uploads that were already sent can end first; K97 only warns |
 | U4, U6, U8, K50, K59-K63, K80-K82, K93, K110, L10, L13 | Not examined again, and no test. Most need load on idle cores. The sections below have their last state |

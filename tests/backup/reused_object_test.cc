@@ -119,8 +119,7 @@ TEST_F(ReusedObject, IsKeptIfTheOnlyNodeWithAccessCannotReadIt) {
   cluster.expect_complete(job);
 }
 
-// An open bug; see tests/known_bugs.
-TEST_F(ReusedObject, DISABLED_EndsARestoreIfItStaysUnreadable) {
+TEST_F(ReusedObject, EndsARestoreIfItStaysUnreadable) {
   take_backup();
   fail_reads(cluster.list_stored_files().at(0));
   const BackupId restore = cluster.start_restore();
@@ -128,6 +127,8 @@ TEST_F(ReusedObject, DISABLED_EndsARestoreIfItStaysUnreadable) {
   const JobStatus job = cluster.get_job(restore);
   ASSERT_TRUE(job.is_finished() || job.message.contains("injected")) << job.message;
   EXPECT_TRUE(job.is_finished()) << "the restore waits for the unreadable object";
+  EXPECT_EQ(job.state, JobState::failed);
+  EXPECT_THAT(job.message, testing::HasSubstr(cluster.list_stored_files().at(0) + " is corrupt"));
 }
 
 // One shard, whose first backup is complete.

@@ -20,11 +20,6 @@ def test_uneven_scale_out_copies_each_replica_once():
     run_disabled_test("balancer_test", "DISABLED_OpenBug/UnevenScaleOutTest.*", "repeated_bytes")
 
 
-@pytest.mark.known_bug("unreadable-object-stalls-jobs")
-def test_restore_ends_if_an_object_stays_unreadable():
-    run_disabled_test("backup_test", "*.DISABLED_EndsARestore*", "waits for the unreadable object")
-
-
 @pytest.mark.known_bug("new-table-fails-backup")
 def test_backup_ignores_a_batch_that_writes_only_to_a_new_table():
     run_disabled_test("backup_test", "FirstCapture.DISABLED_IgnoresABatch*", "or is new")

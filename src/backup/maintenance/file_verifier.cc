@@ -120,8 +120,7 @@ Task<Result<std::optional<FileVerifier::StoredFile>>> FileVerifier::take_next_fi
 }
 
 bool FileVerifier::record_read_failure(FileId file, NodeId node, const Error& error, TimePoint start_time) {
-  const Duration timeout =
-      error.message.contains("failed: HTTP ") ? refused_object_timeout : unreadable_object_timeout;
+  const Duration timeout = has_http_status(error) ? refused_object_timeout : unreadable_object_timeout;
   ReadFailures& failures = read_failures_[file][timeout];
   const TimePoint now = context_.get_time();
   failures.duration +=

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "backup/maintenance/file_verifier.h"
 #include "backup/objects/manifest_roles.h"
 #include "backup/restore/restore_placement.h"
 #include "backup/restore/restore_plan.h"
@@ -23,6 +24,10 @@ constexpr std::size_t tablets_for_each_refresh = 512;
 constexpr Duration replica_creation_delay = 20ms;
 // A full disk fails the restore once no import has completed on the node for this long.
 constexpr Duration disk_full_timeout = 20s;
+// The objects of an import that has failed for this long are verified. Each verification doubles it.
+constexpr Duration min_import_failure_duration = 1min;
+// An HTTP error nearly always means throttling, which more reads would prolong.
+constexpr int refused_import_factor = 30;
 
 topology::TablePointer find_restoring_table(const topology::Topology& topology, TableSchema schema) {
   for (const auto& [id, table] : topology.get_tables()) {
@@ -86,6 +91,8 @@ class RestoreDriver {
   // A merge can take less space than its inputs, so a node whose files would not fit adopts none.
   Task<Result<bool>> check_may_adopt(NodeId node);
   Task<Result<>> import_replica(ReplicaImport& import);
+  // Fails with `corruption` if an object is unreadable for several nodes, while the store otherwise works.
+  Task<Result<>> verify_objects(const ReplicaImport& import);
   Task<Result<>> start_import(const ReplicaImport& import);
   Task<Result<ImportProgress>> request_progress(const ReplicaImport& import, bool is_started);
   void set_downloaded_bytes(ReplicaImport& import, std::uint64_t downloaded_bytes);
@@ -106,6 +113,8 @@ class RestoreDriver {
   std::map<NodeId, NodeImports> nodes_;
   std::set<std::pair<IncarnationId, TabletRange>> complete_replicas_;
   std::map<NodeId, TimePoint> disk_full_times_;  // The first since the node's last complete import.
+  Duration import_failure_duration_ = min_import_failure_duration;
+  bool is_verifying_ = false;
   std::uint64_t total_bytes_ = 0;
   std::uint64_t downloaded_bytes_ = 0;
 };
@@ -433,6 +442,7 @@ Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
   const NodeId node = import.shard.first;
   bool is_started = false;
   bool has_set_wait_cause = false;
+  TimePoint failure_start_time = context_.get_time();
   while (!stop.stop_requested()) {
     if (context_.is_removed(node)) {
       set_downloaded_bytes(import, 0);
@@ -452,6 +462,7 @@ Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
         complete_replicas_.emplace(import.incarnation, import.range);
         co_return {};
       }
+      failure_start_time = context_.get_time();
       continue;
     }
     const Error error{progress.error->code,
@@ -462,10 +473,40 @@ Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
     }
     has_set_wait_cause = true;
     job_.set_wait_cause(error.message);
+    if (!context_.rpc.is_responsive(node)) {
+      failure_start_time = context_.get_time();
+    } else if (!is_verifying_ &&
+               context_.get_time() >
+                   failure_start_time +
+                       (import_failure_duration_ * (has_http_status(error) ? refused_import_factor : 1))) {
+      is_verifying_ = true;
+      const Result<> verified = co_await verify_objects(import);
+      is_verifying_ = false;
+      CO_RETURN_IF_ERROR(verified);
+      import_failure_duration_ *= 2;
+      failure_start_time = context_.get_time();
+    }
     co_await sleep_for(error.code == ErrorCode::closed ? replica_creation_delay : RunningJob::retry_delay,
                        stop);
   }
   co_return check_stop(stop);
+}
+
+Task<Result<>> RestoreDriver::verify_objects(const ReplicaImport& import) {
+  const auto list_files = [&]() -> Task<Result<FileList>> {
+    CO_ASSIGN_OR_RETURN(const auto plans,
+                        co_await plan_replicas(import.table_index, import.range, import.replica_count));
+    CO_ASSIGN_OR_RETURN(const auto generations,
+                        co_await read_generations(capture_sets_[import.table_index], import.range));
+    co_return FileList(plans[import.slot].files, generations);
+  };
+  BackupManifest part{.id = manifest_.id};
+  CO_ASSIGN_OR_RETURN(const FileList list, co_await job_.retry(list_files));
+  part.tables.emplace_back().captures.push_back({.files = list});
+  FileIndex files;
+  CO_RETURN_IF_ERROR(co_await files.add_files(part));
+  FileVerifier verifier(context_, job_, job_.get_record().manifest_key, files, nullptr);
+  co_return co_await verifier.verify_files(part);
 }
 
 // Notes a refusal for lack of space, on `node` or, for the default id, in the whole cluster.

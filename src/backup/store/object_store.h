@@ -39,6 +39,11 @@ inline constexpr std::string_view temporary_directory = "temporary";
 // has neither files_directory nor manifests_directory, every operation fails with a transient error.
 enum class LocationPresence : std::uint8_t { optional, required };
 
+// True if the store has answered, and refused the request.
+[[nodiscard]] inline bool has_http_status(const Error& error) {
+  return error.message.contains("failed: HTTP ");
+}
+
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;

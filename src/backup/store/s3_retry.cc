@@ -100,7 +100,8 @@ Task<Result<HttpResponse>> send_with_retries(HttpClient& client, HttpRequest req
   const Executor& executor = *(co_await get_task_context()).executor;
   const TimePoint deadline = executor.get_time() + options.timeout;
   const Bytes body = std::exchange(request.body, {});
-  if (request.method == "GET" || request.method == "HEAD") {
+  // A server can take long to begin a page of a large listing.
+  if (request.method == "HEAD" || request.headers.contains("Range")) {
     request.idle_timeout = first_idle_timeout;
   }
   RetriedRequests::Entry entry(retried_requests);
