@@ -77,7 +77,21 @@ on empty tables, so the live client's 30% is more of a core than in the table ab
 
 The second shed run had 3,575 failed live requests. They were not attributed to a variant, and a backlog of one variant reaches into the next.
 
-The two targets conflict. The live client alone keeps most of a core busy, because a low latency means small batches. Its cost falls to 30% only at the latency of the peak.
+`tools.bench.model` as under Results, `ac860f4` and `e0bed7f` alternately. Other changes lie between them, among them scans on the replicas.
+
+| Figure | Before | After |
+|---|---|---|
+| Backfill: failed requests of the live client | 805; 0; 0 | 0; 0; 0 |
+| Its write p99 ratio | 36; 18; 30 | 3.1; 2.8; 3.0 |
+| Goodput | 0.47; 0.54; 0.56 | 0.42; 0.42; 0.48 |
+| Scan: write p99 ratio | 4.1; 5.5; 8.4 | 1.8; 1.8; 1.6 |
+| Its read p99 ratio | 5.4; 5.1; 6.6 | 2.1; 1.7; 1.8 |
+| Goodput | 1.02; 0.82; 0.87 | 0.65; 0.63; 0.61 |
+| 30 s at 80% of the peak: failed requests | 343,927; 185,021; 205,049 | 99,438; 169,719; 50,056 |
+
+That peak is from the first 10 s on empty tables. The rate probably exceeds the sustained capacity, which was not measured.
+
+The two targets seem to conflict. The live client alone keeps most of a core busy, because a low latency means small batches. Priority was kept, since it takes the loss from the client that exceeds its share.
 
 - At first, a client with waiting requests counted as above its share. The backfill's first 100 ms made the live client wait too, and then nobody was protected. Running and waiting costs are now compared.
 - Half of the time for low priority left the live client too little, with a median of hundreds of milliseconds. It is now a fifth.

@@ -171,10 +171,10 @@ See [rolling-upgrades](rolling-upgrades.md).
 
 The figures of [fair admission](fair-admission.md) are from three runs on three idle nodes, and those of the [disk scheduler](disk-scheduler.md) from single runs on a busy machine. None read its rows back.
 
-- **Missed: the latency beside another client.** With priority, the p99 rises 2.2 times beside a scan, 3.5 times beside a backfill, and 4 to 18 times while that is shed. One run that cycled through seven variants, the old one included, had 3,575 failed live requests.
-- **Missed: the goodput beside a backfill** is 0.35 to 0.47 in short trials, and priority lowered it by 0.05 to 0.2. `tools.bench.model backfill` and `scan` have no result for the final code.
+- **Missed: the latency beside another client.** The p99 rises 3 times beside a backfill. One run that cycled through seven variants, the old one included, had 3,575 failed live requests.
+- **Missed: the goodput beside a backfill** is 0.42 to 0.48, and 0.61 to 0.65 beside scans. Priority lowered both.
 - **Missed: the CPU time and the peak of writes** ([write-batching](write-batching.md)). A driver that finds the node but not the shard spreads its writes over all peers of the node; passing them to the owning shard was not built.
-- **Missed: no failure at 80% of the peak.** One of three runs of 30 s had 25,766. The 30-minute run was not repeated.
+- **Missed: no failure at 80% of the peak.** All three runs of 30 s had 50,000 or more; that peak is measured on empty tables. The 30-minute run was not repeated.
 - An overloading client is now slowed for 5 s before it is refused; its latency was 2 to 5 s. The overload figures of the manual are from before that.
 - A shard does not see saturated replicas on other nodes. In simulation, a backfill that overloads the core made requests fail; the cause was not found.
 - **Missed: 1.5 times the steady p99 during a scale-out.** From 3 to 4 nodes with cloud disks it is 3.2 times for writes and 3.9 for reads, as without the disk scheduler. The link is the likely cause.

@@ -157,6 +157,16 @@ instead of 1.93 cores. The median latency fell from 13 to 10 ms, and the p99 wen
 | **Two for each round trip of the quorum** | 178 | 8.4; 13.7 |
 | One for each, which has had no tests | 167 | 8.1; 12.4 |
 
+**On a steady host,** `ac860f4` and `e0bed7f` alternately, without reading the rows back. With a round trip this short, a batch is answered before the next write comes, and only unrouted writes gain.
+
+| | 6 x 4, memory: before | After | 3 x 1, `nvme`: before | After |
+|---|---|---|---|---|
+| Routed peak for each core, thousands | 38.9; 38.3; 34.6 | 44.4; 35.7; 32.7 | 41.7; 39.0; 34.9 | 38.0; 33.1; 37.1 |
+| Its p99, ms | 15; 14; 26 | 20; 31; 41 | 12; 14; 19 | 13; 16; 16 |
+| Unrouted peak | 25.1; 25.0; 25.0 | 33.4; 26.8; 28.3 | 38.2; 35.1; 37.2 | 37.5; 34.8; 37.0 |
+| Reference load: CPU, µs | 293; 299; 299 | 297; 304; 305 | 273; 279; 275 | 257; 257; 250 |
+| Its p99, ms | 0.8; 1.1; 0.9 | 0.8; 1.0; 0.9 | 1.6; 1.7; 1.6 | 2.0; 2.1; 2.0 |
+
 **What stands in the way.** A client's request and its response remain a packet each. With 128 connections for each shard, holding the responses or the reads for a round trip saved 0.1 to 0.15 packets and under 5% of
 the CPU time, since TCP acknowledges every second small segment. Only the client can merge requests. At the reference load, sleeping and waking take about 40% of the samples. One log for several shards was not built.
 
