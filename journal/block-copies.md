@@ -42,8 +42,11 @@ and writes were refused instead of delayed. The progress of those others now cou
 
 ## What stands in the way
 
+The alternating runs gave 119 MB/s for a split and 49 for a major compaction, with the machine's other CPUs busy. Both miss their targets.
+
 - A split of small files is a flat profile: the kernel has 35%, the outline with its 26 allocations 15%, and the blocks around the middle token and the runs below 64 KiB 15%.
 - In a major compaction, a block that late rows overlap is decoded, hashed and encoded again, although it comes out unchanged, because those rows go to another window. That is half of the time.
+  The writer could copy such a block when the slices of one window cover all of it; that was not built.
 - With text, zstd takes a third of a merge, and slices of five rows another third.
 
 ## Write amplification above 95%

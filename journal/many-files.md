@@ -40,4 +40,5 @@ A read of one partition also copied the metadata of all 90 files of its tablet a
 
 With disks of 1 GiB, `dense` moves 14,600 files of 35 KB in a floor of 1.2 s, which leaves 80 µs for each. Creating, writing, syncing and renaming one takes the kernel 150 µs, and the clients
 already use 80% of the cores. So its 8.3 to 8.6 times the floor says little about files of 45 MB. `--replicas-per-core` makes them larger; with 600 KB it was 9.0, and the
-background throttle held the moves back throughout. `small-rows` took 1.48 times its floor. Splits completed in every run, and no request failed.
+background throttle held the moves back throughout. `small-rows` took 1.48 times its floor. On a separate machine, beside other benchmarks, `dense` took 6.8, 8.3 and 24.7 times its floor, and one local run took 31; the host was overloaded in the last two.
+Splits completed in every run, and no request failed. None of these runs read its rows back.

@@ -186,8 +186,8 @@ The figures of [fair admission](fair-admission.md) are from three runs on three 
 
 The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md) of the scale model have only single runs.
 
-- **Missed: relief on small rows.** From 3 to 4 nodes on a busy machine, `small-rows` took 1.48 times the floor and `dense` 8.3 to 9.0, on saturated cores ([many-files](many-files.md)).
-- **Missed: the speed of splits,** and the write amplification above 95%: 5.6 on `positions` and 65 on the untuned schema ([block-copies](block-copies.md)). Above 95%, each flush with a deletion still starts a major compaction, and any tombstone a flush.
+- **Missed: relief on small rows.** From 3 to 4 nodes on a busy machine, `small-rows` took 1.48 times the floor and `dense` 6.8 to 9.0, or 25 to 31 when the host was overloaded; its cores are saturated ([many-files](many-files.md)).
+- **Missed: the speed of splits and major compactions** (119 and 49 MB/s for each core, against 400 and 100), and the write amplification above 95%: 5.6 on `positions` and 65 on the untuned schema ([block-copies](block-copies.md)). Above 95%, each flush with a deletion still starts a major compaction, and any tombstone a flush.
 - A node with 675,000 files stalls during a backup. Its stalls under load were not measured again after the change of the metrics, and its start only on tmpfs.
 - There is no full-size baseline with cloud disks. The fill of 1.3 billion rows was generated, but never restored or checked. Disks of 200 MiB refuse the restore as too large.
 - `small-rows` failed its restore on `f53864a`, by the code because that refuses the newer manifest. So that release has no figure.
