@@ -101,6 +101,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 
 - [Fair admission](fair-admission.md)
 - [One scheduler for the disk](disk-scheduler.md)
+- [Stalls that were taken for a saturated disk](false-disk-saturation.md)
 - [Background work backs off when requests are late](background-backoff.md)
 - [Making `--shard-memory` a bound](shard-memory.md)
 - [The memory of SELECT](select-memory-budget.md)
@@ -171,6 +172,9 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [What clients feel of a scale-out, and what each mechanism gives](transfer-latency.md)
 - [Runs of the scale model](scale-model.md)
 - [Private disks: `f406c797` against `f53864a`](private-disk-comparison.md)
+- [Where the time of a scale-out goes](relief-timeline.md)
+- [A small, busy table that moved almost whole](small-table-as-filler.md)
+- [Pacing transfers below the link's rate](link-pacing.md)
 - [Scale-outs on separate machines](separate-machines.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [Tablets of their real size](tablet-sizes.md)
