@@ -6,8 +6,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 
 ## Most urgent
 
-- **Relief has become slower.** On private disks it takes 1.64 (`nvme`) and 1.77 (`cloud`) times the floor, against 1.17 and 1.24 for `f53864a`. The host was contended and the ranges overlap, but a quiet run was slower too.
-  The peak write rate may have fallen by 22% (one contended pair). The cause is unknown; [private-disk-comparison](private-disk-comparison.md) has the runs. Bisect the disk scheduler, the request queue and the new split policy.
+- **Relief misses 1.10 times the floor** ([relief-timeline](relief-timeline.md)). The peak write rate may have fallen by 22% (one contended pair in [private-disk-comparison](private-disk-comparison.md)).
 - The independent check on real processes is due for the confirmation of replicas, the metadata quorum, upgrades, the request queue, the disk scheduler and block copies. It was only done by reading. Nobody reviewed the column codecs.
 - `make soak-upgrade` builds its old binary from the commit that froze version 3. That lacks two later fixes: the gate of the clients' wait times, and "Keep an old binary from freezing an upgraded cluster". Set `OLD_COMMIT` to the latter.
 - `test_plan_predicts_a_scale_out` failed once, because one source would send 12% more than the mean. Why the sources differed was not examined. Its replacement is stricter on the duration and looser on equal amounts, and needs an independent check,
@@ -177,9 +176,9 @@ The figures of [fair admission](fair-admission.md) are from three runs on three 
 - **Missed: no failure at 80% of the peak.** All three runs of 30 s had 50,000 or more; that peak is measured on empty tables. The 30-minute run was not repeated.
 - An overloading client is now slowed for 5 s before it is refused; its latency was 2 to 5 s. The overload figures of the manual are from before that.
 - A shard does not see saturated replicas on other nodes. In simulation, a backfill that overloads the core made requests fail; the cause was not found.
-- **Missed: 1.5 times the steady p99 during a scale-out.** From 3 to 4 nodes with cloud disks it is 3.2 times for writes and 3.9 for reads, as without the disk scheduler. The link is the likely cause.
+- **Missed: 1.5 times the steady p99 during a scale-out.** Only inbound transfers are paced; uploads, restores and a source's link have no common budget ([link-pacing](link-pacing.md)).
 - With clients, a saturated disk gives up 4 to 7% of its bandwidth. Client reads and deletions are not charged. A queued request cannot be cancelled, so P4's 250 ms can be missed on a slow disk.
-- A node learns its disk's limits anew after each start, and a new node can learn too low a limit on operations. The built-in dashboard does not show them. `SnapshotServer::disk_read_bytes_` remains beside the scheduler.
+- A node learns its disk's limits anew after each start, and none for a device that saturates with irregular pauses. The built-in dashboard does not show them. `SnapshotServer::disk_read_bytes_` remains beside the scheduler.
 - Not measured: the disk scheduler with NVMe or shared disks, from 18 to 24 nodes, at the peak write rate and in the demo; the time of a confirmation and its cost on the data path; the metadata quorum during a scale-out.
 
 ## Density
