@@ -1,6 +1,7 @@
 #include "balancer/wait_description.h"
 
 #include <map>
+#include <ranges>
 
 #include "balancer/schedule_planner.h"
 #include "topology/loss_markers.h"
@@ -44,9 +45,11 @@ std::string describe_splits(const PlanDraft& draft) {
   NodeCounts unready_counts;
   for (const TabletModel& tablet : draft.model.tablets) {
     if (tablet.record->is_splitting && tablet.is_intact && !tablet.record->move) {
-      for (std::size_t slot = 0; slot < tablet.replica_count; ++slot) {
-        if (!tablet.replicas[slot].is_split_ready) {
-          ++unready_counts[tablet.record->replicas[slot].node];
+      // The plan can have added a slot to the model.
+      for (const auto& [location, replica] :
+           std::views::zip(tablet.record->replicas, tablet.get_replicas())) {
+        if (!replica.is_split_ready) {
+          ++unready_counts[location.node];
         }
       }
     }
