@@ -238,11 +238,10 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 
 ## Scale
 
-- From 60 to 80 machines, relief takes 2.5 to 3 times the floor, the worst p99 is 6 times the steady one, and the peak is 1.35 million writes/s. At twice the
-  reference load for each core, slow new nodes fall behind and requests fail ([separate-machines](separate-machines.md)).
-- At that size a backup's first captures and their indexing take about 50 s. One that overlapped the start of a scale-out
-  failed; its likely cause is fixed, but that case was not repeated. The leader's work shares a shard with client requests.
-- No backup of 80 nodes has been restored to the end and read back; two restores were stopped at 98% and 99.9%.
+- From 60 to 80 machines, relief takes 3.4 times the floor and the p99 rises 1.7 times; [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has the causes. That run had 751,000 writes/s, of a peak of 2.11 million.
+- At that size a backup is `preparing` for about 30 s. One that overlapped the start of a scale-out failed; its likely cause is fixed, but that case was not repeated. The leader's work shares a shard with client requests.
+- A restore onto 20 nodes took 2.4 times its floor. Its downloads saturate the links, so the leader changes.
+- A fill without a rate limit leaves the slowest node up to 19 points behind.
 - Large reads or writes without a rate limit fill capped links, and then time out instead of being refused quickly: 17 reads and up to 22 writes in those runs.
 - **The 30-minute run at 70% of the peak failed,** and was not repeated with the fair queue: at 300,000 writes/s, 0.11% of the writes failed, the first with `Overloaded` ([sustained-writes](sustained-writes.md)).
 - With [tablets of 4 GB](tablet-sizes.md), no split that rewrites its tablet was timed to its end; it would take about 8 minutes. The restore under load grew 15 times for ten times the data,

@@ -197,3 +197,91 @@ In the restore of run 1, most nodes had ended after four minutes, and one had tw
 needed the machines, and a mistake in a script then deleted that backup. The restore of run 2 went into 16 nodes, lost one of their machines, and
 went on after `node remove`. It was at 99.9% after 515 s when the machine time ran out. In its last seconds it was waiting for a MinIO server that refused connections,
 for an unknown reason. Neither was read back.
+
+## 60 to 80 nodes of 4 cores, with and without faults
+
+Later runs are in [where-the-time-goes](where-the-time-goes.md).
+
+### Setup
+
+| | |
+|---|---|
+| Nodes | 4 AMD EPYC cores, 3 shards of 2 GiB, and only 2 GiB of an ext4 file system. No TLS. Three racks of 20 gain 7, 7 and 6 nodes. No machine was left out; some lost a third to a half of their CPU time to other guests |
+| Other machines | One etcd member, 13 MinIO servers that store in memory, and 16 load machines |
+| Network | Each node's link is capped at 400 Mbit/s. Traffic goes through user-space tunnels that take about one core of each node. Speeds vary between runs, and processors by up to a factor of 2 between machines |
+| Load | 536,000 requests/s on 1.6 million vehicles with the Zipf exponent 0.7. 5% are checked reads, and 5% of the writes are late data. Another 2,700 writes/s have a TTL of 20 s |
+| Data | RF 3 and 95,000 replicas. All six tables take writes. An archive table, filled with rows of 32 KiB, has over 90% of the bytes and takes 100 requests/s |
+| Background work | A backup of every table (68 GiB), a major compaction of the two busy tables, and splits of the archive's largest tablets. Each node may compact 16 MiB/s and upload 5 MB/s |
+
+The load is the reference load for each core. Twice that, 1 million writes/s on 60 nodes, is more than the slower of these machines sustain: at that load for
+each node, a run from 18 to 24 nodes failed 0.6% of its requests.
+
+To shorten the runs, the upload limit was raised after relief. In run 2 the load ended when 99% of the backup was uploaded. Run 1 is `4064caa` with the change of
+`edc7518`, and run 2 is `59a2ec0` with that of `fbd9bd7`.
+
+### Results
+
+[The demo](../docs/testing/demo.md#figures) defines the figures, except for relief. Here that is the time until every initial node is within 3 points of its rack's
+final level: its share of the live bytes, plus its logs. The floor is the time that the new nodes' links need for those bytes, in the rack that gains 6 nodes.
+Disk use comes from `statvfs` twice a second, and a p99 is that of the worst load machine.
+
+| Figure | Run 1 | Run 2, with faults | Limit | Target |
+|---|---|---|---|---|
+| P1: acknowledged rows missing | 0 of 246,378,629 | 0 of 144,861,891 | 0 | |
+| P2: stale reads | 0 of 11,792,228 | 0 of 7,542,949 | 0 | |
+| P3: node aborts | 0 | 0 | 0 | |
+| P4: longest wait on a compaction | 0.12 s | 0.27 s | 60 s | 0.25 s: missed in run 2 |
+| P5: commit until space is free | 3.5 s | 20.3 s | 300 s | 2 s: missed |
+| The same, if a backup's pin is handed over first | 22.6 s | 22.9 s | 300 s | |
+| P6: uploads ahead of a held file | 3 | 3 | 4 | |
+| P6: upload until space is free | 1.2 s | 1.1 s; 3.7 s with a fault | 5 s | 1 s: missed |
+| Failed requests of the load | 0 of 236,905,069 | 0 of 151,563,719 | 0 | |
+| Failed reads of the read-back | **17** | 0 | 0 | |
+| Writes that timed out in the fill before the run, which has no rate limit | 22 of 1,607,453 | 0 of 1,599,243 | | |
+| Restored rows missing | Not measured | Not measured | 0 | |
+| Expired rows returned | 0 of 1,294,385 | 0 of 758,122 | 0 | |
+| Disk use when the backup starts; when the new nodes start; peak | 89%; 91%; 92.6% | 89%; 92%; 93.5% | 98% | |
+| Moves; most in flight | 24,501; 2,211 | 24,923; 2,589 | | |
+| Splits | 4,778 | 4,793 | | |
+| Moved bytes, and times the minimum | 26.0 GiB, 0.99 | 26.5 GiB, 0.99 | | 1.05 |
+| Time to relief, and times the floor of 25 s | 62 s, 2.5 | 75 s, 3.0 | | 1.15: missed |
+| Write p99 before; in the median and the worst second | 188; 604, 1,208 ms | 342; 461, 2,064 ms | | 1.5 times: missed |
+| Read p99, likewise | 180; 558, 1,174 ms | 346; 424, 2,047 ms | | 1.5 times: missed |
+| Server CPU for each write, reads included | 139 µs | 133 µs | | |
+| Peak memory of a node | 3,182 MiB | 2,235 MiB | | |
+| Backup: until `transferring`; until `complete`; uploaded files | About 50 s; 385 s; 497,134 | About 50 s; 335 s; 470,812 | | |
+
+**The failed reads.** The read-back of run 1 kept 4,096 reads of the archive in flight. They filled the capped links, and nodes missed heartbeats. The rows of those
+17 reads are unchecked. Run 2 read the archive with a quarter of that concurrency; the servers' behaviour under such an overload has not changed.
+
+**The faults.** From 18 s after the new nodes had started, one initial node's disk did 20 operations/s for 20 s. At 22 s another node of that rack lost power,
+and it served again 17 s later. The load used neither as a coordinator. Four clients of the [fault harness](../docs/testing/fault-testing.md) used all nodes, and the
+checker found no violation in their 439,253 requests. Ten of those timed out, all on the node with the slow disk. The driver repeated 305 others after it had replaced
+its own connection to a new node. The counts of moves lack those that the restarted node had made before.
+
+**The restore.** Both backups completed. Their restores into empty clusters of 20 and 16 nodes were stopped for lack of machine time, at 98% of the bytes after
+6 minutes and at 99.9% after 9. The largest backup that was restored and read back is that of a run from 18 to 24 nodes with the same faults: 124,584 files,
+into 6 nodes, with none of 1,370,486 rows missing.
+
+**Relief.** The time of run 1 went here:
+
+| Seconds | What happened |
+|---|---|
+| 0 to 8 | The new nodes started over 3 s, and the first plans took the rest. The leader plans on a shard that also serves the load |
+| 8 to 32 | The median new node received 41 to 48 MB/s of the 50 that its link carries, 37 to 40 MB/s of it for moves. The floor assumes 50 for moves |
+| 32 to 44 | The median new node had 11% of its CPU time idle, and its moves slowed to 22 MB/s |
+| 44 to 62 | The median initial node had relief. The last few per cent of the bytes moved between the slowest machines |
+
+### Peak write rate
+
+Step `peak` ran for 30 s against an empty cluster with capped links, with single-row inserts and the Zipf exponent 0.7. Each row is one run, and counts the seconds
+in which all load machines ran; no request failed in those. The row for 60 nodes is of `c979c00`, and the others are of slightly earlier commits.
+
+| Nodes | Load machines | Requests in flight | Writes/s | For each node | p99 |
+|---|---|---|---|---|---|
+| 3 | 7 | 28,672 | 272,000 | 90,600 | 268 ms |
+| 18 | 16 | 65,536 | 827,000 | 45,900 | 214 ms |
+| 60 | 49 | 200,704 | 1,350,000 | 22,500 | 407 ms |
+
+The target for 60 nodes is 2 million. The probable cause of the decline is that each load thread connects to every shard, so a connection has 152, 25 and 8
+requests in flight, and a packet carries ever fewer. On these machines the cost is mostly for each packet. The peak was not profiled.
