@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/balancer/planned_cluster.h"
+#include "topology/placement.h"
 
 namespace tabletdb::balancer {
 namespace {
