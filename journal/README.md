@@ -112,6 +112,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Collection cells and expressions](collection-cells-and-expressions.md)
 - [Paging with groups and limits on a partition](select-paging-and-groups.md)
 - [Every page but the last is full](full-pages.md)
+- [Aggregates and filters run on the replicas](scans-on-replicas.md)
 - [CQL: schema agreement without gossip](cql-schema-agreement.md) — *partly replaced by [atomic-schema-changes](atomic-schema-changes.md)*
 - [Schema changes that take effect at one point](atomic-schema-changes.md)
 - [Changing columns and user-defined types](column-and-type-changes.md)
