@@ -45,7 +45,10 @@ partition, and the increments of a busy one share rounds.
 
 - The model's first failure was its own: its read repair copied a replica's current state and not the merged result. Its first mutant passed until a round could begin long after the choice of its ballot.
 - Against Cassandra 5.0.9: a partition or range deletion in a conditional batch precedes the batch's inserts; an empty collection that is not frozen compares as null; and a failed static condition shows the partition's first row.
-- The simulator found no violation in its first 224 seeds.
+- The simulator found no violation in its first 224 seeds, which had 426,000 transactions, 70,000 moves and 2,000 rebuilds.
+- Porcupine accepted all 279 histories of one run of the fault harness: 83,123 operations, 37 of them with an unknown outcome. Its 100 s had three scale-outs, 550 requested moves, kills, power losses, partitions,
+  a wiped and a rolled-back disk, but no pause and no clock step.
+- Four processes of cassandra-migration 2.6.1, with the Java driver 4.17 and its lock enabled, applied each of five steps once. That was one run by hand.
 
 ## Open
 

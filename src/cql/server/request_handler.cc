@@ -363,6 +363,8 @@ Task<CqlResult<Response>> RequestHandler::execute_batch(BatchRequest& request, s
     if (const ModificationPlan* plan = resolved.statement->find_modification()) {
       if (plan->is_transactional()) {
         evaluation_permit.reset();
+        // If an earlier statement was refused the time, a failed transaction would be run again.
+        generator = ValueGenerator(generator.get_default_timestamp(), shard_.services.runtime.random);
         co_return co_await execute_transaction_batch(request, keyspace, permit);
       }
       const topology::TablePointer& table = plan->get_table_record();
