@@ -49,9 +49,11 @@ partition, and the increments of a busy one share rounds.
 - Porcupine accepted all 279 histories of one run of the fault harness: 83,123 operations, 37 of them with an unknown outcome. Its 100 s had three scale-outs, 550 requested moves, kills, power losses, partitions,
   a wiped and a rolled-back disk, but no pause and no clock step.
 - Four processes of cassandra-migration 2.6.1, with the Java driver 4.17 and its lock enabled, applied each of five steps once. That was one run by hand.
+- A review found that a coordinator whose record lacks only the newest purge horizon could finish a proposal that other replicas had purged. Each promise now reports the replica's horizon.
 
 ## Open
 
+- A merge takes the lower of two purge horizons. Until the next repair, a proposal that has stayed uncommitted for `gc_grace_seconds`, and that a serial read has missed after its purge, can be finished from a replica that still has it.
 - The assumption of [the rule for a returning node](returning-node.md) applies to votes too; mutant 7 of the model shows the run. A vector of boot counts in each vote would remove it.
 - A condition that fails still commits an empty proposal. It could be answered after the prepare.
 - Votes are not batched across partitions as plain writes are.

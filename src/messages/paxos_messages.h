@@ -19,6 +19,7 @@ struct PrepareResponse {
   Partition data;                             // With tombstones and the latest proposal.
   bool is_truncated = false;                  // `data` lacks rows that the request has selected.
   Timestamp purged_timestamp = no_timestamp;  // The replica may have purged state up to this.
+  WallSeconds purge_horizon;  // In the replica's record, which can be newer than the sender's.
 };
 
 // Waits for the rounds with lower ballots to end, and then durably promises the ballot and reads the

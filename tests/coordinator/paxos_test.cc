@@ -252,6 +252,26 @@ TEST_F(Paxos, StateIsPurgedAndARoundFromBeforeThatStartsAgain) {
   EXPECT_EQ(read_count(2, Consistency::serial), result ? 2 : 1);
 }
 
+// No fence stops a coordinator whose record lacks only the newest purge horizon.
+TEST_F(Paxos, ProposalBehindThePurgeHorizonOfTheReplicasIsVoid) {
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = true; });
+  abandon_proposal();
+  simulation.run_for(35s);
+  require(cluster.run([&](server::Shard& shard) {
+    return repair::repair_range(*shard.coordinator, *shard.catalog, schema.id, {}, {});
+  }));
+  simulation.run_for(100ms);
+  topology::TabletRecord tablet = cluster.list_tablets(schema.id).front();
+  ++tablet.version;
+  tablet.purge_horizon = {};
+  cluster.run_on_shard(get_shard(3), [&](server::Shard& shard) -> Task<> {
+    shard.view.apply(tablet);
+    co_return;
+  });
+  EXPECT_EQ(read_count(3, Consistency::serial), 0);
+}
+
 class PaxosBeforeUpgrade : public Paxos {
  protected:
   PaxosBeforeUpgrade() : Paxos(3) {}

@@ -34,9 +34,8 @@ Timestamp get_current_timestamp(const Runtime& runtime) {
 }
 
 // A proposal that is older than the purge horizon is on all replicas, and some may have purged it.
-bool is_proposal_open(const std::optional<Proposal>& proposal, const topology::TabletRecord& tablet) {
-  return proposal && !proposal->is_committed && proposal->table == tablet.table &&
-         proposal->time >= tablet.purge_horizon;
+bool is_proposal_open(const std::optional<Proposal>& proposal, TableId table, WallSeconds purge_horizon) {
+  return proposal && !proposal->is_committed && proposal->table == table && proposal->time >= purge_horizon;
 }
 
 WallSeconds get_state_time(const Runtime& runtime, const topology::TabletRecord& tablet) {
@@ -282,7 +281,7 @@ Task<Result<bool>> PaxosCoordinator::run_round(Batch& batch, PaxosRound& round, 
   CO_ASSIGN_OR_RETURN(Promises promises, co_await round.collect_promises());
   CO_ASSIGN_OR_RETURN(std::optional<Proposal> latest, take_proposal(promises.data));
   // A proposal replaces its predecessor in the state, so a quorum must have the predecessor's write first.
-  if (!is_proposal_open(latest, tablet) &&
+  if (!is_proposal_open(latest, tablet.table, promises.purge_horizon) &&
       (!promises.is_unanimous || (promises.is_truncated && !batch.reads_first_rows()))) {
     CO_RETURN_IF_ERROR(co_await read_from_quorum(batch, promises));
     CO_ASSIGN_OR_RETURN(latest, take_proposal(promises.data));
@@ -294,7 +293,7 @@ Task<Result<bool>> PaxosCoordinator::run_round(Batch& batch, PaxosRound& round, 
     }
   }
   co_await runtime.sync_points.reach("coordinator.paxos.before_proposal", {});
-  if (is_proposal_open(latest, tablet)) {
+  if (is_proposal_open(latest, tablet.table, promises.purge_horizon)) {
     runtime.sync_points.mark("coordinator.paxos.finished_proposal");
     latest->ballot = round.get_ballot();
     latest->time = get_state_time(runtime, tablet);

@@ -68,13 +68,14 @@ PaxosRound::Slots PaxosRound::find_agreeing_promises() const {
 }
 
 Promises PaxosRound::merge_promises(Slots slots) {
-  Promises merged{.data = {.key = prepare_.round.key}};
+  Promises merged{.data = {.key = prepare_.round.key}, .purge_horizon = quorum_.tablet->purge_horizon};
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
     messages::PrepareResponse promise = std::exchange(promises_[slot], {});
     if (slots[slot]) {
       merge_partition(merged.data, std::move(promise.data));
       merged.is_truncated |= promise.is_truncated;
       merged.purged_timestamp = std::max(merged.purged_timestamp, promise.purged_timestamp);
+      merged.purge_horizon = std::max(merged.purge_horizon, promise.purge_horizon);
     }
   }
   return merged;

@@ -23,6 +23,7 @@ struct Promises {
   bool is_unanimous = true;  // A majority has exactly `data`.
   bool is_truncated = false;
   Timestamp purged_timestamp = no_timestamp;
+  WallSeconds purge_horizon;  // The latest that the proposer or one of the replicas knows.
 };
 
 // A step fails with `conflict` if a higher ballot has interrupted it, and with `closed` after a redirect.

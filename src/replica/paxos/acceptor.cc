@@ -72,6 +72,10 @@ Task<Result<PrepareResponse>> Acceptor::promise_ballot(const messages::PrepareRe
   CO_RETURN_IF_ERROR(co_await write_state(query, promise, {}, context));
   queue.last_vote = {request.target.incarnation, round.ballot};
   remove_promise(response.data);
+  if (const topology::TabletPointer tablet =
+          shard_.get_topology().find_tablet(round.table, round.key.token)) {
+    response.purge_horizon = tablet->purge_horizon;
+  }
   co_return response;
 }
 
