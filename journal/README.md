@@ -189,6 +189,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [The differential test against Cassandra](differential-test.md)
 - [Fuzz targets](fuzz-targets.md)
 - [An independent check](independent-check.md)
+- [An independent check of digests, scans, restores and transactions](independent-check-digests-scans-restores.md)
 - [What the code assumes of Linux, S3 and the CQL protocol](outside-assumptions.md)
 
 ## Bugs

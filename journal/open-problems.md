@@ -7,10 +7,11 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 ## Most urgent
 
 - **Relief misses 1.10 times the floor** ([relief-timeline](relief-timeline.md)). The peak write rate may have fallen by 22% (one contended pair in [private-disk-comparison](private-disk-comparison.md)).
-- The independent check on real processes is due for the confirmation of replicas, the metadata quorum, upgrades, the request queue, the disk scheduler and block copies. It was only done by reading. Nobody reviewed the column codecs.
+- The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
+- [The last check](independent-check-digests-scans-restores.md) left two bugs open. A conditional write reports `[applied]` although a cell that it has read hides it; it should go above that timestamp or fail. The scrub of S3 objects
+  never reads a file that exceeds the rest of its budget.
 - `make soak-upgrade` builds its old binary from the commit that froze version 3. That lacks two later fixes: the gate of the clients' wait times, and "Keep an old binary from freezing an upgraded cluster". Set `OLD_COMMIT` to the latter.
-- `test_plan_predicts_a_scale_out` failed once, because one source would send 12% more than the mean. Why the sources differed was not examined. Its replacement is stricter on the duration and looser on equal amounts, and needs an independent check,
-  as do the changes to `CostAfterAPowerLoss...` and `AnAdmissionWithAnUnknownOutcomeKeeps...`.
+- `test_plan_predicts_a_scale_out` failed once, because one source would send 12% more than the mean. Why the sources differed was not examined.
 - Read, not run: about 32 reads that wait for tablets without a quorum can delay that client's other reads. A scan that waits for its turn has no deadline, and keeps the requests behind it from being shed.
 - The cluster simulator still deletes no backup.
 
