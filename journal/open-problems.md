@@ -186,6 +186,7 @@ The figures of [fair admission](fair-admission.md) are from three runs on three 
 
 The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md) of the scale model have only single runs.
 
+- **Missed: the speed of `avg`,** at 46 million rows/s for each core, and 1.35 million on the untuned schema ([scans-on-replicas](scans-on-replicas.md)). Its growth with cores, and the latency beside it, were not measured. `average --shards 2` asks for 128 GiB of tmpfs for each node.
 - **Missed: relief on small rows.** From 3 to 4 nodes on a busy machine, `small-rows` took 1.48 times the floor and `dense` 6.8 to 9.0, or 25 to 31 when the host was overloaded; its cores are saturated ([many-files](many-files.md)).
 - **Missed: the speed of splits and major compactions** (119 and 49 MB/s for each core, against 400 and 100), and the write amplification above 95%: 5.6 on `positions` and 65 on the untuned schema ([block-copies](block-copies.md)). Above 95%, each flush with a deletion still starts a major compaction, and any tombstone a flush.
 - A node with 675,000 files stalls during a backup. Its stalls under load were not measured again after the change of the metrics, and its start only on tmpfs.
