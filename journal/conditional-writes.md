@@ -48,6 +48,7 @@ partition, and the increments of a busy one share rounds.
 - The simulator found no violation in its first 224 seeds, which had 426,000 transactions, 70,000 moves and 2,000 rebuilds.
 - Porcupine accepted all 279 histories of one run of the fault harness: 83,123 operations, 37 of them with an unknown outcome. Its 100 s had three scale-outs, 550 requested moves, kills, power losses, partitions,
   a wiped and a rolled-back disk, but no pause and no clock step.
+- Porcupine has not yet rejected a planted bug: 30 s of pauses, clock steps and packet loss did not expose an acceptor that ignores its promise, probably because the leases keep rounds apart. `Paxos.StalledRoundDoesNotOverwriteALaterOne` does.
 - Four processes of cassandra-migration 2.6.1, with the Java driver 4.17 and its lock enabled, applied each of five steps once. That was one run by hand.
 - A review found that a coordinator whose record lacks only the newest purge horizon could finish a proposal that other replicas had purged. Each promise now reports the replica's horizon.
 
@@ -56,4 +57,5 @@ partition, and the increments of a busy one share rounds.
 - A merge takes the lower of two purge horizons. Until the next repair, a proposal that has stayed uncommitted for `gc_grace_seconds`, and that a serial read has missed after its purge, can be finished from a replica that still has it.
 - The assumption of [the rule for a returning node](returning-node.md) applies to votes too; mutant 7 of the model shows the run. A vector of boot counts in each vote would remove it.
 - A condition that fails still commits an empty proposal. It could be answered after the prepare.
+- The Node.js and Rust drivers have not run these statements, and plain writes were not timed before and after.
 - Votes are not batched across partitions as plain writes are.
