@@ -29,6 +29,8 @@ constexpr Duration probe_interval = 2s;
 constexpr double max_measurement_error = 0.02;
 // A probe passes the margin after ten intervals, and ends the pacing after about 25.
 constexpr double initial_probe_step = 0.001;
+// The first measurement can be that of a source which other destinations have only briefly shared.
+constexpr double first_probe_step = 0.02;
 constexpr double probe_step_growth = 1.15;
 constexpr double max_probe_factor = 1.25;
 
@@ -86,10 +88,10 @@ void LinkPacer::add_measurement(double measured_rate, const Interval& interval) 
   if (!rate_ || *rate_ > measured_rate) {
     paid_time_ = std::max(paid_time_, now) + queue_drain_duration;
   }
+  probe_step_ = rate_ ? initial_probe_step : first_probe_step;
   rate_ = paced_rate_fraction * measured_rate;
   low_measurement_count_ = 0;
   probe_time_ = now + (is_confirmed ? probe_interval : Duration());
-  probe_step_ = initial_probe_step;
 }
 
 }  // namespace tabletdb::replica
