@@ -34,3 +34,18 @@ In the simulator, pacing costs about 2% of the time (1.05 times the floor, again
 - The budget covers only what the receive scheduler grants. Uploads keep `SocketPacer`, and downloads of a restore are not paced.
 - A source's outbound link has no rate. Two destinations that pull from it at once queue there, by up to the source window's 2 ms.
 - The worst second is still 3 to 5 times the worst steady one. It is usually the second after the new nodes start; the cause was not examined.
+
+## A first measurement that is too low
+
+`Transfer.IsNotDelayedByASlowLinkOrDiskAtOtherDestinations` failed after an unrelated change to the simulator's random choices. Other destinations briefly shared the source, the first measurement was a quarter too low,
+and the probe needed most of the short transfer to correct it. The figures are that test's time over the floor, for seeds 1 to 8; its limit is 1.3, for seed 1.
+
+| First step of the first probe | Range | Seed 1 |
+|---|---|---|
+| No pacing | 1.17-1.22 | 1.17 |
+| 0.1%, as in later probes | 1.19-1.46 | 1.38 |
+| 0.5% | 1.19-1.39 | 1.29 |
+| 1% | 1.18-1.34 | 1.27; `LeavesNoStandingQueueOnceItKnowsTheRate` failed narrowly |
+| 2%, chosen | 1.18-1.31 | 1.23 |
+
+Seed 3 is still just above the limit, so another change of the random choices can fail the test again. The step was not measured on real links.
