@@ -6,14 +6,16 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 
 ## Most urgent
 
-- **Relief misses 1.10 times the floor** ([relief-timeline](relief-timeline.md)). The peak write rate may have fallen by 22% (one contended pair in [private-disk-comparison](private-disk-comparison.md)).
-- The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
-- [The last check](independent-check-digests-scans-restores.md) left two bugs open. A conditional write reports `[applied]` although a cell that it has read hides it; it should go above that timestamp or fail. The scrub of S3 objects
-  never reads a file that exceeds the rest of its budget.
-- `make soak-upgrade` builds its old binary from the commit that froze version 3. That lacks two later fixes: the gate of the clients' wait times, and "Keep an old binary from freezing an upgraded cluster". Set `OLD_COMMIT` to the latter.
-- `test_plan_predicts_a_scale_out` failed once, because one source would send 12% more than the mean. Why the sources differed was not examined.
+- **At full size, relief takes 3.4 times the floor** (1.9 for the median node). The CPU throttle still slows new nodes, and slow machines keep files for the backup ([where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way)).
+- **Restore downloads are not paced,** so at full size they delay heartbeats and the leader changes. They belong in the link's budget.
+- **Request priorities cost goodput:** 0.42 beside a backfill and 0.63 beside scans, against 0.54 and 0.87 before. Requests still fail at 80% of the peak. One trial had 3,575 failed live requests, for an unknown reason ([fair-admission](fair-admission.md)).
+- **Two ways of finding damage became weaker.** A repair of equal replicas reads no file, and a backup no longer downloads the S3 objects that it reuses. Nothing scrubs local files.
+- The `dense` variant takes 7 to 9 times the floor, bound by the CPU. Write amplification at 96% full is 65 on the untuned schema.
+- Not built: the control thread, a budget for the outbound link, continuous backup and the standby cluster.
+- `make soak-upgrade` has never run. It builds its old binary from the commit that froze version 3, which lacks two later fixes, so set `OLD_COMMIT` to "Keep an old binary from freezing an upgraded cluster". Version 4 is not frozen.
+- The short fault run lacks its 40 runs under ASan. A whole run of CI took 34 minutes, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
 - Read, not run: about 32 reads that wait for tablets without a quorum can delay that client's other reads. A scan that waits for its turn has no deadline, and keeps the requests behind it from being shed.
-- The cluster simulator still deletes no backup.
+- The cluster simulator still deletes no backup, and never runs overlapping repairs.
 
 ## State of every bug
 
