@@ -11,8 +11,8 @@ The clusters had one to five nodes, mostly on one or two cores in all. The binar
 |---|---|---|
 | A scan equals the row path | Random aggregates, filters, groups and limits over 26 columns of different types, in memtables and files, against `ac860f4` | 5,508 statements, a third of them errors on both sides |
 | P1, P2; deleted data never returns | An exact model of writes and all kinds of deletion, with a grace period of 4 s. Scans run during splits, merges, moves, compactions and repairs, and after a replica has missed writes. The workload continues on each restored table. With three nodes, each replica is read alone after the last repair | 2,708 statements, 60 restores |
-| A scan sees whole writes, is never stale, and is not contradicted later | Batches replace partitions while nodes are killed, paused or lose power, and tablets change. Also across a rolling upgrade from format version 3 | 3,186 scans, 61,000 batches |
-| Every restored row is on a majority | In those runs, each backup is restored three times, and read with another node paused each time. The results must be equal | 81 restores |
+| A scan sees whole writes, is never stale, and is not contradicted later | Batches replace partitions while nodes are killed, paused or lose power, and tablets change. Also across a rolling upgrade from format version 3 | 3,877 scans, 74,000 batches |
+| Every restored row is on a majority | In those runs, each backup is restored three times, and read with another node paused each time. The results must be equal | 93 restores |
 | A restore survives faults, and a deletion damages no other backup | RF 1 to 5; kills, power losses and an empty disk; concurrent deletions. Each result is backed up, verified and restored again | 100 restores, 25 of them with a fault before their end |
 | Transactions are linearizable, and a refused one has no effect | Chains of compare-and-set and counters on hot and purged keys, under the same faults, empty disks, changes of RF and of the schema, and starts without etcd | 44,313 applied conditions, 48,631 increments |
 | No expired row is counted | Scans while rows expire in files and memtables | 1,895 scans |
@@ -30,7 +30,8 @@ In these runs no write was lost, no read was stale, and no node aborted. One rep
 | A partition is deleted with a timestamp in nanoseconds, written by conditional writes, and then purged | Later conditional writes report `[applied]`, but have no effect. With microseconds they work | Open |
 | Plain partition deletions run beside transactions on that partition | 55 transactions and serial reads got `WriteTimeout` or `Unavailable`, in a run with 14,000 successful requests | Documented |
 | A floating-point sum overflows | The result differs from the row path's by more than the last bit | Documented |
-| Read, not run: a coordinator's record lacks the newest purge horizon | It can finish a proposal that a serial read had reported as not applied | See [conditional writes](conditional-writes.md) |
+| Read, not run: a coordinator's record lacks the newest purge horizon | It can finish a proposal that a serial read had reported as not applied | Fixed, except [after a merge](conditional-writes.md#open) |
+| One byte in each of two objects is changed on MinIO's disk | The next backup is `complete`, and its restore had not ended after nearly a minute. With `ac860f4` it restores. One run | [Known](../docs/known-issues.md): backups no longer read what they reuse |
 | Computed, not run: a reused S3 object exceeds what is left of the scrub's budget | It is skipped in every backup. That is all of a backup of under 200 equal files, and 8% of one of 1,000 | Open |
 
 ## Arguments
@@ -61,5 +62,5 @@ Every change to an existing test between `ac860f4` and `e0bed7f` was read, and t
 
 - The checkers were not tried on mutants. Only the fault harness dropped unsynced writes or cut links.
 - The tables had at most 100 MB, so few scans and comparisons needed several pages. How often two captures differed was not counted.
-- The last binary ran only the checks of transactions, expiry, overload, pauses and faults during restores.
+- The last binary ran only the checks of transactions, the upgrade, S3, expiry, overload, pauses and faults during restores.
 - Rollbacks of a disk or of etcd were checked only by the reproduction scripts and by reading.
