@@ -39,5 +39,13 @@ unmerged files before the first import, and a node where they do not fit merges 
 
 ## Results
 
-Three nodes of one shard and MinIO shared four cores, with the traffic from MinIO capped at 625 Mbit/s for each node. Three restores of 20 million `positions` rows took
-1.18 to 1.23 times the floor after a repair, and 2.2 times without one, when half of the tablets had different digests.
+Three nodes of one shard and MinIO shared four cores of a busy machine. The traffic from MinIO had one cap, of 625 Mbit/s for each node. The backup had 20 million `positions` rows,
+and the floor was 2.0 to 2.1 s. Each line is three restores; the versions were not run alternately.
+
+| Version | Times the floor | CPU-s | Copies for each replica |
+|---|---|---|---|
+| Before | 2.94 to 3.37 | 12.3 to 14.1 | 2.00 |
+| After, with a repair before the backup | 1.18 to 1.23 | 1.6 to 1.8 | 1.00 |
+| After, without one | 2.17 to 2.24 | 5.4 to 5.9 | 1.17 |
+
+**What stands in the way.** One differing row makes a whole interval of unrepaired files differ, and an import merges only after its downloads. No second size was measured.
