@@ -19,3 +19,6 @@ Scheduled moves start in the order of the tables' random ids, which probably dec
 | Schedule the bytes without small tables, and add them only if a node stays over 1% from its target. An unscheduled move prefers any other replica | Chosen |
 
 **Result.** In `SmallTableScaleOutTest`, the node with the most replicas had 34 to 56 during the scale-out, where the share is 16. Now none ever has more than the fullest initial node, and none ends with over 19.
+
+Alternately with `f53864a`, with every row read back, relief took 1.16, 1.16 and 1.21 times the floor, against 1.12, 1.50 and 1.46; the old release has this bug too. There were 68, 112 and 174 small moves,
+against 116, 247 and 362. **174 is still above the share of 96,** so another path remains, which the planner's test does not reach.
