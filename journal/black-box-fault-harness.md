@@ -135,3 +135,16 @@ If clients change more values than the disks can hold twice, no write fails eith
 
 `f53864a` passed in its only run, on six cores of its own: 2,387,637 writes, 1,589,142 reads, 77 scale-outs, 76 scale-ins, 590 truncations and 67 restores.
 Seven of 74 attempts to create a backup failed, all in ways that the check allows.
+
+## A short run without a restored backup
+
+The short run once failed under ASan without a violation. Its only backup uploaded under the throttle for 97 s. One disk was wiped meanwhile and a second was rolled back, so it failed, as the harness permits.
+The faults ended before it could be repeated, and the test requires a restore.
+
+| Option | Verdict |
+|---|---|
+| Take one more backup after the faults | Rejected by an independent reviewer: a pass would no longer require a backup that faults overlap |
+| Run another round of faults, with the next backup | Chosen. The first round is unchanged, and so is the test's assertion |
+
+The reviewer could not exclude that the backup would have survived without the [replacement of slow nodes' captures](backup-slow-node.md), because the log does not say which were replaced. The wiped node's captures were found
+missing only 48 s after the wipe, once all other uploads had ended, as in earlier versions. Replacing them at once might have saved the backup.

@@ -34,6 +34,7 @@ class BackupChecker:
         self._environment = environment
         self._bulk_data = bulk_data
         self._backup_count = 0
+        self.has_restored_backup = False
         self._stop_requested = threading.Event()
         self.backup_lock = threading.Lock()
 
@@ -41,6 +42,9 @@ class BackupChecker:
         """A fault can fail the command or the job. The attempt is then repeated until request_stop()."""
         while not self._try_check_backup() and not self._stop_requested.wait(RETRY_DELAY_SECONDS):
             pass
+
+    def cancel_stop(self) -> None:
+        self._stop_requested.clear()
 
     def request_stop(self) -> None:
         self._stop_requested.set()
@@ -103,5 +107,6 @@ class BackupChecker:
         for report in cluster.find_crash_reports():
             environment.report_violation("abort", f"in the restored cluster: {report}")
         shutil.rmtree(directory)
+        self.has_restored_backup = True
         environment.record_operation("restore", start_time)
         environment.print_event(f"backup {backup_id} is restored")

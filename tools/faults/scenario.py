@@ -22,6 +22,7 @@ DISK_SAMPLE_INTERVAL_SECONDS = 0.05
 COMMAND_INTERVAL_SECONDS = 0.1
 BACKUP_INTERVAL_SECONDS = 45
 MOVE_SAMPLE_INTERVAL_SECONDS = 1
+MAX_FAULT_ROUND_COUNT = 3
 # The throttles let each node transfer or compact its whole capacity in these times, so that faults overlap.
 THROTTLE_SECONDS = {"--stream": 20, "--upload": 30, "--compaction": 30}
 MAX_COMPACTION_WAIT_SECONDS = 60
@@ -74,6 +75,29 @@ class Scenario:
         scaler = Scaler(environment)
         backup_checker = BackupChecker(environment, self._bulk_data)
         truncation_checker = TruncationChecker(environment, session, backup_checker.backup_lock)
+        # The only backup of a short round can fail legitimately. Another round then has the next one.
+        with FaultSchedule(environment) as schedule:
+            for round_index in range(MAX_FAULT_ROUND_COUNT):
+                if round_index > 0:
+                    environment.print_event("no backup was restored, so the faults continue")
+                    self._set_throttles(is_enabled=True)
+                    backup_checker.cancel_stop()
+                self._run_fault_round(schedule, scaler, backup_checker, truncation_checker)
+                if backup_checker.has_restored_backup:
+                    break
+        environment.print_event(
+            f"up to {scaler.peak_move_count} moves were in flight,"
+            f" and up to {scaler.peak_added_replica_count} replicas on added nodes"
+        )
+
+    def _run_fault_round(
+        self,
+        schedule: FaultSchedule,
+        scaler: Scaler,
+        backup_checker: BackupChecker,
+        truncation_checker: TruncationChecker,
+    ) -> None:
+        environment = self._environment
         watcher = PeriodicThread(scaler.watch_leaving_nodes, POLL_INTERVAL_SECONDS)
         threads = [
             PeriodicThread(Maintenance(environment).run_random_command, COMMAND_INTERVAL_SECONDS),
@@ -86,26 +110,21 @@ class Scenario:
             threads.append(PeriodicThread(maintenance.run_random_command, COMMAND_INTERVAL_SECONDS))
         end_time = time.monotonic() + self._settings.duration
         time.sleep(RECOVERY_SECONDS)
-        with FaultSchedule(environment) as schedule:
-            while time.monotonic() < end_time:
-                scaler.advance()
-                schedule.inject_next_fault()
-                environment.require_running_nodes()
-                for thread in (watcher, *threads):
-                    thread.raise_if_failed()
-            environment.print_event("the faults have ended")
-            backup_checker.request_stop()
-            for thread in threads:
-                thread.request_stop()
-            self._set_throttles(is_enabled=False)
-            environment.wait_for_progress(schedule.poll_rebuild, "the rebuild has ended")
+        while time.monotonic() < end_time:
+            scaler.advance()
+            schedule.inject_next_fault()
+            environment.require_running_nodes()
+            for thread in (watcher, *threads):
+                thread.raise_if_failed()
+        environment.print_event("the faults have ended")
+        backup_checker.request_stop()
+        for thread in threads:
+            thread.request_stop()
+        self._set_throttles(is_enabled=False)
+        environment.wait_for_progress(schedule.poll_rebuild, "the rebuild has ended")
         environment.wait_for_progress(scaler.poll_step, "the scale-out or scale-in has ended")
         for thread in (watcher, *threads):
             thread.stop()
-        environment.print_event(
-            f"up to {scaler.peak_move_count} moves were in flight,"
-            f" and up to {scaler.peak_added_replica_count} replicas on added nodes"
-        )
 
     def _check_final_state(self) -> None:
         environment = self._environment
