@@ -1,1 +1,1 @@
-add_module(backup tabletdb_repair Boost::url OpenSSL::Crypto PkgConfig::libxxhash pugixml::pugixml)
+add_module(backup tabletdb_repair Boost::url OpenSSL::Crypto PkgConfig::libxxhash PkgConfig::libzstd pugixml::pugixml)

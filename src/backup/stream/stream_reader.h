@@ -1,0 +1,45 @@
+// Finds out from a location alone what its continuous backups can restore. Single shard.
+#pragma once
+
+#include "backup/stream/stream_objects.h"
+
+namespace tabletdb::backup {
+
+// Oldest first.
+Task<Result<std::vector<StreamInfo>>> list_streams(ObjectStore& store, std::stop_token stop);
+Task<Result<std::vector<BaseBackup>>> list_base_backups(ObjectStore& store, StreamId stream,
+                                                        std::stop_token stop);
+Task<Result<std::set<Hour>>> list_hours(ObjectStore& store, StreamId stream, std::stop_token stop);
+// Those that end after `time`, by ascending end.
+Task<Result<std::vector<CheckpointName>>> list_checkpoints(ObjectStore& store, StreamId stream, WallTime time,
+                                                           std::stop_token stop);
+// The end of the newest checkpoint, which can be a gap. Nothing if the stream has no checkpoint.
+Task<Result<std::optional<WallTime>>> find_watermark(ObjectStore& store, StreamId stream,
+                                                     std::stop_token stop);
+// The parts of `interval` that no complete checkpoint covers, in ascending order.
+[[nodiscard]] std::vector<TimeInterval> find_gaps(std::span<const CheckpointName> checkpoints,
+                                                  TimeInterval interval);
+
+struct ReplayPlan {
+  // Unless this is empty, the plan has nothing else. The time after the watermark is a gap too.
+  std::vector<TimeInterval> gaps;
+  TimeInterval arrival_interval;       // Apply the writes of `segments` that arrived in this interval.
+  std::vector<SegmentInfo> segments;   // By ascending min_arrival_time.
+  std::vector<SchemaVersion> schemas;  // Oldest first. The last one is in effect at the end of the interval.
+};
+
+enum class ReplayStart : std::uint8_t {
+  base_backup,  // The interval starts at BaseBackup::start_time.
+  earlier_plan  // It starts at the end of a plan that has been applied.
+};
+
+// What brings the data from the start of `interval` to a cut at its end. It reads one object for each few
+// seconds, so divide a long interval. Each replica archives its copy of a write, so most occur several times.
+// REQUIRES: interval.start < interval.end.
+Task<Result<ReplayPlan>> plan_replay(ObjectStore& store, StreamId stream, TimeInterval interval,
+                                     ReplayStart start, std::stop_token stop);
+
+// Fails with `corruption` if the object has another size. See segment.h for the contents.
+Task<Result<Bytes>> read_segment(ObjectStore& store, SegmentInfo segment, std::stop_token stop);
+
+}  // namespace tabletdb::backup
