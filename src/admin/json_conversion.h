@@ -26,6 +26,7 @@ BOOST_DESCRIBE_ENUM(MoveStage, streaming, handoff, cleanup, done, aborted)
 namespace tabletdb::topology {
 BOOST_DESCRIBE_ENUM(NodeState, active, decommissioning, removed)
 BOOST_DESCRIBE_ENUM(ReplicaRole, voter, rebuilding, joining)
+BOOST_DESCRIBE_ENUM(StandbyState, restoring, following, promoting, promoted)
 }  // namespace tabletdb::topology
 
 namespace tabletdb::admin {
@@ -80,6 +81,7 @@ inline json::object to_public_json(const topology::ClusterRecord& cluster) {
   for (const std::string_view key : {"background_work", "backup_schedule", "history"}) {
     object.stable_erase(key);
   }
+  object["role"] = cluster.is_standby() ? "standby" : "primary";
   for (const auto& setting : to_json_object(cluster.background_work)) {
     object.insert(setting);
   }

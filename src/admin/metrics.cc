@@ -116,6 +116,14 @@ void add_read_metrics(MetricWriter& writer, const storage::PartitionReadStatisti
   writer.add_metric("partition_read_disk_bytes_total", reads.disk_bytes, "Bytes of those calls.");
 }
 
+void add_standby_metrics(MetricWriter& writer, const topology::ClusterRecord& cluster, WallTime now) {
+  writer.add_metric("standby", cluster.is_standby(), "1 while the cluster is a standby.");
+  const WallTime replayed_time = cluster.is_standby() ? cluster.standby->replayed_time.value_or(now) : now;
+  writer.add_metric(
+      "standby_lag_seconds", to_seconds(now - replayed_time),
+      "Age of the time up to which a standby has replayed; 0 until its first restore has ended.");
+}
+
 void add_process_metrics(MetricWriter& writer, const ProcessStatistics& process) {
   writer.add_metric("process_cpu_seconds_total", to_seconds(process.cpu_time), "User and system time.");
   writer.add_metric("process_resident_bytes", process.resident_bytes, "Resident memory.");
@@ -168,6 +176,7 @@ Task<Result<std::string>> format_metrics(const Command& command) {
   writer.add_metric("metadata_frozen", !freeze_reason.empty(), "1 while etcd has lost changes.");
   writer.add_metric("balancer_paused", topology->get_cluster().background_work.is_balancer_paused,
                     "1 while the balancer is paused.");
+  add_standby_metrics(writer, topology->get_cluster(), now);
   const VersionGate& gate = command.context.runtime.version_gate;
   writer.add_metric("active_format_version", gate.get_active_version(),
                     "The format version in which this node writes.");

@@ -232,6 +232,16 @@ std::string format_status(const json::object& status) {
       freeze_reason.empty()
           ? ""
           : fmt::format("The metadata is frozen until `tabletdb metadata rebuild`: {}\n", freeze_reason);
+  // A node of the previous release reports no role.
+  if (const json::value* role = status.at("cluster").as_object().if_contains("role");
+      role != nullptr && *role == "standby") {
+    const json::value& standby = status.at("cluster").at("standby");
+    const std::string message = format_value("", standby.at("message"));
+    warning += fmt::format("Role: standby of {}, {}, replayed up to {}{}{}\n",
+                           format_value("", standby.at("location")), format_value("", standby.at("state")),
+                           format_value("replayed_time", standby.at("replayed_time")),
+                           message.empty() ? "" : "; ", message);
+  }
   for (const json::value& node : status.at("nodes").as_array()) {
     if (const json::string& failure = node.at("disk_failure").as_string(); !failure.empty()) {
       warning += fmt::format("The disk of {} is failing: {}\n", escape_text(node.at("name").as_string()),

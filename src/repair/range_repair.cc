@@ -18,6 +18,8 @@ constexpr std::size_t max_repair_attempt_count = 3;
 
 // The horizon then lags by at most a tenth of the grace period: three intervals of an hour.
 constexpr std::chrono::seconds min_overlapping_gc_grace = 30h;
+// Covers the time between the arrivals of one write at the replicas of a standby's primary.
+constexpr std::chrono::seconds standby_purge_delay = 60s;
 
 // What a repair publishes once the replicas have been compared and fenced again.
 struct RepairOutcome {
@@ -186,7 +188,16 @@ class RangeRepair {
     co_return {};
   }
 
-  [[nodiscard]] WallSeconds get_next_horizon() const { return start_time_ - table_->schema.options.gc_grace; }
+  // A standby has yet to receive the writes that its primary received after the replayed time.
+  [[nodiscard]] WallSeconds get_next_horizon() const {
+    WallSeconds time = start_time_;
+    if (const topology::ClusterRecord& cluster = context_.view.get_snapshot()->get_cluster();
+        cluster.is_standby()) {
+      const WallTime replayed_time = cluster.standby->replayed_time.value_or(WallTime());
+      time = std::min(time, std::chrono::floor<std::chrono::seconds>(replayed_time) - standby_purge_delay);
+    }
+    return time - table_->schema.options.gc_grace;
+  }
 
   void set_next_horizon(TabletRecord& tablet) const {
     tablet.next_purge_horizon = std::max(tablet.next_purge_horizon, get_next_horizon());

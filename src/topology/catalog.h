@@ -85,7 +85,8 @@ class Catalog {
   // A restoring table reserves its name. `placement`, if given, has the replicas of each of `ranges`.
   using Placement = std::vector<std::vector<ReplicaLocation>>;
   Task<Result<TableId>> create_table(TableSchema schema, TableState state, std::vector<TabletRange> ranges,
-                                     std::stop_token stop, Placement placement = {});
+                                     std::stop_token stop, Placement placement = {},
+                                     std::optional<TableSource> source = std::nullopt);
   // On success the stored lifetime_bound is at least `lifetime`. Concurrent calls share a transaction.
   Task<Result<>> raise_lifetime_bound(TableId id, Lifetime lifetime, std::stop_token stop);
   // `update` may not rename or drop the table, or make a serving table restoring.
@@ -95,7 +96,8 @@ class Catalog {
   // REQUIRES: all but TableRecord::fence_tolerance nodes have confirmed the drop.
   Task<Result<>> mark_table_fenced(TableId table, std::stop_token stop);
   // Drops the table and gives its name and definition to an empty one with a new id, in one transaction.
-  Task<Result<>> truncate_table(TableId table, std::stop_token stop);
+  Task<Result<>> truncate_table(TableId table, std::stop_token stop,
+                                std::optional<TableSource> source = std::nullopt);
 
   // One transaction; fails with `conflict` if any expected record is not current, or its table is dropped.
   // Does not retry: after any error but `conflict`, `unavailable` or `invalid_argument`, the change may have
@@ -123,7 +125,8 @@ class Catalog {
   Task<Result<>> write_new_tablets(const std::vector<TabletPointer>& tablets, std::stop_token stop);
   // `replaced` is the table that has the name and is dropped by the same transaction, or null.
   Task<Result<TableId>> add_table(TableSchema schema, TableState state, std::vector<TabletRange> ranges,
-                                  TablePointer replaced, std::stop_token stop, Placement placement = {});
+                                  TablePointer replaced, std::optional<TableSource> source,
+                                  std::stop_token stop, Placement placement = {});
   // Returns the table records that it wrote.
   Task<Result<TopologyUpdate>> commit_new_table(const TableRecord& table,
                                                 const std::vector<TabletPointer>& tablets,

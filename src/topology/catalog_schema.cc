@@ -244,29 +244,31 @@ Task<Result<>> Catalog::drop_keyspace(std::string name, std::stop_token stop) {
 
 Task<Result<TableId>> Catalog::create_table(TableSchema schema, TableState state,
                                             std::vector<TabletRange> ranges, std::stop_token stop,
-                                            Placement placement) {
+                                            Placement placement, std::optional<TableSource> source) {
   if (schema.name.empty() || state == TableState::dropped) {
     co_return make_error(ErrorCode::invalid_argument, "a new table must have a name and must not be dropped");
   }
   CO_RETURN_IF_ERROR(check_record_size(schema, schema.name));
   CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
-  co_return co_await add_table(std::move(schema), state, std::move(ranges), nullptr, stop,
+  co_return co_await add_table(std::move(schema), state, std::move(ranges), nullptr, source, stop,
                                std::move(placement));
 }
 
-Task<Result<>> Catalog::truncate_table(TableId table, std::stop_token stop) {
+Task<Result<>> Catalog::truncate_table(TableId table, std::stop_token stop,
+                                       std::optional<TableSource> source) {
   CO_RETURN_IF_ERROR(co_await refresh_schema(stop));
   const TablePointer replaced = view_.get_snapshot()->find_table(table);
   if (!replaced || replaced->state != TableState::serving) {
     co_return make_error(ErrorCode::not_found, "table {} does not exist", table);
   }
-  CO_RETURN_IF_ERROR(co_await add_table(replaced->schema, TableState::serving, {}, replaced, stop));
+  CO_RETURN_IF_ERROR(co_await add_table(replaced->schema, TableState::serving, {}, replaced, source, stop));
   co_return {};
 }
 
 Task<Result<TableId>> Catalog::add_table(TableSchema schema, TableState state,
                                          std::vector<TabletRange> ranges, TablePointer replaced,
-                                         std::stop_token stop, Placement placement) {
+                                         std::optional<TableSource> source, std::stop_token stop,
+                                         Placement placement) {
   const std::shared_ptr<const Topology> topology = view_.get_snapshot();
   const KeyspaceRecord* keyspace = topology->find_keyspace(schema.keyspace);
   if (keyspace == nullptr) {
@@ -281,7 +283,8 @@ Task<Result<TableId>> Catalog::add_table(TableSchema schema, TableState state,
   const TableRecord table{.version = 1,
                           .state = state,
                           .schema = std::move(schema),
-                          .lifetime_bound = choose_lifetime_bound(ttl, ttl)};
+                          .lifetime_bound = choose_lifetime_bound(ttl, ttl),
+                          .source = source};
   CO_ASSIGN_OR_RETURN(
       auto tablets,
       co_await place_tablets(*topology, table.schema, keyspace->replication_factor, ranges, runtime_.random));
@@ -298,7 +301,7 @@ Task<Result<TableId>> Catalog::add_table(TableSchema schema, TableState state,
   Result<TopologyUpdate> committed = co_await commit_new_table(table, tablets, replaced, stop);
   if (!committed && committed.error().code == ErrorCode::conflict &&
       !are_on_active_nodes(tablets, *view_.get_snapshot())) {
-    co_return co_await add_table(table.schema, state, std::move(ranges), std::move(replaced), stop);
+    co_return co_await add_table(table.schema, state, std::move(ranges), std::move(replaced), source, stop);
   }
   CO_ASSIGN_OR_RETURN(TopologyUpdate update, std::move(committed));
   update.tablets = std::move(tablets);

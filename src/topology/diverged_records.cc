@@ -36,6 +36,11 @@ ClusterRecord merge_cluster(ClusterRecord winner, const ClusterRecord& loser) {
   winner.format = std::ranges::max(winner.format, loser.format, {}, [](const ClusterFormat& format) {
     return std::pair(format.required_version, format.active_version);
   });
+  // Clients can have written to a promoted cluster.
+  if (winner.standby && loser.standby && winner.standby->restore_job == loser.standby->restore_job &&
+      loser.standby->state > winner.standby->state) {
+    winner.standby = loser.standby;
+  }
   return create_successor(std::move(winner), loser);
 }
 

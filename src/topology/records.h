@@ -17,6 +17,7 @@
 #include "model/shard_address.h"
 #include "model/token.h"
 #include "topology/role_record.h"
+#include "topology/standby_record.h"
 
 namespace tabletdb::topology {
 
@@ -56,7 +57,7 @@ struct ClusterFormat {
 
 // The identity of the cluster, and the values of which it has one. They share a version and a history.
 struct ClusterRecord {
-  static constexpr std::array earlier_field_counts{6, 7};
+  static constexpr std::array earlier_field_counts{6, 7, 9};
 
   RecordVersion version = 0;
   ClusterId id;
@@ -67,7 +68,9 @@ struct ClusterRecord {
   std::string datacenter = "datacenter1";
   RecordHistory history;
   ClusterFormat format;
+  std::optional<StandbyRecord> standby;
 
+  [[nodiscard]] bool is_standby() const { return standby && standby->state != StandbyState::promoted; }
   friend bool operator==(const ClusterRecord&, const ClusterRecord&) = default;
 };
 
@@ -169,7 +172,7 @@ enum class TableState : std::uint8_t {
 
 // The commit point of a table: tablet records without it are ignored.
 struct TableRecord {
-  static constexpr std::array earlier_field_counts{3, 6};
+  static constexpr std::array earlier_field_counts{3, 6, 9};
 
   RecordVersion version = 0;
   TableState state = TableState::serving;
@@ -185,6 +188,7 @@ struct TableRecord {
   Lifetime min_lifetime_bound = unbounded_lifetime;  // The least bound that was ever raised.
   // The greatest write time (model/purge_history.h) that was purged before the backup that filled the table.
   Timestamp restored_purge_time = no_timestamp;
+  std::optional<TableSource> source;  // If set, the table has rows that no client of this cluster wrote.
 
   // The level at which every acknowledged write is stored. With `one`, any voter can have the only copy.
   [[nodiscard]] Consistency get_stored_floor() const {

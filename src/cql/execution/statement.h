@@ -40,10 +40,11 @@ struct ShardServices {
   PasswordHasher* password_hasher = nullptr;  // Null without authentication.
   ChallengeRegistry* challenges = nullptr;    // Of the node. Set before the first connection.
 
-  // Valid until the next suspension.
-  [[nodiscard]] const RoleMap& get_roles() const {
-    return catalog.get_view().get_snapshot()->get_cluster().roles;
+  // Both are valid until the next suspension.
+  [[nodiscard]] const topology::ClusterRecord& get_cluster() const {
+    return catalog.get_view().get_snapshot()->get_cluster();
   }
+  [[nodiscard]] const RoleMap& get_roles() const { return get_cluster().roles; }
 };
 
 struct ExecutionContext {

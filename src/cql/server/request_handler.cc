@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "cql/access/login.h"
+#include "cql/access/standby_access.h"
 #include "cql/execution/schema_retry.h"
 #include "cql/execution/transaction_execution.h"
 #include "cql/execution/write_execution.h"
@@ -284,6 +285,9 @@ Task<CqlResult<Response>> RequestHandler::log_in(const LoginRequest& request) {
 }
 
 CqlResult<> RequestHandler::authorize_statement(const Statement& statement) const {
+  if (const topology::ClusterRecord& cluster = shard_.services.get_cluster(); cluster.is_standby()) {
+    RETURN_IF_ERROR(check_allowed_on_standby(statement.required_permissions));
+  }
   return principal_
              ? check_permissions(shard_.services.get_roles(), *principal_, statement.required_permissions)
              : CqlResult<>();
@@ -317,6 +321,11 @@ Task<CqlResult<Response>> RequestHandler::execute_statement(StatementRequest& re
   }
   if (response) {
     report_routing(resolved, request.call.bound.values, *response);
+    // The protocol puts the warning before the routing payload.
+    if (const topology::ClusterRecord& cluster = shard_.services.get_cluster();
+        cluster.is_standby() && !statement->required_permissions.empty()) {
+      set_warning(*response, describe_stale_read(*cluster.standby));
+    }
   }
   co_return response;
 }

@@ -1,0 +1,35 @@
+// The role of a cluster that follows the continuous backup of another. It is a part of the ClusterRecord.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "model/ids.h"
+
+namespace tabletdb::topology {
+
+// A record passes them in this order, and can skip one.
+enum class StandbyState : std::uint8_t { restoring, following, promoting, promoted };
+
+struct StandbyRecord {
+  BackupId restore_job;  // Has created the first tables.
+  StandbyState state = StandbyState::restoring;
+  std::string location;
+  std::string stream;  // A formatted backup::StreamId.
+  // The cluster has every write that had arrived at the primary by then. Absent while `restoring`.
+  std::optional<WallTime> replayed_time;
+  std::string message;  // Why the replay waits or has stopped.
+
+  friend bool operator==(const StandbyRecord&, const StandbyRecord&) = default;
+};
+
+// The table of another cluster, or the earlier table, whose rows a restore or a standby has copied.
+struct TableSource {
+  TableId table;
+  WallTime schema_time;  // Of the version of the source's schema that was applied last.
+
+  friend bool operator==(const TableSource&, const TableSource&) = default;
+};
+
+}  // namespace tabletdb::topology
