@@ -80,6 +80,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [A corrupt replica keeps its data](partial-rebuild.md)
 - [The planner works towards a target for each node](balancer-targets.md)
 - [Replica groups, and a schedule for the planner](replica-groups.md)
+- [The control thread, and the first plan at 1,000 nodes](control-thread.md)
 - [Planning rebuilds, merges and rack repairs](planning-rebuilds-and-merges.md)
 
 ### Metadata and recovery

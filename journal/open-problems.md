@@ -16,7 +16,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 - On one machine, relief misses 1.10 times the floor ([relief-timeline](relief-timeline.md)).
 - A backup finds a lost node's captures missing only at its end, so a second lost disk has a long time in which to fail it ([black-box-fault-harness](black-box-fault-harness.md#a-short-run-without-a-restored-backup)).
 - The `dense` variant takes 7 to 9 times the floor, bound by the CPU. Write amplification at 96% full is 65 on the untuned schema.
-- Not built: the control thread, a budget for the outbound link, continuous backup and the standby cluster.
+- Not built: a budget for the outbound link, continuous backup and the standby cluster.
 - `make soak-upgrade` has never run. It builds its old binary from the commit that froze version 3, which lacks two later fixes, so set `OLD_COMMIT` to "Keep an old binary from freezing an upgraded cluster". Version 4 is not frozen.
 - The short fault run lacks its 40 runs under ASan. A whole run of CI took 34 minutes, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
 - Read, not run: about 32 reads that wait for tablets without a quorum can delay that client's other reads. A scan that waits for its turn has no deadline, and keeps the requests behind it from being shed.
@@ -248,7 +248,7 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 ## Scale
 
 - From 60 to 80 machines, relief takes 3.4 times the floor and the p99 rises 1.7 times; [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has the causes. That run had 751,000 writes/s, of a peak of 2.11 million.
-- At that size a backup is `preparing` for about 30 s. One that overlapped the start of a scale-out failed; its likely cause is fixed, but that case was not repeated. The leader's work shares a shard with client requests.
+- At that size a backup is `preparing` for about 30 s. One that overlapped the start of a scale-out failed; its likely cause is fixed, but that case was not repeated. A backup's leader [still shares a shard](control-thread.md) with client requests.
 - A restore onto 20 nodes took 2.4 times its floor. Its downloads saturate the links, so the leader changes.
 - A fill without a rate limit leaves the slowest node up to 19 points behind.
 - Large reads or writes without a rate limit fill capped links, and then time out instead of being refused quickly: 17 reads and up to 22 writes in those runs.

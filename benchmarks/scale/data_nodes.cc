@@ -8,8 +8,23 @@ namespace {
 
 constexpr std::size_t commit_concurrency = 128;
 constexpr double stream_limit_fraction = 0.92;
+constexpr std::uint64_t capacity_bytes = 7'000'000'000'000;
+constexpr double fill_fraction = 0.9;
 
 }  // namespace
+
+topology::NodeRecord create_node_record(std::size_t index, Random& random) {
+  return {.id = NodeId::generate(random),
+          .name = fmt::format("node{}", index),
+          .host = fmt::format("host{}", index),
+          .rack = fmt::format("rack{}", index % replication_factor),
+          .shard_count = shard_count,
+          .capacity_bytes = capacity_bytes};
+}
+
+double compute_mean_tablet_bytes(std::size_t node_count, std::size_t table_count) {
+  return fill_fraction * capacity_bytes * node_count / (table_count * tablets_per_table * replication_factor);
+}
 
 Task<balancer::ClusterLoads> report_loads(const topology::Topology& topology, double mean_tablet_bytes,
                                           TimePoint now) {

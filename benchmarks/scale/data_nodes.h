@@ -9,6 +9,14 @@
 
 namespace tabletdb::scale_benchmark {
 
+inline constexpr ShardIndex shard_count = 16;
+inline constexpr std::uint32_t replication_factor = 3;
+inline constexpr std::uint32_t tablets_per_table = 32768;
+
+[[nodiscard]] topology::NodeRecord create_node_record(std::size_t index, Random& random);
+// The size with which the tables fill the nodes to 90%.
+[[nodiscard]] double compute_mean_tablet_bytes(std::size_t node_count, std::size_t table_count);
+
 // What one shard needs to follow and change the records.
 struct MetadataShard {
   Runtime& runtime;

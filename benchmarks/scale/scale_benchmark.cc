@@ -20,11 +20,6 @@ namespace {
 
 using topology::TabletChange;
 
-constexpr ShardIndex shard_count = 16;
-constexpr std::uint64_t capacity_bytes = 7'000'000'000'000;
-constexpr std::uint32_t replication_factor = 3;
-constexpr std::uint32_t tablets_per_table = 32768;
-constexpr double fill_fraction = 0.9;
 constexpr std::size_t transaction_concurrency = 8;
 
 struct Options {
@@ -83,13 +78,7 @@ class Benchmark {
 
   Task<Result<>> register_nodes(std::size_t first_index, std::size_t end_index) {
     const auto register_node = [this](std::size_t index) {
-      return leader_.catalog.register_node({.id = NodeId::generate(leader_.runtime.random),
-                                            .name = fmt::format("node{}", index),
-                                            .host = fmt::format("host{}", index),
-                                            .rack = fmt::format("rack{}", index % replication_factor),
-                                            .shard_count = shard_count,
-                                            .capacity_bytes = capacity_bytes},
-                                           {});
+      return leader_.catalog.register_node(create_node_record(index, leader_.runtime.random), {});
     };
     co_return co_await for_each_concurrently(std::views::iota(first_index, end_index),
                                              transaction_concurrency, register_node);
@@ -164,15 +153,18 @@ class Benchmark {
     const auto topology = leader_.view.get_snapshot();
     const TimePoint now = leader_.runtime.executor.get_time();
     const double mean_tablet_bytes =
-        fill_fraction * capacity_bytes * get_initial_node_count() / get_replica_count();
+        compute_mean_tablet_bytes(get_initial_node_count(), options_.table_count);
     const balancer::ClusterLoads loads = co_await report_loads(*topology, mean_tablet_bytes, now);
-    const Stopwatch stopwatch(etcd_);
-    history_.record_moves(plan_.moves, *topology, now);
-    plan_ = co_await balancer::compute_plan({*topology, loads, history_, now}, leader_.runtime.random);
-    history_.record_schedule(plan_.schedule);
+    Random random(leader_.runtime.random());
+    co_await run_on(leader_.runtime.control_executor, [&]() -> Task<> {
+      const Stopwatch stopwatch(etcd_);
+      history_.record_moves(plan_.moves, *topology, now);
+      plan_ = co_await balancer::compute_plan({*topology, loads, history_, now}, random);
+      history_.record_schedule(plan_.schedule);
+      fmt::println("plan: {} changes in {:.0f} ms; CPU {:.0f} ms", plan_.changes.size(),
+                   stopwatch.get_wall_seconds() * 1e3, stopwatch.get_thread_seconds() * 1e3);
+    });
     unstarted_changes_ = plan_.changes;
-    fmt::println("plan: {} changes in {:.0f} ms; CPU {:.0f} ms", plan_.changes.size(),
-                 stopwatch.get_wall_seconds() * 1e3, stopwatch.get_thread_seconds() * 1e3);
   }
 
   // Starts some moves of the plan, and returns when the balancer's watch has delivered their commits.

@@ -7,6 +7,12 @@
 
 namespace tabletdb::scale_benchmark {
 
+inline double read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
+}
+
 class Stopwatch {
  public:
   explicit Stopwatch(const topology::EtcdCluster& etcd) : etcd_(etcd) {}
@@ -18,12 +24,6 @@ class Stopwatch {
   [[nodiscard]] double get_etcd_seconds() const { return read_etcd_clocks() - etcd_seconds_; }
 
  private:
-  static double read_clock(clockid_t clock) {
-    timespec time{};
-    clock_gettime(clock, &time);
-    return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
-  }
-
   [[nodiscard]] double read_etcd_clocks() const {
     double seconds = 0;
     for (std::size_t index = 0; index < etcd_.get_client_urls().size(); ++index) {

@@ -6,6 +6,7 @@
 #include "admin/admin_context.h"
 #include "balancer/cluster_loads.h"
 #include "replica/move_report.h"
+#include "runtime/run_on.h"
 #include "runtime/task_group.h"
 #include "topology/node_list.h"
 
@@ -21,6 +22,11 @@ struct Command {
 
   [[nodiscard]] std::shared_ptr<const topology::Topology> get_topology() const {
     return context.catalog.get_view().get_snapshot();
+  }
+  // Runs the task that `function()` returns on the control thread; see Runtime::control_executor.
+  template <typename Function>
+  auto run_on_control_thread(Function function) const {
+    return run_on(context.runtime.control_executor, std::move(function));
   }
   // An absent string is empty.
   [[nodiscard]] Result<std::string> get_string(std::string_view name) const;

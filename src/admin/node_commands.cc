@@ -46,8 +46,9 @@ CommandResult check_and_store_node(const Command& command, NodeRecord node, bala
     CO_ASSIGN_OR_RETURN(const topology::Revision revision,
                         co_await command.context.catalog.refresh_for_departure(command.stop));
     CO_RETURN_IF_ERROR(check_node_version(node, *command.get_topology()->find_node(node.id)));
-    const Result<> allowed =
-        co_await balancer::check_decommission(*command.get_topology(), loads, node, accepts_fewer_racks);
+    const auto topology = command.get_topology();
+    const Result<> allowed = co_await command.run_on_control_thread(
+        [&] { return balancer::check_decommission(*topology, loads, node, accepts_fewer_racks); });
     if (!allowed) {
       co_return add_context(allowed.error(), "node {} cannot leave", node.name);
     }

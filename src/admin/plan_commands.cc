@@ -120,8 +120,9 @@ CommandResult plan_scale_out(const Command& command) {
   const balancer::ClusterLoads loads = co_await collect_loads(command);
   const auto topology = command.get_topology();
   CO_ASSIGN_OR_RETURN(const std::vector<NodeRecord> new_nodes, create_new_nodes(command, *topology));
-  CO_ASSIGN_OR_RETURN(balancer::MovePreview preview,
-                      co_await balancer::preview_moves(*topology, loads, new_nodes, command.stop));
+  CO_ASSIGN_OR_RETURN(balancer::MovePreview preview, co_await command.run_on_control_thread([&] {
+    return balancer::preview_moves(*topology, loads, new_nodes, command.stop);
+  }));
 
   ScaleOutPlan plan{preview.move_count, preview.moved_bytes};
   // Without new nodes the moves are running already, and a trial would only slow them down.

@@ -98,7 +98,7 @@ Task<ReplicationReport> collect_replication_report(const Command& command) {
       co_await maybe_yield();
     }
   }
-  co_return co_await builder.create_report(std::nullopt);
+  co_return co_await command.run_on_control_thread([&] { return builder.create_report(std::nullopt); });
 }
 
 Task<ReplicationReport> collect_local_replication_report(const Command& command) {
@@ -118,7 +118,7 @@ Task<ReplicationReport> collect_local_replication_report(const Command& command)
       }
     }
   }
-  co_return co_await builder.create_report(local_node);
+  co_return co_await command.run_on_control_thread([&] { return builder.create_report(local_node); });
 }
 
 Task<std::string> describe_catch_up_work(const Command& command) {

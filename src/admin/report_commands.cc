@@ -70,7 +70,7 @@ struct TabletCounts {
   std::uint64_t rebuilding_tablet_count = 0;
 };
 
-TabletCounts count_tablets(const topology::Topology& topology) {
+Task<TabletCounts> count_tablets(const topology::Topology& topology) {
   TabletCounts counts;
   for (const auto& [id, table] : topology.get_tables()) {
     if (table->state == topology::TableState::dropped) {
@@ -81,9 +81,10 @@ TabletCounts count_tablets(const topology::Topology& topology) {
       counts.moving_tablet_count += tablet->move ? 1 : 0;
       counts.splitting_tablet_count += tablet->is_splitting ? 1 : 0;
       counts.rebuilding_tablet_count += tablet->has_only_voters() ? 0 : 1;
+      co_await maybe_yield();
     }
   }
-  return counts;
+  co_return counts;
 }
 
 // Returns an empty string if every node that answers can write.
@@ -170,7 +171,8 @@ CommandResult get_status(const Command& command) {
     nodes.emplace_back(std::move(object));
   }
   const auto topology = command.get_topology();
-  json::object status = to_json_object(count_tablets(*topology));
+  json::object status =
+      to_json_object(co_await command.run_on_control_thread([&] { return count_tablets(*topology); }));
   for (const auto& field : to_json_object(replication.counts)) {
     status.insert(field);
   }

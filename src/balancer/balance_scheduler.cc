@@ -1,10 +1,12 @@
 #include "balancer/balance_scheduler.h"
 
 #include <cmath>
+#include <limits>
 #include <ranges>
 
 #include "balancer/load_targets.h"
 #include "balancer/replica_groups.h"
+#include "base/prefetch.h"
 
 namespace tabletdb::balancer {
 
@@ -59,6 +61,12 @@ class BalanceScheduler {
     std::optional<ShardKey> last_destination;
   };
 
+  struct SourceGroup {
+    ReplicaGroup shards;  // Before the first sweep.
+    std::vector<std::uint32_t> tablets;
+    double min_load = 0;  // No replica of the tablets has less.
+  };
+
   // A replica that needs a destination.
   struct Request {
     const TabletModel& tablet;
@@ -83,7 +91,7 @@ class BalanceScheduler {
     if (is_balanced) {
       co_return;
     }
-    const std::vector<std::vector<std::uint32_t>> groups = co_await list_source_groups();
+    const std::vector<SourceGroup> groups = co_await list_source_groups();
     // A small table can have all the requests, and the pass for ring shares has spread it. Its replicas would
     // fill every gap that large tablets leave, so they move for bytes only if those do not suffice.
     keeps_small_tables_ = metric == &Load::bytes;
@@ -94,7 +102,7 @@ class BalanceScheduler {
     }
   }
 
-  Task<> schedule_groups(const std::vector<std::vector<std::uint32_t>>& groups, int step_count) {
+  Task<> schedule_groups(const std::vector<SourceGroup>& groups, int step_count) {
     for (int step = 1; step <= step_count; ++step) {
       withheld_fraction_ = 1 - (static_cast<double>(step) / step_count);
       co_await sweep_groups(groups, Sweep::by_shard);
@@ -109,49 +117,75 @@ class BalanceScheduler {
   }
 
   // The groups that have begun to move come first, so that they are completed.
-  Task<std::vector<std::vector<std::uint32_t>>> list_source_groups() {
+  Task<std::vector<SourceGroup>> list_source_groups() {
     const auto is_source = [this](const ReplicaModel& replica) {
       return initial_excesses_[replica.domain.node] > 0;
     };
     std::vector<std::uint32_t> tablets;
+    // The model's tablets exceed the CPU caches, so only this sequential pass reads them.
+    std::vector<double> min_loads(model_.tablets.size(), std::numeric_limits<double>::infinity());
+    std::vector<bool> is_large(model_.tablets.size());
     for (const auto& [index, tablet] : std::views::enumerate(model_.tablets)) {
       if (model_.tables[tablet.table].is_serving() && model_.get_load(tablet, 0).*metric_ > 0 &&
           std::ranges::any_of(tablet.get_replicas(), is_source)) {
         tablets.push_back(index);
         mean_tablet_load_ += (model_.get_load(tablet, 0).*metric_ - mean_tablet_load_) / tablets.size();
+        is_large[index] = !model_.tables[tablet.table].is_small;
+        for (std::size_t slot = 0; slot < tablet.replica_count; ++slot) {
+          min_loads[index] = std::min(min_loads[index], model_.get_load(tablet, slot).*metric_);
+        }
       }
     }
-    std::vector<std::vector<std::uint32_t>> groups = co_await divide_by_group(model_, std::move(tablets));
-    for (std::vector<std::uint32_t>& group : groups) {
-      std::ranges::partition(group, [this](std::uint32_t tablet) {
-        return !model_.tables[model_.tablets[tablet].table].is_small;
-      });
+    std::vector<SourceGroup> groups;
+    for (std::vector<std::uint32_t>& group : co_await divide_by_group(model_, std::move(tablets))) {
+      std::ranges::partition(group, [&](std::uint32_t tablet) { return is_large[tablet]; });
+      const double min_load = std::ranges::min(
+          group | std::views::transform([&](std::uint32_t tablet) { return min_loads[tablet]; }));
+      groups.emplace_back(get_scheduled_group(model_.tablets[group.front()]), std::move(group), min_load);
     }
-    std::ranges::partition(groups, [&](const std::vector<std::uint32_t>& group) {
-      return !std::ranges::all_of(model_.tablets[group.front()].get_replicas(), is_source);
+    std::ranges::partition(groups, [&](const SourceGroup& group) {
+      return !std::ranges::all_of(model_.tablets[group.tablets.front()].get_replicas(), is_source);
     });
     co_return groups;
   }
 
   // Returns true if it has scheduled a move.
-  Task<bool> sweep_groups(const std::vector<std::vector<std::uint32_t>>& groups, Sweep sweep) {
+  Task<bool> sweep_groups(const std::vector<SourceGroup>& groups, Sweep sweep) {
     sweep_ = sweep;
     const std::size_t initial_count = scheduled_replicas_.size();
     for (const auto& [index, group] : std::views::enumerate(groups)) {
-      unplaced_tablet_count_ = 0;
-      const auto withheld_count = static_cast<std::size_t>(withheld_fraction_ * group.size());
-      for (const std::uint32_t tablet : group | std::views::take(group.size() - withheld_count)) {
-        const bool is_scheduled = schedule_tablet(tablet);
-        if ((is_scheduled && sweep == Sweep::correction) ||
-            unplaced_tablet_count_ > max_unplaced_tablet_count) {
-          break;
-        }
-      }
-      if (group.size() > 1 || is_yield_due(index)) {
+      sweep_group(group);
+      if (group.tablets.size() > 1 || is_yield_due(index)) {
         co_await maybe_yield();
       }
     }
     co_return scheduled_replicas_.size() > initial_count;
+  }
+
+  void sweep_group(const SourceGroup& group) {
+    constexpr std::size_t prefetch_distance = 4;
+    const auto may_send = [&](ShardKey shard) {
+      const NodeModel& node = model_.nodes[shard.node];
+      return has_excess(node, group.min_load) && (!node.record->is_active() || get_excess(shard) > 0);
+    };
+    unplaced_tablet_count_ = 0;
+    const auto withheld_count = static_cast<std::size_t>(withheld_fraction_ * group.tablets.size());
+    for (std::span tablets(group.tablets.data(), group.tablets.size() - withheld_count);
+         !tablets.empty() && unplaced_tablet_count_ <= max_unplaced_tablet_count &&
+         std::ranges::any_of(group.shards, may_send);
+         tablets = tablets.subspan(1)) {
+      if (tablets.size() > prefetch_distance) {
+        prefetch_object(model_.tablets[tablets[prefetch_distance]]);
+      }
+      if (schedule_tablet(tablets.front()) && sweep_ == Sweep::correction) {
+        break;
+      }
+    }
+  }
+
+  // True if `node` is a source that a replica with `load` would bring closer to its target.
+  [[nodiscard]] bool has_excess(const NodeModel& node, double load) const {
+    return initial_excesses_[node.domain.node] > 0 && get_excess(node) >= load / 2;
   }
 
   // Positive for a source and negative for a destination; what is left of the present step.
@@ -193,8 +227,7 @@ class BalanceScheduler {
     const ReplicaModel& replica = tablet.replicas[slot];
     const NodeModel& node = model_.nodes[replica.domain.node];
     const Load load = model_.get_load(tablet, slot);
-    if (replica.scheduled_destination || replica.is_moving || initial_excesses_[node.domain.node] <= 0 ||
-        get_excess(node) < load.*metric_ / 2) {
+    if (replica.scheduled_destination || replica.is_moving || !has_excess(node, load.*metric_)) {
       return false;
     }
     if (!node.record->is_active()) {

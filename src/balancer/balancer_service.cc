@@ -5,6 +5,7 @@
 #include "balancer/load_poller.h"
 #include "balancer/planner.h"
 #include "messages/drain_messages.h"
+#include "runtime/run_on.h"
 #include "topology/placement.h"
 
 namespace tabletdb::balancer {
@@ -26,7 +27,7 @@ constexpr Duration commit_retry_delay = 100ms;
 constexpr std::size_t commit_concurrency = 8;
 // The planner uses at most one part in this many of its core.
 constexpr int planning_duty_divisor = 4;
-// On a busy shard the duration of a plan is mostly time in the run queue, which must not delay the next.
+// On busy cores the duration of a plan is mostly the wait for one, which must not delay the next.
 constexpr Duration max_planning_time_per_replica = 1us;
 
 }  // namespace
@@ -82,7 +83,7 @@ class BalancerService::Term {
     co_return status == WaitStatus::ready ? waiting_for_ : "the next plan";
   }
 
-  [[nodiscard]] bool is_regrouping() const { return history_.get_schedule().is_regrouping; }
+  [[nodiscard]] bool is_regrouping() const { return is_regrouping_; }
 
  private:
   void request_plan() {
@@ -146,23 +147,22 @@ class BalancerService::Term {
     const TimePoint start_time = runtime_.executor.get_time();
     const std::shared_ptr<const topology::Topology> topology = view_.get_snapshot();
     const ClusterLoads loads = poller_.get_loads();
-    history_.record_moves(moves_, *topology, start_time);
-    Plan plan = co_await compute_plan({*topology, loads, history_, start_time,
-                                       start_time >= registration_time_ + node_set_stability_timeout,
-                                       start_time < registration_time_ + recent_registration_timeout},
-                                      runtime_.random);
+    const PlannerInput input{*topology,
+                             loads,
+                             history_,
+                             start_time,
+                             start_time >= registration_time_ + node_set_stability_timeout,
+                             start_time < registration_time_ + recent_registration_timeout};
+    Plan plan = co_await run_on(runtime_.control_executor, [&] { return run_planner(input); });
     const Duration planning_duration =
         std::min<Duration>(runtime_.executor.get_time() - start_time,
                            max_planning_time_per_replica * poller_.get_replica_count());
-    moves_ = std::move(plan.moves);
-    history_.record_merge_candidates(plan.merge_candidates, start_time);
-    history_.record_request_moves(plan.request_moves, start_time);
-    if (plan.schedule.is_regrouping && !is_regrouping()) {
+    if (plan.schedule.is_regrouping && !is_regrouping_) {
       runtime_.sync_points.mark("balancer.regrouping_started");
       runtime_.logger.info("moving {} replicas in the background, so that each shard has fewer peers",
                            plan.schedule.moves->size());
     }
-    history_.record_schedule(std::move(plan.schedule));
+    is_regrouping_ = plan.schedule.is_regrouping;
     waiting_for_ = std::move(plan.waiting_for);
     completed_plan_count_ = started_plan_count_;
     plan_completed_.notify_all();
@@ -185,6 +185,17 @@ class BalancerService::Term {
     co_await sleep_until(start_time + std::max(planning_duration * planning_duty_divisor,
                                                runtime_.background_throttle.get_job_interval()),
                          stop);
+  }
+
+  // Runs on the control thread.
+  Task<Plan> run_planner(const PlannerInput& input) {
+    history_.record_moves(moves_, input.topology, input.now);
+    Plan plan = co_await compute_plan(input, planner_random_);
+    moves_ = std::move(plan.moves);
+    history_.record_merge_candidates(plan.merge_candidates, input.now);
+    history_.record_request_moves(plan.request_moves, input.now);
+    history_.record_schedule(plan.schedule);
+    co_return plan;
   }
 
   Task<Result<>> remove_drained_node(NodeId node, std::stop_token stop) {
@@ -264,8 +275,11 @@ class BalancerService::Term {
   topology::TopologyView& view_;
   LoadPoller poller_;
   topology::TopologyView::Subscription subscription_;
+  // Only run_planner() uses these three.
+  Random planner_random_{runtime_.random()};
   MoveHistory history_;
   std::vector<ActiveMove> moves_;  // Of the last plan.
+  bool is_regrouping_ = false;
   std::string waiting_for_ = "the first plan";
   std::size_t node_count_ = 0;
   TimePoint registration_time_;

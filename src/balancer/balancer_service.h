@@ -1,5 +1,6 @@
-// Polls the load of every shard, runs the planner and commits its changes. Runs on shard 0 of every
-// node, and acts only while that node leads; every change is a compare-and-swap, so a second leader is safe.
+// Polls the load of every shard, runs the planner on the control thread and commits its changes. Runs on
+// shard 0 of every node, and acts only while that node leads; every change is a compare-and-swap, so a second
+// leader is safe.
 #pragma once
 
 #include "rpc/rpc_service.h"

@@ -110,7 +110,8 @@ struct TableModel {
   std::size_t tablet_count = 0;
   std::uint8_t initial_depth = 0;
   double target_tablet_bytes = 0;
-  double bytes = 0;       // Of one copy.
+  double bytes = 0;  // Of one copy.
+  bool is_batch_log = false;
   bool is_small = false;  // Its bytes say little about its future ingest.
   double ring_share_weight = 1;
   double ring_share_per_byte = 0;  // Of node capacity, if the table were evenly spread.

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/prefetch.h"
 #include "topology/batch_log_table.h"
 
 namespace tabletdb::balancer {
@@ -20,14 +21,6 @@ constexpr double negligible_fraction = 1e-4;
 
 bool has_failed_for(const ShardStatus* status, Duration duration, TimePoint now) {
   return status != nullptr && status->failure_time && now - *status->failure_time >= duration;
-}
-
-// GCC deletes the call of a function that only prefetches, unless it is inlined first.
-[[gnu::always_inline]] inline void prefetch_bytes(std::span<const std::byte> bytes) {
-  constexpr std::size_t cache_line_bytes = 64;
-  for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_bytes) {
-    __builtin_prefetch(&bytes[offset]);
-  }
 }
 
 // What the join with the records needs of one shard's report, in one cache line.
@@ -192,6 +185,7 @@ class ModelBuilder {
         1.0, static_cast<double>(table.tablet_count * table.replication_factor) /
                  (full_weight_replicas_per_shard * std::max<std::size_t>(model_.active_shard_count, 1)));
     if (topology::is_batch_log(record.schema)) {
+      table.is_batch_log = true;
       table.replication_factor = compute_batch_log_slot_count(input_.topology);
       // Its tablets must not displace those of the small tables of users.
       table.ring_share_weight /= 256;
@@ -227,12 +221,13 @@ class ModelBuilder {
     if (next_tablets.size() <= 3 * distance) {
       return;
     }
-    prefetch_bytes(std::as_bytes(std::span(next_tablets[3 * distance].get(), 1)));
-    prefetch_bytes(std::as_bytes(std::span(next_tablets[2 * distance]->replicas)));
+    prefetch_object(*next_tablets[3 * distance]);
+    const std::span slots(next_tablets[2 * distance]->replicas);
+    prefetch_bytes(slots.data(), slots.size_bytes());
     for (const topology::ReplicaLocation& location : next_tablets[distance]->replicas) {
       if (const NodeModel* node = find_node(location)) {
         const auto reported = cursors_[node->domain.node][location.shard].replicas;
-        prefetch_bytes(std::as_bytes(reported.first(std::min(reported.size(), 3UZ))));
+        prefetch_bytes(reported.data(), reported.first(std::min(reported.size(), 3UZ)).size_bytes());
       }
     }
   }

@@ -3,8 +3,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "topology/batch_log_table.h"
-
 namespace tabletdb::balancer {
 
 namespace {
@@ -160,8 +158,7 @@ bool is_merge_candidate(ClusterModel& model, std::size_t index) {
   const TabletModel& lower = model.tablets[index];
   const TableModel& table = model.tables[lower.table];
   const TabletModel* upper = find_upper_sibling(model, index);
-  return upper != nullptr && !topology::is_batch_log(table.record->schema) &&
-         lower.record->range.depth > table.initial_depth &&
+  return upper != nullptr && !table.is_batch_log && lower.range.depth > table.initial_depth &&
          lower.reported_bytes + upper->reported_bytes < merge_size_ratio * table.target_tablet_bytes &&
          !lower.record->is_merge_requested && !lower.is_busy && !upper->is_busy && can_merge(model, lower) &&
          can_merge(model, *upper);
@@ -177,8 +174,7 @@ bool should_start_split(const ClusterModel& model, const TabletModel& tablet) {
                         table.bytes * tablet.ring_share * max_split_density_ratio > max_bytes;
   const bool is_hot = tablet.is_hot && tablet.ring_share * table.tablet_count * max_hot_range_ratio >= 2;
   // The batch log follows the number of shards, and never merges.
-  const bool is_due = topology::is_batch_log(table.record->schema) ? record.range.depth < table.initial_depth
-                                                                   : is_large || is_hot;
+  const bool is_due = table.is_batch_log ? tablet.range.depth < table.initial_depth : is_large || is_hot;
   return is_due && table.is_serving() && tablet.is_intact && !record.is_splitting &&
          !record.has_unmerged_replica() && record.range.depth < TabletRange::max_depth;
 }

@@ -54,18 +54,50 @@ class ScopedSignalBlock {
   sigset_t previous_mask_{};
 };
 
+class LoopThread {
+ public:
+  [[nodiscard]] real::EventLoop& get_loop() { return loop_; }
+
+  Result<> start(std::string name, std::optional<int> cpu, real::LoopMode mode) {
+    std::promise<Result<>> promise;
+    std::future<Result<>> is_started = promise.get_future();
+    thread_ = std::thread([this, name = std::move(name), cpu, mode, promise = std::move(promise)]() mutable {
+      pthread_setname_np(pthread_self(), name.c_str());
+      const Result<> result =
+          loop_.open().and_then([&] { return cpu ? pin_current_thread(*cpu) : Result<>(); });
+      promise.set_value(result);
+      if (result) {
+        loop_.run(mode);
+      }
+    });
+    return is_started.get();
+  }
+
+  void stop() {
+    if (thread_.joinable()) {
+      loop_.post([this] { loop_.request_stop(); });
+      thread_.join();
+    }
+  }
+
+ private:
+  real::EventLoop loop_;
+  std::thread thread_;
+};
+
 class Shard {
  public:
-  Shard(real::EndpointLocks& endpoint_locks, real::HostResolver& resolver,
+  Shard(Executor& control_executor, real::EndpointLocks& endpoint_locks, real::HostResolver& resolver,
         real::BlockingThread& truncation_thread, DiskScheduler& disk_scheduler,
         const RealMachineOptions& options, const std::optional<real::TlsContext>& tls, Logger logger)
-      : file_system_(loop_.get_ring(), truncation_thread),
+      : file_system_(thread_.get_loop().get_ring(), truncation_thread),
         scheduled_file_system_(file_system_, disk_scheduler),
-        transport_(loop_, endpoint_locks, resolver, options.source_host, logger),
+        transport_(thread_.get_loop(), endpoint_locks, resolver, options.source_host, logger),
         tls_transport_(
             tls ? std::make_unique<real::TlsTransport>(transport_, *tls, options.tls_client_ports, logger)
                 : nullptr),
-        runtime_{loop_,
+        runtime_{thread_.get_loop(),
+                 control_executor,
                  scheduled_file_system_,
                  disk_scheduler,
                  tls ? *tls_transport_ : transport_,
@@ -73,38 +105,15 @@ class Shard {
                  std::move(logger)} {}
 
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
-  [[nodiscard]] StallStatistics get_stalls() const { return loop_.get_stalls(); }
-
-  Result<> start(std::string name, std::optional<int> cpu, bool polls_when_idle) {
-    std::promise<Result<>> promise;
-    std::future<Result<>> is_started = promise.get_future();
-    thread_ = std::thread(
-        [this, name = std::move(name), cpu, polls_when_idle, promise = std::move(promise)]() mutable {
-          pthread_setname_np(pthread_self(), name.c_str());
-          const Result<> result =
-              loop_.open().and_then([&] { return cpu ? pin_current_thread(*cpu) : Result<>(); });
-          promise.set_value(result);
-          if (result) {
-            loop_.run(polls_when_idle);
-          }
-        });
-    return is_started.get();
-  }
-
-  // REQUIRES: start() was called.
-  void stop() {
-    loop_.post([this] { loop_.request_stop(); });
-    thread_.join();
-  }
+  [[nodiscard]] LoopThread& get_thread() { return thread_; }
 
  private:
-  real::EventLoop loop_;
+  LoopThread thread_;
   real::RealFileSystem file_system_;
   ScheduledFileSystem scheduled_file_system_;
   real::RealTransport transport_;
   std::unique_ptr<Transport> tls_transport_;
   Runtime runtime_;
-  std::thread thread_;
 };
 
 Task<> run_and_signal(std::function<Task<>()>& function, std::promise<void> has_ended) {
@@ -118,6 +127,7 @@ struct RealMachine::State {
   real::EndpointLocks endpoint_locks;
   real::HostResolver resolver;
   DiskScheduler disk_scheduler;
+  LoopThread control_thread;
   std::vector<std::unique_ptr<Shard>> shards;
   // These are destroyed first, because they post to the shards.
   real::CurlHttpClient http_client;
@@ -144,21 +154,26 @@ Result<std::unique_ptr<RealMachine>> RealMachine::create(const RealMachineOption
   const ScopedSignalBlock signal_block;
   std::unique_ptr<RealMachine> machine(new RealMachine());
   State& state = *machine->state_;
+  // It is not pinned, so it takes the idle time of any core. Without yielding it would keep a shard from that
+  // core for a whole time slice of the kernel, which is milliseconds; see journal/control-thread.md.
+  RETURN_IF_ERROR(state.control_thread.start("control", std::nullopt, real::LoopMode::yielding));
   for (std::size_t index = 0; index < options.shard_count; ++index) {
     const std::string name = fmt::format("shard-{}", index);
-    state.shards.push_back(std::make_unique<Shard>(state.endpoint_locks, state.resolver,
-                                                   state.truncation_thread, state.disk_scheduler, options,
-                                                   tls, logger.create_child(name)));
-    RETURN_IF_ERROR(state.shards.back()->start(
-        name, is_pinned ? std::optional(options.pinned_cpus[index]) : std::nullopt, options.polls_when_idle));
+    state.shards.push_back(std::make_unique<Shard>(
+        state.control_thread.get_loop(), state.endpoint_locks, state.resolver, state.truncation_thread,
+        state.disk_scheduler, options, tls, logger.create_child(name)));
+    RETURN_IF_ERROR(state.shards.back()->get_thread().start(
+        name, is_pinned ? std::optional(options.pinned_cpus[index]) : std::nullopt,
+        options.polls_when_idle ? real::LoopMode::polling : real::LoopMode::normal));
   }
   return machine;
 }
 
 RealMachine::~RealMachine() {
   for (const auto& shard : state_->shards) {
-    shard->stop();
+    shard->get_thread().stop();
   }
+  state_->control_thread.stop();
 }
 
 std::vector<Runtime*> RealMachine::get_runtimes() {
@@ -177,7 +192,7 @@ ProcessStatistics RealMachine::read_statistics() const {
   ProcessStatistics statistics{real::read_process_cpu_time(), real::read_resident_bytes(),
                                real::count_open_descriptors()};
   for (const auto& shard : state_->shards) {
-    statistics.stalls.push_back(shard->get_stalls());
+    statistics.stalls.push_back(shard->get_thread().get_loop().get_stalls());
   }
   return statistics;
 }

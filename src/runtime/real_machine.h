@@ -1,4 +1,4 @@
-// The real runtime: one thread with one io_uring event loop for each shard.
+// The real runtime: one thread with one io_uring event loop for each shard, and the control thread.
 #pragma once
 
 #include <functional>

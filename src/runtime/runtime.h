@@ -19,6 +19,9 @@ class DiskScheduler;
 
 struct Runtime {
   Executor& executor;  // Also the shard's Clock.
+  // The node's control thread, which serves no client. A long computation goes there with run_on(), and may
+  // use neither this Runtime nor anything that the shard changes meanwhile.
+  Executor& control_executor;
   FileSystem& file_system;
   DiskScheduler& disk_scheduler;  // Of the node. The I/O of file_system goes through it.
   Transport& transport;

@@ -7,11 +7,12 @@
 namespace tabletdb::simulation {
 
 struct SimulatedProcess::Shard {
-  Shard(Scheduler& scheduler, FileSystem& disk, DiskScheduler& disk_scheduler, Transport& transport,
-        Logger logger)
+  Shard(Scheduler& scheduler, Executor& control_executor, FileSystem& disk, DiskScheduler& disk_scheduler,
+        Transport& transport, Logger logger)
       : executor(scheduler),
         file_system(disk, disk_scheduler),
-        runtime{executor,         file_system, disk_scheduler, transport, Random(scheduler.get_random()()),
+        runtime{executor,         control_executor, file_system,
+                disk_scheduler,   transport,        Random(scheduler.get_random()()),
                 std::move(logger)} {
     runtime.sync_points.enable();
   }
@@ -27,10 +28,12 @@ SimulatedProcess::SimulatedProcess(Scheduler& scheduler, Network& network, Simul
       disk_(disk),
       host_(std::move(host)),
       transport_(std::make_unique<SimulatedTransport>(network, host_)),
-      disk_scheduler_(std::make_unique<DiskScheduler>()) {
+      disk_scheduler_(std::make_unique<DiskScheduler>()),
+      control_executor_(std::make_unique<SimulatedExecutor>(scheduler)) {
   FileSystem& file_system = mount_disk(disk);
   for (std::size_t index = 0; index < shard_count; ++index) {
-    shards_.push_back(std::make_unique<Shard>(scheduler, file_system, *disk_scheduler_, *transport_,
+    shards_.push_back(std::make_unique<Shard>(scheduler, *control_executor_, file_system, *disk_scheduler_,
+                                              *transport_,
                                               logger.create_child(fmt::format("{}/{}", host_, index))));
   }
 }
@@ -73,6 +76,7 @@ void SimulatedProcess::kill() {
 }
 
 void SimulatedProcess::set_paused(bool is_paused) {
+  control_executor_->set_paused(is_paused);
   for (const auto& shard : shards_) {
     shard->executor.set_paused(is_paused);
   }

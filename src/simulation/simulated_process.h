@@ -12,6 +12,7 @@ namespace tabletdb::simulation {
 
 class Network;
 class Scheduler;
+class SimulatedExecutor;
 class SimulatedFileSystem;
 class SimulatedTransport;
 
@@ -50,6 +51,7 @@ class SimulatedProcess {
   std::unique_ptr<SimulatedTransport> transport_;
   std::vector<std::unique_ptr<SimulatedFileSystem>> file_systems_;
   std::unique_ptr<DiskScheduler> disk_scheduler_;
+  std::unique_ptr<SimulatedExecutor> control_executor_;
   std::vector<std::unique_ptr<Shard>> shards_;
   bool has_crashed_ = false;
 };

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "balancer/planner.h"
+#include "simulation/scheduler.h"
 #include "tests/support/simulated_cluster.h"
 
 namespace tabletdb::balancer {
@@ -130,6 +131,21 @@ TEST_P(BalancerServiceTest, SpreadsAnEmptyTable) {
   for (std::size_t node_index = 0; node_index < 6; ++node_index) {
     EXPECT_NEAR(count_replicas(node_index), 64, 4);
   }
+}
+
+TEST_P(BalancerServiceTest, PlansOnTheControlThreadWhileTheShardServes) {
+  auto& control_executor =
+      dynamic_cast<simulation::SimulatedExecutor&>(cluster.get_shard(0).runtime.control_executor);
+  control_executor.set_paused(true);
+  cluster.add_node();
+  rows[{1, 0}] = "value";
+  cluster.write_rows(schema, rows);
+  simulation.run_for(5s);
+  EXPECT_FALSE(get_status(0).is_settled);
+  EXPECT_EQ(count_moves_to(4) + count_replicas(4), 0);
+  control_executor.set_paused(false);
+  expect_balanced_and_intact();
+  EXPECT_GT(count_replicas(4), 0);
 }
 
 TEST_P(BalancerServiceTest, SplitsDuringAScaleOutWhenTheTargetIsLowered) {

@@ -92,6 +92,30 @@ TEST_F(RealMachineTest, IdleShardUsesNoCpu) {
   });
 }
 
+TEST_F(RealMachineTest, ShardRunsWhileTheControlThreadComputes) {
+  machine->run_blocking(0, [&]() -> Task<> {
+    std::atomic<bool> has_started = false;
+    std::atomic<bool> has_shard_run = false;
+    TaskGroup tasks(runtime.executor);
+    tasks.spawn([&]() -> Task<> {
+      while (!has_started) {
+        co_await sleep_for(1ms);
+      }
+      has_shard_run = true;
+    });
+    const std::thread::id control_thread =
+        co_await run_on(runtime.control_executor, [&]() -> Task<std::thread::id> {
+          has_started = true;
+          while (!has_shard_run) {
+            std::this_thread::yield();
+          }
+          co_return std::this_thread::get_id();
+        });
+    EXPECT_NE(control_thread, std::this_thread::get_id());
+    co_await tasks.close();
+  });
+}
+
 TEST_F(RealMachineTest, PollingShardsGetTheirEventsAndThenSleep) {
   const auto polling_machine = create_machine({.shard_count = 2, .polls_when_idle = true}).value();
   polling_machine->run_blocking(0, [&]() -> Task<> {

@@ -33,10 +33,10 @@ Result<> EventLoop::open() {
   return {};
 }
 
-void EventLoop::run(bool polls_when_idle) {
+void EventLoop::run(LoopMode mode) {
   const auto allocation_cache = std::make_unique<AllocationCache>();
   while (!is_stop_requested_ || run_queues_.has_tasks()) {
-    if (polls_when_idle && !run_queues_.has_tasks()) {
+    if (mode == LoopMode::polling && !run_queues_.has_tasks()) {
       poll_for_events();
     }
     TimePoint start_time = get_time();
@@ -56,6 +56,9 @@ void EventLoop::run(bool polls_when_idle) {
       update_time();
     }
     stalls_.record_iteration(start_time, get_time());
+    if (mode == LoopMode::yielding && run_queues_.has_tasks()) {
+      std::this_thread::yield();
+    }
   }
   posted_callbacks_.wait_for_wake_ups();
 }

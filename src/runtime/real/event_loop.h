@@ -13,11 +13,17 @@
 
 namespace tabletdb::real {
 
+enum class LoopMode : std::uint8_t {
+  normal,
+  polling,   // Polls for events before it sleeps.
+  yielding,  // Offers its core to other threads after each time slice.
+};
+
 class EventLoop final : public Executor {
  public:
   // These three are called on the loop's thread.
   Result<> open();
-  void run(bool polls_when_idle);
+  void run(LoopMode mode);
   // Makes run() return once no task is runnable.
   void request_stop() { is_stop_requested_ = true; }
 

@@ -49,7 +49,7 @@ Result<> IoRing::open() {
   if (status < 0) {
     return make_system_error(ErrorCode::unsupported, -status, "set up",
                              "io_uring (it needs Linux 6.1 or later, sysctl kernel.io_uring_disabled=0, a "
-                             "seccomp profile that allows it, and 20 KiB of `ulimit -l` for each shard)");
+                             "seccomp profile that allows it, and 20 KiB of `ulimit -l` for each thread)");
   }
   return {};
 }
