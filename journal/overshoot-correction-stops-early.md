@@ -8,3 +8,6 @@
 **Fix.** A node that has begun to send while it still receives goes on until it is within 0.5 points. The test is unchanged.
 
 **Cost.** Up to 0.5% of that node's capacity is copied once more.
+
+**Again.** `APausedNodeDelaysNoOtherMove` later ended at 1.02 points too. There the node had been filled for a cluster without the paused one, and received nothing any more when that returned.
+The rule now also holds for a node that is sending any replica that has moved before.

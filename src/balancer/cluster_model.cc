@@ -71,6 +71,7 @@ void ClusterModel::move_replica(ReplicaReference reference, NodeModel& destinati
   destination.shards[destination_shard].incoming.add_move(replica.bytes, source.domain.node);
   if (!is_local) {
     source.is_sending = true;
+    source.is_sending_moved_replica |= replica.has_moved;
     ++source.outgoing_move_counts[destination.domain.node];
     destination.is_receiving = true;
     destination.incoming.add_move(replica.bytes, source.domain.node);

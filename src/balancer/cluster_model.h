@@ -76,6 +76,7 @@ struct NodeModel {
   bool is_counted = false;   // Takes part in the targets: it can move replicas, and its load is known.
   bool is_sending = false;   // To another node.
   bool is_receiving = false;
+  bool is_sending_moved_replica = false;
   bool has_unfinished_replica =
       false;  // One is to be rebuilt here, so the loads of the shards are estimates.
   MoveQuota incoming{get_incoming_node_limits(record->shard_count)};

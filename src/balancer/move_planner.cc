@@ -374,8 +374,9 @@ class MovePlanner {
     if (allowance.maximum <= 0 || draft_.is_route_backed_off(source, destination)) {
       return std::nullopt;
     }
-    // A node that sends while it receives has overshot its target, and completes that correction.
-    const double source_tolerance_factor = source.is_sending && source.is_receiving ? 1 : 2;
+    // A node that passes on what it has received has overshot its target, and completes that correction.
+    const double source_tolerance_factor =
+        source.is_sending_moved_replica || (source.is_sending && source.is_receiving) ? 1 : 2;
     const bool may_move_again =
         metric_ == &Load::bytes && (!is_within_tolerance(source, source_tolerance_factor) ||
                                     (allows_overshoot_ && !is_within_tolerance(destination, 4)));
