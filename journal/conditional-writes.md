@@ -41,6 +41,31 @@ The first history listed the last 64 decisions, which is 64 ms of a busy key. On
 A shard for each replica, as in Cassandra, grows with every move, and an increment whose leader fails cannot be repeated. A counter is instead a plain cell that a transaction rewrites. It costs a round for each
 partition, and the increments of a busy one share rounds.
 
+## Timestamps that are far ahead
+
+A write whose cell had a timestamp over a minute ahead reported `[applied]` and had no effect. The cause was wider than that: a round compared only the greatest timestamp that it had read, so one distant cell
+also disabled the ordering after all near ones, and the rows and ranges that a batch writes without a condition were not read at all.
+
+| Option | Verdict |
+|---|---|
+| Raise the ballot above any timestamp | All later transactions of the partition inherit it, and their cells silently hide plain writes. One mistaken write would do that for good, and the state would never be purged |
+| Give only the write a timestamp above its ballot | A partition deletion could then hide a proposal without its write, which the protocol excludes |
+| Refuse if anything in the row is far ahead | It refuses writes to other columns, which work |
+| **Merge the write with the newer data, once as stored and once backdated, and compare the live results** | Chosen. It uses the one implementation of the merge rules, so it covers collections, markers and every kind of tombstone. A difference raises the ballot by up to a minute, or refuses the write |
+
+The rows outside the round's read take a `QUORUM` read from the round's first timestamp on. It skips every older file, so the deletion of a large partition does not scan it. Without newer data there is no merge.
+
+## A purge horizon that does not fall
+
+An uncommitted proposal from before the purge horizon is void, because a serial read can have missed it after its purge. A merge takes the lower horizon of its halves, which made such a proposal valid again.
+
+| Option | Verdict |
+|---|---|
+| Use `next_purge_horizon`, which never falls | It precedes the repair, so it would void a proposal that one replica has committed |
+| Use the replicas' purge marks | Marks are joined across tokens, with the same result |
+| Merge only halves with equal horizons | Each merge would wait for a repair |
+| **The record keeps the higher horizons with their ranges** | Chosen. The next repair removes them, and a record that was not merged has none |
+
 ## What the checks found
 
 - The model's first failure was its own: its read repair copied a replica's current state and not the merged result. Its first mutant passed until a round could begin long after the choice of its ballot.
@@ -54,7 +79,6 @@ partition, and the increments of a busy one share rounds.
 
 ## Open
 
-- A merge takes the lower of two purge horizons. Until the next repair, a proposal that has stayed uncommitted for `gc_grace_seconds`, and that a serial read has missed after its purge, can be finished from a replica that still has it.
 - The assumption of [the rule for a returning node](returning-node.md) applies to votes too; mutant 7 of the model shows the run. A vector of boot counts in each vote would remove it.
 - A condition that fails still commits an empty proposal. It could be answered after the prepare.
 - The Node.js and Rust drivers have not run these statements, and plain writes were not timed before and after.

@@ -10,7 +10,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 - **Restore downloads are not paced,** so at full size they delay heartbeats and the leader changes. They belong in the link's budget.
 - **Request priorities cost goodput:** 0.42 beside a backfill and 0.63 beside scans, against 0.54 and 0.87 before. Requests still fail at 80% of the peak. One trial had 3,575 failed live requests, for an unknown reason ([fair-admission](fair-admission.md)).
 - **Two ways of finding damage became weaker.** A repair of equal replicas reads no file, and a backup no longer downloads the S3 objects that it reuses. Nothing scrubs local files.
-- [The last check](independent-check-digests-scans-restores.md) left two bugs open. A conditional write reports `[applied]` although a cell that it has read hides it; it should go above that timestamp or fail. The scrub of S3 objects
+- [The last check](independent-check-digests-scans-restores.md) left one bug open. The scrub of S3 objects
   never reads a file that exceeds the rest of its budget.
 - The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
 - On one machine, relief misses 1.10 times the floor ([relief-timeline](relief-timeline.md)).

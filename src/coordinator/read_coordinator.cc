@@ -57,7 +57,7 @@ bool covers_partition(const messages::PackedReadRequest& request, const std::opt
   };
   const ReadCommand& command = request.command;
   return !request.snapshot && !is_within(command.resume_after) && !is_within(end) &&
-         command.omitted_column_ids.empty() &&
+         command.omitted_column_ids.empty() && command.min_timestamp == no_timestamp &&
          std::ranges::contains(command.clustering_ranges, ClusteringRange{});
 }
 

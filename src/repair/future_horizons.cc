@@ -26,6 +26,7 @@ Task<bool> try_lower_horizons(Runtime& runtime, topology::Catalog& catalog, Node
           std::ranges::contains(tablet->replicas, node, &topology::ReplicaLocation::node)) {
         topology::TabletRecord replacement = *tablet;
         replacement.purge_horizon = {};
+        replacement.merged_horizons.clear();
         replacement.next_purge_horizon = std::chrono::floor<std::chrono::seconds>(now.upper);
         replacement.repair_time = {};
         const Result<> result = co_await catalog.change_tablets({{*tablet, {std::move(replacement)}}}, stop);

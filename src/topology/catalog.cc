@@ -7,6 +7,7 @@
 #include <set>
 
 #include "topology/loss_markers.h"
+#include "topology/purge_horizons.h"
 #include "topology/record_history.h"
 
 namespace tabletdb::topology {
@@ -440,7 +441,12 @@ Task<Result<>> Catalog::change_tablets(std::vector<TabletChange> changes, std::s
       if (change.expected_sibling) {
         inherit_losses(replacement, change.expected);
         inherit_losses(replacement, *change.expected_sibling);
+        if (runtime_.version_gate.is_active(4)) {
+          inherit_purge_horizons(replacement, change.expected);
+          inherit_purge_horizons(replacement, *change.expected_sibling);
+        }
       }
+      prune_merged_horizons(replacement);
       if (!is_resize && replacement.is_data_loss_accepted && !change.expected.is_data_loss_accepted) {
         add_accepted_loss(replacement, {.range = replacement.range, .version = replacement.version});
       }

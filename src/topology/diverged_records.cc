@@ -292,6 +292,7 @@ TabletPointer BranchMerger::merge_tablet(TabletRecord winner, TabletRecord loser
   inherit_losses(winner, loser);
   winner.move.reset();
   winner.purge_horizon = std::min(winner.purge_horizon, loser.purge_horizon);
+  winner.merged_horizons.clear();
   winner.next_purge_horizon = std::max(winner.next_purge_horizon, loser.next_purge_horizon);
   winner.version = std::max(winner.version, loser.version);
   require_full_repair(winner);

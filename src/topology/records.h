@@ -256,6 +256,13 @@ struct FenceBound {
   friend bool operator==(const FenceBound&, const FenceBound&) = default;
 };
 
+struct RangeHorizon {
+  TabletRange range;
+  WallSeconds purge_horizon;
+
+  friend bool operator==(const RangeHorizon&, const RangeHorizon&) = default;
+};
+
 struct TabletRecord {
   static constexpr std::array earlier_field_counts{15, 15, 18};
 
@@ -292,6 +299,8 @@ struct TabletRecord {
   RecordHistory history;
   // From the last repair, or after a merge from that of each half. A disk below one has been rolled back.
   std::vector<FenceBound> fence_bounds;
+  // The horizons above purge_horizon that parts of the range had before a merge. See purge_horizons.h.
+  std::vector<RangeHorizon> merged_horizons;
 
   [[nodiscard]] bool is_repair_required() const { return repaired_version < required_repair_version; }
   // The number of slots of which a quorum is the majority.

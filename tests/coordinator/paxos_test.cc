@@ -4,6 +4,7 @@
 #include "coordinator/paxos/paxos_coordinator.h"
 #include "repair/range_repair.h"
 #include "tests/support/simulated_cluster.h"
+#include "topology/placement.h"
 
 namespace tabletdb::test {
 namespace {
@@ -110,15 +111,43 @@ class Paxos : public testing::Test {
     simulation.run_for(3s);
   }
 
-  // Compacts the replicas first.
-  std::size_t count_replicas_with_state() {
+  void write_plainly(const Partition& partition) {
+    require(cluster.run([&](server::Shard& shard) { return write_partition(shard, schema, partition); }));
+  }
+
+  // Runs a transaction that reads the rows of `read_positions`, and writes what `create_write` returns.
+  coordinator::RequestResult<std::size_t> write_conditionally(
+      const std::vector<int>& read_positions, const std::function<Partition(Tombstone)>& create_write) {
+    const auto evaluate = [&](const coordinator::TransactionView& view) -> Task<Partition> {
+      co_return create_write({view.timestamp, view.now});
+    };
+    coordinator::Transaction transaction{.table = schema, .key = make_partition_key(1), .evaluate = evaluate};
+    for (const int position : read_positions) {
+      transaction.clustering_keys.push_back(
+          make_row_write(schema, 1, position, "", 1).rows[0].clustering_key);
+    }
+    return cluster.run_on_shard(get_shard(0), [&](server::Shard& shard) {
+      transaction.deadline = shard.runtime.executor.get_deadline(5s);
+      return shard.coordinator->get_paxos_coordinator().run_transaction(transaction);
+    });
+  }
+
+  Tombstone create_future_tombstone(Duration offset) {
+    const Timestamp now = get_shard(0).coordinator->generate_timestamp();
+    return {now + (offset / 1us), convert_to_wall_seconds(now)};
+  }
+
+  // Compacts the replicas from `first_slot` on, and counts among those.
+  std::size_t count_replicas_with_state(std::size_t first_slot = 0) {
     const ReadCommand command = make_read_command();
     std::size_t count = 0;
-    for (const topology::ReplicaLocation& location : cluster.list_tablets(schema.id).front().replicas) {
+    const auto tablet = get_shard(0).view.get_snapshot()->find_tablet(schema.id, command.first_token);
+    for (const topology::ReplicaLocation& location : tablet->replicas | std::views::drop(first_slot)) {
       server::Shard& shard = cluster.get_shard(location);
       const auto replica = shard.storage->find_replica(location.incarnation, command.first_token);
       require(cluster.run_on_shard(shard, [&](server::Shard&) { return replica->flush({}); }));
       cluster.run_on_shard(shard, [&](server::Shard&) -> Task<> {
+        shard.storage->set_compaction_paused(false);
         replica->get_compactions().request_major();
         co_return;
       });
@@ -271,6 +300,121 @@ TEST_F(Paxos, ProposalBehindThePurgeHorizonOfTheReplicasIsVoid) {
   });
   EXPECT_EQ(read_count(3, Consistency::serial), 0);
 }
+
+TEST_F(Paxos, ProposalThatASerialReadHasMissedAfterItsPurgeStaysVoidAfterAMerge) {
+  cluster.begin_split(schema.id, {});
+  ASSERT_TRUE(cluster.run_until_converged());
+  cluster.update_cluster(
+      [](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = true; });
+  abandon_proposal();
+  simulation.run_for(35s);
+  const TabletRange range = TabletRange::from_token(make_partition_key(1).token, 1);
+  require(cluster.run([&](server::Shard& shard) {
+    return repair::repair_range(*shard.coordinator, *shard.catalog, schema.id, range, {});
+  }));
+  simulation.run_for(100ms);
+  ASSERT_EQ(count_replicas_with_state(1), 0);
+  set_isolated(0, true);
+  simulation.run_for(1s);
+  EXPECT_EQ(read_count(1, Consistency::serial), 0);
+
+  // As if the other half had never been repaired.
+  const topology::TabletRecord sibling = cluster.list_tablets(schema.id).at(1 - range.index);
+  topology::TabletChange reset{sibling, {sibling}};
+  reset.replacements[0].purge_horizon = {};
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->change_tablets({reset}, {}); }));
+  const std::vector<topology::TabletRecord> halves = cluster.list_tablets(schema.id);
+  const topology::TabletChange merge{
+      halves[0], {topology::merge_tablets(halves[0], halves[1]).value()}, halves[1]};
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->change_tablets({merge}, {}); }));
+  set_isolated(0, false);
+  set_isolated(2, true);
+  simulation.run_for(3s);
+  EXPECT_EQ(read_count(0, Consistency::serial), 0);
+}
+
+// What a transaction reads, and how far a plain write to the row at position 50 is ahead.
+struct HiddenWriteCase {
+  std::vector<int> read_positions;
+  Duration offset{};
+
+  friend std::ostream& operator<<(std::ostream& stream, const HiddenWriteCase& value) {
+    return stream << testing::PrintToString(value.read_positions) << ", " << value.offset / 1s << " s";
+  }
+};
+
+class PaxosAfterFutureWrite : public Paxos, public testing::WithParamInterface<HiddenWriteCase> {
+ protected:
+  // The partition has more rows than a transaction without clustering keys reads.
+  PaxosAfterFutureWrite() {
+    RowMap rows;
+    for (int position = 0; position < 50; ++position) {
+      rows[{1, position}] = "old";
+    }
+    cluster.write_rows(schema, rows);
+    write_plainly(make_row_write(schema, 1, 49, "far ahead", create_future_tombstone(24h).timestamp));
+  }
+
+  // The write must either take its whole effect, which gives `expected_rows`, or be refused.
+  void check_write(const RowMap& expected_rows, const std::function<Partition(Tombstone)>& create_write) {
+    const RowMap old_rows = cluster.read_all_rows(schema);
+    const auto result = write_conditionally(GetParam().read_positions, create_write);
+    EXPECT_EQ(cluster.read_all_rows(schema), result ? expected_rows : old_rows);
+    ASSERT_EQ(result.has_value(), GetParam().offset < 1min);
+    if (!result) {
+      EXPECT_EQ(result.error().error.code, ErrorCode::invalid_argument);
+      EXPECT_FALSE(result.error().error.may_be_applied());
+    }
+  }
+
+  void check_row_write() {
+    RowMap rows = cluster.read_all_rows(schema);
+    rows[{1, 50}] = "new";
+    check_write(rows, [&](Tombstone time) { return make_row_write(schema, 1, 50, "new", time.timestamp); });
+  }
+
+  void write_future_row() {
+    write_plainly(
+        make_row_write(schema, 1, 50, "ahead", create_future_tombstone(GetParam().offset).timestamp));
+  }
+
+  [[nodiscard]] Partition make_range_deletion(Tombstone deletion) const {
+    const Bytes start = make_row_write(schema, 1, 50, "", 1).rows[0].clustering_key;
+    return {.key = make_partition_key(1), .range_tombstones = {{{.start = start}, deletion}}};
+  }
+};
+
+TEST_P(PaxosAfterFutureWrite, Overwrite) {
+  write_future_row();
+  check_row_write();
+}
+
+TEST_P(PaxosAfterFutureWrite, WriteAfterRowDeletion) {
+  write_plainly(make_row_deletion(schema, 1, 50, create_future_tombstone(GetParam().offset)));
+  check_row_write();
+}
+
+TEST_P(PaxosAfterFutureWrite, WriteAfterRangeDeletion) {
+  write_plainly(make_range_deletion(create_future_tombstone(GetParam().offset)));
+  check_row_write();
+}
+
+TEST_P(PaxosAfterFutureWrite, RangeDeletion) {
+  const RowMap rows = cluster.read_all_rows(schema);
+  write_future_row();
+  check_write(rows, [&](Tombstone deletion) { return make_range_deletion(deletion); });
+}
+
+TEST_P(PaxosAfterFutureWrite, PartitionDeletion) {
+  write_plainly(make_row_deletion(schema, 1, 49, create_future_tombstone(48h)));
+  write_future_row();
+  check_write({}, [](Tombstone deletion) { return Partition{make_partition_key(1), deletion}; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, PaxosAfterFutureWrite,
+                         testing::Values(HiddenWriteCase{{50}, 1h}, HiddenWriteCase{{0}, 1h},
+                                         HiddenWriteCase{{}, 1h}, HiddenWriteCase{{49, 50}, 30s},
+                                         HiddenWriteCase{{0}, 30s}, HiddenWriteCase{{}, 30s}));
 
 class PaxosBeforeUpgrade : public Paxos {
  protected:

@@ -1,5 +1,6 @@
 """Conditional writes and counters through the stock driver. `make differential` covers their semantics."""
 
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -51,6 +52,44 @@ def test_generated_key_is_the_one_that_the_condition_reads(session):
         "UPDATE events SET v = 2 WHERE p = %s AND c = %s IF v = 1", consistency_level=ConsistencyLevel.ALL
     )
     assert session.execute(update, (p, c)).was_applied
+
+
+@pytest.mark.parametrize(
+    ("plain_write", "conditional_write"),
+    [
+        (
+            "UPDATE t USING TIMESTAMP %s SET v = 5 WHERE p = 1 AND c = 1",
+            "UPDATE t SET v = 2 WHERE p = 1 AND c = 1",
+        ),
+        (
+            "DELETE v FROM t USING TIMESTAMP %s WHERE p = 1 AND c = 1",
+            "UPDATE t SET v = 2 WHERE p = 1 AND c = 1",
+        ),
+        (
+            "UPDATE t USING TIMESTAMP %s SET m[1] = 1 WHERE p = 1 AND c = 1",
+            "UPDATE t SET m = {2: 2} WHERE p = 1 AND c = 1",
+        ),
+        ("UPDATE t USING TIMESTAMP %s SET s = 5 WHERE p = 1", "UPDATE t SET s = 2 WHERE p = 1"),
+        ("INSERT INTO t (p, c) VALUES (1, 2) USING TIMESTAMP %s", "DELETE FROM t WHERE p = 1 AND c > 0"),
+    ],
+)
+def test_write_that_a_timestamp_in_nanoseconds_would_hide_is_refused(session, plain_write, conditional_write):
+    session.execute(
+        "CREATE TABLE t (p int, c int, v int, m map<int, int>, s int STATIC, version int, PRIMARY KEY (p, c))"
+    )
+    session.execute("INSERT INTO t (p, c, version) VALUES (1, 1, 1)")
+    timestamp = time.time_ns()
+    session.execute(plain_write, (timestamp,))
+    rows = list(session.execute("SELECT * FROM t"))
+    update = "UPDATE t SET version = 2 WHERE p = 1 AND c = 1 IF version = 1"
+    with pytest.raises(InvalidRequest, match=f"would be hidden .* timestamp {timestamp}"):
+        session.execute(f"BEGIN BATCH {update}; {conditional_write}; APPLY BATCH")
+    assert list(session.execute("SELECT * FROM t")) == rows
+    assert session.execute(update).was_applied
+    version, write_time = session.execute(
+        "SELECT version, writetime(version) FROM t WHERE p = 1 AND c = 1"
+    ).one()
+    assert version == 2 and write_time < timestamp // 100
 
 
 def test_concurrent_increments_count_once(session):

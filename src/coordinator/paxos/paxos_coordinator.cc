@@ -1,5 +1,6 @@
 #include "coordinator/paxos/paxos_coordinator.h"
 
+#include "coordinator/paxos/write_effect.h"
 #include "model/dropped_columns.h"
 #include "model/reconcile.h"
 #include "runtime/cluster_clock_wait.h"
@@ -24,8 +25,9 @@ constexpr RetryPolicy interruption_retry_policy{100us, 20ms};
 constexpr std::uint64_t ballot_jitter = 64;
 constexpr Ballot max_ballot = max_timestamp - (1 << 20);
 
-// A write is ordered after a plain one that it has read, unless that client's clock is further ahead than
-// this. Concurrent plain writes could prevent that for ever, so the attempts are limited.
+// A write is ordered after a plain one that it reads or replaces, unless that client's clock is further ahead
+// than this: all later ballots of the partition would follow it, and their writes would hide plain ones.
+// Concurrent plain writes could prevent the ordering for ever, so its attempts are limited.
 constexpr Timestamp max_client_skew_us = 60'000'000;
 constexpr std::size_t max_reordering_count = 2;
 
@@ -42,6 +44,11 @@ WallSeconds get_state_time(const Runtime& runtime, const topology::TabletRecord&
   return std::max(runtime.cluster_clock.get_upper_bound_seconds(), tablet.next_purge_horizon);
 }
 
+// The result is valid until the caller suspends.
+std::span<const ColumnId> get_dropped_column_ids(const RequestContext& context, TableId table) {
+  return context.view.get_snapshot()->get_tables().at(table)->schema.dropped_column_ids;
+}
+
 RequestResult<> check_paxos_active(const Runtime& runtime) {
   if (runtime.version_gate.is_active(paxos_format_version)) {
     return {};
@@ -53,6 +60,14 @@ RequestResult<> check_paxos_active(const Runtime& runtime) {
   return std::unexpected(RequestError{refusal.error(), Consistency::serial});
 }
 
+RequestError make_hidden_write_error(Timestamp hiding_timestamp, Timestamp now) {
+  return {{ErrorCode::invalid_argument,
+           fmt::format("the conditional write would be hidden by a write or deletion with the timestamp {}, "
+                       "which is over {} s ahead of the cluster time {}; timestamps must be in microseconds",
+                       hiding_timestamp, max_client_skew_us / 1'000'000, now)},
+          Consistency::serial};
+}
+
 }  // namespace
 
 struct PaxosCoordinator::Member {
@@ -60,6 +75,7 @@ struct PaxosCoordinator::Member {
   bool needs_more_replicas = false;  // Than the majority that commits.
   bool is_taken = false;             // By the running batch, which then refers to it.
   std::size_t evaluation_count = 0;
+  std::size_t hidden_write_count = 0;  // Of its evaluations, those that needed a higher ballot.
   std::optional<RequestResult<std::size_t>> result;
   Partition write;  // With needs_more_replicas, that of `result`.
   Ballot ballot = no_timestamp;
@@ -89,6 +105,11 @@ struct PaxosCoordinator::Batch {
   std::size_t reordering_count = 0;
 
   [[nodiscard]] bool reads_first_rows() const { return first.clustering_keys.empty(); }
+
+  [[nodiscard]] bool has_read_range(const ClusteringRange& range) const {
+    const auto next = std::ranges::upper_bound(clustering_ranges, range.start, {}, &ClusteringRange::start);
+    return next != clustering_ranges.begin() && range.end <= std::prev(next)->end;
+  }
 
   void complete_members(Attempt attempt) {
     for (auto [member, evaluation] : std::views::zip(queue, attempt.evaluations)) {
@@ -325,52 +346,85 @@ Task<Result<bool>> PaxosCoordinator::run_round(Batch& batch, PaxosRound& round, 
   CO_RETURN_IF_ERROR(co_await wait_for_synchronization(runtime));
   proposal.time = get_state_time(runtime, tablet);
   CO_RETURN_IF_ERROR(co_await wait_for_cluster_time(runtime, proposal.time));
-  Attempt attempt = co_await evaluate_members(batch, round.get_quorum(), std::move(promises.data),
-                                              first_timestamp, proposal);
+  CO_ASSIGN_OR_RETURN(
+      std::optional<Attempt> attempt,
+      co_await evaluate_members(batch, round.get_quorum(), std::move(promises), first_timestamp, proposal));
+  if (!attempt) {
+    co_return false;
+  }
   if (!proposal.write.is_empty()) {
     proposal.history.add_entry({proposer_id_, proposal.ballot});
-    batch.open_attempts.push_back(attempt);
+    batch.open_attempts.push_back(*attempt);
   }
   proposal.history.drop_old_entries(proposal.ballot);
   CO_RETURN_IF_ERROR(co_await round.commit_proposal(proposal));
-  batch.complete_members(std::move(attempt));
+  batch.complete_members(*std::move(attempt));
   co_return true;
 }
 
 Task<Result<>> PaxosCoordinator::read_from_quorum(const Batch& batch, Promises& promises) {
   context_.runtime.sync_points.mark("coordinator.paxos.read_from_quorum");
-  const Transaction& first = batch.first;
-  ReadCommand command{.table = first.table.id,
-                      .first_token = first.key.token,
-                      .last_token = first.key.token,
-                      .partition_key = first.key.bytes,
-                      .clustering_ranges = batch.clustering_ranges};
+  ReadCommand command{.clustering_ranges = batch.clustering_ranges};
   command.row_limit = batch.reads_first_rows() ? first_row_limit : command.row_limit;
-  promises.data = {.key = first.key};
-  do {
-    auto read = co_await reads_.read(first.table, command, Consistency::quorum, first.deadline);
+  promises.data = {.key = batch.first.key};
+  CO_ASSIGN_OR_RETURN(promises.is_truncated, co_await read_pages(batch.first, std::move(command),
+                                                                 batch.reads_first_rows(), promises.data));
+  co_return {};
+}
+
+Task<Result<bool>> PaxosCoordinator::read_pages(const Transaction& transaction, ReadCommand command,
+                                                bool reads_one_page, Partition& data) {
+  command.table = transaction.table.id;
+  command.first_token = command.last_token = transaction.key.token;
+  command.partition_key = transaction.key.bytes;
+  while (true) {
+    auto read = co_await reads_.read(transaction.table, command, Consistency::quorum, transaction.deadline);
     if (!read) {
       co_return std::unexpected(std::move(read).error().error);
     }
     CO_ASSIGN_OR_RETURN(ReadResult page, unpack_result(std::move(read->result)));
     for (Partition& partition : page.partitions) {
-      merge_partition(promises.data, std::move(partition));
+      merge_partition(data, std::move(partition));
     }
-    if (estimate_size(promises.data) > max_transaction_read_bytes) {
+    if (estimate_size(data) > max_transaction_read_bytes) {
       co_return make_error(ErrorCode::invalid_argument, "the conditions read more than the limit of {} bytes",
                            max_transaction_read_bytes);
     }
     command.resume_after = std::move(page.stopped_at);
-  } while (command.resume_after && command.resume_after->clustering_bound && !batch.reads_first_rows());
-  co_return {};
+    if (const bool has_more_rows = command.resume_after && command.resume_after->clustering_bound;
+        !has_more_rows || reads_one_page) {
+      co_return has_more_rows;
+    }
+  }
 }
 
-Task<PaxosCoordinator::Attempt> PaxosCoordinator::evaluate_members(Batch& batch, const Quorum& quorum,
-                                                                   Partition data, Timestamp first_timestamp,
-                                                                   Proposal& proposal) {
+Task<Result<Partition>> PaxosCoordinator::read_newer_data(const Batch& batch, const Promises& newer,
+                                                          const Partition& write, Timestamp first_timestamp) {
+  Partition data = newer.data;
+  if (!batch.first.table.get_columns(ColumnKind::clustering).empty()) {
+    ReadCommand command{.clustering_ranges = list_written_ranges(write), .min_timestamp = first_timestamp};
+    std::erase_if(command.clustering_ranges, [&](const ClusteringRange& range) {
+      return !newer.is_truncated && batch.has_read_range(range);
+    });
+    if (!command.clustering_ranges.empty()) {
+      context_.runtime.sync_points.mark("coordinator.paxos.read_written_rows");
+      CO_RETURN_IF_ERROR(
+          co_await read_pages(batch.first, std::move(command), /*reads_one_page=*/false, data));
+    }
+  }
+  remove_dropped_cells(data, get_dropped_column_ids(context_, batch.first.table.id));
+  co_return data;
+}
+
+Task<Result<std::optional<PaxosCoordinator::Attempt>>> PaxosCoordinator::evaluate_members(
+    Batch& batch, const Quorum& quorum, Promises promises, Timestamp first_timestamp, Proposal& proposal) {
   Attempt attempt{proposal.ballot};
-  remove_dropped_cells(
-      data, context_.view.get_snapshot()->get_tables().at(proposal.table)->schema.dropped_column_ids);
+  Partition data = std::exchange(promises.data, {.key = batch.first.key});
+  remove_dropped_cells(data, get_dropped_column_ids(context_, proposal.table));
+  if (get_timestamp_range(data).max >= first_timestamp) {
+    promises.data = data;
+    remove_older_data(promises.data, first_timestamp);
+  }
   remove_dead_data(data, proposal.time);
   std::size_t write_bytes = 0;
   for (Member* member : batch.members) {
@@ -386,6 +440,20 @@ Task<PaxosCoordinator::Attempt> PaxosCoordinator::evaluate_members(Batch& batch,
     if (checked && write_bytes > small_write_bytes) {
       // Allows for the state, and for the earlier members.
       checked = check_write_size(context_, quorum, encode(write).size() + (2 * max_shared_write_bytes));
+    }
+    if (checked && !write.is_empty()) {
+      CO_ASSIGN_OR_RETURN(Partition newer_data,
+                          co_await read_newer_data(batch, promises, write, first_timestamp));
+      const Timestamp now = get_current_timestamp(context_.runtime);
+      const Timestamp max_reachable_timestamp = std::max(now + max_client_skew_us, proposal.ballot);
+      const Timestamp hiding_timestamp =
+          find_hiding_timestamp(std::move(newer_data), write, max_reachable_timestamp, proposal.time);
+      if (hiding_timestamp > max_reachable_timestamp) {
+        checked = std::unexpected(make_hidden_write_error(hiding_timestamp, now));
+      } else if (hiding_timestamp != no_timestamp && member->hidden_write_count++ < max_reordering_count) {
+        batch.min_ballot = std::max(batch.min_ballot, hiding_timestamp);
+        co_return std::nullopt;
+      }
     }
     if (!checked) {
       evaluation.index = std::unexpected(mark_not_written(std::move(checked).error()));

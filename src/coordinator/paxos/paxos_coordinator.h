@@ -36,7 +36,8 @@ class PaxosCoordinator {
   Task<> close() { return senders_.tasks.close(); }
 
   // Returns the index of the evaluation that took effect; no other ever does. After an error that is
-  // `not_applied`, none does. Fails with `invalid_argument` until format version 4 is active.
+  // `not_applied`, none does. Fails with `invalid_argument` until format version 4 is active, and if stored
+  // data whose timestamp is over a minute ahead would hide a part of the write.
   Task<RequestResult<std::size_t>> run_transaction(const Transaction& transaction);
 
   // ReadCoordinator::read_with_time() for one partition, in the order of its transactions. A transaction that
@@ -58,9 +59,15 @@ class PaxosCoordinator {
   [[nodiscard]] messages::PrepareRequest plan_round(Batch& batch, const Quorum& quorum);
   // Replaces promises.data with what a quorum holds.
   Task<Result<>> read_from_quorum(const Batch& batch, Promises& promises);
-  // Adds the writes of the members to `proposal`.
-  Task<Attempt> evaluate_members(Batch& batch, const Quorum& quorum, Partition data,
-                                 Timestamp first_timestamp, Proposal& proposal);
+  // Adds the pages of `command`, which only selects rows, to `data`. Returns true if rows remain.
+  Task<Result<bool>> read_pages(const Transaction& transaction, ReadCommand command, bool reads_one_page,
+                                Partition& data);
+  // Returns the data from `first_timestamp` on in the rows of `write`. `newer` has that of the round's read.
+  Task<Result<Partition>> read_newer_data(const Batch& batch, const Promises& newer, const Partition& write,
+                                          Timestamp first_timestamp);
+  // Adds the writes of the members to `proposal`. Returns nothing if they need a higher ballot.
+  Task<Result<std::optional<Attempt>>> evaluate_members(Batch& batch, const Quorum& quorum, Promises promises,
+                                                        Timestamp first_timestamp, Proposal& proposal);
   // `history` is that of the committed proposal of `ballot`. Returns true if it has one of the batch's.
   [[nodiscard]] Result<bool> resolve_attempts(Batch& batch, const ProposalHistory& history,
                                               Ballot ballot) const;

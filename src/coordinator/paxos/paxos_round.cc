@@ -2,6 +2,7 @@
 
 #include "coordinator/write_coordinator.h"
 #include "model/reconcile.h"
+#include "topology/purge_horizons.h"
 
 namespace tabletdb::coordinator {
 
@@ -68,7 +69,9 @@ PaxosRound::Slots PaxosRound::find_agreeing_promises() const {
 }
 
 Promises PaxosRound::merge_promises(Slots slots) {
-  Promises merged{.data = {.key = prepare_.round.key}, .purge_horizon = quorum_.tablet->purge_horizon};
+  const PartitionKey& key = prepare_.round.key;
+  Promises merged{.data = {.key = key},
+                  .purge_horizon = topology::get_token_purge_horizon(*quorum_.tablet, key.token)};
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
     messages::PrepareResponse promise = std::exchange(promises_[slot], {});
     if (slots[slot]) {

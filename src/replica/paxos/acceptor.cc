@@ -1,6 +1,7 @@
 #include "replica/paxos/acceptor.h"
 
 #include "runtime/retry.h"
+#include "topology/purge_horizons.h"
 
 namespace tabletdb::replica {
 
@@ -74,7 +75,7 @@ Task<Result<PrepareResponse>> Acceptor::promise_ballot(const messages::PrepareRe
   remove_promise(response.data);
   if (const topology::TabletPointer tablet =
           shard_.get_topology().find_tablet(round.table, round.key.token)) {
-    response.purge_horizon = tablet->purge_horizon;
+    response.purge_horizon = topology::get_token_purge_horizon(*tablet, round.key.token);
   }
   co_return response;
 }
