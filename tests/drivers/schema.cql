@@ -23,3 +23,7 @@ CREATE TABLE fleet.positions (
 ) WITH CLUSTERING ORDER BY (time DESC)
     AND compaction = {'class': 'TimeWindowCompactionStrategy', 'compaction_window_unit': 'DAYS'}
     AND default_time_to_live = 86400;
+
+CREATE TABLE fleet.registrations (vehicle text PRIMARY KEY, owner text);
+
+CREATE TABLE fleet.message_counts (vehicle text PRIMARY KEY, received counter);

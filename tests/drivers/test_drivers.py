@@ -63,6 +63,9 @@ def test_fleet_application(cluster, mover, driver, tmp_path):
     with open_session(cluster) as session:
         vehicle_count = application.day_count * VEHICLES_PER_DAY
         assert session.execute("SELECT count(*) FROM fleet.vehicles").one() == (vehicle_count,)
+        assert session.execute("SELECT sum(received) FROM fleet.message_counts").one() == (
+            13 * vehicle_count,
+        )
         position_count = vehicle_count * POSITIONS_PER_VEHICLE
         assert session.execute("SELECT count(*) FROM fleet.positions").one() == (position_count,)
 

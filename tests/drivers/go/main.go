@@ -99,6 +99,35 @@ func trackVehicle(session *gocql.Session, statements map[string]string, vehicle 
 	checkEqual(json, fmt.Sprintf(`{"stops": [1, 2, %d]}`, day))
 }
 
+func runTransactions(session *gocql.Session, statements map[string]string, vehicle string) {
+	checkCondition := func(expectedApplied bool, expectedRow map[string]any, name string, values ...any) {
+		row := map[string]any{}
+		isApplied, err := session.Query(statements[name], values...).MapScanCAS(row)
+		checkError(err)
+		checkEqual([]any{isApplied, row}, []any{expectedApplied, expectedRow})
+	}
+
+	checkCondition(true, map[string]any{}, "register_vehicle", vehicle, "ann")
+	checkCondition(false, map[string]any{"vehicle": vehicle, "owner": "ann"}, "register_vehicle", vehicle, "bob")
+	isApplied, rows, err := session.Batch(gocql.LoggedBatch).
+		Query(statements["transfer_vehicle"], "bob", vehicle, "ann").ExecCAS()
+	checkError(err)
+	checkError(rows.Close())
+	checkEqual(isApplied, true)
+	checkCondition(false, map[string]any{"owner": "bob"}, "transfer_vehicle", "eve", vehicle, "ann")
+	var owner string
+	checkError(session.Query(statements["select_owner"], vehicle).Consistency(gocql.Serial).Scan(&owner))
+	checkEqual(owner, "bob")
+
+	checkError(session.Query(statements["count_messages"], 10, vehicle).Exec())
+	checkError(session.Batch(gocql.CounterBatch).
+		Query(statements["count_messages"], 5, vehicle).
+		Query(statements["count_messages"], -2, vehicle).Exec())
+	var messageCount int
+	checkError(session.Query(statements["select_message_count"], vehicle).Scan(&messageCount))
+	checkEqual(messageCount, 13)
+}
+
 // gocql refreshes its metadata only in the background, after a schema event.
 func waitForSchema(session *gocql.Session) *gocql.KeyspaceMetadata {
 	for {
@@ -115,7 +144,9 @@ func runDay(session *gocql.Session, statements map[string]string, day int) {
 	key := keyspace.Tables["positions"].PartitionKey
 	checkEqual([]string{key[0].Name, key[1].Name}, []string{"vehicle", "day"})
 	for index := range 20 {
-		trackVehicle(session, statements, fmt.Sprintf("truck-%d-%d", day, index), day)
+		vehicle := fmt.Sprintf("truck-%d-%d", day, index)
+		trackVehicle(session, statements, vehicle, day)
+		runTransactions(session, statements, vehicle)
 	}
 }
 

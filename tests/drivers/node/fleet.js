@@ -46,6 +46,24 @@ async function trackVehicle(client, vehicle, day) {
   assert.equal(json.first()['[json]'], `{"stops": [1, 2, ${day}]}`);
 }
 
+async function runTransactions(client, vehicle) {
+  const execute = (name, params, options) =>
+    client.execute(statements[name], params, { prepare: true, ...options });
+
+  assert.equal((await execute('register_vehicle', [vehicle, 'ann'])).wasApplied(), true);
+  assert.deepEqual((await execute('register_vehicle', [vehicle, 'bob'])).first().values(), [false, vehicle, 'ann']);
+  const transfer = { query: statements.transfer_vehicle, params: ['bob', vehicle, 'ann'] };
+  assert.equal((await client.batch([transfer], { prepare: true })).wasApplied(), true);
+  assert.deepEqual((await execute('transfer_vehicle', ['eve', vehicle, 'ann'])).first().values(), [false, 'bob']);
+  const owner = await execute('select_owner', [vehicle], { consistency: types.consistencies.serial });
+  assert.equal(owner.first().owner, 'bob');
+
+  await execute('count_messages', [10, vehicle]);
+  const increments = [5, -2].map((count) => ({ query: statements.count_messages, params: [count, vehicle] }));
+  await client.batch(increments, { prepare: true, counter: true });
+  assert.equal((await execute('select_message_count', [vehicle])).first().received.toNumber(), 13);
+}
+
 async function runDay(client, day) {
   const location = await client.metadata.getUdt('fleet', 'location');
   assert.deepEqual(location.fields.map((field) => field.name), ['latitude', 'longitude']);
@@ -53,6 +71,7 @@ async function runDay(client, day) {
   assert.deepEqual(positions.partitionKeys.map((column) => column.name), ['vehicle', 'day']);
   for (let index = 0; index < 20; index++) {
     await trackVehicle(client, `truck-${day}-${index}`, day);
+    await runTransactions(client, `truck-${day}-${index}`);
   }
 }
 

@@ -8,6 +8,7 @@ from collections import namedtuple
 from datetime import datetime, timedelta
 from pathlib import Path
 
+from cassandra import ConsistencyLevel
 from cassandra.auth import PlainTextAuthProvider
 from cassandra.cluster import Cluster
 from cassandra.query import BatchStatement, BatchType
@@ -59,6 +60,26 @@ def track_vehicle(session, statements, vehicle, day):
     check_equal(list(rows), [(f'{{"stops": [1, 2, {day}]}}',)])
 
 
+def run_transactions(session, statements, vehicle):
+    def execute(name, *values):
+        return session.execute(statements[name], values)
+
+    check_equal(execute("register_vehicle", vehicle, "ann").was_applied, True)
+    check_equal(list(execute("register_vehicle", vehicle, "bob")), [(False, vehicle, "ann")])
+    transfer = BatchStatement().add(statements["transfer_vehicle"], ("bob", vehicle, "ann"))
+    check_equal(session.execute(transfer).was_applied, True)
+    check_equal(list(execute("transfer_vehicle", "eve", vehicle, "ann")), [(False, "bob")])
+    select_owner = statements["select_owner"].bind((vehicle,))
+    select_owner.consistency_level = ConsistencyLevel.SERIAL
+    check_equal(list(session.execute(select_owner)), [("bob",)])
+
+    execute("count_messages", 10, vehicle)
+    increments = BatchStatement(BatchType.COUNTER)
+    increments.add_all([statements["count_messages"]] * 2, [(5, vehicle), (-2, vehicle)])
+    session.execute(increments)
+    check_equal(list(execute("select_message_count", vehicle)), [(13,)])
+
+
 def run_day(session, day):
     keyspace = session.cluster.metadata.keyspaces["fleet"]
     check_equal(keyspace.user_types["location"].field_names, ["latitude", "longitude"])
@@ -67,6 +88,7 @@ def run_day(session, day):
     statements = {name: session.prepare(text) for name, text in entries}
     for index in range(20):
         track_vehicle(session, statements, f"truck-{day}-{index}", day)
+        run_transactions(session, statements, f"truck-{day}-{index}")
 
 
 def main():

@@ -11,9 +11,10 @@ use scylla::client::session_builder::SessionBuilder;
 use scylla::deserialize::row::DeserializeRow;
 use scylla::frame::Compression;
 use scylla::serialize::row::SerializeRow;
+use scylla::statement::Consistency;
 use scylla::statement::batch::{Batch, BatchType};
 use scylla::statement::prepared::PreparedStatement;
-use scylla::value::CqlTimestamp;
+use scylla::value::{Counter, CqlTimestamp};
 use scylla::{DeserializeValue, SerializeValue};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn std::error::Error>>;
@@ -83,6 +84,30 @@ impl Fleet<'_> {
         check_equal(rows.single_row()?, (format!(r#"{{"stops": [1, 2, {day}]}}"#),));
         Ok(())
     }
+
+    async fn run_transactions(&self, vehicle: &str) -> Result {
+        check_equal(self.read_rows("register_vehicle", (vehicle, "ann")).await?, vec![(true,)]);
+        let expected = (false, vehicle.to_string(), "ann".to_string());
+        check_equal(self.read_rows("register_vehicle", (vehicle, "bob")).await?, vec![expected]);
+        let mut transfer = Batch::new(BatchType::Logged);
+        transfer.append_statement(self.statements["transfer_vehicle"].clone());
+        let rows = self.session.batch(&transfer, (("bob", vehicle, "ann"),)).await?.into_rows_result()?;
+        check_equal(rows.single_row()?, (true,));
+        let expected = (false, "bob".to_string());
+        check_equal(self.read_rows("transfer_vehicle", ("eve", vehicle, "ann")).await?, vec![expected]);
+        let mut select_owner = self.statements["select_owner"].clone();
+        select_owner.set_consistency(Consistency::Serial);
+        let rows = self.session.execute_unpaged(&select_owner, (vehicle,)).await?.into_rows_result()?;
+        check_equal(rows.single_row()?, ("bob",));
+
+        self.write_row("count_messages", (Counter(10), vehicle)).await?;
+        let mut increments = Batch::new(BatchType::Counter);
+        increments.append_statement(self.statements["count_messages"].clone());
+        increments.append_statement(self.statements["count_messages"].clone());
+        self.session.batch(&increments, ((Counter(5), vehicle), (Counter(-2), vehicle))).await?;
+        check_equal(self.read_rows("select_message_count", (vehicle,)).await?, vec![(Counter(13),)]);
+        Ok(())
+    }
 }
 
 /// Unlike `assert_eq!`, this infers the type of the rows from `expected`.
@@ -105,7 +130,9 @@ async fn run_day(session: &Session, day: i32) -> Result {
         fleet.statements.insert(name.to_string(), session.prepare(text).await?);
     }
     for index in 0..20 {
-        fleet.track_vehicle(&format!("truck-{day}-{index}"), day).await?;
+        let vehicle = format!("truck-{day}-{index}");
+        fleet.track_vehicle(&vehicle, day).await?;
+        fleet.run_transactions(&vehicle).await?;
     }
     Ok(())
 }

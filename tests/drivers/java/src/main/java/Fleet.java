@@ -1,3 +1,4 @@
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
@@ -111,6 +112,24 @@ public final class Fleet {
     checkEqual(json.getString(0), "{\"stops\": [1, 2, " + day + "]}");
   }
 
+  private void runTransactions(String vehicle) {
+    checkEqual(session.execute(bindStatement("register_vehicle", vehicle, "ann")).wasApplied(), true);
+    checkRows(bindStatement("register_vehicle", vehicle, "bob"), List.of(List.of(false, vehicle, "ann")));
+    BoundStatement transfer = bindStatement("transfer_vehicle", "bob", vehicle, "ann");
+    checkEqual(session.execute(BatchStatement.newInstance(BatchType.LOGGED, transfer)).wasApplied(), true);
+    checkRows(bindStatement("transfer_vehicle", "eve", vehicle, "ann"), List.of(List.of(false, "bob")));
+    checkRows(
+        bindStatement("select_owner", vehicle).setConsistencyLevel(ConsistencyLevel.SERIAL), List.of(List.of("bob")));
+
+    session.execute(bindStatement("count_messages", 10L, vehicle));
+    session.execute(
+        BatchStatement.newInstance(
+            BatchType.COUNTER,
+            bindStatement("count_messages", 5L, vehicle),
+            bindStatement("count_messages", -2L, vehicle)));
+    checkRows(bindStatement("select_message_count", vehicle), List.of(List.of(13L)));
+  }
+
   private static SSLContext createSslContext(Path authority) throws Exception {
     var store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);
@@ -141,7 +160,9 @@ public final class Fleet {
         if (command.matches("\\d+")) {
           Fleet fleet = new Fleet(session, Integer.parseInt(command));
           for (int index = 0; index < 20; index++) {
-            fleet.trackVehicle("truck-" + command + "-" + index);
+            String vehicle = "truck-" + command + "-" + index;
+            fleet.trackVehicle(vehicle);
+            fleet.runTransactions(vehicle);
           }
         } else {
           session.execute(command);
