@@ -103,6 +103,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The cluster has no recent complete backup. See `tabletdb backup status`."
+      - alert: TabletdbContinuousBackupLags
+        expr: min by (job) (tabletdb_continuous_backup_lag_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup lacks writes that are over a minute old. See `tabletdb backup continuous status`."
+      - alert: TabletdbContinuousBackupHasNoBase
+        expr: max by (job) (tabletdb_continuous_backup_restorable) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No base backup has followed the start or the last gap of the continuous backup. See `tabletdb backup continuous status`."
       - alert: TabletdbRepairOld
         expr: tabletdb_repair_age_max_seconds > 86400
         for: 10m

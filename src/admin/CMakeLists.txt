@@ -1,4 +1,4 @@
-add_module(admin tabletdb_backup tabletdb_balancer tabletdb_cql tabletdb_repair Boost::json)
+add_module(admin tabletdb_archive tabletdb_backup tabletdb_balancer tabletdb_cql tabletdb_repair Boost::json)
 
 set(content_type.css text/css)
 set(content_type.html text/html)

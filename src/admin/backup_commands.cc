@@ -4,6 +4,7 @@
 
 #include "admin/command.h"
 #include "admin/json_conversion.h"
+#include "archive/archive_messages.h"
 
 namespace tabletdb::admin {
 
@@ -18,6 +19,15 @@ CommandResult call_backup_service(const Command& command, Request request) {
   const rpc::CallOptions options{.timeout = backup_call_timeout, .stop = command.stop};
   CO_ASSIGN_OR_RETURN(const auto response, co_await rpc.call(rpc.get_local_address(), request, options));
   co_return to_json_object(response);
+}
+
+// A cluster whose format is too old for the call has no continuous backup.
+template <typename Request>
+CommandResult call_archive_service(const Command& command, Request request) {
+  if (command.context.runtime.version_gate.get_required_version() < backup::archive_format_version) {
+    co_return to_json_object(archive::StatusResponse{});
+  }
+  co_return co_await call_backup_service(command, request);
 }
 
 Result<BackupId> get_id(const Command& command, std::string_view name) {
@@ -135,6 +145,25 @@ CommandResult get_schedule(const Command& command) {
 
 CommandResult clear_schedule(const Command& command) {
   return call_backup_service(command, backup::ClearScheduleRequest{});
+}
+
+CommandResult enable_continuous_backup(const Command& command) {
+  if (!command.context.runtime.version_gate.is_active(backup::archive_format_version)) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "continuous backup needs format version {}; run `tabletdb upgrade finalize`",
+                         backup::archive_format_version);
+  }
+  archive::EnableRequest request;
+  CO_ASSIGN_OR_RETURN(request.location, command.get_string("location"));
+  co_return co_await call_backup_service(command, std::move(request));
+}
+
+CommandResult disable_continuous_backup(const Command& command) {
+  return call_archive_service(command, archive::DisableRequest{});
+}
+
+CommandResult get_continuous_backup_status(const Command& command) {
+  return call_archive_service(command, archive::StatusRequest{});
 }
 
 }  // namespace tabletdb::admin

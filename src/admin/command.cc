@@ -62,6 +62,9 @@ Result<CommandHandler> find_command(std::string_view name) {
       {"backup/schedule/set", set_schedule},
       {"backup/schedule/show", get_schedule},
       {"backup/schedule/clear", clear_schedule},
+      {"backup/continuous/enable", enable_continuous_backup},
+      {"backup/continuous/disable", disable_continuous_backup},
+      {"backup/continuous/status", get_continuous_backup_status},
       {"restore", start_restore},
   });
   const auto* command = std::ranges::find(commands, name, [](const auto& entry) { return entry.first; });

@@ -164,5 +164,8 @@ CommandResult cancel_job(const Command& command);
 CommandResult set_schedule(const Command& command);
 CommandResult get_schedule(const Command& command);
 CommandResult clear_schedule(const Command& command);
+CommandResult enable_continuous_backup(const Command& command);
+CommandResult disable_continuous_backup(const Command& command);
+CommandResult get_continuous_backup_status(const Command& command);
 
 }  // namespace tabletdb::admin

@@ -75,10 +75,10 @@ json::value to_json(const T& value) {
   }
 }
 
-// Omits the backup schedule and the history, which are binary.
+// Omits the settings of backups and the history, which are binary.
 inline json::object to_public_json(const topology::ClusterRecord& cluster) {
   json::object object = to_json_object(cluster);
-  for (const std::string_view key : {"background_work", "backup_schedule", "history"}) {
+  for (const std::string_view key : {"background_work", "backup_schedule", "continuous_backup", "history"}) {
     object.stable_erase(key);
   }
   object["role"] = cluster.is_standby() ? "standby" : "primary";

@@ -67,6 +67,22 @@ void add_schedule_commands(CLI::App& backup, Invocation& invocation) {
                               call_command("backup/schedule/clear"), format_schedule);
 }
 
+std::string format_stream(const json::object& result) {
+  const json::value& stream = result.at("stream");
+  return stream.is_null() ? "Continuous backup is disabled." : format_fields(stream.as_object());
+}
+
+void add_continuous_commands(CLI::App& backup, Invocation& invocation) {
+  CLI::App& group = add_group(backup, "continuous", "Copy every write to a backup location within a minute");
+  OperatorCommand(group, invocation, "enable", "Start copying the writes, and take a base backup",
+                  call_command("backup/continuous/enable"), format_stream)
+      .add_location();
+  const OperatorCommand status(group, invocation, "status", "Show the times that can be restored",
+                               call_command("backup/continuous/status"), format_stream);
+  const OperatorCommand disable(group, invocation, "disable", "Stop copying the writes, and keep the copies",
+                                call_command("backup/continuous/disable"), format_stream);
+}
+
 }  // namespace
 
 void add_backup_commands(CLI::App& app, Invocation& invocation) {
@@ -98,6 +114,7 @@ void add_backup_commands(CLI::App& app, Invocation& invocation) {
                     "Also if a job of another cluster uses the backup; for a cluster that is gone");
   add_pause_commands(backup, invocation, "the uploads of all backups");
   add_schedule_commands(backup, invocation);
+  add_continuous_commands(backup, invocation);
   add_restore_command(app, invocation);
 }
 

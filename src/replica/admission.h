@@ -15,6 +15,7 @@
 #include "replica/move/forward_queue.h"
 #include "replica/replica_context.h"
 #include "replica/tablet_records.h"
+#include "replica/write_observer.h"
 
 namespace tabletdb::replica {
 
@@ -68,6 +69,9 @@ class Admission {
   void erase_request_count(const storage::TabletReplica& replica) { request_counts_.erase(&replica); }
 
   [[nodiscard]] ActivityRecorder& get_activity() { return activity_; }
+  // Null unless continuous backup is enabled.
+  [[nodiscard]] WriteObserver* get_write_observer() const { return write_observer_; }
+  void set_write_observer(WriteObserver* observer) { write_observer_ = observer; }
 
   // Call after a replica was created, split or merged.
   void notify_replicas_changed() { changed_.notify_all(); }
@@ -109,6 +113,7 @@ class Admission {
   std::vector<const storage::TabletReplica*> suspended_replicas_;
   boost::unordered_flat_map<IncarnationId, Decision> unwritable_incarnations_;  // Never iterated.
   ActivityRecorder activity_;
+  WriteObserver* write_observer_ = nullptr;
   std::size_t waiter_count_ = 0;
   Condition changed_;
   topology::TopologyView::Subscription subscription_;

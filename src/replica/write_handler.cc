@@ -33,6 +33,15 @@ bool can_share_cause(const UnappliedWrites::Cause& left, const UnappliedWrites::
          (left_error->code == ErrorCode::disk_full || left_error->code == ErrorCode::overloaded);
 }
 
+// The result is valid until the next suspension.
+WriteObserver* begin_observed_writes(const Admission& admission) {
+  WriteObserver* observer = admission.get_write_observer();
+  if (observer != nullptr) {
+    observer->begin_writes();
+  }
+  return observer;
+}
+
 }  // namespace
 
 struct WriteHandler::Batch {
@@ -95,6 +104,7 @@ Task<Result<messages::WriteBatchResponse>> WriteHandler::handle_writes(messages:
   }
 
   prefetch_bytes(request.writes.data(), std::span(request.writes).size_bytes());
+  WriteObserver* observer = begin_observed_writes(admission_);
   for (auto [index, input, logged] : std::views::zip(batch.input_indexes, batch.inputs, *logged_writes)) {
     if (!logged) {
       refuse_write(batch, index, false, std::move(logged).error());
@@ -104,6 +114,7 @@ Task<Result<messages::WriteBatchResponse>> WriteHandler::handle_writes(messages:
     if (!serving) {
       shard_.runtime.sync_points.mark("replica.write.stopped_after_log");
       serving = co_await wait_for_replica(batch, index, true);
+      observer = begin_observed_writes(admission_);
     }
     if (Result<> applied = serving ? apply_write(*serving, *std::move(logged), input.partition) : Result<>();
         !applied) {
@@ -111,6 +122,9 @@ Task<Result<messages::WriteBatchResponse>> WriteHandler::handle_writes(messages:
     } else if (serving) {
       admission_.get_activity().record_write(serving->replica->get_descriptor(), input.partition, start_time,
                                              shard_.get_time());
+      if (observer != nullptr) {
+        observer->add_write(request.writes[index].table, request.writes[index].origin, input.partition);
+      }
     }
   }
   std::ranges::sort(batch.unapplied_writes, {}, &UnappliedWrites::first_index);

@@ -114,6 +114,7 @@ Task<> Node::close() {
   co_await close_on_all_shards(&Shard::repair);
   co_await close_on_all_shards(&Shard::batch_replayer);
   co_await close_on_all_shards(&Shard::backup);
+  co_await close_on_all_shards(&Shard::archive);
   co_await close_if_created(verifier_);
   co_await close_on_all_shards(&Shard::replicas);
   co_await close_if_created(watcher_);
@@ -226,7 +227,11 @@ Task<Result<>> Node::create_services() {
   rpc_ = std::make_unique<rpc::RpcNode>(
       shards_ | std::views::transform(get_runtime) | std::ranges::to<std::vector>(), identity_);
   election_ = std::make_unique<topology::LeaderElection>(runtime_, *first.metadata_store, identity_.node);
-  CO_RETURN_IF_ERROR(co_await run_on_all_shards([this](Shard& shard) -> Task<Result<>> {
+  // A node registers before it serves.
+  const archive::NodeProcess process{
+      .boot = boot_id_,
+      .is_new_node = is_boot_counted_ && get_topology().find_node(identity_.node) == nullptr};
+  CO_RETURN_IF_ERROR(co_await run_on_all_shards([this, &process](Shard& shard) -> Task<Result<>> {
     Runtime& runtime = shard.runtime;
     shard.rpc = &rpc_->get_service(shard.index);
     const RequestMemoryLimits memory_limits{shard.storage->get_memory_limit_bytes()};
@@ -253,6 +258,9 @@ Task<Result<>> Node::create_services() {
         runtime, *shard.storage, *shard.replicas, *shard.coordinator, *shard.catalog, *shard.rpc,
         environment_.get_store_access(runtime), cql::create_json_key_codec(),
         shard.index == 0 ? election_.get() : nullptr);
+    shard.archive = std::make_unique<archive::ArchiveService>(
+        runtime, *shard.storage, *shard.replicas, *shard.catalog, *shard.rpc,
+        environment_.get_store_access(runtime), process, shard.index == 0 ? election_.get() : nullptr);
     shard.cql = std::make_unique<cql::CqlServer>(runtime, *shard.catalog, *shard.coordinator, *shard.rpc,
                                                  prepared_statements_, memory_limits,
                                                  create_flush_backlog_check(*shard.storage, shards_.size()));
@@ -325,6 +333,7 @@ Task<Result<>> Node::start_replicas(std::stop_token stop) {
   CO_RETURN_IF_ERROR(check_stop(stop));
   CO_RETURN_IF_ERROR(check_own_record());
   const auto start_shard = [](Shard& shard, std::stop_token shard_stop) {
+    shard.archive->start();
     return shard.replicas->start(std::move(shard_stop));
   };
   CO_RETURN_IF_ERROR(co_await run_on_shards(shards_, stop, start_shard));

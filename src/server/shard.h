@@ -6,6 +6,7 @@
 
 #include "admin/diagnostics/diagnostics_service.h"
 #include "admin/shard_service.h"
+#include "archive/archive_service.h"
 #include "backup/backup_service.h"
 #include "coordinator/coordinator.h"
 #include "cql/cql_server.h"
@@ -34,6 +35,7 @@ struct Shard {
   std::unique_ptr<repair::RepairService> repair;
   std::unique_ptr<repair::BatchReplayer> batch_replayer;
   std::unique_ptr<backup::BackupService> backup;
+  std::unique_ptr<archive::ArchiveService> archive;
   std::unique_ptr<admin::ShardService> admin;
   std::unique_ptr<cql::CqlServer> cql;
   std::unique_ptr<admin::DiagnosticsService> diagnostics;

@@ -69,6 +69,7 @@ struct ClusterRecord {
   RecordHistory history;
   ClusterFormat format;
   std::optional<StandbyRecord> standby;
+  Bytes continuous_backup;  // An encoded archive::StreamSettings, or empty.
 
   [[nodiscard]] bool is_standby() const { return standby && standby->state != StandbyState::promoted; }
   friend bool operator==(const ClusterRecord&, const ClusterRecord&) = default;

@@ -115,6 +115,9 @@ def call_backup_commands(client, directory):
     call("backup/schedule/set", location=location, every=3600, keep=1)
     call("backup/schedule/show")
     call("backup/schedule/clear")
+    call("backup/continuous/enable", location=str(directory / "continuous"))
+    assert call("backup/continuous/status")["stream"]
+    call("backup/continuous/disable")
 
 
 def call_tablet_commands(client):

@@ -3,6 +3,7 @@
 #include "admin/counters.h"
 #include "admin/diagnostics/diagnostics_messages.h"
 #include "admin/local_shards.h"
+#include "archive/archive_messages.h"
 #include "backup/backup_messages.h"
 #include "runtime/cluster_clock_wait.h"
 
@@ -191,6 +192,27 @@ Task<> add_backup_age_metrics(MetricWriter& writer, const Command& command) {
   }
 }
 
+// They have no samples while continuous backup is disabled.
+Task<> add_continuous_backup_metrics(MetricWriter& writer, const Command& command) {
+  std::optional<archive::StreamStatus> stream;
+  if (!command.get_topology()->get_cluster().continuous_backup.empty()) {
+    rpc::RpcService& rpc = command.context.rpc;
+    const auto status =
+        co_await rpc.call(rpc.get_local_address(), archive::StatusRequest{}, {.stop = command.stop});
+    stream = status.value_or(archive::StatusResponse()).stream;
+  }
+  writer.start_family("continuous_backup_lag_seconds", "gauge",
+                      "The age of the watermark of continuous backup.");
+  if (stream) {
+    writer.add_sample(to_seconds(stream->lag));
+  }
+  writer.start_family("continuous_backup_restorable", "gauge",
+                      "1 if a base backup has followed the last gap.");
+  if (stream) {
+    writer.add_sample(stream->progress.earliest_restore_time.has_value());
+  }
+}
+
 }  // namespace
 
 Task<Result<>> add_diagnostics_metrics(MetricWriter& writer, const Command& command) {
@@ -201,6 +223,7 @@ Task<Result<>> add_diagnostics_metrics(MetricWriter& writer, const Command& comm
   writer.add_metric("repair_age_max_seconds", to_seconds(std::ranges::max(ages)),
                     "Longest time since the last complete repair of a tablet on this node.");
   co_await add_backup_age_metrics(writer, command);
+  co_await add_continuous_backup_metrics(writer, command);
   const ClockStatus clock = get_clock_status(command.context.runtime);
   writer.add_metric("clock_synchronized", clock.is_synchronized, "1 while the node knows the cluster time.");
   writer.add_metric("clock_skew_seconds", to_seconds(clock.skew),

@@ -243,6 +243,24 @@ components:
         running_backup: {type: [string, "null"]}
         last_complete_backup: {type: [string, "null"]}
         message: *text
+    ContinuousBackup: &continuous_backup
+      type: object
+      properties:
+        stream:
+          type: [object, "null"]
+          properties:
+            id: *id
+            location: *location
+            start_time: *number
+            lag_seconds: *number
+            progress:
+              type: object
+              properties:
+                watermark_time: {type: [number, "null"]}
+                earliest_restore_time: {type: [number, "null"]}
+                last_gap_end_time: {type: [number, "null"]}
+                last_gap_cause: *text
+                message: *text
     MoveFlow: &flow
       type: object
       properties:
@@ -1102,6 +1120,39 @@ paths:
               schema:
                 type: object
                 properties: {schedule: {oneOf: [*schedule, {type: "null"}]}}
+  /v1/backup/continuous/enable:
+    post:
+      summary: Starts the continuous backup, and then a base backup
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [location]
+              properties:
+                location: *location
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content: {application/json: {schema: *continuous_backup}}
+  /v1/backup/continuous/status:
+    post:
+      summary: Returns the state of the continuous backup
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content: {application/json: {schema: *continuous_backup}}
+  /v1/backup/continuous/disable:
+    post:
+      summary: Stops the continuous backup, and keeps its objects
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content: {application/json: {schema: *continuous_backup}}
   /v1/restore:
     post:
       summary: Starts the restore of a backup, by default the newest

@@ -79,7 +79,7 @@ struct SegmentInfo {
 // Which sets of nodes can acknowledge a write on their own.
 struct QuorumPlacement {
   std::set<NodeId> replica_nodes;  // Those with a replica, or that are the destination of a move.
-  std::uint32_t min_quorum_size = topology::max_replication_factor;
+  std::uint32_t min_quorum_size = std::numeric_limits<std::uint32_t>::max();
   std::set<std::string> quorum_racks;  // Those that hold a quorum of some tablet.
 };
 

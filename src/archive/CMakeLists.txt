@@ -1,0 +1,1 @@
+add_module(archive tabletdb_backup)

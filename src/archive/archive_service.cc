@@ -1,0 +1,209 @@
+#include "archive/archive_service.h"
+
+#include "archive/checkpoint_publisher.h"
+#include "archive/segment_shipper.h"
+#include "backup/shard_messages.h"
+#include "replica/admission.h"
+#include "topology/node_list.h"
+
+namespace tabletdb::archive {
+
+namespace {
+
+// The share of a shard's memory that holds writes while the store stalls.
+constexpr std::uint64_t buffer_memory_divisor = 16;
+
+struct Stream {
+  ArchiveContext context;
+  std::optional<SegmentShipper> shipper;
+  std::optional<CheckpointPublisher> publisher;
+
+  Task<> close() {
+    if (publisher) {
+      co_await publisher->close();
+    }
+    co_await shipper->close();
+  }
+};
+
+Task<> close_stream(std::unique_ptr<Stream> stream) { co_await stream->close(); }
+
+// Creates the stream's first object, and checks that the nodes can read it.
+Task<Result<>> create_stream(const ArchiveContext& context, std::stop_token stop) {
+  const StreamSettings& settings = context.settings;
+  CO_ASSIGN_OR_RETURN(const auto store,
+                      context.stores.open_store(settings.location, backup::LocationPresence::optional));
+  const auto topology = context.get_topology();
+  const backup::CheckLocationRequest check{settings.location,
+                                           fmt::format("{}/{}", backup::streams_directory, settings.id)};
+  const backup::StreamInfo info{settings.id, topology->get_cluster().id, settings.start_time};
+  const StopScope scope(context.runtime.executor, stop, context.get_time() + store_timeout);
+  if (const Result<> written = co_await write_archive_object(*store, check.key, info, scope.get_token());
+      !written) {
+    co_return make_error(ErrorCode::invalid_argument, "cannot write to the location: {}", written.error());
+  }
+  const auto check_node = [&](const topology::NodeRecord& node) -> Task<Result<>> {
+    const auto response =
+        co_await context.rpc.call(node.get_address(0), check, {.timeout = store_timeout, .stop = stop});
+    if (response && response->error) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "every node must reach the location, but node {} cannot: {}", node.name,
+                           *response->error);
+    }
+    co_return {};
+  };
+  const auto nodes = list_member_nodes(*topology);
+  const Result<> checked = co_await for_each_concurrently(nodes, nodes.size(), check_node);
+  const StopScope last_scope(context.runtime.executor, stop, context.get_time() + store_timeout);
+  if (!checked) {
+    std::ignore = co_await store->delete_object(check.key, last_scope.get_token());
+    co_return checked;
+  }
+  co_return co_await store->create_location(last_scope.get_token());
+}
+
+}  // namespace
+
+class ArchiveService::Implementation {
+ public:
+  Runtime& runtime;
+  replica::ReplicaService& replicas;
+  topology::Catalog& catalog;
+  rpc::RpcService& rpc;
+  backup::StoreFactory stores;
+  ShipperOptions shipper_options;
+  const topology::LeaderElection* election = nullptr;
+  Bytes encoded_settings;
+  std::unique_ptr<Stream> stream;
+  topology::TopologyView::Subscription subscription;
+  TaskGroup closing_streams{runtime.executor};
+
+  void apply_settings() {
+    const Bytes& encoded = catalog.get_view().get_snapshot()->get_cluster().continuous_backup;
+    if (encoded == encoded_settings) {
+      return;
+    }
+    encoded_settings = encoded;
+    replicas.get_admission().set_write_observer(nullptr);
+    if (stream) {
+      closing_streams.spawn(close_stream(std::move(stream)));
+    }
+    if (Result<StreamSettings> settings = decode_stored<StreamSettings>(encoded)) {
+      stream = std::make_unique<Stream>(ArchiveContext{runtime, catalog, rpc, stores, *std::move(settings)});
+      replicas.get_admission().set_write_observer(&stream->shipper.emplace(stream->context, shipper_options));
+      if (election != nullptr) {
+        stream->publisher.emplace(stream->context, *election);
+      }
+    }
+  }
+
+  Task<Result<ShardReport>> get_report(ReportRequest request, rpc::CallContext /*call*/) const {
+    if (!stream || stream->context.settings.id != request.stream) {
+      co_return make_error(ErrorCode::unavailable, "the node does not archive its writes yet");
+    }
+    if (stream->publisher) {
+      stream->publisher->accept_progress(request);
+    }
+    // A second leader can be a little behind.
+    stream->shipper->forget_until(request.published_time - backup::max_arrival_spread);
+    co_return stream->shipper->get_report();
+  }
+
+  Task<Result<StatusResponse>> get_status(StatusRequest /*request*/, rpc::CallContext /*call*/) const {
+    if (!stream) {
+      co_return StatusResponse{};
+    }
+    const StreamSettings& settings = stream->context.settings;
+    const StreamProgress& progress = stream->publisher->get_progress();
+    const WallTime now = runtime.cluster_clock.get_upper_bound();
+    co_return StatusResponse{StreamStatus{settings.id, settings.location, settings.start_time,
+                                          now - progress.watermark_time.value_or(settings.start_time),
+                                          progress}};
+  }
+
+  Task<Result<StatusResponse>> enable(EnableRequest request, rpc::CallContext call) {
+    CO_RETURN_IF_ERROR(co_await catalog.refresh_schema(call.stop));
+    const ClockBounds now = runtime.cluster_clock.get_bounds();
+    if (!now.is_synchronized) {
+      co_return make_error(ErrorCode::unavailable, "this node does not know the cluster time");
+    }
+    if (!stream) {
+      const ArchiveContext context{
+          runtime, catalog, rpc, stores, {StreamId::generate(runtime.random), request.location, now.lower}};
+      CO_RETURN_IF_ERROR(co_await create_stream(context, call.stop));
+      const auto set_settings = [&](topology::ClusterRecord& cluster) -> Result<> {
+        if (cluster.continuous_backup.empty()) {
+          cluster.continuous_backup = encode_stored(context.settings);
+        }
+        return {};
+      };
+      CO_RETURN_IF_ERROR(co_await catalog.update_cluster(set_settings, call.stop));
+    }
+    if (stream && stream->context.settings.location != request.location) {
+      co_return make_error(ErrorCode::already_exists,
+                           "continuous backup is enabled with the location {}; disable it first",
+                           stream->context.settings.location);
+    }
+    co_return co_await get_status({}, call);
+  }
+
+  Task<Result<StatusResponse>> disable(DisableRequest /*request*/, rpc::CallContext call) const {
+    const auto clear_settings = [](topology::ClusterRecord& cluster) -> Result<> {
+      cluster.continuous_backup.clear();
+      return {};
+    };
+    CO_RETURN_IF_ERROR(co_await catalog.update_cluster(clear_settings, call.stop));
+    co_return StatusResponse{};
+  }
+};
+
+ArchiveService::ArchiveService(Runtime& runtime, const storage::ShardStorage& storage,
+                               replica::ReplicaService& replicas, topology::Catalog& catalog,
+                               rpc::RpcService& rpc, backup::StoreAccess store_access, NodeProcess process,
+                               const topology::LeaderElection* election) {
+  const ShardAddress& address = rpc.get_local_address();
+  backup::StoreFactory stores(std::move(store_access),
+                              {.name = fmt::format("{}-{}-archive", address.node, address.shard),
+                               .run_id = process.boot ? process.boot->nonce : 0});
+  const ShipperOptions options{.max_buffered_bytes = storage.get_memory_limit_bytes() / buffer_memory_divisor,
+                               .boot = process.boot,
+                               .is_process_start = true,
+                               .is_new_node = process.is_new_node};
+  implementation_ =
+      std::make_unique<Implementation>(runtime, replicas, catalog, rpc, std::move(stores), options, election);
+  Implementation* service = implementation_.get();
+  rpc.register_handler<ReportRequest>(std::bind_front(&Implementation::get_report, service),
+                                      SchedulingClass::flush);
+  if (election != nullptr) {
+    rpc.register_handler<EnableRequest>(std::bind_front(&Implementation::enable, service));
+    rpc.register_handler<DisableRequest>(std::bind_front(&Implementation::disable, service));
+    rpc.register_handler<StatusRequest>(std::bind_front(&Implementation::get_status, service));
+  }
+}
+
+ArchiveService::~ArchiveService() = default;
+
+void ArchiveService::start() {
+  Implementation& service = *implementation_;
+  service.apply_settings();
+  service.shipper_options.is_process_start = false;
+  service.subscription =
+      service.catalog.get_view().subscribe([&service](const topology::TopologyUpdate& update) {
+        if (update.cluster) {
+          service.apply_settings();
+        }
+      });
+}
+
+Task<> ArchiveService::close() {
+  Implementation& service = *implementation_;
+  service.subscription.reset();
+  service.replicas.get_admission().set_write_observer(nullptr);
+  if (service.stream) {
+    co_await service.stream->shipper->finish();
+    co_await close_stream(std::move(service.stream));
+  }
+  co_await service.closing_streams.close();
+}
+
+}  // namespace tabletdb::archive

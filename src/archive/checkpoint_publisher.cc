@@ -1,0 +1,388 @@
+#include "archive/checkpoint_publisher.h"
+
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
+#include "archive/base_keeper.h"
+#include "backup/stream/stream_reader.h"
+#include "topology/node_list.h"
+
+namespace tabletdb::archive {
+
+namespace {
+
+using backup::Checkpoint;
+
+constexpr Duration round_interval = 2s;
+constexpr Duration report_timeout = 2s;
+constexpr std::size_t report_concurrency = 64;
+// A node that has not reported an interval by this age is left out, if the others have all its writes.
+constexpr auto late_report_age = 15s;
+// Then the writes that a node has not uploaded count as lost, so that a new base backup can begin.
+constexpr Duration max_silence = 5min;
+// A removed node uploads its last writes within this time, if it still runs.
+constexpr Duration max_shutdown_duration = 30s;
+constexpr auto max_checkpoint_duration = 1min;
+constexpr std::size_t max_boundary_count = 1024;
+
+std::string format_node_names(const topology::Topology& topology, const std::set<NodeId>& nodes) {
+  const auto get_name = [&](NodeId node) { return topology::get_node_name(topology, node); };
+  return fmt::format("{}", fmt::join(nodes | std::views::transform(get_name), ", "));
+}
+
+Error describe_wait(const topology::Topology& topology, const Coverage& coverage,
+                    const NodeReports& reports) {
+  std::string message =
+      "the watermark waits for the writes of " + format_node_names(topology, coverage.pending_nodes);
+  for (const ShardReport& shard : reports.at(*coverage.pending_nodes.begin()).shards) {
+    if (!shard.error.empty()) {
+      return {ErrorCode::unavailable, message + ": " + shard.error};
+    }
+  }
+  return {ErrorCode::unavailable, std::move(message)};
+}
+
+void extend_report_forever(ShardReport& report) {
+  std::vector<TimeInterval>& intervals = report.covered_intervals;
+  if (intervals.empty() || intervals.back().end != report.end_time) {
+    intervals.push_back({.start = report.end_time});
+  }
+  intervals.back().end = report.end_time = WallTime::max();
+}
+
+void extend_checkpoint(Checkpoint& checkpoint, const Boundary& boundary, const Coverage& coverage) {
+  checkpoint.interval.end = boundary.time;
+  std::erase_if(checkpoint.hole_end_times,
+                [&](const auto& hole) { return hole.second + backup::max_arrival_spread <= boundary.time; });
+  for (const std::set<NodeId>* nodes : {&coverage.hole_nodes, &coverage.pending_nodes}) {
+    for (const NodeId node : *nodes) {
+      checkpoint.hole_end_times[node] = boundary.time;
+    }
+  }
+  checkpoint.retired_nodes.insert(boundary.removed_nodes.begin(), boundary.removed_nodes.end());
+  checkpoint.placement = boundary.placement;
+}
+
+void add_segments(Checkpoint& checkpoint, const NodeReports& reports) {
+  for (const NodeReport& report : reports | std::views::values) {
+    for (const ShardReport& shard : report.shards) {
+      std::ranges::copy_if(shard.segments, std::back_inserter(checkpoint.segments),
+                           [&](const SegmentInfo& segment) { return segment.overlaps(checkpoint.interval); });
+    }
+  }
+}
+
+// A restore imports files, so the stream lacks the rows of its tables.
+void track_restores(Checkpoint& checkpoint, const backup::SchemaSnapshot& snapshot) {
+  std::set<TableId> restoring_tables;
+  for (const topology::TableRecord& table : snapshot.tables) {
+    if (table.state == topology::TableState::restoring) {
+      restoring_tables.insert(table.schema.id);
+    } else if (checkpoint.restoring_tables.contains(table.schema.id)) {
+      checkpoint.gap_cause =
+          fmt::format("the table {}.{} was restored", table.schema.keyspace, table.schema.name);
+    }
+  }
+  checkpoint.restoring_tables = std::move(restoring_tables);
+}
+
+}  // namespace
+
+CheckpointPublisher::CheckpointPublisher(const ArchiveContext& context,
+                                         const topology::LeaderElection& election)
+    : context_(context), election_(election), schema_history_(context), tasks_(context.runtime.executor) {
+  tasks_.spawn(record_boundaries(tasks_.get_stop_token()));
+  tasks_.spawn(publish_periodically(tasks_.get_stop_token()), SchedulingClass::flush);
+  tasks_.spawn(keep_base_backups(tasks_.get_stop_token()));
+}
+
+void CheckpointPublisher::accept_progress(const ReportRequest& request) {
+  schema_history_.forget_until(request.published_time);
+  std::erase_if(boundaries_,
+                [&](const Boundary& boundary) { return boundary.time <= request.published_time; });
+  if (!election_.is_leader() && request.progress.watermark_time >= progress_.watermark_time) {
+    progress_ = request.progress;
+  }
+}
+
+// It is a task of its own, so that a stalled store does not hide changes of the placement.
+Task<> CheckpointPublisher::record_boundaries(std::stop_token stop) {
+  while (co_await sleep_for(round_interval, stop)) {
+    const ClockBounds now = context_.runtime.cluster_clock.get_bounds();
+    if (!election_.is_leader() || !now.is_synchronized) {
+      continue;
+    }
+    if (const Result<> refreshed = co_await context_.catalog.refresh_schema(stop); !refreshed) {
+      continue;
+    }
+    schema_history_.limit_times(now.lower);
+    const auto topology = context_.get_topology();
+    Boundary boundary{now.lower, co_await compute_placement(topology)};
+    for (const auto& [id, node] : topology->get_nodes()) {
+      // It may have applied writes since `now`.
+      if (node.is_removed() && removed_nodes_.contains(id)) {
+        boundary.removed_nodes.insert(id);
+      } else if (node.is_removed()) {
+        removed_nodes_.insert(id);
+      }
+    }
+    if (boundaries_.size() >= max_boundary_count) {
+      boundaries_.pop_back();
+    }
+    boundaries_.push_back(std::move(boundary));
+  }
+}
+
+Task<> CheckpointPublisher::publish_periodically(std::stop_token stop) {
+  while (co_await sleep_for(round_interval, stop)) {
+    if (election_.is_leader()) {
+      const Result<> result = co_await publish_checkpoints(stop);
+      progress_.message = result ? base_message_ : result.error().message;
+    } else {
+      silence_start_times_.clear();
+    }
+  }
+}
+
+Task<Result<>> CheckpointPublisher::publish_checkpoints(std::stop_token stop) {
+  const Result<> read =
+      co_await context_.use_store(std::bind_front(&CheckpointPublisher::read_checkpoints, this), stop);
+  // Also after a failure, because the calls tell every node the progress.
+  const NodeReports reports = co_await collect_reports(stop);
+  CO_RETURN_IF_ERROR(read);
+  while (!stop.stop_requested()) {
+    CO_ASSIGN_OR_RETURN(std::optional<Checkpoint> checkpoint, build_checkpoint(reports));
+    if (!checkpoint) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(co_await add_schemas(*checkpoint, stop));
+    CO_RETURN_IF_ERROR(co_await write_checkpoint(*std::move(checkpoint), stop));
+  }
+  co_return {};
+}
+
+Task<Result<>> CheckpointPublisher::read_checkpoints(backup::ObjectStore& store, std::stop_token stop) {
+  const StreamSettings& settings = context_.settings;
+  if (!newest_checkpoint_ || newest_checkpoint_->interval.end < progress_.watermark_time) {
+    CO_ASSIGN_OR_RETURN(const auto end, co_await backup::find_watermark(store, settings.id, stop));
+    read_start_time_ = end.value_or(settings.start_time) - backup::max_arrival_spread;
+  }
+  CO_ASSIGN_OR_RETURN(const auto names,
+                      co_await backup::list_checkpoints(store, settings.id, read_start_time_, stop));
+  for (const backup::CheckpointName& name : names) {
+    if (known_checkpoints_.contains(name.key)) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                        co_await backup::read_archive_object<Checkpoint>(store, name.key, stop));
+    known_checkpoints_[name.key] = name.interval.end;
+    if (newest_checkpoint_) {
+      Checkpoint other = *newest_checkpoint_;
+      if (other.interval.end > checkpoint.interval.end) {
+        std::swap(other, checkpoint);
+      }
+      for (const auto& [node, end_time] : other.hole_end_times) {
+        checkpoint.hole_end_times[node] = std::max(checkpoint.hole_end_times[node], end_time);
+      }
+      checkpoint.complete_since = std::max(checkpoint.complete_since, other.complete_since);
+    }
+    set_newest_checkpoint(std::move(checkpoint));
+  }
+  if (!newest_checkpoint_) {
+    // No node has stored the writes from before the start.
+    newest_checkpoint_ = {.interval = {settings.start_time, settings.start_time},
+                          .complete_since = settings.start_time};
+    for (const auto& [id, node] : context_.get_topology()->get_nodes()) {
+      newest_checkpoint_->hole_end_times[id] = settings.start_time;
+    }
+  }
+  co_return {};
+}
+
+Task<NodeReports> CheckpointPublisher::collect_reports(std::stop_token stop) {
+  const auto topology = context_.get_topology();
+  NodeReports reports;
+  const auto add_report = [&](const topology::NodeRecord& node) -> Task<Result<>> {
+    if (!newest_checkpoint_ || !newest_checkpoint_->retired_nodes.contains(node.id)) {
+      NodeReport report = co_await collect_report(node, stop);
+      reports[node.id] = std::move(report);
+    }
+    co_return {};
+  };
+  std::ignore = co_await for_each_concurrently(topology->get_nodes() | std::views::values, report_concurrency,
+                                               add_report);
+  co_return reports;
+}
+
+Task<NodeReport> CheckpointPublisher::collect_report(topology::NodeRecord node, std::stop_token stop) {
+  const ReportRequest request{
+      context_.settings.id,
+      newest_checkpoint_ ? newest_checkpoint_->interval.end : context_.settings.start_time, progress_};
+  NodeReport report{.shards = std::vector<ShardReport>(node.shard_count)};
+  const auto add_shard = [&](ShardIndex shard) -> Task<Result<>> {
+    Result<ShardReport> result = make_error(ErrorCode::unavailable, "the node was removed");
+    if (!node.is_removed()) {
+      result = co_await context_.rpc.call(node.get_address(shard), request,
+                                          {.timeout = report_timeout, .stop = stop});
+    }
+    if (result) {
+      report.shards[shard] = *std::move(result);
+      co_return {};
+    }
+    report.is_silent = true;
+    const auto read_report = [&](backup::ObjectStore& store, std::stop_token store_stop) {
+      return backup::read_archive_object<ShardReport>(store, context_.get_stop_key(node.id, shard),
+                                                      store_stop);
+    };
+    ShardReport& last = report.shards[shard];
+    last = (co_await context_.use_store(read_report, stop, report_timeout)).value_or(ShardReport());
+    last.error = result.error().message;
+    if (node.is_removed() && last.boot && last.boot == node.boot_id) {
+      extend_report_forever(last);
+    }
+    co_return {};
+  };
+  std::ignore = co_await for_each_concurrently(std::views::iota(ShardIndex{0}, node.shard_count),
+                                               node.shard_count, add_shard);
+  if (report.is_silent) {
+    const TimePoint start = silence_start_times_.try_emplace(node.id, context_.get_time()).first->second;
+    report.is_final =
+        context_.get_time() - start >= (node.is_removed() ? max_shutdown_duration : max_silence);
+  } else {
+    silence_start_times_.erase(node.id);
+  }
+  co_return report;
+}
+
+Result<std::optional<Checkpoint>> CheckpointPublisher::build_checkpoint(const NodeReports& reports) const {
+  const auto topology = context_.get_topology();
+  const WallTime start = newest_checkpoint_->interval.end;
+  const WallTime now = context_.runtime.cluster_clock.get_lower_bound();
+  Checkpoint checkpoint = *newest_checkpoint_;
+  checkpoint.interval.start = start;
+  for (const Boundary& boundary : boundaries_) {
+    if (boundary.time <= checkpoint.interval.end) {
+      continue;
+    }
+    // The reports were requested from the nodes that were known before this boundary.
+    const auto is_unasked = [&](NodeId node) { return !reports.contains(node); };
+    if (std::ranges::any_of(boundary.placement.replica_nodes, is_unasked)) {
+      break;
+    }
+    const Coverage coverage = compute_coverage(checkpoint, boundary, reports, *topology);
+    const bool is_gap = !coverage.gap_nodes.empty();
+    const bool is_first = checkpoint.interval.end == start;
+    if (!coverage.pending_nodes.empty() && now - boundary.time < late_report_age) {
+      break;
+    }
+    if (coverage.may_have_gap && !is_gap) {
+      if (is_first) {
+        return std::unexpected(describe_wait(*topology, coverage, reports));
+      }
+      break;
+    }
+    if (is_first) {
+      checkpoint.gap_cause =
+          is_gap ? "the store lacks writes of " + format_node_names(*topology, coverage.gap_nodes) : "";
+    } else if (is_gap == checkpoint.gap_cause.empty() || boundary.time - start > max_checkpoint_duration) {
+      break;
+    }
+    extend_checkpoint(checkpoint, boundary, coverage);
+  }
+  if (checkpoint.interval.end == start) {
+    return std::nullopt;
+  }
+  add_segments(checkpoint, reports);
+  return checkpoint;
+}
+
+Task<Result<>> CheckpointPublisher::add_schemas(Checkpoint& checkpoint, std::stop_token stop) {
+  std::vector<backup::SchemaVersion>& schemas = checkpoint.schemas;
+  if (!schemas.empty()) {
+    schemas = {{checkpoint.interval.start, schemas.back().key}};
+  }
+  for (const SchemaHistory::Change& change : schema_history_.list_changes(checkpoint.interval)) {
+    const backup::SchemaSnapshot snapshot = create_schema_snapshot(*change.topology);
+    track_restores(checkpoint, snapshot);
+    const Bytes contents = encode_stored(snapshot);
+    const XXH128_hash_t hash = XXH3_128bits(contents.data(), contents.size());
+    const std::string key = fmt::format(
+        "{}/{:016x}{:016x}", get_stream_directory(context_.settings.id, "schemas"), hash.high64, hash.low64);
+    if (!schemas.empty() && schemas.back().key == key) {
+      continue;
+    }
+    const auto write_snapshot = [&](backup::ObjectStore& store, std::stop_token store_stop) {
+      return write_compressed_object(store, key, contents, store_stop);
+    };
+    CO_RETURN_IF_ERROR(co_await context_.use_store(write_snapshot, stop));
+    // The previous checkpoint has decided the schema at its end.
+    schemas.push_back(
+        {schemas.empty() ? checkpoint.interval.start : std::max(change.time, checkpoint.interval.start + 1us),
+         key});
+  }
+  co_return {};
+}
+
+Task<Result<>> CheckpointPublisher::write_checkpoint(Checkpoint checkpoint, std::stop_token stop) {
+  const StreamId stream = context_.settings.id;
+  const WallTime end = checkpoint.interval.end;
+  const bool is_gap = !checkpoint.gap_cause.empty();
+  const bool is_initial = checkpoint.complete_since == checkpoint.interval.start && !progress_.watermark_time;
+  if (is_gap) {
+    checkpoint.complete_since = end;
+  }
+  const std::string key = get_checkpoint_key(stream, checkpoint, context_.runtime.random());
+  const auto put_checkpoint = [&](backup::ObjectStore& store, std::stop_token store_stop) -> Task<Result<>> {
+    if (const backup::Hour hour = backup::get_hour(end); hour != marked_hour_) {
+      CO_RETURN_IF_ERROR(co_await write_compressed_object(store, get_hour_key(stream, hour), {}, store_stop));
+      marked_hour_ = hour;
+    }
+    co_return co_await write_archive_object(store, key, checkpoint, store_stop);
+  };
+  CO_RETURN_IF_ERROR(co_await context_.use_store(put_checkpoint, std::move(stop)));
+  if (is_gap && !is_initial && checkpoint.gap_cause != newest_checkpoint_->gap_cause) {
+    context_.runtime.logger.warn("continuous backup has a gap, because {}; a new base backup follows",
+                                 checkpoint.gap_cause);
+  }
+  known_checkpoints_[key] = end;
+  set_newest_checkpoint(std::move(checkpoint));
+  co_return {};
+}
+
+void CheckpointPublisher::set_newest_checkpoint(Checkpoint checkpoint) {
+  const WallTime end = checkpoint.interval.end;
+  if (checkpoint.gap_cause.empty()) {
+    progress_.watermark_time = std::max(progress_.watermark_time, std::optional(end));
+  } else if (progress_.watermark_time) {
+    progress_.last_gap_end_time = end;
+    progress_.last_gap_cause = checkpoint.gap_cause;
+  }
+  if (progress_.earliest_restore_time < checkpoint.complete_since) {
+    progress_.earliest_restore_time.reset();
+  }
+  read_start_time_ = end - backup::max_arrival_spread;
+  std::erase_if(known_checkpoints_, [&](const auto& entry) { return entry.second <= read_start_time_; });
+  checkpoint.segments = {};
+  newest_checkpoint_ = std::move(checkpoint);
+}
+
+Task<> CheckpointPublisher::keep_base_backups(std::stop_token stop) {
+  BaseKeeper keeper(context_);
+  while (co_await sleep_for(round_interval, stop)) {
+    // A leader that has yet to read the checkpoints of the previous one would miss its gaps.
+    if (!election_.is_leader() || !newest_checkpoint_ ||
+        newest_checkpoint_->interval.end != progress_.watermark_time) {
+      continue;
+    }
+    const WallTime complete_since = newest_checkpoint_->complete_since;
+    const Result<WallTime> earliest_time = co_await keeper.ensure_base_backup(complete_since, stop);
+    base_message_ = earliest_time ? "" : earliest_time.error().message;
+    if (earliest_time && complete_since == newest_checkpoint_->complete_since) {
+      progress_.earliest_restore_time = *earliest_time;
+    } else if (!earliest_time && earliest_time.error().code == ErrorCode::not_found) {
+      progress_.earliest_restore_time.reset();
+    }
+  }
+}
+
+}  // namespace tabletdb::archive

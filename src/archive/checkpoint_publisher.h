@@ -1,0 +1,53 @@
+// Collects the reports of all shards, and writes the checkpoints that advance the watermark. It works while
+// its node leads. Two leaders are safe: every checkpoint is true by itself, and each takes over the holes of
+// the other's. Runs on shard 0.
+#pragma once
+
+#include "archive/coverage.h"
+#include "archive/schema_history.h"
+#include "runtime/task_group.h"
+#include "topology/leader_election.h"
+
+namespace tabletdb::archive {
+
+class CheckpointPublisher {
+ public:
+  // Starts its tasks.
+  CheckpointPublisher(const ArchiveContext& context, const topology::LeaderElection& election);
+  Task<> close() { return tasks_.close(); }
+
+  // What the leader has sent to this node.
+  void accept_progress(const ReportRequest& request);
+  [[nodiscard]] const StreamProgress& get_progress() const { return progress_; }
+
+ private:
+  Task<> record_boundaries(std::stop_token stop);
+  Task<> publish_periodically(std::stop_token stop);
+  Task<Result<>> publish_checkpoints(std::stop_token stop);
+  // Continues from the checkpoints that this node has not written.
+  Task<Result<>> read_checkpoints(backup::ObjectStore& store, std::stop_token stop);
+  Task<NodeReports> collect_reports(std::stop_token stop);
+  Task<NodeReport> collect_report(topology::NodeRecord node, std::stop_token stop);
+  // Fails with the reason why the next boundary cannot be decided yet. Returns nothing if that is normal.
+  [[nodiscard]] Result<std::optional<backup::Checkpoint>> build_checkpoint(const NodeReports& reports) const;
+  Task<Result<>> add_schemas(backup::Checkpoint& checkpoint, std::stop_token stop);
+  Task<Result<>> write_checkpoint(backup::Checkpoint checkpoint, std::stop_token stop);
+  void set_newest_checkpoint(backup::Checkpoint checkpoint);
+  Task<> keep_base_backups(std::stop_token stop);
+
+  const ArchiveContext& context_;
+  const topology::LeaderElection& election_;
+  SchemaHistory schema_history_;
+  std::deque<Boundary> boundaries_;
+  std::optional<backup::Checkpoint> newest_checkpoint_;  // Without its segments.
+  std::map<std::string, WallTime> known_checkpoints_;    // The ends of the recent ones, by key.
+  WallTime read_start_time_;                             // Checkpoints that end earlier no longer matter.
+  std::set<NodeId> removed_nodes_;                       // At the last boundary.
+  std::optional<backup::Hour> marked_hour_;
+  std::map<NodeId, TimePoint> silence_start_times_;
+  StreamProgress progress_;
+  std::string base_message_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::archive

@@ -1,0 +1,37 @@
+// When this node has seen each change of the keyspaces, tables and roles. Every node keeps it until the
+// changes are published, because it can become the leader. Runs on shard 0.
+#pragma once
+
+#include <deque>
+
+#include "archive/archive_context.h"
+
+namespace tabletdb::archive {
+
+class SchemaHistory {
+ public:
+  struct Change {
+    WallTime time;
+    std::shared_ptr<const topology::Topology> topology;
+  };
+
+  explicit SchemaHistory(const ArchiveContext& context);
+
+  // Call after a refresh of the schema that began at `time`: any change that it has found may be that old.
+  void limit_times(WallTime time);
+  // Keeps the change that is in effect at `time`.
+  void forget_until(WallTime time);
+  // From the one that is in effect at the start of `interval`, if that is known.
+  [[nodiscard]] std::vector<Change> list_changes(TimeInterval interval) const;
+
+ private:
+  void add_change();
+
+  const ArchiveContext& context_;
+  std::deque<Change> changes_;
+  topology::TopologyView::Subscription subscription_;
+};
+
+[[nodiscard]] backup::SchemaSnapshot create_schema_snapshot(const topology::Topology& topology);
+
+}  // namespace tabletdb::archive

@@ -1,0 +1,302 @@
+#include "archive/segment_shipper.h"
+
+#include "runtime/retry.h"
+
+namespace tabletdb::archive {
+
+namespace {
+
+constexpr Duration segment_interval = 5s;
+constexpr Duration finish_timeout = 10s;
+constexpr RetryPolicy upload_retry_policy{100ms, 2s};
+// Bounds the step that compresses a block.
+constexpr std::size_t target_block_bytes = 64 * kibibyte;
+constexpr std::size_t target_segment_bytes = 4 * mebibyte;
+constexpr std::uint64_t min_upload_bytes_per_second = 256 * kibibyte;
+// Without a leader, a shard remembers about a day.
+constexpr std::size_t max_report_entry_count = 16'384;
+// The monotonic clock and the cluster time diverge by less than 1 in this many.
+constexpr int clock_rate_tolerance = 1000;
+
+// The bounds of the cluster time at `age` before `now`.
+ClockBounds compute_earlier_bounds(ClockBounds now, Duration age) {
+  const auto offset = std::chrono::duration_cast<WallTime::duration>(age);
+  const auto error = offset / clock_rate_tolerance;
+  return {now.lower - offset - error, now.upper - offset + error};
+}
+
+bool is_next_boot(const std::optional<topology::BootId>& previous,
+                  const std::optional<topology::BootId>& next) {
+  return previous && next && previous->epoch == next->epoch && previous->sequence + 1 == next->sequence;
+}
+
+}  // namespace
+
+SegmentShipper::SegmentShipper(const ArchiveContext& context, ShipperOptions options)
+    : context_(context),
+      options_(options),
+      creation_time_(context.get_time()),
+      report_{.boot = options.boot},
+      // The backup class yields to clients, which would let a saturated shard fall behind.
+      tasks_(context.runtime.executor, SchedulingClass::flush) {
+  tasks_.spawn(seal_periodically(tasks_.get_stop_token()));
+  tasks_.spawn(upload_segments(tasks_.get_stop_token()));
+}
+
+Task<> SegmentShipper::finish() {
+  if (!update_arrival_time()) {
+    co_return;
+  }
+  seal_segment();
+  const StopScope scope(context_.runtime.executor, {}, context_.get_time() + finish_timeout);
+  const WaitStatus status =
+      co_await changed_.wait_until([this] { return sealed_segments_.empty(); }, scope.get_token());
+  co_await tasks_.close();
+  if (status != WaitStatus::ready || !sealed_segments_.empty()) {
+    context_.runtime.logger.warn("continuous backup: {} bytes were not uploaded before the shutdown: {}",
+                                 sealed_bytes_, report_.error);
+    co_return;
+  }
+  const ShardAddress& address = context_.rpc.get_local_address();
+  const auto write_report = [&](backup::ObjectStore& store, std::stop_token stop) {
+    return write_archive_object(store, context_.get_stop_key(address.node, address.shard), report_, stop);
+  };
+  if (const Result<> result = co_await context_.use_store(write_report, scope.get_token()); !result) {
+    context_.runtime.logger.warn("continuous backup: cannot record the shutdown: {}", result.error());
+  }
+}
+
+void SegmentShipper::begin_writes() {
+  const topology::TablePointer& log = context_.catalog.get_view().get_snapshot()->find_batch_log();
+  batch_log_ = log ? std::optional(log->schema.id) : std::nullopt;
+  if (update_arrival_time() &&
+      open_segment_.frames.size() >= std::min(target_segment_bytes, options_.max_buffered_bytes / 4)) {
+    seal_segment();
+    update_arrival_time();
+  }
+}
+
+void SegmentShipper::add_write(TableId table, messages::WriteOrigin origin, BytesView partition) {
+  using enum messages::WriteOrigin;
+  const bool is_batch_log = table == batch_log_;
+  // A replay first writes its entry to a quorum, as a repair.
+  if (origin != client && origin != logged_deletion && !(is_batch_log && origin == repair)) {
+    return;
+  }
+  if (is_full()) {
+    discard_open_segment();
+  } else if (arrival_time_) {
+    append_write(
+        {is_batch_log ? arrival_time_->lower : arrival_time_->upper, table, is_batch_log, partition});
+  } else {
+    const auto age = std::chrono::duration_cast<WallTime::duration>(context_.get_time() - creation_time_);
+    early_writes_.add_write({WallTime(age), table, is_batch_log, partition});
+  }
+}
+
+bool SegmentShipper::update_arrival_time() {
+  const ClockBounds now = context_.runtime.cluster_clock.get_bounds();
+  if (!now.is_synchronized) {
+    arrival_time_.reset();
+    return false;
+  }
+  if (!sealed_time_) {
+    sealed_time_ = compute_earlier_bounds(now, context_.get_time() - creation_time_).lower;
+  }
+  if (early_writes_.get_size_bytes() > 0) {
+    stamp_early_writes(now);
+  }
+  const WallTime earliest = *sealed_time_ + 1us;
+  arrival_time_ = {std::max(now.lower, earliest), std::max(now.upper, earliest)};
+  return true;
+}
+
+void SegmentShipper::stamp_early_writes(ClockBounds now) {
+  const Bytes block = early_writes_.take_block();
+  const Duration uptime = context_.get_time() - creation_time_;
+  const auto writes = backup::parse_block(block);
+  for (backup::ArchivedWrite write : writes.value()) {
+    const ClockBounds bounds = compute_earlier_bounds(now, uptime - write.arrival_time.time_since_epoch());
+    write.arrival_time = std::max(write.is_batch_log ? bounds.lower : bounds.upper, *sealed_time_ + 1us);
+    append_write(write);
+  }
+}
+
+void SegmentShipper::append_write(const backup::ArchivedWrite& write) {
+  if (open_segment_.is_discarded) {
+    return;
+  }
+  open_segment_.min_arrival_time = std::min(open_segment_.min_arrival_time, write.arrival_time);
+  open_segment_.max_arrival_time = std::max(open_segment_.max_arrival_time, write.arrival_time);
+  block_.add_write(write);
+  if (block_.get_size_bytes() >= target_block_bytes) {
+    compress_block();
+  }
+}
+
+void SegmentShipper::compress_block() {
+  if (const Result<Bytes> frame = compressor_.compress_block(block_.take_block())) {
+    open_segment_.frames += *frame;
+  } else {
+    discard_open_segment();
+  }
+}
+
+bool SegmentShipper::is_full() const {
+  return sealed_bytes_ + open_segment_.frames.size() + early_writes_.get_size_bytes() >
+         options_.max_buffered_bytes;
+}
+
+void SegmentShipper::discard_open_segment() {
+  if (!open_segment_.is_discarded) {
+    context_.runtime.sync_points.mark("archive.discarded_writes");
+    open_segment_ = {.is_discarded = true};
+    std::ignore = block_.take_block();
+    std::ignore = early_writes_.take_block();
+  }
+}
+
+void SegmentShipper::seal_segment() {
+  if (block_.get_size_bytes() > 0) {
+    compress_block();
+  }
+  Segment segment = std::exchange(open_segment_, {});
+  segment.interval = {*sealed_time_, arrival_time_->lower};
+  sealed_time_ = segment.interval.end;
+  // The first segment can be in flight. Joining the others bounds the queue while the store stalls.
+  if (sealed_segments_.size() > 1 && segment.frames.empty() &&
+      sealed_segments_.back().is_discarded == segment.is_discarded) {
+    sealed_segments_.back().interval.end = segment.interval.end;
+    return;
+  }
+  segment.frames.shrink_to_fit();
+  sealed_bytes_ += segment.frames.size() + sizeof(Segment);
+  sealed_segments_.push_back(std::move(segment));
+  changed_.notify_all();
+}
+
+Task<> SegmentShipper::seal_periodically(std::stop_token stop) {
+  while (co_await sleep_for(segment_interval, stop)) {
+    if (update_arrival_time()) {
+      seal_segment();
+    }
+  }
+}
+
+Task<> SegmentShipper::upload_segments(std::stop_token stop) {
+  const auto repeat_until_success = [&](auto attempt) -> Task<bool> {
+    for (Retry retry(context_.runtime.random, upload_retry_policy, stop);;) {
+      const Result<> result = co_await attempt();
+      if (!result && report_.error.empty() && !stop.stop_requested()) {
+        context_.runtime.logger.warn("continuous backup: cannot upload: {}", result.error());
+      }
+      report_.error = result ? "" : result.error().message;
+      if (result) {
+        co_return true;
+      }
+      if (const bool has_next_attempt = co_await retry.wait(); !has_next_attempt) {
+        co_return false;
+      }
+    }
+  };
+  if (const bool is_done = co_await repeat_until_success([&] { return continue_previous_report(stop); });
+      !is_done) {
+    co_return;
+  }
+  const ShardAddress& address = context_.rpc.get_local_address();
+  while (co_await changed_.wait_until([this] { return !sealed_segments_.empty(); }, stop) ==
+         WaitStatus::ready) {
+    const Segment& segment = sealed_segments_.front();
+    std::string key;
+    if (!segment.frames.empty()) {
+      const WallTime end = segment.interval.end;
+      key = fmt::format(
+          "{}/{:017}-{}-{}-{:016x}", get_segment_directory(context_.settings.id, backup::get_hour(end)),
+          end.time_since_epoch().count(), address.node, address.shard, context_.runtime.random());
+      if (const bool is_done =
+              co_await repeat_until_success([&] { return upload_segment(segment, key, stop); });
+          !is_done) {
+        co_return;
+      }
+    }
+    add_to_report(segment, std::move(key));
+    sealed_bytes_ -= segment.frames.size() + sizeof(Segment);
+    sealed_segments_.pop_front();
+    changed_.notify_all();
+  }
+}
+
+// A node applies no write before its first process, or between a shutdown and its next process.
+Task<Result<>> SegmentShipper::continue_previous_report(std::stop_token stop) {
+  if (!options_.is_process_start) {
+    co_return {};
+  }
+  if (options_.is_new_node) {
+    follows_report_ = true;
+    co_return {};
+  }
+  const ShardAddress& address = context_.rpc.get_local_address();
+  const auto read_report = [&](backup::ObjectStore& store, std::stop_token store_stop) {
+    return backup::read_archive_object<ShardReport>(store, context_.get_stop_key(address.node, address.shard),
+                                                    store_stop);
+  };
+  Result<ShardReport> previous = co_await context_.use_store(read_report, std::move(stop));
+  if (previous && is_next_boot(previous->boot, options_.boot)) {
+    report_ = *std::move(previous);
+    report_.boot = options_.boot;
+    follows_report_ = true;
+  }
+  if (!previous && previous.error().code != ErrorCode::not_found &&
+      previous.error().code != ErrorCode::corruption) {
+    co_return std::unexpected(std::move(previous).error());
+  }
+  co_return {};
+}
+
+Task<Result<>> SegmentShipper::upload_segment(const Segment& segment, const std::string& key,
+                                              std::stop_token stop) {
+  const auto put_segment = [&](backup::ObjectStore& store, std::stop_token store_stop) -> Task<Result<>> {
+    if (const backup::Hour hour = backup::get_hour(segment.interval.end); hour != marked_hour_) {
+      CO_RETURN_IF_ERROR(co_await backup::write_compressed_object(
+          store, get_hour_key(context_.settings.id, hour), {}, store_stop));
+      marked_hour_ = hour;
+    }
+    co_return co_await store.put_whole_object(key, segment.frames, store_stop);
+  };
+  co_await context_.runtime.sync_points.reach("archive.before_upload", stop);
+  CO_RETURN_IF_ERROR(check_stop(stop));
+  const std::chrono::seconds transfer_time(segment.frames.size() / min_upload_bytes_per_second);
+  co_return co_await context_.use_store(put_segment, std::move(stop), store_timeout + transfer_time);
+}
+
+void SegmentShipper::add_to_report(const Segment& segment, std::string key) {
+  const WallTime start = std::exchange(follows_report_, true) ? report_.end_time : segment.interval.start;
+  report_.end_time = std::max(report_.end_time, segment.interval.end);
+  if (segment.is_discarded) {
+    return;
+  }
+  std::vector<TimeInterval>& intervals = report_.covered_intervals;
+  if (intervals.empty() || intervals.back().end != start) {
+    intervals.push_back({start, start});
+  }
+  intervals.back().end = report_.end_time;
+  if (!key.empty()) {
+    report_.segments.push_back(
+        {std::move(key), segment.frames.size(), segment.min_arrival_time, segment.max_arrival_time});
+  }
+  if (report_.segments.size() > max_report_entry_count) {
+    forget_until(report_.segments.front().max_arrival_time);
+  }
+}
+
+void SegmentShipper::forget_until(WallTime time) {
+  std::erase_if(report_.segments,
+                [&](const SegmentInfo& segment) { return segment.max_arrival_time <= time; });
+  std::erase_if(report_.covered_intervals,
+                [&](const TimeInterval& interval) { return interval.end <= time; });
+  for (TimeInterval& interval : report_.covered_intervals) {
+    interval.start = std::max(interval.start, time);
+  }
+}
+
+}  // namespace tabletdb::archive

@@ -1,0 +1,82 @@
+// Copies the writes that one shard applies into segments, and uploads them. It never delays or fails a write:
+// while its memory is full it discards them, and its report has a hole. Single shard.
+#pragma once
+
+#include <deque>
+
+#include "archive/archive_context.h"
+#include "backup/stream/segment.h"
+#include "replica/write_observer.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::archive {
+
+struct ShipperOptions {
+  std::uint64_t max_buffered_bytes = 0;
+  std::optional<topology::BootId> boot;
+  // The process has applied no write yet, so the report can continue that of the previous process.
+  bool is_process_start = false;
+  bool is_new_node = false;  // No earlier process of the node has served.
+};
+
+class SegmentShipper final : public replica::WriteObserver {
+ public:
+  // Starts the uploads.
+  SegmentShipper(const ArchiveContext& context, ShipperOptions options);
+
+  // Uploads the remaining writes and the report, unless that takes long. REQUIRES: no write follows.
+  Task<> finish();
+  Task<> close() { return tasks_.close(); }
+
+  void begin_writes() override;
+  void add_write(TableId table, messages::WriteOrigin origin, BytesView partition) override;
+
+  [[nodiscard]] const ShardReport& get_report() const { return report_; }
+  // Removes the earlier intervals and segments from the report.
+  void forget_until(WallTime time);
+
+ private:
+  struct Segment {
+    TimeInterval interval;
+    bool is_discarded = false;
+    Bytes frames;
+    WallTime min_arrival_time = WallTime::max();
+    WallTime max_arrival_time = WallTime::min();
+  };
+
+  // Returns false while the node does not know the cluster time.
+  bool update_arrival_time();
+  void stamp_early_writes(ClockBounds now);
+  void append_write(const backup::ArchivedWrite& write);
+  void compress_block();
+  [[nodiscard]] bool is_full() const;
+  void discard_open_segment();
+  // REQUIRES: update_arrival_time() has succeeded in this step.
+  void seal_segment();
+  Task<> seal_periodically(std::stop_token stop);
+  Task<> upload_segments(std::stop_token stop);
+  Task<Result<>> continue_previous_report(std::stop_token stop);
+  Task<Result<>> upload_segment(const Segment& segment, const std::string& key, std::stop_token stop);
+  void add_to_report(const Segment& segment, std::string key);
+
+  const ArchiveContext& context_;
+  ShipperOptions options_;
+  TimePoint creation_time_;
+  std::optional<TableId> batch_log_;
+  std::optional<ClockBounds> arrival_time_;  // Of this step, if the node knows the cluster time.
+  // The writes that have arrived without a known cluster time. Their times are since creation_time_.
+  backup::BlockBuilder early_writes_;
+  std::optional<WallTime> sealed_time_;  // The start of the open segment.
+  backup::BlockBuilder block_;
+  backup::BlockCompressor compressor_;
+  Segment open_segment_;
+  std::deque<Segment> sealed_segments_;
+  std::uint64_t sealed_bytes_ = 0;
+  Condition changed_;
+  std::optional<backup::Hour> marked_hour_;
+  bool follows_report_ = false;  // The shard has applied no write between report_ and the next segment.
+  ShardReport report_;
+  TaskGroup tasks_;
+};
+
+}  // namespace tabletdb::archive
