@@ -437,6 +437,39 @@ TEST_P(ReplicationPlannerTest, RepairsRacksBeyondWhatBalancesBytes) {
   expect_settled(3, 3);
 }
 
+TEST_P(ReplicationPlannerTest, RebuildsAFullDeadRackOnItsNewNodes) {
+  create_cluster(9, 3, 3, 0.9);
+  const std::array dead_nodes{nodes[2], nodes[5], nodes[8]};
+  for (const NodeId node : dead_nodes) {
+    cluster.failure_times[node] = cluster.now - node_exclusion_timeout;
+  }
+  cluster.add_nodes(1, {"rack0"});
+  cluster.add_nodes(1, {"rack1"});
+  const std::vector<NodeId> new_nodes = cluster.add_nodes(4, {"rack2"});
+  std::ignore = cluster.run_until_converged();
+  for (const NodeId node : dead_nodes) {
+    ASSERT_TRUE(cluster.check_decommission(node, removed));
+    cluster.set_node_state(node, removed);
+    poll_and_plan();
+    cluster.finish_rebuilds(0.5);
+  }
+  expect_settled(3, 3);
+  EXPECT_LE(cluster.compute_max_deviation(new_nodes), 0.01);
+}
+
+TEST_P(ReplicationPlannerTest, ScaleOutRefillsARackWhoseNodesWereRemoved) {
+  create_cluster(9, 3, 3, 0.6);
+  for (const std::size_t index : {2, 5, 8}) {
+    cluster.set_node_state(nodes[index], removed);
+  }
+  expect_settled(3, 2);
+  const std::vector<NodeId> new_nodes = cluster.add_nodes(3, {"rack2"});
+  expect_settled(3, 3);
+  for (const NodeId node : new_nodes) {
+    EXPECT_NEAR(cluster.compute_levels()[node], 0.6, 0.01);
+  }
+}
+
 // Events overlap, because each one arrives after only a few plans.
 TEST_P(ReplicationPlannerTest, SettlesAfterRandomEvents) {
   Random& random = cluster.get_random();
