@@ -31,3 +31,16 @@ with gocql clients stops no sooner than 13 s after another has returned.
 | Others' responses held, and the 13 s | 0, 230,331 | 0, 779,911 |
 
 The Node.js driver needs [another error](restart-fails-node-requests.md).
+
+## Clients that send without waiting
+
+Holding responses helps only a client that waits for them. The Rust driver with 10,000 writes/s on a fixed schedule failed at the first stop, with `BrokenConnectionError`.
+No request can cross a close that the driver makes itself, so each driver's source was read for a way to cause one.
+
+| Driver | After a node is announced as removed | Result |
+|---|---|---|
+| Rust 1.10 | It reads `system.peers`, drops a node that is missing there, and lets its requests end. Its control connection carries no requests | Built: the other nodes omit a draining node for this driver alone, and send `NEW_NODE` when it serves again. 20 rolling restarts of three nodes failed no request |
+| Node.js 4.10 | The same, but it never drops the node of its control connection, which also carries requests | Not built: each rolling restart stops that node at least once. The driver also never refreshes by itself, so a missed `NEW_NODE` would lose a node for good |
+| gocql | It closes connections with requests in flight, and by default repeats none | No message helps |
+
+The request between nodes still says `java`, so that nodes of format version 3 understand it. They do not omit the node; the stop then waits 5 s and closes the connections as before.

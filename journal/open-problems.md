@@ -270,7 +270,7 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 - A node that is killed and never starts again leaves one file of 4 KiB in `/dev/shm`.
 - A slow query appears only once it has ended.
 - The copy tool is tested only against Cassandra 5.0. CI covers etcd 3.6 only with scripted replies.
-- gocql clients that send without waiting can lose a request when a node stops.
+- gocql and Node.js clients that send without waiting can lose a request when a node stops ([client-drain](client-drain.md#clients-that-send-without-waiting)).
 - Grafana and the systemd units have never run. The package has etcd's licence, but not those of the Go modules in it.
 
 ## Code and checks

@@ -45,7 +45,8 @@ struct CqlServer::State {
               return std::ranges::any_of(connections, [](const ClientConnection& connection) {
                 return connection.is_registered_for(EventType::status_change);
               });
-            }),
+            },
+            shard.drained_nodes),
         drain(runtime.executor, catalog.get_view(), rpc, connections, events),
         tasks(runtime.executor) {}
 

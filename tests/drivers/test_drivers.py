@@ -8,6 +8,7 @@ import pytest
 from tests.drivers.applications import POSITIONS_PER_VEHICLE, VEHICLES_PER_DAY, run_application
 from tests.integration.conftest import open_session
 from tests.integration.test_client_drain import decommission_nodes, restart_nodes_in_turn
+from tools.support.local_cluster import wait_until
 
 # scylla-driver depends on the package lz4, and so compresses by default.
 TABLET_AWARE_DRIVERS = ["python-scylla-lz4", "rust", "rust-lz4"]
@@ -86,3 +87,23 @@ def test_no_request_fails_while_nodes_stop(cluster, driver, operation, tmp_path)
         while not future.done():
             application.run_day()
         future.result()
+
+
+def test_rust_driver_that_sends_without_waiting_loses_no_request_in_a_rolling_restart(cluster, tmp_path):
+    with (
+        run_application("rust", cluster.get_nodes()[0].host, tmp_path / "application.log") as application,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        application.create_schema()
+        application.run_command("stream")
+        future = executor.submit(restart_nodes_in_turn, cluster)
+        while not future.done():
+            application.run_command("stream")
+        future.result()
+
+        def uses_every_node():
+            application.run_command("stream")
+            return all(node["clients"]["owned_request_count"] > 0 for node in cluster.run("status")["nodes"])
+
+        # The driver refreshes its nodes only every 60 s, so an event must have announced their return.
+        wait_until(uses_every_node, "the driver routes requests to every node again", 30)

@@ -1,11 +1,13 @@
-// What a node knows of the client of one connection, for the order of its schema and role statements.
-// Single shard.
+// What a node knows of the client of one connection, for the order of its schema and role statements and for
+// the system tables. Single shard.
 #pragma once
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 
+#include "base/id.h"
 #include "model/partition.h"
 
 namespace tabletdb::cql {
@@ -27,6 +29,8 @@ struct ClientSession {
   // The lowest difference between the arrival of a request and its client timestamp.
   std::optional<Timestamp> min_lag;
   std::uint32_t consecutive_challenge_count = 0;
+  const std::set<NodeId>* hidden_peers =
+      nullptr;  // The nodes that system.peers omits for this client, if any.
 };
 
 // Keeps the sums and differences of timestamps from overflowing.

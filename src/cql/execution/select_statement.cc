@@ -247,8 +247,8 @@ class SelectStatement final : public Statement {
            (is_first_round || std::ranges::any_of(planned.columns, has_other_type));
   }
 
-  Task<ReadOutcome> read_system_table(const ShardServices& services, const ReadCommand& command) const {
-    return cql::read_system_table(services, plan_.table->schema, command,
+  Task<ReadOutcome> read_system_table(const ExecutionContext& context, const ReadCommand& command) const {
+    return cql::read_system_table(context, plan_.table->schema, command,
                                   [this](ColumnId column) { return may_select_column(plan_, column); });
   }
 
@@ -264,7 +264,7 @@ class SelectStatement final : public Statement {
     const KeyList<ReadCommand> commands = builder.plan_reads(read_bytes);
     std::vector<Task<ReadOutcome>> reads;
     for (const ReadCommand& command : commands) {
-      reads.push_back(is_system_table_ ? read_system_table(services, command)
+      reads.push_back(is_system_table_ ? read_system_table(context, command)
                                        : services.coordinator.read_packed(plan_.table->schema, command,
                                                                           context.options.consistency,
                                                                           deadline, snapshot.get()));

@@ -19,8 +19,9 @@ Task<coordinator::RequestResult<>> complete_schema_listing(const ShardServices& 
 }
 
 Task<coordinator::RequestResult<coordinator::ReconciledRead>> read_system_table(
-    const ShardServices& services, const TableSchema& table, const ReadCommand& command,
+    const ExecutionContext& context, const TableSchema& table, const ReadCommand& command,
     std::function<bool(ColumnId)> is_needed) {
+  const ShardServices& services = context.services;
   ReadResult result;
   if (is_estimate_table(table)) {
     CO_ASSIGN_OR_RETURN(std::vector<SystemRow> rows,
@@ -31,7 +32,7 @@ Task<coordinator::RequestResult<coordinator::ReconciledRead>> read_system_table(
       CO_RETURN_IF_ERROR(co_await complete_schema_listing(services));
     }
     result = services.system_tables.read_table(*services.catalog.get_view().get_snapshot(), table, command,
-                                               is_needed);
+                                               is_needed, context.client_session.hidden_peers);
   }
   co_return coordinator::ReconciledRead{pack_result(std::move(result), command.is_reversed)};
 }

@@ -12,7 +12,7 @@ Task<coordinator::RequestResult<>> complete_schema_listing(const ShardServices& 
 
 // See SystemTables::read_table(). REQUIRES: `table` and `command` outlive the task.
 Task<coordinator::RequestResult<coordinator::ReconciledRead>> read_system_table(
-    const ShardServices& services, const TableSchema& table, const ReadCommand& command,
+    const ExecutionContext& context, const TableSchema& table, const ReadCommand& command,
     std::function<bool(ColumnId)> is_needed);
 
 }  // namespace tabletdb::cql

@@ -101,7 +101,7 @@ Task<> ClientConnection::run(std::stop_token stop) {
 }
 
 Task<> ClientConnection::drain_client() {
-  if (get_driver_kind() == DriverKind::java && !is_registered_for(EventType::topology_change)) {
+  if (closes_on_announcement(get_driver_kind()) && !is_registered_for(EventType::topology_change)) {
     const TimePoint deadline = shard_.services.runtime.executor.get_deadline(driver_close_timeout);
     co_await input_ended_.wait_until([this] { return has_input_ended_; }, {}, deadline);
   }

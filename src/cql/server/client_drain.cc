@@ -18,7 +18,7 @@ struct AssistDrainRequest {
   static constexpr std::string_view verb = "cql.assist_drain";
   using Response = Acknowledgement;
 
-  DriverKind driver_kind = DriverKind::other;
+  DriverKind driver_kind = DriverKind::other;  // `java` stands for every kind that closes_on_announcement().
 };
 
 }  // namespace
@@ -63,7 +63,7 @@ Task<> ClientDrain::drain_connections() {
   const auto is_drained = [&] { return connections_.empty() || stop_ != stop; };
   while (!is_drained()) {
     const TimePoint deadline = clock_.get_time() + notification_interval;
-    if (has_driver(DriverKind::java)) {
+    if (std::ranges::any_of(connections_, closes_on_announcement, &ClientConnection::get_driver_kind)) {
       co_await notify_peers(DriverKind::java);
     }
     co_await connection_closed_.wait_until(is_drained, {}, deadline);

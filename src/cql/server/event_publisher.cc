@@ -23,13 +23,15 @@ struct CheckServingRequest {
 }  // namespace
 
 EventPublisher::EventPublisher(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc,
-                               EventSink sink, std::function<bool()> has_status_subscriber)
+                               EventSink sink, std::function<bool()> has_status_subscriber,
+                               std::set<NodeId>& drained_nodes)
     : clock_(runtime.executor),
       sync_points_(runtime.sync_points),
       view_(view),
       rpc_(rpc),
       sink_(std::move(sink)),
       has_status_subscriber_(std::move(has_status_subscriber)),
+      drained_nodes_(drained_nodes),
       tasks_(runtime.executor) {
   rpc.register_handler<CheckServingRequest>(
       [this](CheckServingRequest, const rpc::CallContext&) -> Task<Result<bool>> { co_return is_serving_; });
@@ -56,7 +58,10 @@ void EventPublisher::announce_drain(NodeId node) {
   // A driver reconnects only to nodes that it knows, so it must keep most of them when the whole cluster
   // stops.
   if (!may_be_isolated()) {
-    publish_node_event(EventType::topology_change, "REMOVED_NODE", *record, DriverKind::java);
+    drained_nodes_.insert(node);
+    for (const DriverKind kind : {DriverKind::java, DriverKind::rust}) {
+      publish_node_event(EventType::topology_change, "REMOVED_NODE", *record, kind);
+    }
   }
 }
 
@@ -76,6 +81,7 @@ void EventPublisher::handle_update(const topology::TopologyUpdate& update) {
     } else if (previous != nullptr && !previous->is_removed() && node.is_removed()) {
       new_nodes_.erase(node.id);
       outages_.erase(node.id);
+      drained_nodes_.erase(node.id);
       publish_node_event(EventType::topology_change, "REMOVED_NODE", node);
     } else if (previous != nullptr && !node.is_removed() && node.boot_count != previous->boot_count) {
       // A restart can fall between two probes, and without UP gocql avoids the node for a minute.
@@ -176,6 +182,7 @@ Task<Result<>> EventPublisher::probe_node(NodeId node) {
   const rpc::CallOptions options{.timeout = probe_timeout, .stop = tasks_.get_stop_token()};
   const Result<bool> is_serving = co_await rpc_.call(record->get_address(0), CheckServingRequest{}, options);
   if (is_serving.value_or(false)) {
+    end_drain(*record);
     const bool is_new = new_nodes_.erase(node) > 0;
     if (is_new) {
       publish_node_event(EventType::topology_change, "NEW_NODE", *record);
@@ -188,6 +195,12 @@ Task<Result<>> EventPublisher::probe_node(NodeId node) {
   co_return {};
 }
 
+void EventPublisher::end_drain(const topology::NodeRecord& node) {
+  if (drained_nodes_.erase(node.id) > 0) {
+    publish_node_event(EventType::topology_change, "NEW_NODE", node, DriverKind::rust);
+  }
+}
+
 void EventPublisher::announce_outages() {
   const topology::Topology& topology = *view_.get_snapshot();
   const bool is_uncertain = may_be_isolated();
@@ -196,6 +209,9 @@ void EventPublisher::announce_outages() {
       outage.start_time = clock_.get_time();  // The peers get the full delay to become reachable again.
     }
     const topology::NodeRecord* node = topology.find_node(id);
+    if (node != nullptr && is_uncertain) {
+      end_drain(*node);  // The driver may need this node to reconnect.
+    }
     if (node != nullptr && !new_nodes_.contains(id) && clock_.get_time() - outage.start_time >= down_delay &&
         !std::exchange(outage.is_announced, true)) {
       publish_node_event(EventType::status_change, "DOWN", *node);

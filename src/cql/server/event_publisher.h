@@ -21,14 +21,15 @@ class EventPublisher {
   // An event with a DriverKind is only for drivers of that kind.
   using EventSink = std::function<void(EventType, const Response&, std::optional<DriverKind>)>;
 
-  // Registers an RPC handler.
+  // Registers an RPC handler. Keeps the nodes of announce_drain() in `drained_nodes` until they serve again.
   EventPublisher(Runtime& runtime, topology::TopologyView& view, rpc::RpcService& rpc, EventSink sink,
-                 std::function<bool()> has_status_subscriber);
+                 std::function<bool()> has_status_subscriber, std::set<NodeId>& drained_nodes);
 
   void start();
   // Whether this shard tells its peers that the node serves CQL. They ask shard 0.
   void set_serving(bool is_serving) { is_serving_ = is_serving; }
-  // Sends REMOVED_NODE to Java drivers for a node that is about to close its connections. UP brings it back.
+  // Sends REMOVED_NODE to Java and Rust drivers for a node that is about to close its connections. UP and
+  // NEW_NODE bring it back.
   void announce_drain(NodeId node);
   // When another node was last seen to restart or to serve again.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
@@ -48,6 +49,7 @@ class EventPublisher {
   [[nodiscard]] std::vector<NodeId> select_probe_targets();
   Task<Result<>> probe_node(NodeId node);
   [[nodiscard]] bool may_be_isolated() const;
+  void end_drain(const topology::NodeRecord& node);
   void announce_outages();
   void publish_node_event(EventType type, std::string_view change, const topology::NodeRecord& node,
                           std::optional<DriverKind> driver_kind = std::nullopt);
@@ -58,6 +60,7 @@ class EventPublisher {
   rpc::RpcService& rpc_;
   EventSink sink_;
   std::function<bool()> has_status_subscriber_;
+  std::set<NodeId>& drained_nodes_;
   bool is_serving_ = false;
   std::shared_ptr<const topology::Topology> previous_;
   std::set<NodeId> new_nodes_;

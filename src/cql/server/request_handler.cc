@@ -253,7 +253,8 @@ CqlResult<Response> RequestHandler::start_session(const StartupRequest& request)
               .host = client_.host,
               .copy_behavior = identify_copy_behavior(get_option("DRIVER_NAME")),
               .repeats_only_unprepared = driver_kind_ == DriverKind::gocql || is_unnamed_gocql,
-              .min_send_time = runtime.cluster_clock.get_lower_bound()};
+              .min_send_time = runtime.cluster_clock.get_lower_bound(),
+              .hidden_peers = driver_kind_ == DriverKind::rust ? &shard_.drained_nodes : nullptr};
   is_tablet_aware_ = request.options.contains(tablet_routing_option);
   const auto join_options = [&](std::string_view name_key, std::string_view version_key) {
     return make_display_text(

@@ -33,6 +33,7 @@ struct ShardContext {
   Semaphore burst_buffer_bytes{2 * memory_limits.socket_buffer_bytes};  // Never waited for.
   RequestStatistics requests;
   SlowQueryLog slow_queries;
+  std::set<NodeId> drained_nodes;  // See EventPublisher.
 };
 
 class RequestHandler {

@@ -100,7 +100,8 @@ topology::TablePointer SystemTables::find_table(std::string_view keyspace, std::
 
 ReadResult SystemTables::read_table(const topology::Topology& topology, const TableSchema& table,
                                     const ReadCommand& command,
-                                    const std::function<bool(ColumnId)>& is_needed) const {
+                                    const std::function<bool(ColumnId)>& is_needed,
+                                    const std::set<NodeId>* hidden_peers) const {
   const auto record =
       std::ranges::find(tables_, table.id, [](const auto& entry) { return entry->schema.id; });
   const auto compute_rows = definitions_[record - tables_.begin()].compute_rows;
@@ -108,7 +109,8 @@ ReadResult SystemTables::read_table(const topology::Topology& topology, const Ta
     return {};
   }
   const std::vector<topology::TablePointer> tables = list_additional_tables();
-  return select_system_rows(table, compute_rows({topology, local_node_, tables, table, is_needed}), command);
+  return select_system_rows(
+      table, compute_rows({topology, local_node_, tables, table, is_needed, hidden_peers}), command);
 }
 
 }  // namespace tabletdb::cql

@@ -39,7 +39,8 @@ class SystemTables {
   // out. REQUIRES: `table` is one of these tables.
   [[nodiscard]] ReadResult read_table(const topology::Topology& topology, const TableSchema& table,
                                       const ReadCommand& command,
-                                      const std::function<bool(ColumnId)>& is_needed) const;
+                                      const std::function<bool(ColumnId)>& is_needed,
+                                      const std::set<NodeId>* hidden_peers) const;
 
  private:
   NodeId local_node_;

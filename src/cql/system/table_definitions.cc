@@ -65,8 +65,9 @@ std::vector<SystemRow> compute_node_rows(const RowSource& source) {
   }
   std::vector<SystemRow> rows;
   for (const auto& [id, node] : source.topology.get_nodes()) {
+    const bool is_hidden = source.hidden_peers != nullptr && source.hidden_peers->contains(id);
     if (source.table.name == "local" ? id == source.local_node
-                                     : id != source.local_node && !node.is_removed()) {
+                                     : id != source.local_node && !node.is_removed() && !is_hidden) {
       rows.emplace_back(describe_node(source, node))["tokens"] = serialize_ring_tokens(ring[id]);
     }
   }

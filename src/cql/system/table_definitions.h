@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <span>
 
 #include "topology/topology.h"
@@ -17,6 +18,7 @@ struct RowSource {
   std::span<const topology::TablePointer> additional_tables;
   const TableSchema& table;
   const std::function<bool(ColumnId)>& is_needed;
+  const std::set<NodeId>* hidden_peers = nullptr;
 };
 
 struct SystemTableDefinition {

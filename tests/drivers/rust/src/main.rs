@@ -137,6 +137,24 @@ async fn run_day(session: &Session, day: i32) -> Result {
     Ok(())
 }
 
+/// Sends 10 writes every millisecond, whether or not the earlier ones were answered.
+async fn stream_writes(session: &Arc<Session>) -> Result {
+    let statement = session.prepare("INSERT INTO fleet.vehicles (id) VALUES (?)").await?;
+    let mut interval = tokio::time::interval(std::time::Duration::from_millis(1));
+    let mut writes = Vec::new();
+    for index in 0..5000 {
+        if index % 10 == 0 {
+            interval.tick().await;
+        }
+        let (session, statement, id) = (session.clone(), statement.clone(), format!("stream-{index}"));
+        writes.push(tokio::spawn(async move { session.execute_unpaged(&statement, (id,)).await }));
+    }
+    for write in writes {
+        write.await??;
+    }
+    Ok(())
+}
+
 #[tokio::main]
 async fn main() -> Result {
     let level = tracing_subscriber::filter::LevelFilter::WARN;
@@ -154,11 +172,12 @@ async fn main() -> Result {
             .with_no_client_auth();
         builder = builder.tls_context(Some(Arc::new(config))).user("fleet", std::env::var("FLEET_PASSWORD")?);
     }
-    let session = builder.build().await?;
+    let session = Arc::new(builder.build().await?);
     for command in std::io::stdin().lines() {
         let command = command?;
         match command.parse() {
             Ok(day) => run_day(&session, day).await?,
+            Err(_) if command == "stream" => stream_writes(&session).await?,
             Err(_) => drop(session.query_unpaged(command, ()).await?),
         }
         println!("done");
