@@ -179,6 +179,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Pacing transfers below the link's rate](link-pacing.md)
 - [Scale-outs on separate machines](separate-machines.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [The reference scale-out on `positions` rows](proof-on-positions.md)
 - [Tablets of their real size](tablet-sizes.md)
 - [What broke between 8 and 1,000 nodes](large-clusters.md)
 

@@ -124,7 +124,8 @@ PositionArchive::Correction PositionArchive::draw_correction(bench::RowKey first
   if (!options_.has_corrections || first.sequence / partition_rows + 1 == options_.day_count) {
     return {};
   }
-  boost::random::splitmix64 generator((std::uint64_t{first.series.vehicle} << 32) + first.sequence);
+  boost::random::splitmix64 generator((options_.workload.get_vehicle_id(first.series) << 32) +
+                                      first.sequence);
   const std::uint32_t row_count = partition_rows / 10;
   const auto first_index = static_cast<std::uint32_t>(generator() % (partition_rows - row_count));
   const std::uint64_t permille = generator() % 1000;

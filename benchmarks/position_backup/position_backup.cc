@@ -37,6 +37,25 @@ class BackupGenerator {
         s3_client_(cli::create_s3_client(machine.get_http_client())),
         files_(std::size_t{options.archive.day_count} << options.tablet_depth) {}
 
+  Result<> write_backup_and_state() {
+    if (!options_.location.empty()) {
+      RETURN_IF_ERROR(write_backup());
+    }
+    if (options_.state_path.empty()) {
+      return {};
+    }
+    const Bytes state = archive_.create_history(options_.state_vehicle_count).serialize();
+    const std::string path = std::filesystem::absolute(options_.state_path);
+    Result<> result;
+    machine_.run_blocking(0, [&]() -> Task<> {
+      result = co_await write_file_atomically(machine_.get_runtimes()[0]->file_system, path, state);
+    });
+    return result;
+  }
+
+ private:
+  using Step = Task<Result<>> (BackupGenerator::*)(Runtime&, backup::ObjectStore&);
+
   Result<> write_backup() {
     std::vector<std::future<Result<>>> results;
     results.reserve(options_.thread_count);
@@ -47,11 +66,8 @@ class BackupGenerator {
     for (auto& result : results) {
       RETURN_IF_ERROR(result.get());
     }
-    return run_on_shard(0, &BackupGenerator::write_manifest_and_state);
+    return run_on_shard(0, &BackupGenerator::write_manifest);
   }
-
- private:
-  using Step = Task<Result<>> (BackupGenerator::*)(Runtime&, backup::ObjectStore&);
 
   Result<> run_on_shard(std::size_t shard_index, Step step) {
     Runtime& runtime = *machine_.get_runtimes()[shard_index];
@@ -93,7 +109,7 @@ class BackupGenerator {
     co_return {};
   }
 
-  Task<Result<>> write_manifest_and_state(Runtime& runtime, backup::ObjectStore& store) {
+  Task<Result<>> write_manifest(Runtime& runtime, backup::ObjectStore& store) {
     backup::BackupManifest manifest{.id = BackupId::generate(runtime.random),
                                     .start_time = runtime.executor.get_wall_time()};
     backup::TableBackup& table = manifest.tables.emplace_back(archive_.create_schema(runtime.random));
@@ -117,9 +133,7 @@ class BackupGenerator {
     const VersionGate gate(2);  // So that the baseline release can restore it too.
     CO_RETURN_IF_ERROR(co_await backup::write_manifest(
         store, backup::get_manifest_key(manifest.id, manifest.start_time), manifest, gate, {}));
-    const Bytes state = archive_.create_history(options_.state_vehicle_count).serialize();
-    const std::string path = std::filesystem::absolute(options_.state_path);
-    co_return co_await write_file_atomically(runtime.file_system, path, state);
+    co_return {};
   }
 
   RealMachine& machine_;
@@ -133,7 +147,7 @@ class BackupGenerator {
 Result<> generate_backup(const Options& options) {
   ASSIGN_OR_RETURN(const auto machine, RealMachine::create({.shard_count = options.thread_count},
                                                            Logger::create_asynchronous(LogLevel::warning)));
-  return BackupGenerator(*machine, options).write_backup();
+  return BackupGenerator(*machine, options).write_backup_and_state();
 }
 
 }  // namespace
@@ -142,8 +156,11 @@ Result<> generate_backup(const Options& options) {
 int main(int argument_count, char** arguments) {
   tabletdb::Options options;
   CLI::App app("Writes a backup of fleet.positions with one SSTable for each tablet and day");
-  app.add_option("--location", options.location, "Directory or S3 location of the backup")->required();
-  app.add_option("--state", options.state_path, "State file to write for `tabletdb bench`")->required();
+  CLI::Option_group* outputs = app.add_option_group("Outputs");
+  outputs->add_option("--location", options.location, "Directory or S3 location of the backup");
+  outputs->add_option("--state", options.state_path, "State file to write for `tabletdb bench`");
+  outputs->require_option();
+  app.add_option("--first-vehicle", options.archive.workload.first_vehicle_id, "The lowest vehicle_id");
   app.add_option("--state-vehicles", options.state_vehicle_count, "The state covers only this many vehicles")
       ->check(CLI::PositiveNumber);
   app.add_option("--vehicles", options.archive.workload.vehicle_count)

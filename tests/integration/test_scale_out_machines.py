@@ -48,10 +48,12 @@ def test_disk_samples_track_files_across_a_restart():
 
 
 def test_client_without_a_read_back_is_an_error(tmp_path):
-    for name in ("fill-1", "fill-2", "restored-1"):
-        append_records(tmp_path / f"{name}.jsonl", {})
-    with pytest.raises(FileNotFoundError, match="restored-2"):
-        require_verifications(tmp_path)
+    append_records(tmp_path / "restored-0.jsonl", {}, {})
+    with pytest.raises(FileNotFoundError, match="restored-1"):
+        require_verifications(tmp_path, client_count=2)
+    append_records(tmp_path / "restored-1.jsonl", {})  # Without the archive's summary.
+    with pytest.raises(CommandError, match="restored-1"):
+        require_verifications(tmp_path, client_count=2)
 
 
 def test_relief_and_its_floor_are_those_of_the_slowest_rack():

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 from tools.demo import processes
+from tools.demo.machines.archive import generate_archive, restore_archive
 from tools.demo.machines.client import Client, lock_client_state
 from tools.demo.machines.driver import Driver, create_tables, restore_backup
 from tools.demo.machines.merge import summarize_peak
@@ -19,7 +20,6 @@ from tools.support.minio_server import list_bucket_objects
 
 CLIENT_STEPS = {
     "peak": (Client.offer_peak_load, "write without a rate limit for a short time"),
-    "fill": (Client.fill_disks, "write until the disks are full enough"),
     "load": (Client.offer_load, "offer the load until SIGINT or SIGTERM"),
     "verify": (Client.verify_rows, "read back the rows of this client"),
     "verify-restored": (Client.verify_restored_rows, "read them from the restored cluster"),
@@ -43,10 +43,12 @@ def parse_arguments() -> argparse.Namespace:
     node.add_argument("--data-directory", type=Path, required=True, help="on a file system of its own")
     node.add_argument("--capacity-bytes", type=int, help="a ballast file takes the rest of that file system")
     node.add_argument("server_arguments", nargs="*", help="of `tabletdb server`, after --")
+    steps.add_parser("generate", help="write the archive of positions to archive_location")
     steps.add_parser("create", help="create the tables")
+    steps.add_parser("fill", help="restore the archive")
     for name, (_, description) in CLIENT_STEPS.items():
         client = steps.add_parser(name, help=description)
-        client.add_argument("--client-index", type=int, required=True, help="unique for each client")
+        client.add_argument("--client-index", type=int, required=True, help="from 0 to client_count - 1")
         client.add_argument("--state-directory", type=Path, required=True)
     steps.add_parser("drive", help="run the backup, splits and compaction around the scale-out")
     steps.add_parser("restore", help="restore the backup into an empty cluster on the same hosts")
@@ -70,8 +72,12 @@ def run_step(arguments: argparse.Namespace) -> bool:
                 arguments.server_arguments,
                 directory,
             )
+        case "generate":
+            generate_archive(plan)
         case "create":
             create_tables(plan)
+        case "fill":
+            restore_archive(plan)
         case "drive":
             Driver(plan, directory, Progress(sys.stdout)).run_scale_out()
         case "restore":
@@ -101,7 +107,7 @@ def main() -> int:
         return 0 if run_step(arguments) else 1
     except processes.Terminated as termination:
         return 128 + termination.signal_number
-    except (CommandError, OSError, subprocess.TimeoutExpired) as error:
+    except (CommandError, OSError, subprocess.SubprocessError) as error:
         print(f"FAILED: {error}", file=sys.stderr)
         return 1
 

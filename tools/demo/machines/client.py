@@ -2,16 +2,18 @@
 
 import contextlib
 import fcntl
-import statistics
+import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from tools.bench.model.archive import FIRST_LIVE_VEHICLE
 from tools.demo import processes, settings
 from tools.demo.bench_process import BenchProcess
+from tools.demo.machines.archive import write_archive_state
 from tools.demo.machines.plan import (
-    ARCHIVE_KEYSPACE,
     EXPIRING_KEYSPACE,
+    PEAK_KEYSPACE,
     PHASE_TIMEOUT_SECONDS,
     TIME_TO_LIVE_SECONDS,
     Plan,
@@ -20,16 +22,11 @@ from tools.demo.machines.records import append_records
 from tools.support.local_cluster import CommandError
 
 VEHICLE_COUNT = 100_000
-ARCHIVE_PAYLOAD_BYTES = 32 * 1024
-FILL_POLL_INTERVAL_SECONDS = 0.5
 LOAD_MIX = {"zipf_exponent": 0.7, "payload_fraction": 0.002, "read_fraction": 0.05}
 EXPIRING_RATE_FRACTION = 0.005
-ARCHIVE_RATE_FRACTION = 0.0004
 VERIFY_CONCURRENCY = 256
-ARCHIVE_VERIFY_CONCURRENCY = 64  # Its large rows fill the links sooner.
 PEAK_CONCURRENCY = 4096
 PEAK_SECONDS = 30
-PERMANENT_KEYSPACES = (settings.KEYSPACE, ARCHIVE_KEYSPACE)
 
 
 @contextlib.contextmanager
@@ -55,7 +52,7 @@ class Client:
 
     def offer_peak_load(self) -> None:
         with self._start_load(
-            settings.KEYSPACE,
+            PEAK_KEYSPACE,
             duration=PEAK_SECONDS,
             concurrency=PEAK_CONCURRENCY,
             **(LOAD_MIX | {"read_fraction": 0}),
@@ -63,34 +60,12 @@ class Client:
             bench.wait_for_summary()
         append_records(self._get_output_path("peak"), *bench.records)
 
-    def fill_disks(self) -> None:
-        plan = self._plan
-        self._fill_keyspace(
-            settings.KEYSPACE, plan.backup_fill_percent, payload_fraction=0.5, concurrency=1024
-        )
-        # The last points are filled slowly, so that a late measurement overshoots little.
-        for percent, concurrency in ((plan.fill_percent - 7, 80), (plan.fill_percent, 4)):
-            self._fill_keyspace(
-                ARCHIVE_KEYSPACE,
-                percent,
-                payload_fraction=1,
-                payload_bytes=ARCHIVE_PAYLOAD_BYTES,
-                concurrency=concurrency,
-            )
-
     def offer_load(self) -> None:
         """Runs until a signal arrives."""
         plan = self._plan
         rate = plan.requests_per_second
         with (
             self._start_load(settings.KEYSPACE, rate=rate, **LOAD_MIX) as load,
-            self._start_load(
-                ARCHIVE_KEYSPACE,
-                rate=ARCHIVE_RATE_FRACTION * rate,
-                payload_fraction=0.5,
-                history_fraction=0,
-                threads=1,
-            ) as archive_load,
             self._start_load(
                 EXPIRING_KEYSPACE,
                 rate=EXPIRING_RATE_FRACTION * rate,
@@ -100,31 +75,39 @@ class Client:
             ) as expiring_load,
         ):
             try:
-                for bench in (load, archive_load):
-                    bench.wait_for_records("window", (plan.baseline_seconds + 3) // 4)
-                    bench.save_checkpoint()
-                    bench.list_records("checkpoint")[0]["time"] = time.time()
+                load.wait_for_records("window", (plan.baseline_seconds + 3) // 4)
+                load.save_checkpoint()
+                load.list_records("checkpoint")[0]["time"] = time.time()
                 raise CommandError(f"tabletdb bench exited with {load.process.wait()}")
             except processes.Terminated:
-                summaries = [bench.stop() for bench in (expiring_load, archive_load)]
+                expiring_summary = expiring_load.stop()
                 load.stop()
-        append_records(self._get_output_path("load"), *load.records, *summaries)
+        append_records(self._get_output_path("load"), *load.records, expiring_summary)
 
     def verify_rows(self) -> None:
-        """Reads back what this client wrote in the steps that it ran."""
-        for keyspace in PERMANENT_KEYSPACES:
-            self._verify_keyspace("verification", keyspace)
-        if (state := self._get_state_path(EXPIRING_KEYSPACE)).exists():
-            time.sleep(max(0, state.stat().st_mtime + TIME_TO_LIVE_SECONDS + 1 - time.time()))
-            self._verify_keyspace("expired", EXPIRING_KEYSPACE)
+        """Reads back what this client wrote, and its part of the archive."""
+        self._verify_state("verification", settings.KEYSPACE, self._get_state_path(settings.KEYSPACE))
+        self._verify_archive("verification")
+        state = self._get_state_path(EXPIRING_KEYSPACE)
+        time.sleep(max(0, state.stat().st_mtime + TIME_TO_LIVE_SECONDS + 1 - time.time()))
+        self._verify_state("expired", EXPIRING_KEYSPACE, state)
 
     def verify_restored_rows(self) -> None:
         """Reads back what was acknowledged before the backup."""
-        for keyspace in PERMANENT_KEYSPACES:
-            checkpoint = self._get_checkpoint_path(keyspace)
-            self._verify_keyspace(
-                "restored", keyspace, **({"checkpoint": checkpoint} if checkpoint.exists() else {})
-            )
+        keyspace = settings.KEYSPACE
+        self._verify_state(
+            "restored",
+            keyspace,
+            self._get_state_path(keyspace),
+            checkpoint=self._get_checkpoint_path(keyspace),
+        )
+        self._verify_archive("restored")
+
+    def _verify_archive(self, output_name: str) -> None:
+        state = self._get_state_path("archive")
+        write_archive_state(self._plan, self._index, state)
+        time.sleep(max(0, self._plan.expiry_time + 1 - time.time()))
+        self._verify_state(output_name, settings.KEYSPACE, state)
 
     def _get_checkpoint_path(self, keyspace: str) -> Path:
         return self._get_state_path(f"{keyspace}-checkpoint")
@@ -148,43 +131,22 @@ class Client:
             connections=1,
             existing_tables=True,
             vehicles=VEHICLE_COUNT,
-            first_vehicle=self._index * VEHICLE_COUNT,
+            first_vehicle=FIRST_LIVE_VEHICLE + self._index * VEHICLE_COUNT,
             seed=self._index,
             **(
                 {"payload_bytes": settings.PAYLOAD_BYTES, "threads": self._plan.client_thread_count} | options
             ),
         )
 
-    def _fill_keyspace(self, keyspace: str, percent: float, **options: object) -> None:
-        """The fill has no rate limit, so slow machines can time out. The report counts those writes."""
-        if self._measure_fill_percent() >= percent:
-            return
-        with self._start_load(
-            keyspace, read_fraction=0, late_fraction=0, round_robin=True, **options
-        ) as bench:
-            bench.wait_for_records("window")
-            while bench.process.poll() is None and self._measure_fill_percent() < percent:
-                time.sleep(FILL_POLL_INTERVAL_SECONDS)
-            summary = bench.stop()
-        append_records(self._get_output_path("fill"), summary)
-
-    def _measure_fill_percent(self) -> float:
-        """Of the median node, without the working space of compactions."""
-        nodes = self._plan.retry_command("space", timeout_seconds=2)["nodes"]
-        return float(
-            statistics.median(
-                100 * (node["live_bytes"] + node["log_bytes"]) / node["capacity_bytes"] for node in nodes
-            )
-        )
-
-    def _verify_keyspace(self, output_name: str, keyspace: str, **options: object) -> None:
+    def _verify_state(self, output_name: str, keyspace: str, state: Path, **options: object) -> None:
         with BenchProcess(
             self._plan,
             "verify",
-            state=self._get_state_path(keyspace),
+            state=state,
             keyspace=keyspace,
-            threads=self._plan.client_thread_count,
-            concurrency=ARCHIVE_VERIFY_CONCURRENCY if keyspace == ARCHIVE_KEYSPACE else VERIFY_CONCURRENCY,
+            threads=len(os.sched_getaffinity(0)),
+            concurrency=VERIFY_CONCURRENCY,
+            connections=1,
             routing=True,
             **options,
         ) as bench:

@@ -1,21 +1,22 @@
 """Creates the tables, and runs the background work around the scale-out, through CQL and the admin API."""
 
+import contextlib
+import random
+import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
-
-from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile
-from cassandra.policies import WhiteListRoundRobinPolicy
 
 from tools.demo import settings
 from tools.demo.bench_process import BenchProcess, Record
 from tools.demo.figures import RELIEF_TOLERANCE_POINTS
 from tools.demo.fill import format_tablets_option
 from tools.demo.machines.plan import (
-    ARCHIVE_KEYSPACE,
     EXPIRING_KEYSPACE,
+    PEAK_KEYSPACE,
     PHASE_TIMEOUT_SECONDS,
+    POSITIONS_TABLE,
     TIME_TO_LIVE_SECONDS,
     Plan,
 )
@@ -25,8 +26,8 @@ from tools.demo.progress import Progress
 from tools.support.local_cluster import CommandError, wait_until
 
 POLL_INTERVAL_SECONDS = 1
-# Archive tablets that are larger than this multiple of the mean split.
-SPLIT_SIZE_FACTOR = 1.1
+COMPACTION_INTERVAL_SECONDS = 10
+COMMAND_TIMEOUT_SECONDS = 15
 
 
 def create_tables(plan: Plan) -> None:
@@ -34,14 +35,14 @@ def create_tables(plan: Plan) -> None:
         return format_tablets_option(max(plan.tablet_count // divisor, 1))
 
     expiring = (
-        f"{format_fraction(32)} AND gc_grace_seconds = 10"
+        f"{format_fraction(8)} AND gc_grace_seconds = 10"
         f" AND default_time_to_live = {TIME_TO_LIVE_SECONDS}"
         " AND compaction = {'class': 'TimeWindowCompactionStrategy',"
         " 'compaction_window_unit': 'SECONDS', 'compaction_window_size': 10}"
     )
     for keyspace, positions_options, payloads_options in (
-        (settings.KEYSPACE, format_fraction(2), format_fraction(4)),
-        (ARCHIVE_KEYSPACE, format_fraction(8), format_fraction(1)),
+        (settings.KEYSPACE, format_tablets_option(1), format_fraction(2)),  # The fill replaces the positions.
+        (PEAK_KEYSPACE, format_fraction(1), format_fraction(8)),
         (EXPIRING_KEYSPACE, expiring, expiring),
     ):
         with BenchProcess(
@@ -70,6 +71,9 @@ class Driver:
         self._output_directory = output_directory
         self._progress = progress
         self._status: Record = plan.retry_command("status")
+        tablets = plan.retry_command("tablet", "list", POSITIONS_TABLE)["tablets"]
+        self._unsplit_ranges = [tablet["range"] for tablet in tablets]
+        random.Random(1).shuffle(self._unsplit_ranges)
 
     def run_scale_out(self) -> None:
         """Requires that the clients offer their load."""
@@ -79,9 +83,16 @@ class Driver:
         initial_tablet_count = self._status["tablet_count"]
         time.sleep(plan.baseline_seconds)
         result["background_work_time"] = time.time()
-        backup_id = self._start_background_work()
+        backup_id = self._start_backup()
+        workers = [
+            PeriodicThread(self._split_tablet, 1 / plan.splits_per_second),
+            PeriodicThread(self._compact_payloads, COMPACTION_INTERVAL_SECONDS),
+        ]
+        self._wait_until(lambda: self._status["tablet_count"] > initial_tablet_count, "a tablet has split")
         self._progress.print_step(f"Start the {len(plan.added_hosts)} new nodes now")
         self._wait_until(self._is_balanced, "the new nodes have their share")
+        for worker in workers:
+            worker.stop()
         self._finish_background_work(backup_id)
         poller.stop()
         result["settled_time"] = time.time()
@@ -130,39 +141,31 @@ class Driver:
             raise CommandError(f"the backup failed: {job['message']}")
         return str(job["state"])
 
-    def _start_background_work(self) -> str:
+    def _start_backup(self) -> str:
         """Returns the id of the backup."""
         plan = self._plan
-        self._progress.print_step("Starting a backup, a major compaction and splits")
-        plan.retry_command("throttle", "--compaction", plan.compaction_rate, "--upload", plan.upload_rate)
+        self._progress.print_step("Starting a backup, major compactions and splits")
+        plan.retry_command("throttle", "--upload", plan.upload_rate)
         job = plan.run_command("backup", "create", plan.backup_location, "--detach")
         self._wait_until(lambda: self._get_backup_state(job["id"]) != "preparing", "the snapshot is taken")
-        plan.run_command("compact", settings.KEYSPACE, "--detach")
-        self._lower_tablet_size()
-        self._wait_until(lambda: self._status["splitting_tablet_count"] > 0, "tablets are splitting")
         return str(job["id"])
 
-    def _lower_tablet_size(self) -> None:
-        plan = self._plan
-        capacity_bytes = sum(node["capacity_bytes"] for node in self._list_nodes())
-        archive_bytes = capacity_bytes * (plan.fill_percent - plan.backup_fill_percent) / 100
-        mean_bytes = archive_bytes / settings.REPLICATION_FACTOR / plan.tablet_count
-        option = format_tablets_option(plan.tablet_count, round(SPLIT_SIZE_FACTOR * mean_bytes / 2))
-        hosts = plan.list_healthy_hosts()[-1:]
-        # The token map and the connections to every node would take many seconds.
-        with Cluster(
-            hosts,
-            port=plan.cql_port,
-            execution_profiles={EXEC_PROFILE_DEFAULT: ExecutionProfile(WhiteListRoundRobinPolicy(hosts))},
-            token_metadata_enabled=False,
-        ) as driver:
-            driver.connect().execute(f"ALTER TABLE {ARCHIVE_KEYSPACE}.sensor_payloads WITH {option}")
+    def _split_tablet(self) -> None:
+        if self._unsplit_ranges:
+            self._try_command("tablet", "split", POSITIONS_TABLE, self._unsplit_ranges.pop())
+
+    def _compact_payloads(self) -> None:
+        self._try_command("compact", f"{settings.KEYSPACE}.sensor_payloads", "--detach")
+
+    def _try_command(self, *arguments: str) -> None:
+        """A node can be down, or the tablet busy. The report requires moves that overlapped this work."""
+        with contextlib.suppress(CommandError, subprocess.TimeoutExpired):
+            self._plan.run_command(*arguments, timeout_seconds=COMMAND_TIMEOUT_SECONDS)
 
     def _finish_background_work(self, backup_id: str) -> None:
         self._progress.print_step("The live bytes are level. Waiting for the backup, splits and compactions")
         self._wait_until(lambda: self._get_backup_state(backup_id) == "complete", "the backup is complete")
-        self._progress.print_step("The backup is complete. Removing the limit on compaction")
-        self._plan.retry_command("throttle", "--compaction", 0, "--upload", 0)
+        self._progress.print_step("The backup is complete")
         self._wait_until(
             lambda: not any(node["pending_major_compaction_count"] for node in self._list_nodes()),
             "the major compaction is complete",

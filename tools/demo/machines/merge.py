@@ -64,11 +64,12 @@ def load_observations(plan: Plan, directory: Path) -> tuple[Observations, NodeSa
     return observed, samples
 
 
-def require_verifications(directory: Path) -> None:
-    """Fails unless every client that wrote rows has read them back."""
-    for step, result_name in (("fill", "restored"), ("load", "expired")):
-        for path in directory.rglob(f"{step}-*.jsonl"):
-            load_records(directory, path.name.replace(step, result_name))
+def require_verifications(directory: Path, client_count: int) -> None:
+    """Fails unless every client has read back its rows and its part of the archive."""
+    for name, state_count in (("restored", 2), ("verification", 2), ("expired", 1)):
+        for index in range(client_count):
+            if len(load_records(directory, f"{name}-{index}.jsonl")) != state_count:
+                raise CommandError(f"{name}-{index}.jsonl must have {state_count} summaries")
 
 
 def merge_bench_records(records: list[Record]) -> Record:

@@ -10,11 +10,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
-from tools.demo.settings import MEBIBYTE
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile
+from cassandra.policies import WhiteListRoundRobinPolicy
+
+from tools.demo.settings import KEYSPACE, MEBIBYTE
 from tools.support.local_cluster import BINARY, CommandError, run_json_command
 
-# The bulk of the data, in large rows.
-ARCHIVE_KEYSPACE = "archive"
+POSITIONS_TABLE = f"{KEYSPACE}.positions"
+PEAK_KEYSPACE = "peak"
 EXPIRING_KEYSPACE = "expiring"
 TIME_TO_LIVE_SECONDS = 20
 MIN_FILL_PERCENT = 85
@@ -35,6 +38,13 @@ class Plan:
     backup_location: str
     # The rate at which the operator has capped the link of every node, in each direction.
     link_bytes_per_second: float
+    # The disks are filled by restoring a generated backup of 90 days of positions from this location.
+    archive_location: str = ""
+    # A row takes about 8.6 bytes on each of its three replicas.
+    archive_row_count: int = 0
+    # The Unix time at which the first day of the archive expires.
+    expiry_time: int = 0
+    client_count: int = 1
     # Initial nodes on which the operator injects faults. They get no request and no command.
     faulted_hosts: list[str] = field(default_factory=list)
     fault_seconds: float = 0  # Of the longest fault.
@@ -42,18 +52,15 @@ class Plan:
     rack_count: int = 3
     cql_port: int = 9042
     admin_port: int = 9180
-    # Of the archive's large rows. The other tables together have almost as many.
-    tablet_count: int = 16_384
-    # The disks are filled to the first level in the two tables that take most requests, then in the archive.
-    backup_fill_percent: float = 5
-    fill_percent: float = 87
+    # Of the positions; a power of two. The other tables together have three quarters as many.
+    tablet_count: int = 4096
+    splits_per_second: float = 2
     # For each client.
     requests_per_second: int = 20_000
     client_thread_count: int = 2
     baseline_seconds: int = 20
     # In bytes per second for each node.
     upload_rate: int = 4 * MEBIBYTE
-    compaction_rate: int = 16 * MEBIBYTE
 
     @classmethod
     def load(cls, path: str) -> Self:
@@ -89,6 +96,18 @@ class Plan:
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(RETRY_DELAY_SECONDS)
+
+    def execute_statement(self, statement: str) -> None:
+        hosts = self.list_healthy_hosts()[-1:]
+        profile = ExecutionProfile(WhiteListRoundRobinPolicy(hosts), request_timeout=PHASE_TIMEOUT_SECONDS)
+        # The token map and the connections to every node would take many seconds.
+        with Cluster(
+            hosts,
+            port=self.cql_port,
+            execution_profiles={EXEC_PROFILE_DEFAULT: profile},
+            token_metadata_enabled=False,
+        ) as driver:
+            driver.connect().execute(statement)
 
     def wait_until_settled(self) -> None:
         self.retry_command("wait", "--timeout", 10)

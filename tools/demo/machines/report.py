@@ -24,7 +24,7 @@ from tools.demo.verdict import MAX_RELEASE_SECONDS, Check, list_checks, report_c
 
 def report_run(plan: Plan, directory: Path) -> bool:
     """Writes figures.json and the plots into `directory`. Returns whether every hard limit holds."""
-    require_verifications(directory)
+    require_verifications(directory, plan.client_count)
     observed, samples = load_observations(plan, directory)
     observed.verification = merge_bench_records(load_records(directory, "verification-*.jsonl"))
     observed.restore_verification = merge_bench_records(load_records(directory, "restored-*.jsonl"))
@@ -36,7 +36,6 @@ def report_run(plan: Plan, directory: Path) -> bool:
     expired = merge_bench_records(load_records(directory, "expired-*.jsonl"))
     expired_count = f"of {expired['acknowledged_row_count']:,}"
     uploaded_bytes = sum(upload.size_bytes for upload in observed.uploads)
-    fill = merge_bench_records(load_records(directory, "fill-*.jsonl"))
     checks = [
         *list_checks(figures, MIN_FILL_PERCENT),
         Check(
@@ -47,9 +46,6 @@ def report_run(plan: Plan, directory: Path) -> bool:
         ),
         Check("Expired rows returned", expired["returned_row_count"], "", expired_count, maximum=0),
         Check("Failed reads of expired rows", count_failed_requests(expired), maximum=0),
-        Check(
-            "Failed writes of the fill", count_failed_requests(fill), "", f"of {fill['writes']['count']:,}"
-        ),
         Check("Floor of the slowest rack", relief.floor_seconds, "s"),
         Check("Replicas at the start", load_records(directory, "status.jsonl")[0]["replica_count"]),
         Check("Files uploaded", len(observed.uploads), "", f"{uploaded_bytes // MEBIBYTE} MiB"),
