@@ -178,6 +178,28 @@ TEST(TimeWindow, FlushIsCutIntoBoundedOutputsAndMajorCompactionSeparatesAllWindo
   EXPECT_TRUE(node.matches_model(replica));
 }
 
+TEST(TimeWindow, FirstReadOfManyWindowsLoadsTheirRootsConcurrently) {
+  const auto measure_first_read = [](std::int64_t window_count) {
+    TestNode node;
+    ReplicaPointer replica = node.create_replica();
+    replica->get_compactions().set_options(time_window_options);
+    for (std::int64_t window = 0; window < window_count; ++window) {
+      const Liveness liveness{window * 10'000'000};
+      for (const Token token : {min_token + 1, Token{window}, max_token}) {
+        node.write(replica, create_insert(token, std::to_string(window), "value", liveness));
+      }
+      node.flush(replica);
+    }
+    const PartitionKey key = create_insert(0, "", "", {}).key;
+    const ReadCommand command{.first_token = 0, .last_token = 0, .partition_key = key.bytes};
+    const TimePoint start_time = node.get_time();
+    const ReadResult result = get_value(node.run(replica->read(command)));
+    EXPECT_EQ(result.partitions.at(0).rows.size(), 1);
+    return node.get_time() - start_time;
+  };
+  EXPECT_LT(measure_first_read(60), 10 * measure_first_read(1));
+}
+
 TEST(TimeWindow, PastWindowsBecomeOneRunEachAndAMajorCompactionOfManyEnds) {
   TestNode node;
   const ReplicaPointer replica = node.create_replica();

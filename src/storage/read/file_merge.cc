@@ -2,11 +2,16 @@
 
 #include <algorithm>
 
+#include "runtime/task_group.h"
 #include "storage/read/merge_memory.h"
 #include "storage/table/scan_cursor.h"
+#include "storage/table/section_loader.h"
 
 namespace tabletdb::storage {
 namespace {
+
+// A stream that loads its own root often gets its block with the same disk read.
+constexpr std::ptrdiff_t min_prefetched_root_count = 8;
 
 class DeferredFiles final : public DeferredSources {
  public:
@@ -76,6 +81,25 @@ class DeferredFiles final : public DeferredSources {
 };
 
 }  // namespace
+
+Task<> prefetch_roots(SSTableReader& reader, std::span<const SourceFile> files, TimePoint deadline) {
+  const auto is_cold = [&](const SourceFile& file) { return !reader.find_clustering_bounds(file.info.id); };
+  if (std::ranges::count_if(files, is_cold) < min_prefetched_root_count) {
+    co_return;
+  }
+  const auto load_root = [&](const SourceFile& file) -> Task<Result<>> {
+    if (is_cold(file)) {
+      // The permits are in order, so concurrent reads of one replica find the roots that the first has
+      // loaded.
+      CO_ASSIGN_OR_RETURN(const auto permit,
+                          co_await reader.get_cache()->get_root_load_permits().acquire(1, {}, deadline));
+      SectionLoader loader(file.contents, file.info, reader.get_cache(), true);
+      CO_RETURN_IF_ERROR(co_await loader.load_root());
+    }
+    co_return {};
+  };
+  std::ignore = co_await for_each_concurrently(files, SectionCache::max_root_load_count, load_root);
+}
 
 std::unique_ptr<PartitionStream> merge_files(SSTableReader& reader, std::vector<SourceFile> files,
                                              const ReadCommand& command,

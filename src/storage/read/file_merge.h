@@ -7,6 +7,11 @@
 
 namespace tabletdb::storage {
 
+// A merge loads the root of each file in turn, unless it is cached. This loads many of them concurrently, for
+// example after a move. It ignores errors, which the merge reports if it needs that file.
+// REQUIRES: `reader` and `files` outlive the task.
+Task<> prefetch_roots(SSTableReader& reader, std::span<const SourceFile> files, TimePoint deadline);
+
 // Merges `files` with `sources`, through the cache. REQUIRES: `reader` and `command` outlive the stream.
 [[nodiscard]] std::unique_ptr<PartitionStream> merge_files(
     SSTableReader& reader, std::vector<SourceFile> files, const ReadCommand& command,

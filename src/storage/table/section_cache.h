@@ -24,6 +24,7 @@ class SectionCache {
 
   // The root is cached under this offset, because its own is known only from the footer.
   static constexpr std::uint64_t root_offset = ~std::uint64_t{0};
+  static constexpr std::size_t max_root_load_count = 32;
 
   explicit SectionCache(std::size_t capacity_bytes)
       : capacity_bytes_(capacity_bytes), load_bytes_(capacity_bytes / 16) {}
@@ -41,6 +42,8 @@ class SectionCache {
   // Bounds the large sections that are being read and decoded for the cache.
   [[nodiscard]] Semaphore& get_load_bytes() { return load_bytes_; }
   [[nodiscard]] Semaphore& get_large_merge_permits() { return large_merge_permits_; }
+  // Bounds the roots that partition reads load ahead of their merges.
+  [[nodiscard]] Semaphore& get_root_load_permits() { return root_load_permits_; }
   [[nodiscard]] PartitionReadStatistics& get_statistics() { return statistics_; }
 
  private:
@@ -55,6 +58,7 @@ class SectionCache {
   std::size_t capacity_bytes_;
   Semaphore load_bytes_;
   Semaphore large_merge_permits_{1};
+  Semaphore root_load_permits_{max_root_load_count};
   PartitionReadStatistics statistics_;
   std::size_t size_bytes_ = 0;
   std::list<Entry> entries_;  // The most recently used is first.

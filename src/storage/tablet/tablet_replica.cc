@@ -182,6 +182,9 @@ Task<Result<PackedResult>> TabletReplica::read_packed(const ReadCommand& command
     files = pin_read_files({start_token, last_token}, command.min_timestamp, limit,
                            command.partition_key ? &*command.partition_key : nullptr);
   }
+  if (command.partition_key) {
+    co_await prefetch_roots(shard_.reader, files, deadline);
+  }
   const auto stream = merge_files(shard_.reader, std::move(files), command, std::move(sources), deadline);
   std::function<void(Partition&)> filter;
   if (!dropped_column_ids.empty() || !command.omitted_column_ids.empty()) {

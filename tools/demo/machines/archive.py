@@ -13,7 +13,6 @@ def generate_archive(plan: Plan) -> None:
         f"--location={plan.archive_location}",
         f"--vehicles={_count_client_vehicles(plan) * plan.client_count}",
         f"--tablet-depth={plan.tablet_count.bit_length() - 1}",
-        "--target-tablet-bytes=0",
         f"--threads={DAY_COUNT}",  # A thread waits for each of its uploads.
     )
 

@@ -26,7 +26,7 @@ from tools.demo.progress import Progress
 from tools.support.local_cluster import CommandError, wait_until
 
 POLL_INTERVAL_SECONDS = 1
-COMPACTION_INTERVAL_SECONDS = 10
+COMPACTION_INTERVAL_SECONDS = 3
 COMMAND_TIMEOUT_SECONDS = 15
 
 
