@@ -76,8 +76,8 @@ soak-faults: binary
 soak-transactions: binary
 	$(MAKE) --no-print-directory build TARGET=cluster_simulator
 	build/$(PRESET)/bin/cluster_simulator --transactions --seeds 1-2000 --jobs $(JOBS)
-	cd tools/transactions && CGO_ENABLED=0 go build -buildvcs=false -o $(CURDIR)/build/transactions
-	python -m tools.faults --duration 1200 --transaction-program $(CURDIR)/build/transactions
+	$(MAKE) --no-print-directory --directory tests/drivers $(CURDIR)/build/drivers/go/transactions
+	python -m tools.faults --duration 1200 --transaction-program $(CURDIR)/build/drivers/go/transactions
 
 soak-tsan: toolchain
 	$(MAKE) --no-print-directory binary PRESET=tsan

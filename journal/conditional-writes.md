@@ -73,7 +73,15 @@ An uncommitted proposal from before the purge horizon is void, because a serial 
 - The simulator found no violation in its first 224 seeds, which had 426,000 transactions, 70,000 moves and 2,000 rebuilds.
 - Porcupine accepted all 279 histories of one run of the fault harness: 83,123 operations, 37 of them with an unknown outcome. Its 100 s had three scale-outs, 550 requested moves, kills, power losses, partitions,
   a wiped and a rolled-back disk, but no pause and no clock step.
-- Porcupine has not yet rejected a planted bug: 30 s of pauses, clock steps and packet loss did not expose an acceptor that ignores its promise, probably because the leases keep rounds apart. `Paxos.StalledRoundDoesNotOverwriteALaterOne` does.
+- Porcupine at first rejected no planted bug. The driver chose a random replica for each request, so a pause soon held all four clients of a key, and no round overtook the stalled one. Each of six clients
+  now keeps to its own node. One pause in 45 s of the whole harness still missed the mutant, so `tools.faults.linearizability` has six in 30 s, beside its other faults. One run of each build:
+
+  | Build | Histories of registers that are not linearizable | Of counters |
+  |---|---|---|
+  | `paxos_accept_below_promise` | 2 of 35 | 3 of 38 |
+  | `paxos_ignore_history` | 0 of 39 | 1 of 38 |
+
+- The real build passed 20 of 20 runs of that scenario, two at a time on four cores: 1,034 histories with 303,195 operations, 178 of them with an unknown outcome.
 - Four processes of cassandra-migration 2.6.1, with the Java driver 4.17 and its lock enabled, applied each of five steps once. That was one run by hand.
 - A review found that a coordinator whose record lacks only the newest purge horizon could finish a proposal that other replicas had purged. Each promise now reports the replica's horizon.
 
@@ -81,5 +89,4 @@ An uncommitted proposal from before the purge horizon is void, because a serial 
 
 - The assumption of [the rule for a returning node](returning-node.md) applies to votes too; mutant 7 of the model shows the run. A vector of boot counts in each vote would remove it.
 - A condition that fails still commits an empty proposal. It could be answered after the prepare.
-- The Node.js and Rust drivers have not run these statements, and plain writes were not timed before and after.
 - Votes are not batched across partitions as plain writes are.

@@ -2,11 +2,15 @@
 OUTPUT := $(abspath ../../build/drivers)
 
 .PHONY: all
-all: $(addprefix $(OUTPUT)/,go/fleet java/fleet.jar node/installed rust/debug/fleet spark/installed) \
+all: $(addprefix $(OUTPUT)/,go/fleet go/transactions java/fleet.jar node/installed rust/debug/fleet spark/installed) \
      $(patsubst python/%.txt,$(OUTPUT)/python-%/installed,$(wildcard python/*.txt))
 
 $(OUTPUT)/go/fleet: $(wildcard go/*)
 	cd go && CGO_ENABLED=0 go build -buildvcs=false -o $@
+	@touch $@
+
+$(OUTPUT)/go/transactions: $(wildcard ../../tools/transactions/*)
+	cd ../../tools/transactions && CGO_ENABLED=0 go build -buildvcs=false -o $@
 	@touch $@
 
 $(OUTPUT)/java/fleet.jar: java/pom.xml java/src/main/java/Fleet.java

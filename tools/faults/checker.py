@@ -4,6 +4,7 @@ import argparse
 import math
 import sys
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -23,7 +24,7 @@ class Verdict:
     violations: list[Violation] = field(default_factory=list)
 
 
-def check_history(directory: Path) -> Verdict:
+def check_history(directory: Path, required_counts: Sequence[str] = REQUIRED_COUNTS) -> Verdict:
     verdict = Verdict(violations=list(load_records(directory, Violation)))
     faults = list(load_records(directory, Fault))
     verdict.counts.update(f"fault {fault.name}" for fault in faults)
@@ -53,7 +54,7 @@ def check_history(directory: Path) -> Verdict:
             verdict.violations += consistency_checker.check_read(read)
     verdict.violations += [
         Violation(start_time=0, kind="incomplete_run", message=f"the history has no record of '{name}'")
-        for name in REQUIRED_COUNTS
+        for name in required_counts
         if verdict.counts[name] == 0
     ]
     return verdict
@@ -72,9 +73,9 @@ def format_verdict(verdict: Verdict) -> str:
     return "\n".join([f"FAIL: {dict(kind_counts)}" if kind_counts else "PASS", *lines, "", *count_lines])
 
 
-def report_verdict(output_directory: Path) -> int:
+def report_verdict(output_directory: Path, required_counts: Sequence[str] = REQUIRED_COUNTS) -> int:
     """Prints the verdict, saves it as verdict.txt, and returns the exit code."""
-    verdict = check_history(output_directory / HISTORY_DIRECTORY_NAME)
+    verdict = check_history(output_directory / HISTORY_DIRECTORY_NAME, required_counts)
     text = format_verdict(verdict)
     (output_directory / "verdict.txt").write_text(text + "\n")
     print(text)

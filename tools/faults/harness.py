@@ -7,11 +7,11 @@ import subprocess
 import sys
 import tempfile
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
-from tools.faults.checker import report_verdict
+from tools.faults.checker import REQUIRED_COUNTS, report_verdict
 from tools.faults.environment import Environment, NodeExitError
 from tools.faults.isolation import is_isolated, run_isolated
 from tools.faults.network import enable_loopback
@@ -39,7 +39,12 @@ def _run_isolated_scenario(
     os._exit(0)
 
 
-def run_harness(module: str, settings: Settings, run_scenario: Callable[[Environment], None]) -> int:
+def run_harness(
+    module: str,
+    settings: Settings,
+    run_scenario: Callable[[Environment], None],
+    required_counts: Sequence[str] = REQUIRED_COUNTS,
+) -> int:
     """For the main() of `module`, which this runs again in the namespaces. Returns the exit code."""
     if is_isolated() and settings.output_directory:
         _run_isolated_scenario(settings, settings.output_directory, run_scenario)
@@ -53,4 +58,4 @@ def run_harness(module: str, settings: Settings, run_scenario: Callable[[Environ
     exit_code = run_isolated(module, [*sys.argv[1:], f"--output-directory={output_directory}"])
     for etcd_directory in (path for path in output_directory.glob("cluster/etcd*") if path.is_dir()):
         shutil.rmtree(etcd_directory)
-    return report_verdict(output_directory) or exit_code
+    return report_verdict(output_directory, required_counts) or exit_code

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -42,18 +43,32 @@ var model = porcupine.Model{
 	},
 }
 
-// Prints the verdict. A history that takes too long to check fails.
+// Prints the verdict. A history that takes too long to check fails, as does a kind of key with only its final reads.
 func checkHistories(histories []*keyHistory) bool {
-	operationCount, unknownCount, failureCount := 0, 0, 0
-	for _, history := range histories {
-		operationCount += len(history.operations)
-		unknownCount += history.unknownCount
-		if result := porcupine.CheckOperationsTimeout(model, history.operations, keyCheckTimeout); result != porcupine.Ok {
-			fmt.Printf("key %d, counter: %t: %s: %+v\n", history.id, history.isCounter, result, history.operations)
-			failureCount++
+	isAccepted := true
+	var verdicts []string
+	for _, isCounter := range []bool{false, true} {
+		table, counts := getTableName(isCounter), map[porcupine.CheckResult]int{}
+		historyCount, operationCount, unknownCount := 0, 0, 0
+		for _, history := range histories {
+			if history.isCounter != isCounter {
+				continue
+			}
+			historyCount++
+			operationCount += len(history.operations)
+			unknownCount += history.unknownCount
+			result := porcupine.CheckOperationsTimeout(model, history.operations, keyCheckTimeout)
+			counts[result]++
+			if result != porcupine.Ok {
+				fmt.Printf("key %d of %s: %s: %+v\n", history.id, table, result, history.operations)
+			}
 		}
+		isAccepted = isAccepted && counts[porcupine.Ok] == historyCount && operationCount > historyCount
+		verdicts = append(verdicts, fmt.Sprintf(
+			"%s: %d histories are linearizable, %d are not, %d are undecided; %d operations, %d with an unknown outcome",
+			table, counts[porcupine.Ok], counts[porcupine.Illegal], counts[porcupine.Unknown],
+			operationCount, unknownCount))
 	}
-	fmt.Printf("%d of %d histories are linearizable; they have %d operations, %d with an unknown outcome\n",
-		len(histories)-failureCount, len(histories), operationCount, unknownCount)
-	return failureCount == 0 && operationCount > len(histories)
+	fmt.Println(strings.Join(verdicts, ". "))
+	return isAccepted
 }

@@ -45,7 +45,7 @@ func openSession(hosts []string, tableOptions string) *gocql.Session {
 
 func main() {
 	workload := flag.String("measure", "", "insert, update or increment: prints a rate instead of checking")
-	clientCount := flag.Int("clients", 16, "the number of requests in flight")
+	clientCount := flag.Int("clients", 24, "the number of requests in flight")
 	duration := flag.Duration("duration", 10*time.Second, "of a measurement")
 	flag.Parse()
 	if flag.NArg() == 0 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,7 @@ import (
 const (
 	// The time of the check is exponential in the concurrent operations of a key, and an operation with an
 	// unknown outcome never ends. So few clients share a key, and they soon move on to the next.
-	clientsPerKey        = 4
+	clientsPerKey        = 6
 	maxKeyOperationCount = 300
 	maxKeyUnknownCount   = 4
 	requestInterval      = 5 * time.Millisecond
@@ -37,6 +38,13 @@ type recorder struct {
 	lastID    atomic.Int64 // Of keys and of values.
 	mutex     sync.Mutex
 	histories []*keyHistory
+}
+
+func getTableName(isCounter bool) string {
+	if isCounter {
+		return "counters"
+	}
+	return "registers"
 }
 
 // These errors promise that nothing was written.
@@ -61,22 +69,42 @@ func (r *recorder) chooseRequest(history *keyHistory) request {
 	return request{kind: swapRequest, expected: history.lastValue.Load(), value: r.lastID.Add(1)}
 }
 
-func (r *recorder) sendRequest(history *keyHistory, input request) (output response, err error) {
-	query := r.session.Query("UPDATE registers SET value = ? WHERE id = ? IF value = ?", input.value, history.id, input.expected)
+// Each client of a key keeps to a node of its own. Otherwise all would soon wait for a node that is paused or cut
+// off, and no round would overtake the interrupted one.
+func (r *recorder) selectHostID(clientIndex int) string {
+	var ids []string
+	for _, host := range r.session.GetHosts() {
+		if host.IsUp() {
+			ids = append(ids, host.HostID())
+		}
+	}
+	if len(ids) == 0 {
+		return ""
+	}
+	slices.Sort(ids)
+	return ids[clientIndex%len(ids)]
+}
+
+// With an empty hostID, the driver selects the node.
+func (r *recorder) sendRequest(history *keyHistory, input request, hostID string) (output response, err error) {
+	createQuery := func(statement string, values ...any) *gocql.Query {
+		return r.session.Query(statement, values...).SetHostID(hostID)
+	}
+	query := createQuery("UPDATE registers SET value = ? WHERE id = ? IF value = ?", input.value, history.id, input.expected)
 	switch {
 	case input.kind == readRequest:
-		table := map[bool]string{false: "registers", true: "counters"}[history.isCounter]
-		err = r.session.Query("SELECT value FROM "+table+" WHERE id = ?", history.id).Consistency(gocql.Serial).Scan(&output.value)
+		table := getTableName(history.isCounter)
+		err = createQuery("SELECT value FROM "+table+" WHERE id = ?", history.id).Consistency(gocql.Serial).Scan(&output.value)
 		if errors.Is(err, gocql.ErrNotFound) {
 			err = nil
 		}
 		return output, err
 	case input.kind == addRequest:
-		return output, r.session.Query("UPDATE counters SET value = value + ? WHERE id = ?", input.value, history.id).Exec()
+		return output, createQuery("UPDATE counters SET value = value + ? WHERE id = ?", input.value, history.id).Exec()
 	case input.expected == 0:
-		query = r.session.Query("INSERT INTO registers (id, value) VALUES (?, ?) IF NOT EXISTS", history.id, input.value)
+		query = createQuery("INSERT INTO registers (id, value) VALUES (?, ?) IF NOT EXISTS", history.id, input.value)
 	case input.value == 0:
-		query = r.session.Query("DELETE FROM registers WHERE id = ? IF value = ?", history.id, input.expected)
+		query = createQuery("DELETE FROM registers WHERE id = ? IF value = ?", history.id, input.expected)
 	}
 	row := map[string]any{}
 	output.isApplied, err = query.MapScanCAS(row)
@@ -85,12 +113,12 @@ func (r *recorder) sendRequest(history *keyHistory, input request) (output respo
 }
 
 // Returns false if the request has failed.
-func (r *recorder) recordRequest(history *keyHistory, input request) bool {
+func (r *recorder) recordRequest(history *keyHistory, input request, hostID string) bool {
 	if input.kind == swapRequest && input.expected == 0 && input.value == 0 {
 		input = request{kind: readRequest}
 	}
 	operation := porcupine.Operation{Input: input, Call: int64(time.Since(r.startTime))}
-	output, err := r.sendRequest(history, input)
+	output, err := r.sendRequest(history, input, hostID)
 	operation.Return = int64(time.Since(r.startTime))
 	if err != nil && (input.kind == readRequest || isRefusal(err)) {
 		return false
@@ -144,7 +172,7 @@ func recordHistories(session *gocql.Session, clientCount int, stop <-chan struct
 				case <-time.After(rand.N(2 * delay)):
 				}
 				history := r.selectKey(&currentKeys[group], group%2 == 1)
-				if delay = requestInterval; !r.recordRequest(history, r.chooseRequest(history)) {
+				if delay = requestInterval; !r.recordRequest(history, r.chooseRequest(history), r.selectHostID(index)) {
 					delay = errorDelay
 				}
 			}
@@ -153,7 +181,7 @@ func recordHistories(session *gocql.Session, clientCount int, stop <-chan struct
 	clients.Wait()
 	deadline := time.Now().Add(2 * time.Minute)
 	for _, history := range r.histories {
-		for !r.recordRequest(history, request{kind: readRequest}) {
+		for !r.recordRequest(history, request{kind: readRequest}, "") {
 			if time.Now().After(deadline) {
 				checkError(errors.New("the final reads have not succeeded in 2 minutes"))
 			}
