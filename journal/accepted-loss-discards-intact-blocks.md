@@ -13,8 +13,10 @@ If only the footer is damaged, the root is found by trying each size up to 128 K
 one streaming hash with a digest after each byte finds the end of a section in linear time. `search_section` does that from the start of the file, or from the previous leaf. Parsing a block to find its length would be faster,
 but runs the decoder on unverified bytes, whose row count can allocate gigabytes.
 
-**What is still lost.** With a damaged index *and* a damaged block before it, the search ends at that block: the next start is unknown, and trying every pair of start and end is quadratic. One bad sector cannot cause that,
-except where a block meets its leaf, and then no block of that leaf follows. The damaged file is deleted, and not set aside.
+**A damaged block in a part without an index** ended that search, because the next start is unknown, and trying every pair of start and end is quadratic. The decoder of a block's outline now selects the starts to try:
+it rejects almost every other offset within a few bytes, and gets no row count above four million. A search backwards from the next leaf would need no decoder, but has no start once the root and the footer are damaged.
+
+**What is still lost.** The first block after such damage, if its outline exceeds 4 MiB, which takes static cells or range tombstones of that size. The damaged file is deleted, and not set aside.
 
 **Format version 1 has no fix if a data block is destroyed.** Take two runs with a file F whose bytes in one sector are destroyed. In run A, block B of F is its own. In run B, F had other values there, and a misdirected write has put B, a block of another file
 with the same offset, size and keys, in their place. The disks are equal but for the whole-file checksum in the manifest, and that matches neither: the destroyed bytes are unknown, and some value of them gives any 64-bit checksum. Run A

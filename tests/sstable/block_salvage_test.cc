@@ -35,6 +35,21 @@ class BlockSalvageTest : public StreamFixture {
     return get_partitions(read_all_chunks(*salvaged.intact_data));
   }
 
+  // Damages the start of one block of the second leaf, and the end of another. Returns what the index saves.
+  std::vector<Partition> damage_blocks_and_salvage() {
+    SectionLoader loader(file, file->info, nullptr);
+    const auto leaf =
+        simulation.run(simulation.get_executor(), [&] { return loader.load_leaf(root->get_child(1)); })
+            .value();
+    EXPECT_GE(leaf->get_entry_count(), 5);
+    file->contents[leaf->get_child(0).offset] ^= 1;
+    file->contents[leaf->get_child(3).get_end() - 10] ^= 1;
+    std::vector<Partition> salvaged = salvage_partitions();
+    EXPECT_EQ(lost_parts.size(), 2);
+    EXPECT_GT(salvaged.size(), partition_count * 3 / 4);
+    return salvaged;
+  }
+
   std::vector<Partition> partitions;
   std::shared_ptr<MemoryFile> file;
   std::shared_ptr<const IndexNode> root;
@@ -55,16 +70,23 @@ TEST_F(BlockSalvageTest, DamagedLeavesLoseNoBlock) {
   EXPECT_TRUE(lost_parts.empty());
 }
 
-TEST_F(BlockSalvageTest, WithoutARootTheBlocksAfterADamagedOneCountAsLost) {
+TEST_F(BlockSalvageTest, WithoutARootOnlyTheDamagedBlocksAreLost) {
+  const std::vector<Partition> expected = damage_blocks_and_salvage();
+  const std::vector<FileInfo> expected_parts = lost_parts;
   damage_root();
-  file->contents[root->get_child(0).get_end()] ^= 1;
-  const std::vector<Partition> salvaged = salvage_partitions();
-  ASSERT_FALSE(salvaged.empty());
-  partitions.resize(salvaged.size());
-  EXPECT_TRUE(salvaged == partitions);
-  ASSERT_EQ(lost_parts.size(), 1);
-  EXPECT_EQ(lost_parts[0].first_token, salvaged.back().key.token);
-  EXPECT_EQ(lost_parts[0].last_token, file->info.last_token);
+  EXPECT_TRUE(salvage_partitions() == expected);
+  ASSERT_EQ(lost_parts.size(), 3);  // The root could have been a block.
+  EXPECT_EQ(lost_parts.back().first_token, file->info.last_token);
+  lost_parts.pop_back();
+  EXPECT_TRUE(lost_parts == expected_parts);
+}
+
+TEST_F(BlockSalvageTest, WithoutTheirLeafOnlyTheDamagedBlocksAreLost) {
+  const std::vector<Partition> expected = damage_blocks_and_salvage();
+  const std::vector<FileInfo> expected_parts = lost_parts;
+  file->contents[root->get_child(1).offset] ^= 1;
+  EXPECT_TRUE(salvage_partitions() == expected);
+  EXPECT_TRUE(lost_parts == expected_parts);
 }
 
 }  // namespace

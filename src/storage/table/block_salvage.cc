@@ -6,6 +6,10 @@
 namespace tabletdb::storage {
 namespace {
 
+constexpr std::uint64_t salvage_sector_bytes = 4 * kibibyte;
+// Only static cells or range tombstones of this size make a larger one.
+constexpr std::size_t max_outline_bytes = 4 * mebibyte;
+
 // Returns null or nothing for a damaged section.
 template <typename T>
 Result<T> ignore_damage(Result<T> section) {
@@ -13,6 +17,15 @@ Result<T> ignore_damage(Result<T> section) {
     return T();
   }
   return section;
+}
+
+bool starts_with_outline(BytesView bytes) {
+  ByteReader reader(bytes);
+  reader.read_length_prefixed();  // The bounds.
+  reader.read_length_prefixed();
+  reader.read_varint();  // The count of pieces.
+  // The decoder allocates for the row count, which no checksum has verified.
+  return reader.read_varint() <= max_outline_bytes && DataBlock::decode_outline(bytes);
 }
 
 class SalvageStream final : public PartitionStream {
@@ -98,7 +111,40 @@ class SalvageStream final : public PartitionStream {
     co_return {};
   }
 
-  // Without an index, each section is found from the end of the one before, so damage ends the search.
+  // Fills unreadable sectors with zeros.
+  Task<Result<Bytes>> read_sectors(std::uint64_t offset, std::uint64_t end_offset) {
+    Bytes bytes;
+    while (offset < end_offset) {
+      const std::uint64_t size =
+          std::min(end_offset - offset, salvage_sector_bytes - (offset % salvage_sector_bytes));
+      CO_ASSIGN_OR_RETURN(Bytes sector, ignore_damage(co_await source_->read(offset, size)));
+      sector.resize(size);
+      bytes += sector;
+      offset += size;
+    }
+    co_return bytes;
+  }
+
+  // Returns the first offset with a valid outline, or `end_offset`. Only a checksum proves that a block
+  // starts there, but the search for one is too slow to try it at each offset.
+  Task<Result<std::uint64_t>> find_outline(std::uint64_t offset, std::uint64_t end_offset,
+                                           std::stop_token stop) {
+    for (; offset < end_offset; offset += max_outline_bytes) {
+      CO_ASSIGN_OR_RETURN(
+          const Bytes window,
+          co_await read_sectors(offset, std::min(end_offset, offset + (2 * max_outline_bytes))));
+      for (std::size_t index = 0; index < std::min(window.size(), max_outline_bytes); ++index) {
+        if (starts_with_outline(BytesView(window).substr(index))) {
+          co_return offset + index;
+        }
+        CO_RETURN_IF_ERROR(check_stop(stop));
+        co_await maybe_yield();
+      }
+    }
+    co_return end_offset;
+  }
+
+  // Without an index, each section is found from the end of the one before, and after damage by its outline.
   Task<Result<>> search_blocks(std::uint64_t offset, std::uint64_t end_offset, std::stop_token stop) {
     while (offset < end_offset) {
       SectionLoader loader = create_loader();
@@ -106,7 +152,8 @@ class SalvageStream final : public PartitionStream {
                           ignore_damage(co_await loader.search_section(offset, end_offset, stop)));
       if (!location) {
         begin_lost_part();
-        break;
+        CO_ASSIGN_OR_RETURN(offset, co_await find_outline(offset + 1, end_offset, stop));
+        continue;
       }
       offset = location->get_end();
       CO_ASSIGN_OR_RETURN(const auto block, ignore_damage(co_await loader.load_block(*location)));
