@@ -35,6 +35,19 @@ The review found no bad input that `list_position` accepts: null, empty, unset a
 
 **Cost.** A list takes one statement for each element, in one batch.
 
-**Not covered.** Prepends and edits of single elements during the copy, as before. A late write of an earlier run can still double elements if a list's timestamps do not ascend and its newest leading element has expired between the runs.
+**Not covered.** Prepends and edits of single elements during the copy, as before.
+
+## A restart with a pending write
+
+A late write of an earlier run still doubled elements if the list had lost a leading element between the runs, because the second run then chose other positions. No position that depends only on the list can be stable:
+`[p, a]` with timestamps 10 and 5 can grow from `[p]` by an append and shrink to `[a]` by expiry, and so can `[a, p]` from `[a]` to `[p]`. The two need opposite orders of the same two positions.
+
+| Option | Verdict |
+|---|---|
+| Read the target at `ALL` | It finds a write on one replica, but not one that the network delays, and stops the copy while a node is down |
+| Store the positions of every copied list | The state grows with the table |
+| **Store each batch of list writes until it is acknowledged, and send the stored ones first after a restart** | Chosen. The second run then sees the target as if the first had ended that batch, which it already handled. It costs one synced file for each page that has lists |
+
+The stored TTLs are reduced by the age of the file. With `--whole-collections`, a list that has lost its first element stops the copy with an error that names the row, as it does without a restart.
 
 **Tests.** `tests/integration/test_copy_tool.py`.

@@ -18,3 +18,7 @@ has acknowledged. A file system without direct reads gets the old rewrite.
 
 **Designs for the rest, none built.** Padding every file makes small disks flush after a few hundred syncs, and a second copy of each tail block doubles their writes; both would cost the scale-out of small nodes. The cheapest keeps the incomplete
 last block of a file alternately in two spare blocks, and writes a block in place only once it is full. That takes 8 KiB of each of 18 files, and a second write when a frame crosses a block. It does not cover the headers, which need two copies.
+
+A design without a second write exists: a frame that fits the last block is written, with the earlier frames of that block, alternately to that block and the next, and any other frame starts a new block.
+Frames of 2 to 4 KiB, which a busy shard writes, would then take up to twice their size. The log of such a shard is a 50th of its disk and decides when it flushes, so it would flush up to twice as often.
+That is an estimate. It also needs a new layout, with a loader that chooses between two copies. At RF 3 the restarted replica is unconfirmed until it has caught up, so the loss needs RF 1, or destroyed sectors on two nodes.

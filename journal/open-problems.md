@@ -83,9 +83,8 @@ Every round of independent checks has found new bugs, the last one too. The chec
 | K25, the rest | The lifetime bound also purges tombstones whose timestamps are version numbers, so it can refuse a write of an unrelated key. No test | [backdated-writes](backdated-writes.md) |
 | Timed-out long TTL | After a restore of etcd, a node that returns keeps an unacknowledged value whose overwrite was purged. No test | [voter-lifetimes](voter-lifetimes.md) |
 | K23 | Shards under 4 GiB. A destroyed header, when a segment is reused, counts as damage although nothing is lost | [log-write-shares-sector](log-write-shares-sector.md) |
-| K24 | A damaged index together with a damaged block. Files of format 1 have a fix only for a damaged index, which was not built | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
+| K24 | Files of format 1 have a fix only for a damaged index, which was not built | [accepted-loss-discards-intact-blocks](accepted-loss-discards-intact-blocks.md) |
 | K17 | A reader that may not write to the catalog | [backup-leases](backup-leases.md) has the argument |
-| Restart of an import | A pending write of the first run can double the elements of a list that has lost a prepended element with a TTL. No test | [idempotent-list-import](idempotent-list-import.md) |
 
 ### Open outages
 

@@ -11,6 +11,14 @@ a successful `TRUNCATE` and then the row in both runs, so run 1 shows no history
 This is no impossibility. The nodes can tell the runs apart, and in run 1 the timeout can be a `WriteTimeout` of the coordinator. A fix would fence the quorum, find it empty, and record in the tablet that the third replica must discard what it has
 from below that fence. The two cheap ones are worse: a challenge puts acknowledged rows at risk, and Cassandra's way, to fail while a node is down, fails every repeated `TRUNCATE` of a Java client.
 
+Three more were designed, and each costs more than the row:
+
+| Option | Why it lost |
+|---|---|
+| Give the unreachable replica a new incarnation, and rebuild it | About 40 lines. But a pause of half a second then leaves the table with two voters, and the loss of one disk before the rebuild needs `accept-data-loss` |
+| Mark that replica, and rebuild it only if it finds data when it sees the mark | It keeps the third vote. The check must precede every read, pull, move and merge of that replica, and survive a restart |
+| Truncate for real, and copy what the old table took meanwhile | A crash between the two steps loses acknowledged rows |
+
 **The Python driver repeats a write after a lost connection.** No successful response is right in [both runs](repeated-append.md). An error would be, if each such write first stored a digest at a quorum, and it would then also
 fail equal writes of two processes without a fault. Cassandra applies the repetition too.
 
@@ -21,9 +29,8 @@ start would end that. The old cluster loses nothing.
 
 | Row | What stands in the way |
 |---|---|
-| A restarted import doubles a list | No position that depends only on the list can be stable. `[p, a]` with timestamps 10 and 5 can grow from `[p]` by an append and shrink to `[a]` by expiry, and so can `[a, p]` from `[a]` to `[p]`. The two need opposite orders of the same two positions. So the tool must log the positions of such lists in its state file before it writes them. With `--whole-collections` it sees no TTL, and any list that loses its first element between the runs is affected |
 | A destroyed sector on a small shard | Each [design](log-write-shares-sector.md) adds a write to most syncs, or fills the log in a few hundred |
 | A speculative `TRUNCATE` or `DROP` | See [what remains](order-of-schema-statements.md#what-remains). It needs a table that can be blocked, and nothing helps `DROP` |
 | A move's source crashes, and etcd is restored from an image | The two branches give the record the same version, so no fence separates them. The source could raise the version far above any that the lost branch can have, and fence the voters before its confirmation |
 | A timed-out long TTL, and a restore of etcd | [A comparison at each start and a filtered rewrite](voter-lifetimes.md) |
-| Intact blocks are discarded | [A search for the next block after damage, and the index writer of format 1](accepted-loss-discards-intact-blocks.md) |
+| Intact blocks of a file of 0.1.0 are discarded | [The index writer of format 1](accepted-loss-discards-intact-blocks.md), for files that exist only until their rewrite after the upgrade |

@@ -7,17 +7,19 @@ Needs only `pip install cassandra-driver`. See docs/guide/from-cassandra.md.
 import argparse
 import functools
 import heapq
+import json
 import multiprocessing
 import os
 import ssl
 import sys
 import time
+import uuid
 from collections import Counter, deque
 from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, ProcessPoolExecutor, wait
 from pathlib import Path
 from typing import Any, NamedTuple
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 from cassandra import ConsistencyLevel
 from cassandra.auth import PlainTextAuthProvider
@@ -305,9 +307,48 @@ def execute_idempotent(session: Any, requests: list[list[Write]]) -> list[Any]:
     return [rows[index] for index in range(len(requests))]
 
 
+def get_pending_directory(arguments: argparse.Namespace) -> Path:
+    """It holds the writes of lists that have been sent, until they are acknowledged."""
+    return Path(f"{arguments.state}.pending", quote(arguments.table, safe="")).absolute()
+
+
+def save_pending_writes(directory: Path, requests: list[list[Write]]) -> Path:
+    """Returns a new file in `directory`, which is durable and whole."""
+    directory.mkdir(parents=True, exist_ok=True)
+    path = directory / f"{uuid.uuid4()}.json"
+    with path.with_suffix(".partial").open("w") as file:
+        json.dump({"time": time.time(), "requests": requests}, file, default=bytes.hex)
+        file.flush()
+        os.fsync(file.fileno())
+    path.with_suffix(".partial").rename(path)
+    for parent in path.parents[:3]:
+        descriptor = os.open(parent, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+    return path
+
+
+def load_pending_writes(path: Path) -> list[list[Write]]:
+    """Subtracts the age of the file from each TTL, and leaves out the elements that have expired."""
+    saved = json.loads(path.read_text())
+    elapsed_seconds = max(0, int(time.time() - saved["time"]))
+    requests: list[list[Write]] = []
+    for writes in saved["requests"]:
+        requests.append([])
+        for text, hex_values in writes:
+            values = [bytes.fromhex(value) for value in hex_values]
+            if text.startswith("UPDATE") and (ttl := decode_integer(values[1])):
+                if ttl <= elapsed_seconds:
+                    continue
+                values[1] = encode_integer(ttl - elapsed_seconds)
+            requests[-1].append(Write(text, values))
+    return requests
+
+
 class TableCopier:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
+        self.pending_directory = get_pending_directory(arguments)
         self.source = open_session("SOURCE", arguments.source, arguments.source_authority)
         self.target = open_session("TARGET", arguments.target, arguments.target_authority)
         if not (partitioner := self.source.cluster.metadata.partitioner).endswith("Murmur3Partitioner"):
@@ -466,6 +507,13 @@ class TableCopier:
             execute_idempotent(self.target, [writes[-MAX_BATCH_STATEMENT_COUNT:] for writes in requests])
             requests = [writes[:-MAX_BATCH_STATEMENT_COUNT] for writes in requests]
 
+    def repeat_pending_writes(self) -> None:
+        """Precedes the copy. A write of an interrupted run can still take effect, and this run could give
+        its elements other positions unless it finds them in the target."""
+        for path in self.pending_directory.glob("*.json"):
+            self.write_lists(load_pending_writes(path))
+            path.unlink()
+
     def advance_lists(self, copies: list[ListCopy]) -> list[ListCopy]:
         """Does the next read of each list, and returns those that need another one."""
         remaining = []
@@ -488,7 +536,10 @@ class TableCopier:
                     f"column {copy.column} of {format_key(copy.key)} ends differently in the two clusters, "
                     "or keeps changing; stop the writes to lists, and write that list to both clusters"
                 )
-        self.write_lists(requests)
+        if any(requests):
+            pending_file = save_pending_writes(self.pending_directory, requests)
+            self.write_lists(requests)
+            pending_file.unlink(missing_ok=True)
         return remaining
 
     def advance_due_lists(self, copies: list[ListCopy]) -> list[ListCopy]:
@@ -531,6 +582,14 @@ def run_worker(arguments: argparse.Namespace, index: int, progress: RangeProgres
         return progress._replace(lists=copier.advance_lists(progress.lists))
     except Exception as error:  # Not all errors of the driver can be sent to the parent process.
         raise RuntimeError(f"range {index} failed: {error}") from None
+
+
+def run_recovery_worker(arguments: argparse.Namespace) -> None:
+    try:
+        TableCopier(arguments).repeat_pending_writes()
+    except Exception as error:
+        directory = get_pending_directory(arguments)
+        raise RuntimeError(f"the writes that an earlier run left in {directory} failed: {error}") from None
 
 
 def copy_ranges(
@@ -621,6 +680,8 @@ def main() -> None:
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(arguments.jobs, context) as pool, arguments.state.open("a") as state:
         try:
+            if any(get_pending_directory(arguments).glob("*.json")):
+                pool.submit(run_recovery_worker, arguments).result()
             for index, row_count in copy_ranges(pool, arguments, list(names)):
                 total_count += row_count
                 print(names[index], file=state, flush=True)

@@ -5,6 +5,7 @@ import itertools
 import subprocess
 import sys
 import time
+from unittest import mock
 
 import pytest
 from cassandra.concurrent import ExecutionResult
@@ -15,7 +16,8 @@ APPEND = "UPDATE fleet.trucks USING TIMESTAMP %s SET stops = stops + [%s] WHERE 
 
 
 class Migration:
-    def __init__(self, clusters, connect):
+    def __init__(self, clusters, connect, state_file):
+        self.state_file = state_file
         self.hosts = [cluster.get_nodes()[0].host for cluster in clusters]
         self.source, self.target = map(connect, clusters)
         self.tool_sessions = set()
@@ -36,6 +38,7 @@ class Migration:
             target=self.hosts[1],
             source_authority=None,
             target_authority=None,
+            state=self.state_file,
             ranges=1,
             row_ttl=0,
             whole_collections=whole_collections,
@@ -44,6 +47,7 @@ class Migration:
         )
         copier = copy_from_cassandra.TableCopier(arguments)
         self.tool_sessions |= {copier.source, copier.target}
+        copier.repeat_pending_writes()
         lists = copier.copy_range(0).lists
         actions = iter(during_delays)
         while lists:
@@ -59,8 +63,9 @@ class Migration:
 
 
 @pytest.fixture
-def migration(start_cluster, connect):
-    migration = Migration([start_cluster(node_count=1, shard_count=1) for _ in range(2)], connect)
+def migration(start_cluster, connect, tmp_path):
+    clusters = [start_cluster(node_count=1, shard_count=1) for _ in range(2)]
+    migration = Migration(clusters, connect, tmp_path / "state")
     yield migration
     for session in migration.tool_sessions:
         session.cluster.shutdown()
@@ -195,6 +200,54 @@ def test_write_of_an_interrupted_run_does_not_double_a_list(migration, delayed_c
     migration.copy_table(whole_collections)
     copy_from_cassandra.execute_concurrent(*delayed_calls[0])
     assert migration.read_copied_list() == [1, 2, 3]
+
+
+def interrupt_copy(migration, monkeypatch, whole_collections):
+    """With the fixture delayed_calls, the run ends while its write of the list is pending."""
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(
+            copy_from_cassandra,
+            "time",
+            mock.Mock(wraps=time, sleep=mock.Mock(side_effect=KeyboardInterrupt)),
+        )
+        migration.copy_table(whole_collections)
+
+
+def test_pending_write_does_not_double_a_list_that_has_lost_a_prepended_element(
+    migration, delayed_calls, monkeypatch
+):
+    migration.source.execute("UPDATE fleet.trucks USING TIMESTAMP 2000 SET stops = [0] + stops WHERE id = 1")
+    interrupt_copy(migration, monkeypatch, whole_collections=False)
+    migration.source.execute("DELETE stops[0] FROM fleet.trucks WHERE id = 1")
+    migration.copy_table()
+    copy_from_cassandra.execute_concurrent(*delayed_calls[0])
+    assert migration.read_copied_list() == [0, 1, 2]
+    assert list(migration.state_file.parent.glob("state.pending/*/*")) == []
+
+
+def test_pending_write_does_not_double_a_whole_list_that_has_lost_its_first_element(
+    migration, delayed_calls, monkeypatch
+):
+    interrupt_copy(migration, monkeypatch, whole_collections=True)
+    migration.source.execute("DELETE stops[0] FROM fleet.trucks WHERE id = 1")
+    with pytest.raises(ValueError, match="ends differently"):
+        migration.copy_table(whole_collections=True)
+    copy_from_cassandra.execute_concurrent(*delayed_calls[0])
+    assert migration.read_copied_list() == [1, 2]
+
+
+def test_repeated_pending_write_keeps_the_expiry_times(migration, delayed_calls, monkeypatch):
+    prepend = "UPDATE fleet.trucks USING TIMESTAMP %s AND TTL %s SET stops = [%s] + stops WHERE id = 1"
+    migration.source.execute("TRUNCATE fleet.trucks")
+    migration.source.execute(prepend, (2000, 5000, 0))
+    migration.source.execute(prepend, (3000, 500, -1))
+    interrupt_copy(migration, monkeypatch, whole_collections=False)
+    migration.source.execute("DELETE stops[0] FROM fleet.trucks WHERE id = 1")
+    later_time = mock.Mock(wraps=time, time=lambda: time.time() + 1000)
+    monkeypatch.setattr(copy_from_cassandra, "time", later_time)
+    migration.copy_table()
+    stops, (ttl,) = migration.target.execute("SELECT stops, TTL(stops) FROM fleet.trucks").one()
+    assert stops == [0] and 3500 < ttl <= 4000
 
 
 @pytest.mark.parametrize("whole_collections", [False, True])
