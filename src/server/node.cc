@@ -202,7 +202,8 @@ Task<Result<>> Node::load_storage(std::size_t existing_shard_count) {
         .max_open_file_count = std::max(options_.max_open_file_count / shards_.size(), 1UZ),
         .must_exist = shard.index < existing_shard_count,
         .accepts_damage = options_.accept_rollback,
-        .min_purged_write_time = options_.min_purged_write_time.value_or(min_write_time)};
+        .min_purged_write_time = options_.min_purged_write_time.value_or(min_write_time),
+        .scrub_period = options_.scrub_period};
     CO_ASSIGN_OR_RETURN(shard.storage,
                         co_await storage::ShardStorage::load(shard.runtime, *budget_, std::move(options)));
     co_return {};

@@ -48,6 +48,9 @@ struct NodeOptions {
   Duration check_timeout = 30s;
   // See storage::StorageOptions. All nodes must agree, so only tests whose timestamps are counters change it.
   std::optional<std::int64_t> min_purged_write_time;
+  // Every SSTable is read once in this time. It is no multiple of a day, so a node that is down at the same
+  // time of each day or week misses other files each time. Only simulated tests change it.
+  Duration scrub_period = 149h;
   // Only simulated tests lower it, to stand for an older binary.
   FormatVersion newest_format_version = newest_supported_version;
 

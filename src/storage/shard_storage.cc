@@ -122,6 +122,10 @@ Task<Result<>> ShardStorage::make_writable() {
   shard.flusher.start();
   shard.compactions.start();
   shard.tasks.spawn(check_groups_periodically(shard), SchedulingClass::compaction);
+  if (shard.options.scrub_period > Duration()) {
+    shard.tasks.spawn(shard.scrubber.run(shard.options.scrub_period, shard.tasks.get_stop_token()),
+                      SchedulingClass::backup);
+  }
   co_return {};
 }
 
@@ -229,6 +233,9 @@ std::uint64_t ShardStorage::get_memory_limit_bytes() const { return shard_->opti
 StorageStatistics ShardStorage::get_statistics() const {
   StorageStatistics statistics = shard_->statistics;
   statistics.log_bytes = shard_->log.get_size_bytes() + shard_->manifest.get_size_bytes();
+  if (shard_->runtime.version_gate.is_active(4)) {
+    statistics.scrubbed_bytes = shard_->scrubber.get_scrubbed_bytes();
+  }
   return statistics;
 }
 

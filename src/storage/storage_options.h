@@ -1,6 +1,7 @@
 // The options and the counters of one shard's storage. Plain values.
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "base/bytes.h"
@@ -17,10 +18,13 @@ struct StorageOptions {
   bool must_exist = false;                           // A directory without a manifest is damaged, not new.
   bool accepts_damage = false;                       // Keeps the readable part of a damaged log or manifest.
   Timestamp min_purged_write_time = min_write_time;  // Dead data with a lower one is kept.
+  Duration scrub_period{};                           // See FileScrubber. 0: files are not scrubbed.
 };
 
 // Counters are since the start of the process.
 struct StorageStatistics {
+  static constexpr std::array earlier_field_counts{8, 8, 8};
+
   std::uint64_t log_bytes = 0;  // Segments and manifest.
   std::uint64_t memtable_bytes = 0;
   std::uint64_t flush_count = 0;
@@ -29,6 +33,7 @@ struct StorageStatistics {
   std::uint64_t compacted_bytes = 0;
   std::uint64_t cancelled_compaction_count = 0;
   std::uint64_t running_compaction_count = 0;
+  std::uint64_t scrubbed_bytes = 0;  // 0 until format version 4 is active.
 };
 
 }  // namespace tabletdb::storage

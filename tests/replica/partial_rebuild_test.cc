@@ -356,5 +356,19 @@ TEST_F(PartialRebuildOfLargeTablet, SurvivesAPowerLossAfterEachFragment) {
   EXPECT_TRUE(run_until_clean(cluster));
 }
 
+TEST_F(PartialRebuild, ScrubFindsADamagedFileThatNothingReads) {
+  cluster.configure_node(get_node(0), [](server::NodeOptions& options) { options.scrub_period = 1h; });
+  cluster.restart_node(get_node(0));
+  ASSERT_TRUE(cluster.run_until_converged());
+  write_rows({0, 1, 2}, 100);
+  const std::string path = flush_slot(0);
+  corrupt_file(0, path);
+  // The scrub begins after 10 minutes, with the files of the hour before the start.
+  cluster.get_simulation().run_for(11min);
+  EXPECT_EQ(get_shard(0).runtime.sync_points.get_hit_count("storage.file_damaged"), 1);
+  EXPECT_FALSE(std::ranges::contains(list_sstables(cluster, get_node(0)), path));
+  expect_rebuilt(0);
+}
+
 }  // namespace
 }  // namespace tabletdb::test

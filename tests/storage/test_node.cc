@@ -47,6 +47,7 @@ Result<> TestNode::start() {
     StorageOptions options{fmt::format("/node/shard-{}", index), options_.shard_count, options_.memory_bytes,
                            options_.max_open_file_count};
     options.min_purged_write_time = options_.min_purged_write_time;
+    options.scrub_period = options_.scrub_period;
     ASSIGN_OR_RETURN(auto shard, run(ShardStorage::open(get_runtime(), *budget_, options)));
     shards_.push_back(std::move(shard));
   }

@@ -49,6 +49,7 @@ struct NodeOptions {
   std::uint64_t memory_bytes = 64 * mebibyte;
   std::size_t max_open_file_count = 64;
   Timestamp min_purged_write_time = no_timestamp;  // The timestamps of these tests are a counter.
+  Duration scrub_period{};
 };
 
 // The value of a background task, once it has ended.

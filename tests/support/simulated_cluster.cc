@@ -200,6 +200,7 @@ void SimulatedCluster::start_process(Machine& machine, const std::string& host, 
                                    .disk_capacity_bytes = options_.disk_capacity_bytes,
                                    .shard_memory_bytes = options_.shard_memory_bytes,
                                    .min_purged_write_time = options_.min_purged_write_time,
+                                   .scrub_period = {},
                                    .newest_format_version = options_.binary_version};
   if (machine.configure) {
     machine.configure(node_options);

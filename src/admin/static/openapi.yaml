@@ -78,6 +78,7 @@ components:
         flushed_bytes: *count
         compaction_count: *count
         compacted_bytes: *count
+        scrubbed_bytes: *count
         cancelled_compaction_count: *count
         running_compaction_count: *count
     Uploads: &uploads

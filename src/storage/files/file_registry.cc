@@ -92,6 +92,11 @@ Task<Result<std::map<FileId, FilePin>>> FileRegistry::load(bool has_manifest) {
   co_return files;
 }
 
+std::vector<FileId> FileRegistry::list_file_ids(FileId first, FileId last) const {
+  return std::ranges::to<std::vector>(
+      std::views::keys(std::ranges::subrange(entries_.lower_bound(first), entries_.upper_bound(last))));
+}
+
 bool FileRegistry::has_missing_files() const {
   return std::ranges::any_of(damage_.list_damaged_files(), [this](FileId file) {
     const auto entry = entries_.find(file);

@@ -65,6 +65,8 @@ class FileRegistry {
 
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
   [[nodiscard]] bool contains(FileId file) const { return entries_.contains(file); }
+  // Both bounds are inclusive.
+  [[nodiscard]] std::vector<FileId> list_file_ids(FileId first, FileId last) const;
   // True if load() has not found a file of the manifest, and that has not been replaced or dropped since.
   [[nodiscard]] bool has_missing_files() const;
   // Notified when a deletion or a replacement ends.

@@ -4,6 +4,7 @@
 
 #include "storage/compaction/compaction_scheduler.h"
 #include "storage/core/shard_core.h"
+#include "storage/files/file_scrubber.h"
 #include "storage/tablet/replica_map.h"
 #include "storage/write/flusher.h"
 #include "storage/write/received_files.h"
@@ -20,6 +21,7 @@ struct ShardEngine : ShardCore {
 
   ReplicaMap replicas;
   ReceivedFiles received_files{*this};
+  FileScrubber scrubber{runtime, registry};
   Flusher flusher{*this};
   CompactionScheduler compactions{*this, flusher, runtime.executor};
   WritePath writes{*this, replicas, flusher};
