@@ -36,6 +36,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [SSTable blocks: columns without a schema](sstable-block-encoding.md)
 - [Compaction](compaction.md)
 - [Splits and compactions by the block and the column](block-copies.md)
+- [Rewrites on a nearly full disk](rewrites-on-full-disks.md)
 - [A node with 675,000 files](many-files.md)
 - [Merging two replicas on a shard](replica-merge.md)
 - [Levels of the disk budget](disk-budget-levels.md) — *replaced by [disk-space-allocator](disk-space-allocator.md)*
@@ -65,6 +66,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [A replica holds each write whole or not at all](whole-writes.md)
 - [Catch-up and incremental repair](catch-up-and-incremental-repair.md)
 - [Repair by digests](repair-digests.md)
+- [A scrub of local files](file-scrub.md)
 - [Catch-up by files](catch-up-by-files.md)
 - [The batch log](batch-log.md)
 - [Conditional writes and counters](conditional-writes.md)

@@ -9,7 +9,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 - **At full size, relief takes 3.4 times the floor** (1.9 for the median node). The CPU throttle still slows new nodes, and slow machines keep files for the backup ([where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way)).
 - **Restore downloads are not paced,** so at full size they delay heartbeats and the leader changes. They belong in the link's budget.
 - **Request priorities cost goodput:** 0.42 beside a backfill and 0.63 beside scans, against 0.54 and 0.87 before. Requests still fail at 80% of the peak. One trial had 3,575 failed live requests, for an unknown reason ([fair-admission](fair-admission.md)).
-- **Two ways of finding damage became weaker.** A repair of equal replicas reads no file, and a backup no longer downloads the S3 objects that it reuses. Nothing scrubs local files.
+- **A backup no longer downloads the S3 objects that it reuses,** so it finds less damage.
 - [The last check](independent-check-digests-scans-restores.md) left one bug open. The scrub of S3 objects
   never reads a file that exceeds the rest of its budget.
 - The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
@@ -277,7 +277,7 @@ The [small rows](model-small-rows.md) and [private disks](model-disk-limiter.md)
 - The short fault run has not had its 40 consecutive runs under ASan. CI misses its targets of 25 and 15 minutes, or was not measured against them ([ci-scheduling](ci-scheduling.md)).
 - `test_write_overload.py` had a thin margin, with peaks of 462 to 534 of 512 MiB ([whole-writes](whole-writes.md)). With the fair queue it peaked at 389, in one run. No single budget bounds all memory.
 - The simulator backdates writes by at most 1 s, so it barely exercises purge marks, and `lifetime_purge.pml` does not model them.
-- [Digests](repair-digests.md#what-stands-in-the-way) spare no scan under overwrites, nor in a dense catch-up with many backdated rows. Nothing reads cold files to find damage.
+- [Digests](repair-digests.md#what-stands-in-the-way) spare no scan under overwrites, nor in a dense catch-up with many backdated rows.
 - A file that mixes kept and purgeable tombstones can be rewritten up to 16 times after each repair. Read, not run.
 - `server/record_files.cc` stays a second two-slot log ([power-loss-boot](power-loss-boot.md#the-second-two-slot-log)). It sizes and charges its own files, and three frame formats remain, because merging them changes stored bytes ([storage-layers](storage-layers.md)).
 - `Node` still decides whether to trust its disk. The error code `closed` means both "closing" and "outdated record". `is_permanent_error`, `is_transient_transfer_error`, assignments that change

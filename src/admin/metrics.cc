@@ -95,7 +95,8 @@ void add_storage_metrics(MetricWriter& writer, const ShardReport& report) {
   writer.add_metric("memtable_bytes", storage.memtable_bytes, "Memory of memtables.");
   writer.add_metric("flushed_bytes_total", storage.flushed_bytes, "Bytes of flushes.");
   writer.add_metric("compacted_bytes_total", storage.compacted_bytes, "Bytes of compactions.");
-  writer.add_metric("scrubbed_bytes_total", storage.scrubbed_bytes, "Bytes of SSTables that the scrub has read.");
+  writer.add_metric("scrubbed_bytes_total", storage.scrubbed_bytes,
+                    "Bytes of SSTables that the scrub has read.");
   writer.add_metric("running_compactions", storage.running_compaction_count, "Compactions in progress.");
   writer.add_metric("cancelled_compactions_total", storage.cancelled_compaction_count,
                     "Cancelled compactions.");

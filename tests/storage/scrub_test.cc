@@ -68,7 +68,9 @@ TEST_F(Scrub, ReachesEveryFileOfANodeThatRestartsOften) {
 }
 
 TEST_F(Scrub, IsThrottledAndDoesNotDelayTheDeletionOfItsFile) {
-  node.write_and_flush(replica, 1, 300, 2000);
+  node.write(replica,
+             create_insert(0, "row", node.create_random_bytes(280'000), {node.get_next_timestamp()}));
+  node.flush(replica);
   ASSERT_TRUE(node.run_until([&] { return get_scrubbed_bytes() > 0; }, test_scrub_period));
   node.run_for(100ms);
   const std::uint64_t scrubbed_bytes = get_scrubbed_bytes();

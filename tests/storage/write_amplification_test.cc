@@ -73,6 +73,85 @@ TEST(WriteAmplificationOfInsertsTest, TombstonesOfInsertsDoNotRaiseItOnAFullDisk
   EXPECT_LE(measure_write_amplification(958, false, true), 5);
 }
 
+// `replica` is size-tiered.
+class SmallTableAmplificationTest : public testing::Test {
+ protected:
+  void write_static_table() {
+    const ReplicaPointer static_replica = node.create_replica();
+    static_replica->get_compactions().set_options({CompactionStrategy::time_window, time_window});
+    node.write_and_flush(static_replica, 10, 150, 10'000);
+  }
+
+  void occupy_until(std::uint64_t permille) {
+    DiskBudget& budget = node.get_budget();
+    other_data.release();
+    get_value(other_data.grow((budget.get_capacity_bytes() / 1000 * permille) - budget.get_used_bytes()));
+  }
+
+  // Flushes after each call of `write_rows`, once a second.
+  double measure_amplification(std::uint64_t used_permille, const std::function<void()>& write_rows) {
+    replica->get_compactions().set_paused(false);
+    const StorageStatistics start = node.get_storage().get_statistics();
+    for (int second = 0; second < 300; ++second) {
+      occupy_until(used_permille);
+      write_rows();
+      node.flush(replica);
+      node.run_for(1s);
+    }
+    EXPECT_TRUE(node.matches_model(replica));
+    const StorageStatistics end = node.get_storage().get_statistics();
+    const double amplification = 1 + (static_cast<double>(end.compacted_bytes - start.compacted_bytes) /
+                                      static_cast<double>(end.flushed_bytes - start.flushed_bytes));
+    RecordProperty("amplification", fmt::format("{:.2f}", amplification));
+    return amplification;
+  }
+
+  TestNode node{{.capacity_bytes = 256 * mebibyte}};
+  SpaceReservation other_data{node.get_budget(), SpacePriority::committed};
+  ReplicaPointer replica = node.create_replica();
+};
+
+TEST_F(SmallTableAmplificationTest, ExpiredValuesAreRewrittenEagerlyOnlyNearTheWriteLimit) {
+  write_static_table();
+  EXPECT_LE(measure_amplification(955, [&] { node.write_rows(replica, 10, 1000, 100); }), 5);
+  node.run_major_compaction(replica);
+  occupy_until(955);
+  const std::uint64_t live_bytes = replica->get_live_bytes();
+  node.run_for(10s);
+  EXPECT_EQ(replica->get_live_bytes(), live_bytes);
+  occupy_until(960);
+  EXPECT_TRUE(node.run_until([&] { return replica->get_live_bytes() < live_bytes; }, 1s));
+}
+
+TEST_F(SmallTableAmplificationTest, OverwritesDoNotRaiseItOnAFullDisk) {
+  write_static_table();
+  const std::vector<Partition> rows = node.write_rows(replica, 1000, 1000);
+  const auto overwrite_rows = [&] {
+    for (int index = 0; index < 10; ++index) {
+      const Partition& row = rows.at(node.get_random()() % rows.size());
+      node.write(replica, create_insert(row.key.token, row.rows.at(0).clustering_key,
+                                        node.create_random_bytes(1000), {node.get_next_timestamp()}));
+    }
+  };
+  EXPECT_LE(measure_amplification(955, overwrite_rows), 5);
+}
+
+TEST_F(SmallTableAmplificationTest, SmallDeletionsAreMergedRarelyAndLargeOnesStillFreeSpace) {
+  std::vector<Partition> rows;
+  const auto write_and_delete_rows = [&] {
+    rows.append_range(node.write_rows(replica, 10, 1000));
+    node.write(replica, node.create_deletion(rows.back()));
+  };
+  // The merges at growing intervals add about 1 to the amplification of size-tiered compaction.
+  EXPECT_LE(measure_amplification(955, write_and_delete_rows), 6);
+  occupy_until(961);
+  for (const Partition& row : rows) {
+    node.write(replica, node.create_deletion(row));
+  }
+  EXPECT_TRUE(
+      node.run_until([&] { return node.get_budget().can_admit(SpacePriority::write, mebibyte); }, 5s));
+}
+
 INSTANTIATE_TEST_SUITE_P(HasFutureRow, WriteAmplificationTest, testing::Bool());
 
 }  // namespace

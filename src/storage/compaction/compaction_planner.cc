@@ -5,6 +5,7 @@
 
 #include "model/timestamp_range.h"
 #include "storage/compaction/purge_rules.h"
+#include "storage/compaction/space_policy.h"
 #include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
 #include "storage/space/rewrite_limiter.h"
@@ -17,7 +18,8 @@ namespace {
 constexpr std::size_t max_purge_attempt_count = 16;
 // journal/reclaim-and-backpressure.md explains these.
 constexpr std::uint64_t overwrite_divisor = 32;
-constexpr std::uint64_t urgent_overwrite_divisor = 128;
+// Indexed by get_rewrite_pressure().
+constexpr std::array<std::uint64_t, 3> reclaim_divisors = {2, overwrite_divisor, 128};
 // Regular compactions leave this fraction of the disk to splits and major compactions of pinned files.
 constexpr std::uint64_t pinned_headroom_divisor = 12;
 
@@ -207,7 +209,7 @@ class CompactionPlanner {
 
   [[nodiscard]] std::optional<CompactionPlan> plan_rewrite(const std::vector<Run>& runs) {
     const ExpiryCriteria criteria = create_expiry_criteria(shard_, group_);
-    const bool is_space_low = criteria.pressure != SpacePressure::none;
+    const bool is_space_low = shard_.budget.get_pressure() != SpacePressure::none;
     // An estimate can be wrong, so the output of such a rewrite is not considered in the same second.
     const bool is_same_second = state_.last_expiry_time == criteria.now;
     const auto is_candidate = [&](const Run& run) {
@@ -264,11 +266,11 @@ class CompactionPlanner {
     if (std::exchange(state_.sampling_pressure, pressure) != pressure) {
       state_.sampled_files.clear();
     }
-    if (pressure == SpacePressure::none) {
+    if (shard_.budget.get_pressure() == SpacePressure::none) {
+      state_.sampled_files.clear();
       return std::nullopt;
     }
-    const std::uint64_t divisor =
-        pressure == SpacePressure::critical ? urgent_overwrite_divisor : overwrite_divisor;
+    const std::uint64_t divisor = reclaim_divisors.at(std::to_underlying(pressure));
     std::vector<Run> inputs =
         pick_reclaim_inputs(runs, group_.policy.options, shard_.sizes, divisor, state_.sampled_files);
     if (inputs.empty()) {
@@ -292,7 +294,7 @@ class CompactionPlanner {
 
 ExpiryCriteria create_expiry_criteria(const ShardCore& shard, const GroupContents& group) {
   return {shard.runtime.cluster_clock.get_lower_bound_seconds(), group.policy.lifetime_horizon,
-          group.policy.options, shard.budget.get_pressure()};
+          group.policy.options, get_rewrite_pressure(shard)};
 }
 
 PlanningResult plan_compaction(const ShardCore& shard, GroupContents& group, CompactionKind kind) {

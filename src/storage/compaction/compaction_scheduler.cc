@@ -2,6 +2,7 @@
 
 #include "runtime/scoped_timer.h"
 #include "storage/compaction/compaction_planner.h"
+#include "storage/compaction/space_policy.h"
 #include "storage/core/shard_core.h"
 #include "storage/files/file_stream.h"
 #include "storage/retry_policy.h"
@@ -18,6 +19,8 @@ constexpr std::uint64_t throttle_quantum_bytes = 16 * kibibyte;
 constexpr Duration preemption_delay = 1s;
 // Each flush can waste a block of the last free space until its group has been merged.
 constexpr std::size_t max_dead_data_flush_count = 8;
+// A merge of deletions has paid for itself if it has freed this fraction of the group.
+constexpr std::uint64_t deletion_yield_divisor = 8;
 
 bool may_have_work(const GroupContents& group, CompactionKind kind) {
   if (group.policy.is_paused || group.is_merging || group.compaction.is_delayed[kind] ||
@@ -39,6 +42,17 @@ bool may_hold_deleted_data(const GroupContents& group) {
          group.children.empty() &&
          std::ranges::any_of(group.files, &FileInfo::may_have_deletions, &FilePin::get_info) &&
          group_into_runs(group.list_files()).size() > 1;
+}
+
+void check_deletion_yield(GroupContents& group) {
+  CompactionState& state = group.compaction;
+  if (state.size_before_deletion_merge == 0 || state.is_major_pending()) {
+    return;
+  }
+  const std::uint64_t old_bytes = std::exchange(state.size_before_deletion_merge, 0);
+  if (group.files.get_size_bytes() + (old_bytes / deletion_yield_divisor) <= old_bytes) {
+    state.dead_data_flushes = state.deletion_merges = {};
+  }
 }
 
 // A split comes first, because a move may wait for it.
@@ -72,6 +86,17 @@ Task<> CompactionScheduler::check_groups(std::vector<std::shared_ptr<CompactionG
   const auto has_expired_values = [&](const FilePin& file) {
     return file.get_info().min_expiry_time <= now && estimate_expired_value_bytes(file.get_info(), now) > 0;
   };
+  if (pressure != SpacePressure::none) {
+    shard_.has_few_volatile_files = co_await has_few_volatile_files(shard_, groups);
+  }
+  const auto try_begin_attempt = [this](ReclaimBackoff& backoff) {
+    const TimePoint time = shard_.runtime.executor.get_time();
+    if (time >= backoff.next_time) {
+      backoff.record_attempt(time);
+      return true;
+    }
+    return is_write_limit_near(shard_.budget);
+  };
   std::size_t flush_count = 0;
   for (const std::shared_ptr<CompactionGroup>& pointer : groups) {
     co_await maybe_yield();
@@ -80,15 +105,18 @@ Task<> CompactionScheduler::check_groups(std::vector<std::shared_ptr<CompactionG
       continue;
     }
     GroupContents& group = **holder;
+    check_deletion_yield(group);
     if (pressure == SpacePressure::critical) {
-      if (may_hold_deleted_data(group)) {
+      if (may_hold_deleted_data(group) && try_begin_attempt(group.compaction.deletion_merges)) {
+        group.compaction.size_before_deletion_merge = group.files.get_size_bytes();
         shard_.runtime.sync_points.mark("storage.compaction.reclaims_deletions");
         ++group.compaction.requested_major_count;
         group.compaction.was_reclaim_unproductive = false;
       } else if (flush_count < max_dead_data_flush_count &&
                  (!group.compaction.is_major_pending() ||
                   group.compaction.is_delayed[CompactionKind::major]) &&
-                 group.flush.running_count == 0 && group.memtables.may_have_dead_data(now)) {
+                 group.flush.running_count == 0 && group.memtables.may_have_dead_data(now) &&
+                 try_begin_attempt(group.compaction.dead_data_flushes)) {
         ++flush_count;
         flusher_.request_flush(*holder);
       }

@@ -57,6 +57,17 @@ struct CompactionPolicy {
   std::uint64_t repaired_version = 0;        // Files with a lower epoch are repaired.
 };
 
+// Spaces the attempts to free deleted data while they free little.
+struct ReclaimBackoff {
+  TimePoint next_time = TimePoint::min();
+  Duration delay = 1s;
+
+  void record_attempt(TimePoint now) {
+    next_time = now + delay;
+    delay = std::min<Duration>(4 * delay, 24h);
+  }
+};
+
 // Written by the CompactionScheduler.
 struct CompactionState {
   ByCompactionKind<std::shared_ptr<CompactionClaim>> claims;
@@ -71,6 +82,9 @@ struct CompactionState {
   Timestamp major_cursor = no_timestamp;  // See pick_major_pass().
   bool has_unmerged_deletions = true;     // Tombstones may have been added since the last major compaction.
   bool is_blocked = false;                // The next periodic check schedules the group.
+  ReclaimBackoff dead_data_flushes;
+  ReclaimBackoff deletion_merges;
+  std::uint64_t size_before_deletion_merge = 0;  // 0 once its yield has been checked.
   // Flushes and compactions that were started only to purge, since the horizon last changed.
   std::size_t purge_attempt_count = 0;
   bool was_reclaim_unproductive = false;  // The last sample of overwrites found few.

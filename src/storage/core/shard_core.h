@@ -33,6 +33,7 @@ struct ShardCore {
   const StorageSizes sizes =
       derive_storage_sizes(budget.get_capacity_bytes() / options.shard_count, options.memory_bytes);
   StorageStatistics statistics;
+  bool has_few_volatile_files = false;  // At the last check under pressure; see space_policy.h.
   Gate operations;
   TaskGroup tasks{runtime.executor};
   DiskHealth health{runtime.executor};

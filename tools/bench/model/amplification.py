@@ -56,6 +56,7 @@ def sample_levels(cluster: ModelCluster, seconds: float) -> list[float]:
             max((node["live_bytes"] + node["log_bytes"]) / node["capacity_bytes"] for node in nodes)
         )
         time.sleep(0.2)
+    logging.info("levels in percent: %s", " ".join(f"{100 * level:.1f}" for level in levels[::5]))
     return levels
 
 
@@ -97,8 +98,10 @@ def measure_amplification(variant: Variant, hardware: Hardware, directory: Path)
         with warmup.start(cluster, first_vehicle=1_000_000, **mix) as process:
             logging.info("writing windows of %d s until the first have expired", window_seconds)
             time.sleep(ttl_seconds)
+            # The level of a size-tiered table rises and falls with its largest runs, which last about a TTL.
+            cycle_seconds = window_seconds if variant.schema == "positions" else ttl_seconds
             for _ in range(TOP_UP_ROUND_COUNT):
-                missing_level = variant.fill_fraction - max(sample_levels(cluster, window_seconds))
+                missing_level = variant.fill_fraction - max(sample_levels(cluster, cycle_seconds))
                 blobs.write_blobs(cluster, 0.9 * max(0, missing_level) * node_bytes * len(cluster.nodes))
             time.sleep(window_seconds)
             process.process.terminate()

@@ -71,6 +71,7 @@ def measure_scale_out(cluster: ModelCluster, added_racks: list[int], expiring_le
     }
     floor_seconds = max(floors.values())
 
+    logging.info("adding %d nodes; the floor is %.1f s", len(added_racks), floor_seconds)
     timeline = Timeline(cluster)
     start_time, start_wall_time = time.monotonic(), time.time()
     cluster.start_nodes(added_racks)
