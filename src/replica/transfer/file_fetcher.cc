@@ -81,17 +81,20 @@ Task<Result<Bytes>> FileFetcher::read(ShardAddress source, FileId file, std::uin
   const rpc::CallOptions options{
       .timeout = transfer_call_timeout, .channel = rpc::Channel::bulk, .stop = stop};
   Bytes bytes;
-  bytes.reserve(size_bytes);
   while (bytes.size() < size_bytes) {
     ReadFileRequest request{file, offset + bytes.size(),
                             std::min(size_bytes - bytes.size(), max_transfer_read_bytes), kind_};
     CO_ASSIGN_OR_RETURN(auto grant, co_await acquire_grant(source.node, priority, request.size_bytes, stop));
     request.size_bytes = grant ? grant->get_bytes() : request.size_bytes;
-    CO_ASSIGN_OR_RETURN(const FileExtent extent, co_await receiver_.shard.rpc.call(source, request, options));
+    CO_ASSIGN_OR_RETURN(FileExtent extent, co_await receiver_.shard.rpc.call(source, request, options));
     if (grant) {
       grant->complete(extent.bytes.size(), extent.service_time);
       required_bytes_ -= std::min(required_bytes_, extent.bytes.size());
     }
+    if (bytes.empty() && extent.bytes.size() == size_bytes) {
+      co_return std::move(extent.bytes);
+    }
+    bytes.reserve(size_bytes);
     bytes += extent.bytes;
   }
   co_return bytes;

@@ -14,7 +14,7 @@ FilePin::FilePin(RegistryEntry& entry, FileHolder holder) : entry_(&entry, Relea
 
 void FilePin::Release::operator()(RegistryEntry* entry) const { entry->registry.release_pin(*entry, holder); }
 
-std::string FilePin::get_path() const { return entry_->registry.get_path(entry_->info.id); }
+std::string FilePin::get_path() const { return entry_->registry.get_path(*entry_); }
 
 Task<Result<Bytes>> FilePin::read(std::uint64_t offset, std::size_t size) const {
   return entry_->registry.read_file(*entry_, offset, size);

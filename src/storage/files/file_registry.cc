@@ -112,10 +112,15 @@ Task<> FileRegistry::close() {
 }
 
 std::string FileRegistry::get_path(FileId file) const {
-  if (const auto entry = entries_.find(file); entry != entries_.end() && entry->second.partial_of) {
-    return fmt::format("{}/{}.{}{}", directory_, *entry->second.partial_of, file, partial_extension);
-  }
-  return fmt::format("{}/{}{}", directory_, file, file_extension);
+  const auto entry = entries_.find(file);
+  return entry != entries_.end() ? get_path(entry->second)
+                                 : fmt::format("{}/{}{}", directory_, file, file_extension);
+}
+
+std::string FileRegistry::get_path(const RegistryEntry& entry) const {
+  return entry.partial_of
+             ? fmt::format("{}/{}.{}{}", directory_, *entry.partial_of, entry.info.id, partial_extension)
+             : fmt::format("{}/{}{}", directory_, entry.info.id, file_extension);
 }
 
 RegistryEntry& FileRegistry::get_or_add_entry(const FileInfo& info) {
@@ -150,7 +155,7 @@ FilePin FileRegistry::add_partial_file(FileId file, FileId temporary_id, std::ui
 
 Task<Result<>> FileRegistry::charge_file(RegistryEntry& entry) {
   CO_ASSIGN_OR_RETURN(const FileStatus status,
-                      co_await runtime_.file_system.get_file_status(get_path(entry.info.id)));
+                      co_await runtime_.file_system.get_file_status(get_path(entry)));
   entry.charge = budget_.add_charge(
       {entry.info.id, status.inode, round_up_to_blocks(status.size_bytes) + status.metadata_bytes},
       entry.reservation);
@@ -246,7 +251,7 @@ std::uint64_t FileRegistry::sum_held_bytes(const std::vector<FileInfo>& files, F
 Task<Result<Bytes>> FileRegistry::read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size) {
   std::shared_ptr<File> descriptor = descriptors_.find_descriptor(entry);
   if (!descriptor) {
-    auto file = co_await runtime_.file_system.open_file(get_path(entry.info.id), OpenMode::read);
+    auto file = co_await runtime_.file_system.open_file(get_path(entry), OpenMode::read);
     if (!file && file.error().code == ErrorCode::not_found) {
       co_return damage_.mark_damaged(entry.info.id, file.error());
     }
@@ -320,8 +325,8 @@ Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
   // A failed edit may list the file.
   CO_RETURN_IF_ERROR(co_await manifest_.discard_failed_edits());
   const bool is_gradual = entry.info.size_bytes > min_gradual_deletion_bytes && !budget_.is_nearly_full();
-  auto removal = is_gradual ? runtime_.file_system.remove_file_gradually(get_path(entry.info.id))
-                            : runtime_.file_system.remove_file(get_path(entry.info.id));
+  auto removal = is_gradual ? runtime_.file_system.remove_file_gradually(get_path(entry))
+                            : runtime_.file_system.remove_file(get_path(entry));
   co_return ignore_not_found(co_await removal);
 }
 

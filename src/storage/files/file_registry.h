@@ -78,6 +78,7 @@ class FileRegistry {
   friend FilePin;
   friend class FileOutput;
 
+  [[nodiscard]] std::string get_path(const RegistryEntry& entry) const;
   RegistryEntry& get_or_add_entry(const FileInfo& info);
   Task<Result<>> charge_file(RegistryEntry& entry);
   // Call when the entry was added, was charged, or has entered or left a live set.
