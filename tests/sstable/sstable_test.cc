@@ -189,7 +189,11 @@ TEST_F(SSTableTest, CachedFilterExcludesOnlyAbsentPartitions) {
     const auto chunks = generate_positions({.vehicle_count = vehicle_count, .rows_per_partition = row_count});
     const auto file = write_memory_file(chunks, vehicle_count);
     const auto may_contain = [&](const PartitionKey& key) {
-      return reader.may_contain(file->info.id, key.token, encode_position(key, {}));
+      // The other two files are not cached.
+      const std::vector<bool> results =
+          reader.check_filters(std::array{FileId{}, file->info.id, FileId{0, 7}}, key);
+      EXPECT_TRUE(results.at(0) && results.at(2));
+      return results.at(1);
     };
     EXPECT_TRUE(may_contain({0, "absent"}));
     std::size_t false_match_count = 0;

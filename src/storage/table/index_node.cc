@@ -115,6 +115,21 @@ bool IndexNode::may_contain(Token token) const {
                            [&](std::size_t index, int mask) { return (filter_[index] & mask) != 0; });
 }
 
+void IndexNode::prefetch_search(Token token) const {
+  if (!is_leaf()) {
+    __builtin_prefetch(separators_.get_data(0, 0).data());
+    __builtin_prefetch(offsets_.data());
+    __builtin_prefetch(sizes_.data());
+    return;
+  }
+  // Each probe excludes half of the absent tokens.
+  int remaining_count = 3;
+  visit_filter_bits(token, filter_.size(), [&](std::size_t index, int /*mask*/) {
+    __builtin_prefetch(&filter_[index]);
+    return --remaining_count > 0;
+  });
+}
+
 std::optional<std::uint64_t> IndexNode::find_digest(SectionLocation child) const {
   const std::size_t index = std::ranges::lower_bound(offsets_, child.offset) - offsets_.begin();
   return index < digests_.size() && offsets_[index] == child.offset ? std::optional(digests_[index])

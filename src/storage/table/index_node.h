@@ -42,6 +42,14 @@ class IndexNode {
   [[nodiscard]] const ClusteringRange& get_clustering_bounds() const { return clustering_bounds_; }
   // Wrongly true for about 1% of absent tokens. REQUIRES: is_leaf().
   [[nodiscard]] bool may_contain(Token token) const;
+  // Start to load what is_leaf() reads, and then what may_contain() or find_child() does, into the CPU's
+  // cache.
+  void prefetch_members() const {
+    __builtin_prefetch(&separators_);
+    __builtin_prefetch(&offsets_);
+    __builtin_prefetch(&filter_);
+  }
+  void prefetch_search(Token token) const;
   // The first child whose separator is not less than `position`.
   [[nodiscard]] std::optional<SectionLocation> find_child(BytesView position) const;
   // Returns nothing if the file has no digests, or no block at `child`.

@@ -1,5 +1,9 @@
 #include "storage/table/section_cache.h"
 
+#include <ranges>
+
+#include "storage/table/index_node.h"
+
 namespace tabletdb::storage {
 namespace {
 
@@ -17,6 +21,25 @@ const SectionCache::Section* SectionCache::find(const Key& key) {
   }
   entries_.splice(entries_.begin(), entries_, found->second);
   return &found->second->section;
+}
+
+void SectionCache::find_index_nodes(std::span<const Key> keys, std::span<const IndexNode*> nodes) {
+  std::vector<Entry*> entries(keys.size());
+  for (auto [key, entry] : std::views::zip(keys, entries)) {
+    if (const auto found = entry_by_key_.find(key); found != entry_by_key_.end()) {
+      entry = &*found->second;
+      __builtin_prefetch(&entry->section);
+    }
+  }
+  for (auto [entry, node] : std::views::zip(entries, nodes)) {
+    const auto* section =
+        std::get_if<std::shared_ptr<const IndexNode>>(entry != nullptr ? &entry->section : nullptr);
+    node = section != nullptr ? section->get() : nullptr;
+    if (node != nullptr) {
+      entry->has_second_chance = true;
+      node->prefetch_members();
+    }
+  }
 }
 
 bool SectionCache::record_miss(const Key& key) {
@@ -45,9 +68,14 @@ void SectionCache::set_capacity_bytes(std::size_t capacity_bytes) {
 }
 
 void SectionCache::evict_sections(std::size_t max_size_bytes) {
-  for (; size_bytes_ > max_size_bytes; entries_.pop_back()) {
+  while (size_bytes_ > max_size_bytes) {
+    if (std::exchange(entries_.back().has_second_chance, false)) {
+      entries_.splice(entries_.begin(), entries_, std::prev(entries_.end()));
+      continue;
+    }
     size_bytes_ -= entries_.back().size_bytes;
     entry_by_key_.erase(entries_.back().key);
+    entries_.pop_back();
   }
 }
 

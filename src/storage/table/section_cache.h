@@ -4,6 +4,7 @@
 
 #include <list>
 #include <memory>
+#include <span>
 #include <variant>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -31,6 +32,10 @@ class SectionCache {
 
   // Returns nullptr on a miss. The pointer is valid until the next insertion or change of capacity.
   [[nodiscard]] const Section* find(const Key& key);
+  // Sets each of `nodes` to the IndexNode of its key, or to nullptr. They are valid as the result of find()
+  // is. The lookups miss the CPU's cache together, and do not reorder the entries: each gets a second chance
+  // when it is the oldest.
+  void find_index_nodes(std::span<const Key> keys, std::span<const IndexNode*> nodes);
   // Remembers a miss of `key`, and returns true if an earlier one is still remembered.
   [[nodiscard]] bool record_miss(const Key& key);
   // Does nothing if the key is present, or if the section would displace a large part of the cache.
@@ -51,6 +56,7 @@ class SectionCache {
     Key key;
     Section section;
     std::size_t size_bytes = 0;
+    bool has_second_chance = false;
   };
 
   void evict_sections(std::size_t max_size_bytes);

@@ -276,17 +276,47 @@ Task<Result<ClusteringRange>> SSTableReader::load_clustering_bounds(std::shared_
   co_return root->get_clustering_bounds();
 }
 
-bool SSTableReader::may_contain(FileId file, Token token, BytesView position) {
-  const auto find_node = [&](std::uint64_t offset) {
-    const auto* node = std::get_if<std::shared_ptr<const IndexNode>>(cache_->find({file, offset}));
-    return node != nullptr ? node->get() : nullptr;
-  };
-  const IndexNode* node = find_node(SectionCache::root_offset);
-  if (node != nullptr && !node->is_leaf()) {
-    const std::optional<SectionLocation> leaf = node->find_child(position);
-    node = leaf ? find_node(leaf->offset) : nullptr;
+// A tablet has a file for each time window, and hardly any of their nodes is in the CPU's cache. So each step
+// is taken for all files, whose misses then overlap.
+std::vector<bool> SSTableReader::check_filters(std::span<const FileId> files, const PartitionKey& key) {
+  std::vector<SectionCache::Key> keys;
+  keys.reserve(files.size());
+  for (const FileId file : files) {
+    keys.emplace_back(file, SectionCache::root_offset);
   }
-  return node == nullptr || !node->is_leaf() || node->may_contain(token);
+  std::vector<const IndexNode*> nodes(files.size());
+  const auto find_nodes = [&] {
+    cache_->find_index_nodes(keys, nodes);
+    for (const IndexNode* node : nodes) {
+      if (node != nullptr) {
+        node->prefetch_search(key.token);
+      }
+    }
+  };
+  find_nodes();
+  std::vector<bool> results(files.size(), true);
+  std::vector<std::size_t> leaf_file_indexes;
+  Bytes position;
+  keys.clear();
+  for (const auto [index, root] : std::views::enumerate(nodes)) {
+    if (root != nullptr && root->is_leaf()) {
+      results[index] = root->may_contain(key.token);
+    } else if (root != nullptr) {
+      if (position.empty()) {
+        position = encode_position(key, {});
+      }
+      if (const std::optional<SectionLocation> leaf = root->find_child(position)) {
+        keys.emplace_back(files[index], leaf->offset);
+        leaf_file_indexes.push_back(index);
+      }
+    }
+  }
+  nodes.resize(keys.size());
+  find_nodes();
+  for (const auto [index, leaf] : std::views::zip(leaf_file_indexes, nodes)) {
+    results[index] = leaf == nullptr || !leaf->is_leaf() || leaf->may_contain(key.token);
+  }
+  return results;
 }
 
 Semaphore& SSTableReader::get_large_merge_permits() { return cache_->get_large_merge_permits(); }

@@ -53,9 +53,9 @@ class SSTableReader {
   [[nodiscard]] std::shared_ptr<const ClusteringRange> find_clustering_bounds(FileId file);
   // The same, but loads the root into the cache.
   Task<Result<ClusteringRange>> load_clustering_bounds(std::shared_ptr<ByteSource> source, FileInfo file);
-  // False if the file's cached filter shows that it lacks the partition. Costs far less than a stream.
-  // `position` is encode_position() of the partition's start.
-  [[nodiscard]] bool may_contain(FileId file, Token token, BytesView position);
+  // For each file, false if its cached filter shows that it lacks the partition. Costs far less than a
+  // stream.
+  [[nodiscard]] std::vector<bool> check_filters(std::span<const FileId> files, const PartitionKey& key);
 
   // Held by a read whose merge has large rows of many files in memory.
   [[nodiscard]] Semaphore& get_large_merge_permits();

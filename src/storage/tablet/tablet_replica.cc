@@ -116,19 +116,27 @@ Task<Result<ReadResult>> TabletReplica::read(const ReadCommand& command) {
 std::vector<SourceFile> TabletReplica::pin_read_files(TokenInterval tokens, Timestamp min_timestamp,
                                                       const TimestampLimit& limit,
                                                       const Bytes* partition_key) const {
-  const Bytes position =
-      partition_key != nullptr ? encode_position({tokens.first, *partition_key}, {}) : Bytes();
-  const auto may_contain_key = [&](FileId file) {
-    return partition_key == nullptr || shard_.reader.may_contain(file, tokens.first, position);
-  };
-  std::vector<SourceFile> files;
+  std::vector<const FilePin*> candidates;
+  std::vector<FileId> ids;
+  candidates.reserve(get_file_count());
+  ids.reserve(get_file_count());
   for (const GroupContents& group : state_->get_groups()) {
     for (const FilePin& file : group.files) {
-      if (overlaps(file.get_info(), tokens.first, tokens.last) &&
-          file.get_info().max_timestamp >= min_timestamp && !limit.excludes(file.get_info()) &&
-          may_contain_key(file.get_info().id)) {
-        files.emplace_back(file.get_info(), create_byte_source(file.clone(FileHolder::reader)));
+      if (const FileInfo& info = file.get_info(); overlaps(info, tokens.first, tokens.last) &&
+                                                  info.max_timestamp >= min_timestamp &&
+                                                  !limit.excludes(info)) {
+        candidates.push_back(&file);
+        ids.push_back(info.id);
       }
+    }
+  }
+  const std::vector<bool> is_needed = partition_key != nullptr && !ids.empty()
+                                          ? shard_.reader.check_filters(ids, {tokens.first, *partition_key})
+                                          : std::vector(ids.size(), true);
+  std::vector<SourceFile> files;
+  for (const auto [index, file] : std::views::enumerate(candidates)) {
+    if (is_needed[index]) {
+      files.emplace_back(file->get_info(), create_byte_source(file->clone(FileHolder::reader)));
     }
   }
   return files;
