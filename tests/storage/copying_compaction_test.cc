@@ -1,5 +1,6 @@
 // Compactions and splits that copy blocks and slices must store what the rules for rows give.
 #include "model/dropped_columns.h"
+#include "model/reconcile.h"
 #include "storage/files/file_stream.h"
 #include "tests/sstable/random_files.h"
 #include "tests/storage/test_node.h"
@@ -151,6 +152,14 @@ class TimeSeriesCompactionTest : public testing::Test {
 
   std::size_t get_hit_count(const std::string& name) { return node.get_sync_points().get_hit_count(name); }
 
+  std::size_t count_stored_rows() {
+    std::size_t row_count = 0;
+    for (const FileInfo& file : node.list_live_files(replica)) {
+      row_count += file.row_count;
+    }
+    return row_count;
+  }
+
   TestNode node{{.capacity_bytes = gibibyte}};
   ReplicaPointer replica = node.create_replica();
 };
@@ -166,6 +175,71 @@ TEST_F(TimeSeriesCompactionTest, ASplitCopiesBlocksThatLateRowsOfAnotherWindowOv
   EXPECT_EQ(get_hit_count("storage.output.copied_block"), partition_count * window_count);
   EXPECT_EQ(get_hit_count("storage.compaction.split.before_publish"), 1);
   EXPECT_TRUE(node.matches_model(replica));
+}
+
+TEST_F(TimeSeriesCompactionTest, AMajorCompactionCopiesBlocksThatLateRowsOfAnotherWindowOverlap) {
+  write_windows(1, 1000);
+  for (std::size_t partition = 0; partition < partition_count; ++partition) {
+    // One of the rows is an overwrite.
+    write_row(partition, get_key(0, 5) + (partition == 3 ? "" : "late"), 1, 10);
+  }
+  node.flush(replica);
+  const Dataset expected = node.read_stored_data(replica);
+  node.run_major_compaction(replica);
+  // The first block of the late rows is still offered when the merge reaches the first partition.
+  EXPECT_EQ(get_hit_count("storage.output.copied_block"), partition_count - 2);
+  EXPECT_TRUE(read_live_files(node, {replica}) == expected);
+  EXPECT_EQ(count_stored_rows(), (partition_count * (rows_per_window + 1)) - 1);
+}
+
+// Every other file has its own range of keys. The others have late rows, of which a few overwrite or delete.
+// In odd rounds the windows are random, so late rows can be in the window of the block that they overlap.
+TEST_F(TimeSeriesCompactionTest, MajorCompactionsOfLateWritesStoreWhatTheRulesForRowsGive) {
+  Random& random = node.get_random();
+  for (std::size_t round = 0; round < 64; ++round) {
+    SCOPED_TRACE(fmt::format("round {}", round));
+    replica = node.create_replica();
+    replica->get_compactions().set_options({CompactionStrategy::time_window, 1s});
+    const std::size_t file_count = round % 8 == 0 ? 40 : 2 + (round % 3);  // More than one pass takes.
+    const std::size_t row_count = round % 8 == 0 ? 100 : 200;
+    for (std::size_t file = 0; file < file_count; ++file) {
+      const Timestamp start = get_timestamp(round % 2 == 0 ? file : random() % file_count);
+      const auto draw_old_key = [&] { return get_key(random() % (file + 1) / 2 * 2, random() % row_count); };
+      for (std::size_t partition = 0; partition < 2; ++partition) {
+        const Liveness liveness{start + node.get_next_timestamp()};
+        Partition write = create_partition_deletion(get_token(partition), {});
+        const auto add_row = [&](const Bytes& key) {
+          merge_partition(
+              write, create_insert(write.key.token, key, node.create_random_bytes(file % 2 == 0 ? 400 : 5000),
+                                   liveness));
+        };
+        for (std::size_t row = 0; file % 2 == 0 && row < row_count; ++row) {
+          add_row(get_key(file, row));
+        }
+        for (std::size_t count = file % 2 * (1 + (random() % 20)); count > 0; --count) {
+          add_row(draw_old_key() + (random() % 10 == 0 ? "" : "late"));
+        }
+        const Tombstone deletion{liveness.timestamp - 1, node.get_wall_seconds()};
+        if (const Bytes key = draw_old_key(); random() % 12 == 0) {
+          write.range_tombstones = {{{key, key.substr(0, 5) + "9"}, deletion}};
+        } else if (random() % 12 == 0) {
+          merge_partition(write, {.key = write.key, .rows = {{.clustering_key = key, .deletion = deletion}}});
+        } else if (random() % (2 * file_count) == 0) {
+          write.deletion = deletion;
+        }
+        normalize_partition(write);
+        node.write(replica, write);
+      }
+      node.flush(replica);
+    }
+    const Dataset expected = node.read_stored_data(replica);
+    node.run_major_compaction(replica);
+    ASSERT_TRUE(read_live_files(node, {replica}) == expected);
+    ASSERT_TRUE(node.matches_model(replica));
+    ASSERT_EQ(count_stored_rows(),
+              expected.begin()->second.rows.size() + expected.rbegin()->second.rows.size());
+  }
+  EXPECT_GT(get_hit_count("storage.output.copied_block"), 100);
 }
 
 TEST_F(TimeSeriesCompactionTest, AMajorCompactionReadsOnlyTheLaterWindowsThatCanHideData) {
@@ -184,11 +258,8 @@ TEST_F(TimeSeriesCompactionTest, AMajorCompactionReadsOnlyTheLaterWindowsThatCan
   node.run_major_compaction(replica);
   EXPECT_GT(get_hit_count("storage.compaction.skipped_shadows"), 0);
   EXPECT_TRUE(node.matches_model(replica));
-  std::size_t row_count = 0;
-  for (const FilePin& file : get_value(replica->get_exporter().take_snapshot(FileHolder::reader)).files) {
-    row_count += file.get_info().row_count;
-  }
-  EXPECT_EQ(row_count, ((partition_count - 1) * window_count * rows_per_window) - rows_per_window - 1);
+  EXPECT_EQ(count_stored_rows(),
+            ((partition_count - 1) * window_count * rows_per_window) - rows_per_window - 1);
 }
 
 TEST(CopyingCompactionTest, ASplitStoresWhatTheRulesForRowsGive) {

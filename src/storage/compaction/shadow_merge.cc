@@ -69,6 +69,9 @@ class TimeFilterStream final : public PartitionStream {
   }
   void set_chunk_format(ChunkFormat format) override { source_->set_chunk_format(format); }
   void skip_offered_block() override { source_->skip_offered_block(); }
+  void set_separation_check(const SeparationCheck& is_separate) override {
+    source_->set_separation_check(is_separate);
+  }
   [[nodiscard]] bool has_overwrites() const override { return source_->has_overwrites(); }
 
  private:

@@ -23,6 +23,20 @@ std::size_t find_slice_end(const RowSlice& slice, const std::optional<Bytes>& bo
   return bound && slice.first < slice.last ? slice.find_lower_bound(*bound) : slice.last;
 }
 
+// True if none of the rows of `slice` has a key of `block`. REQUIRES: `block` has one piece, with rows.
+bool has_other_keys(const RowSlice& slice, const DataBlock& block) {
+  const BytesColumn& keys = block.get_rows().clustering_keys;
+  std::size_t index = 0;
+  for (std::size_t row = slice.find_lower_bound(keys[0]); row < slice.last; ++row) {
+    const BytesView key = slice.rows->clustering_keys[row];
+    index = keys.find_lower_bound(key, index, keys.get_count());
+    if (index < keys.get_count() && keys[index] == key) {
+      return false;
+    }
+  }
+  return true;
+}
+
 // One source of a merge, and the part of its current chunk that the merge has not taken yet.
 struct MergeInput {
   std::unique_ptr<PartitionStream> stream;
@@ -65,6 +79,24 @@ struct MergeInput {
     const auto order = std::pair(key.token, BytesView(key.bytes)) <=>
                        std::pair(block.get_token(piece), block.get_partition_key(piece));
     return order < 0 || (order == 0 && get_data_start() <= block.get_bounds().end);
+  }
+
+  // True if the input's data up to the end of `block` is in this chunk, needs no reconciling with the block,
+  // and goes to other files, as the late rows of a time series do. REQUIRES: both begin in one partition.
+  [[nodiscard]] bool is_separate_from(const DataBlock& block, const SeparationCheck& is_separate) const {
+    const RowColumns& block_rows = block.get_rows();
+    const Bytes& end = block.get_bounds().end;
+    if (block.get_piece_count() != 1 || block.has_header(0) || block_rows.get_row_count() == 0 ||
+        chunk.offered_block != nullptr || !chunk.partition.is_empty() ||
+        (chunk.bound && *chunk.bound <= end)) {
+      return false;
+    }
+    const TimeBounds times = block_rows.compute_times(0, block_rows.get_row_count()).bounds;
+    return std::ranges::all_of(chunk.row_slices, [&](RowSlice slice) {
+      slice.last = find_slice_end(slice, end);
+      return slice.first == slice.last ||
+             (is_separate(times, slice.estimate_times().bounds) && has_other_keys(slice, block));
+    });
   }
 
   // REQUIRES: `bound` is not after chunk.bound.
@@ -152,6 +184,8 @@ class MergingStream final : public PartitionStream {
     }
   }
 
+  void set_separation_check(const SeparationCheck& is_separate) override { is_separate_ = is_separate; }
+
   [[nodiscard]] bool has_overwrites() const override { return has_overwrites_; }
 
  private:
@@ -187,8 +221,8 @@ class MergingStream final : public PartitionStream {
     std::ranges::push_heap(heap_, std::greater(), get_key);
   }
 
-  // Moves the inputs at the least partition key to active_. If one offers a block that no other input
-  // overlaps, it becomes the only element of consumed_. Returns false if offers were declined, whose inputs
+  // Moves the inputs at the least partition key to active_. If one offers a block that needs no merge with
+  // another, it becomes the only element of consumed_. Returns false if offers were declined, whose inputs
   // are then in consumed_.
   bool try_activate_inputs() {
     active_.clear();
@@ -209,7 +243,11 @@ class MergingStream final : public PartitionStream {
       const auto overlaps_block = [&](const MergeInput* other) {
         return other != input && other->may_overlap(*input->chunk.offered_block->outline);
       };
-      return has_offer(input) && std::ranges::none_of(active_, overlaps_block) &&
+      const auto needs_merge = [&](const MergeInput* other) {
+        return overlaps_block(other) &&
+               !(is_separate_ && other->is_separate_from(*input->chunk.offered_block->outline, is_separate_));
+      };
+      return has_offer(input) && std::ranges::none_of(active_, needs_merge) &&
              (heap_.empty() || ends_before(*input, *heap_.front()) ||
               std::ranges::none_of(heap_, overlaps_block));
     };
@@ -308,6 +346,7 @@ class MergingStream final : public PartitionStream {
   bool is_reversed_;
   bool detects_overwrites_;
   bool has_overwrites_ = false;
+  SeparationCheck is_separate_;
   std::vector<MergeInput*> consumed_;  // Need their next chunk. It is read only when the caller goes on.
   std::vector<MergeInput*> heap_;
   std::vector<MergeInput*> active_;

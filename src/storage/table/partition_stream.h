@@ -64,6 +64,10 @@ enum class ChunkFormat : std::uint8_t {
   blocks,           // Any slices, and offers.
 };
 
+// True if the consumer of a stream writes a block with the first times to another file than all rows with the
+// second.
+using SeparationCheck = std::function<bool(const TimeBounds& block, const TimeBounds& rows)>;
+
 // Yields what a ReadCommand selects, in its order. The command's limits are only a hint for chunk size and
 // read-ahead. A chunk can be empty. Bounds advance strictly within a partition. If the source takes writes
 // meanwhile, the chunks of a partition have each of them whole or not at all.
@@ -79,6 +83,9 @@ class PartitionStream {
   // Continues after the block. A partition that ends in it gets no last chunk.
   // REQUIRES: the last chunk was an offer.
   virtual void skip_offered_block() {}
+  // Lets a merge offer a block ahead of the rows of other inputs that precede its end, if they have other
+  // keys and `is_separate` holds for them. Those rows then follow in later chunks.
+  virtual void set_separation_check(const SeparationCheck& /*is_separate*/) {}
   // True if the chunks so far may lack a value that was written to the source; see model/overwrites.h. Only
   // memtables and merge_streams_detecting_overwrites() report it.
   [[nodiscard]] virtual bool has_overwrites() const { return false; }

@@ -71,6 +71,9 @@ FragmentWriter::FragmentWriter(ShardCore& shard, std::vector<std::unique_ptr<Par
       space_(space),
       options_(std::move(options)) {
   source_->set_chunk_format(ChunkFormat::blocks);
+  if (options_.compaction.strategy == CompactionStrategy::time_window) {
+    source_->set_separation_check(std::bind_front(&FragmentWriter::has_own_run, this));
+  }
 }
 
 Task<Result<std::vector<FilePin>>> FragmentWriter::write_fragments(std::span<const TabletRange> fragments,
@@ -169,6 +172,12 @@ std::int64_t FragmentWriter::get_run_index(Timestamp timestamp) const {
 
 bool FragmentWriter::is_in_one_run(const TimeBounds& bounds) const {
   return get_run_index(bounds.min_timestamp) == get_run_index(bounds.max_timestamp);
+}
+
+bool FragmentWriter::has_own_run(const TimeBounds& block, const TimeBounds& rows) const {
+  const std::int64_t index = get_run_index(block.min_timestamp);
+  return is_in_one_run(block) && (runs_.contains(index) || runs_.size() < options_.max_window_count) &&
+         (index < get_run_index(rows.min_timestamp) || index > get_run_index(rows.max_timestamp));
 }
 
 FragmentWriter::OutputRun& FragmentWriter::get_run(Timestamp timestamp) {

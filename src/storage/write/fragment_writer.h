@@ -43,6 +43,7 @@ class FragmentWriter {
  public:
   FragmentWriter(ShardCore& shard, std::vector<std::unique_ptr<PartitionStream>> sources,
                  SpaceReservation& space, FragmentOptions options);
+  FragmentWriter(FragmentWriter&&) = delete;  // The source refers to it.
 
   // Writes the data up to the end of each fragment, and makes the files and their names durable.
   // REQUIRES: the fragments are in token order, also across calls.
@@ -70,6 +71,8 @@ class FragmentWriter {
   [[nodiscard]] bool has_unchanged_slices(const PartitionChunk& chunk, const PurgeLimits& limits) const;
   [[nodiscard]] std::int64_t get_run_index(Timestamp timestamp) const;
   [[nodiscard]] bool is_in_one_run(const TimeBounds& bounds) const;
+  // See SeparationCheck.
+  [[nodiscard]] bool has_own_run(const TimeBounds& block, const TimeBounds& rows) const;
   OutputRun& get_run(Timestamp timestamp);
   // These three distribute a chunk to pieces_.
   PartitionChunk& get_piece(const PartitionChunk& chunk, Timestamp timestamp);
