@@ -60,6 +60,11 @@ def sample_levels(cluster: ModelCluster, seconds: float) -> list[float]:
     return levels
 
 
+def estimate_growth(levels: list[float]) -> float:
+    """From the first to the last of evenly spaced samples."""
+    return max(0, statistics.linear_regression(range(len(levels)), levels).slope * len(levels))
+
+
 def read_written_bytes(cluster: ModelCluster) -> tuple[float, float]:
     return sum_metric(cluster.nodes, "flushed_bytes_total"), sum_metric(
         cluster.nodes, "compacted_bytes_total"
@@ -100,8 +105,12 @@ def measure_amplification(variant: Variant, hardware: Hardware, directory: Path)
             time.sleep(ttl_seconds)
             # The level of a size-tiered table rises and falls with its largest runs, which last about a TTL.
             cycle_seconds = window_seconds if variant.schema == "positions" else ttl_seconds
-            for _ in range(TOP_UP_ROUND_COUNT):
-                missing_level = variant.fill_fraction - max(sample_levels(cluster, cycle_seconds))
+            for later_round_count in reversed(range(TOP_UP_ROUND_COUNT)):
+                levels = sample_levels(cluster, cycle_seconds)
+                missing_level = variant.fill_fraction - max(levels)
+                if variant.schema == "untuned":  # The tombstones of its maps stay for gc_grace_seconds.
+                    later_cycle_count = later_round_count + (1 + MEASURED_WINDOW_COUNT) / TTL_WINDOW_COUNT
+                    missing_level -= later_cycle_count * estimate_growth(levels)
                 blobs.write_blobs(cluster, 0.9 * max(0, missing_level) * node_bytes * len(cluster.nodes))
             time.sleep(window_seconds)
             process.process.terminate()
