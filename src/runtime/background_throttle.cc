@@ -25,13 +25,18 @@ constexpr Duration lateness_validity = 2 * control_period;
 // A request waits for a core tens of times. A shard that has a core to itself, and time to spare, stays far
 // below this mean.
 constexpr Duration max_mean_cpu_delay = 1ms;
+// A core has no time to spare if its shard is idle for less than a period divided by this.
+constexpr int min_idle_time_divisor = 10;
+// Or if the shard waits for other threads for over its running time divided by this: they use its idle time.
+constexpr int max_waiting_time_divisor = 2;
 // The floor is reached in under a second, and left in three.
 constexpr int level_increment = 2;
 constexpr Duration level_decrement_interval = 500ms;
 
 constexpr Duration max_job_interval = 1s;
-// Rebuilds start this many times as often, because they restore redundancy.
-constexpr int rebuild_rate_factor = 4;
+// Rebuilds start this many times as often, because they restore redundancy. So do all jobs on a core that the
+// shard has to itself, from which their cost in other processes takes nothing.
+constexpr int fast_job_rate_factor = 4;
 // At max_level, a class may use the CPU time of requests and flushes divided by this. A share of that time,
 // unlike one of the wall time, also holds for a shard that gets a fraction of a core. Moves and
 // compactions have the highest floors, because they free space. 0 is for the classes that are never
@@ -110,15 +115,24 @@ void BackgroundThrottle::update_level() {
   update_lateness(requests_, min_late_request_count, late_requests_end_time_);
   update_lateness(calls_, 1, late_callers_end_time_);
   const CpuUsage& usage = executor_.get_cpu_usage();
+  const CoreUsage core_usage = executor_.read_core_usage();
+  const Duration period = now - period_start_time_;
+  const Duration running_time = core_usage.running_time - period_start_core_usage_.running_time;
+  const Duration waiting_time = core_usage.waiting_time - period_start_core_usage_.waiting_time;
+  const bool is_core_shared = waiting_time > running_time / max_waiting_time_divisor;
+  const bool is_saturated = period - running_time - waiting_time < period / min_idle_time_divisor;
   const bool is_short_of_cpu =
+      (is_core_shared || is_saturated) &&
       usage.total_delay - period_start_usage_.total_delay >
-      max_mean_cpu_delay * (usage.delay_sample_count - period_start_usage_.delay_sample_count);
-  active_time_ += std::min<Duration>(now - period_start_time_, level_ * level_decrement_interval);
+          max_mean_cpu_delay * (usage.delay_sample_count - period_start_usage_.delay_sample_count);
+  active_time_ += std::min<Duration>(period, level_ * level_decrement_interval);
   period_start_time_ = now;
   period_start_usage_ = usage;
+  period_start_core_usage_ = core_usage;
 
   update_credits();
   if (is_short_of_cpu && now < std::max(late_requests_end_time_, late_callers_end_time_)) {
+    was_core_shared_ = is_core_shared;
     level_ = std::min(level_ + level_increment, max_level);
     level_change_time_ = now;
   } else if (const auto step_count = (now - level_change_time_) / level_decrement_interval; step_count > 0) {
@@ -176,7 +190,8 @@ Task<Result<>> BackgroundThrottle::wait_for_job(BackgroundJob job, std::stop_tok
   CO_ASSIGN_OR_RETURN(const auto permit, co_await queue.head.acquire(1, stop));
   const auto get_due_time = [&] {
     return queue.start_time +
-           (get_job_interval() / (job == BackgroundJob::rebuild ? rebuild_rate_factor : 1));
+           (get_job_interval() /
+            (job == BackgroundJob::rebuild || !was_core_shared_ ? fast_job_rate_factor : 1));
   };
   while (executor_.get_time() < get_due_time()) {
     co_await sleep_until(get_due_time(), stop);

@@ -1,4 +1,4 @@
-// Slows the background work of a shard while client requests are late and the shard's tasks wait for the CPU.
+// Slows the background work of a shard while client requests are late and its core has no time to spare.
 //
 // The weights of the scheduling classes divide only the time that a shard has. They do not help when other
 // processes take its core, or when background work causes foreground work elsewhere, as a move does on every
@@ -65,6 +65,7 @@ class BackgroundThrottle {
 
   Executor& executor_;
   int level_ = 0;
+  bool was_core_shared_ = false;  // When the level last rose.
   Duration active_time_{};
   std::uint64_t floor_period_count_ = 0;  // The periods at max_level in a row.
   Duration late_latency_;
@@ -72,6 +73,7 @@ class BackgroundThrottle {
   TimePoint level_change_time_;
   TimePoint period_start_time_;
   CpuUsage period_start_usage_;
+  CoreUsage period_start_core_usage_;
   SampleCounts requests_;
   SampleCounts calls_;
   TimePoint late_requests_end_time_ = TimePoint::min();

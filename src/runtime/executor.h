@@ -42,6 +42,12 @@ struct CpuUsage {
   std::int64_t delay_sample_count = 0;
 };
 
+// How an executor has spent its time since its start. It was idle for the rest.
+struct CoreUsage {
+  Duration running_time{};  // Includes the time that a hypervisor has taken meanwhile.
+  Duration waiting_time{};  // Runnable, while other threads had the core.
+};
+
 struct TimerId {
   TimePoint deadline;
   std::uint64_t sequence = 0;
@@ -67,6 +73,8 @@ class Executor : public Clock {
   // True when the running task has used up its time slice.
   [[nodiscard]] virtual bool should_yield() = 0;
   [[nodiscard]] virtual const CpuUsage& get_cpu_usage() const = 0;
+  // Makes a system call.
+  [[nodiscard]] virtual CoreUsage read_core_usage() const = 0;
   // No later than the time at which the running task became runnable. A latency that ends here leaves out the
   // wait in the run queue.
   [[nodiscard]] virtual TimePoint get_ready_time() const { return get_time(); }

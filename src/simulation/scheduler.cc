@@ -99,6 +99,10 @@ void SimulatedExecutor::cancel_timer(TimerId timer) {
 bool SimulatedExecutor::should_yield() { return choose_one_in(scheduler_.random_, mean_checks_per_yield); }
 
 void SimulatedExecutor::set_paused(bool is_paused) {
+  // Like the time that a hypervisor takes.
+  if (is_paused_ && nonempty_queue_mask_ != 0 && runnable_time_ < get_time()) {
+    core_usage_.running_time += get_time() - std::exchange(runnable_time_, get_time());
+  }
   is_paused_ = is_paused;
   register_if_runnable();
 }
@@ -107,6 +111,9 @@ void SimulatedExecutor::set_queue_empty(std::size_t queue_index, bool is_empty) 
   if (is_empty) {
     nonempty_queue_mask_ &= ~(1U << queue_index);
   } else {
+    if (nonempty_queue_mask_ == 0) {
+      runnable_time_ = std::max(runnable_time_, get_time());
+    }
     nonempty_queue_mask_ |= 1U << queue_index;
     register_if_runnable();
   }
@@ -131,6 +138,9 @@ std::size_t SimulatedExecutor::choose_queue_index() {
 }
 
 void SimulatedExecutor::run_step() {
+  core_usage_.running_time += scheduler_.step_duration_;
+  core_usage_.waiting_time +=
+      get_time() - std::exchange(runnable_time_, get_time() + scheduler_.step_duration_);
   const std::size_t queue_index = choose_queue_index();
   if (queue_index == timer_queue_index) {
     const auto timer = expired_timers_.extract(expired_timers_.begin());

@@ -70,6 +70,7 @@ class SimulatedExecutor final : public Executor {
   void cancel_timer(TimerId timer) override;
   [[nodiscard]] bool should_yield() override;
   [[nodiscard]] const CpuUsage& get_cpu_usage() const override { return cpu_usage_; }
+  [[nodiscard]] CoreUsage read_core_usage() const override { return core_usage_; }
 
   void set_paused(bool is_paused);
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
@@ -98,6 +99,8 @@ class SimulatedExecutor final : public Executor {
   bool is_paused_ = false;
   Duration wall_clock_offset_{};
   CpuUsage cpu_usage_;
+  CoreUsage core_usage_;
+  TimePoint runnable_time_;  // The end of the last step, or the later time at which the first task arrived.
 };
 
 }  // namespace tabletdb::simulation

@@ -65,7 +65,8 @@ class BackgroundThrottleTest : public testing::Test {
   }
 
   simulation::Simulation simulation{1};
-  Runtime& runtime = simulation.start_process("127.0.0.1").get_runtime();
+  simulation::SimulatedProcess& process = simulation.start_process("127.0.0.1");
+  Runtime& runtime = process.get_runtime();
   BackgroundThrottle& throttle = runtime.background_throttle;
   TaskGroup tasks{runtime.executor};
   TaskGroup neighbor_tasks{simulation.get_executor()};
@@ -78,6 +79,21 @@ TEST_F(BackgroundThrottleTest, IsInactiveWhileLateRequestsDoNotWaitForTheCpu) {
   simulation.run_for(5s);
   EXPECT_TRUE(throttle.has_late_requests());
   EXPECT_EQ(throttle.get_level(), 0);
+}
+
+// A hypervisor's pauses delay the timers by over a millisecond on average, and less work would not end them.
+TEST_F(BackgroundThrottleTest, IsInactiveWhileADelayedShardHasIdleTime) {
+  start_requests();
+  for (int pause_index = 0; pause_index < 80; ++pause_index) {
+    simulation.run_for(80ms);
+    process.set_paused(true);
+    simulation.run_for(30ms);
+    process.set_paused(false);
+  }
+  const CpuUsage& usage = runtime.executor.get_cpu_usage();
+  ASSERT_GT(usage.total_delay / usage.delay_sample_count, 1500us);
+  EXPECT_TRUE(throttle.has_late_requests());
+  EXPECT_EQ(throttle.get_active_time(), 0s);
 }
 
 TEST_F(BackgroundThrottleTest, IsInactiveWhileRequestsAreOnTimeOnABusyCore) {
@@ -185,6 +201,23 @@ TEST_F(BackgroundThrottleTest, KeepsTheFloorOfEachClass) {
   // A quarter of the minimum load, which is a tenth of the time.
   EXPECT_NEAR(measure_cpu_share(SchedulingClass::streaming), 0.025, 0.003);
   EXPECT_GT(measure_cpu_share(SchedulingClass::compaction), 0.02);
+}
+
+TEST_F(BackgroundThrottleTest, StartsFourMovesPerSecondAtTheFloorOfACoreOfItsOwn) {
+  simulation.set_step_duration(2ms);
+  start_requests();
+  tasks.spawn(run_urgent_work(tasks.get_stop_token()), SchedulingClass::compaction);
+  simulation.run_for(3s);
+  ASSERT_EQ(throttle.get_level(), BackgroundThrottle::max_level);
+  int started_count = 0;
+  for (int index = 0; index < 30; ++index) {
+    tasks.spawn([&]() -> Task<> {
+      started_count += co_await throttle.wait_for_job(BackgroundJob::move, tasks.get_stop_token()) ? 1 : 0;
+    });
+  }
+  simulation.run_for(5s);
+  EXPECT_NEAR(started_count, 19, 2);
+  simulation.run(runtime.executor, [this] { return tasks.close(); });
 }
 
 TEST_F(BackgroundThrottleTest, StartsOneMoveAndFourRebuildsPerSecondAtTheFloor) {

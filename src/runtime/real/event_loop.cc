@@ -29,6 +29,7 @@ Result<> EventLoop::open() {
     return make_system_error(ErrorCode::io, errno, "create", "an eventfd");
   }
   ring_.watch_event_descriptor(wake_up_event_.get_number());
+  run_queue_clock_.open();
   update_time();
   return {};
 }
@@ -56,6 +57,7 @@ void EventLoop::run(LoopMode mode) {
       update_time();
     }
     stalls_.record_iteration(start_time, get_time());
+    running_time_ += get_time() - start_time;
     if (mode == LoopMode::yielding && run_queues_.has_tasks()) {
       std::this_thread::yield();
     }
@@ -82,6 +84,9 @@ void EventLoop::push_task(std::coroutine_handle<> coroutine, SchedulingClass sch
   }
   run_queues_.push_task(coroutine, scheduling_class, priority);
 }
+
+// A preemption within an iteration counts in both times, so the idle time is never overestimated.
+CoreUsage EventLoop::read_core_usage() const { return {running_time_, run_queue_clock_.read_waiting_time()}; }
 
 // A task that ends a sleep is scheduled with the time from before the sleep.
 TimePoint EventLoop::get_ready_time() const {

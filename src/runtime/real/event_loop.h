@@ -8,6 +8,7 @@
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/io_ring.h"
 #include "runtime/real/post_queue.h"
+#include "runtime/real/process_usage.h"
 #include "runtime/real/run_queues.h"
 #include "runtime/real/stall_recorder.h"
 
@@ -42,6 +43,7 @@ class EventLoop final : public Executor {
   void cancel_timer(TimerId timer) override { timers_.erase(timer); }
   [[nodiscard]] bool should_yield() override;
   [[nodiscard]] const CpuUsage& get_cpu_usage() const override { return run_queues_.get_usage(); }
+  [[nodiscard]] CoreUsage read_core_usage() const override;
   [[nodiscard]] TimePoint get_ready_time() const override;
 
  private:
@@ -68,6 +70,8 @@ class EventLoop final : public Executor {
   PostQueue posted_callbacks_;
   FileDescriptor wake_up_event_;
   StallRecorder stalls_;
+  Duration running_time_{};
+  RunQueueClock run_queue_clock_;
 };
 
 }  // namespace tabletdb::real

@@ -1,8 +1,11 @@
 #include "runtime/real/process_usage.h"
 
+#include <array>
 #include <filesystem>
 #include <fstream>
+#include <spanstream>
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -42,6 +45,20 @@ std::uint64_t count_open_descriptors() {
     ++count;
   }
   return count;
+}
+
+void RunQueueClock::open() {
+  statistics_ = FileDescriptor(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+}
+
+Duration RunQueueClock::read_waiting_time() const {
+  std::array<char, 64> text{};
+  std::int64_t running_ns = 0;
+  std::int64_t waiting_ns = 0;
+  if (pread(statistics_.get_number(), text.data(), text.size(), 0) > 0) {
+    std::ispanstream(text) >> running_ns >> waiting_ns;
+  }
+  return std::chrono::nanoseconds(waiting_ns);
 }
 
 }  // namespace tabletdb::real
