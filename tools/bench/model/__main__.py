@@ -22,6 +22,7 @@ from tools.bench.model.disks import DEVICE_PROGRAM, DISK_PROFILES, create_disks
 from tools.bench.model.faults import FAULTS
 from tools.bench.model.neighbors import measure_neighbor
 from tools.bench.model.operations import OPERATIONS, measure_operation
+from tools.bench.model.restore import measure_restore
 from tools.bench.model.scenario import measure_scenario
 from tools.bench.model.settings import VARIANTS, Variant
 from tools.bench.model.soak import measure_soak
@@ -38,6 +39,7 @@ from tools.support.local_cluster import BINARY, REPOSITORY
 MEASUREMENTS: dict[str, Callable[[Variant, Hardware, Path], Figures]] = {
     "scale-out": measure_scenario,
     "replace": measure_scenario,
+    "restore": measure_restore,
     "degraded": measure_degraded_node,
     "catch-up": measure_degraded_node,
     "backfill": measure_neighbor,

@@ -14,6 +14,7 @@ class Variant:
     event: Literal[
         "scale-out",
         "replace",
+        "restore",
         "writes",
         "overload",
         "java-driver",
@@ -112,6 +113,7 @@ VARIANTS = {
     # At 96% a node refuses writes.
     "amplification-96": replace(PER_CORE, event="amplification", fill_fraction=0.957),
     "replace": Variant(event="replace"),
+    "restore": Variant(event="restore", node_count=3, disk="memory", fill_fraction=0.7),
     "writes": Variant(event="writes", node_count=24),
     "backfill": Variant(event="backfill", node_count=6, peak_fraction=0.3),
     "scan": Variant(event="scan", node_count=6, peak_fraction=0.3),
