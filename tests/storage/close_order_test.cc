@@ -1,3 +1,5 @@
+#include "runtime/disk/disk_scheduler.h"
+#include "runtime/run_on.h"
 #include "storage/files/file_registry.h"
 #include "tests/storage/test_node.h"
 
@@ -99,6 +101,58 @@ TEST(CloseOrder, RemovalCancelsThrottledAndQueuedCompactionsAtOnce) {
   }
   EXPECT_EQ(node.get_storage().get_statistics().compaction_count, 0);
   expect_nothing_is_left(node);
+}
+
+TEST(CloseOrder, RemovalDoesNotWaitForACompactionThatWaitsForDeletions) {
+  TestNode node;
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 3);
+  node.get_sync_points().hold("storage.before_delete_file");
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
+  node.wait_until_held("storage.before_delete_file", 2);
+  const auto removal = node.run_in_background(node.get_storage().remove_replica(replica));
+  node.run_for(3s);
+  node.get_sync_points().release_all();
+  EXPECT_LT(get_value(node.wait_for(removal)).drain_duration, 5ms);
+  expect_nothing_is_left(node);
+}
+
+Task<bool> write_back_until_stopped(FileSystem& file_system, std::string path, std::stop_token stop) {
+  const auto file = get_value(co_await file_system.open_file(path, OpenMode::create_new));
+  const Bytes block(mebibyte, 'x');
+  while (!stop.stop_requested()) {
+    get_value(co_await file->write(0, block));
+    get_value(co_await file->write_back(0, block.size(), PageRetention::keep));
+  }
+  co_return (co_await file_system.remove_file(path)).has_value();
+}
+
+TEST(CloseOrder, CancelledCompactionDoesNotWaitBehindTheDiskRequestsOfMoves) {
+  TestNode node({.capacity_bytes = 256 * mebibyte});
+  const ReplicaPointer replica = node.create_replica();
+  node.write_and_flush(replica, 3, 20, 100 * kibibyte);
+  node.get_disk().set_bandwidth(25 * mebibyte);
+  std::stop_source writers;
+  std::vector<Outcome<bool>> outcomes;
+  for (int index = 0; index < 8; ++index) {
+    outcomes.push_back(node.run_in_background(run_in_class(SchedulingClass::streaming, [&, index] {
+      return write_back_until_stopped(node.get_runtime().file_system, fmt::format("/stream-{}", index),
+                                      writers.get_token());
+    })));
+  }
+  replica->get_compactions().set_paused(false);
+  replica->get_compactions().request_major();
+  ASSERT_TRUE(node.run_until([&] {
+    const DiskStatistics statistics = node.get_runtime().disk_scheduler.get_statistics();
+    const auto& compactions = statistics.classes[std::to_underlying(SchedulingClass::compaction)];
+    return compactions.cost.bytes >= 2 * mebibyte && compactions.waiter_count > 0;
+  }));
+  EXPECT_LT(get_value(node.run(node.get_storage().remove_replica(replica))).drain_duration / 1ms, 250);
+  writers.request_stop();
+  for (const Outcome<bool>& outcome : outcomes) {
+    EXPECT_TRUE(node.wait_for(outcome));
+  }
 }
 
 // R4

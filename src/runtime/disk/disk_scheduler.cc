@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 
 #include "runtime/run_on.h"
 
@@ -103,6 +104,16 @@ void DiskScheduler::add_flush_waiters(Executor& executor, int count) {
   admit_waiters(executor);
 }
 
+void DiskScheduler::begin_drain(const Executor& executor) {
+  const std::scoped_lock lock(mutex_);
+  draining_shards_.push_back(&executor);
+}
+
+void DiskScheduler::end_drain(const Executor& executor) {
+  const std::scoped_lock lock(mutex_);
+  draining_shards_.erase(std::ranges::find(draining_shards_, &executor));
+}
+
 // Stores are rare, so that the shards keep their copies of the cache line.
 void DiskScheduler::record_client_activity(TimePoint now) {
   if (now >= client_time_.load(std::memory_order_relaxed) + client_activity_resolution) {
@@ -186,32 +197,49 @@ TimePoint DiskScheduler::check_limits() {
   return admission_time;
 }
 
-void DiskScheduler::admit_waiters(Executor& executor, const Waiter* caller) {
-  advance_time(executor);
+std::shared_ptr<DiskScheduler::Waiter> DiskScheduler::choose_waiter() const {
   const auto fits_window = [request_bytes = get_request_bytes()](const std::shared_ptr<Waiter>& waiter) {
     return waiter->request.window == nullptr || waiter->request.window->has_space(request_bytes);
   };
-  while (true) {
-    ClassQueue& flushes = queues_[std::to_underlying(SchedulingClass::flush)];
-    const bool is_urgent = flush_waiter_count_ > 0 && std::ranges::any_of(flushes.waiters, fits_window);
-    ClassQueue* next_queue = is_urgent ? &flushes : nullptr;
-    for (ClassQueue& queue : queues_) {
-      if (!is_urgent && (next_queue == nullptr || queue.virtual_time < next_queue->virtual_time) &&
-          std::ranges::any_of(queue.waiters, fits_window)) {
-        next_queue = &queue;
-      }
+  const auto is_draining = [&](const std::shared_ptr<Waiter>& waiter) {
+    return std::ranges::contains(draining_shards_, waiter->context.executor) && fits_window(waiter);
+  };
+  const auto find_waiter = [](const ClassQueue& queue, const auto& predicate) {
+    const auto position = std::ranges::find_if(queue.waiters, predicate);
+    return position == queue.waiters.end() ? nullptr : *position;
+  };
+  const ClassQueue& flushes = queues_[std::to_underlying(SchedulingClass::flush)];
+  std::shared_ptr<Waiter> next = flush_waiter_count_ > 0 ? find_waiter(flushes, fits_window) : nullptr;
+  for (const SchedulingClass scheduling_class : {SchedulingClass::flush, SchedulingClass::compaction}) {
+    if (!next && !draining_shards_.empty()) {
+      next = find_waiter(queues_[std::to_underlying(scheduling_class)], is_draining);
     }
-    if (next_queue == nullptr) {
-      return;
+  }
+  if (next) {
+    return next;
+  }
+  double min_virtual_time = std::numeric_limits<double>::infinity();
+  for (const ClassQueue& queue : queues_) {
+    if (auto waiter = queue.virtual_time < min_virtual_time ? find_waiter(queue, fits_window) : nullptr) {
+      next = std::move(waiter);
+      min_virtual_time = queue.virtual_time;
     }
+  }
+  return next;
+}
+
+void DiskScheduler::admit_waiters(Executor& executor, const Waiter* caller) {
+  advance_time(executor);
+  while (std::shared_ptr<Waiter> waiter = choose_waiter()) {
+    const SchedulingClass scheduling_class = waiter->context.scheduling_class;
+    const bool is_urgent = flush_waiter_count_ > 0 && scheduling_class == SchedulingClass::flush;
     if (const TimePoint admission_time = is_urgent ? now_ : check_limits(); now_ < admission_time) {
       return start_timer(executor, admission_time);
     }
-    const auto position = std::ranges::find_if(next_queue->waiters, fits_window);
-    std::shared_ptr<Waiter> waiter = std::move(*position);
-    next_queue->waiters.erase(position);
+    ClassQueue& queue = queues_[std::to_underlying(scheduling_class)];
+    queue.waiters.erase(std::ranges::find(queue.waiters, waiter));
     const bool is_running = waiter.get() == caller;
-    admit_waiter(*next_queue, std::move(waiter), is_running);
+    admit_waiter(queue, std::move(waiter), is_running);
   }
 }
 

@@ -11,6 +11,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "runtime/condition.h"
 #include "runtime/disk/capacity_estimator.h"
@@ -60,6 +61,10 @@ class DiskScheduler {
   // Call with 1 when writes begin to wait for a flush, and with -1 afterwards. Meanwhile flushes go first,
   // and ignore the limits.
   void add_flush_waiters(Executor& executor, int count);
+  // Enclose a wait for the cancelled flushes and compactions of the shard of `executor`. Meanwhile those
+  // classes of that shard go first, within the limits.
+  void begin_drain(const Executor& executor);
+  void end_drain(const Executor& executor);
   void record_client_activity(TimePoint now);
 
   [[nodiscard]] DiskStatistics get_statistics() const;
@@ -94,6 +99,8 @@ class DiskScheduler {
   void update_request_bytes();
   // Returns the time at which the limits allow the next background request.
   TimePoint check_limits();
+  // Returns null if no request fits its shard's window.
+  [[nodiscard]] std::shared_ptr<Waiter> choose_waiter() const;
   // `caller` is the waiter of the running task, if there is one.
   void admit_waiters(Executor& executor, const Waiter* caller = nullptr);
   void admit_waiter(ClassQueue& queue, std::shared_ptr<Waiter> waiter, bool is_running);
@@ -110,7 +117,8 @@ class DiskScheduler {
   PerDiskResource<Pacer> pacers_;
   std::array<ClassQueue, scheduling_class_count> queues_;
   int flush_waiter_count_ = 0;
-  double virtual_time_ = 0;  // Of the last admitted request.
+  std::vector<const Executor*> draining_shards_;  // Each once for every waiter.
+  double virtual_time_ = 0;                       // Of the last admitted request.
   TimePoint timer_deadline_;
   std::array<DiskStatistics::ClassTotals, scheduling_class_count> class_totals_;
 };

@@ -150,6 +150,7 @@ class CompactionJob {
                             create_fragment_options(inputs_));
     }
     for (const std::span<const TabletRange> step : steps) {
+      CO_RETURN_IF_ERROR(check_stop(claim_.stop.get_token()));
       CO_RETURN_IF_ERROR(co_await run_step(step));
     }
     co_return {};
@@ -244,7 +245,8 @@ class CompactionJob {
     }
     CO_RETURN_IF_ERROR(co_await publish(std::exchange(unpublished_files_, {}), finished_inputs));
     space_->shrink_working_space(kept_bytes);
-    co_await shard_.registry.wait_for_deletions();
+    // The deletions of the whole shard can take seconds, for which a cancelled job must not hold its group.
+    co_await shard_.registry.wait_for_deletions(claim_.stop.get_token());
     co_return {};
   }
 

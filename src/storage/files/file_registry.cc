@@ -322,6 +322,7 @@ Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
     co_await descriptor->close();
   }
   CO_ASSIGN_OR_RETURN(const auto permit, co_await deletion_permits_.acquire());
+  co_await runtime_.sync_points.reach("storage.before_delete_file", tasks_.get_stop_token());
   // A failed edit may list the file.
   CO_RETURN_IF_ERROR(co_await manifest_.discard_failed_edits());
   const bool is_gradual = entry.info.size_bytes > min_gradual_deletion_bytes && !budget_.is_nearly_full();
@@ -330,10 +331,12 @@ Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
   co_return ignore_not_found(co_await removal);
 }
 
-Task<> FileRegistry::wait_for_deletions() {
-  co_await entries_changed_.wait_until([this, last_deletion = deletion_count_] {
-    return pending_deletions_.empty() || *pending_deletions_.begin() > last_deletion;
-  });
+Task<> FileRegistry::wait_for_deletions(std::stop_token stop) {
+  co_await entries_changed_.wait_until(
+      [this, last_deletion = deletion_count_] {
+        return pending_deletions_.empty() || *pending_deletions_.begin() > last_deletion;
+      },
+      std::move(stop));
 }
 
 }  // namespace tabletdb::storage

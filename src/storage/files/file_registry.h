@@ -57,8 +57,8 @@ class FileRegistry {
   [[nodiscard]] std::string get_path(FileId file) const;
   // Makes the names of all complete files durable. Concurrent calls share a sync.
   Task<Result<>> sync_directory() { return directory_syncs_.commit(); }
-  // Waits until each deletion that has begun has succeeded, or has failed once.
-  Task<> wait_for_deletions();
+  // Waits until each deletion that has begun has succeeded, or has failed once, or until `stop` is requested.
+  Task<> wait_for_deletions(std::stop_token stop = {});
   [[nodiscard]] std::uint64_t sum_held_bytes(const std::vector<FileInfo>& files, FileHolder holder) const;
   // REQUIRES: the caller holds a pin.
   Task<Result<Bytes>> read_file(RegistryEntry& entry, std::uint64_t offset, std::size_t size);

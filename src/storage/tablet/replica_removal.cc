@@ -1,5 +1,6 @@
 #include "storage/tablet/replica_removal.h"
 
+#include "runtime/disk/disk_scheduler.h"
 #include "storage/retry_policy.h"
 #include "storage/tablet/shard_engine.h"
 #include "storage/tablet/tablet_replica.h"
@@ -86,9 +87,11 @@ Task<Duration> ReplicaRemoval::drain_groups() {
       std::ignore = co_await commit_removal();
     }
   });
+  shard_.runtime.disk_scheduler.begin_drain(shard_.runtime.executor);
   for (GroupHolder& group : state_.groups) {
     co_await group.drain_other_holders();
   }
+  shard_.runtime.disk_scheduler.end_drain(shard_.runtime.executor);
   const Duration drain_duration = shard_.runtime.executor.get_time() - start_time;
   co_await state_.operations.wait_until_drained();
   co_await watchdog.close();
