@@ -28,6 +28,7 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
                              topology::Catalog& catalog, rpc::RpcService& rpc, StoreAccess store_access,
                              PartitionKeyCodec key_codec, topology::LeaderElection* election) {
   const ShardAddress& address = rpc.get_local_address();
+  store_access.download_scheduler = &replicas.get_inbound_link().get_download_scheduler();
   StoreFactory stores(std::move(store_access), {.name = fmt::format("{}-{}", address.node, address.shard),
                                                 .run_id = runtime.random()});
   parts_ = std::make_unique<Parts>(BackupContext{runtime, storage, replicas, coordinator, catalog, rpc,

@@ -166,6 +166,8 @@ ReadSnapshots& ReplicaService::get_read_snapshots() {
   return components_->request_handler.get_read_snapshots();
 }
 
+InboundLink& ReplicaService::get_inbound_link() { return components_->inbound_link; }
+
 Admission& ReplicaService::get_admission() const { return components_->admission; }
 UnconfirmedReplicas& ReplicaService::get_unconfirmed_replicas() { return components_->shard.unconfirmed; }
 

@@ -59,6 +59,7 @@ class ReplicaService {
   [[nodiscard]] ActivityRecorder& get_activity();
   [[nodiscard]] RecentWrites& get_recent_writes();
   [[nodiscard]] ReadSnapshots& get_read_snapshots();
+  [[nodiscard]] InboundLink& get_inbound_link();
   [[nodiscard]] Admission& get_admission() const;
   [[nodiscard]] UnconfirmedReplicas& get_unconfirmed_replicas();
 

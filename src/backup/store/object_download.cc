@@ -27,7 +27,7 @@ Task<Result<Bytes>> read_range(ObjectStore& store, std::string key, std::uint64_
   };
   Random random(std::hash<std::string>()(key) + offset + start_time.time_since_epoch().count());
   Retry retry(random, range_retry_policy, stop, start_time + retry_timeout);
-  co_return co_await retry.run([&] { return store.read_object(key, offset, size, stop); }, is_retryable);
+  co_return co_await retry.run([&] { return store.download_range(key, offset, size, stop); }, is_retryable);
 }
 
 Task<Result<>> download_ranges(ObjectStore& store, std::string key, std::uint64_t offset, std::uint64_t size,

@@ -16,7 +16,7 @@ struct DownloadOptions {
 
 using RangeConsumer = std::function<Task<Result<>>(Bytes range)>;
 
-// ObjectStore::read_object(), which is repeated for `retry_timeout` while the store fails.
+// ObjectStore::download_range(), which is repeated for `retry_timeout` while the store fails.
 Task<Result<Bytes>> read_range(ObjectStore& store, std::string key, std::uint64_t offset, std::size_t size,
                                Duration retry_timeout, std::stop_token stop);
 

@@ -1,5 +1,7 @@
 #include "backup/store/object_store.h"
 
+#include "replica/transfer/download_scheduler.h"
+
 namespace tabletdb::backup {
 
 namespace {
@@ -37,6 +39,14 @@ Task<Result<>> ObjectStore::put_whole_object(std::string key, Bytes contents, st
                                   whole_object_chunk_bytes);
       },
       std::move(stop));
+}
+
+Task<Result<Bytes>> ObjectStore::download_range(std::string key, std::uint64_t offset, std::size_t size,
+                                                std::stop_token stop) {
+  Task<Result<Bytes>> read = read_object(std::move(key), offset, size, stop);
+  return download_scheduler_ == nullptr
+             ? std::move(read)
+             : download_scheduler_->run_download(size, std::move(read), std::move(stop));
 }
 
 Task<Result<Bytes>> ObjectStore::read_whole_object(std::string key, std::stop_token stop) {

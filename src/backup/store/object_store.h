@@ -18,6 +18,10 @@
 #include "base/time.h"
 #include "runtime/task.h"
 
+namespace tabletdb::replica {
+class DownloadScheduler;
+}  // namespace tabletdb::replica
+
 namespace tabletdb::backup {
 
 // Returns the next piece of an object, which is not empty.
@@ -101,6 +105,9 @@ class ObjectStore {
   Task<Result<>> visit_objects(std::string directory, ObjectVisitor visit, std::stop_token stop);
   Task<Result<ObjectListing>> list_objects(std::string directory, std::stop_token stop);
   Task<Result<>> put_whole_object(std::string key, Bytes contents, std::stop_token stop);
+  // read_object() within the budget of the node's inbound link.
+  Task<Result<Bytes>> download_range(std::string key, std::uint64_t offset, std::size_t size,
+                                     std::stop_token stop);
   Task<Result<Bytes>> read_whole_object(std::string key, std::stop_token stop);
 
   [[nodiscard]] RetriedRequests& get_retried_requests() { return *retried_requests_; }
@@ -108,8 +115,10 @@ class ObjectStore {
   void share_retried_requests(std::shared_ptr<RetriedRequests> requests) {
     retried_requests_ = std::move(requests);
   }
+  void set_download_scheduler(replica::DownloadScheduler* scheduler) { download_scheduler_ = scheduler; }
 
  private:
+  replica::DownloadScheduler* download_scheduler_ = nullptr;
   std::shared_ptr<RetriedRequests> retried_requests_ = std::make_shared<RetriedRequests>();
 };
 

@@ -97,6 +97,7 @@ Result<std::unique_ptr<ObjectStore>> StoreFactory::open_store(std::string_view l
   const auto requests = entry.expired() ? std::make_shared<RetriedRequests>() : entry.lock();
   entry = requests;
   store->share_retried_requests(requests);
+  store->set_download_scheduler(access_.download_scheduler);
   return store;
 }
 

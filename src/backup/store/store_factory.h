@@ -15,6 +15,7 @@ struct StoreAccess {
   std::optional<AwsCredentials> s3_credentials;  // The client may supply the keys.
   // For directory locations. The simulator passes one that all machines share.
   FileSystemOpener open_file_system;
+  replica::DownloadScheduler* download_scheduler = nullptr;  // Of the node. May be null.
 };
 
 class StoreFactory {

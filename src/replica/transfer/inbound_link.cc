@@ -76,6 +76,9 @@ void InboundLink::add_sample(const Sample& sample, TimePoint now) {
                                   is_underused ? underused_target_factor * sample.target_delay : Duration());
   window_.raise_to(peak_bytes_per_second_ * Seconds(sample.base_round_trip + delay).count());
 
+  if (interval->is_congested || pacer_.was_limiting()) {
+    downloads_.yield_to_transfers(bytes_per_second_, now);
+  }
   const bool had_rate = pacer_.get_rate().has_value();
   const bool has_queue =
       std::exchange(queued_sample_count_, 0) >= min_queued_fraction * std::exchange(sample_count_, 0);

@@ -1,11 +1,12 @@
 // The budget of a node's inbound link for bulk data: a window, of which each receiving shard gets an equal
-// share, and a rate. Thread-safe.
+// share, and a rate. Downloads from object stores get what moves and rebuilds leave. Thread-safe.
 #pragma once
 
 #include <mutex>
 
 #include "model/ids.h"
 #include "replica/transfer/delay_window.h"
+#include "replica/transfer/download_scheduler.h"
 #include "replica/transfer/link_pacer.h"
 
 namespace tabletdb::replica {
@@ -31,8 +32,10 @@ class InboundLink {
   // Returns the time before which the calling shard must not send another request.
   TimePoint add_request(NodeId source, std::uint64_t byte_count, TimePoint now);
   void add_sample(const Sample& sample, TimePoint now);
+  [[nodiscard]] DownloadScheduler& get_download_scheduler() { return downloads_; }
 
  private:
+  DownloadScheduler downloads_;
   mutable std::mutex mutex_;
   DelayWindow window_;
   LinkPacer pacer_;

@@ -27,6 +27,8 @@ class LinkPacer {
 
   // In bytes per second. Absent while only the window limits the link.
   [[nodiscard]] std::optional<double> get_rate() const { return rate_; }
+  // True if the rate has delayed a request since the last interval.
+  [[nodiscard]] bool was_limiting() const { return was_limiting_; }
   // Charges a request, and returns the time before which the same caller must not send another.
   TimePoint add_request(std::uint64_t byte_count, TimePoint now);
   void add_interval(const Interval& interval);
