@@ -67,6 +67,13 @@ TEST_F(LinkPacerTest, KeepsTheLinkFullDespiteDelayThatItDoesNotCause) {
   EXPECT_GT(run_link(80e6, 20s, true).utilization, 0.95);
 }
 
+TEST_F(LinkPacerTest, DoesNotStartWhileTheRateVaries) {
+  for (int count = 0; count < 100; ++count) {
+    pacer.add_interval({.end_time = now, .bytes_per_second = 20e6 + (count % 5 * 5e6), .has_queue = true});
+  }
+  EXPECT_FALSE(pacer.get_rate());
+}
+
 TEST_F(LinkPacerTest, DoesNotStartBelowTheRecentRate) {
   for (int count = 0; count < 100; ++count) {
     pacer.add_interval(

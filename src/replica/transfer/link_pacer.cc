@@ -17,6 +17,9 @@ constexpr Duration max_request_credit = 1ms;
 constexpr std::size_t recent_interval_count = 10;
 constexpr std::size_t first_measurement_interval_count = 8;
 constexpr std::size_t measurement_interval_count = 5;
+// A link's rate is steady, unlike that of a source which other destinations share. So pacing starts only if
+// the intervals differ by less than this factor, without the fastest and the slowest.
+constexpr double max_first_measurement_spread = 1.15;
 // The margin of the rate alone would take 50 times as long to remove the queue.
 constexpr Duration queue_drain_duration = 2ms;
 // A lower measurement is that of a shared source or a busy core. If many follow, the link may have changed.
@@ -29,8 +32,6 @@ constexpr Duration probe_interval = 2s;
 constexpr double max_measurement_error = 0.02;
 // A probe passes the margin after ten intervals, and ends the pacing after about 25.
 constexpr double initial_probe_step = 0.001;
-// The first measurement can be that of a source which other destinations have only briefly shared.
-constexpr double first_probe_step = 0.02;
 constexpr double probe_step_growth = 1.15;
 constexpr double max_probe_factor = 1.25;
 
@@ -59,9 +60,11 @@ void LinkPacer::add_interval(const Interval& interval) {
   if (interval.has_queue) {
     auto rates = intervals_ | std::views::filter(&Interval::has_queue) |
                  std::views::transform(&Interval::bytes_per_second) | std::ranges::to<std::vector>();
-    if (rates.size() >= (rate_ ? measurement_interval_count : first_measurement_interval_count)) {
+    std::ranges::sort(rates);
+    if (rate_ ? rates.size() >= measurement_interval_count
+              : rates.size() >= first_measurement_interval_count &&
+                    rates[rates.size() - 2] <= max_first_measurement_spread * rates[1]) {
       intervals_.clear();
-      std::ranges::sort(rates);
       add_measurement(rates[rates.size() / 2], interval);
     }
   } else if (rate_ && was_limiting && interval.end_time >= probe_time_) {
@@ -85,10 +88,10 @@ void LinkPacer::add_measurement(double measured_rate, const Interval& interval) 
   }
   const bool is_confirmed = rate_ && std::abs(measured_rate - capacity_) < max_measurement_error * capacity_;
   capacity_ = std::max(measured_rate, rate_ ? capacity_decay * capacity_ : 0);
-  if (!rate_ || *rate_ > measured_rate) {
+  if (!rate_ || *rate_ > paced_rate_fraction * measured_rate) {
     paid_time_ = std::max(paid_time_, now) + queue_drain_duration;
   }
-  probe_step_ = rate_ ? initial_probe_step : first_probe_step;
+  probe_step_ = initial_probe_step;
   rate_ = paced_rate_fraction * measured_rate;
   low_measurement_count_ = 0;
   probe_time_ = now + (is_confirmed ? probe_interval : Duration());
