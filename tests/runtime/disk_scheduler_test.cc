@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/run_on.h"
 #include "runtime/task_group.h"
 #include "simulation/simulation.h"
 
@@ -312,6 +313,24 @@ TEST_P(DiskSchedulerTest, SetsNoLimitForStallsThatItDoesNotCause) {
   EXPECT_GT(node.measure_after(0s, 20s).get_rate(SchedulingClass::streaming), 72);
   EXPECT_LT(node.get_statistics().classes[std::to_underlying(SchedulingClass::foreground)].wait_time, 100ms);
   simulation.run(simulation.get_executor(), [&] { return neighbor.close(); });
+}
+
+TEST_P(DiskSchedulerTest, SetsNoLimitForWaitsForTheCpu) {
+  DiskWorkload& node = start_node(nvme_speed);
+  simulation.set_step_duration(200us);
+  TaskGroup neighbors(simulation.get_executor());
+  for (Runtime* neighbor : simulation.start_process("127.0.0.2", 10).get_runtimes()) {
+    neighbors.spawn(run_on(neighbor->executor, [stop = neighbors.get_stop_token()]() -> Task<> {
+      while (!stop.stop_requested()) {
+        co_await yield();
+      }
+    }));
+  }
+  node.start_logs(2ms);
+  node.start_writers(SchedulingClass::streaming);
+  simulation.run_for(10s);
+  EXPECT_EQ(node.get_statistics().saturation_count, 0);
+  simulation.run(simulation.get_executor(), [&] { return neighbors.close(); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DiskSchedulerTest, testing::Values(1, 2, 3));

@@ -28,6 +28,10 @@ constexpr Duration client_activity_timeout = 1s;
 constexpr Duration client_activity_resolution = 100ms;
 // The timer runs on any shard. If that shard is stuck, a waiter takes over after this time.
 constexpr Duration timer_takeover_timeout = 100ms;
+// A request waits for a core at its submission, in the kernel's workers and at its completion, and unevenly.
+// That is no queue of the device, so this many times the shard's mean wait is taken off each latency.
+constexpr int cpu_delay_factor = 6;
+constexpr Duration cpu_delay_period = 100ms;
 
 Duration compute_service_time(std::uint64_t amount, double rate) {
   return std::chrono::duration_cast<Duration>(
@@ -76,7 +80,9 @@ void DiskScheduler::complete_request(TaskContext context, Request request, Durat
   } else if (request.window != nullptr) {
     request.window->remove_request(now_, request.cost.bytes);
   }
-  estimator_.record_completion(now_, {request.cost, request.direction, latency}, has_clients());
+  const Duration device_latency = std::max(
+      latency - (cpu_delay_factor * measure_cpu_delay(*context.executor)), std::min<Duration>(latency, 1us));
+  estimator_.record_completion(now_, {request.cost, request.direction, device_latency}, has_clients());
   if (latency > Duration()) {
     sizer_.record_latency(now_, request.cost.bytes, latency,
                           estimator_.get_delay_threshold() - CapacityEstimator::min_delay_threshold);
@@ -137,6 +143,17 @@ DiskStatistics DiskScheduler::get_statistics() const {
 
 // The shards cache their times, so one can be behind another.
 void DiskScheduler::advance_time(const Executor& executor) { now_ = std::max(now_, executor.get_time()); }
+
+Duration DiskScheduler::measure_cpu_delay(const Executor& executor) {
+  CpuDelay& delay = cpu_delays_[&executor];
+  const CpuUsage& usage = executor.get_cpu_usage();
+  if (const std::int64_t sample_count =
+          usage.delay_sample_count - delay.period_start_usage.delay_sample_count;
+      sample_count > 0 && now_ >= delay.period_start_time + cpu_delay_period) {
+    delay = {now_, usage, (usage.total_delay - delay.period_start_usage.total_delay) / sample_count};
+  }
+  return delay.mean;
+}
 
 bool DiskScheduler::has_clients() const {
   return now_ < client_time_.load(std::memory_order_relaxed) + client_activity_timeout;

@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -88,11 +89,19 @@ class DiskScheduler {
     TimePoint floor_time;
   };
 
+  // The mean wait of a shard's tasks for its core, in the last period.
+  struct CpuDelay {
+    TimePoint period_start_time;
+    CpuUsage period_start_usage;
+    Duration mean{};
+  };
+
   Task<> wait_in_queue(Request request, bool is_charged);
 
   // The rest requires the mutex.
 
   void advance_time(const Executor& executor);
+  Duration measure_cpu_delay(const Executor& executor);
   [[nodiscard]] bool has_clients() const;
   [[nodiscard]] std::optional<double> get_enforced_rate(DiskResource resource) const;
   void charge_cost(SchedulingClass scheduling_class, DiskCost cost);
@@ -114,6 +123,7 @@ class DiskScheduler {
   TimePoint now_;
   CapacityEstimator estimator_;
   RequestSizer sizer_;
+  std::map<const Executor*, CpuDelay> cpu_delays_;
   PerDiskResource<Pacer> pacers_;
   std::array<ClassQueue, scheduling_class_count> queues_;
   int flush_waiter_count_ = 0;
