@@ -119,11 +119,15 @@ class Probes:
         return {name: connection.recv() for name, connection in self._connections.items()}
 
 
-def compute_percentile_ms(samples: list[Sample], start_time: float, end_time: float, fraction: float) -> float:
+def compute_percentile_ms(
+    samples: list[Sample], start_time: float, end_time: float, fraction: float
+) -> float:
     delays = sorted(delay for sample_time, delay in samples if start_time <= sample_time <= end_time) or [0]
     return 1000 * delays[int(fraction * len(delays))]
 
 
 def format_percentiles(samples: list[Sample], start_time: float, end_time: float) -> str:
     """Returns "p50/p99" of the interval, in milliseconds."""
-    return "/".join(f"{compute_percentile_ms(samples, start_time, end_time, fraction):.2f}" for fraction in (0.5, 0.99))
+    return "/".join(
+        f"{compute_percentile_ms(samples, start_time, end_time, fraction):.2f}" for fraction in (0.5, 0.99)
+    )
