@@ -22,9 +22,9 @@ class Overload : public Server {
                                         encode_short_string(application));
   }
 
-  static void send_inserts(SimulatedClient& sender, int count) {
+  static void send_inserts(SimulatedClient& sender, int count, std::string_view text = insert_text) {
     const Bytes frame =
-        encode_request_frame(0, Opcode::query, encode_long_string(insert_text) + encode_parameters({}));
+        encode_request_frame(0, Opcode::query, encode_long_string(text) + encode_parameters({}));
     Bytes frames;
     for (int index = 0; index < count; ++index) {
       frames += frame;
@@ -77,6 +77,33 @@ TEST_F(Overload, BacklogThatTakesSecondsToDrainIsNotShed) {
     run_slow_cycle();
   }
   EXPECT_EQ(receive_responses(client, request_count), 0);
+}
+
+TEST_F(Overload, ClientThatStaysASecondBehindIsNotShed) {
+  constexpr int initial_count = 10'000;
+  constexpr int cycle_count = 40;
+  constexpr int count_per_cycle = 2100;  // About what a cycle completes.
+  send_inserts(client, initial_count);
+  for (int cycle = 0; cycle < cycle_count; ++cycle) {
+    run_slow_cycle();
+    send_inserts(client, count_per_cycle);
+  }
+  const std::uint64_t completed_count =
+      cluster.get_shard(0).cql->get_request_statistics().writes.get_request_count();
+  EXPECT_LT(completed_count, (cycle_count + 1) * count_per_cycle) << "the client has caught up";
+  EXPECT_EQ(receive_responses(client, initial_count + (cycle_count * count_per_cycle)), 0);
+}
+
+TEST_F(Overload, BacklogThatExceedsItsMemoryIsShedAlthoughItsAgeIsUnknown) {
+  constexpr int request_count = 100'000;
+  const std::string text = fmt::format("{:500}", insert_text);
+  send_inserts(client, request_count, text);
+  for (const TimePoint end_time = get_time() + RequestQueue::max_wait + 500ms; get_time() < end_time;) {
+    run_slow_cycle();
+  }
+  EXPECT_GT(get_shed_count(), 0);
+  const std::uint64_t overloaded_count = receive_responses(client, request_count);
+  EXPECT_EQ(overloaded_count, get_shed_count());
 }
 
 TEST_F(Overload, LastingOverloadIsShedAndTheAdmittedRequestsSucceed) {

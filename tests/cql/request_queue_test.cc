@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "cql/limits.h"
+#include "runtime/task_group.h"
 #include "simulation/simulation.h"
 
 namespace tabletdb::cql {
@@ -152,6 +153,40 @@ TEST_F(RequestQueueTest, ShedsOnlyTheRequestsThatHaveWaitedTooLong) {
   simulation.run_for(200ms);
   EXPECT_EQ(backfill.shed_count, 100);
   EXPECT_EQ(live.shed_count, 0);
+}
+
+TEST_F(RequestQueueTest, ARequestThatWaitsForAFurtherTurnHasADeadlineAndProtectsNoneFromShedding) {
+  Sender& sender = add_sender({});
+  send_requests(sender, max_running_count + 100);
+  RequestPermit scan = std::move(running.front().second);
+  running.pop_front();
+  std::optional<bool> has_turn;
+  TaskGroup tasks(simulation.get_executor());
+  tasks.spawn([&]() -> Task<> {
+    has_turn = co_await scan.wait_for_turn(true, simulation.get_executor().get_deadline(10s));
+  });
+  simulation.run_for(RequestQueue::max_wait + 100ms);
+  EXPECT_EQ(sender.shed_count, 99);
+  EXPECT_EQ(has_turn, std::nullopt);
+  simulation.run_for(5s);
+  EXPECT_EQ(has_turn, false);
+}
+
+TEST_F(RequestQueueTest, StalledRequestsDelayTheirFlowOnlyBriefly) {
+  Sender& reader = add_sender({}, RequestKind::prepared_read);
+  reader.cost = 64 * request_overhead_bytes;
+  send_requests(reader, 100);
+  const std::size_t initial_count = running.size();
+  ASSERT_LT(initial_count, 50);
+  simulation.run_for(300ms);
+  EXPECT_GT(running.size(), initial_count * 3 / 2);
+  simulation.run_for(1s);
+  EXPECT_EQ(running.size(), 100);
+  // The released costs are not subtracted again.
+  TearDown();
+  Sender& writer = add_sender({});
+  send_requests(writer, max_running_count + 1);
+  EXPECT_EQ(running.size(), max_running_count);
 }
 
 TEST_F(RequestQueueTest, FlowsWhoseRequestsDoNotEndLeaveMemoryForOthers) {

@@ -20,6 +20,8 @@ constexpr std::size_t cost_smoothing_divisor = 4;
 constexpr std::size_t initial_cost_margin = 256 * kibibyte;
 // Of a request with a partial result, in the queue of its flow.
 constexpr std::size_t max_partial_result_index = 8;
+// A flow is stalled if none of its requests has started, finished a round or ended for this long.
+constexpr Duration stall_duration = 250ms;
 
 }  // namespace
 
@@ -40,6 +42,10 @@ struct RequestFlow : ShareNode, boost::intrusive::list_base_hook<> {
   // What recent requests have cost beyond their frames: the rows of a read, or the keys of an IN list.
   std::size_t mean_excess_cost = 0;
   std::size_t cost_margin = initial_cost_margin;
+  // What the running requests cost beyond their frames. A stall sets it to 0.
+  std::size_t running_excess_cost = 0;
+  std::uint32_t stall_count = 0;
+  TimePoint progress_time;
   bool is_out_of_memory = false;  // At the last try_acquire().
   TimePoint backlog_start_time;   // Valid until backlog_end_time.
   TimePoint backlog_end_time = TimePoint::min();
@@ -63,6 +69,7 @@ RequestPermit& RequestPermit::operator=(RequestPermit&& other) noexcept {
   large_frame_ = std::move(other.large_frame_);
   running_cost_ = other.running_cost_;
   measured_cost_ = other.measured_cost_;
+  stall_count_ = other.stall_count_;
   return *this;
 }
 
@@ -97,7 +104,14 @@ std::size_t RequestPermit::estimate_cost() const {
 void RequestPermit::start_running() { set_running_cost(estimate_cost() + flow_->cost_margin); }
 
 void RequestPermit::set_running_cost(std::size_t cost) {
-  flow_->change_running_cost(std::exchange(running_cost_, cost), cost);
+  RequestFlow& flow = *flow_;
+  const auto get_excess = [this](std::size_t total) { return total - std::min(total, memory_bytes_); };
+  if (std::exchange(stall_count_, flow.stall_count) != flow.stall_count) {
+    running_cost_ -= get_excess(running_cost_);
+  }
+  flow.running_excess_cost = flow.running_excess_cost - get_excess(running_cost_) + get_excess(cost);
+  flow.progress_time = flow.queue.executor_.get_time();
+  flow.change_running_cost(std::exchange(running_cost_, cost), cost);
 }
 
 Priority RequestPermit::get_priority() const { return flow_->queue.get_priority(*flow_); }
@@ -131,21 +145,22 @@ void RequestPermit::set_cost(std::size_t cost) {
   flow_->queue.start_waiting_requests();
 }
 
-Task<> RequestPermit::wait_for_turn(bool has_partial_result) {
+Task<bool> RequestPermit::wait_for_turn(bool has_partial_result, TimePoint deadline) {
   RequestQueue& queue = flow_->queue;
   set_running_cost(0);
   queue.start_waiting_requests();
   if (try_start()) {
-    co_return;
+    co_return true;
   }
   Condition started;
   const auto resume_request = [&](RequestPermit permit) {
     *this = std::move(permit);
     started.notify_one();
   };
-  queue.enqueue_request(std::move(*this), resume_request, no_deadline,
+  queue.enqueue_request(std::move(*this), resume_request, deadline,
                         has_partial_result ? max_partial_result_index : SIZE_MAX);
   co_await started.wait();
+  co_return is_running();
 }
 
 RequestQueue::RequestQueue(Executor& executor, const RequestMemoryLimits& memory_limits,
@@ -183,7 +198,8 @@ std::optional<RequestPermit> RequestQueue::try_acquire(const FlowPointer& flow, 
 }
 
 Task<Result<std::optional<RequestPermit>>> RequestQueue::acquire(FlowPointer flow, std::size_t memory_bytes,
-                                                                 bool can_shed, std::stop_token stop) {
+                                                                 std::function<bool()> can_shed,
+                                                                 std::stop_token stop) {
   if (memory_bytes > max_small_request_bytes) {
     CO_ASSIGN_OR_RETURN(auto large_frame, co_await large_frame_bytes_.acquire(memory_bytes, std::move(stop)));
     co_return std::optional(RequestPermit(std::move(flow), memory_bytes, std::move(large_frame)));
@@ -196,7 +212,7 @@ Task<Result<std::optional<RequestPermit>>> RequestQueue::acquire(FlowPointer flo
     if (now > std::exchange(flow->backlog_end_time, now + max_backlog_gap)) {
       flow->backlog_start_time = now;
     }
-    if (can_shed && now - flow->backlog_start_time >= max_wait && !flow->waiters.empty() &&
+    if (can_shed() && now - flow->backlog_start_time >= max_wait && !flow->waiters.empty() &&
         permit_count_ >= min_shedding_request_count) {
       co_return std::optional<RequestPermit>();
     }
@@ -270,9 +286,9 @@ void RequestQueue::enqueue_request(RequestPermit permit, RequestPermit::StartCal
   }
 }
 
-void RequestQueue::dequeue_request(RequestFlow& flow, bool should_start) {
-  Waiter waiter = std::move(flow.waiters.front());
-  flow.waiters.pop_front();
+void RequestQueue::dequeue_request(RequestFlow& flow, std::size_t index, bool should_start) {
+  Waiter waiter = std::move(flow.waiters[index]);
+  flow.waiters.erase(flow.waiters.begin() + static_cast<std::ptrdiff_t>(index));
   flow.change_waiting_cost(waiter.cost, 0);
   if (flow.waiters.empty()) {
     flow.set_waiting(false);
@@ -296,7 +312,7 @@ void RequestQueue::start_waiting_requests() {
     if (!can_start(flow.waiters.front().permit)) {
       return;
     }
-    dequeue_request(flow, true);
+    dequeue_request(flow, 0, true);
   }
 }
 
@@ -304,12 +320,21 @@ void RequestQueue::schedule_check() {
   check_timer_.emplace(executor_, executor_.get_deadline(ConcurrencyLimit::control_period), [this] {
     schedule_check();
     concurrency_limit_.update_limit(executor_.get_time());
-    for (const RequestFlow& flow : waiting_flows_) {
+    for (RequestFlow& flow : waiting_flows_) {
       record_share_use(flow.client);
+      release_stalled_cost(flow);
     }
     start_waiting_requests();
     shed_expired_requests();
   });
+}
+
+// Requests that wait for a tablet without a quorum must not delay those of their flow for other tablets.
+void RequestQueue::release_stalled_cost(RequestFlow& flow) {
+  if (!concurrency_limit_.is_reduced() && executor_.get_time() >= flow.progress_time + stall_duration) {
+    flow.change_running_cost(std::exchange(flow.running_excess_cost, 0), 0);
+    ++flow.stall_count;
+  }
 }
 
 void RequestQueue::shed_expired_requests() {
@@ -317,8 +342,13 @@ void RequestQueue::shed_expired_requests() {
   for (auto next = waiting_flows_.begin(); next != waiting_flows_.end();) {
     // The last permit can be the only owner of its flow.
     const FlowPointer flow = (next++)->waiters.front().permit.flow_;
-    while (!flow->waiters.empty() && flow->waiters.front().deadline <= now) {
-      dequeue_request(*flow, false);
+    // The deadlines of requests that wait for a further turn are in no order.
+    for (std::size_t index = 0; index < flow->waiters.size();) {
+      if (flow->waiters[index].deadline <= now) {
+        dequeue_request(*flow, index, false);
+      } else {
+        ++index;
+      }
     }
   }
 }

@@ -5,8 +5,9 @@
 //   within its share of that limit. Otherwise it waits, and the flow that runs least goes first.
 // - A client that stays above its share runs with Priority::low while another one is within its own.
 // - A flow above its share of the memory is not read further.
-// - A request is shed when it has waited for max_wait. Most of a long backlog is in the client, where its age
-//   is unknown; so a flow that has been out of memory for max_wait sheds the requests that do not fit.
+// - A request is shed when it has waited for max_wait. A flow that has been out of memory for max_wait also
+//   sheds the requests that do not fit, unless its connection knows that they are younger.
+// - The estimated costs of a flow stop counting when all its requests stall on a shard with time to spare.
 //
 // A cost is in bytes, with request_overhead_bytes for the fixed work of a request. Single shard.
 #pragma once
@@ -47,9 +48,9 @@ class RequestPermit {
 
   // Replaces the estimate of the cost, and corrects that of the flow's later requests.
   void set_cost(std::size_t cost);
-  // Lets other requests start, and runs again at the last cost. The request is not shed. If it holds a part
-  // of its result, it precedes most requests of its flow, so that few hold one at a time.
-  Task<> wait_for_turn(bool has_partial_result);
+  // Lets other requests start, and runs again at the last cost. Returns false at `deadline`. If the request
+  // holds a part of its result, it precedes most requests of its flow, so that few hold one at a time.
+  Task<bool> wait_for_turn(bool has_partial_result, TimePoint deadline);
 
  private:
   friend class RequestQueue;
@@ -65,6 +66,7 @@ class RequestPermit {
   Semaphore::Permit large_frame_;  // If set, memory_bytes_ are not counted as those of small frames.
   std::size_t running_cost_ = 0;
   std::size_t measured_cost_ = 0;  // 0 before set_cost().
+  std::uint32_t stall_count_ = 0;  // That of the flow when running_cost_ was set.
 };
 
 // REQUIRES: it outlives its flows and permits.
@@ -84,9 +86,10 @@ class RequestQueue {
 
   // REQUIRES: memory_bytes <= max_small_request_bytes.
   [[nodiscard]] std::optional<RequestPermit> try_acquire(const FlowPointer& flow, std::size_t memory_bytes);
-  // Returns nothing if the request is shed. Fails only with `cancelled`.
+  // Returns nothing if the request is shed. Fails only with `cancelled`. `can_shed` is called whenever a
+  // small request does not fit, which is ten times a second or more while it waits.
   Task<Result<std::optional<RequestPermit>>> acquire(FlowPointer flow, std::size_t memory_bytes,
-                                                     bool can_shed, std::stop_token stop);
+                                                     std::function<bool()> can_shed, std::stop_token stop);
   // True if an acquire() waits for the budget from which a request of `memory_bytes` takes its memory.
   [[nodiscard]] bool has_memory_waiters(std::size_t memory_bytes) const;
 
@@ -100,10 +103,11 @@ class RequestQueue {
   [[nodiscard]] bool can_start(const RequestPermit& permit) const;
   void enqueue_request(RequestPermit permit, RequestPermit::StartCallback callback, TimePoint deadline,
                        std::size_t max_index = SIZE_MAX);
-  void dequeue_request(RequestFlow& flow, bool should_start);
+  void dequeue_request(RequestFlow& flow, std::size_t index, bool should_start);
   void start_waiting_requests();
   // Runs periodically while requests wait.
   void schedule_check();
+  void release_stalled_cost(RequestFlow& flow);
   void shed_expired_requests();
 
   Executor& executor_;

@@ -164,7 +164,12 @@ class SelectStatement final : public Statement {
       memory.set_bytes(builder.get_memory_bytes() + (scan ? scan->get_memory_bytes() : 0));
       // The running statements can wait for memory, so those that wait for them may hold only half of it.
       if (context.output.get_budget().get_share_bytes() > 0) {
-        co_await context.permit.wait_for_turn(builder.get_memory_bytes() > request_overhead_bytes);
+        const bool has_turn = co_await context.permit.wait_for_turn(
+            builder.get_memory_bytes() > request_overhead_bytes, clock.get_deadline(page_timeout));
+        if (!has_turn) {
+          co_return make_cql_error(CqlErrorCode::overloaded,
+                                   "The scan has waited {} s for its turn on the shard", page_timeout / 1s);
+        }
         co_await set_priority(context.permit.get_priority());
       }
       read_bytes = builder.awaits_scan()

@@ -67,6 +67,7 @@ ClientConnection::ClientConnection(ShardContext& shard, std::unique_ptr<Connecti
       socket_(std::move(socket)),
       socket_tasks_(shard.services.runtime.executor),
       request_tasks_(shard.services.runtime.executor),
+      input_(shard.services.runtime.executor, *socket_, shard.backlog_bytes, socket_tasks_),
       writer_(shard.services.runtime.executor, *socket_, shard.result_budget),
       handler_(shard, writer_, request_tasks_.get_stop_token(), socket_->get_peer().host),
       buffer_(min_read_buffer_bytes, '\0'),
@@ -204,7 +205,7 @@ Task<Result<>> ClientConnection::fill_buffer() {
   resize_buffer(choose_buffer_bytes(is_shedding));
   const std::size_t kept_bytes = unread_.size();
   CO_ASSIGN_OR_RETURN(const std::size_t read_bytes,
-                      co_await socket_->read_some(std::span(buffer_).subspan(kept_bytes)));
+                      co_await input_.read_some(std::span(buffer_).subspan(kept_bytes)));
   filled_bytes_ = kept_bytes + read_bytes;
   unread_ = BytesView(buffer_).substr(0, filled_bytes_);
   co_return {};
@@ -359,12 +360,16 @@ Task<> ClientConnection::refuse_if_stalled(StreamId stream, LargeBody& body, std
 Task<Result<std::optional<RequestPermit>>> ClientConnection::wait_for_permit(FrameHeader header,
                                                                              FlowPointer flow,
                                                                              std::size_t memory_bytes) {
-  CO_ASSIGN_OR_RETURN(
-      std::optional<RequestPermit> permit,
-      co_await shard_.queue.acquire(std::move(flow), memory_bytes, !is_control_request(header.opcode),
-                                    socket_tasks_.get_stop_token()));
+  const auto check_backlog = [&] {
+    input_.record_wait();
+    return !is_control_request(header.opcode) && input_.may_exceed_age(RequestQueue::max_wait);
+  };
+  CO_ASSIGN_OR_RETURN(std::optional<RequestPermit> permit,
+                      co_await shard_.queue.acquire(std::move(flow), memory_bytes, check_backlog,
+                                                    socket_tasks_.get_stop_token()));
   if (!permit) {
     has_shed_request_ = true;
+    input_.record_shed_request();
     shed_request(header.stream);
     co_await wait_for_output_below(max_shedding_output_bytes);
   }

@@ -1,7 +1,8 @@
 // One client's socket: cuts the input into frames, passes them through the shard's request queue, and runs
-// each request in its own task. It stops reading while the next request gets no permit. Single shard.
+// each request in its own task. It takes no further frame while one gets no permit. Single shard.
 #pragma once
 
+#include "cql/server/client_input.h"
 #include "cql/server/request_handler.h"
 #include "runtime/task_group.h"
 
@@ -62,6 +63,7 @@ class ClientConnection {
   TaskGroup socket_tasks_;
   TaskGroup request_tasks_;
   Gate queued_requests_;
+  ClientInput input_;
   ResponseWriter writer_;
   RequestHandler handler_;
   Bytes buffer_;

@@ -31,6 +31,7 @@ struct ShardContext {
   ClientStatistics statistics;
   Semaphore incomplete_frame_bytes{memory_limits.large_frame_bytes};    // Never waited for.
   Semaphore burst_buffer_bytes{2 * memory_limits.socket_buffer_bytes};  // Never waited for.
+  Semaphore backlog_bytes{memory_limits.large_frame_bytes};             // Never waited for.
   RequestStatistics requests;
   SlowQueryLog slow_queries;
   std::set<NodeId> drained_nodes;  // See EventPublisher.
