@@ -72,6 +72,31 @@ TEST(RunQueuesTest, LowPriorityRunsLastButGetsAFifthOfTheForegroundTime) {
   EXPECT_EQ(low_slice_count, 200);
 }
 
+TEST(RunQueuesTest, LowPriorityGetsASliceWhenTheOtherTasksHaveDrainedUnlessItsSystemCallsUsedIt) {
+  constexpr SchedulingClass foreground = SchedulingClass::foreground;
+  RunQueues queues;
+  queues.push_task(std::noop_coroutine(), foreground, Priority::low);
+  // Each poll completes an operation of a task with normal priority.
+  const auto count_low_slices = [&](Duration submission_time) {
+    int low_slice_count = 0;
+    for (int slice = 0; slice < 1000; ++slice) {
+      queues.push_task(std::noop_coroutine(), foreground);
+      if (queues.choose_priority(foreground) == Priority::low) {
+        ++low_slice_count;
+        queues.charge_time(foreground, low_priority_slice, Priority::low);
+        queues.charge_submission_time(submission_time, Priority::low);
+      } else {
+        while (queues.pop_task(foreground)) {
+        }
+        queues.charge_time(foreground, 20us);
+      }
+    }
+    return low_slice_count;
+  };
+  EXPECT_EQ(count_low_slices({}), 500);
+  EXPECT_NEAR(count_low_slices(3 * low_priority_slice), 200, 2);
+}
+
 TEST(RunQueuesTest, IdleClassEarnsNoCredit) {
   RunQueues queues;
   queues.push_task(std::noop_coroutine(), SchedulingClass::foreground);

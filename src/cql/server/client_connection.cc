@@ -17,8 +17,8 @@ constexpr std::size_t max_burst_buffer_bytes = 512 * kibibyte;
 static_assert(RequestQueue::max_small_request_bytes == max_read_buffer_bytes + request_overhead_bytes);
 // A refusal in a packet of its own would cost almost as much as the request. So a connection that is shed
 // lets its input accumulate, for this time multiplied by the number of connections.
-constexpr Duration shedding_read_interval = 200us;
-constexpr Duration max_shedding_read_delay = 100ms;
+constexpr Duration shedding_read_interval = 1ms;
+constexpr Duration max_shedding_read_delay = 400ms;
 // Unsent refusals count against the memory for results, so shedding waits for the client above this.
 constexpr std::size_t max_shedding_output_bytes = 16 * kibibyte;
 constexpr Duration large_frame_timeout = 30s;
@@ -176,7 +176,9 @@ Task<Result<>> ClientConnection::read_frames() {
     }
     const BytesView body = unread_.substr(frame_header_bytes, body_bytes);
     const FlowPointer& flow = handler_.select_flow(*header, body);
-    co_await set_priority(shard_.queue.get_priority(*flow));
+    const Priority priority = shard_.queue.get_priority(*flow);
+    writer_.change_priority(priority);
+    co_await set_priority(priority);
     std::optional<RequestPermit> permit = shard_.queue.try_acquire(flow, memory_bytes);
     if (!permit) {
       shard_.services.runtime.sync_points.mark("cql.connection_backpressure");

@@ -24,6 +24,7 @@ constexpr Duration write_check_interval = 250ms;
 Task<> ResponseWriter::run(SendPacer& pacer, std::function<bool()> expects_more_output,
                            std::stop_token stop) {
   while (!stop.stop_requested()) {
+    co_await set_priority(priority_);
     if (is_empty()) {
       co_await has_output_.wait(stop);
       continue;

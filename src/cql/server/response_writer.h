@@ -22,6 +22,8 @@ class ResponseWriter {
   // While `expects_more_output()`, it waits for `pacer` before each small write.
   Task<> run(SendPacer& pacer, std::function<bool()> expects_more_output, std::stop_token stop);
 
+  // That of the later writes.
+  void change_priority(Priority priority) { priority_ = priority; }
   void enable_compression() { is_compression_enabled_ = true; }
   [[nodiscard]] bool is_compression_enabled() const { return is_compression_enabled_; }
 
@@ -59,6 +61,7 @@ class ResponseWriter {
   Executor& executor_;
   Connection& socket_;
   ResultBudget::Output memory_;
+  Priority priority_ = Priority::normal;
   bool is_compression_enabled_ = false;
   TimePoint pause_end_time_ = TimePoint::min();
   // The output, oldest first. Only queued_ is appended to, so no large buffer is reallocated.

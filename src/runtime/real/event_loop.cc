@@ -36,6 +36,7 @@ Result<> EventLoop::open() {
 
 void EventLoop::run(LoopMode mode) {
   const auto allocation_cache = std::make_unique<AllocationCache>();
+  std::optional<Priority> foreground_priority;  // Set if the last iteration ran a foreground slice.
   while (!is_stop_requested_ || run_queues_.has_tasks()) {
     if (mode == LoopMode::polling && !run_queues_.has_tasks()) {
       poll_for_events();
@@ -47,12 +48,19 @@ void EventLoop::run(LoopMode mode) {
       start_time = wake_up_time_ = update_time();
     } else {
       ring_.poll();
-      update_time();
+      if (const Duration poll_time = update_time() - start_time; foreground_priority) {
+        run_queues_.charge_submission_time(poll_time, *foreground_priority);
+      }
     }
+    foreground_priority.reset();
     posted_callbacks_.run_callbacks();
     run_expired_timers();
     if (run_queues_.has_tasks()) {
       run_time_slice();
+      if (const Priority priority = std::exchange(running_priority_, Priority::normal);
+          running_class_ == SchedulingClass::foreground) {
+        foreground_priority = priority;
+      }
     } else {
       update_time();
     }
@@ -161,8 +169,7 @@ void EventLoop::run_time_slice() {
       break;
     }
   }
-  run_queues_.charge_time(running_class_, get_time() - slice_start_time_,
-                          std::exchange(running_priority_, Priority::normal));
+  run_queues_.charge_time(running_class_, get_time() - slice_start_time_, running_priority_);
 }
 
 bool EventLoop::has_pending_events(TimePoint now) const {

@@ -7,7 +7,9 @@
 // gives up most of its share while the foreground queue does not drain.
 //
 // The foreground class has a second queue for Priority::low. That runs when the first one is empty, or when
-// it has earned a time slice by waiting. Single thread.
+// it has earned a time slice. It earns a fifth of the time, and a slice whenever the first queue drains:
+// events accumulate meanwhile, and a client that keeps up would otherwise fill the core with batches of one
+// request. Single thread.
 #pragma once
 
 #include <array>
@@ -37,6 +39,9 @@ class RunQueues {
   [[nodiscard]] SchedulingClass choose_class();
   [[nodiscard]] Priority choose_priority(SchedulingClass scheduling_class) const;
   void charge_time(SchedulingClass scheduling_class, Duration cpu_time, Priority priority = Priority::normal);
+  // For the system call after a foreground slice, in which the kernel does the I/O that the slice has
+  // requested.
+  void charge_submission_time(Duration cpu_time, Priority priority);
   // Samples the delay of a foreground task that a timer wakes, which has fired `lateness` after its deadline.
   void record_timer(Duration lateness);
   [[nodiscard]] const CpuUsage& get_usage() const { return usage_; }
@@ -47,6 +52,8 @@ class RunQueues {
     // Relative to the class that was chosen last, so it is never negative and cannot overflow.
     std::uint64_t virtual_time = 0;
   };
+
+  void update_low_priority_credit(Duration cpu_time, Priority priority);
 
   std::array<Queue, scheduling_class_count> queues_;
   std::deque<std::coroutine_handle<>> low_priority_tasks_;
