@@ -5,6 +5,7 @@
 // higher limit. journal/fair-admission.md has the measurements. Single shard.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "base/bytes.h"
@@ -24,11 +25,12 @@ class ConcurrencyLimit {
   ConcurrencyLimit(const Executor& executor, std::size_t max_cost, std::function<bool()> has_flush_backlog);
 
   // Does nothing until the control period has ended.
-  void update_limit(TimePoint now);
+  void update_limit(TimePoint now, bool are_requests_large);
   // Call for a request that follows one of another client. The floor is then lower, which trades throughput
   // for the latency of the clients without a backlog.
-  void record_contention(bool has_client_backlog) {
-    has_contention_ = true;
+  // `client_count` clients divide the shard.
+  void record_contention(bool has_client_backlog, std::size_t client_count) {
+    contending_client_count_ = std::max({contending_client_count_, client_count, 2UZ});
     has_client_without_backlog_ |= !has_client_backlog;
   }
   [[nodiscard]] std::size_t get_cost() const { return cost_; }
@@ -41,8 +43,9 @@ class ConcurrencyLimit {
   std::size_t cost_ = max_cost_;
   TimePoint period_start_time_;
   CpuUsage period_start_usage_;
-  bool has_contention_ = false;  // Both in this period.
+  std::size_t contending_client_count_ = 0;  // Both in this period.
   bool has_client_without_backlog_ = false;
+  std::size_t min_contended_cost_ = min_uncontended_cost;  // The floor until contention_end_time_.
   TimePoint contention_end_time_ = TimePoint::min();
   TimePoint flush_backlog_end_time_ = TimePoint::min();
 };

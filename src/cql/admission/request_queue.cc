@@ -20,6 +20,8 @@ constexpr std::size_t cost_smoothing_divisor = 4;
 constexpr std::size_t initial_cost_margin = 256 * kibibyte;
 // Of a request with a partial result, in the queue of its flow.
 constexpr std::size_t max_partial_result_index = 8;
+// Above this mean, the requests of a shard are mostly scans or batches.
+constexpr std::size_t large_mean_cost = 32 * kibibyte;
 // A flow is stalled if none of its requests has started, finished a round or ended for this long.
 constexpr Duration stall_duration = 250ms;
 
@@ -119,9 +121,10 @@ Priority RequestPermit::get_priority() const { return flow_->queue.get_priority(
 bool RequestPermit::try_start() {
   RequestQueue& queue = flow_->queue;
   if (std::exchange(queue.last_client_, &flow_->client) != &flow_->client) {
-    queue.concurrency_limit_.record_contention(flow_->client.is_waiting());
+    queue.concurrency_limit_.record_contention(flow_->client.is_waiting(),
+                                               flow_->client.compute_share_divisor());
   }
-  queue.concurrency_limit_.update_limit(queue.executor_.get_time());
+  queue.update_concurrency_limit();
   queue.record_share_use(flow_->client);
   if (!flow_->waiters.empty() || !queue.can_start(*this)) {
     return false;
@@ -238,6 +241,11 @@ bool RequestQueue::has_low_priority(const ShareNode& client) const {
          &client != protected_client_;
 }
 
+void RequestQueue::update_concurrency_limit() {
+  concurrency_limit_.update_limit(executor_.get_time(),
+                                  root_->get_total_cost() > permit_count_ * large_mean_cost);
+}
+
 // Above its share, a client has a quarter more than its part of all running and waiting requests. So a client
 // that another one has pushed into a backlog is not. One that is alone is treated as one of two.
 void RequestQueue::record_share_use(ShareNode& client) {
@@ -319,7 +327,7 @@ void RequestQueue::start_waiting_requests() {
 void RequestQueue::schedule_check() {
   check_timer_.emplace(executor_, executor_.get_deadline(ConcurrencyLimit::control_period), [this] {
     schedule_check();
-    concurrency_limit_.update_limit(executor_.get_time());
+    update_concurrency_limit();
     for (RequestFlow& flow : waiting_flows_) {
       record_share_use(flow.client);
       release_stalled_cost(flow);

@@ -99,6 +99,7 @@ class RequestQueue {
   struct Waiter;
 
   [[nodiscard]] bool has_low_priority(const ShareNode& client) const;
+  void update_concurrency_limit();
   void record_share_use(ShareNode& client);
   [[nodiscard]] bool can_start(const RequestPermit& permit) const;
   void enqueue_request(RequestPermit permit, RequestPermit::StartCallback callback, TimePoint deadline,
