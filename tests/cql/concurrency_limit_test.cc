@@ -18,6 +18,7 @@ class UsageExecutor final : public Executor {
   void cancel_timer(TimerId /*timer*/) override {}
   [[nodiscard]] bool should_yield() override { return false; }
   [[nodiscard]] const CpuUsage& get_cpu_usage() const override { return usage; }
+  [[nodiscard]] CoreUsage read_core_usage() const override { return {}; }
 
   TimePoint time;
   CpuUsage usage;
