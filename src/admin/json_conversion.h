@@ -16,7 +16,7 @@
 
 namespace tabletdb::backup {
 BOOST_DESCRIBE_ENUM(JobState, preparing, transferring, complete, failed, cancelled)
-BOOST_DESCRIBE_ENUM(StoredBackupState, complete, incomplete, unreadable)
+BOOST_DESCRIBE_ENUM(StoredBackupState, complete, incomplete, unreadable, damaged)
 }  // namespace tabletdb::backup
 
 namespace tabletdb::replica {

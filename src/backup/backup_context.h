@@ -41,6 +41,10 @@ struct BackupContext {
     const auto files = spare_files.find(pin.owner);
     return files != spare_files.end() && files->second.contains(pin.file.id);
   }
+  [[nodiscard]] bool is_urgent(const storage::DurablePin& pin) const {
+    const auto files = urgent_files.find(pin.owner);
+    return files != urgent_files.end() && files->second.contains(pin.file.id);
+  }
   [[nodiscard]] TimePoint get_time() const { return runtime.executor.get_time(); }
   [[nodiscard]] WallTime get_wall_time() const { return runtime.cluster_clock.get_lower_bound(); }
   [[nodiscard]] std::shared_ptr<const topology::Topology> get_topology() const {

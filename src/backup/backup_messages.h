@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format_version.h"
 #include "base/time.h"
 #include "model/ids.h"
 #include "model/shard_address.h"
@@ -86,7 +87,11 @@ struct CancelJobRequest {
   BackupId job;
 };
 
-enum class StoredBackupState : std::uint8_t { complete, incomplete, unreadable };
+enum class StoredBackupState : std::uint8_t { complete, incomplete, unreadable, damaged };
+
+constexpr FormatVersion get_first_format_version(StoredBackupState state) {
+  return state == StoredBackupState::damaged ? 4 : 1;
+}
 
 struct StoredBackup {
   BackupId id;
@@ -96,7 +101,7 @@ struct StoredBackup {
   std::vector<std::string> tables;
   std::uint64_t file_count = 0;
   std::uint64_t total_bytes = 0;  // Including the files that it shares with other backups.
-  std::string message;            // Why the manifest is unreadable, or that the captures were late.
+  std::string message;            // Why it is unreadable or damaged, or that the captures were late.
 };
 
 struct StoredBackupList {

@@ -49,6 +49,7 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
       std::bind_front(&PinReceiver::find_overlaps, &parts_->pin_receiver));
   rpc.register_handler<ImportRequest>(std::bind_front(&Importer::start_import, &parts_->importer));
   rpc.register_handler<ImportProgressRequest>(std::bind_front(&Importer::get_progress, &parts_->importer));
+  rpc.register_handler<ListImportsRequest>(std::bind_front(&Importer::list_imports, &parts_->importer));
   rpc.register_handler<VerifyFileRequest>(
       std::bind_front(&ObjectVerifier::verify_file, &parts_->object_verifier));
   if (election != nullptr) {

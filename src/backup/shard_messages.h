@@ -88,6 +88,12 @@ struct UploadProgress {
   std::uint64_t adoption_number = 0;  // Changes when the shard adopts a pin or restarts.
   std::vector<FileId> pinned_files;   // If requested.
   bool is_deferred = false;           // A pinned file waits for an AssignGenerationsRequest.
+  // These two include spare files. A file is stranded if its replica has left the shard, no other has adopted
+  // its pin, and the disk is over half full.
+  bool has_stranded_files = false;
+  std::vector<FileId> stranded_files;  // If requested.
+
+  static constexpr std::array earlier_field_counts{10, 10, 10};
 };
 
 struct UploadProgressRequest {
@@ -143,7 +149,7 @@ struct AdoptPinsRequest {
   std::vector<storage::FileInfo> files;
   // If set, a receiver whose disk is emptier fetches the other files from this shard.
   std::optional<ShardAddress> copy_source;
-  double sender_used_fraction = 0;  // Without the files.
+  double sender_used_fraction = 0;  // Without the files. 1 for a mirror; see capture/capture_mirror.h.
   std::vector<FileId> spare_files;
   std::map<FileId, std::vector<NodeId>> earlier_holders;  // Including the sender.
   bool is_sender_denied = false;                          // The store refuses it access.
@@ -198,6 +204,20 @@ struct ImportProgressRequest {
 
   IncarnationId incarnation;
   TabletRange range;
+};
+
+struct ImportList {
+  std::vector<std::pair<IncarnationId, TabletRange>> complete_replicas;
+  std::uint64_t running_bytes = 0;  // That the other imports have downloaded.
+};
+
+// Lets a new leader continue without a call for each complete replica.
+struct ListImportsRequest {
+  static constexpr std::string_view verb = "backup.list_imports";
+  static constexpr FormatVersion first_format_version = 4;
+  using Response = ImportList;
+
+  std::vector<TableId> tables;
 };
 
 struct StartedImport {};

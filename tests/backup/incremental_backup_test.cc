@@ -71,5 +71,94 @@ TEST_F(IncrementalBackup, ReadsEverythingOnceItsScrubFindsSilentDamage) {
   expect_restorable_backup();
 }
 
+TEST_F(IncrementalBackup, FindsSilentDamageInOneSmallObject) {
+  take_first_backup(4, 100, 1000);
+  list_file_objects().front().second.contents.at(100) ^= 1;
+  expect_restorable_backup();
+}
+
+TEST_F(IncrementalBackup, FindsSilentDamageInTheLastPartOfALargeObject) {
+  schema = cluster.create_table("events", 1, 1, make_unsplit_options());
+  for (std::int64_t position = 0; position < 100; ++position) {
+    rows.insert_range(generate_rows(0, 1, 100'000, position));
+  }
+  cluster.write_rows(schema, rows);
+  cluster.flush_all_replicas();
+  cluster.compact_replica(cluster.list_tablets(schema.id).at(0), 0);
+  cluster.expect_complete(cluster.start_backup(location));
+  cluster.expect_complete(cluster.start_backup(location));
+  EXPECT_LT(bucket.downloaded_bytes, 100'000);
+  EXPECT_EQ(bucket.get_open_upload_count(), 0);
+  list_file_objects().front().second.contents.at(9 * mebibyte) ^= 1;
+  expect_restorable_backup();
+}
+
+TEST_F(IncrementalBackup, ReadsTheObjectsIfTheStoreRefusesCopies) {
+  take_first_backup(64, 1000, 100);
+  std::size_t copy_count = 0;
+  bucket.select_fault = [&](const HttpRequest& request) -> std::optional<SimulatedS3::Fault> {
+    if (!request.headers.contains("x-amz-copy-source")) {
+      return std::nullopt;
+    }
+    ++copy_count;
+    return SimulatedS3::Fault{make_error_response(501, "NotImplemented")};
+  };
+  list_file_objects().front().second.contents.at(100) ^= 1;
+  expect_restorable_backup();
+  bucket.select_fault = nullptr;
+  EXPECT_LT(copy_count, 64);
+}
+
+TEST_F(IncrementalBackup, UploadsADamagedObjectAgainFromALiveReplica) {
+  take_first_backup(4, 100, 1000);
+  const BackupId first_backup = require(cluster.call_operator(ListBackupsRequest{location})).backups.at(0).id;
+  auto& [key, object] = list_file_objects().front();
+  object.contents.at(100) ^= 1;
+  bucket.put_object(key, object.contents);
+  cluster.hold_everywhere("backup.before_pending_manifest");
+  const BackupId backup = cluster.start_backup(location);
+  cluster.run_until_held("backup.before_pending_manifest");
+  cluster.write_rows(schema, generate_rows(0, 100, 20));  // This rules out a second capture.
+  cluster.release_everywhere("backup.before_pending_manifest");
+  cluster.expect_complete(backup);
+  cluster.expect_complete(
+      require(cluster.call_operator(StartVerificationRequest{location, first_backup})).id);
+  cluster.expect_complete(require(cluster.call_operator(StartRestoreRequest{location, {}, "restored"})).id);
+  EXPECT_TRUE(cluster.read_table("restored", "events") == rows);
+}
+
+TEST_F(IncrementalBackup, ListsEveryBackupWithADamagedObjectUntilItIsRepaired) {
+  take_first_backup(4, 100, 1000);
+  cluster.expect_complete(cluster.start_backup(location));
+  const auto count_complete_backups = [&] {
+    cluster.get_simulation().run_for(1s);
+    return std::ranges::count(require(cluster.call_operator(ListBackupsRequest{location})).backups,
+                              StoredBackupState::complete, &StoredBackup::state);
+  };
+  for (const bool is_missing : {false, true}) {
+    if (is_missing) {
+      bucket.objects.erase(list_file_objects().begin().base());
+    } else {
+      list_file_objects().front().second.contents.at(100) ^= 1;
+    }
+    const BackupId verification = require(cluster.call_operator(StartVerificationRequest{location})).id;
+    EXPECT_EQ(cluster.run_until_finished(verification).state, JobState::failed);
+    EXPECT_EQ(count_complete_backups(), 0);
+    cluster.expect_complete(cluster.start_backup(location));
+    EXPECT_EQ(count_complete_backups(), is_missing ? 4 : 3);
+  }
+}
+
+TEST_F(IncrementalBackup, IsListedWithoutReadingAManifestOrAFile) {
+  take_first_backup(4, 100, 1000);
+  cluster.expect_complete(cluster.start_backup(location));
+  cluster.get_simulation().run_for(1s);
+  bucket.select_fault = [](const HttpRequest& request) {
+    EXPECT_THAT(request.url, testing::Not(testing::ContainsRegex("files|\\.manifest")));
+    return std::nullopt;
+  };
+  EXPECT_EQ(require(cluster.call_operator(ListBackupsRequest{location})).backups.size(), 2);
+}
+
 }  // namespace
 }  // namespace tabletdb::backup

@@ -1,5 +1,6 @@
 #include "tests/backup/simulated_s3.h"
 
+#include <cstring>
 #include <ranges>
 
 #include <boost/url/parse.hpp>
@@ -23,6 +24,18 @@ HttpResponse read_object_range(const Bytes& contents, const std::string& range) 
                             .body = contents.substr(first_offset, last_offset + 1 - first_offset)};
 }
 
+using Digest = std::array<unsigned char, 16>;
+
+Digest compute_md5(BytesView contents) {
+  Digest digest{};
+  EVP_Digest(contents.data(), contents.size(), digest.data(), nullptr, EVP_md5(), nullptr);
+  return digest;
+}
+
+std::string compute_entity_tag(BytesView contents, std::string_view suffix = "") {
+  return fmt::format("\"{:02x}{}\"", fmt::join(compute_md5(contents), ""), suffix);
+}
+
 }  // namespace
 
 HttpResponse make_error_response(int status, std::string_view code) {
@@ -31,9 +44,8 @@ HttpResponse make_error_response(int status, std::string_view code) {
 }
 
 void SimulatedS3::put_object(const std::string& key, Bytes contents, std::string origin) {
-  std::array<unsigned char, 16> digest{};
-  EVP_Digest(contents.data(), contents.size(), digest.data(), nullptr, EVP_md5(), nullptr);
-  objects[key] = {std::move(contents), fmt::format("\"{:02x}\"", fmt::join(digest, "")), std::move(origin)};
+  std::string entity_tag = compute_entity_tag(contents);
+  objects[key] = {std::move(contents), std::move(entity_tag), std::move(origin)};
 }
 
 Task<Result<HttpResponse>> SimulatedS3::send(HttpRequest request, std::stop_token stop) {
@@ -106,17 +118,32 @@ HttpResponse SimulatedS3::execute_multipart_request(HttpRequest& request, const 
   if (upload == parts_.end()) {
     return make_error_response(404, "NoSuchUpload");
   }
+  if (request.headers.contains("x-amz-copy-source")) {
+    const auto source = objects.find(request.headers["x-amz-copy-source"].substr(std::strlen("/bucket/")));
+    if (source == objects.end()) {
+      return make_error_response(404, "NoSuchKey");
+    }
+    const auto range = request.headers.find("x-amz-copy-source-range");
+    const Bytes& part = upload->second[std::stoi(parameters["partNumber"])] =
+        range == request.headers.end() ? source->second.contents
+                                       : read_object_range(source->second.contents, range->second).body;
+    return {
+        .status = 200,
+        .body = fmt::format("<CopyPartResult><ETag>{}</ETag></CopyPartResult>", compute_entity_tag(part))};
+  }
   if (request.method == "PUT") {
     upload->second[std::stoi(parameters["partNumber"])] = std::move(request.body);
     return {.status = 200};
   }
   if (request.method == "POST") {
     Bytes contents;
+    Bytes digests;
     for (const Bytes& part : upload->second | std::views::values) {
       contents += part;
+      digests.append_range(compute_md5(part));
     }
     put_object(key, std::move(contents), origins_[upload->first]);
-    objects[key].entity_tag.insert(33, fmt::format("-{}", upload->second.size()));
+    objects[key].entity_tag = compute_entity_tag(digests, fmt::format("-{}", upload->second.size()));
   }
   parts_.erase(upload);
   return {.status = 200, .body = "<CompleteMultipartUploadResult/>"};

@@ -22,6 +22,7 @@ class SimulatedS3 final : public HttpClient {
 
   Task<Result<HttpResponse>> send(HttpRequest request, std::stop_token stop) override;
   void put_object(const std::string& key, Bytes contents, std::string origin = "");
+  [[nodiscard]] std::size_t get_open_upload_count() const { return parts_.size(); }
 
   std::map<std::string, Object> objects;
   Duration latency = 1ms;

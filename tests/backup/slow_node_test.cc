@@ -108,6 +108,20 @@ TEST(SlowCaptures, NameTheirNode) {
   EXPECT_THAT(cluster.get_job(backup).message, testing::ContainsRegex("node node1 has [1-4] captures left"));
 }
 
+// A node that hangs delays `preparing` only by the wait for spare captures.
+TEST(SlowCaptures, AreReplacedByTheSpareOnes) {
+  BackupCluster cluster({.node_count = 4, .shard_count = 1});
+  const RowMap rows = generate_rows(0, 100, 10);
+  cluster.write_rows(cluster.create_table("events", 3, 16, make_unsplit_options()), rows);
+  cluster.get_shard(1).runtime.sync_points.hold("backup.capture_flushed");
+  const TimePoint start_time = cluster.get_time();
+  const BackupId backup = cluster.run_until_transferring(cluster.start_backup()).id;
+  EXPECT_LT(cluster.get_time() - start_time, 17s);
+  cluster.release_everywhere("backup.capture_flushed");
+  cluster.expect_complete(backup);
+  EXPECT_EQ(cluster.restore_rows("events"), rows);
+}
+
 class DelayedMetadataStore final : public topology::MetadataStore {
  public:
   DelayedMetadataStore(std::unique_ptr<MetadataStore> store, const Duration& delay)

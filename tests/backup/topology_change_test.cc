@@ -64,13 +64,16 @@ class BackupTopology : public testing::Test {
 };
 
 TEST_F(BackupTopology, FailsIfATableIsDroppedOrTruncatedBeforeItsCapture) {
-  for (const auto remove_rows : {&topology::Catalog::drop_table, &topology::Catalog::truncate_table}) {
+  for (const bool is_dropped : {true, false}) {
     const TableSchema removed = cluster.create_table("removed", 3, 2, make_unsplit_options());
     cluster.write_rows(removed, rows);
     cluster.hold_everywhere("backup.capture_flushed");
     const BackupId backup = cluster.start_backup();
     cluster.run_until_held("backup.capture_flushed");
-    require(cluster.run([&](server::Shard& shard) { return (*shard.catalog.*remove_rows)(removed.id, {}); }));
+    require(cluster.run([&](server::Shard& shard) {
+      return is_dropped ? shard.catalog->drop_table(removed.id, {})
+                        : shard.catalog->truncate_table(removed.id, {});
+    }));
     cluster.release_everywhere("backup.capture_flushed");
     const JobStatus job = cluster.run_until_finished(backup);
     EXPECT_EQ(job.state, JobState::failed);

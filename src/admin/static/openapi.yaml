@@ -225,7 +225,7 @@ components:
       type: object
       properties:
         id: *id
-        state: {enum: [complete, incomplete, unreadable]}
+        state: {enum: [complete, incomplete, unreadable, damaged]}
         start_time: *number
         is_scheduled: *flag
         tables: *texts

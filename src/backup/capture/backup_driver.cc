@@ -2,7 +2,9 @@
 
 #include "backup/capture/capture_collector.h"
 #include "backup/capture/catalog_writer.h"
+#include "backup/capture/exchange_planner.h"
 #include "backup/capture/late_capture_check.h"
+#include "backup/capture/object_repair.h"
 #include "backup/capture/upload_monitor.h"
 #include "backup/maintenance/file_verifier.h"
 #include "backup/objects/backup_listing.h"
@@ -16,10 +18,20 @@ namespace {
 constexpr Duration unreachable_shard_timeout = 60s;
 constexpr Duration min_listing_interval = 5s;
 constexpr int listing_pause_factor = 20;
+// While a node waits for a listing to free its files, and for `fault_listing_duration` after a fault.
+constexpr Duration min_urgent_listing_interval = 500ms;
+constexpr int urgent_listing_pause_factor = 2;
+constexpr Duration fault_listing_duration = 20s;
+constexpr Duration min_stranded_plan_interval = 500ms;
+constexpr int stranded_plan_pause_factor = 4;
 // A backup that is `transferring` cannot repeat its first captures under a new leader. So it waits this long
 // for a store that fails, or that does not answer, to take their list.
 constexpr Duration failed_pending_manifest_timeout = 2s;
 constexpr Duration slow_pending_manifest_timeout = 10s;
+
+std::string describe_replaced_captures(std::size_t capture_count) {
+  return fmt::format("{} lost captures were replaced by spare ones", capture_count);
+}
 
 class BackupDriver {
  public:
@@ -30,16 +42,19 @@ class BackupDriver {
         stop_(job.get_stop_token()),
         spool_(context.runtime, context.storage, &job),
         collector_(context, job, spool_),
-        uploads_(context, job, files_, spare_files_, urgent_files_, objects_) {}
+        uploads_(context, job, files_, spare_files_, urgent_files_, objects_),
+        planner_(context, job, collector_, uploads_, files_, urgent_files_) {}
 
   Task<> run();
   // The destructor would stall the shard.
   Task<> close() {
+    co_await planner_.close();
     co_await collector_.load_manifest({});
     co_await files_.clear();
     co_await spare_files_.clear();
     co_await urgent_files_.clear();
     co_await reused_files_.clear();
+    co_await repinned_files_.clear();
     co_await objects_.clear();
     co_await spool_.close();
   }
@@ -54,11 +69,19 @@ class BackupDriver {
   // Returns false if a capture is lost: no reachable shard pins one of its files, and the store lacks it.
   Task<Result<bool>> upload_files(Duration unreachable_timeout);
   Task<Result<>> index_captured_files();
-  // Ends early if spare captures should replace those of slow nodes, and returns those.
+  // Returns false if the store then lacks a file.
+  Task<Result<bool>> wait_for_stored_files();
+  // Ends early if spare captures should replace others, and returns those.
   Task<Result<std::vector<CaptureExchange>>> wait_for_reachable_shards(bool waits_for_capture_list);
-  Task<Result<std::vector<CaptureExchange>>> plan_exchanges();
+  Task<std::vector<CaptureExchange>> plan_exchanges(bool has_found_slow_nodes);
   Task<Result<>> save_pending_manifest(std::stop_token stop);
-  Task<> watch_stored_files(std::stop_token stop);
+  // Ends early if spare captures should replace lost ones, and returns those.
+  Task<std::vector<CaptureExchange>> watch_stored_files(std::stop_token stop);
+  [[nodiscard]] Duration compute_listing_pause(Duration listing_duration) const;
+  // After a loss or a repair, the spare captures may have been released, or be among `files_`.
+  [[nodiscard]] bool can_exchange_captures() const {
+    return !has_lost_captures_ && repinned_files_.get_file_count() == 0;
+  }
   Task<Result<>> review_pins();
   Task<Result<>> list_stored_files(std::stop_token stop);
   Task<Result<bool>> check_stored_files();
@@ -76,18 +99,23 @@ class BackupDriver {
   CaptureCollector collector_;
   FileIndex files_;  // Also those of lost captures, whose pins may be needed again.
   FileIndex spare_files_;
-  FileIndex urgent_files_;  // Of the tablets whose capture on a slow node has become the spare one.
+  FileIndex urgent_files_;
+  FileIndex repinned_files_;  // Their objects were damaged.
   // Stored at the first listing after the captures, so perhaps by an earlier backup, and not verified yet.
   FileIndex reused_files_;
   bool has_listed_reused_files_ = false;  // Since the last captures.
   bool has_listed_store_ = false;
   bool has_first_captures_ = false;
   bool has_lost_captures_ = false;
-  bool trusts_store_ = true;
+  std::size_t replaced_capture_count_ = 0;  // During the uploads.
+  TimePoint stranded_plan_time_;
+  // An exchange cancels the write of the list of captures and the listing, so the next one waits for them.
+  TimePoint exchange_time_;
   BackupSummary summary_;  // Of the last captures.
   ReusableObjects objects_;
   std::optional<CatalogWriter> catalog_;
   UploadMonitor uploads_;
+  ExchangePlanner planner_;
 };
 
 Task<> BackupDriver::run() {
@@ -143,6 +171,7 @@ Task<> BackupDriver::release_reused_files_during_captures(std::stop_token stop) 
   };
   Retry retry(context_.runtime.random, {RunningJob::retry_delay}, stop);
   std::ignore = co_await retry.run([&] { return catalog_->load_objects(stop); }, report_error);
+  uploads_.set_deferral_cause("");
   co_await uploads_.assign_generations_while(
       [this] { return !has_first_captures_ && job_.get_record().generation > 0; }, stop);
 }
@@ -218,7 +247,7 @@ Task<Result<>> BackupDriver::replace_lost_captures() {
       NoteKind::repeated_captures,
       totals.missing_count > 0
           ? fmt::format("{} replicas were captured again, and can have later rows", totals.missing_count)
-          : fmt::format("{} lost captures were replaced by spare ones", totals.replaced_count));
+          : describe_replaced_captures(replaced_capture_count_ + totals.replaced_count));
   co_return {};
 }
 
@@ -270,46 +299,58 @@ Task<Result<>> BackupDriver::index_captured_files() {
 
 Task<Result<bool>> BackupDriver::upload_files(Duration unreachable_timeout) {
   CO_RETURN_IF_ERROR(co_await index_captured_files());
-  CO_RETURN_IF_ERROR(co_await uploads_.estimate_remaining_bytes(collector_.get_manifest()));
-  // An unreachable shard may have no pins, so the store is checked before any wait for one.
-  CO_ASSIGN_OR_RETURN(auto exchanges, co_await wait_for_reachable_shards(/*waits_for_capture_list=*/true));
-  while (!exchanges.empty()) {
-    context_.runtime.sync_points.mark("backup.captures_exchanged");
-    context_.runtime.logger.info("backup {}: spare captures replace {} captures of slow nodes", id_,
-                                 exchanges.size());
-    CO_RETURN_IF_ERROR(co_await collector_.exchange_captures(std::move(exchanges), urgent_files_));
-    catalog_->invalidate_captures();
-    CO_RETURN_IF_ERROR(co_await index_captured_files());
-    CO_ASSIGN_OR_RETURN(exchanges, co_await wait_for_reachable_shards(/*waits_for_capture_list=*/false));
+  for (bool has_new_pins = true; has_new_pins;) {
+    CO_ASSIGN_OR_RETURN(const bool is_stored, co_await wait_for_stored_files());
+    if (is_stored) {
+      co_return true;
+    }
+    CO_ASSIGN_OR_RETURN(has_new_pins,
+                        co_await pin_damaged_files(context_, job_, *store_, collector_.get_manifest(), files_,
+                                                   repinned_files_));
+    has_listed_reused_files_ = false;  // Their new objects need no check.
   }
-  CO_ASSIGN_OR_RETURN(const bool is_stored, co_await job_.retry([this] { return check_stored_files(); }));
-  if (is_stored || !uploads_.has_unreachable_shard()) {
-    co_return is_stored;
+  if (!uploads_.has_unreachable_shard()) {
+    co_return false;
   }
   CO_RETURN_IF_ERROR(co_await uploads_.wait_for_uploads(summary_.total_bytes, unreachable_timeout));
   co_return co_await job_.retry([this] { return check_stored_files(); });
 }
 
-Task<Result<std::vector<CaptureExchange>>> BackupDriver::plan_exchanges() {
-  std::map<FileId, NodeId> slow_pins = co_await uploads_.list_slow_pins();
-  const auto should_exchange = [&](const Capture& capture, const Capture& spare) -> Task<Result<bool>> {
-    CO_ASSIGN_OR_RETURN(const auto files, co_await capture.files.read_files());
-    std::optional<NodeId> slow_node;
-    std::uint64_t pinned_bytes = 0;
-    for (const storage::FileInfo& file : files) {
-      if (const auto pin = slow_pins.find(file.id); pin != slow_pins.end()) {
-        slow_node = pin->second;
-        pinned_bytes += file.size_bytes;
-      }
-    }
-    co_return slow_node&& uploads_.get_forecast().try_move_work(*slow_node, pinned_bytes, spare.node,
-                                                                spare.files.get_summary().total_bytes);
-  };
-  auto exchanges = co_await collector_.plan_exchanges(should_exchange);
-  for (; !slow_pins.empty(); slow_pins.erase(slow_pins.begin())) {
-    co_await maybe_yield();
+Task<Result<bool>> BackupDriver::wait_for_stored_files() {
+  CO_RETURN_IF_ERROR(co_await uploads_.estimate_remaining_bytes(collector_.get_manifest()));
+  // An unreachable shard may have no pins, so the store is checked before any wait for one.
+  CO_ASSIGN_OR_RETURN(auto exchanges, co_await wait_for_reachable_shards(/*waits_for_capture_list=*/true));
+  while (!exchanges.empty()) {
+    context_.runtime.sync_points.mark("backup.captures_exchanged");
+    context_.runtime.logger.info("backup {}: spare captures replace {} others", id_, exchanges.size());
+    CO_RETURN_IF_ERROR(co_await collector_.exchange_captures(std::move(exchanges), urgent_files_));
+    catalog_->invalidate_captures();
+    CO_RETURN_IF_ERROR(co_await index_captured_files());
+    exchange_time_ = context_.get_time() + slow_pending_manifest_timeout;
+    CO_ASSIGN_OR_RETURN(exchanges, co_await wait_for_reachable_shards(/*waits_for_capture_list=*/false));
   }
-  co_return exchanges;
+  co_return co_await job_.retry([this] { return check_stored_files(); });
+}
+
+// After an error, the nodes keep their work until the next plan.
+Task<std::vector<CaptureExchange>> BackupDriver::plan_exchanges(bool has_found_slow_nodes) {
+  Result<std::vector<CaptureExchange>> exchanges;
+  const TimePoint start_time = context_.get_time();
+  if (!can_exchange_captures() || context_.get_topology()->get_cluster().background_work.is_upload_paused) {
+    co_return {};
+  }
+  if (has_found_slow_nodes) {
+    exchanges = co_await planner_.relieve_slow_nodes();
+  } else if (uploads_.has_stranded_files() && start_time >= stranded_plan_time_) {
+    exchanges = co_await planner_.free_stranded_files();
+    if (start_time < exchange_time_) {
+      exchanges = {};
+    }
+    const TimePoint now = context_.get_time();
+    stranded_plan_time_ =
+        now + std::max(min_stranded_plan_interval, (now - start_time) * stranded_plan_pause_factor);
+  }
+  co_return std::move(exchanges).value_or(std::vector<CaptureExchange>());
 }
 
 Task<Result<std::vector<CaptureExchange>>> BackupDriver::wait_for_reachable_shards(
@@ -318,6 +359,7 @@ Task<Result<std::vector<CaptureExchange>>> BackupDriver::wait_for_reachable_shar
   bool is_saved = false;
   bool has_save_failed = false;
   Condition save_ended;
+  std::vector<CaptureExchange> replacements;
   store_tasks.spawn([&]() -> Task<> {
     const std::stop_token stop = store_tasks.get_stop_token();
     while (!is_saved && !stop.stop_requested()) {
@@ -328,7 +370,7 @@ Task<Result<std::vector<CaptureExchange>>> BackupDriver::wait_for_reachable_shar
         co_await sleep_for(RunningJob::retry_delay, stop);
       }
     }
-    co_await watch_stored_files(stop);
+    replacements = co_await watch_stored_files(stop);
   });
   if (const TimePoint start_time = context_.get_time(); waits_for_capture_list) {
     co_await save_ended.wait_until([&] { return is_saved; }, stop_,
@@ -339,18 +381,20 @@ Task<Result<std::vector<CaptureExchange>>> BackupDriver::wait_for_reachable_shar
   job_.set_transferring();
   has_first_captures_ = true;
   std::vector<CaptureExchange> exchanges;
-  // After a loss the index has files of no capture, whose pins may be needed again.
-  const auto find_exchanges = [&]() -> Task<Result<bool>> {
-    if (!has_lost_captures_) {
-      CO_ASSIGN_OR_RETURN(exchanges, co_await plan_exchanges());
-    }
-    co_return !exchanges.empty();
+  const auto find_exchanges = [&](bool has_found_slow_nodes) -> Task<bool> {
+    exchanges = co_await plan_exchanges(has_found_slow_nodes);
+    co_return !exchanges.empty() || !replacements.empty();
   };
   const Result<> result =
       co_await uploads_.wait_for_uploads(summary_.total_bytes, Duration(), find_exchanges);
   co_await store_tasks.close();
   CO_RETURN_IF_ERROR(result);
-  co_return exchanges;
+  if (replacements.empty()) {
+    co_return exchanges;
+  }
+  replaced_capture_count_ += replacements.size();
+  job_.set_note(NoteKind::repeated_captures, describe_replaced_captures(replaced_capture_count_));
+  co_return replacements;
 }
 
 // Counts each file once. Several passes avoid a second index of all files.
@@ -383,31 +427,57 @@ Task<Result<>> BackupDriver::save_pending_manifest(std::stop_token stop) {
 }
 
 // Lets the shards release the files of earlier backups, and the spare captures of ranges that are stored.
-Task<> BackupDriver::watch_stored_files(std::stop_token stop) {
+Task<std::vector<CaptureExchange>> BackupDriver::watch_stored_files(std::stop_token stop) {
   while (!stop.stop_requested()) {
     const TimePoint start_time = context_.get_time();
-    Duration delay = RunningJob::retry_delay;
+    // A file that has no pin before a listing, and no object in it, is lost.
+    const bool has_listed_pins = uploads_.has_listed_all_pins();
     if (const Result<> listed = co_await list_stored_files(stop); !listed) {
       uploads_.set_deferral_cause(listed.error().message);
-    } else {
-      // After a failure no more pins are released early, and check_stored_files() reports it.
-      std::ignore = co_await review_pins();
-      // A slow node frees its files only after a listing.
-      const int pause_factor = urgent_files_.get_file_count() > 0 ? 2 : listing_pause_factor;
-      delay = std::max(min_listing_interval, (context_.get_time() - start_time) * pause_factor);
+      co_await sleep_for(RunningJob::retry_delay, stop);
+      continue;
     }
-    co_await sleep_for(delay, stop);
+    uploads_.set_deferral_cause("");
+    if (has_listed_pins && can_exchange_captures()) {
+      if (auto exchanges = co_await planner_.replace_lost_captures(); exchanges && !exchanges->empty()) {
+        co_return *std::move(exchanges);
+      }
+    }
+    // After a failure no more pins are released early, and check_stored_files() reports it.
+    std::ignore = co_await review_pins();
+    exchange_time_ = TimePoint();
+    const TimePoint end_time = context_.get_time();
+    while (context_.get_time() < end_time + compute_listing_pause(end_time - start_time) &&
+           !stop.stop_requested()) {
+      co_await sleep_for(RunningJob::retry_delay, stop);
+    }
   }
+  co_return {};
+}
+
+Duration BackupDriver::compute_listing_pause(Duration listing_duration) const {
+  const bool is_urgent = uploads_.has_stranded_files() ||
+                         context_.get_time() < uploads_.get_fault_time() + fault_listing_duration;
+  const bool has_urgent_files = is_urgent || urgent_files_.get_file_count() > 0;
+  return std::max(is_urgent ? min_urgent_listing_interval : min_listing_interval,
+                  listing_duration * (has_urgent_files ? urgent_listing_pause_factor : listing_pause_factor));
 }
 
 Task<Result<>> BackupDriver::review_pins() {
-  const auto is_at_risk = [this](const Capture& capture) -> Task<Result<bool>> {
-    CO_ASSIGN_OR_RETURN(const std::optional<FileId> file, co_await find_missing_file(capture));
-    co_return file.has_value();
+  const auto add_needed_spare = [this](const SpareGroup& group) -> Task<Result<>> {
+    for (const Capture* capture : group.captures) {
+      CO_ASSIGN_OR_RETURN(const std::optional<FileId> file, co_await find_missing_file(*capture));
+      if (file && !planner_.is_redundant(group)) {
+        CO_ASSIGN_OR_RETURN(const auto files, co_await group.spare.files.read_files());
+        std::ranges::for_each(files, std::bind_front(&FileIndex::add_file, &spare_files_));
+        break;
+      }
+    }
+    co_return {};
   };
-  CO_RETURN_IF_ERROR(co_await spare_files_.replace_files(
-      [&] { return collector_.add_spare_files(spare_files_, is_at_risk); }));
-  uploads_.request_pin_review();
+  CO_RETURN_IF_ERROR(
+      co_await spare_files_.replace_files([&] { return collector_.visit_spare_groups(add_needed_spare); }));
+  co_await uploads_.request_pin_listing();
   co_return {};
 }
 
@@ -450,10 +520,10 @@ Task<Result<>> BackupDriver::list_stored_files(std::stop_token stop) {
 Task<Result<>> BackupDriver::verify_reused_files() {
   const auto report_progress = [this,
                                 total_bytes = reused_files_.get_total_bytes()](std::uint64_t verified_bytes) {
-    if (verified_bytes < total_bytes) {
-      job_.set_wait_cause(
-          fmt::format("{} bytes of reused files remain to be verified", total_bytes - verified_bytes));
-    }
+    job_.set_progress_cause(
+        verified_bytes < total_bytes
+            ? fmt::format("{} bytes of reused files remain to be verified", total_bytes - verified_bytes)
+            : "");
   };
   if (reused_files_.get_file_count() > 0) {
     // The reads can be slow, so the spare captures must not keep their pins meanwhile.
@@ -463,16 +533,11 @@ Task<Result<>> BackupDriver::verify_reused_files() {
   report_progress(0);
   FileVerifier verifier(context_, job_, get_probe_key(id_), reused_files_, report_progress,
                         std::bind_front(&FileIndex::get_generation, &files_));
-  if (trusts_store_ && context_.runtime.version_gate.is_active(4) &&
-      !job_.get_record().status.location.starts_with('/')) {
-    verifier.trust_store(job_.get_record().status.start_time);
+  if (context_.runtime.version_gate.is_active(4) && !job_.get_record().status.location.starts_with('/')) {
+    verifier.trust_store();
   }
   Result<> result = co_await verifier.verify_files(collector_.get_manifest());
-  if (verifier.has_scrub_failed()) {
-    context_.runtime.logger.warn("backup {}: the scrub has found damage, so all objects are read", id_);
-    trusts_store_ = false;
-    CO_RETURN_IF_ERROR(co_await reused_files_.add_files(collector_.get_manifest()));
-  }
+  job_.set_progress_cause("");
   if (!result) {
     result.error().code = ErrorCode::unavailable;
   }

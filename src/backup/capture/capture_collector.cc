@@ -146,7 +146,9 @@ Task<Result<>> CaptureCollector::take_first_captures() {
   for (Duration retention_duration = min_batch_retention_duration;;) {
     const TimePoint start_time = context_.get_time();
     BatchRecorder batches(context_, manifest_.id, retention_duration, job_.get_stop_token());
+    stragglers_.emplace(context_.runtime.executor, job_.get_stop_token(), spare_capture_timeout);
     const Result<bool> is_captured = co_await try_capture_with_batches(batches);
+    stragglers_.reset();
     co_await batches.close();
     initial_topology_.reset();
     CO_RETURN_IF_ERROR(is_captured);
@@ -404,32 +406,16 @@ bool CaptureCollector::try_replace_by_spare(std::size_t table_index, const Captu
   return is_replaced();
 }
 
-Task<Result<std::vector<CaptureExchange>>> CaptureCollector::plan_exchanges(
-    ExchangePredicate should_exchange) const {
-  std::vector<CaptureExchange> exchanges;
-  for (std::size_t index = 0; index < table_ids_.size(); ++index) {
-    std::set<const Capture*> exchanged_captures;
+Task<Result<>> CaptureCollector::visit_spare_groups(
+    std::function<Task<Result<>>(const SpareGroup&)> visit) const {
+  for (std::size_t index = 0; index < spare_captures_.size(); ++index) {
     for (const Capture& spare : spare_captures_[index].list_captures()) {
+      const SpareGroup group{index, spare, capture_sets_[index].find_overlapping(spare.range)};
+      CO_RETURN_IF_ERROR(co_await visit(group));
       co_await maybe_yield();
-      const std::vector<const Capture*> captures = capture_sets_[index].find_overlapping(spare.range);
-      if (std::ranges::contains(captures, spare.slot, &Capture::slot)) {
-        continue;
-      }
-      for (const Capture* capture : captures) {
-        if (capture->range != spare.range || capture->basis != spare.basis ||
-            !capture->late_file_indexes.empty() || exchanged_captures.contains(capture)) {
-          continue;
-        }
-        CO_ASSIGN_OR_RETURN(const bool is_accepted, co_await should_exchange(*capture, spare));
-        if (is_accepted) {
-          exchanged_captures.insert(capture);
-          exchanges.push_back({index, *capture, spare});
-          break;
-        }
-      }
     }
   }
-  co_return exchanges;
+  co_return {};
 }
 
 Task<Result<>> CaptureCollector::exchange_captures(std::vector<CaptureExchange> exchanges, FileIndex& files) {
@@ -447,23 +433,6 @@ Task<Result<>> CaptureCollector::exchange_captures(std::vector<CaptureExchange> 
   for (std::size_t index = 0; index < table_ids_.size(); ++index) {
     manifest_.tables[index].captures = co_await capture_sets_[index].copy_captures();
     manifest_.tables[index].spare_captures = co_await spare_captures_[index].copy_captures();
-  }
-  co_return {};
-}
-
-Task<Result<>> CaptureCollector::add_spare_files(FileIndex& files, CapturePredicate is_at_risk) const {
-  for (const auto& [spares, captures] : std::views::zip(spare_captures_, capture_sets_)) {
-    for (const Capture& spare : spares.list_captures()) {
-      for (const Capture* capture : captures.find_overlapping(spare.range)) {
-        CO_ASSIGN_OR_RETURN(const bool is_spare_needed, co_await is_at_risk(*capture));
-        if (is_spare_needed) {
-          CO_ASSIGN_OR_RETURN(const auto spare_files, co_await spare.files.read_files());
-          std::ranges::for_each(spare_files, std::bind_front(&FileIndex::add_file, &files));
-          break;
-        }
-      }
-      co_await maybe_yield();
-    }
   }
   co_return {};
 }
@@ -551,6 +520,7 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
                       (slot + rotation) % tablet->replicas.size());
   });
   const std::size_t missing_count = required_count - std::min(required_count, covered_count);
+  const bool is_optional = open_slots.size() > missing_count;
   for (const std::uint8_t slot : open_slots) {
     const topology::ReplicaLocation& replica = tablet->replicas[slot];
     NodeShare& share = round.shares[replica.node];
@@ -564,9 +534,10 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
             fmt::format("replicas of tablet {} may have been rebuilt or moved after rows were overwritten",
                         tablet->range));
       }
-      round.captures[{replica.node, replica.shard}].push_back({table_index, tablet, slot});
+      round.captures[{replica.node, replica.shard}].push_back(
+          {table_index, tablet, slot, false, is_optional});
     } else if (!spare_captures_[table_index].is_covered(tablet->range, slot)) {
-      plan_spare_capture({table_index, tablet, slot, true}, round);
+      plan_spare_capture({table_index, tablet, slot, true, true}, round);
     }
   }
 }
@@ -574,6 +545,9 @@ void CaptureCollector::plan_tablet(std::size_t table_index, const topology::Tabl
 void CaptureCollector::plan_spare_capture(PlannedCapture spare, Round& round) const {
   const topology::ReplicaLocation& replica = spare.tablet->replicas[spare.slot];
   round.is_spare_missing = true;
+  if (stragglers_ && stragglers_->is_expired() && stragglers_->is_straggler(replica.node)) {
+    return;
+  }
   const bool can_wait = context_.get_time() < spare_deadline_;
   if (!context_.rpc.is_responsive(replica.node)) {
     round.has_unreachable_spare |= can_wait;
@@ -598,14 +572,20 @@ Task<Result<>> CaptureCollector::run_round(const Round& round) {
   for (const auto& [shard, captures] : round.captures) {
     remaining_counts[shard.first] += captures.size();
   }
+  const TimePoint start_time = context_.get_time();
+  const bool may_find_stragglers = stragglers_ && !stragglers_->is_started();
+  std::size_t finished_node_count = 0;
   const auto capture_on_shard = [&](const auto& entry) -> Task<Result<>> {
     const ShardKey shard = entry.first;
     const Result<> result = co_await for_each_concurrently(
         entry.second, captures_in_flight_for_each_shard,
         [&](const PlannedCapture& planned) -> Task<Result<>> {
           CO_ASSIGN_OR_RETURN(const auto permit, co_await permits.acquire());
-          const Result<> captured = co_await request_capture(shard, planned);
-          --remaining_counts[shard.first];
+          const Result<> captured = co_await request_timed_capture(shard, planned, may_find_stragglers);
+          if (captured && --remaining_counts[shard.first] == 0 && may_find_stragglers &&
+              ++finished_node_count > remaining_counts.size() / 2) {
+            stragglers_->start(start_time);
+          }
           if (!captured && captured.error().code == ErrorCode::corruption &&
               planned.tablet->replicas.size() == 1) {
             outcome = make_error(ErrorCode::corruption,
@@ -641,8 +621,24 @@ Task<Result<>> CaptureCollector::run_round(const Round& round) {
   co_return outcome;
 }
 
-Task<Result<CaptureResponse>> CaptureCollector::send_capture_request(ShardKey shard, CaptureRequest request) {
-  rpc::CallOptions options{.timeout = capture_timeout, .stop = job_.get_stop_token()};
+Task<Result<>> CaptureCollector::request_timed_capture(ShardKey shard, const PlannedCapture& planned,
+                                                       bool may_find_stragglers) {
+  if (!stragglers_ || !planned.is_optional ||
+      !(may_find_stragglers || (stragglers_->is_straggler(shard.first) && !stragglers_->is_expired()))) {
+    co_return co_await request_capture(shard, planned, job_.get_stop_token());
+  }
+  const Result<> result = co_await request_capture(shard, planned, stragglers_->get_token());
+  // A node that is down gets the whole wait for spare captures, in which it may restart.
+  if (!result && (stragglers_->is_expired() || result.error().code == ErrorCode::timeout) &&
+      context_.rpc.is_responsive(shard.first)) {
+    stragglers_->add_straggler(shard.first);
+  }
+  co_return result;
+}
+
+Task<Result<CaptureResponse>> CaptureCollector::send_capture_request(ShardKey shard, CaptureRequest request,
+                                                                     std::stop_token stop) {
+  rpc::CallOptions options{.timeout = capture_timeout, .stop = std::move(stop)};
   CO_ASSIGN_OR_RETURN(CaptureResponse response,
                       co_await context_.call_shard(shard.first, shard.second, request, options));
   if (!response.space_error) {
@@ -657,12 +653,13 @@ Task<Result<CaptureResponse>> CaptureCollector::send_capture_request(ShardKey sh
                                   context_.get_node_name(shard.first), *response.space_error));
   request.location = job_.get_record().status.location;
   if (!request.is_spare && context_.get_time() >= spare_deadline_) {
-    options.timeout = memtable_upload_timeout;
+    options = {.timeout = memtable_upload_timeout, .stop = job_.get_stop_token()};
   }
   co_return co_await context_.call_shard(shard.first, shard.second, request, options);
 }
 
-Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCapture& planned) {
+Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCapture& planned,
+                                                 std::stop_token stop) {
   const bool needs_history = !has_only_expired_data(planned.table_index, planned.tablet->range);
   const CaptureRequest request{.backup = manifest_.id,
                                .tablet = *planned.tablet,
@@ -670,7 +667,7 @@ Task<Result<>> CaptureCollector::request_capture(ShardKey shard, const PlannedCa
                                .is_spare = planned.is_spare,
                                .max_history_start_time = needs_history ? snapshot_time_ : WallTime::max(),
                                .generation = job_.get_record().generation};
-  CO_ASSIGN_OR_RETURN(CaptureResponse response, co_await send_capture_request(shard, request));
+  CO_ASSIGN_OR_RETURN(CaptureResponse response, co_await send_capture_request(shard, request, stop));
   if (response.capture) {
     CO_RETURN_IF_ERROR(co_await wait_for_clock());
     response.capture->files = response.capture->files.copy_to_spool(spool_);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "backup/capture/batch_recorder.h"
+#include "backup/capture/straggler_timer.h"
 #include "backup/jobs/running_job.h"
 #include "backup/objects/capture_set.h"
 #include "backup/objects/file_index.h"
@@ -22,13 +23,19 @@ struct CaptureExchange {
   Capture spare;
 };
 
+// A spare capture, and the needed ones that overlap it.
+struct SpareGroup {
+  std::size_t table_index = 0;
+  const Capture& spare;
+  std::vector<const Capture*> captures;
+};
+
 // The number of slots whose captures cover each range.
 using SlotCounts = std::vector<std::pair<TabletRange, std::size_t>>;
 
 class CaptureCollector {
  public:
   using CapturePredicate = std::function<Task<Result<bool>>(const Capture&)>;
-  using ExchangePredicate = std::function<Task<Result<bool>>(const Capture& capture, const Capture& spare)>;
 
   // The file lists of new captures go to `spool`.
   CaptureCollector(BackupContext& context, RunningJob& job, Spool& spool);
@@ -42,14 +49,12 @@ class CaptureCollector {
   // Replaces them by spare captures where it can. The next captures avoid their shards.
   Task<Result<LossCounts>> remove_captures_if(CapturePredicate is_lost);
 
-  // Finds the captures for which `should_exchange` accepts a spare one of the same range and basis.
-  Task<Result<std::vector<CaptureExchange>>> plan_exchanges(ExchangePredicate should_exchange) const;
+  // REQUIRES: the captures do not change until the task ends.
+  Task<Result<>> visit_spare_groups(std::function<Task<Result<>>(const SpareGroup&)> visit) const;
   // Each capture becomes the spare one. Adds the files of all other captures of those ranges to `files`.
   Task<Result<>> exchange_captures(std::vector<CaptureExchange> exchanges, FileIndex& files);
 
   [[nodiscard]] const BackupManifest& get_manifest() const { return manifest_; }
-  // Of the spare captures that overlap a capture which `is_at_risk`.
-  Task<Result<>> add_spare_files(FileIndex& files, CapturePredicate is_at_risk) const;
   Task<> discard_spare_captures();
 
  private:
@@ -58,6 +63,7 @@ class CaptureCollector {
     topology::TabletPointer tablet;
     std::uint8_t slot = 0;
     bool is_spare = false;
+    bool is_optional = false;  // The other replicas of the tablet suffice.
   };
   struct NodeShare {
     double replica_count = 0;
@@ -98,9 +104,13 @@ class CaptureCollector {
   [[nodiscard]] std::size_t get_failure_count(const topology::ReplicaLocation& replica) const;
   void add_failure(ShardKey shard);
   Task<Result<>> run_round(const Round& round);
+  // Ends an optional capture early if the node is, or may become, a straggler.
+  Task<Result<>> request_timed_capture(ShardKey shard, const PlannedCapture& planned,
+                                       bool may_find_stragglers);
   // Repeats the request with an upload of the memtables if the shard cannot flush them.
-  Task<Result<CaptureResponse>> send_capture_request(ShardKey shard, CaptureRequest request);
-  Task<Result<>> request_capture(ShardKey shard, const PlannedCapture& planned);
+  Task<Result<CaptureResponse>> send_capture_request(ShardKey shard, CaptureRequest request,
+                                                     std::stop_token stop);
+  Task<Result<>> request_capture(ShardKey shard, const PlannedCapture& planned, std::stop_token stop);
   Task<Result<>> wait_for_clock();
   [[nodiscard]] bool is_after_snapshot_time() const;
   [[nodiscard]] bool has_only_expired_data(std::size_t table_index, TabletRange range) const;
@@ -121,6 +131,7 @@ class CaptureCollector {
   std::shared_ptr<const topology::Topology> initial_topology_;  // Only during the first captures.
   bool is_spare_missing_ = false;
   TimePoint spare_deadline_ = TimePoint::min();
+  std::optional<StragglerTimer> stragglers_;                              // Only during the first captures.
   std::vector<CaptureSet> earlier_captures_;                              // From before the first removal.
   std::vector<std::pair<std::size_t, Capture>> unchecked_late_captures_;  // With the index of the table.
   std::set<storage::RangeKey> replicas_without_history_;  // See CaptureResponse::is_history_missing.

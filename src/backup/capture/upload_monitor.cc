@@ -14,6 +14,7 @@ constexpr Duration min_poll_interval = 100ms;
 constexpr Duration poll_interval_for_each_shard = 200us;
 constexpr Duration poll_timeout = 5s;
 constexpr Duration unresponsive_poll_timeout = 500ms;
+constexpr Duration lost_shard_timeout = 10s;
 
 Duration get_poll_interval(std::size_t shard_count) {
   return min_poll_interval + (shard_count * poll_interval_for_each_shard);
@@ -40,7 +41,7 @@ Task<Result<>> UploadMonitor::estimate_remaining_bytes(const BackupManifest& man
 }
 
 Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Duration unreachable_timeout,
-                                               std::function<Task<Result<bool>>()> should_stop) {
+                                               std::function<Task<bool>(bool)> should_stop) {
   const std::stop_token stop = job_.get_stop_token();
   update_forecast();
   const auto are_all_shards = [&](bool ShardUploads::* state) {
@@ -56,11 +57,8 @@ Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Durati
     if (are_all_shards(&ShardUploads::has_stayed_idle)) {
       break;
     }
-    if (has_slow_nodes && should_stop) {
-      // After an error, the slow nodes keep their work until the next forecast.
-      if (const Result<bool> is_stopped = co_await should_stop(); is_stopped.value_or(false)) {
-        break;
-      }
+    if (should_stop && co_await should_stop(has_slow_nodes)) {
+      break;
     }
     const bool is_idle = are_all_shards(&ShardUploads::is_idle);
     if (!std::exchange(was_idle, is_idle) && is_idle) {
@@ -82,8 +80,7 @@ bool UploadMonitor::update_forecast() {
           std::max<std::uint64_t>(uploads.remaining_bytes, uploads.is_idle ? 0 : 1);
     }
   }
-  return forecast_.update(remaining_bytes, context_.get_time()) && !forecast_.get_slow_nodes().empty() &&
-         !context_.get_topology()->get_cluster().background_work.is_upload_paused;
+  return forecast_.update(remaining_bytes, context_.get_time()) && !forecast_.get_slow_nodes().empty();
 }
 
 std::string UploadMonitor::describe_slow_nodes() const {
@@ -98,8 +95,19 @@ std::string UploadMonitor::describe_slow_nodes() const {
 }
 
 Task<std::map<FileId, NodeId>> UploadMonitor::list_slow_pins() {
-  std::vector<ShardKey> shards(std::from_range, shards_ | std::views::keys);
-  std::erase_if(shards, [this](ShardKey shard) { return !forecast_.get_slow_nodes().contains(shard.first); });
+  return list_pins([this](ShardKey shard) { return forecast_.get_slow_nodes().contains(shard.first); },
+                   &UploadProgress::pinned_files);
+}
+
+Task<std::map<FileId, NodeId>> UploadMonitor::list_stranded_pins() {
+  return list_pins([this](ShardKey shard) { return shards_.at(shard).has_stranded_files; },
+                   &UploadProgress::stranded_files);
+}
+
+Task<std::map<FileId, NodeId>> UploadMonitor::list_pins(std::function<bool(ShardKey)> is_selected,
+                                                        std::vector<FileId> UploadProgress::* files) {
+  const std::vector<ShardKey> shards(std::from_range,
+                                     shards_ | std::views::keys | std::views::filter(is_selected));
   std::map<FileId, NodeId> nodes_by_file;
   const UploadProgressRequest request{job_.get_record().status.id, /*lists_files=*/true};
   const auto add_pins = [&](ShardKey shard) -> Task<Result<>> {
@@ -109,8 +117,8 @@ Task<std::map<FileId, NodeId>> UploadMonitor::list_slow_pins() {
       co_return {};
     }
     record_losses(shard, *progress);
-    for (const FileId file : progress->pinned_files) {
-      if (nodes_by_file.size() < max_slow_pin_count && index_.contains(file) && !index_.is_stored(file)) {
+    for (const FileId file : (*progress).*files) {
+      if (nodes_by_file.size() < max_slow_pin_count && !index_.is_stored(file)) {
         nodes_by_file.emplace(file, shard.first);
       }
       co_await maybe_yield();
@@ -124,6 +132,10 @@ Task<std::map<FileId, NodeId>> UploadMonitor::list_slow_pins() {
 void UploadMonitor::record_losses(ShardKey shard, const UploadProgress& progress) {
   const std::string node_name = context_.get_node_name(shard.first);
   shards_.at(shard).abandoned_bytes += progress.abandoned_bytes;
+  shards_.at(shard).has_dropped_pins = progress.has_dropped_pins;
+  if (progress.abandoned_bytes > 0) {
+    fault_time_ = context_.get_time();
+  }
   if (progress.has_dropped_pins) {
     job_.set_note(NoteKind::dropped_pins, describe_dropped_pins(node_name));
   }
@@ -159,6 +171,7 @@ Task<Result<UploadProgress>> UploadMonitor::request_progress(ShardKey shard, Sha
   if (!progress.pinned_files.empty()) {
     ReleasePinsRequest release{request.backup, std::vector<FileId>()};
     for (const FileId file : progress.pinned_files) {
+      index_.set_pinned(file);
       const bool is_captured = index_.contains(file);
       if (!is_captured && spare_index_.contains(file)) {
         release.spare_files.push_back(file);
@@ -176,6 +189,7 @@ Task<Result<UploadProgress>> UploadMonitor::request_progress(ShardKey shard, Sha
   // After an adoption or a restart, the shard does not know which of its files are spare.
   const bool needs_review = progress.adoption_number != uploads.adoption_number;
   uploads.review_number = request.lists_files || !needs_review ? review_number : 0;
+  uploads.listed_review_number = request.lists_files ? review_number : uploads.listed_review_number;
   review_slot = {};
   if (progress.is_deferred) {
     CO_RETURN_IF_ERROR(co_await assign_generations(shard, job_.get_stop_token()));
@@ -221,13 +235,18 @@ Task<> UploadMonitor::assign_generations_while(std::function<bool()> is_capturin
 Task<Result<>> UploadMonitor::poll_shard(ShardKey shard, ShardUploads& uploads) {
   const auto progress = co_await request_progress(shard, uploads);
   const std::string node_name = context_.get_node_name(shard.first);
+  if (!progress && uploads.is_reachable) {
+    fault_time_ = context_.get_time();
+  }
   uploads.is_reachable = progress.has_value();
+  uploads.has_stranded_files = progress && progress->has_stranded_files;
   if (!progress) {
     uploads.wait_cause = fmt::format("node {} does not answer: {}", node_name, progress.error());
     uploads.is_idle = false;
     co_return {};
   }
   uploads.response_time = context_.get_time();
+  uploads.is_deferred = progress->is_deferred;
   const bool was_idle =
       std::exchange(uploads.is_idle, progress->pinned_file_count == 0 && !progress->is_uploading);
   const bool has_adopted =
@@ -258,14 +277,51 @@ void UploadMonitor::report_progress(std::uint64_t total_bytes) {
                                    static_cast<double>(total_bytes));
   }
   job_.set_byte_counts(total_bytes, total_bytes - std::min(total_bytes, missing_bytes));
+  if (wait_cause.empty() && !objects_.is_loaded()) {
+    const bool is_deferred = std::ranges::any_of(shards_ | std::views::values, &ShardUploads::is_deferred);
+    wait_cause = deferral_cause_.empty() && is_deferred ? "the manifests of earlier backups are being read"
+                                                        : deferral_cause_;
+  }
   if (wait_cause.empty()) {
-    wait_cause = objects_.is_loaded() ? describe_slow_nodes() : deferral_cause_;
+    wait_cause = describe_slow_nodes();
   }
   job_.set_wait_cause(std::move(wait_cause));
 }
 
 bool UploadMonitor::has_unreachable_shard() const {
   return !std::ranges::all_of(shards_ | std::views::values, &ShardUploads::is_reachable);
+}
+
+bool UploadMonitor::has_stranded_files() const {
+  return std::ranges::any_of(shards_ | std::views::values, &ShardUploads::has_stranded_files);
+}
+
+bool UploadMonitor::is_lost(const ShardUploads& uploads) const {
+  return !uploads.is_reachable && context_.get_time() - uploads.response_time >= lost_shard_timeout;
+}
+
+bool UploadMonitor::has_failed(NodeId node) const {
+  for (auto entry = shards_.lower_bound({node, 0}); entry != shards_.end() && entry->first.first == node;
+       ++entry) {
+    if (entry->second.has_dropped_pins || is_lost(entry->second)) {
+      return true;
+    }
+  }
+  return context_.is_removed(node);
+}
+
+Task<> UploadMonitor::request_pin_listing() {
+  listing_review_number_ = UINT64_MAX;
+  co_await index_.clear_pins();
+  listing_review_number_ = ++review_number_;
+}
+
+bool UploadMonitor::has_listed_all_pins() const {
+  return !shards_.empty() &&
+         std::ranges::all_of(shards_ | std::views::values, [this](const ShardUploads& uploads) {
+           return uploads.is_reachable ? uploads.listed_review_number >= listing_review_number_
+                                       : is_lost(uploads);
+         });
 }
 
 Task<> UploadMonitor::release_all_pins(std::stop_token stop) {

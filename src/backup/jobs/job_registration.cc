@@ -1,6 +1,7 @@
 #include "backup/jobs/job_registration.h"
 
 #include "backup/maintenance/abandoned_uploads.h"
+#include "backup/maintenance/damage_report.h"
 #include "backup/objects/backup_listing.h"
 
 namespace tabletdb::backup {
@@ -96,6 +97,9 @@ Task<> clean_up_job(BackupContext& context, JobRecord job, std::stop_token stop)
     // The next backup repeats it.
     std::ignore = co_await store_missing_summaries(**store, context.runtime.random, stop);
   }
+  // A refusal, as of a read-only location, is not repeated.
+  std::ignore = co_await retry.run([&] { return update_damage_counts(context, **store, job, stop); },
+                                   [](const Error& error) { return error.code == ErrorCode::unavailable; });
 }
 
 Task<> resolve_unconfirmed_backup(BackupContext& context, JobRecord job, std::stop_token stop) {

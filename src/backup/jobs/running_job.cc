@@ -33,7 +33,12 @@ RunningJob::RunningJob(BackupContext& context, JobRecord record, const std::stop
                 .transferred_bytes = record_.status.transferred_bytes},
       published_progress_(progress_),
       driver_scope_(stop),
-      work_scope_(driver_scope_.get_token()) {}
+      work_scope_(driver_scope_.get_token()) {
+  // So that the first update removes the wait cause of an earlier leader.
+  if (record_.status.message != compose_message(record_, {})) {
+    published_progress_.wait_cause = record_.status.message;
+  }
+}
 
 void RunningJob::set_byte_counts(std::uint64_t total_bytes, std::uint64_t transferred_bytes) {
   progress_.total_bytes = total_bytes;
@@ -64,7 +69,8 @@ Task<Result<>> RunningJob::update_record(std::function<void(JobRecord&)> update)
     const std::string& error_cause =
         progress_.wait_cause.empty() ? progress_.retried_error : progress_.wait_cause;
     record.status.message = compose_message(
-        record, {error_cause.empty() ? progress_.progress_cause : error_cause, progress_.stall_cause});
+        record, {error_cause.empty() ? progress_.progress_cause : error_cause, progress_.stall_cause,
+                 progress_.is_paused ? "backups are paused until `tabletdb backup resume`" : ""});
   };
   const auto stop_if_finished = [this](const Error& error) {
     if (error.code == ErrorCode::aborted) {
@@ -129,6 +135,8 @@ Task<> RunningJob::publish_progress(std::stop_token stop) {
     progress_.retried_error = context_.stores.find_lasting_error(record_.status.location, context_.get_time())
                                   .value_or(Error())
                                   .message;
+    progress_.is_paused = record_.kind == JobKind::backup && progress_.is_transferring &&
+                          context_.get_topology()->get_cluster().background_work.is_upload_paused;
     if (progress_ != published_progress_) {
       std::ignore = co_await update_record([](JobRecord&) {});
     } else {

@@ -77,6 +77,7 @@ class RunningJob {
  private:
   struct Progress {
     bool is_transferring = false;
+    bool is_paused = false;
     std::uint64_t total_bytes = 0;
     std::uint64_t transferred_bytes = 0;
     std::optional<WallTime> snapshot_time;

@@ -9,7 +9,9 @@ namespace {
 // Other programs and other locations can upload below the same prefix.
 bool is_backup_key(std::string_view key) {
   const std::string_view directory = key.substr(0, key.rfind('/'));
+  const std::string_view name = key.substr(directory.size());
   return parse_file_key(key) ||
+         (directory == temporary_directory && parse_file_key(fmt::format("{}{}", files_directory, name))) ||
          (parse_manifest_key(key) && (directory == pending_directory || directory == manifests_directory));
 }
 

@@ -12,10 +12,6 @@ namespace {
 
 constexpr std::size_t files_in_flight_for_each_shard = 2;
 constexpr std::size_t s3_files_in_flight_for_each_shard = 8;
-// A backup scrubs one of this many parts of the files, by the hour of its start. The number is a prime, so a
-// schedule with any whole number of hours reaches all parts.
-constexpr std::uint64_t scrub_part_count = 251;
-constexpr std::uint64_t max_scrub_bytes_divisor = 200;
 // The job's record names this many objects, and the leader's log all of them.
 constexpr std::size_t max_named_object_count = 50;
 // An object whose reads fail for this long counts as damaged, which can fail a backup. An HTTP error status
@@ -28,18 +24,6 @@ constexpr std::size_t min_failed_node_count = 2;
 constexpr Duration max_counted_retry_delay = 1s;
 
 }  // namespace
-
-void FileVerifier::trust_store(WallTime time) {
-  scrub_index_ = std::chrono::floor<std::chrono::hours>(time.time_since_epoch()).count() % scrub_part_count;
-  remaining_scrub_bytes_ = unqueued_files_.get_total_bytes() / max_scrub_bytes_divisor;
-}
-
-bool FileVerifier::select_for_scrub(const storage::FileInfo& file) {
-  const bool is_selected =
-      scrub_index_ == file.id.low % scrub_part_count && file.size_bytes <= remaining_scrub_bytes_;
-  remaining_scrub_bytes_ -= is_selected ? file.size_bytes : 0;
-  return is_selected;
-}
 
 Task<Result<>> FileVerifier::verify_files(const BackupManifest& manifest) {
   const std::uint64_t file_count = unqueued_files_.get_file_count();
@@ -108,8 +92,7 @@ Task<Result<std::optional<FileVerifier::StoredFile>>> FileVerifier::take_next_fi
     for (const storage::FileInfo& file : list.decode_files()) {
       if (unqueued_files_.remove_file(file)) {
         queued_files_.emplace_back(
-            file, get_generation_ ? get_generation_(file.id) : find_generation(generations, file.id),
-            select_for_scrub(file));
+            file, get_generation_ ? get_generation_(file.id) : find_generation(generations, file.id));
       }
     }
     co_await maybe_yield();
@@ -131,12 +114,9 @@ bool FileVerifier::record_read_failure(FileId file, NodeId node, const Error& er
 }
 
 Task<Result<std::string>> FileVerifier::request_verification(ShardKey shard, StoredFile file) {
-  const VerifyFileRequest request{job_.get_record().status.location,
-                                  manifest_key_,
-                                  file.info,
-                                  file.generation,
-                                  job_.get_record().kind == JobKind::backup,
-                                  scrub_index_ && !file.is_scrubbed};
+  const VerifyFileRequest request{
+      job_.get_record().status.location,         manifest_key_, file.info, file.generation,
+      job_.get_record().kind == JobKind::backup, trusts_store_};
   const rpc::CallOptions options{.timeout = compute_download_timeout(file.info.size_bytes), .stop = stop_};
   TimePoint start_time;
   FileVerification verification{.is_unfinished = true};
@@ -191,7 +171,6 @@ Task<> FileVerifier::verify_on_shard(NodeId node, ShardIndex shard) {
     }
     if (!damage->empty()) {
       record_damage(*damage);
-      has_scrub_failed_ |= (*file)->is_scrubbed;
       if (job_.get_record().kind == JobKind::backup) {
         unqueued_files_.add_file((*file)->info);
       }

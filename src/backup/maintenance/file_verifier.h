@@ -23,11 +23,8 @@ class FileVerifier {
         report_progress_(std::move(report_progress)),
         get_generation_(std::move(get_generation)) {}
 
-  // Leaves the objects unread that the store reports as unchanged, except a scrub of a small part, which
-  // differs with `time`.
-  void trust_store(WallTime time);
-  // True if the scrub has found damage, so that the store's reports are not enough.
-  [[nodiscard]] bool has_scrub_failed() const { return has_scrub_failed_; }
+  // Downloads only the objects that the store does not find unchanged.
+  void trust_store() { trusts_store_ = true; }
 
   // Skips the files that `manifest` does not list. Retries while the store or the nodes fail. Fails with
   // `corruption`, and names the objects, if any is missing or corrupt.
@@ -37,7 +34,6 @@ class FileVerifier {
   struct StoredFile {
     storage::FileInfo info;
     Generation generation = 0;
-    bool is_scrubbed = false;
   };
   struct ReadFailures {
     std::size_t count = 0;
@@ -46,7 +42,6 @@ class FileVerifier {
     std::set<NodeId> nodes;
   };
 
-  [[nodiscard]] bool select_for_scrub(const storage::FileInfo& file);
   // Returns true if the object now counts as damaged.
   [[nodiscard]] bool record_read_failure(FileId file, NodeId node, const Error& error, TimePoint start_time);
   // Returns a description of the damage, or an empty string.
@@ -69,9 +64,7 @@ class FileVerifier {
   std::vector<StoredFile> queued_files_;
   // Of the files whose last read has failed, by the timeout for the kind of error.
   std::map<FileId, std::map<Duration, ReadFailures>> read_failures_;
-  std::optional<std::uint64_t> scrub_index_;  // Set by trust_store().
-  std::uint64_t remaining_scrub_bytes_ = 0;
-  bool has_scrub_failed_ = false;
+  bool trusts_store_ = false;
   std::size_t round_count_ = 0;
   std::map<NodeId, std::size_t> failed_call_counts_;  // Since the node's last successful call.
   std::size_t required_node_count_ = 0;  // So many must fail to read an object before it counts as damaged.

@@ -74,12 +74,18 @@ Task<Result<FileVerification>> ObjectVerifier::verify_file(VerifyFileRequest req
   CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(request.location));
   const StopScope scope(context_.runtime.executor, call.stop, call.deadline);
   const std::tuple key(request.location, request.manifest_key, ObjectId{request.file.id, request.generation});
-  if (request.trusts_store && !partial_reads_.contains(key)) {
+  if (request.trusts_store && request.manifest_key != refused_manifest_key_ &&
+      !partial_reads_.contains(key)) {
     // After an error, the read below shows its cause.
     const Result<bool> is_unchanged =
         co_await store->check_unchanged(get_file_key(request.file.id, request.generation), scope.get_token());
     if (is_unchanged.value_or(false)) {
       co_return FileVerification{};
+    }
+    if (!is_unchanged && is_unchanged.error().code == ErrorCode::io &&
+        std::exchange(refused_manifest_key_, request.manifest_key) != request.manifest_key) {
+      context_.runtime.logger.warn("the store refuses to check reused objects, so they are downloaded: {}",
+                                   is_unchanged.error());
     }
   }
   // A node that lacks the mount of a directory must not report the files as missing.

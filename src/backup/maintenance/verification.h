@@ -31,6 +31,7 @@ class ObjectVerifier {
 
   BackupContext& context_;
   Uploader& uploader_;
+  std::string refused_manifest_key_;  // Of the last job for which the store has refused check_unchanged().
   std::map<std::tuple<std::string, std::string, ObjectId>, PartialRead> partial_reads_;  // Between two calls.
 };
 

@@ -29,6 +29,9 @@ struct BackupSummary {
   std::vector<std::string> tables;
   std::uint64_t file_count = 0;
   std::uint64_t total_bytes = 0;
+  std::uint64_t damaged_file_count = 0;  // Including the missing ones; see maintenance/damage_report.h.
+
+  static constexpr std::array earlier_field_counts{6, 6, 6};
 };
 
 struct CatalogEntry {

@@ -56,14 +56,21 @@ StoredBackup describe_backup(BackupId id, const CatalogEntry& entry, const Resul
   if (!summary) {
     return {.id = id, .state = StoredBackupState::unreadable, .message = summary.error().message};
   }
-  return {.id = id,
-          .state = entry.is_complete() ? StoredBackupState::complete : StoredBackupState::incomplete,
-          .start_time = summary->start_time,
-          .is_scheduled = summary->series.has_value(),
-          .tables = summary->tables,
-          .file_count = summary->file_count,
-          .total_bytes = summary->total_bytes,
-          .message = describe_late_snapshot(summary->start_time, summary->snapshot_time)};
+  StoredBackup backup{
+      .id = id,
+      .state = entry.is_complete() ? StoredBackupState::complete : StoredBackupState::incomplete,
+      .start_time = summary->start_time,
+      .is_scheduled = summary->series.has_value(),
+      .tables = summary->tables,
+      .file_count = summary->file_count,
+      .total_bytes = summary->total_bytes,
+      .message = describe_late_snapshot(summary->start_time, summary->snapshot_time)};
+  if (summary->damaged_file_count > 0) {
+    backup.state = StoredBackupState::damaged;
+    backup.message = fmt::format("{} files are missing or corrupt; `backup verify` names them",
+                                 summary->damaged_file_count);
+  }
+  return backup;
 }
 
 }  // namespace

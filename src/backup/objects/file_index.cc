@@ -101,6 +101,23 @@ bool FileIndex::set_generation(FileId file, Generation generation) {
   return true;
 }
 
+void FileIndex::set_pinned(FileId file) {
+  if (const Position position = find_position(file); position.is_found) {
+    partitions_[position.partition_index][position.entry_index].is_pinned = 1;
+  }
+}
+
+bool FileIndex::is_pinned(FileId file) const {
+  const Position position = find_position(file);
+  return position.is_found && partitions_[position.partition_index][position.entry_index].is_pinned != 0;
+}
+
+Task<> FileIndex::clear_pins() {
+  return visit_partitions([](std::vector<Entry>& partition) {
+    std::ranges::for_each(partition, [](Entry& entry) { entry.is_pinned = 0; });
+  });
+}
+
 Task<> FileIndex::visit_partitions(std::function<void(std::vector<Entry>&)> visit) {
   for (std::vector<Entry>& partition : partitions_) {
     if (partition.capacity() > 0) {

@@ -30,6 +30,11 @@ class FileIndex {
   // generation already. Otherwise the file is then not stored.
   bool set_generation(FileId file, Generation generation);
 
+  // Both ignore a file that the index lacks.
+  void set_pinned(FileId file);
+  [[nodiscard]] bool is_pinned(FileId file) const;
+  Task<> clear_pins();
+
   // Removes the files that `add_files` does not add again. Meanwhile the index has the old and the new ones,
   // and needs no second copy. get_total_bytes() still counts the removed files.
   Task<Result<>> replace_files(std::function<Task<Result<>>()> add_files);
@@ -52,6 +57,7 @@ class FileIndex {
     std::uint32_t is_listed : 1 = 0;    // During find_stored_files().
     std::uint32_t is_obsolete : 1 = 0;  // During replace_files().
     std::uint32_t is_stored : 1 = 0;
+    std::uint32_t is_pinned : 1 = 0;
   };
   static_assert(sizeof(Entry) == 16);
 

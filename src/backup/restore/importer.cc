@@ -135,6 +135,30 @@ Task<Result<ImportProgress>> Importer::get_progress(ImportProgressRequest reques
   co_return progress;
 }
 
+Task<Result<ImportList>> Importer::list_imports(ListImportsRequest request, rpc::CallContext /*call*/) {
+  ImportList list;
+  for (const auto& replica : context_.storage.list_replicas()) {
+    const storage::ReplicaDescriptor descriptor = replica->get_descriptor();
+    const auto tablet =
+        context_.get_topology()->find_tablet(descriptor.table, descriptor.range.get_first_token());
+    if (!tablet || !std::ranges::contains(request.tables, descriptor.table)) {
+      continue;
+    }
+    const std::pair key(descriptor.incarnation, descriptor.range);
+    if (const auto entry = imports_.find(key);
+        entry != imports_.end() && !entry->second->progress.is_complete) {
+      list.running_bytes +=
+          entry->second->count_downloaded_bytes ? entry->second->count_downloaded_bytes() : 0;
+    } else if (replica->get_file_count() > 0) {
+      // A crash can have come between the files and the fence.
+      CO_RETURN_IF_ERROR(co_await replica->raise_fence(tablet->repaired_version));
+      list.complete_replicas.push_back(key);
+    }
+    co_await maybe_yield();
+  }
+  co_return list;
+}
+
 Task<> Importer::run_import(ImportRequest request, std::shared_ptr<Import> import) {
   if (const Result<> result = co_await import_replica(request, *import); result) {
     import->progress.is_complete = true;

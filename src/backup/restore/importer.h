@@ -23,6 +23,7 @@ class Importer {
 
   Task<Result<StartedImport>> start_import(ImportRequest request, rpc::CallContext call);
   Task<Result<ImportProgress>> get_progress(ImportProgressRequest request, rpc::CallContext call);
+  Task<Result<ImportList>> list_imports(ListImportsRequest request, rpc::CallContext call);
 
  private:
   struct Import {

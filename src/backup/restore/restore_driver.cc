@@ -19,6 +19,7 @@ namespace {
 constexpr std::size_t imports_in_flight_for_each_shard = 8;
 // A request that starts an import has its file list in memory.
 constexpr std::size_t import_starts_in_flight_for_each_node = 2;
+constexpr std::size_t import_listing_concurrency = 256;
 // Applying more records to the view in one step would stall the shard.
 constexpr std::size_t tablets_for_each_refresh = 512;
 constexpr Duration replica_creation_delay = 20ms;
@@ -83,6 +84,8 @@ class RestoreDriver {
                                      const RestorePlacement::value_type& placement);
   Task<Result<>> set_purge_limits(TableId table, const TableBackup& backup);
   Task<Result<>> refresh_tables();
+  // Skips the shards that do not answer, whose imports then report that they are complete.
+  Task<> find_earlier_imports();
   Task<Result<>> plan_imports();
   Task<Result<>> plan_tablet(std::size_t table_index, const topology::TabletRecord& tablet);
   Task<Result<std::vector<ImportPlan>>> plan_replicas(std::size_t table_index, TabletRange range,
@@ -96,6 +99,9 @@ class RestoreDriver {
   Task<Result<>> start_import(const ReplicaImport& import);
   Task<Result<ImportProgress>> request_progress(const ReplicaImport& import, bool is_started);
   void set_downloaded_bytes(ReplicaImport& import, std::uint64_t downloaded_bytes);
+  void report_progress();
+  // Shows the error of one of the imports that have one. An empty `cause` removes that of `import`.
+  void set_wait_cause(const ReplicaImport& import, std::string cause);
   [[nodiscard]] bool has_stayed_full(NodeId node);
   Task<Result<>> restore_roles();
   Task<Result<>> serve_table(TableId table);
@@ -112,11 +118,16 @@ class RestoreDriver {
   std::map<ShardKey, std::vector<ReplicaImport>> imports_;
   std::map<NodeId, NodeImports> nodes_;
   std::set<std::pair<IncarnationId, TabletRange>> complete_replicas_;
+  // These two are from an earlier leader. The replicas move to `complete_replicas_` once they are counted.
+  std::set<std::pair<IncarnationId, TabletRange>> earlier_replicas_;
+  std::map<NodeId, std::uint64_t> earlier_running_bytes_;
+  std::map<std::pair<IncarnationId, TabletRange>, std::string> wait_causes_;
   std::map<NodeId, TimePoint> disk_full_times_;  // The first since the node's last complete import.
   Duration import_failure_duration_ = min_import_failure_duration;
   bool is_verifying_ = false;
   std::uint64_t total_bytes_ = 0;
   std::uint64_t downloaded_bytes_ = 0;
+  std::uint64_t reported_bytes_ = job_.get_record().status.transferred_bytes;
 };
 
 Task<Result<>> RestoreDriver::run() {
@@ -187,14 +198,19 @@ Task<Result<>> RestoreDriver::fill_tables() {
     CaptureSet set = co_await build_capture_set(captures);
     capture_sets_.push_back(std::move(set));
   }
+  if (job_.get_record().status.state == JobState::transferring &&
+      context_.runtime.version_gate.is_active(4)) {
+    co_await find_earlier_imports();
+  }
   while (true) {
     CO_RETURN_IF_ERROR(co_await job_.retry([this] { return plan_imports(); }));
     if (imports_.empty()) {
       co_return {};
     }
-    job_.set_byte_counts(total_bytes_, downloaded_bytes_);
+    report_progress();
     job_.set_transferring();
     CO_RETURN_IF_ERROR(co_await run_imports());
+    earlier_running_bytes_.clear();
   }
 }
 
@@ -345,6 +361,23 @@ Task<Result<>> RestoreDriver::refresh_tables() {
   co_return {};
 }
 
+Task<> RestoreDriver::find_earlier_imports() {
+  const ListImportsRequest request{table_ids_};
+  const rpc::CallOptions options{.stop = stop_};
+  const auto list_on_shard = [&](ShardKey shard) -> Task<Result<>> {
+    if (!context_.rpc.is_responsive(shard.first)) {
+      co_return {};
+    }
+    if (const auto list = co_await context_.call_shard(shard.first, shard.second, request, options); list) {
+      earlier_replicas_.insert_range(list->complete_replicas);
+      earlier_running_bytes_[shard.first] += list->running_bytes;
+    }
+    co_return {};
+  };
+  const std::vector<ShardKey> shards = context_.list_shards();
+  std::ignore = co_await for_each_concurrently(shards, import_listing_concurrency, list_on_shard);
+}
+
 Task<Result<>> RestoreDriver::plan_imports() {
   CO_RETURN_IF_ERROR(co_await refresh_tables());
   const auto topology = context_.get_topology();
@@ -384,9 +417,13 @@ Task<Result<>> RestoreDriver::plan_tablet(std::size_t table_index, const topolog
       continue;
     }
     ++voter_count;
-    if (!complete_replicas_.contains({replica.incarnation, tablet.range})) {
+    const std::uint64_t byte_count = compute_total_bytes(plans[slot].files);
+    if (auto earlier = earlier_replicas_.extract({replica.incarnation, tablet.range})) {
+      complete_replicas_.insert(std::move(earlier));
+      downloaded_bytes_ += byte_count;
+      total_bytes_ += byte_count;
+    } else if (!complete_replicas_.contains({replica.incarnation, tablet.range})) {
       const ShardKey shard(replica.node, replica.shard);
-      const std::uint64_t byte_count = compute_total_bytes(plans[slot].files);
       imports_[shard].push_back(
           {shard, replica.incarnation, table_index, tablet.range, slot, plans.size(), byte_count});
       nodes_[replica.node].allocated_bytes += plans[slot].allocated_bytes;
@@ -431,8 +468,10 @@ Task<Result<bool>> RestoreDriver::check_may_adopt(NodeId node) {
   if (!imports.may_adopt) {
     CO_ASSIGN_OR_RETURN(const NodeSpace space,
                         co_await measure_node_space(context_, node, import_scope_.get_token()));
+    const std::uint64_t needed_bytes =
+        imports.allocated_bytes - std::min(imports.allocated_bytes, earlier_running_bytes_[node]);
     imports.may_adopt =
-        imports.may_adopt.value_or(std::cmp_less_equal(imports.allocated_bytes, space.below_restore_limit));
+        imports.may_adopt.value_or(std::cmp_less_equal(needed_bytes, space.below_restore_limit));
   }
   co_return *imports.may_adopt;
 }
@@ -441,19 +480,17 @@ Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
   const std::stop_token stop = import_scope_.get_token();
   const NodeId node = import.shard.first;
   bool is_started = false;
-  bool has_set_wait_cause = false;
   TimePoint failure_start_time = context_.get_time();
   while (!stop.stop_requested()) {
     if (context_.is_removed(node)) {
       set_downloaded_bytes(import, 0);
+      set_wait_cause(import, "");
       co_return {};
     }
     CO_ASSIGN_OR_RETURN(const ImportProgress progress, co_await request_progress(import, is_started));
     is_started = !progress.error;
     if (!progress.error) {
-      if (std::exchange(has_set_wait_cause, false)) {
-        job_.set_wait_cause("");
-      }
+      set_wait_cause(import, "");
       set_downloaded_bytes(import, progress.is_complete
                                        ? import.total_bytes
                                        : std::min(progress.downloaded_bytes, import.total_bytes));
@@ -471,8 +508,7 @@ Task<Result<>> RestoreDriver::import_replica(ReplicaImport& import) {
     if (is_permanent_error(error) || (error.code == ErrorCode::disk_full && has_stayed_full(node))) {
       co_return std::unexpected(error);
     }
-    has_set_wait_cause = true;
-    job_.set_wait_cause(error.message);
+    set_wait_cause(import, error.message);
     if (!context_.rpc.is_responsive(node)) {
       failure_start_time = context_.get_time();
     } else if (!is_verifying_ &&
@@ -561,7 +597,23 @@ Task<Result<ImportProgress>> RestoreDriver::request_progress(const ReplicaImport
 
 void RestoreDriver::set_downloaded_bytes(ReplicaImport& import, std::uint64_t downloaded_bytes) {
   downloaded_bytes_ += downloaded_bytes - std::exchange(import.downloaded_bytes, downloaded_bytes);
-  job_.set_byte_counts(total_bytes_, downloaded_bytes_);
+  report_progress();
+}
+
+// The count stands still while downloads are repeated, or a new leader learns of them.
+void RestoreDriver::report_progress() {
+  reported_bytes_ = std::min(std::max(reported_bytes_, downloaded_bytes_), total_bytes_);
+  job_.set_byte_counts(total_bytes_, reported_bytes_);
+}
+
+void RestoreDriver::set_wait_cause(const ReplicaImport& import, std::string cause) {
+  const std::pair key(import.incarnation, import.range);
+  if (!cause.empty()) {
+    wait_causes_[key] = cause;
+    job_.set_wait_cause(std::move(cause));
+  } else if (wait_causes_.erase(key) > 0) {
+    job_.set_wait_cause(wait_causes_.empty() ? "" : wait_causes_.begin()->second);
+  }
 }
 
 Task<Result<>> RestoreDriver::serve_table(TableId table) {

@@ -37,6 +37,7 @@ inline constexpr std::string_view files_directory = "files";
 inline constexpr std::string_view manifests_directory = "manifests";
 inline constexpr std::string_view pending_directory = "pending";
 // Holds the unfinished objects of a store that is a directory. Their names start with the id of a node.
+// In S3 it has only the uploads of check_unchanged(), which are never completed.
 inline constexpr std::string_view temporary_directory = "temporary";
 
 // A directory that is not mounted looks like a location without objects. If the location is `required`, and
@@ -67,8 +68,9 @@ class ObjectStore {
   virtual Task<Result<Bytes>> read_object(std::string key, std::uint64_t offset, std::size_t size,
                                           std::stop_token stop) = 0;
   virtual Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) = 0;
-  // True if the store verified a checksum when put_object() wrote the object under this key, and nothing has
-  // replaced it since. A store without checksums of its own cannot tell.
+  // True if the store has read the object, and found the bytes that put_object() wrote under this key. None
+  // of them crosses the network. A store that computes no checksums cannot tell. Fails with `io` if it
+  // refuses.
   virtual Task<Result<bool>> check_unchanged(std::string /*key*/, std::stop_token /*stop*/) {
     co_return false;
   }

@@ -3,8 +3,7 @@
 #include <array>
 #include <charconv>
 
-#include <pugixml.hpp>
-
+#include "backup/store/s3_encoding.h"
 #include "runtime/retry.h"
 
 namespace tabletdb::backup {
@@ -38,16 +37,14 @@ Task<Bytes> copy_in_slices(BytesView bytes) {
 }
 
 // Transient failures are `unavailable`.
-Result<> check_response(const std::string& method, const HttpResponse& response) {
+Result<> check_response(const HttpRequest& request, const HttpResponse& response) {
+  const std::string& method = request.method;
   const bool has_success_status = response.status / 100 == 2 || response.status == range_not_satisfiable;
-  // CompleteMultipartUpload, a POST, can report an error after it has sent status 200.
-  if (has_success_status && method != "POST") {
+  // CompleteMultipartUpload, a POST, and a copy can report an error after they have sent status 200.
+  if (has_success_status && method != "POST" && !request.headers.contains(copy_source_header)) {
     return {};
   }
-  pugi::xml_document document;
-  if (!document.load_buffer(response.body.data(), response.body.size())) {
-    document.reset();
-  }
+  const pugi::xml_document document = parse_xml(response.body);
   const pugi::xml_node error = document.child("Error");
   if (has_success_status && !error) {
     return {};
@@ -110,7 +107,7 @@ Task<Result<HttpResponse>> send_with_retries(HttpClient& client, HttpRequest req
     HttpRequest copy = request;
     copy.body = co_await copy_in_slices(body);
     Result<HttpResponse> response = co_await client.send(std::move(copy), stop);
-    Result<> checked = response ? check_response(request.method, *response)
+    Result<> checked = response ? check_response(request, *response)
                                 : make_error(ErrorCode::unavailable, "{}", response.error());
     if (checked) {
       co_return response;

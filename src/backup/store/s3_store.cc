@@ -6,9 +6,8 @@
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
-#include <openssl/evp.h>
-#include <pugixml.hpp>
 
+#include "backup/store/s3_encoding.h"
 #include "backup/store/s3_lifecycle.h"
 #include "backup/store/s3_retry.h"
 #include "runtime/condition.h"
@@ -23,7 +22,6 @@ constexpr std::uint64_t max_part_count = 10'000;
 constexpr Duration base_request_timeout = 30s;
 constexpr std::uint64_t min_transfer_bytes_per_second = 64 * kibibyte;
 constexpr Duration abort_timeout = 2s;
-constexpr std::size_t digest_slice_bytes = 64 * kibibyte;
 // S3 refuses a request whose time differs more from its own.
 constexpr std::chrono::minutes max_store_clock_offset(15);
 // Intelligent-Tiering archives no younger object.
@@ -31,8 +29,6 @@ constexpr std::chrono::days min_archive_tier_age(89);
 constexpr std::size_t metadata_concurrency = 32;
 // A longer listing of files_directory goes on for each first digit of the names at once.
 constexpr std::size_t max_sequential_page_count = 4;
-// Metadata with the key, and the Content-MD5 or "parts". Another program that replaces the object drops it.
-constexpr const char* origin_header = "x-amz-meta-tabletdb-origin";
 constexpr std::string_view hexadecimal_digits = "0123456789abcdef";
 
 // Each partition of AWS has its own domain.
@@ -57,61 +53,12 @@ std::string encode_query_value(std::string_view text) {
   return boost::urls::encode(text, boost::urls::unreserved_chars);
 }
 
-Duration compute_timeout(std::uint64_t transfer_bytes) {
-  return base_request_timeout + std::chrono::seconds(transfer_bytes / min_transfer_bytes_per_second);
-}
-
-using Md5Digest = std::array<unsigned char, 16>;
-
-std::string encode_md5(const Md5Digest& digest) {
-  std::array<unsigned char, 25> base64{};
-  EVP_EncodeBlock(base64.data(), digest.data(), static_cast<int>(digest.size()));
-  return {base64.begin(), base64.end() - 1};
-}
-
-Task<std::string> compute_content_md5(BytesView body) {
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  EVP_DigestInit_ex(context.get(), EVP_md5(), nullptr);
-  for (std::size_t offset = 0; offset < body.size(); offset += digest_slice_bytes) {
-    const BytesView slice = body.substr(offset, digest_slice_bytes);
-    EVP_DigestUpdate(context.get(), slice.data(), slice.size());
-    co_await maybe_yield();
-  }
-  Md5Digest digest{};
-  EVP_DigestFinal_ex(context.get(), digest.data(), nullptr);
-  co_return encode_md5(digest);
-}
-
-// Empty unless the tag is 32 hexadecimal digits in quotes.
-std::string convert_to_content_md5(std::string_view entity_tag) {
-  Md5Digest digest{};
-  if (entity_tag.size() != (2 * digest.size()) + 2) {
-    return "";
-  }
-  for (std::size_t index = 0; index < digest.size(); ++index) {
-    const std::string_view digits = entity_tag.substr(1 + (2 * index), 2);
-    if (std::from_chars(digits.begin(), digits.end(), digest[index], 16).ptr != digits.end()) {
-      return "";
-    }
-  }
-  return encode_md5(digest);
-}
-
 Task<HttpRequest> make_upload_request(std::string method, std::string url, Bytes body) {
   HttpRequest request{.method = std::move(method), .url = std::move(url), .body = std::move(body)};
-  request.headers["Content-MD5"] = co_await compute_content_md5(request.body);
+  request.headers["Content-MD5"] = encode_md5(co_await compute_md5(request.body));
   request.headers["Content-Type"] = "application/octet-stream";
-  request.timeout = compute_timeout(request.body.size());
+  request.timeout = S3Store::compute_timeout(request.body.size());
   co_return request;
-}
-
-// A body that is not XML yields an empty document.
-pugi::xml_document parse_xml(const Bytes& body) {
-  pugi::xml_document document;
-  if (!document.load_buffer(body.data(), body.size())) {
-    document.reset();
-  }
-  return document;
 }
 
 }  // namespace
@@ -160,6 +107,14 @@ S3Store::S3Store(HttpClient& client, S3Options options, Random random)
   }
 }
 
+Duration S3Store::compute_timeout(std::uint64_t transfer_bytes) {
+  return base_request_timeout + std::chrono::seconds(transfer_bytes / min_transfer_bytes_per_second);
+}
+
+std::uint64_t S3Store::get_part_bytes(std::uint64_t object_bytes) const {
+  return std::max(options_.part_bytes, (object_bytes / max_part_count) + 1);
+}
+
 std::string S3Store::describe_object(std::string_view key) const {
   return fmt::format("s3://{}/{}{}", options_.bucket, options_.prefix, key);
 }
@@ -172,7 +127,7 @@ std::string S3Store::get_object_url(std::string_view key) const {
 Task<Result<HttpResponse>> S3Store::send_request(std::string key, HttpRequest request, std::stop_token stop,
                                                  RequestOrder order) {
   request.s3_credentials = options_.credentials;
-  if (request.method == "PUT") {
+  if (request.method == "PUT" && !request.headers.contains(copy_source_header)) {
     request.bulk_bytes_per_second = max_send_rate_;
   }
   const bool is_later = order == RequestOrder::later;
@@ -195,7 +150,7 @@ void S3Store::add_object_headers(std::string_view key, HttpRequest& request) con
 
 Task<Result<>> S3Store::put_object(std::string key, std::uint64_t size_bytes, ChunkSource read_chunk,
                                    std::stop_token stop) {
-  const std::uint64_t part_bytes = std::max(options_.part_bytes, (size_bytes / max_part_count) + 1);
+  const std::uint64_t part_bytes = get_part_bytes(size_bytes);
   PartReader parts(std::move(read_chunk), size_bytes, part_bytes);
   const std::string url = get_object_url(key);
   if (size_bytes <= part_bytes) {
@@ -205,24 +160,32 @@ Task<Result<>> S3Store::put_object(std::string key, std::uint64_t size_bytes, Ch
     CO_RETURN_IF_ERROR(co_await send_request(key, std::move(request), stop));
     co_return {};
   }
-  HttpRequest request = co_await make_upload_request("POST", url + "?uploads=", "");
+  CO_ASSIGN_OR_RETURN(const std::string upload_id, co_await create_upload(key, stop));
+  const Result<> result = co_await upload_parts(key, upload_id, parts, stop);
+  if (!result) {
+    co_await abort_failed_upload(key, upload_id);
+  }
+  co_return result;
+}
+
+Task<Result<std::string>> S3Store::create_upload(std::string key, std::stop_token stop) {
+  HttpRequest request = co_await make_upload_request("POST", get_object_url(key) + "?uploads=", "");
   add_object_headers(key, request);
   CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_request(key, std::move(request), stop));
-  const std::string upload_id =
+  std::string upload_id =
       encode_query_value(parse_xml(response.body).document_element().child_value("UploadId"));
   if (upload_id.empty()) {
     co_return make_error(ErrorCode::io, "POST {} returned no UploadId", describe_object(key));
   }
-  const Result<> result = co_await upload_parts(key, upload_id, parts, stop);
-  if (!result) {
-    // Sent once, and also after a stop: the parts of an upload that is never aborted use storage.
-    std::ignore = co_await client_.send({.method = "DELETE",
-                                         .url = fmt::format("{}?uploadId={}", url, upload_id),
-                                         .timeout = abort_timeout,
-                                         .s3_credentials = options_.credentials},
-                                        {});
-  }
-  co_return result;
+  co_return upload_id;
+}
+
+Task<> S3Store::abort_failed_upload(std::string key, std::string upload_id) {
+  std::ignore = co_await client_.send({.method = "DELETE",
+                                       .url = fmt::format("{}?uploadId={}", get_object_url(key), upload_id),
+                                       .timeout = abort_timeout,
+                                       .s3_credentials = options_.credentials},
+                                      {});
 }
 
 Task<Result<>> S3Store::upload_parts(std::string key, std::string upload_id, PartReader& parts,
@@ -278,30 +241,21 @@ Task<Result<S3Store::ObjectMetadata>> S3Store::read_metadata(std::string key, st
     co_return make_error(ErrorCode::io, "HEAD {} returned the invalid Content-Length '{}'",
                          describe_object(key), length);
   }
-  co_return ObjectMetadata{.key = key,
-                           .size_bytes = size_bytes,
-                           .last_modified = response.headers["last-modified"],
-                           .storage_class = response.headers["x-amz-storage-class"],
-                           .has_expiry_date = response.headers["x-amz-expiration"].contains("expiry-date"),
-                           .is_in_archive_tier = response.headers.contains("x-amz-archive-status")};
+  co_return ObjectMetadata{
+      .key = key,
+      .size_bytes = size_bytes,
+      .last_modified = response.headers["last-modified"],
+      .storage_class = response.headers["x-amz-storage-class"],
+      .has_expiry_date = response.headers["x-amz-expiration"].contains("expiry-date"),
+      .is_in_archive_tier = response.headers.contains("x-amz-archive-status"),
+      .has_kms_key = response.headers["x-amz-server-side-encryption"].starts_with("aws:kms"),
+      .entity_tag = response.headers["etag"],
+      .origin = response.headers[origin_header]};
 }
 
 Task<Result<std::uint64_t>> S3Store::get_object_size(std::string key, std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const ObjectMetadata object, co_await read_metadata(std::move(key), std::move(stop)));
   co_return object.size_bytes;
-}
-
-Task<Result<bool>> S3Store::check_unchanged(std::string key, std::stop_token stop) {
-  HttpRequest request{.method = "HEAD", .url = get_object_url(key), .timeout = base_request_timeout};
-  CO_ASSIGN_OR_RETURN(HttpResponse response, co_await send_request(key, std::move(request), stop));
-  const std::string& origin = response.headers[origin_header];
-  const std::string& entity_tag = response.headers["etag"];
-  // The entity tag is the MD5 of the contents, unless the object has parts or a KMS key.
-  if (response.headers["x-amz-server-side-encryption"].starts_with("aws:kms")) {
-    co_return origin.starts_with(key + ":");
-  }
-  co_return origin ==
-      fmt::format("{}:{}", key, entity_tag.contains('-') ? "parts" : convert_to_content_md5(entity_tag));
 }
 
 Task<Result<>> S3Store::load_lifecycle_rules(std::string directory, std::stop_token stop) {

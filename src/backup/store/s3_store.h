@@ -50,6 +50,8 @@ class S3Store final : public ObjectStore {
     return client_.check_credentials(std::move(stop));
   }
   [[nodiscard]] std::string describe_object(std::string_view key) const override;
+  // Of a request whose body or response has `transfer_bytes`.
+  [[nodiscard]] static Duration compute_timeout(std::uint64_t transfer_bytes);
 
  private:
   class PartReader;
@@ -59,9 +61,12 @@ class S3Store final : public ObjectStore {
     std::uint64_t size_bytes = 0;
     std::string last_modified;
     std::string storage_class;
-    // A listing lacks these two.
+    // A listing lacks the rest.
     bool has_expiry_date = false;
     bool is_in_archive_tier = false;
+    bool has_kms_key = false;
+    std::string entity_tag;
+    std::string origin;
   };
   struct ListingPage {
     std::vector<ObjectMetadata> objects;
@@ -95,6 +100,14 @@ class S3Store final : public ObjectStore {
   void add_object_headers(std::string_view key, HttpRequest& request) const;
   // Succeeds if the object or upload at `url` is missing.
   Task<Result<>> send_delete(std::string key, std::string url, std::stop_token stop);
+  [[nodiscard]] std::uint64_t get_part_bytes(std::uint64_t object_bytes) const;
+  // Returns the id of a new multipart upload, encoded for a query.
+  Task<Result<std::string>> create_upload(std::string key, std::stop_token stop);
+  // Sends one request, also after a stop: the parts of an upload that is never aborted use storage.
+  Task<> abort_failed_upload(std::string key, std::string upload_id);
+  // Copies `object` in the parts of put_object(). Returns the concatenated digests of their entity tags.
+  Task<Result<Bytes>> copy_parts(const ObjectMetadata& object, std::string copy_key, std::string upload_id,
+                                 std::stop_token stop);
   Task<Result<>> upload_parts(std::string key, std::string upload_id, PartReader& parts,
                               std::stop_token stop);
 

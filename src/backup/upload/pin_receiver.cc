@@ -10,6 +10,9 @@ namespace {
 
 // A copy goes only to a disk that stays emptier by this fraction, so it is not sent back.
 constexpr double min_used_fraction_difference = 0.02;
+// These leave room for the incoming moves.
+constexpr double max_urgent_receiver_used_fraction = 0.8;
+constexpr double max_urgent_receiver_pinned_fraction = 0.15;
 constexpr std::size_t file_copy_concurrency = 8;
 constexpr Duration store_check_timeout = 200ms;
 constexpr Duration sender_upload_timeout = 2s;
@@ -135,24 +138,33 @@ Task<Result<OverlappingFiles>> PinReceiver::find_overlaps(FindOverlapsRequest re
   co_return overlaps;
 }
 
-bool PinReceiver::has_space_for_copies(const AdoptPinsRequest& request) const {
+bool PinReceiver::can_copy_files(const AdoptPinsRequest& request) const {
   const storage::DiskBudget& budget = context_.storage.get_budget();
-  const double added_fraction = static_cast<double>(compute_total_bytes(request.files)) /
-                                static_cast<double>(budget.get_capacity_bytes());
-  return get_used_fraction(budget) + added_fraction + min_used_fraction_difference <
-         request.sender_used_fraction;
+  const auto capacity_bytes = static_cast<double>(budget.get_capacity_bytes());
+  const double added_fraction = static_cast<double>(compute_total_bytes(request.files)) / capacity_bytes;
+  const double used_fraction = get_used_fraction(budget) + added_fraction;
+  if (!request.copy_source || used_fraction + min_used_fraction_difference >= request.sender_used_fraction) {
+    return false;
+  }
+  // Incoming moves need the link, and will fill the disk further.
+  if (request.sender_used_fraction < 1 && context_.replicas.get_status().incoming_move_count == 0) {
+    return true;
+  }
+  return request.sender_used_fraction + added_fraction >= min_urgent_copy_used_fraction &&
+         used_fraction < max_urgent_receiver_used_fraction &&
+         static_cast<double>(budget.get_pinned_bytes()) / capacity_bytes <
+             max_urgent_receiver_pinned_fraction;
 }
 
 Task<std::vector<storage::FilePin>> PinReceiver::obtain_files(const AdoptPinsRequest& request,
                                                               std::stop_token stop) {
-  // Incoming moves need the link, and will fill the disk further.
-  const bool can_copy = request.copy_source && has_space_for_copies(request) &&
-                        context_.replicas.get_status().incoming_move_count == 0;
+  const bool can_copy = can_copy_files(request);
   std::vector<storage::FilePin> files;
   const auto obtain_file = [&](const storage::FileInfo& info) -> Task<Result<>> {
     std::optional<storage::FilePin> file =
         context_.storage.get_file_registry().try_pin(info.id, storage::FileHolder::reader);
-    if (file && file->is_held_by(storage::FileHolder::live_set)) {
+    if (file && (file->is_held_by(storage::FileHolder::live_set) ||
+                 (can_copy && file->is_held_by(storage::FileHolder::durable_pin)))) {
       if (!file->is_damaged() && file->get_info().checksum == info.checksum) {
         files.push_back(*std::move(file));
       }

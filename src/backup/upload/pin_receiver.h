@@ -8,6 +8,9 @@
 
 namespace tabletdb::backup {
 
+// A sender whose disk is this full would soon drop its pins, so its copies go before moves.
+inline constexpr double min_urgent_copy_used_fraction = 0.92;
+
 class PinReceiver {
  public:
   explicit PinReceiver(BackupContext& context)
@@ -42,7 +45,7 @@ class PinReceiver {
   // The loss of a node may cost a tablet only one capture, so this removes from `request` the files that
   // overlap another capture on any shard of this node.
   Task<Result<>> remove_overlapping_files(AdoptPinsRequest& request, rpc::CallContext call);
-  [[nodiscard]] bool has_space_for_copies(const AdoptPinsRequest& request) const;
+  [[nodiscard]] bool can_copy_files(const AdoptPinsRequest& request) const;
   Task<Result<storage::FilePin>> copy_file(ShardAddress source, storage::FileInfo file, std::stop_token stop);
   Task<std::vector<storage::FilePin>> obtain_files(const AdoptPinsRequest& request, std::stop_token stop);
 

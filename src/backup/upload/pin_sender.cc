@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration offer_timeout = 2s;
 constexpr Duration offer_retry_interval = 3s;
+constexpr Duration adoption_duration = 500ms;
 // A copy uses the link that moves need, so the upload gets this long to make it unnecessary.
 constexpr Duration copy_delay = 3s;
 constexpr Duration copy_retry_delay = 500ms;
@@ -52,6 +53,12 @@ void PinSender::offer_pins(const std::vector<HeldPin>& pins) {
   offer_copies(pins);
 }
 
+bool PinSender::is_stranded(const storage::DurablePin& pin) const {
+  const auto times = offer_times_.find({pin.owner, pin.file.id});
+  return times != offer_times_.end() && times->second.stranded_time <= context_.get_time() &&
+         get_used_fraction(context_.storage.get_budget()) >= min_copy_used_fraction;
+}
+
 void PinSender::offer_to_replicas(const std::vector<HeldPin>& pins) {
   const auto topology = context_.get_topology();
   const auto is_local = [this](const topology::ReplicaLocation& replica) {
@@ -64,6 +71,7 @@ void PinSender::offer_to_replicas(const std::vector<HeldPin>& pins) {
     if (times.next_offer_time <= context_.get_time() && tablet &&
         std::ranges::none_of(tablet->replicas, is_local)) {
       times.next_offer_time = context_.get_time() + offer_retry_interval;
+      times.stranded_time = std::min(times.stranded_time, context_.get_time() + adoption_duration);
       requests.try_emplace({pin.owner, pin.table, tablet->range}, pin.owner, pin.table, location)
           .first->second.files.push_back(pin.file);
     }
@@ -89,7 +97,8 @@ void PinSender::offer_copies(const std::vector<HeldPin>& pins) {
   std::optional<AdoptPinsRequest> request;
   std::uint64_t byte_count = 0;
   for (const auto& [pin, location] : pins) {
-    if (context_.get_time() < offer_times_.at({pin.owner, pin.file.id}).copy_time) {
+    if (context_.get_time() < offer_times_.at({pin.owner, pin.file.id}).copy_time &&
+        get_used_fraction(budget) < min_urgent_copy_used_fraction) {
       continue;
     }
     if (!request) {

@@ -26,6 +26,9 @@ class PinSender {
   // Starts the offers that are due. Call it after each change of the pins, and every second while there are
   // any.
   void offer_pins(const std::vector<HeldPin>& pins);
+  // True if the pin's replica has left the shard, and its successor has had the time to adopt the pin,
+  // and the space matters.
+  [[nodiscard]] bool is_stranded(const storage::DurablePin& pin) const;
   Task<> close() { return tasks_.close(); }
 
  private:
@@ -33,6 +36,7 @@ class PinSender {
   struct OfferTimes {
     TimePoint next_offer_time;  // To the replicas of its tablet.
     TimePoint copy_time;
+    TimePoint stranded_time = no_deadline;
   };
 
   void offer_to_replicas(const std::vector<HeldPin>& pins);

@@ -77,6 +77,12 @@ void UploadQueue::set_files(std::map<FileId, PendingFile> files) {
     std::ranges::stable_sort(files_by_rank[rank], {},
                              [](const PendingFile* file) { return file->info.first_token; });
   }
+  // Other nodes can make the upload of a spare file unnecessary.
+  for (const UploadRank rank : {UploadRank::cleaned_up, UploadRank::compacted}) {
+    std::ranges::stable_sort(files_by_rank[rank], {}, [](const PendingFile* file) {
+      return std::pair(!file->is_spare, file->is_urgent);
+    });
+  }
   waiting_files_.clear();
   for (PendingFile* file : files_by_rank | std::views::values | std::views::join) {
     waiting_files_.push_back(std::move(*file));

@@ -32,6 +32,7 @@ struct PendingFile {
   bool is_adopted = false;        // Another shard has handed its pin over. Only for the log.
   Generation generation = 0;      // Of the object that `backups` need.
   bool is_spare = false;          // For all `backups`, so none waits for its upload.
+  bool is_urgent = false;         // Also if it has a higher rank.
 };
 
 // What the queues of one shard share.

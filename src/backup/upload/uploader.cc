@@ -148,6 +148,7 @@ void Uploader::rank_pins(const std::vector<storage::DurablePin>& pins) {
       if (generation == file.generation) {
         file.rank = std::min(file.rank, rank);
         file.is_spare = (file.is_spare || file.backups.empty()) && context_.is_spare(pin);
+        file.is_urgent |= context_.is_urgent(pin);
         file.backups.push_back(pin.owner);
         file.start_time = std::max(file.start_time, job.start_time);
       }
@@ -188,8 +189,7 @@ UploadRank Uploader::compute_rank(const topology::Topology& topology, const stor
       pin_receiver_.may_sender_be_uploading(pin.file.id)) {
     return UploadRank::spare;
   }
-  if (const auto files = context_.urgent_files.find(pin.owner);
-      files != context_.urgent_files.end() && files->second.contains(pin.file.id)) {
+  if (context_.is_urgent(pin)) {
     return UploadRank::urgent;
   }
   const topology::TabletPointer tablet = topology.find_tablet(pin.table, pin.file.first_token);
@@ -314,8 +314,8 @@ Task<Result<>> Uploader::drop_pins(std::uint64_t byte_count) {
   std::erase_if(pins, [](const storage::DurablePin& pin) { return pin.state == storage::FileState::live; });
   std::ranges::sort(pins, std::greater(), [this](const storage::DurablePin& pin) {
     // In token order, so that few captures are lost.
-    return std::tuple(context_.is_spare(pin), pin.state, pin.table, pin.file.first_token, pin.file.id,
-                      pin.owner);
+    return std::tuple(context_.is_spare(pin), !context_.is_urgent(pin), pin.state, pin.table,
+                      pin.file.first_token, pin.file.id, pin.owner);
   });
   std::map<BackupId, std::vector<FileId>> files_by_backup;
   std::set<FileId> files;
@@ -358,6 +358,7 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
       job.check_time = context_.get_time() + job_check_interval;
     }
   }
+  const bool reports_stranded_files = context_.runtime.version_gate.is_active(4);
   context_.storage.get_durable_pins().visit_pins(request.backup, [&](const storage::DurablePin& pin) {
     if (request.lists_files) {
       progress.pinned_files.push_back(pin.file.id);
@@ -367,6 +368,12 @@ Task<Result<UploadProgress>> Uploader::get_progress(UploadProgressRequest reques
       ++progress.pinned_file_count;
       progress.remaining_bytes +=
           pin.file.size_bytes - (queue != nullptr ? queue->get_sent_bytes(pin.file.id) : 0);
+    }
+    if (reports_stranded_files && pin.state != storage::FileState::live && pin_sender_.is_stranded(pin)) {
+      progress.has_stranded_files = true;
+      if (request.lists_files) {
+        progress.stranded_files.push_back(pin.file.id);
+      }
     }
   });
   progress.adoption_number = pin_receiver_.get_adoption_number();
