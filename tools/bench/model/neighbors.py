@@ -36,7 +36,10 @@ NEIGHBOR_REQUESTS_IN_FLIGHT_PER_CORE = {"backfill": 64, "scan": 8}
 
 
 def measure_neighbor(variant: Variant, hardware: Hardware, directory: Path) -> Figures:
-    """Each client's peak is measured alone. `goodput` is the sum of their success rates over those peaks."""
+    """Each client's peak is measured alone. `goodput` is the sum of their success rates over those peaks.
+
+    The peaks fall as the data grows, so `final_goodput` is over those after the event.
+    """
     assert variant.peak_fraction
     load = create_write_load(variant, hardware, directory)
     core_count = variant.node_count * hardware.shard_count
@@ -54,8 +57,9 @@ def measure_neighbor(variant: Variant, hardware: Hardware, directory: Path) -> F
         concurrency = core_count * NEIGHBOR_REQUESTS_IN_FLIGHT_PER_CORE[variant.event]
         capacity = neighbor.measure_peak(cluster, concurrency, **mix)
         peak = load.measure_peak(cluster, core_count * REQUESTS_IN_FLIGHT_PER_CORE, **LIVE_MIX)
+        event_mix = dict(mix)
         if variant.event == "backfill":
-            mix["connections"] = BACKFILL_CONNECTIONS_PER_NODE // NEIGHBOR_THREAD_COUNT
+            event_mix["connections"] = BACKFILL_CONNECTIONS_PER_NODE // NEIGHBOR_THREAD_COUNT
         with load.start(cluster, rate=variant.peak_fraction * peak, **LIVE_MIX) as live:
             live.wait_for_records("window", WARMUP_SECONDS)
             steady = Period(time.time(), time.time() + variant.seconds + 2)
@@ -63,7 +67,7 @@ def measure_neighbor(variant: Variant, hardware: Hardware, directory: Path) -> F
             with use_network_namespace(
                 variant.node_count
             ):  # So that the two clients have different addresses.
-                process = neighbor.start(cluster, rate=OVERLOAD_FACTOR * capacity, **mix)
+                process = neighbor.start(cluster, rate=OVERLOAD_FACTOR * capacity, **event_mix)
             with process:
                 process.wait_for_records("window")
                 event = Period(time.time() - 1, time.time() - 1 + variant.seconds)
@@ -73,6 +77,8 @@ def measure_neighbor(variant: Variant, hardware: Hardware, directory: Path) -> F
             live.wait_for_records("window", 2)
             live.process.terminate()
             load.finish(live)
+        final_capacity = neighbor.measure_peak(cluster, concurrency, **mix)
+        final_peak = load.measure_peak(cluster, core_count * REQUESTS_IN_FLIGHT_PER_CORE, **LIVE_MIX)
         if variant.has_verification:
             load.verify(cluster)
             neighbor.verify(cluster, keyspace=mix["keyspace"])
@@ -88,6 +94,7 @@ def measure_neighbor(variant: Variant, hardware: Hardware, directory: Path) -> F
         # Below OVERLOAD_FACTOR if the nodes stopped reading, or the load generator could not keep up.
         "sent_factor": sent_count / variant.seconds / capacity,
         "goodput": live_rate / peak + neighbor_rate / capacity,
+        "final_goodput": live_rate / final_peak + neighbor_rate / final_capacity,
         "neighbor_goodput": neighbor_rate / capacity,
         "neighbor_failed": count_failed_requests(summary),
         **compute_latency_figures(live.list_records("window"), steady, event),
