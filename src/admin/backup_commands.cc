@@ -1,10 +1,13 @@
 // Commands that pass to the backup service of this node.
+#include <sstream>
+
 #include <boost/json/value_to.hpp>
 #include <boost/lexical_cast/try_lexical_convert.hpp>
 
 #include "admin/command.h"
 #include "admin/json_conversion.h"
 #include "archive/archive_messages.h"
+#include "backup/replay/replay_messages.h"
 
 namespace tabletdb::admin {
 
@@ -68,6 +71,23 @@ Result<Token> get_token(const Command& command, std::string_view name, Token def
   return token;
 }
 
+// Returns nothing for "latest".
+Result<std::optional<WallTime>> parse_recovery_time(const std::string& text) {
+  if (text == "latest") {
+    return std::nullopt;
+  }
+  std::istringstream input(text.ends_with('Z') ? text.substr(0, text.size() - 1) + "+00:00" : text);
+  WallTime time;
+  std::chrono::from_stream(input, "%FT%T%Ez", time);
+  if (input.fail() || input.peek() != std::istringstream::traits_type::eof()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "argument 'time' is '{}', but must be 'latest' or a time with its zone and at most 6 "
+                      "decimals, as in 2026-01-31T14:05:00Z or 2026-01-31T15:05:00.25+01:00",
+                      text);
+  }
+  return time;
+}
+
 template <typename Request>
 Result<Request> create_table_request(const Command& command) {
   Request request;
@@ -93,7 +113,23 @@ CommandResult start_restore(const Command& command) {
   CO_ASSIGN_OR_RETURN(request.target_table, command.get_string("target_table"));
   CO_ASSIGN_OR_RETURN(request.target_keyspace, command.get_string("target_keyspace"));
   CO_ASSIGN_OR_RETURN(request.backup, get_optional_id(command, "backup"));
+  if (!command.arguments.contains("time")) {
+    co_return co_await call_backup_service(command, std::move(request));
+  }
+  backup::StartRecoveryRequest recovery{.restore = std::move(request)};
+  CO_ASSIGN_OR_RETURN(recovery.time, command.get_string("time").and_then(parse_recovery_time));
+  co_return co_await call_backup_service(command, std::move(recovery));
+}
+
+CommandResult start_standby(const Command& command) {
+  backup::StartRecoveryRequest request{.is_standby = true};
+  CO_ASSIGN_OR_RETURN(request.restore.location, command.get_string("location"));
   co_return co_await call_backup_service(command, std::move(request));
+}
+
+CommandResult promote_standby(const Command& command) {
+  CO_ASSIGN_OR_RETURN(const bool is_forced, command.get_flag("force"));
+  co_return co_await call_backup_service(command, backup::PromoteRequest{is_forced});
 }
 
 CommandResult list_jobs(const Command& command) {

@@ -66,6 +66,8 @@ Result<CommandHandler> find_command(std::string_view name) {
       {"backup/continuous/disable", disable_continuous_backup},
       {"backup/continuous/status", get_continuous_backup_status},
       {"restore", start_restore},
+      {"standby", start_standby},
+      {"promote", promote_standby},
   });
   const auto* command = std::ranges::find(commands, name, [](const auto& entry) { return entry.first; });
   if (command == commands.end()) {

@@ -156,6 +156,8 @@ CommandResult finalize_upgrade(const Command& command);
 // backup_commands.cc
 CommandResult start_backup(const Command& command);
 CommandResult start_restore(const Command& command);
+CommandResult start_standby(const Command& command);
+CommandResult promote_standby(const Command& command);
 CommandResult list_jobs(const Command& command);
 CommandResult list_backups(const Command& command);
 CommandResult start_verification(const Command& command);

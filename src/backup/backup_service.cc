@@ -8,6 +8,8 @@
 #include "backup/jobs/job_admission.h"
 #include "backup/jobs/job_scheduler.h"
 #include "backup/maintenance/verification.h"
+#include "backup/replay/segment_replay.h"
+#include "backup/replay/standby.h"
 #include "backup/restore/importer.h"
 #include "backup/upload/uploader.h"
 
@@ -47,6 +49,9 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
   rpc.register_handler<AdoptPinsRequest>(std::bind_front(&PinReceiver::adopt_pins, &parts_->pin_receiver));
   rpc.register_handler<FindOverlapsRequest>(
       std::bind_front(&PinReceiver::find_overlaps, &parts_->pin_receiver));
+  rpc.register_handler<ReplaySegmentRequest>(std::bind_front(replay_segment, context),
+                                             SchedulingClass::backup);
+  rpc.register_handler<ApplyPromotionRequest>(std::bind_front(apply_promotion, context));
   rpc.register_handler<ImportRequest>(std::bind_front(&Importer::start_import, &parts_->importer));
   rpc.register_handler<ImportProgressRequest>(std::bind_front(&Importer::get_progress, &parts_->importer));
   rpc.register_handler<ListImportsRequest>(std::bind_front(&Importer::list_imports, &parts_->importer));
@@ -56,6 +61,8 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
     parts_->scheduler.emplace(parts_->context, *election);
     rpc.register_handler<StartBackupRequest>(std::bind_front(start_backup, context));
     rpc.register_handler<StartRestoreRequest>(std::bind_front(start_restore, context));
+    rpc.register_handler<StartRecoveryRequest>(std::bind_front(start_recovery, context));
+    rpc.register_handler<PromoteRequest>(std::bind_front(promote_standby, context));
     rpc.register_handler<StartVerificationRequest>(std::bind_front(start_verification, context));
     rpc.register_handler<StartDeletionRequest>(std::bind_front(start_deletion, context));
     rpc.register_handler<CancelJobRequest>(std::bind_front(cancel_job, context));

@@ -1,4 +1,4 @@
-// `backup` with its subcommands, and `restore`.
+// `backup` with its subcommands, `restore`, `standby` and `promote`.
 #include "cli/operator_command.h"
 
 namespace tabletdb::cli {
@@ -40,6 +40,8 @@ void add_restore_command(CLI::App& app, Invocation& invocation) {
   OperatorCommand restore(app, invocation, "restore", "Restore a backup, or a part of one",
                           follow_job("restore"), format_fields);
   restore.add_location().add_detach_flag().add_argument("--backup", "Backup id [the newest]");
+  restore.add_argument(
+      "--time", "Replay the continuous backup up to this time, as in 2026-01-31T14:05:00Z, or `latest`");
   add_table_selection(restore);
   restore.add_list("--partition", R"(Only this partition, as in '{"id": 7}'; may be repeated)");
   restore.add_argument("--first-token", "Only the partitions from this token on");
@@ -49,6 +51,24 @@ void add_restore_command(CLI::App& app, Invocation& invocation) {
   restore.add_flag(
       "--roles",
       "Restore the roles and grants, and no table; with --keyspace or --table, those and the grants on them");
+}
+
+std::string format_promotion(const json::object& standby) {
+  const std::string message = format_value("", standby.at("message"));
+  return fmt::format("The cluster takes writes. It has every write of the primary up to {}.{}",
+                     format_value("replayed_time", standby.at("replayed_time")),
+                     message.empty() ? "" : "\nNote: " + message);
+}
+
+void add_standby_commands(CLI::App& app, Invocation& invocation) {
+  OperatorCommand(app, invocation, "standby",
+                  "Restore a continuous backup into an empty cluster, and follow it", follow_job("standby"),
+                  format_fields)
+      .add_location()
+      .add_detach_flag();
+  OperatorCommand(app, invocation, "promote", "Replay the rest of the continuous backup, and take writes",
+                  run_promotion, format_promotion)
+      .add_flag("--force", "Without replaying the rest; for a store that is lost too");
 }
 
 void add_schedule_commands(CLI::App& backup, Invocation& invocation) {
@@ -116,6 +136,7 @@ void add_backup_commands(CLI::App& app, Invocation& invocation) {
   add_schedule_commands(backup, invocation);
   add_continuous_commands(backup, invocation);
   add_restore_command(app, invocation);
+  add_standby_commands(app, invocation);
 }
 
 }  // namespace tabletdb::cli

@@ -57,6 +57,8 @@ constexpr auto examples = std::to_array<std::string_view>({
     "backup continuous status --directory /tmp/fleet",
     "backup continuous disable --directory /tmp/fleet",
     "restore s3://backups/fleet --target-keyspace restored --directory /tmp/fleet",
+    "standby s3://backups/fleet --directory /tmp/second-site",
+    "promote --directory /tmp/second-site",
     "secrets generate --directory secrets --hosts 10.0.0.1,10.0.0.2,10.0.0.3 --etcd-hosts 10.0.0.9",
     "bench --hosts 127.0.0.1 --state fleet.state --rate 20000 --duration 60",
     "bench verify --hosts 127.0.0.1 --state fleet.state",

@@ -234,6 +234,18 @@ Result<json::object> run_job(Operation& operation, std::string_view command,
   return job;
 }
 
+Result<json::object> run_promotion(Operation& operation) {
+  ASSIGN_OR_RETURN(json::object standby, operation.client.call("promote", operation.arguments));
+  while (standby.at("state") != "promoted") {
+    const std::string message = format_value("", standby.at("message"));
+    operation.invocation.report_progress(
+        fmt::format("replayed up to {}{}{}", format_value("replayed_time", standby.at("replayed_time")),
+                    message.empty() ? "" : "; ", message));
+    ASSIGN_OR_RETURN(standby, poll_command(operation, "promote"));
+  }
+  return standby;
+}
+
 Result<json::object> get_job_status(Operation& operation) {
   ASSIGN_OR_RETURN(json::object jobs, operation.client.call("backup/status"));
   const json::value* id = operation.arguments.if_contains("id");

@@ -17,33 +17,6 @@ namespace {
 
 constexpr int disk_bar_width = 20;
 
-std::string format_value(std::string_view key, const json::value& value) {
-  if (value.is_null()) {
-    return "-";
-  }
-  if (value.is_string()) {
-    return escape_text(value.get_string());
-  }
-  if (value.is_bool()) {
-    return value.get_bool() ? "yes" : "no";
-  }
-  if (value.is_array()) {
-    const auto format_element = [&](const json::value& element) { return format_value(key, element); };
-    return fmt::to_string(fmt::join(value.get_array() | std::views::transform(format_element), ", "));
-  }
-  if (key.ends_with("_bytes")) {
-    return format_bytes(value.to_number<std::uint64_t>());
-  }
-  if (key.ends_with("_bytes_per_second")) {
-    return value == 0 ? "unlimited" : format_bytes(value.to_number<std::uint64_t>()) + "/s";
-  }
-  if (key.ends_with("_time")) {
-    const std::chrono::seconds seconds(static_cast<std::int64_t>(value.to_number<double>()));
-    return seconds.count() == 0 ? "-" : fmt::format("{:%FT%TZ}", std::chrono::sys_seconds(seconds));
-  }
-  return value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value);
-}
-
 std::string format_heading(std::string_view key) {
   for (const std::string_view suffix : {"_bytes", "_count"}) {
     key.remove_suffix(key.ends_with(suffix) ? suffix.size() : 0);
@@ -139,6 +112,33 @@ json::value clear_unknown_figures(json::value nodes) {
 }
 
 }  // namespace
+
+std::string format_value(std::string_view key, const json::value& value) {
+  if (value.is_null()) {
+    return "-";
+  }
+  if (value.is_string()) {
+    return escape_text(value.get_string());
+  }
+  if (value.is_bool()) {
+    return value.get_bool() ? "yes" : "no";
+  }
+  if (value.is_array()) {
+    const auto format_element = [&](const json::value& element) { return format_value(key, element); };
+    return fmt::to_string(fmt::join(value.get_array() | std::views::transform(format_element), ", "));
+  }
+  if (key.ends_with("_bytes")) {
+    return format_bytes(value.to_number<std::uint64_t>());
+  }
+  if (key.ends_with("_bytes_per_second")) {
+    return value == 0 ? "unlimited" : format_bytes(value.to_number<std::uint64_t>()) + "/s";
+  }
+  if (key.ends_with("_time")) {
+    const std::chrono::seconds seconds(static_cast<std::int64_t>(value.to_number<double>()));
+    return seconds.count() == 0 ? "-" : fmt::format("{:%FT%TZ}", std::chrono::sys_seconds(seconds));
+  }
+  return value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value);
+}
 
 std::string escape_text(std::string_view text) {
   if (std::ranges::all_of(text, [](unsigned char character) { return std::isprint(character) != 0; })) {

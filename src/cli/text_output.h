@@ -17,6 +17,8 @@ namespace json = boost::json;
 [[nodiscard]] std::string format_bytes(std::uint64_t byte_count);
 // "2h05m", "3m05s" or "7s"
 [[nodiscard]] std::string format_duration(std::chrono::duration<double> duration);
+// The suffix of `key` selects the format.
+[[nodiscard]] std::string format_value(std::string_view key, const json::value& value);
 // One line for each object of `rows`, and one column for each key. A key's suffix selects its format.
 [[nodiscard]] std::string format_table(const json::value& rows, const std::vector<std::string>& keys);
 // One "key: value" line for each field.

@@ -31,6 +31,15 @@ components:
     Range: &range {type: string, pattern: "^[0-9]+-[0-9]+$", description: DEPTH-INDEX}
     Location: &location {type: string, description: "s3://BUCKET/PREFIX?endpoint=URL&region=NAME, or an absolute path"}
     NodeState: &node_state {enum: [active, decommissioning, removed]}
+    Standby: &standby
+      type: [object, "null"]
+      properties:
+        restore_job: *id
+        state: {enum: [restoring, following, promoting, promoted]}
+        location: *location
+        stream: *id
+        replayed_time: {type: [number, "null"], description: The cluster has the primary's writes up to this time.}
+        message: {type: string, description: Why the replay waits or has stopped.}
     Cluster: &cluster
       type: object
       properties:
@@ -38,6 +47,8 @@ components:
         id: *id
         name: *text
         datacenter: *text
+        role: {enum: [primary, standby]}
+        standby: *standby
         is_balancer_paused: *flag
         is_compaction_paused: *flag
         is_upload_paused: *flag
@@ -1167,6 +1178,7 @@ paths:
               properties:
                 location: *location
                 backup: *id
+                time: {type: string, description: "`latest`, or as in 2026-01-31T14:05:00Z; needs a continuous backup."}
                 keyspace: *text
                 table: {type: array, items: *text}
                 partition: {type: array, items: *text, description: JSON objects of the partition key columns.}
@@ -1180,3 +1192,35 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: *job}}
+  /v1/standby:
+    post:
+      summary: Starts the restore that makes an empty cluster a standby
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [location]
+              properties:
+                location: *location
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content: {application/json: {schema: *job}}
+  /v1/promote:
+    post:
+      summary: Starts the promotion of a standby; repeat it until the state is `promoted`
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                force: {type: boolean}
+      responses:
+        default: *error
+        "200":
+          description: Success.
+          content: {application/json: {schema: *standby}}

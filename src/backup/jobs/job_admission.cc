@@ -8,6 +8,8 @@
 #include "backup/objects/backup_catalog.h"
 #include "backup/objects/backup_listing.h"
 #include "backup/objects/manifest_roles.h"
+#include "backup/replay/recovery_point.h"
+#include "backup/replay/standby.h"
 #include "backup/restore/restore_placement.h"
 #include "backup/restore/restore_plan.h"
 #include "backup/restore/restore_selection.h"
@@ -184,12 +186,14 @@ Task<Result<>> check_restore_fits(BackupContext& context, const BackupManifest& 
 // Ends before the call does, so that an error of the store reaches the caller.
 TimePoint get_check_deadline(const rpc::CallContext& call) { return call.deadline - response_margin; }
 
-// Selects and reads the backup that a restore or a verification works on.
+// Reads the backup that a restore or a verification works on, and selects it unless `job` has one.
 Task<Result<BackupManifest>> select_backup(BackupContext& context, ObjectStore& store,
                                            std::optional<BackupId> backup, JobRecord& job,
                                            std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(job.manifest_key,
-                      describe_location_error(co_await find_manifest_key(store, backup, stop)));
+  if (job.manifest_key.empty()) {
+    CO_ASSIGN_OR_RETURN(job.manifest_key,
+                        describe_location_error(co_await find_manifest_key(store, backup, stop)));
+  }
   job.source_backup = parse_manifest_key(job.manifest_key);
   co_return describe_location_error(
       co_await scan_cataloged_manifest(store, context.runtime.random, job.manifest_key, nullptr, stop));
@@ -278,18 +282,25 @@ Task<Result<JobStatus>> admit_backup(BackupContext& context, JobRecord job, Star
   co_return result.transform([&] { return job.status; });
 }
 
-Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request,
-                                      rpc::CallContext call) {
+namespace {
+
+Task<Result<JobStatus>> admit_restore(BackupContext& context, StartRestoreRequest request,
+                                      std::optional<StartRecoveryRequest> recovery, rpc::CallContext call) {
   CO_ASSIGN_OR_RETURN(const auto store, open_location(context, request.location));
   JobRecord job = make_job(context, JobKind::restore, request.location);
   job.target_keyspace = request.target_keyspace;
   const StopScope check_scope(context.runtime.executor, call.stop, get_check_deadline(call));
   const std::stop_token stop = check_scope.get_token();
+  if (recovery) {
+    CO_RETURN_IF_ERROR(describe_location_error(co_await select_recovery_point(*store, *recovery, job, stop)));
+  }
   CO_ASSIGN_OR_RETURN(BackupManifest manifest,
                       co_await select_backup(context, *store, request.backup, job, stop));
   CO_RETURN_IF_ERROR(context.runtime.version_gate.check_writable(manifest.stored_format_version,
                                                                  fmt::format("backup {}", manifest.id)));
   CO_RETURN_IF_ERROR(co_await check_newest_backup_suffices(*store, request, manifest, stop));
+  CO_RETURN_IF_ERROR(describe_location_error(
+      co_await apply_recovery_point(context, *store, job.recovery_point, manifest, stop)));
   CO_ASSIGN_OR_RETURN(job.selection, parse_selection(request, manifest, context.key_codec));
   CO_RETURN_IF_ERROR(apply_selection(manifest, job.selection, job.target_keyspace));
   for (const TableBackup& table : manifest.tables) {
@@ -298,6 +309,7 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
 
   CO_RETURN_IF_ERROR(co_await context.catalog.refresh_schema(call.stop));
   const auto topology = context.get_topology();
+  CO_RETURN_IF_ERROR(check_role_allows_restore(*topology, job));
   CO_RETURN_IF_ERROR(check_restored_tables(*topology, manifest));
   if (const std::size_t role_count = count_roles_with_missing_grants(topology->get_cluster(), manifest);
       role_count > 0 && !request.includes_roles) {
@@ -305,7 +317,7 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
         "the grants of {} roles are in the backup, but are not restored without --roles", role_count);
   }
   if (const std::string note = describe_late_snapshot(manifest.start_time, manifest.snapshot_time);
-      !note.empty()) {
+      !note.empty() && !recovery) {
     job.notes[NoteKind::late_snapshot] = fmt::format("backup {} was captured late: {}", manifest.id, note);
   }
   job.status.message = fmt::to_string(fmt::join(job.notes | std::views::values, "; "));
@@ -315,6 +327,18 @@ Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreReques
   CO_RETURN_IF_ERROR(co_await check_location_on_all_nodes(context, probe, stop));
   CO_RETURN_IF_ERROR(co_await context.jobs.create_job(job, call.stop));
   co_return job.status;
+}
+
+}  // namespace
+
+Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request,
+                                      rpc::CallContext call) {
+  return admit_restore(context, std::move(request), std::nullopt, std::move(call));
+}
+
+Task<Result<JobStatus>> start_recovery(BackupContext& context, StartRecoveryRequest request,
+                                       rpc::CallContext call) {
+  return admit_restore(context, request.restore, request, std::move(call));
 }
 
 Task<Result<JobStatus>> start_verification(BackupContext& context, StartVerificationRequest request,

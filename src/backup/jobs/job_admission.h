@@ -2,6 +2,7 @@
 #pragma once
 
 #include "backup/backup_context.h"
+#include "backup/replay/replay_messages.h"
 #include "backup/shard_messages.h"
 
 namespace tabletdb::backup {
@@ -16,6 +17,8 @@ Task<Result<JobStatus>> start_backup(BackupContext& context, StartBackupRequest 
                                      rpc::CallContext call);
 Task<Result<JobStatus>> start_restore(BackupContext& context, StartRestoreRequest request,
                                       rpc::CallContext call);
+Task<Result<JobStatus>> start_recovery(BackupContext& context, StartRecoveryRequest request,
+                                       rpc::CallContext call);
 Task<Result<JobStatus>> start_verification(BackupContext& context, StartVerificationRequest request,
                                            rpc::CallContext call);
 Task<Result<JobStatus>> start_deletion(BackupContext& context, StartDeletionRequest request,

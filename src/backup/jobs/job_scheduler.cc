@@ -5,6 +5,7 @@
 #include "backup/jobs/job_registration.h"
 #include "backup/maintenance/deletion_driver.h"
 #include "backup/maintenance/verification.h"
+#include "backup/replay/standby.h"
 #include "backup/restore/abandoned_tables.h"
 #include "backup/restore/restore_driver.h"
 #include "runtime/run_on.h"
@@ -140,6 +141,7 @@ Task<> JobScheduler::follow_election() {
     term.spawn(watch_jobs(term));
     term.spawn(run_schedule(context_, term.get_stop_token()));
     term.spawn(drop_abandoned_tables(context_, term.get_stop_token()));
+    term.spawn(follow_primary(context_, term.get_stop_token()));
     while (election_.is_leader() && !stop.stop_requested()) {
       co_await sleep_for(election_poll_interval, stop);
     }

@@ -9,6 +9,7 @@
 #include "backup/backup_messages.h"
 #include "backup/objects/backup_manifest.h"
 #include "backup/selection.h"
+#include "backup/stream/stream_objects.h"
 #include "topology/metadata_client.h"
 
 namespace tabletdb::backup {
@@ -25,8 +26,13 @@ enum class NoteKind : std::uint8_t {
   repeated_captures,
   dropped_tables,
   summary,
-  late_snapshot
+  late_snapshot,
+  recovery_point
 };
+
+constexpr FormatVersion get_first_format_version(NoteKind kind) {
+  return kind == NoteKind::recovery_point ? 4 : 1;
+}
 
 [[nodiscard]] inline std::string describe_dropped_pins(std::string_view node_name) {
   return fmt::format("node {} dropped pins because its disk was nearly full", node_name);
@@ -37,6 +43,16 @@ enum class NoteKind : std::uint8_t {
 enum class JobOutcome : std::uint8_t { undecided, commit, abort, cancel };
 
 using RebuildId = Id<struct MetadataRebuildTag>;
+
+// Of a restore that replays a continuous backup after its base backup.
+struct RecoveryPoint {
+  StreamId stream;
+  WallTime base_start_time;
+  WallTime time;
+  std::string schema_key;  // Of the SchemaSnapshot that is in effect at `time`.
+  bool is_standby = false;
+  std::optional<WallTime> replayed_time;  // The end of the last complete step.
+};
 
 struct JobRecord {
   std::uint64_t version = 0;
@@ -71,8 +87,9 @@ struct JobRecord {
   std::uint64_t removed_node_count = 0;
   Generation generation = 0;  // Of a backup: that of its entry in the location's catalog.
   bool is_forced = false;     // Of a deletion: see StartDeletionRequest.
+  std::optional<RecoveryPoint> recovery_point;
 
-  static constexpr std::array earlier_field_counts{13, 18};
+  static constexpr std::array earlier_field_counts{13, 18, 21};
 
   [[nodiscard]] bool is_finished() const { return status.is_finished(); }
 };

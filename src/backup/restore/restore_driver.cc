@@ -4,6 +4,8 @@
 
 #include "backup/maintenance/file_verifier.h"
 #include "backup/objects/manifest_roles.h"
+#include "backup/replay/recovery_point.h"
+#include "backup/replay/standby.h"
 #include "backup/restore/restore_placement.h"
 #include "backup/restore/restore_plan.h"
 #include "backup/restore/restore_selection.h"
@@ -106,6 +108,7 @@ class RestoreDriver {
   Task<Result<>> restore_roles();
   Task<Result<>> serve_table(TableId table);
   Task<Result<>> drop_tables();
+  Task<Result<>> finish_job();
 
   BackupContext& context_;
   RunningJob& job_;
@@ -141,7 +144,7 @@ Task<Result<>> RestoreDriver::run() {
   if (record.outcome != JobOutcome::commit) {
     std::ignore = co_await job_.retry([this] { return drop_tables(); }, stop_);
     CO_RETURN_IF_ERROR(check_stop(stop_));
-    co_return co_await job_.finish();
+    co_return co_await finish_job();
   }
   for (const auto& [table, name] : std::views::zip(record.tables, record.status.tables)) {
     const Result<> result = co_await job_.retry([&] { return serve_table(table); }, stop_);
@@ -156,6 +159,15 @@ Task<Result<>> RestoreDriver::run() {
     if (!result) {
       job_.set_note(NoteKind::failure, fmt::format("the roles cannot be restored: {}", result.error()));
     }
+  }
+  co_return co_await finish_job();
+}
+
+Task<Result<>> RestoreDriver::finish_job() {
+  if (job_.get_record().recovery_point) {
+    CO_RETURN_IF_ERROR(co_await job_.update_record([](JobRecord&) {}));  // Stores the notes.
+    const auto end_restore = [this] { return end_standby_restore(context_, job_.get_record(), stop_); };
+    CO_RETURN_IF_ERROR(co_await job_.retry(end_restore, stop_));
   }
   co_return co_await job_.finish();
 }
@@ -185,6 +197,8 @@ Task<Result<>> RestoreDriver::restore_roles() {
 // Repeats until the current records have no replica that is not known to be complete.
 Task<Result<>> RestoreDriver::fill_tables() {
   CO_ASSIGN_OR_RETURN(manifest_, co_await job_.retry([this] { return load_manifest(&spool_); }));
+  CO_RETURN_IF_ERROR(
+      co_await job_.retry([this] { return begin_standby(context_, job_.get_record(), stop_); }));
   CO_RETURN_IF_ERROR(co_await create_tables(manifest_));
   if (const Selection selection = job_.get_record().selection;
       selection.includes_keyspace(selection.keyspace)) {
@@ -205,13 +219,17 @@ Task<Result<>> RestoreDriver::fill_tables() {
   while (true) {
     CO_RETURN_IF_ERROR(co_await job_.retry([this] { return plan_imports(); }));
     if (imports_.empty()) {
-      co_return {};
+      break;
     }
     report_progress();
     job_.set_transferring();
     CO_RETURN_IF_ERROR(co_await run_imports());
     earlier_running_bytes_.clear();
   }
+  if (job_.get_record().recovery_point) {
+    CO_RETURN_IF_ERROR(co_await replay_to_recovery_point(context_, job_, manifest_));
+  }
+  co_return {};
 }
 
 Task<Result<>> RestoreDriver::run_imports() {
@@ -239,6 +257,8 @@ Task<Result<BackupManifest>> RestoreDriver::load_manifest(Spool* spool) {
   auto download = spool != nullptr ? read_manifest(*store, key, spool, stop_)
                                    : scan_manifest(*store, key, nullptr, stop_);
   CO_ASSIGN_OR_RETURN(auto manifest, co_await download);
+  CO_RETURN_IF_ERROR(
+      co_await apply_recovery_point(context_, *store, job_.get_record().recovery_point, manifest, stop_));
   CO_RETURN_IF_ERROR(
       apply_selection(manifest, job_.get_record().selection, job_.get_record().target_keyspace));
   if (manifest.tables.size() != job_.get_record().status.tables.size()) {
@@ -318,8 +338,10 @@ Task<Result<TableId>> RestoreDriver::create_table(const BackupManifest& manifest
   };
   CO_RETURN_IF_ERROR(
       co_await context_.catalog.update_keyspace_schema(table.schema.keyspace, import_types, stop_));
+  const auto source = job_.get_record().recovery_point.transform(
+      [&](const RecoveryPoint& point) { return topology::TableSource{table.schema.id, point.time}; });
   const auto id = co_await context_.catalog.create_table(schema, topology::TableState::restoring,
-                                                         table.ranges, stop_, placement);
+                                                         table.ranges, stop_, placement, source);
   if (id || id.error().code != ErrorCode::already_exists) {
     co_return id;
   }

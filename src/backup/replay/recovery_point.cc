@@ -1,0 +1,205 @@
+#include "backup/replay/recovery_point.h"
+
+#include "backup/jobs/running_job.h"
+#include "backup/objects/backup_catalog.h"
+#include "backup/replay/replay_dispatch.h"
+#include "backup/replay/standby_schema.h"
+#include "backup/restore/restore_plan.h"
+#include "topology/placement.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+struct StoredBase {
+  StreamId stream;
+  BaseBackup backup;
+  std::string manifest_key;
+};
+
+// How far the stream continues after the start of a base backup.
+struct StreamReach {
+  WallTime end_time;
+  std::optional<TimeInterval> gap;  // Follows end_time. Otherwise that is the watermark.
+};
+
+// By ascending end time.
+Task<Result<std::vector<StoredBase>>> list_stored_bases(ObjectStore& store, std::optional<BackupId> backup,
+                                                        std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto streams, co_await list_streams(store, stop));
+  if (streams.empty()) {
+    co_return make_error(ErrorCode::invalid_argument, "there is no continuous backup in {}",
+                         store.describe_object(""));
+  }
+  CO_ASSIGN_OR_RETURN(const BackupCatalog catalog, co_await read_catalog(store, stop));
+  std::vector<StoredBase> bases;
+  for (const StreamInfo& stream : streams) {
+    CO_ASSIGN_OR_RETURN(const auto backups, co_await list_base_backups(store, stream.id, stop));
+    for (const BaseBackup& base : backups) {
+      const auto entry = catalog.backups.find(base.id);
+      if (entry != catalog.backups.end() && entry->second.is_complete() && (!backup || backup == base.id)) {
+        bases.push_back({stream.id, base, entry->second.manifest_key});
+      }
+    }
+  }
+  if (bases.empty()) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the continuous backup in {} has no complete base backup{}",
+                         store.describe_object(""), backup ? fmt::format(" {}", *backup) : " yet");
+  }
+  std::ranges::stable_sort(bases, {}, [](const StoredBase& base) { return base.backup.end_time; });
+  co_return bases;
+}
+
+Task<Result<StreamReach>> find_reach(ObjectStore& store, const StoredBase& base, std::stop_token stop) {
+  const WallTime start_time = base.backup.start_time;
+  CO_ASSIGN_OR_RETURN(const auto names, co_await list_checkpoints(store, base.stream, start_time, stop));
+  const WallTime watermark = names.empty() ? start_time : names.back().interval.end;
+  const std::vector<TimeInterval> gaps = find_gaps(names, {start_time, watermark});
+  co_return gaps.empty() ? StreamReach{watermark} : StreamReach{gaps.front().start, gaps.front()};
+}
+
+std::string describe_reach(const StreamReach& reach) {
+  return reach.gap ? fmt::format("the continuous backup has a gap from {} to {}",
+                                 format_wall_time(reach.gap->start), format_wall_time(reach.gap->end))
+                   : fmt::format("the continuous backup ends at {}", format_wall_time(reach.end_time));
+}
+
+// A base backup that has just ended, or that a gap overlaps, restores no time.
+Task<Result<std::optional<std::pair<StoredBase, StreamReach>>>> find_usable_base(
+    ObjectStore& store, std::vector<StoredBase> candidates, std::stop_token stop) {
+  for (const StoredBase& base : candidates) {
+    CO_ASSIGN_OR_RETURN(const StreamReach reach, co_await find_reach(store, base, stop));
+    if (reach.end_time >= base.backup.end_time) {
+      co_return std::pair(base, reach);
+    }
+  }
+  co_return std::nullopt;
+}
+
+std::string describe_interval(const StoredBase& base, const StreamReach& reach) {
+  return fmt::format("the times from {} to {} can be restored", format_wall_time(base.backup.end_time),
+                     format_wall_time(reach.end_time));
+}
+
+TableBackup create_empty_table_backup(const topology::Topology& topology, const BackupManifest& manifest,
+                                      const topology::TableRecord& source) {
+  TableBackup table{.schema = source.schema, .lifetime_bound = source.lifetime_bound};
+  const std::uint8_t depth = compute_initial_depth(topology, table.schema.options.initial_tablet_count,
+                                                   get_replication_factor(topology, manifest, table));
+  for (TabletRange range{depth, 0}; range.index >> depth == 0; ++range.index) {
+    table.ranges.push_back(range);
+  }
+  return table;
+}
+
+}  // namespace
+
+Task<Result<>> select_recovery_point(ObjectStore& store, const StartRecoveryRequest& request, JobRecord& job,
+                                     std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto bases, co_await list_stored_bases(store, request.restore.backup, stop));
+  const auto first_later = std::ranges::partition_point(bases, [&](const StoredBase& base) {
+    return base.backup.end_time <= request.time.value_or(WallTime::max());
+  });
+  std::vector<StoredBase> earlier_bases(std::make_reverse_iterator(first_later), bases.rend());
+  CO_ASSIGN_OR_RETURN(const auto earlier, co_await find_usable_base(store, std::move(earlier_bases), stop));
+  if (!earlier || request.time > earlier->second.end_time) {
+    std::string cause = earlier
+                            ? fmt::format("{}; {}", describe_reach(earlier->second),
+                                          describe_interval(earlier->first, earlier->second))
+                            : "no base backup has ended, and is followed by the continuous backup, by then";
+    std::vector<StoredBase> later_bases(first_later, bases.end());
+    CO_ASSIGN_OR_RETURN(const auto later, co_await find_usable_base(store, std::move(later_bases), stop));
+    cause += later ? "; " + describe_interval(later->first, later->second) : "";
+    co_return make_error(ErrorCode::invalid_argument, "cannot restore to {}: {}",
+                         request.time ? format_wall_time(*request.time) : "the latest time", cause);
+  }
+  const auto& [base, reach] = *earlier;
+  const WallTime time = request.time.value_or(reach.end_time);
+  const TimeInterval instant{time - 1us, time};
+  CO_ASSIGN_OR_RETURN(const ReplayPlan plan, co_await plan_complete_replay(store, base.stream, instant,
+                                                                           ReplayStart::earlier_plan, stop));
+  job.source_backup = base.backup.id;
+  job.manifest_key = base.manifest_key;
+  job.recovery_point = {.stream = base.stream,
+                        .base_start_time = base.backup.start_time,
+                        .time = time,
+                        .schema_key = plan.schemas.back().key,
+                        .is_standby = request.is_standby};
+  job.notes[NoteKind::recovery_point] =
+      fmt::format("has the writes up to {}{}", format_wall_time(time),
+                  !request.time && reach.gap ? ", because " + describe_reach(reach) : "");
+  co_return {};
+}
+
+Task<Result<>> apply_recovery_point(BackupContext& context, ObjectStore& store,
+                                    std::optional<RecoveryPoint> point, BackupManifest& manifest,
+                                    std::stop_token stop) {
+  if (!point) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(SchemaSnapshot schema, co_await read_serving_schema(store, point->schema_key, stop));
+  const auto topology = context.get_topology();
+  manifest.roles = std::move(schema.roles);
+  manifest.keyspaces.clear();
+  for (topology::KeyspaceRecord& keyspace : schema.keyspaces) {
+    if (point->is_standby) {
+      set_replication_factor(keyspace, get_standby_replication_factor(*topology, keyspace));
+    }
+    manifest.keyspaces.emplace(keyspace.name, keyspace);
+  }
+  std::map<TableId, TableBackup> base_tables;
+  for (TableBackup& table : std::exchange(manifest.tables, {})) {
+    const TableId id = table.schema.id;
+    base_tables.emplace(id, std::move(table));
+  }
+  for (const topology::TableRecord& source : schema.tables) {
+    auto base = base_tables.extract(source.schema.id);
+    if (!base) {
+      manifest.tables.push_back(create_empty_table_backup(*topology, manifest, source));
+      continue;
+    }
+    TableBackup& table = manifest.tables.emplace_back(std::move(base.mapped()));
+    table.schema = source.schema;
+    // Under the earlier bound, an expired value would be purged before the replay of a write that it hides.
+    table.lifetime_bound = std::max(table.lifetime_bound, source.lifetime_bound);
+  }
+  BackupManifest dropped{
+      .tables = {std::from_range, base_tables | std::views::values | std::views::as_rvalue}};
+  co_await clear_captures(dropped);
+  co_return {};
+}
+
+Task<Result<>> replay_to_recovery_point(BackupContext& context, RunningJob& job,
+                                        const BackupManifest& manifest) {
+  const JobRecord record = job.get_record();
+  const RecoveryPoint& point = *record.recovery_point;
+  const std::stop_token stop = job.get_stop_token();
+  ReplayScope scope{.location = record.status.location, .rows = record.selection.rows};
+  for (const auto& [table, target] : std::views::zip(manifest.tables, record.tables)) {
+    scope.tables[table.schema.id] = {target, table.schema.next_column_id};
+  }
+  for (WallTime time = point.replayed_time.value_or(point.base_start_time);
+       time < point.time && !scope.tables.empty();) {
+    const TimeInterval step{time, std::min(point.time, time + max_replay_step)};
+    const ReplayStart start =
+        time == point.base_start_time ? ReplayStart::base_backup : ReplayStart::earlier_plan;
+    job.set_progress_cause(fmt::format("the replay of the writes after {}", format_wall_time(time)));
+    CO_RETURN_IF_ERROR(co_await job.retry([&]() -> Task<Result<>> {
+      CO_ASSIGN_OR_RETURN(const auto store, context.stores.open_store(scope.location));
+      CO_ASSIGN_OR_RETURN(const ReplayPlan plan,
+                          co_await plan_complete_replay(*store, point.stream, step, start, stop));
+      co_return co_await dispatch_replay(context, scope, plan, stop);
+    }));
+    co_await context.runtime.sync_points.reach("backup.replay_step_applied", stop);
+    time = step.end;
+    CO_RETURN_IF_ERROR(co_await job.update_record([time](JobRecord& stored) {
+      std::optional<WallTime>& replayed_time = stored.recovery_point->replayed_time;
+      replayed_time = std::max(replayed_time.value_or(time), time);
+    }));
+  }
+  job.set_progress_cause("");
+  co_return {};
+}
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,61 @@
+// The calls that replay a continuous backup, for a restore to a point in time and for a standby.
+#pragma once
+
+#include "backup/backup_messages.h"
+#include "backup/selection.h"
+#include "backup/stream/stream_objects.h"
+
+namespace tabletdb::backup {
+
+// StartRestoreRequest::backup selects the base backup.
+struct StartRecoveryRequest {
+  static constexpr std::string_view verb = "backup.start_recovery";
+  static constexpr FormatVersion first_format_version = archive_format_version;
+  using Response = JobStatus;
+
+  StartRestoreRequest restore;
+  std::optional<WallTime> time;  // Absent: the latest that can be restored.
+  bool is_standby = false;       // The cluster then keeps replaying, until it is promoted.
+};
+
+// Returns the current record at once. Repeat it until the state is `promoted`.
+struct PromoteRequest {
+  static constexpr std::string_view verb = "backup.promote";
+  static constexpr FormatVersion first_format_version = archive_format_version;
+  using Response = topology::StandbyRecord;
+
+  bool is_forced = false;  // Without replaying the rest.
+};
+
+// Makes the shard accept writes without waiting for its watch.
+struct ApplyPromotionRequest {
+  static constexpr std::string_view verb = "backup.apply_promotion";
+  static constexpr FormatVersion first_format_version = archive_format_version;
+  using Response = Acknowledgement;
+
+  topology::ClusterRecord cluster;
+};
+
+struct ReplayTarget {
+  TableId table;
+  std::uint32_t next_column_id = 0;  // Of the source at the cut. Later columns are not replayed.
+};
+
+struct ReplayScope {
+  std::string location;
+  std::map<TableId, ReplayTarget> tables;  // By the id of the source. Other tables are not replayed.
+  RowSelection rows;
+};
+
+// Succeeds once a quorum has each selected write of the segment. It can be repeated.
+struct ReplaySegmentRequest {
+  static constexpr std::string_view verb = "backup.replay_segment";
+  static constexpr FormatVersion first_format_version = archive_format_version;
+  using Response = Acknowledgement;
+
+  ReplayScope scope;
+  TimeInterval arrival_interval;
+  SegmentInfo segment;
+};
+
+}  // namespace tabletdb::backup

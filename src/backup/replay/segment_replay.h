@@ -1,0 +1,12 @@
+// Writes the contents of one segment through this shard's coordinator. Single shard.
+#pragma once
+
+#include "backup/backup_context.h"
+#include "backup/replay/replay_messages.h"
+
+namespace tabletdb::backup {
+
+Task<Result<Acknowledgement>> replay_segment(BackupContext& context, ReplaySegmentRequest request,
+                                             rpc::CallContext call);
+
+}  // namespace tabletdb::backup

@@ -1,0 +1,26 @@
+// A standby is a restore to the latest time that keeps replaying. Its restore job gives the cluster the role
+// (topology/standby_record.h), and the leader then follows the stream until a promotion. Single shard.
+#pragma once
+
+#include "backup/backup_context.h"
+#include "backup/replay/replay_messages.h"
+
+namespace tabletdb::backup {
+
+// Fails unless the cluster's role and tables allow `job`, a restore.
+[[nodiscard]] Result<> check_role_allows_restore(const topology::Topology& topology, const JobRecord& job);
+
+// The steps of the restore `job`: before its first table, and after its tables serve or are dropped. They do
+// nothing unless it starts a standby.
+Task<Result<>> begin_standby(BackupContext& context, JobRecord job, std::stop_token stop);
+Task<Result<>> end_standby_restore(BackupContext& context, JobRecord job, std::stop_token stop);
+
+// Runs on the leader until `stop`.
+Task<> follow_primary(BackupContext& context, std::stop_token stop);
+
+Task<Result<topology::StandbyRecord>> promote_standby(BackupContext& context, PromoteRequest request,
+                                                      rpc::CallContext call);
+Task<Result<Acknowledgement>> apply_promotion(BackupContext& context, ApplyPromotionRequest request,
+                                              rpc::CallContext call);
+
+}  // namespace tabletdb::backup

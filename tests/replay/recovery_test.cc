@@ -1,0 +1,139 @@
+// Restores to a point in time.
+#include "tests/replay/replay_fixture.h"
+
+namespace tabletdb::backup {
+namespace {
+
+class Recovery : public ReplayFixture {};
+
+TEST_F(Recovery, UndoesADeletionAndADropInTheLiveCluster) {
+  primary.write_new_rows(50, 100);
+  const WallTime before_deletion = pause_primary();
+  require(primary.run([&](server::Shard& shard) {
+    return test::write_partition(shard, primary.schema, make_partition_deletion(7, primary.get_wall_time()));
+  }));
+  const WallTime before_drop = pause_primary();
+  run_statements(primary, {"DROP TABLE test_rf3.events"});
+  primary.run_until_archived();
+
+  primary.expect_complete(
+      require(start_recovery(primary, before_deletion, {.target_keyspace = "restored"})).id);
+  EXPECT_TRUE(primary.read_table("restored", "events") == primary.rows);
+  const StartRestoreRequest one_partition{.target_table = "one", .partitions = {R"({"key": 7})"}};
+  primary.expect_complete(require(start_recovery(primary, before_deletion, one_partition)).id);
+  EXPECT_TRUE(primary.read_table("test_rf3", "one") == (RowMap{{{7, 0}, primary.rows.at({7, 0})}}));
+
+  primary.expect_complete(require(start_recovery(primary, before_drop)).id);
+  primary.rows.erase({7, 0});
+  EXPECT_TRUE(primary.read_table("test_rf3", "events") == primary.rows);
+}
+
+TEST_F(Recovery, HasTheSchemaAndTheRowsOfEachTime) {
+  std::map<WallTime, std::map<std::string, Bytes>> dumps;
+  for (const auto& statements : keyspace_history | std::views::take(3)) {
+    run_statements(primary, statements);
+    dumps[pause_primary()] = dump_keyspace(primary);
+  }
+  run_statements(primary, keyspace_history.back());
+  ship_store();
+  for (const auto& [time, dump] : dumps) {
+    second.expect_complete(require(start_recovery(second, time, {.keyspace = "k"})).id);
+    EXPECT_EQ(dump_keyspace(second), dump);
+    run_statements(second, {"DROP KEYSPACE k"});
+  }
+  EXPECT_THAT(get_error_message(start_recovery(second, std::nullopt, {.keyspace = "k"})),
+              HasSubstr("has no keyspace 'k'"));
+}
+
+TEST_F(Recovery, AltersTheTablesOfItsBaseBackup) {
+  run_statements(primary, keyspace_history[0]);
+  primary.write_new_rows(20, 100);
+  create_gap();
+  run_statements(primary, keyspace_history[1]);
+  primary.write_new_rows(20, 100);
+  ship_store();
+  second.expect_complete(require(start_recovery(second, std::nullopt)).id);
+  EXPECT_EQ(dump_keyspace(second), dump_keyspace(primary));
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+}
+
+TEST_F(Recovery, HasALoggedBatchWholeOrNotAtAll) {
+  const WallTime start = pause_primary();
+  const RowMap batch = generate_rows(0, 20, 16);
+  primary.write_logged_batch(primary.schema, batch);
+  const TimeInterval interval{start, ship_store()};
+  std::set<WallTime> arrival_times;
+  for (const SegmentInfo& info : primary.plan_replay(interval).segments) {
+    const Bytes segment =
+        primary.use_store([&](ObjectStore& store) { return read_segment(store, info, {}); });
+    for (const BytesView frame : require(split_segment(segment))) {
+      const Bytes block = require(decompress_block(frame));
+      for (const ArchivedWrite& write : require(parse_block(block))) {
+        arrival_times.insert(write.arrival_time);
+      }
+    }
+  }
+  ASSERT_GT(arrival_times.size(), 2);
+  const WallTime first_arrival = *arrival_times.begin();
+  second.expect_complete(require(start_recovery(second, first_arrival - 1us, {.target_keyspace = "no"})).id);
+  EXPECT_EQ(second.read_table("no", "events").size(), 0);
+  second.expect_complete(require(start_recovery(second, first_arrival, {.target_keyspace = "all"})).id);
+  EXPECT_TRUE(second.read_table("all", "events") == batch);
+}
+
+TEST_F(Recovery, RefusesATimeThatItLacksAndNamesThoseThatItHas) {
+  EXPECT_THAT(get_error_message(start_recovery(second, std::nullopt)), HasSubstr("no continuous backup"));
+  primary.write_new_rows(10, 100);
+  const WallTime before_gap = pause_primary();
+  const RowMap rows_before_gap = primary.rows;
+  create_gap();
+  const WallTime watermark = ship_store();
+  const std::vector<BaseBackup> bases = primary.list_bases();
+  ASSERT_EQ(bases.size(), 2);
+  const auto names_interval_of = [](const BaseBackup& base) {
+    return HasSubstr("the times from " + format_wall_time(base.end_time));
+  };
+  EXPECT_THAT(get_error_message(start_recovery(second, bases[0].end_time - 1us)),
+              names_interval_of(bases[0]));
+  EXPECT_THAT(
+      get_error_message(start_recovery(second, bases[1].end_time - 1us)),
+      testing::AllOf(HasSubstr("has a gap"), names_interval_of(bases[0]), names_interval_of(bases[1])));
+  EXPECT_THAT(get_error_message(start_recovery(second, watermark + 1h)),
+              testing::AllOf(HasSubstr("ends at"), names_interval_of(bases[1])));
+  second.expect_complete(require(start_recovery(second, before_gap)).id);
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == rows_before_gap);
+}
+
+TEST_F(Recovery, FailsAndDropsItsTablesIfASegmentIsCorrupt) {
+  primary.write_new_rows(10, 100);
+  const TimeInterval interval{primary.start_time, primary.run_until_archived()};
+  const SegmentInfo segment = primary.plan_replay(interval).segments.at(0);
+  primary.use_store([&](ObjectStore& store) {
+    return store.put_whole_object(segment.key, Bytes(segment.size_bytes, 'x'), {});
+  });
+  ship_store();
+  const JobStatus job = second.run_until_finished(require(start_recovery(second, std::nullopt)).id);
+  EXPECT_EQ(job.state, JobState::failed);
+  EXPECT_THAT(job.message, HasSubstr(segment.key));
+  EXPECT_FALSE(try_statement(second, "SELECT * FROM test_rf3.events"));
+}
+
+TEST_F(Recovery, ContinuesAfterACrashOfTheLeader) {
+  for (int step = 0; step < 3; ++step) {
+    primary.write_new_rows(200, 100);
+    primary.run_for(max_replay_step);
+  }
+  ship_store();
+  second.hold_everywhere("backup.replay_step_applied");
+  const BackupId job = require(start_recovery(second, std::nullopt)).id;
+  const std::size_t first_leader = second.run_until_held("backup.replay_step_applied");
+  second.crash_node(first_leader);
+  second.release_everywhere("backup.replay_step_applied");
+  second.get_simulation().run_for(20s);
+  second.restart_node(first_leader);
+  second.expect_complete(job);
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+}
+
+}  // namespace
+}  // namespace tabletdb::backup

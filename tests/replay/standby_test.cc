@@ -1,0 +1,196 @@
+#include "tests/replay/replay_fixture.h"
+
+namespace tabletdb::backup {
+namespace {
+
+using topology::StandbyRecord;
+using topology::StandbyState;
+
+class Standby : public ReplayFixture {
+ protected:
+  using ReplayFixture::ReplayFixture;
+
+  Result<JobStatus> try_start_standby() {
+    return second.call_operator(StartRecoveryRequest{.restore = {test_location}, .is_standby = true});
+  }
+  void start_standby() {
+    ship_store();
+    second.expect_complete(require(try_start_standby()).id);
+  }
+  std::optional<StandbyRecord> find_record() {
+    return second.list_serving_shards().front()->view.get_snapshot()->get_cluster().standby;
+  }
+  void wait_for_replay() {
+    const WallTime watermark = ship_store();
+    second.get_simulation().run_until([&] { return find_record()->replayed_time >= watermark; }, 2min);
+    ASSERT_GE(find_record()->replayed_time, watermark) << find_record()->message;
+  }
+  StandbyRecord promote() {
+    const TimePoint deadline = second.get_time() + 1min;
+    StandbyRecord record = require(second.call_operator(PromoteRequest{}));
+    while (record.state != StandbyState::promoted && second.get_time() < deadline) {
+      second.get_simulation().run_for(100ms);
+      record = require(second.call_operator(PromoteRequest{}));
+    }
+    return record;
+  }
+
+  static constexpr std::string_view insert = "INSERT INTO test_rf3.events (key, position) VALUES (-1, 0)";
+};
+
+TEST_F(Standby, FollowsRowsAndSchemaChanges) {
+  start_standby();
+  for (const auto& statements : keyspace_history) {
+    run_statements(primary, statements);
+    primary.write_new_rows(20, 100);
+    wait_for_replay();
+    EXPECT_EQ(dump_keyspace(second), dump_keyspace(primary));
+    EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+  }
+}
+
+TEST_F(Standby, RefusesChangesAndMarksReadsUntilItIsPromoted) {
+  EXPECT_THAT(get_error_message(second.call_operator(PromoteRequest{})), HasSubstr("not a standby"));
+  start_standby();
+  for (const std::string& text : std::vector<std::string>{
+           std::string(insert), fmt::format("{} IF NOT EXISTS", insert),
+           fmt::format("BEGIN BATCH {}; APPLY BATCH", insert), "TRUNCATE test_rf3.events",
+           "DROP KEYSPACE test_rf3", "ALTER TABLE test_rf3.events ADD added int", keyspace_history[0][0]}) {
+    const cql::CqlResult<Bytes> result = try_statement(second, text);
+    EXPECT_THAT(result ? "no error" : result.error().message, HasSubstr("tabletdb promote")) << text;
+  }
+  EXPECT_THAT(get_error_message(start_recovery(second, std::nullopt, {.target_keyspace = "other"})),
+              HasSubstr("tabletdb promote"));
+  EXPECT_THAT(get_error_message(try_start_standby()), HasSubstr("already a standby"));
+  EXPECT_THAT(try_statement(second, "SELECT * FROM test_rf3.events").value(), HasSubstr("Stale read"));
+  EXPECT_THAT(try_statement(second, "SELECT key FROM system.local").value(), Not(HasSubstr("Stale read")));
+
+  primary.write_new_rows(20, 100);
+  const WallTime watermark = primary.run_until_archived();
+  copy_new_objects();
+  const StandbyRecord record = promote();
+  EXPECT_EQ(record.state, StandbyState::promoted);
+  EXPECT_GE(record.replayed_time, watermark);
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+  EXPECT_THAT(try_statement(second, "SELECT * FROM test_rf3.events").value(), Not(HasSubstr("Stale read")));
+  run_statements(second, {std::string(insert)});
+  EXPECT_THAT(get_error_message(try_start_standby()), HasSubstr("without tables"));
+
+  run_statements(primary, {"DROP TABLE test_rf3.events"});
+  ship_store();
+  second.get_simulation().run_for(10s);
+  EXPECT_EQ(find_record(), record);
+  run_statements(second, {std::string(insert)});
+}
+
+TEST_F(Standby, StopsAtAGapAndCanBePromotedThere) {
+  start_standby();
+  primary.write_new_rows(20, 100);
+  const RowMap rows_before_gap = primary.rows;
+  create_gap();
+  primary.write_new_rows(1, 100);
+  ship_store();
+  second.get_simulation().run_for(10s);
+  EXPECT_THAT(find_record()->message, HasSubstr("stopped at a gap"));
+  const StandbyRecord record = promote();
+  EXPECT_EQ(record.state, StandbyState::promoted);
+  EXPECT_THAT(record.message, HasSubstr("stopped at a gap"));
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == rows_before_gap);
+}
+
+TEST_F(Standby, IsPromotedWithoutItsStoreOnlyByForce) {
+  start_standby();
+  second.set_store_down(true);
+  const StandbyRecord waiting = promote();
+  EXPECT_EQ(waiting.state, StandbyState::promoting);
+  EXPECT_THAT(waiting.message, HasSubstr("injected outage"));
+  EXPECT_FALSE(try_statement(second, insert));
+  EXPECT_EQ(require(second.call_operator(PromoteRequest{.is_forced = true})).state, StandbyState::promoted);
+  run_statements(second, {std::string(insert)});
+}
+
+TEST_F(Standby, LosesItsRoleIfItsRestoreIsCancelled) {
+  ship_store();
+  second.hold_everywhere("backup.table_created");
+  const BackupId job = require(try_start_standby()).id;
+  second.run_until_held("backup.table_created");
+  EXPECT_THAT(get_error_message(second.call_operator(PromoteRequest{})), HasSubstr("has no data"));
+  require(second.call_operator(CancelJobRequest{job}));
+  second.release_everywhere("backup.table_created");
+  EXPECT_EQ(second.run_until_finished(job).state, JobState::cancelled);
+  EXPECT_EQ(find_record(), std::nullopt);
+  start_standby();
+}
+
+// The deletion arrives first and has the later timestamp. The standby gets the write long after it.
+TEST_F(Standby, KeepsATombstoneUntilItHasTheWritesThatItHides) {
+  run_statements(primary, {"ALTER TABLE test_rf3.events WITH gc_grace_seconds = 600"});
+  start_standby();
+  const Timestamp timestamp = primary.get_wall_time().time_since_epoch().count();
+  run_statements(primary,
+                 {fmt::format("DELETE FROM test_rf3.events USING TIMESTAMP {} WHERE key = -1", timestamp)});
+  wait_for_replay();
+  run_statements(primary, {fmt::format("{} USING TIMESTAMP {}", insert, timestamp - 1)});
+  second.get_simulation().run_for(30min);
+  second.flush_all_replicas();
+  const TableId table = second.get_shard(0).view.get_snapshot()->find_table("test_rf3", "events")->schema.id;
+  for (const topology::TabletRecord& tablet : second.list_tablets(table)) {
+    ASSERT_GT(tablet.repair_time, primary.get_wall_time() + 11min);
+    for (std::size_t slot = 0; slot < tablet.replicas.size(); ++slot) {
+      second.compact_replica(tablet, slot);
+    }
+  }
+  wait_for_replay();
+  EXPECT_EQ(second.read_table("test_rf3", "events").size(), 0);
+}
+
+class SmallStandby : public Standby {
+ protected:
+  SmallStandby() : Standby(1, 1) {}
+};
+
+TEST_F(SmallStandby, HasAsManyReplicasAsNodes) {
+  start_standby();
+  run_statements(primary, keyspace_history[0]);
+  wait_for_replay();
+  EXPECT_EQ(dump_keyspace(second).at("SELECT * FROM k.a"), dump_keyspace(primary).at("SELECT * FROM k.a"));
+  second.add_node();
+  wait_for_replay();
+  EXPECT_EQ(second.get_shard(0).view.get_snapshot()->find_keyspace("k")->replication_factor, 2);
+}
+
+class StandbyWithFaults : public Standby, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  StandbyWithFaults() : Standby(GetParam(), 4) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StandbyWithFaults, testing::Values(1, 2, 3, 4));
+
+// Each round crashes another node, one of which leads, at a random time of the replay.
+TEST_P(StandbyWithFaults, HasEveryWriteAfterCrashesAndSplits) {
+  Random random(GetParam());
+  start_standby();
+  const TableId table = second.get_shard(0).view.get_snapshot()->find_table("test_rf3", "events")->schema.id;
+  for (const auto& [round, statements] : std::views::enumerate(keyspace_history)) {
+    run_statements(primary, statements);
+    primary.write_new_rows(300, 100);
+    primary.run_until_archived();
+    second.begin_split(table, second.list_tablets(table).at(2 * round).range);
+    const std::size_t step_count = second.count_hits("backup.standby_step_started");
+    copy_new_objects();
+    second.run_until([&] { return second.count_hits("backup.standby_step_started") > step_count; },
+                     "the replay has started");
+    second.get_simulation().run_for(std::chrono::microseconds(random() % 100'000));
+    const std::size_t node_index = (GetParam() + round) % 4;
+    second.crash_node(node_index);
+    second.get_simulation().run_for(20s);
+    second.restart_node(node_index);
+    wait_for_replay();
+    EXPECT_EQ(dump_keyspace(second), dump_keyspace(primary));
+  }
+  EXPECT_EQ(promote().state, StandbyState::promoted);
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+}
+
+}  // namespace
+}  // namespace tabletdb::backup
