@@ -14,7 +14,7 @@ CXX_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
 RUN_SUITES = @python -m tools.ci --jobs $(JOBS) $(if $(value ONLY),--only '$(value ONLY)')
 
 .PHONY: bench binary build configure costs demo differential driver-applications drivers format freeze-format fuzz lint models
-.PHONY: monitoring mutants package soak soak-faults soak-simulator soak-transactions soak-tsan soak-upgrade test toolchain
+.PHONY: monitoring mutants package soak soak-faults soak-simulator soak-site-loss soak-transactions soak-tsan soak-upgrade test toolchain
 
 build: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) $(if $(TARGET),--target $(TARGET))
@@ -63,7 +63,7 @@ costs: toolchain
 
 # The campaigns that are too long for CI. They run in sequence, and each runs even if an earlier one fails.
 soak:
-	$(MAKE) --no-print-directory --keep-going --jobs 1 soak-simulator soak-faults soak-transactions soak-tsan soak-upgrade
+	$(MAKE) --no-print-directory --keep-going --jobs 1 soak-simulator soak-faults soak-site-loss soak-transactions soak-tsan soak-upgrade
 
 soak-simulator: toolchain
 	$(MAKE) --no-print-directory build PRESET=release TARGET=cluster_simulator
@@ -72,6 +72,9 @@ soak-simulator: toolchain
 
 soak-faults: binary
 	python -m tools.faults --duration 3600
+
+soak-site-loss: binary
+	python -m tools.site_loss --duration 300
 
 soak-transactions: binary
 	$(MAKE) --no-print-directory build TARGET=cluster_simulator

@@ -94,6 +94,12 @@ groups:
           summary: "{{ $labels.node }} is within 1% of refusing writes. Add nodes; see `tabletdb space`."
   - name: tabletdb-maintenance
     rules:
+      - alert: TabletdbStandbyLags
+        expr: min by (job) (tabletdb_standby_lag_seconds) > 120
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby is over 2 minutes behind its primary. See `tabletdb status`."
       - alert: TabletdbBackupOld
         # Two intervals of the schedule, or two days without a schedule.
         expr: >-

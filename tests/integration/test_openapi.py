@@ -120,6 +120,19 @@ def call_backup_commands(client, directory):
     call("backup/continuous/disable")
 
 
+def call_standby_commands(client, standby_client, directory):
+    location = str(directory / "stream")
+    client.call_command("backup/continuous/enable", location=location)
+    wait_until(
+        lambda: client.call_command("backup/continuous/status")["stream"]["progress"]["earliest_restore_time"],
+        "the continuous backup has a base backup",
+    )
+    standby_client.wait_for_job(standby_client.call_command("standby", location=location))
+    assert standby_client.call_command("status")["cluster"]["role"] == "standby"
+    wait_until(lambda: standby_client.call_command("promote")["state"] == "promoted", "the promotion")
+    client.call_command("backup/continuous/disable")
+
+
 def call_tablet_commands(client):
     call = client.call_command
     call("balancer/pause")
@@ -147,6 +160,8 @@ def test_every_response_matches_its_schema(start_cluster, connect, tmp_path):
         call(command)
     call_tablet_commands(client)
     call_backup_commands(client, tmp_path)
+    standby_client = ValidatingClient(start_cluster(node_count=1, shard_count=1).get_nodes()[0])
+    call_standby_commands(client, standby_client, tmp_path)
     for command in "status", "overview", "space", "settlement", "flush", "compact/start", "compact/status":
         call(command)
     call("metadata/rebuild")
@@ -157,4 +172,4 @@ def test_every_response_matches_its_schema(start_cluster, connect, tmp_path):
     cluster.kill_nodes("node4")
     assert not call("overview")["nodes"][3]["is_up"]
     call("node/remove", name="node4")
-    assert client.called_commands == set(client.operations)
+    assert client.called_commands | standby_client.called_commands == set(client.operations)

@@ -44,9 +44,11 @@ HEALTHY_SERIES = {
     "tabletdb_certificate_expiry_time_seconds": "2600000x90",
     "tabletdb_replica_lag_seconds": "3500x90",
     "tabletdb_unavailable_tablets": "0x89 5",
+    "tabletdb_standby_lag_seconds": "119x90",
 }
 FAULTY_SERIES = {
     "TabletdbCertificateExpiring": {"tabletdb_certificate_expiry_time_seconds": "2590000x90"},
+    "TabletdbStandbyLags": {"tabletdb_standby_lag_seconds": "121x90"},
     "TabletdbReplicasBehind": {"tabletdb_replica_lag_seconds": "0+60x90"},
     "TabletdbQuorumLost": {"tabletdb_unavailable_tablets": "5x90"},
     "TabletdbBackupOld": {"tabletdb_backup_interval_seconds": "43200x90"},

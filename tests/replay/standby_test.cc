@@ -22,8 +22,8 @@ class Standby : public ReplayFixture {
   }
   void wait_for_replay() {
     const WallTime watermark = ship_store();
-    second.get_simulation().run_until([&] { return find_record()->replayed_time >= watermark; }, 2min);
-    ASSERT_GE(find_record()->replayed_time, watermark) << find_record()->message;
+    const auto is_replayed = [&] { return find_record()->replayed_time >= watermark; };
+    ASSERT_TRUE(second.get_simulation().run_until(is_replayed, 2min)) << find_record()->message;
   }
   StandbyRecord promote() {
     const TimePoint deadline = second.get_time() + 1min;
