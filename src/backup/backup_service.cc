@@ -10,6 +10,7 @@
 #include "backup/maintenance/verification.h"
 #include "backup/replay/segment_replay.h"
 #include "backup/replay/standby.h"
+#include "backup/replay/write_replayer.h"
 #include "backup/restore/importer.h"
 #include "backup/upload/uploader.h"
 
@@ -22,6 +23,7 @@ struct BackupService::Parts {
   MemtableUploader memtable_uploader{context, uploader};
   ObjectVerifier object_verifier{context, uploader};
   Importer importer{context};
+  WriteReplayer write_replayer{context};
   std::optional<JobScheduler> scheduler;
 };
 
@@ -51,6 +53,8 @@ BackupService::BackupService(Runtime& runtime, storage::ShardStorage& storage,
       std::bind_front(&PinReceiver::find_overlaps, &parts_->pin_receiver));
   rpc.register_handler<ReplaySegmentRequest>(std::bind_front(replay_segment, context),
                                              SchedulingClass::backup);
+  rpc.register_handler<ReplayWritesRequest>(
+      std::bind_front(&WriteReplayer::replay_writes, &parts_->write_replayer), SchedulingClass::backup);
   rpc.register_handler<ApplyPromotionRequest>(std::bind_front(apply_promotion, context));
   rpc.register_handler<ImportRequest>(std::bind_front(&Importer::start_import, &parts_->importer));
   rpc.register_handler<ImportProgressRequest>(std::bind_front(&Importer::get_progress, &parts_->importer));
@@ -90,6 +94,7 @@ Task<> BackupService::close() {
   if (parts_->scheduler) {
     co_await parts_->scheduler->close();
   }
+  parts_->write_replayer.close();
   co_await parts_->importer.close();
   co_await parts_->uploader.close();
 }

@@ -123,10 +123,11 @@ def call_backup_commands(client, directory):
 def call_standby_commands(client, standby_client, directory):
     location = str(directory / "stream")
     client.call_command("backup/continuous/enable", location=location)
-    wait_until(
-        lambda: client.call_command("backup/continuous/status")["stream"]["progress"]["earliest_restore_time"],
-        "the continuous backup has a base backup",
-    )
+
+    def is_restorable():
+        return client.call_command("backup/continuous/status")["stream"]["progress"]["earliest_restore_time"]
+
+    wait_until(is_restorable, "the continuous backup has a base backup")
     standby_client.wait_for_job(standby_client.call_command("standby", location=location))
     assert standby_client.call_command("status")["cluster"]["role"] == "standby"
     wait_until(lambda: standby_client.call_command("promote")["state"] == "promoted", "the promotion")

@@ -25,7 +25,9 @@ def test_deletion_is_undone_and_standby_is_promoted(start_cluster, connect, tmp_
     primary, standby = (start_cluster(node_count=1, shard_count=2) for _ in range(2))
     location = tmp_path / "store"
     session = connect(primary)
-    session.execute("CREATE KEYSPACE fleet WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}")
+    session.execute(
+        "CREATE KEYSPACE fleet WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}"
+    )
     session.execute("CREATE TABLE fleet.readings (device int PRIMARY KEY)")
     primary.run("backup", "continuous", "enable", location)
     wait_until(
@@ -52,7 +54,10 @@ def test_deletion_is_undone_and_standby_is_promoted(start_cluster, connect, tmp_
 
     primary.run("restore", location, "--time", before_deletion, "--target-table", "recovered")
     assert list_devices(session, "recovered") == [0, 1, 2]
-    for text, message in ("2001-02-03T04:05:06Z", "can be restored"), ("2001-02-03T04:05:06", "with its zone"):
+    for text, message in (
+        ("2001-02-03T04:05:06Z", "can be restored"),
+        ("2001-02-03T04:05:06", "with its zone"),
+    ):
         with pytest.raises(CommandError, match=message):
             primary.run("restore", location, "--time", text, "--target-table", "refused")
 

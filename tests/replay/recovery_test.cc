@@ -28,6 +28,11 @@ TEST_F(Recovery, UndoesADeletionAndADropInTheLiveCluster) {
   EXPECT_TRUE(primary.read_table("test_rf3", "events") == primary.rows);
 }
 
+TEST_F(Recovery, RestoresTheLatestTimeAsSoonAsTheFirstBaseBackupIsComplete) {
+  ASSERT_LT(primary.get_status().progress.watermark_time, primary.list_bases().at(0).end_time);
+  primary.expect_complete(require(start_recovery(primary, std::nullopt, {.target_keyspace = "restored"})).id);
+}
+
 TEST_F(Recovery, HasTheSchemaAndTheRowsOfEachTime) {
   std::map<WallTime, std::map<std::string, Bytes>> dumps;
   for (const auto& statements : keyspace_history | std::views::take(3)) {
@@ -79,6 +84,24 @@ TEST_F(Recovery, HasALoggedBatchWholeOrNotAtAll) {
   EXPECT_EQ(second.read_table("no", "events").size(), 0);
   second.expect_complete(require(start_recovery(second, first_arrival, {.target_keyspace = "all"})).id);
   EXPECT_TRUE(second.read_table("all", "events") == batch);
+}
+
+TEST_F(Recovery, AppliesOneOfTheCopiesOfAWrite) {
+  primary.write_new_rows(500, 100);
+  ship_store();
+  second.expect_complete(require(start_recovery(second, std::nullopt)).id);
+  std::uint64_t request_count = 0;
+  for (server::Shard* shard : second.list_serving_shards()) {
+    const auto load = second.run_on_shard(*shard, [](server::Shard& local) {
+      return local.rpc->call(local.rpc->get_local_address(), messages::LoadRequest{});
+    });
+    for (const messages::ReplicaLoad& replica : load.value().replicas) {
+      request_count += replica.request_count;
+    }
+  }
+  EXPECT_GE(request_count, 2 * 500);
+  EXPECT_LE(request_count, 3 * 500);
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
 }
 
 TEST_F(Recovery, RefusesATimeThatItLacksAndNamesThoseThatItHas) {

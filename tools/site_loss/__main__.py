@@ -71,7 +71,9 @@ class SiteLoss:
             result |= ledger.check_cluster(session, watermark)
         checkpoint = self._checkpoints[max(saved for saved in self._checkpoints if saved <= watermark)]
         summary = run_bench(self._standby, "verify", state=state, checkpoint=checkpoint)
-        result |= {key: summary[key] for key in ("returned_row_count", "missing_row_count", "invalid_row_count")}
+        result |= {
+            key: summary[key] for key in ("returned_row_count", "missing_row_count", "invalid_row_count")
+        }
         result["failed_request_count"] += count_failed_requests(summary)
         result["crash_reports"] = self._standby.find_crash_reports()
         return result

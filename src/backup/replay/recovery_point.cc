@@ -11,6 +11,9 @@ namespace tabletdb::backup {
 
 namespace {
 
+constexpr int max_first_base_attempt_count = 20;
+constexpr Duration first_base_poll_interval = 1s;
+
 struct StoredBase {
   StreamId stream;
   BaseBackup backup;
@@ -77,6 +80,18 @@ Task<Result<std::optional<std::pair<StoredBase, StreamReach>>>> find_usable_base
   co_return std::nullopt;
 }
 
+// The watermark passes the end of a base backup a few seconds after that is complete.
+Task<Result<>> wait_for_first_base(ObjectStore& store, const StoredBase& base, std::stop_token stop) {
+  for (int attempt = 0; attempt < max_first_base_attempt_count; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const StreamReach reach, co_await find_reach(store, base, stop));
+    if (reach.gap || reach.end_time >= base.backup.end_time) {
+      break;
+    }
+    co_await sleep_for(first_base_poll_interval, stop);
+  }
+  co_return {};
+}
+
 std::string describe_interval(const StoredBase& base, const StreamReach& reach) {
   return fmt::format("the times from {} to {} can be restored", format_wall_time(base.backup.end_time),
                      format_wall_time(reach.end_time));
@@ -98,16 +113,18 @@ TableBackup create_empty_table_backup(const topology::Topology& topology, const 
 Task<Result<>> select_recovery_point(ObjectStore& store, const StartRecoveryRequest& request, JobRecord& job,
                                      std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const auto bases, co_await list_stored_bases(store, request.restore.backup, stop));
+  if (!request.time && bases.size() == 1) {
+    CO_RETURN_IF_ERROR(co_await wait_for_first_base(store, bases.front(), stop));
+  }
   const auto first_later = std::ranges::partition_point(bases, [&](const StoredBase& base) {
     return base.backup.end_time <= request.time.value_or(WallTime::max());
   });
   std::vector<StoredBase> earlier_bases(std::make_reverse_iterator(first_later), bases.rend());
   CO_ASSIGN_OR_RETURN(const auto earlier, co_await find_usable_base(store, std::move(earlier_bases), stop));
   if (!earlier || request.time > earlier->second.end_time) {
-    std::string cause = earlier
-                            ? fmt::format("{}; {}", describe_reach(earlier->second),
-                                          describe_interval(earlier->first, earlier->second))
-                            : "no base backup has ended, and is followed by the continuous backup, by then";
+    std::string cause = earlier ? fmt::format("{}; {}", describe_reach(earlier->second),
+                                              describe_interval(earlier->first, earlier->second))
+                                : "no complete base backup precedes that time and the watermark";
     std::vector<StoredBase> later_bases(first_later, bases.end());
     CO_ASSIGN_OR_RETURN(const auto later, co_await find_usable_base(store, std::move(later_bases), stop));
     cause += later ? "; " + describe_interval(later->first, later->second) : "";

@@ -58,4 +58,14 @@ struct ReplaySegmentRequest {
   SegmentInfo segment;
 };
 
+// The same for a block (stream/segment.h) of writes, whose arrival times do not count.
+struct ReplayWritesRequest {
+  static constexpr std::string_view verb = "backup.replay_writes";
+  static constexpr FormatVersion first_format_version = archive_format_version;
+  using Response = Acknowledgement;
+
+  ReplayScope scope;
+  Bytes block;
+};
+
 }  // namespace tabletdb::backup

@@ -1,4 +1,4 @@
-// Writes the contents of one segment through this shard's coordinator. Single shard.
+// Reads one segment, and divides its writes among the shards (write_replayer.h). Single shard.
 #pragma once
 
 #include "backup/backup_context.h"

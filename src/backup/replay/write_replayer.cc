@@ -1,0 +1,167 @@
+#include "backup/replay/write_replayer.h"
+
+#include <xxhash.h>
+
+#include "coordinator/coordinator.h"
+#include "coordinator/lifetime_admission.h"
+#include "model/reconcile.h"
+#include "runtime/retry.h"
+#include "runtime/task_group.h"
+
+namespace tabletdb::backup {
+
+namespace {
+
+// Such a map takes 8 MiB. The copies of a write are at most a few segments apart.
+constexpr std::size_t max_recent_write_count = 200'000;
+constexpr Duration recent_write_idle_timeout = 30s;
+constexpr std::size_t replayed_writes_in_flight = 256;
+constexpr std::size_t replayed_batch_parts_in_flight = 8;
+constexpr Duration replayed_write_attempt_timeout = 5s;
+constexpr Duration replayed_write_timeout = 15s;
+constexpr RetryPolicy replayed_write_retry_policy{10ms, 500ms};
+
+// A column that the restored table gets later will have one of these ids, and possibly another type.
+void remove_later_columns(Partition& partition, std::uint32_t next_column_id) {
+  const auto is_later = [next_column_id](const Cell& cell) {
+    return std::to_underlying(cell.column) >= next_column_id && cell.column != original_key_column;
+  };
+  std::erase_if(partition.static_cells, is_later);
+  for (Row& row : partition.rows) {
+    std::erase_if(row.cells, is_later);
+  }
+  remove_empty_rows(partition);
+}
+
+bool is_partition_selected(const RowSelection& rows, const PartitionKeyCodec& codec,
+                           const PartitionKey& key) {
+  if (!rows.key_values.empty()) {
+    return rows.key_values.contains(codec.format_values(TableSchema{.columns = rows.key_columns}, key));
+  }
+  return rows.partitions.empty() ? rows.overlaps(key.token, key.token)
+                                 : std::ranges::binary_search(rows.partitions, key);
+}
+
+}  // namespace
+
+Task<Result<Acknowledgement>> WriteReplayer::replay_writes(ReplayWritesRequest request,
+                                                           rpc::CallContext call) {
+  CO_ASSIGN_OR_RETURN(auto permit, co_await running_requests_.acquire(1, call.stop));
+  CO_ASSIGN_OR_RETURN(auto writes, parse_block(request.block));
+  idle_timer_.emplace(context_.runtime.executor, context_.get_time() + recent_write_idle_timeout, [this] {
+    recent_writes_ = decltype(recent_writes_)();
+    earlier_writes_ = decltype(earlier_writes_)();
+  });
+  // The targets belong to one restore or standby, and determine what is applied of a write.
+  const Bytes targets = encode_stored(request.scope.tables);
+  const std::uint64_t seed = XXH3_64bits(targets.data(), targets.size());
+  const auto outcome = std::make_shared<Outcome>();
+  std::vector<OutcomePointer> other_outcomes;
+  std::erase_if(writes, [&](const ArchivedWrite& write) {
+    const XXH128_hash_t hash =
+        XXH3_128bits_withSeed(write.partition.data(), write.partition.size(), seed ^ write.table.low);
+    const OutcomePointer other = claim_write({hash.low64, hash.high64}, outcome);
+    if (other && !other->result && !std::ranges::contains(other_outcomes, other)) {
+      other_outcomes.push_back(other);
+    }
+    return other != nullptr;
+  });
+  outcome->result = co_await apply_writes(request.scope, writes, call.stop);
+  outcome->ended.notify_all();
+  permit.reset();
+  CO_RETURN_IF_ERROR(*outcome->result);
+  for (const OutcomePointer& other : other_outcomes) {
+    co_await other->ended.wait_until([&] { return other->result.has_value(); });
+    if (!*other->result) {
+      co_return make_error(ErrorCode::unavailable, "another copy of a write has failed: {}",
+                           other->result->error());
+    }
+  }
+  co_return Acknowledgement{};
+}
+
+WriteReplayer::OutcomePointer WriteReplayer::claim_write(Digest digest, const OutcomePointer& outcome) {
+  for (const auto* writes : {&recent_writes_, &earlier_writes_}) {
+    const auto entry = writes->find(digest);
+    if (entry != writes->end() && (!entry->second->result || entry->second->result->has_value())) {
+      return entry->second;
+    }
+  }
+  if (recent_writes_.size() >= max_recent_write_count) {
+    std::swap(recent_writes_, earlier_writes_);
+    recent_writes_.clear();
+  }
+  recent_writes_.insert_or_assign(digest, outcome);
+  return nullptr;
+}
+
+Task<Result<>> WriteReplayer::apply_writes(const ReplayScope& scope, const std::vector<ArchivedWrite>& writes,
+                                           std::stop_token stop) {
+  const auto is_known = [this](const ReplayTarget& target) {
+    return context_.get_topology()->find_table(target.table) != nullptr;
+  };
+  if (!std::ranges::all_of(scope.tables | std::views::values, is_known)) {
+    CO_RETURN_IF_ERROR(co_await context_.catalog.refresh_schema(stop));
+  }
+  const auto apply_part = [&](coordinator::LoggedMutation& part) {
+    return apply_mutation(scope, part, stop);
+  };
+  const auto apply_write = [&](const ArchivedWrite& write) -> Task<Result<>> {
+    co_await maybe_yield();
+    CO_RETURN_IF_ERROR(check_stop(stop));
+    CO_ASSIGN_OR_RETURN(auto parts, decode_mutations(write));
+    if (parts.size() == 1) {
+      co_return co_await apply_part(parts.front());
+    }
+    co_return co_await for_each_concurrently(parts, replayed_batch_parts_in_flight, apply_part);
+  };
+  co_return co_await for_each_concurrently(writes, replayed_writes_in_flight, apply_write);
+}
+
+Task<Result<>> WriteReplayer::apply_mutation(const ReplayScope& scope, coordinator::LoggedMutation& logged,
+                                             const std::stop_token& stop) {
+  const auto target = scope.tables.find(logged.table);
+  if (target == scope.tables.end() ||
+      !is_partition_selected(scope.rows, context_.key_codec, logged.partition.key)) {
+    co_return {};
+  }
+  remove_later_columns(logged.partition, target->second.next_column_id);
+  if (logged.partition.is_empty()) {
+    co_return {};
+  }
+  const topology::TablePointer table = context_.get_topology()->find_table(target->second.table);
+  if (!table) {
+    co_return make_error(ErrorCode::unavailable, "table {} is not known yet", target->second.table);
+  }
+  const coordinator::Mutation mutation{&table->schema, std::move(logged.partition)};
+  const TimePoint deadline = context_.get_time() + replayed_write_timeout;
+  if (!is_within_lifetime_bound(context_.catalog, mutation)) {
+    CO_RETURN_IF_ERROR(co_await raise_lifetime_bound(context_.catalog, mutation, deadline));
+  }
+  Retry retry(context_.runtime.random, replayed_write_retry_policy, stop, deadline);
+  co_return co_await retry.run([&] { return try_write(mutation); },
+                               [](const Error& error) { return error.code != ErrorCode::invalid_argument; });
+}
+
+// The source has accepted the write, so it is not checked as a backdated one. No tombstone that could hide it
+// is purged meanwhile: a restoring table is not repaired, and a standby holds back its purge horizon.
+Task<Result<>> WriteReplayer::try_write(const coordinator::Mutation& mutation) {
+  const TableId table = mutation.table->id;
+  topology::TabletPointer tablet = context_.get_topology()->find_tablet(table, mutation.partition.key.token);
+  if (!tablet) {
+    const topology::TablePointer record = context_.get_topology()->find_table(table);
+    if (record && record->state == topology::TableState::dropped) {
+      co_return {};
+    }
+    co_return make_error(ErrorCode::unavailable, "the tablets of table {} are not known yet", table);
+  }
+  const TimePoint deadline = context_.get_time() + replayed_write_attempt_timeout;
+  auto result = co_await context_.coordinator.write_once(std::move(tablet), mutation.partition,
+                                                         messages::WriteOrigin::client, deadline);
+  if (!result) {
+    co_return std::unexpected(std::move(result).error().error);
+  }
+  co_return {};
+}
+
+}  // namespace tabletdb::backup
