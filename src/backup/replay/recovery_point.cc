@@ -40,15 +40,19 @@ Task<Result<std::vector<StoredBase>>> list_stored_bases(ObjectStore& store, std:
     CO_ASSIGN_OR_RETURN(const auto backups, co_await list_base_backups(store, stream.id, stop));
     for (const BaseBackup& base : backups) {
       const auto entry = catalog.backups.find(base.id);
-      if (entry != catalog.backups.end() && entry->second.is_complete() && (!backup || backup == base.id)) {
+      if (entry == catalog.backups.end() || !entry->second.is_complete()) {
+        continue;
+      }
+      const bool is_damaged = entry->second.summary && entry->second.summary->damaged_file_count > 0;
+      if (backup ? backup == base.id : !is_damaged) {
         bases.push_back({stream.id, base, entry->second.manifest_key});
       }
     }
   }
   if (bases.empty()) {
     co_return make_error(ErrorCode::invalid_argument,
-                         "the continuous backup in {} has no complete base backup{}",
-                         store.describe_object(""), backup ? fmt::format(" {}", *backup) : " yet");
+                         "the continuous backup in {} has no complete, undamaged base backup{}",
+                         store.describe_object(""), backup ? fmt::format(" {}", *backup) : "");
   }
   std::ranges::stable_sort(bases, {}, [](const StoredBase& base) { return base.backup.end_time; });
   co_return bases;
