@@ -104,6 +104,23 @@ TEST_F(Recovery, AppliesOneOfTheCopiesOfAWrite) {
   EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
 }
 
+// The leader can see a new column later than a replica gets a write to it.
+TEST_F(Recovery, SkipsAColumnThatTheSchemaOfTheCutLacks) {
+  const TableSchema target = second.create_table("events", 3, 1);
+  Partition partition = test::make_row_write(primary.schema, 1, 0, "kept", 1);
+  Cell later_cell = partition.rows.at(0).cells.at(0);
+  later_cell.column = ColumnId{target.next_column_id};
+  later_cell.value = "written after the cut";
+  partition.rows[0].cells.push_back(later_cell);
+  BlockBuilder block;
+  block.add_write({.table = primary.schema.id, .partition = encode(partition)});
+  const ReplayScope scope{.tables = {{primary.schema.id, {target.id, target.next_column_id}}}};
+  require(second.call_operator(ReplayWritesRequest{scope, block.take_block()}));
+  run_statements(second, {"ALTER TABLE test_rf3.events ADD added text"});
+  EXPECT_THAT(try_statement(second, "SELECT * FROM test_rf3.events").value(),
+              testing::AllOf(HasSubstr("kept"), Not(HasSubstr(later_cell.value))));
+}
+
 TEST_F(Recovery, RefusesATimeThatItLacksAndNamesThoseThatItHas) {
   EXPECT_THAT(get_error_message(start_recovery(second, std::nullopt)), HasSubstr("no continuous backup"));
   primary.write_new_rows(10, 100);

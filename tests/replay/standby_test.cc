@@ -98,6 +98,19 @@ TEST_F(Standby, StopsAtAGapAndCanBePromotedThere) {
   EXPECT_TRUE(second.read_table("test_rf3", "events") == rows_before_gap);
 }
 
+TEST_F(Standby, SaysThatItsContinuousBackupHasEnded) {
+  start_standby();
+  require(primary.call_operator(archive::DisableRequest{}));
+  primary.run_for(1min);
+  copy_new_objects();
+  second.get_simulation().run_for(2min);
+  EXPECT_THAT(find_record()->message, HasSubstr("no later writes"));
+  require(primary.call_operator(archive::EnableRequest{test_location}));
+  ship_store();
+  second.get_simulation().run_for(5s);
+  EXPECT_THAT(find_record()->message, HasSubstr("was enabled again"));
+}
+
 TEST_F(Standby, IsPromotedWithoutItsStoreOnlyByForce) {
   start_standby();
   second.set_store_down(true);

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from tools.bench.resources import read_cpu_seconds
 from tools.demo.bench_process import BenchProcess, count_failed_requests, run_bench
 from tools.site_loss.ledger import Ledger
 from tools.support.local_cluster import LocalCluster, kill_processes, open_driver_session, wait_until
@@ -19,6 +20,7 @@ MAX_WATERMARK_AGE_SECONDS = 60
 MAX_FAILOVER_SECONDS = 60
 # Keeps the moves running until the loss.
 STREAM_BYTES_PER_SECOND = 64 * 1024
+CATCH_UP_SECONDS = 10
 SCALE_OUT_SECONDS = 15
 
 
@@ -54,9 +56,9 @@ class SiteLoss:
             ledger = Ledger(session)
             load.wait_for_records("window")
             self._start_standby()
-            self._watch_load(load, self._options.duration)
+            cpu_counts = self._measure_cpu_counts(load)
             self._start_scale_out(load)
-            result: dict[str, Any] = {
+            result: dict[str, Any] = cpu_counts | {
                 "moving_tablet_count": self._primary.run("status")["moving_tablet_count"],
                 "failed_request_count": sum(map(count_failed_requests, load.list_records("window"))),
                 "max_standby_lag_seconds": max(self._standby_lags),
@@ -97,6 +99,22 @@ class SiteLoss:
             self._standby_lags.append(time.time() - standby["replayed_time"])
             time.sleep(1)
 
+    def _measure_cpu_counts(self, load: BenchProcess) -> dict[str, float]:
+        """Returns the mean number of CPUs that the nodes of each cluster use during the steady load."""
+        clusters = {"primary_cpu_count": self._primary, "standby_cpu_count": self._standby}
+
+        def read_totals() -> dict[str, float]:
+            return {
+                key: sum(read_cpu_seconds(node.pid) for node in cluster.get_nodes())
+                for key, cluster in clusters.items()
+            }
+
+        self._watch_load(load, CATCH_UP_SECONDS)
+        start_time, start_totals = time.monotonic(), read_totals()
+        self._watch_load(load, self._options.duration)
+        duration_seconds = time.monotonic() - start_time
+        return {key: (total - start_totals[key]) / duration_seconds for key, total in read_totals().items()}
+
     def _start_scale_out(self, load: BenchProcess) -> None:
         self._primary.run("throttle", "--stream", STREAM_BYTES_PER_SECOND)
         self._primary.add_nodes(1)
@@ -118,7 +136,7 @@ class SiteLoss:
         """Returns the watermark, once the standby has acknowledged a write."""
         watermark = self._standby.run("promote")["replayed_time"]
         with open_driver_session(self._standby.get_nodes()) as session:
-            session.execute("INSERT INTO ledger.entries (entry, part) VALUES (-2, 0)")
+            session.execute("INSERT INTO ledger.writes (entry, part) VALUES (-2, 0)")
         return float(watermark)
 
 

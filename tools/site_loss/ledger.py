@@ -21,10 +21,10 @@ class Ledger:
         session.execute(
             "CREATE KEYSPACE ledger WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}"
         )
-        session.execute("CREATE TABLE ledger.entries (entry int, part int, PRIMARY KEY ((entry, part)))")
+        session.execute("CREATE TABLE ledger.writes (entry int, part int, PRIMARY KEY ((entry, part)))")
         self.acknowledgement_times: dict[int, float] = {}
         self._session = session
-        self._insert = session.prepare("INSERT INTO ledger.entries (entry, part) VALUES (?, ?)")
+        self._insert = session.prepare("INSERT INTO ledger.writes (entry, part) VALUES (?, ?)")
         self._is_stopped = threading.Event()
         self._thread = threading.Thread(target=self._write_entries, daemon=True)
         self._thread.start()
@@ -34,7 +34,7 @@ class Ledger:
         self._thread.join()
 
     def check_cluster(self, session: Any, watermark: float) -> dict[str, int]:
-        query = SimpleStatement("SELECT entry FROM ledger.entries", consistency_level=ConsistencyLevel.QUORUM)
+        query = SimpleStatement("SELECT entry FROM ledger.writes", consistency_level=ConsistencyLevel.QUORUM)
         row_counts = Counter(row.entry for row in session.execute(query))
         required = [entry for entry, end_time in self.acknowledgement_times.items() if end_time <= watermark]
         return {

@@ -13,6 +13,7 @@ using topology::StandbyRecord;
 using topology::StandbyState;
 
 constexpr Duration standby_poll_interval = 1s;
+constexpr std::chrono::minutes max_checkpoint_delay{1};
 constexpr Duration promotion_broadcast_timeout = 2s;
 constexpr std::size_t promotion_broadcast_concurrency = 256;
 
@@ -32,6 +33,15 @@ WallTime select_step_end(std::span<const CheckpointName> checkpoints, TimeInterv
     }
   }
   return end;
+}
+
+Task<Result<std::string>> describe_silent_stream(ObjectStore& store, StreamId stream, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const auto streams, co_await list_streams(store, stop));
+  if (streams.empty() || streams.back().id == stream) {
+    co_return "the continuous backup has no later writes";
+  }
+  co_return fmt::format("the replay has stopped, because the continuous backup was enabled again at {}",
+                        format_wall_time(streams.back().start_time));
 }
 
 // One step of the replay, from the record as it was before the stream was listed.
@@ -86,6 +96,9 @@ class StandbyStep {
             ? ""
             : fmt::format("the replay has stopped at a gap of the continuous backup, from {} to {}",
                           format_wall_time(gaps.front().start), format_wall_time(gaps.front().end));
+    if (names.empty() && context_.get_wall_time() > start + max_checkpoint_delay) {
+      CO_ASSIGN_OR_RETURN(next.message, co_await describe_silent_stream(*store, stream, stop_));
+    }
     if (!has_more && standby_.state == StandbyState::promoting) {
       next.state = StandbyState::promoted;
     }
