@@ -97,6 +97,30 @@ TEST_F(Adoption, DownloadsRepairedDataOnceForEachReplica) {
   EXPECT_EQ(cluster.read_table("restored", "events"), rows);
 }
 
+TEST_F(Adoption, MergesDifferingCapturesAfterTheRestore) {
+  cluster.write_rows(schema, rows);
+  write_differing_rows();
+  cluster.expect_complete(cluster.start_backup());
+  const auto set_compaction_paused = [&](bool is_paused) {
+    cluster.update_cluster(
+        [&](topology::ClusterRecord& record) { record.background_work.is_compaction_paused = is_paused; });
+  };
+  set_compaction_paused(true);
+  const std::uint64_t downloaded_bytes = cluster.expect_complete(cluster.start_restore()).total_bytes;
+  const auto count_restored_bytes = [&] {
+    std::uint64_t byte_count = 0;
+    for (const auto& replica : cluster.list_replicas(get_restored_schema().id)) {
+      byte_count += compute_total_bytes(replica->list_files());
+    }
+    return byte_count;
+  };
+  EXPECT_EQ(count_restored_bytes(), downloaded_bytes);
+  set_compaction_paused(false);
+  cluster.get_simulation().run_for(10s);
+  EXPECT_LT(count_restored_bytes(), downloaded_bytes * 4 / 5);
+  EXPECT_EQ(cluster.read_table("restored", "events"), rows);
+}
+
 // No compaction cuts a partition into several files.
 RowMap generate_large_partition() {
   RowMap rows;

@@ -15,6 +15,8 @@ using storage::FileInfo;
 // Duplicates of up to this fraction of a replica are left to its compactions. A restore may use that much
 // more space than it was admitted for.
 constexpr std::uint64_t max_duplicate_divisor = 100;
+// A major compaction removes larger ones, which is worth it from this fraction on.
+constexpr std::uint64_t min_major_duplicate_divisor = 4;
 
 // The union of the timestamp ranges of some files.
 class TimestampIntervals {
@@ -114,17 +116,25 @@ ImportPlan plan_import(TabletRange range, const std::vector<FileInfo>& base_file
   plan.files.append_range(extra_files);
   const std::uint64_t extra_bytes = sum_allocated_bytes(extra_files);
   const bool keeps_duplicates = extra_bytes * max_duplicate_divisor <= plan.allocated_bytes;
+  const bool is_major_merge = extra_bytes * min_major_duplicate_divisor >= plan.allocated_bytes;
   plan.allocated_bytes = keeps_duplicates ? plan.allocated_bytes + extra_bytes
                                           : std::max(plan.allocated_bytes, extra_bytes / slot_count);
   plan.slot_count = keeps_duplicates ? 1 : slot_count;
   const TimestampIntervals merged_intervals(keeps_duplicates ? std::vector<FileInfo>() : extra_files);
   for (const FileInfo& file : plan.files) {
     // A file without a summary has format version 1.
-    if (file.summary && storage::is_within(file, range) && !merged_intervals.find_interval(file)) {
+    if (!file.summary || !storage::is_within(file, range)) {
+      continue;
+    }
+    if (!merged_intervals.find_interval(file)) {
       plan.adopted_files.push_back(file.id);
+    }
+    if (is_major_merge && !keeps_duplicates) {
+      plan.unmerged_files.push_back(file.id);
     }
   }
   std::ranges::sort(plan.adopted_files);
+  std::ranges::sort(plan.unmerged_files);
   return plan;
 }
 

@@ -31,6 +31,8 @@ struct ImportPlan {
   std::vector<FileId> unrepaired_files;  // Another replica may lack their rows.
   std::uint32_t slot_count = 1;          // Of the merged files.
   std::uint64_t allocated_bytes = 0;     // An estimate of the result.
+  // If a large part is merged: the files that can be adopted with their duplicate rows instead. Sorted.
+  std::vector<FileId> unmerged_files;
 };
 
 // Returns a plan for each replica. The result depends only on the arguments, so a new leader can continue.

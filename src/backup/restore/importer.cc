@@ -186,7 +186,13 @@ Task<Result<>> Importer::import_replica(const ImportRequest& request, Import& im
                                    : 0);
     CO_RETURN_IF_ERROR(result);
   }
-  co_return co_await replica->raise_fence(tablet->repaired_version);
+  CO_RETURN_IF_ERROR(co_await replica->raise_fence(tablet->repaired_version));
+  // The files of several captures were adopted unmerged.
+  if (request.slot_count > 1 && request.adopted_files.size() == request.files.get_summary().file_count) {
+    CO_RETURN_IF_ERROR(replica->check_open());
+    replica->get_compactions().request_major();
+  }
+  co_return {};
 }
 
 Task<Result<>> Importer::fill_replica(const ImportRequest& request, Import& import,

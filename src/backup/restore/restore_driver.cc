@@ -70,7 +70,9 @@ class RestoreDriver {
   struct NodeImports {
     Semaphore start_slots{import_starts_in_flight_for_each_node};
     std::uint64_t allocated_bytes = 0;  // Of those in `imports_`.
+    std::uint64_t total_bytes = 0;      // The same, without any merge.
     std::optional<bool> may_adopt;      // Decided before the first of them starts.
+    bool may_defer_merges = false;      // The same.
   };
 
   Task<Result<>> fill_tables();
@@ -448,6 +450,7 @@ Task<Result<>> RestoreDriver::plan_tablet(std::size_t table_index, const topolog
       const ShardKey shard(replica.node, replica.shard);
       imports_[shard].push_back(
           {shard, replica.incarnation, table_index, tablet.range, slot, plans.size(), byte_count});
+      nodes_[replica.node].total_bytes += byte_count;
       nodes_[replica.node].allocated_bytes += plans[slot].allocated_bytes;
       total_bytes_ += byte_count;
     }
@@ -481,6 +484,9 @@ Task<Result<std::vector<ImportPlan>>> RestoreDriver::plan_replicas(std::size_t t
     if (!is_version_active || !rows.includes_all_rows(range)) {
       plan.adopted_files.clear();
     }
+    if (!may_replicas_differ || plan.unmerged_files.size() != plan.files.size()) {
+      plan.unmerged_files.clear();
+    }
   }
   co_return plans;
 }
@@ -492,6 +498,10 @@ Task<Result<bool>> RestoreDriver::check_may_adopt(NodeId node) {
                         co_await measure_node_space(context_, node, import_scope_.get_token()));
     const std::uint64_t needed_bytes =
         imports.allocated_bytes - std::min(imports.allocated_bytes, earlier_running_bytes_[node]);
+    if (!imports.may_adopt) {
+      // The compactions need room for their outputs.
+      imports.may_defer_merges = std::cmp_less_equal(2 * imports.total_bytes, space.below_move_limit);
+    }
     imports.may_adopt =
         imports.may_adopt.value_or(std::cmp_less_equal(needed_bytes, space.below_restore_limit));
   }
@@ -592,6 +602,9 @@ Task<Result<>> RestoreDriver::start_import(const ReplicaImport& import) {
       .slot_count = plan.slot_count,
       .adopted_files = may_adopt ? plan.adopted_files : std::vector<FileId>(),
       .unrepaired_files = plan.unrepaired_files};
+  if (nodes_.at(node).may_defer_merges && !plan.unmerged_files.empty()) {
+    request.adopted_files = plan.unmerged_files;
+  }
   CO_ASSIGN_OR_RETURN(const auto generations, co_await read_generations(captures, import.range));
   request.files = FileList(plan.files, generations);
   CO_RETURN_IF_ERROR(co_await context_.call_shard(node, shard, request, options));
