@@ -109,6 +109,32 @@ TEST_F(IncrementalBackup, ReadsTheObjectsIfTheStoreRefusesCopies) {
   EXPECT_LT(copy_count, 64);
 }
 
+// The second answer is that of MinIO for a damaged object, to copies and to reads.
+TEST_F(IncrementalBackup, EndsIfTheStoreKeepsFailingRequestsForOneObject) {
+  take_first_backup(4, 100, 1000);
+  const std::string key = list_file_objects().front().first;
+  for (const std::string code : {"SlowDown", "SlowDownRead"}) {
+    bucket.objects.at(key).contents.at(100) ^= 1;
+    bool is_replaced = false;
+    bucket.select_fault = [&](const HttpRequest& request) -> std::optional<SimulatedS3::Fault> {
+      const auto source = request.headers.find("x-amz-copy-source");
+      const bool is_copy = source != request.headers.end() && source->second.ends_with(key);
+      const bool is_read = request.method == "GET" && request.url.ends_with(key);
+      is_replaced |= request.method == "PUT" && request.url.ends_with(key);
+      if (is_replaced || !(is_copy || (is_read && code == "SlowDownRead"))) {
+        return std::nullopt;
+      }
+      HttpResponse response = make_error_response(503, code);
+      response.headers["retry-after"] = "60";
+      return SimulatedS3::Fault{response};
+    };
+    cluster.expect_complete(cluster.start_backup(location));
+    bucket.select_fault = nullptr;
+    EXPECT_TRUE(is_replaced) << code;
+  }
+  expect_restorable_backup();
+}
+
 TEST_F(IncrementalBackup, UploadsADamagedObjectAgainFromALiveReplica) {
   take_first_backup(4, 100, 1000);
   const BackupId first_backup = require(cluster.call_operator(ListBackupsRequest{location})).backups.at(0).id;

@@ -1,5 +1,7 @@
 // The contract of ObjectStore, on a real directory and on a real MinIO.
 #include <cstdlib>
+#include <fstream>
+#include <thread>
 
 #include "backup/maintenance/abandoned_uploads.h"
 #include "backup/objects/backup_manifest.h"
@@ -132,6 +134,30 @@ TEST_P(ObjectStoreContract, ReportsAnObjectAsUnchangedOnlyIfItCanTell) {
     options.prefix += "files/";
     require(run(S3Store(machine->get_http_client(), options).put_whole_object("a", "other", {})));
     EXPECT_FALSE(require(run(store->check_unchanged("files/a", {}))));
+  }
+}
+
+using DamagedBucket = ObjectStoreContract;
+
+INSTANTIATE_TEST_SUITE_P(Stores, DamagedBucket, testing::Values(StoreKind::s3));
+
+TEST_P(DamagedBucket, IsNotReportedAsUnchangedUnlessTheObjectIsTrusted) {
+  S3Options options = make_s3_options();
+  options.first_retry_timeout = {};
+  S3Store checking_store(machine->get_http_client(), options);
+  require(run(store->put_whole_object("pending/earlier", "x", {})));
+  std::this_thread::sleep_for(1100ms);  // The store's times are in seconds.
+  require(run(store->put_whole_object("files/a", generate_bytes(mebibyte), {})));
+  require(run(store->put_whole_object("pending/later", "x", {})));
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory + "/data/backups")) {
+    if (entry.path().filename() == "part.1") {
+      std::fstream(entry.path()).seekp(1000) << "damage";
+    }
+  }
+  for (const auto& [key, is_trusted] :
+       {std::pair("pending/later", false), std::pair("pending/earlier", true)}) {
+    require(run(checking_store.trust_newer_objects(key, {})));
+    EXPECT_EQ(run(checking_store.check_unchanged("files/a", {})).value_or(false), is_trusted);
   }
 }
 

@@ -57,8 +57,10 @@ Task<Result<>> UploadMonitor::wait_for_uploads(std::uint64_t total_bytes, Durati
     if (are_all_shards(&ShardUploads::has_stayed_idle)) {
       break;
     }
-    if (should_stop && co_await should_stop(has_slow_nodes)) {
-      break;
+    if (should_stop) {
+      if (const bool is_stopped = co_await should_stop(has_slow_nodes); is_stopped) {
+        break;
+      }
     }
     const bool is_idle = are_all_shards(&ShardUploads::is_idle);
     if (!std::exchange(was_idle, is_idle) && is_idle) {

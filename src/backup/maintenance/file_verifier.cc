@@ -103,7 +103,10 @@ Task<Result<std::optional<FileVerifier::StoredFile>>> FileVerifier::take_next_fi
 }
 
 bool FileVerifier::record_read_failure(FileId file, NodeId node, const Error& error, TimePoint start_time) {
-  const Duration timeout = has_http_status(error) ? refused_object_timeout : unreadable_object_timeout;
+  // A backup can upload the file again, so a wrong verdict costs it little.
+  const bool is_replaceable = job_.get_record().kind == JobKind::backup && is_reported_unreadable(error);
+  const Duration timeout =
+      has_http_status(error) && !is_replaceable ? refused_object_timeout : unreadable_object_timeout;
   ReadFailures& failures = read_failures_[file][timeout];
   const TimePoint now = context_.get_time();
   failures.duration +=

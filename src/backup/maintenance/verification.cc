@@ -76,9 +76,14 @@ Task<Result<FileVerification>> ObjectVerifier::verify_file(VerifyFileRequest req
   const std::tuple key(request.location, request.manifest_key, ObjectId{request.file.id, request.generation});
   if (request.trusts_store && request.manifest_key != refused_manifest_key_ &&
       !partial_reads_.contains(key)) {
+    // MinIO answers the copy of a damaged object as if it were throttling, so the read must keep its time.
+    const StopScope check_scope(context_.runtime.executor, scope.get_token(),
+                                context_.get_time() + ((call.deadline - context_.get_time()) / 2));
+    // The probe is from the start of the backup, and the leader takes the first uploads for reused objects.
+    std::ignore = co_await store->trust_newer_objects(request.manifest_key, check_scope.get_token());
     // After an error, the read below shows its cause.
-    const Result<bool> is_unchanged =
-        co_await store->check_unchanged(get_file_key(request.file.id, request.generation), scope.get_token());
+    const Result<bool> is_unchanged = co_await store->check_unchanged(
+        get_file_key(request.file.id, request.generation), check_scope.get_token());
     if (is_unchanged.value_or(false)) {
       co_return FileVerification{};
     }

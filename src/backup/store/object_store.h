@@ -49,6 +49,11 @@ enum class LocationPresence : std::uint8_t { optional, required };
   return error.message.contains("failed: HTTP ");
 }
 
+// True for the answer of MinIO if too few of its drives have intact bytes of the object.
+[[nodiscard]] inline bool is_reported_unreadable(const Error& error) {
+  return error.message.contains("HTTP 503 SlowDownRead");
+}
+
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
@@ -74,6 +79,9 @@ class ObjectStore {
   virtual Task<Result<bool>> check_unchanged(std::string /*key*/, std::stop_token /*stop*/) {
     co_return false;
   }
+  // From then on check_unchanged() relies on the checksum of an object's upload, and does not read the
+  // object, if that is newer than the object `key`.
+  virtual Task<Result<>> trust_newer_objects(std::string /*key*/, std::stop_token /*stop*/) { co_return {}; }
   // Passes the listing in pages of bounded size, one at a time and in any order. `visit` may delete the
   // objects that it has received. In files_directory, it may skip the names that start with no hexadecimal
   // digit.

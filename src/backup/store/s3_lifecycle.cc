@@ -44,13 +44,17 @@ bool has_expiry_rule(std::string_view configuration, std::string_view key_prefix
   });
 }
 
-bool is_modified_since(const std::string& last_modified, WallTime time) {
+std::optional<WallTime> parse_modification_time(const std::string& last_modified) {
   for (const char* format : {"%Y-%m-%dT%H:%M:%S", "%a, %d %b %Y %H:%M:%S"}) {
     if (std::tm fields{}; strptime(last_modified.c_str(), format, &fields) != nullptr) {
-      return WallSeconds(std::chrono::seconds(timegm(&fields))) >= time;
+      return WallSeconds(std::chrono::seconds(timegm(&fields)));
     }
   }
-  return false;
+  return std::nullopt;
+}
+
+bool is_modified_since(const std::string& last_modified, WallTime time) {
+  return parse_modification_time(last_modified) >= time;
 }
 
 }  // namespace tabletdb::backup

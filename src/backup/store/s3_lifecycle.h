@@ -1,6 +1,7 @@
 // What the lifecycle rules and storage classes of an S3 bucket mean for a backup. Pure functions.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "base/time.h"
@@ -18,5 +19,6 @@ namespace tabletdb::backup {
 [[nodiscard]] bool is_modified_since(const std::string& last_modified, WallTime time);
 // A server that does not know the request can answer it with a listing of the bucket.
 [[nodiscard]] bool is_lifecycle_configuration(std::string_view body);
+[[nodiscard]] std::optional<WallTime> parse_modification_time(const std::string& last_modified);
 
 }  // namespace tabletdb::backup

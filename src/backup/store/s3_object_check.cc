@@ -5,9 +5,16 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "backup/store/s3_encoding.h"
+#include "backup/store/s3_lifecycle.h"
 #include "backup/store/s3_store.h"
 
 namespace tabletdb::backup {
+
+Task<Result<>> S3Store::trust_newer_objects(std::string key, std::stop_token stop) {
+  CO_ASSIGN_OR_RETURN(const ObjectMetadata object, co_await read_metadata(std::move(key), std::move(stop)));
+  trust_time_ = parse_modification_time(object.last_modified);
+  co_return {};
+}
 
 Task<Result<bool>> S3Store::check_unchanged(std::string key, std::stop_token stop) {
   CO_ASSIGN_OR_RETURN(const ObjectMetadata object, co_await read_metadata(key, stop));
@@ -19,8 +26,8 @@ Task<Result<bool>> S3Store::check_unchanged(std::string key, std::stop_token sto
           : expected_digest &&
                 object.origin ==
                     fmt::format("{}:{}", key, has_parts ? "parts" : encode_md5(*expected_digest));
-  if (!has_origin) {
-    co_return false;
+  if (!has_origin || (trust_time_ && parse_modification_time(object.last_modified) > trust_time_)) {
+    co_return has_origin;
   }
   const std::string copy_key = fmt::format("{}/{}", temporary_directory, key.substr(key.rfind('/') + 1));
   CO_ASSIGN_OR_RETURN(const std::string upload_id, co_await create_upload(copy_key, stop));

@@ -3,6 +3,7 @@
 #include <array>
 #include <charconv>
 
+#include "backup/store/object_store.h"
 #include "backup/store/s3_encoding.h"
 #include "runtime/retry.h"
 
@@ -124,7 +125,8 @@ Task<Result<HttpResponse>> send_with_retries(HttpClient& client, HttpRequest req
     if (failure.error().code == ErrorCode::unavailable) {
       entry.record_failure(failure.error(), executor.get_time());
       // Also after the last attempt, because the caller may repeat its operation at once.
-      if (const Duration delay = read_retry_after(response); delay > Duration()) {
+      if (const Duration delay = read_retry_after(response);
+          delay > Duration() && !is_reported_unreadable(failure.error())) {
         co_await sleep_for(delay, stop);
       }
     }

@@ -37,6 +37,7 @@ class S3Store final : public ObjectStore {
                                   std::stop_token stop) override;
   Task<Result<std::uint64_t>> get_object_size(std::string key, std::stop_token stop) override;
   Task<Result<bool>> check_unchanged(std::string key, std::stop_token stop) override;
+  Task<Result<>> trust_newer_objects(std::string key, std::stop_token stop) override;
   Task<Result<>> visit_listing(std::string directory, ListingPageVisitor visit,
                                std::stop_token stop) override;
   Task<Result<std::uint64_t>> get_reusable_object_size(std::string key, WallTime start_time,
@@ -117,6 +118,7 @@ class S3Store final : public ObjectStore {
   std::string bucket_url_;
   std::uint64_t max_send_rate_ = 0;
   std::optional<bool> has_expiry_rule_;
+  std::optional<WallTime> trust_time_;  // From trust_newer_objects(), by the server's clock.
 };
 
 }  // namespace tabletdb::backup
