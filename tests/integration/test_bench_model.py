@@ -4,6 +4,7 @@ import pytest
 
 from tools.bench.model.events import compute_reliefs
 from tools.bench.model.latency import Period, compute_latency_figures
+from tools.bench.model.link_monitor import find_full_seconds
 from tools.bench.model.operations import check_average
 from tools.bench.model.soak import compute_growth
 from tools.bench.model.timeline import Sample, compute_link_use, find_relief_seconds, format_link_use
@@ -52,6 +53,13 @@ def test_a_node_has_relief_once_it_stays_below_the_level() -> None:
     samples = [Sample(seconds, [level, 0.9], []) for seconds, level in enumerate([0.9, 0.6, 0.8, 0.7, 0.6])]
     assert find_relief_seconds(samples, 0, 0.7) == 3
     assert find_relief_seconds(samples, 1, 0.7) == 4
+
+
+def test_a_link_is_full_from_its_first_busy_window() -> None:
+    times = [0, 0.25, 0.5, 0.75, 1, 1.25]
+    assert find_full_seconds(times, [0, 25, 25, 50, 75, 80], link_rate=100) == 0.5
+    assert find_full_seconds(times, [0, 20, 40, 60, 80, 105], link_rate=100) == 0.75
+    assert find_full_seconds(times, [0, 20, 40, 60, 80, 100], link_rate=100) is None
 
 
 def test_link_use_has_one_digit_for_each_second() -> None:

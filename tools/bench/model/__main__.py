@@ -120,8 +120,8 @@ def find_usage_error(variant: Variant, arguments: argparse.Namespace) -> str | N
     is_shared = variant.disk not in DISK_PROFILES
     if not arguments.binary.is_file():
         return f"--binary must be a file, got {arguments.binary}"
-    if arguments.node_count is not None and not RACK_COUNT <= variant.node_count <= MAX_NODE_COUNT // 2:
-        return f"--nodes must be from {RACK_COUNT} to {MAX_NODE_COUNT // 2}, got {variant.node_count}"
+    if arguments.node_count is not None and not RACK_COUNT <= variant.node_count < MAX_NODE_COUNT:
+        return f"--nodes must be from {RACK_COUNT} to {MAX_NODE_COUNT - 1}, got {variant.node_count}"
     if variant.count_nodes() >= MAX_NODE_COUNT:
         return f"--nodes and --added-nodes must be below {MAX_NODE_COUNT} together"
     if variant.fault != "none" and variant.event != "scale-out":

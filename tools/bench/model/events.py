@@ -3,9 +3,11 @@
 import logging
 import statistics
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tools.bench.model.cluster import ModelCluster, read_received_bytes
+from tools.bench.model.link_monitor import LinkMonitor
 from tools.bench.model.timeline import Sample, Timeline
 from tools.bench.trial import Figures
 from tools.demo.disk_monitor import measure_directory
@@ -43,11 +45,12 @@ def measure_levels(cluster: ModelCluster, node_count: int) -> list[float]:
     return [size / cluster.hardware.get_node_bytes() for size in sizes]
 
 
-def measure_busy_seconds(cluster: ModelCluster, index: int) -> float:
-    """The time that the node has needed to receive its bytes so far."""
-    return cluster.hardware.compute_transfer_seconds(
-        read_received_bytes(index) / cluster.hardware.get_node_bytes()
-    )
+def measure_busy_seconds(cluster: ModelCluster, indexes: Sequence[int]) -> list[float]:
+    """The time that each node has needed to receive its bytes so far."""
+    return [
+        cluster.hardware.compute_transfer_seconds(byte_count / cluster.hardware.get_node_bytes())
+        for byte_count in read_received_bytes(indexes)
+    ]
 
 
 def estimate_floor_seconds(cluster: ModelCluster, added_racks: list[int]) -> float:
@@ -73,20 +76,21 @@ def measure_scale_out(cluster: ModelCluster, added_racks: list[int], expiring_le
 
     logging.info("adding %d nodes; the floor is %.1f s", len(added_racks), floor_seconds)
     timeline = Timeline(cluster)
+    added_indexes = range(node_count, node_count + len(added_racks))
+    transfer_rate = cluster.hardware.get_node_bytes() / cluster.hardware.compute_transfer_seconds(1)
+    link_monitor = LinkMonitor(added_indexes, transfer_rate)
     start_time, start_wall_time = time.monotonic(), time.time()
     cluster.start_nodes(added_racks)
+    launch_seconds = time.monotonic() - start_time
     samples = timeline.samples
     samples.append(Sample(0, initial_levels, [0] * len(added_racks)))
-    added_indexes = range(node_count, len(cluster.nodes))
     startup_seconds = 0.0
     rack_seconds: dict[int, float] = {}
     while len(rack_seconds) < len(reliefs):
         time.sleep(DISK_SAMPLE_INTERVAL_SECONDS)
         levels = measure_levels(cluster, node_count)
         seconds = time.monotonic() - start_time
-        samples.append(
-            Sample(seconds, levels, [measure_busy_seconds(cluster, index) for index in added_indexes])
-        )
+        samples.append(Sample(seconds, levels, measure_busy_seconds(cluster, added_indexes)))
         busy_seconds = max(samples[-1].busy_seconds)
         if not startup_seconds and busy_seconds > DISK_SAMPLE_INTERVAL_SECONDS:
             startup_seconds = seconds - busy_seconds
@@ -103,7 +107,9 @@ def measure_scale_out(cluster: ModelCluster, added_racks: list[int], expiring_le
     figures = {
         "floor_ratio": seconds / floor_seconds,
         "seconds": seconds,
+        "launch_seconds": launch_seconds,
         "startup_seconds": startup_seconds,
+        **link_monitor.stop(),
         "received_ratio": busy_seconds / floor_seconds,
         "start_percent": 100 * statistics.mean(initial_levels),
         "max_percent": 100 * max(max(sample.levels) for sample in samples),
@@ -128,7 +134,7 @@ def measure_replacement(cluster: ModelCluster, dead_index: int, live_bytes: int)
     cluster.wait_for_nodes()
     cluster.run("node", "replace", cluster.nodes[dead_index].name, "--with", cluster.nodes[-1].name)
     seconds = time.monotonic() - start_time
-    busy_seconds = measure_busy_seconds(cluster, len(cluster.nodes) - 1)
+    (busy_seconds,) = measure_busy_seconds(cluster, [len(cluster.nodes) - 1])
     # The dead node's bytes alone are no lower bound: other voters' files can be smaller.
     new_bytes = get_live_bytes(cluster, cluster.nodes[-1].name)
     floor_seconds = cluster.hardware.compute_transfer_seconds(

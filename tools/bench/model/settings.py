@@ -87,6 +87,21 @@ VARIANTS = {
     "backup-slow-source": Variant(has_backup=True, has_slow_source=True),
     # The peak and the steady period add a few points to the disks.
     "busy": Variant(peak_fraction=0.65, fill_fraction=0.85),
+    # More nodes than cores, so the links and the load of each are smaller too.
+    "80-nodes": Variant(
+        node_count=60,
+        disk="memory",
+        shard_mebibytes=512,
+        link_bytes_per_second_per_core=250e6 / 8,
+        load_fraction=0.2,
+    ),
+    "240-nodes": Variant(
+        node_count=180,
+        disk="memory",
+        shard_mebibytes=128,
+        link_bytes_per_second_per_core=60e6 / 8,
+        load_fraction=0.02,
+    ),
     "unequal-racks": Variant(added_ratios=(1 / 2, 1 / 3, 1 / 6)),
     # Each new node needs 15 tablets. With 8, at most 3 could have left their sources at half of the time.
     "large-tablets": Variant(
