@@ -86,9 +86,9 @@ soak-tsan: toolchain
 	$(MAKE) --no-print-directory binary PRESET=tsan
 	TABLETDB_BINARY=$(CURDIR)/build/tsan/bin/tabletdb python -m tools.faults --duration 120
 
-# The old binary is OLD_TARGET of OLD_COMMIT. By default it is the server of the commit that froze a version last,
-# limited to that version. For a release, OLD_TARGET is tabletdb.
-OLD_COMMIT ?= $(shell git log -1 --diff-filter=A --format=%H -- 'tests/formats/version-*.txt')
+# The old binary is OLD_TARGET of OLD_COMMIT. By default it is the server of the commit that froze version 3, the
+# first that can be upgraded, limited to that version. For a release, OLD_TARGET is tabletdb.
+OLD_COMMIT ?= $(shell git log -1 --diff-filter=A --format=%H -- tests/formats/version-3.txt)
 OLD_TARGET ?= tabletdb_previous
 UPGRADE = python -m tools.upgrade --old-binary build/old/build/release/bin/$(OLD_TARGET) --new-binary $(TABLETDB_BINARY)
 
