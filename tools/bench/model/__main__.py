@@ -150,6 +150,8 @@ def create_hardware(variant: Variant, arguments: argparse.Namespace) -> Hardware
         arguments.shards,
         variant.shard_mebibytes * 2**20,
         variant.link_bytes_per_second_per_core,
+        # With several nodes on each CPU, etcd would get too little of a shared one.
+        reserved_cpu_count=len(cpus) // 4 if node_count * arguments.shards > 2 * len(cpus) else 0,
     )
     create_links(node_count + 1)  # The last one is for a second client.
     if variant.disk != "shared":

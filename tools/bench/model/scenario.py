@@ -47,6 +47,7 @@ SLOW_FRACTION = 0.1  # Of the link rate, for a backup and for a slow source.
 PROBED_SOURCE_INDEX = 1
 # For etcd, the object store and this tool, whose bursts would otherwise count as client latency.
 TOOL_CPU_FRACTION = 3 / 8
+MANY_NODES_TOOL_CPU_FRACTION = 5 / 8
 LARGE_TABLET_FACTOR = 4
 # The steady period precedes the event, so it lasts as long as an event with this ratio to the floor.
 EXPECTED_FLOOR_RATIO = 1.5
@@ -70,7 +71,8 @@ class Scenario:
         self._dead_node_bytes = 0
         self._backup_id = ""
         self._client_cpus = hardware.get_client_cpus(self._link_count)
-        load_cpu_count = len(self._client_cpus) - int(TOOL_CPU_FRACTION * len(self._client_cpus))
+        tool_fraction = MANY_NODES_TOOL_CPU_FRACTION if hardware.reserved_cpu_count else TOOL_CPU_FRACTION
+        load_cpu_count = len(self._client_cpus) - int(tool_fraction * len(self._client_cpus))
         self._load_cpus = self._client_cpus[:load_cpu_count]
         self._tool_cpus = self._client_cpus[load_cpu_count:] or self._client_cpus
         os.sched_setaffinity(0, self._client_cpus)
