@@ -24,6 +24,8 @@ class FileDescriptor {
 
   [[nodiscard]] bool is_open() const { return number_ >= 0; }
   [[nodiscard]] int get_number() const { return number_; }
+  // The caller closes the result.
+  [[nodiscard]] int release() { return std::exchange(number_, -1); }
 
  private:
   int number_;

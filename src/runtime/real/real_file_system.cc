@@ -111,6 +111,7 @@ class RealFile final : public File {
                                               offset, SYNC_FILE_RANGE_WRITE_AND_WAIT);
     if (status == 0 && retention == PageRetention::evict) {
       // The same thread closes the descriptor, later.
+      has_queued_job_ = true;
       blocking_thread_.submit([number = descriptor_.get_number(), offset, size] {
         posix_fadvise(number, static_cast<off_t>(offset), size, POSIX_FADV_DONTNEED);
       });
@@ -121,6 +122,7 @@ class RealFile final : public File {
   Task<Result<>> sync() override {
     const int status =
         co_await ring_.execute(io_uring_prep_fsync, descriptor_.get_number(), IORING_FSYNC_DATASYNC);
+    is_synced_ = status == 0;
     co_return check_status(status, "sync", path_);
   }
 
@@ -141,9 +143,14 @@ class RealFile final : public File {
     });
   }
 
-  // Not IORING_OP_CLOSE, which frees the blocks of an unlinked file on the submitting thread.
+  // IORING_OP_CLOSE frees the blocks of an unlinked file on the submitting thread. A file that was just
+  // synced is meant to stay, and is spared the two switches of thread.
   Task<> close() override {
     appender_.close();
+    if (is_synced_ && !has_queued_job_ && descriptor_.is_open()) {
+      std::ignore = co_await ring_.execute(io_uring_prep_close, descriptor_.release());
+      co_return;
+    }
     co_await blocking_thread_.run([this] { return std::exchange(descriptor_, FileDescriptor()).is_open(); });
   }
 
@@ -175,6 +182,8 @@ class RealFile final : public File {
   BlockingThread& blocking_thread_;
   FileDescriptor descriptor_;
   std::string path_;
+  bool is_synced_ = false;
+  bool has_queued_job_ = false;  // On the blocking thread, with the descriptor's number.
   DirectAppender appender_{ring_, blocking_thread_, descriptor_.get_number()};
 };
 

@@ -35,6 +35,7 @@ struct RegistryEntry {
   bool is_verified = false;          // Has matched its checksum in this process.
   bool is_being_replaced = false;
   bool is_being_deleted = false;
+  bool is_renamed = false;  // Another entry has adopted the file.
   std::weak_ptr<SpaceReservation> space_recipient;
   std::uint64_t live_bytes = 0;                    // Counted by FileRegistry::update_space_usage().
   std::int64_t pinned_bytes = 0;                   // Counted by DiskBudget::add_pinned_bytes().

@@ -211,6 +211,8 @@ Task<Result<FilePin>> FileRegistry::adopt_file(FilePin temporary, FileInfo info)
   entry.is_being_replaced = true;
   Result<> result = co_await runtime_.file_system.rename_file(temporary.get_path(), file.get_path());
   if (result) {
+    // A hard link has no reservation, and keeps its name if the target is the same inode.
+    temporary.entry_->is_renamed = temporary.entry_->reservation.get_bytes() > 0;
     descriptors_.take_descriptor(entry);
     entry.reservation.merge(std::move(temporary.entry_->reservation));
     result = co_await charge_file(entry);
@@ -320,6 +322,9 @@ Task<> FileRegistry::run_deletion(RegistryEntry& entry, std::uint64_t deletion_n
 Task<Result<>> FileRegistry::delete_file(RegistryEntry& entry) {
   if (const std::shared_ptr<File> descriptor = descriptors_.take_descriptor(entry)) {
     co_await descriptor->close();
+  }
+  if (entry.is_renamed) {
+    co_return {};
   }
   CO_ASSIGN_OR_RETURN(const auto permit, co_await deletion_permits_.acquire());
   co_await runtime_.sync_points.reach("storage.before_delete_file", tasks_.get_stop_token());
