@@ -19,7 +19,7 @@ namespace tabletdb {
 namespace {
 
 struct Options {
-  std::string location;
+  std::vector<std::string> locations;
   std::string state_path;
   ArchiveOptions archive;
   std::uint32_t state_vehicle_count = std::numeric_limits<std::uint32_t>::max();
@@ -38,7 +38,7 @@ class BackupGenerator {
         files_(std::size_t{options.archive.day_count} << options.tablet_depth) {}
 
   Result<> write_backup_and_state() {
-    if (!options_.location.empty()) {
+    if (!options_.locations.empty()) {
       RETURN_IF_ERROR(write_backup());
     }
     if (options_.state_path.empty()) {
@@ -74,8 +74,8 @@ class BackupGenerator {
     backup::StoreFactory stores({s3_client_.get(), AwsCredentials{cli::read_aws_region()},
                                  backup::create_fixed_opener(runtime.file_system)},
                                 {fmt::format("generator-{}", shard_index), runtime.random()});
-    ASSIGN_OR_RETURN(const auto store,
-                     stores.open_store(options_.location, backup::LocationPresence::optional));
+    const std::string& location = options_.locations[shard_index % options_.locations.size()];
+    ASSIGN_OR_RETURN(const auto store, stores.open_store(location, backup::LocationPresence::optional));
     Result<> result;
     machine_.run_blocking(shard_index, [&]() -> Task<> {
       Task<Result<>> task = (this->*step)(runtime, *store);
@@ -157,7 +157,8 @@ int main(int argument_count, char** arguments) {
   tabletdb::Options options;
   CLI::App app("Writes a backup of fleet.positions with one SSTable for each tablet and day");
   CLI::Option_group* outputs = app.add_option_group("Outputs");
-  outputs->add_option("--location", options.location, "Directory or S3 location of the backup");
+  outputs->add_option("--location", options.locations,
+                      "Directory or S3 location of the backup; repeat it for each endpoint of one store");
   outputs->add_option("--state", options.state_path, "State file to write for `tabletdb bench`");
   outputs->require_option();
   app.add_option("--first-vehicle", options.archive.workload.first_vehicle_id, "The lowest vehicle_id");

@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     node.add_argument("--data-directory", type=Path, required=True, help="on a file system of its own")
     node.add_argument("--capacity-bytes", type=int, help="a ballast file takes the rest of that file system")
     node.add_argument("server_arguments", nargs="*", help="of `tabletdb server`, after --")
-    steps.add_parser("generate", help="write the archive of positions to archive_location")
+    steps.add_parser("generate", help="write the archive of positions to archive_locations")
     steps.add_parser("create", help="create the tables")
     steps.add_parser("fill", help="restore the archive")
     for name, (_, description) in CLIENT_STEPS.items():

@@ -10,7 +10,7 @@ from tools.demo.machines.plan import PEAK_KEYSPACE, POSITIONS_TABLE, Plan
 def generate_archive(plan: Plan) -> None:
     _run_generator(
         plan,
-        f"--location={plan.archive_location}",
+        *(f"--location={location}" for location in plan.archive_locations),
         f"--vehicles={_count_client_vehicles(plan) * plan.client_count}",
         f"--tablet-depth={plan.tablet_count.bit_length() - 1}",
         f"--threads={DAY_COUNT}",  # A thread waits for each of its uploads.
@@ -20,7 +20,7 @@ def generate_archive(plan: Plan) -> None:
 def restore_archive(plan: Plan) -> None:
     plan.execute_statement(f"DROP KEYSPACE {PEAK_KEYSPACE}")
     plan.execute_statement(f"DROP TABLE {POSITIONS_TABLE}")
-    plan.run_command("restore", plan.archive_location, "--table", POSITIONS_TABLE)
+    plan.run_command("restore", plan.archive_locations[0], "--table", POSITIONS_TABLE)
     plan.wait_until_settled()
 
 

@@ -38,8 +38,9 @@ class Plan:
     backup_location: str
     # The rate at which the operator has capped the link of every node, in each direction.
     link_bytes_per_second: float
-    # The disks are filled by restoring a generated backup of 90 days of positions from this location.
-    archive_location: str = ""
+    # The disks are filled by restoring a generated backup of 90 days of positions from the first of these.
+    # They differ only in the endpoint of the store, so that its servers share the generator's uploads.
+    archive_locations: list[str] = field(default_factory=list)
     # A row takes about 8.6 bytes on each of its three replicas.
     archive_row_count: int = 0
     # The Unix time at which the first day of the archive expires.
