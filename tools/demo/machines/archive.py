@@ -3,16 +3,21 @@
 import subprocess
 from pathlib import Path
 
-from tools.bench.model.archive import DAY_COUNT, GENERATOR_PROGRAM, ROWS_PER_PARTITION
+from tools.bench.model.archive import DAY_COUNT, ESTIMATED_ROW_BYTES, GENERATOR_PROGRAM, ROWS_PER_PARTITION
 from tools.demo.machines.plan import PEAK_KEYSPACE, POSITIONS_TABLE, Plan
+
+# With this target size over the mean, no tablet splits by itself, and the halves of a split do not merge.
+TARGET_SIZE_FACTOR = 0.75
 
 
 def generate_archive(plan: Plan) -> None:
+    tablet_bytes = plan.archive_row_count * ESTIMATED_ROW_BYTES / plan.tablet_count
     _run_generator(
         plan,
         *(f"--location={location}" for location in plan.archive_locations),
         f"--vehicles={_count_client_vehicles(plan) * plan.client_count}",
         f"--tablet-depth={plan.tablet_count.bit_length() - 1}",
+        f"--target-tablet-bytes={round(TARGET_SIZE_FACTOR * tablet_bytes)}",
         f"--threads={DAY_COUNT}",  # A thread waits for each of its uploads.
     )
 
