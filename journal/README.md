@@ -136,6 +136,8 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [S3: where a failed request is repeated](s3-retries.md)
 - [Backup: a slow node and a slow etcd](backup-slow-node.md)
 - [Backup: reuse without a download](backup-reuse-by-checksum.md)
+- [Backup: the store checks what is reused](backup-store-check.md)
+- [Backup: lost, full and slow nodes during a scale-out](backup-takeover.md)
 - [Restore by adopting files](restore-by-adoption.md)
 - [Restore: space and selection](backup-selective-restore.md)
 - [Restore: progress without a progress record](restore-progress.md)

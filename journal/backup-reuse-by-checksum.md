@@ -13,7 +13,7 @@ S3 verifies the MD5 of every upload and guards the bytes afterwards. What it can
 
 The entity tag of a multipart or KMS object is no MD5, so for those only the key in the metadata is compared. A directory has no checksums, and is still read.
 
-**The scrub.** A server that loses bytes still reports the old tag, as MinIO does without redundancy. So each backup reads one of 251 parts of the files, within 0.5% of the bytes and
+**The scrub,** since [replaced](backup-store-check.md). A server that loses bytes still reports the old tag, as MinIO does without redundancy. So each backup reads one of 251 parts of the files, within 0.5% of the bytes and
 the upload limit, and everything if that finds damage. This is weaker than before: such damage can stay in complete backups for about 250 of them. A file above 0.5% of the backup is read only
 by `backup verify`.
 

@@ -14,7 +14,6 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
   never reads a file that exceeds the rest of its budget.
 - The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
 - On one machine, relief misses 1.10 times the floor ([relief-timeline](relief-timeline.md)).
-- A backup finds a lost node's captures missing only at its end, so a second lost disk has a long time in which to fail it ([black-box-fault-harness](black-box-fault-harness.md#a-short-run-without-a-restored-backup)).
 - The `dense` variant takes 7 to 9 times the floor, bound by the CPU. Write amplification at 96% full is 65 on the untuned schema.
 - Not built: a budget for the outbound link, continuous backup and the standby cluster.
 - `make soak-upgrade` has never run. It builds its old binary from the commit that froze version 3, which lacks two later fixes, so set `OLD_COMMIT` to "Keep an old binary from freezing an upgraded cluster". Version 4 is not frozen.
