@@ -45,7 +45,7 @@ def measure_restore(cluster: ModelCluster, location: str, load: ModelLoad, verif
         load.verify(cluster)
     return (
         f"{seconds:.1f} s, {seconds / floor_seconds:.2f} times the floor of {floor_seconds:.1f} s,"
-        f" {job['total_bytes'] / RACK_COUNT / copy_bytes:.2f} copies for each replica, {cpu_seconds:.1f} CPU-s"
+        f" {job['total_bytes'] / RACK_COUNT / copy_bytes:.2f} copies a replica, {cpu_seconds:.1f} CPU-s"
     )
 
 
