@@ -108,6 +108,7 @@ def measure_scale_out(cluster: ModelCluster, added_racks: list[int], expiring_le
         "floor_ratio": seconds / floor_seconds,
         "seconds": seconds,
         "launch_seconds": launch_seconds,
+        "start_time": start_wall_time,
         "startup_seconds": startup_seconds,
         **link_monitor.stop(),
         "received_ratio": busy_seconds / floor_seconds,

@@ -1,5 +1,6 @@
 """Measures each queue that a request passes, to locate a rise of the clients' p99."""
 
+import contextlib
 import functools
 import mmap
 import multiprocessing
@@ -53,7 +54,10 @@ def probe_link(sender_index: int | None, receiver_index: int | None) -> Iterator
 def probe_event_loop(node_index: int) -> Iterator[float]:
     """The round trip of a request that needs neither the node's link nor its disk."""
     while True:
-        with create_socket(node_index, socket.SOCK_STREAM) as connection:
+        with (
+            contextlib.suppress(ConnectionError),
+            create_socket(node_index, socket.SOCK_STREAM) as connection,
+        ):
             is_connected = connection.connect_ex((get_host(node_index), CQL_PORT)) == 0
             is_first_request = True  # It waits for the node's start.
             while is_connected:

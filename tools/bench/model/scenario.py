@@ -198,6 +198,10 @@ class Scenario:
             if self._hardware.disks:
                 device_seconds = self._read_device_cpu_seconds() - device_seconds
                 figures["device_cpus"] = device_seconds / (event.end_time - start_time)
+            if "start_time" in figures:  # Without the seconds in which the timeline reads all metrics.
+                start_time = figures.pop("start_time")
+                has_fault = self._variant.fault != "none"
+                event = Period(start_time, event.end_time if has_fault else start_time + figures["seconds"])
             background.stop()
             process.wait_for_records("window", 2)
             process.process.terminate()
