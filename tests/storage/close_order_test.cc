@@ -1,4 +1,3 @@
-#include "runtime/disk/disk_scheduler.h"
 #include "runtime/run_on.h"
 #include "storage/files/file_registry.h"
 #include "tests/storage/test_node.h"
@@ -128,7 +127,8 @@ Task<bool> write_back_until_stopped(FileSystem& file_system, std::string path, s
   co_return (co_await file_system.remove_file(path)).has_value();
 }
 
-TEST(CloseOrder, CancelledCompactionDoesNotWaitBehindTheDiskRequestsOfMoves) {
+// Removes a replica `delay` after its compaction has begun, on a disk that streaming saturates.
+Duration measure_drain_beside_streaming(Duration delay) {
   TestNode node({.capacity_bytes = 256 * mebibyte});
   const ReplicaPointer replica = node.create_replica();
   node.write_and_flush(replica, 3, 20, 100 * kibibyte);
@@ -143,15 +143,19 @@ TEST(CloseOrder, CancelledCompactionDoesNotWaitBehindTheDiskRequestsOfMoves) {
   }
   replica->get_compactions().set_paused(false);
   replica->get_compactions().request_major();
-  ASSERT_TRUE(node.run_until([&] {
-    const DiskStatistics statistics = node.get_runtime().disk_scheduler.get_statistics();
-    const auto& compactions = statistics.classes[std::to_underlying(SchedulingClass::compaction)];
-    return compactions.cost.bytes >= 2 * mebibyte && compactions.waiter_count > 0;
-  }));
-  EXPECT_LT(get_value(node.run(node.get_storage().remove_replica(replica))).drain_duration / 1ms, 250);
+  node.run_for(delay);
+  EXPECT_EQ(node.get_storage().get_statistics().running_compaction_count, 1);
+  const Duration duration = get_value(node.run(node.get_storage().remove_replica(replica))).drain_duration;
   writers.request_stop();
   for (const Outcome<bool>& outcome : outcomes) {
     EXPECT_TRUE(node.wait_for(outcome));
+  }
+  return duration;
+}
+
+TEST(CloseOrder, CancelledCompactionDoesNotWaitBehindTheDiskRequestsOfMoves) {
+  for (Duration delay = 100ms; delay <= 1s; delay += 100ms) {
+    EXPECT_LT(measure_drain_beside_streaming(delay) / 1ms, 250) << delay / 1ms;
   }
 }
 
