@@ -181,6 +181,8 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 - [Where the time of a scale-out goes](relief-timeline.md)
 - [A small, busy table that moved almost whole](small-table-as-filler.md)
 - [Pacing transfers below the link's rate](link-pacing.md)
+- [Downloads within the budget of the inbound link](link-budget.md)
+- [A move waited for a cancelled compaction](compaction-wait-of-moves.md)
 - [Scale-outs on separate machines](separate-machines.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [The reference scale-out on `positions` rows](proof-on-positions.md)

@@ -105,3 +105,20 @@ kept the mean CPU delay above 1 ms. Both conditions held for good, so new nodes 
 | Learn the latency that remains at the floor | Chosen. The threshold rises only after 2 s at the floor, to 1.5 times that latency and at most 500 ms |
 
 The unit tests of the floor reported 200 ms whatever the level, which is now such a latency. They report 1 s instead, and assert the same.
+
+## A shard with idle time
+
+On [80 machines](where-the-time-goes.md#what-stands-in-the-way), the throttle was active for 52% of the new nodes' shard time while their busiest shard was 66% busy. Stolen time kept the mean delay of timers above 1 ms, and the latency rose for good as a node filled.
+
+| Option | Verdict |
+|---|---|
+| The shard's idle time alone | Rejected: on shared cores a shard that waits for others sleeps too, and its background work takes their time |
+| The idle time of the cores, from `/proc/stat` | Rejected: it misses a container's CPU quota, and counts in steps of 10 ms |
+| The shard's idle time, and its wait in the kernel's run queue | Chosen. Stolen time lowers the first, but only other threads raise the second, and less work cannot cure the former |
+| Delete the threshold that follows the latency | Rejected: a saturated shard on a slow network would again stay at the floor for good |
+
+On 12 machines, new nodes were 95% busy and throttled for 86% of the time. On a core of its own the weights already give about the floor's shares, so what the throttle added was one move per second. That limit exists for the
+cost of a move in other processes, so it is now four per second unless the core is shared.
+
+One run of the fault test under ASan on four cores, without the last rule, **failed** with 231 reads. A disk was emptied 3 s after all nodes had lost power, while replicas had yet to be
+[confirmed](returning-node.md); 189 of its 238 read timeouts name that. Confirmations run in a class that is never throttled, but no run without the change had that schedule, so its part is unknown.

@@ -23,3 +23,11 @@ While writes wait for a flush, flushes now ignore the limits. On separate machin
 
 **Cost.** A device that saturates with neither pattern, such as an SSD with irregular pauses, gets no limit; only the shard's window bounds its queue. Bursts below 280 ms no longer teach a limit.
 The periodic rule was tested only against the simulated throttle.
+
+## Waits for the CPU
+
+On 12 machines with saturated cores, a new node's streaming stayed at 24 MB/s for 12 s with 1,000 requests waiting, on a disk of over 1 GB/s. Another ended with a limit of 3,600 operations/s. The limits were not sampled meanwhile, so the cause is inferred:
+when every request waits for a core, that looks like a standing queue, and one such delay ends each probe for up to 15 s.
+
+Six times the shard's mean wait for its core is now taken off each latency. Ignoring the samples of busy shards altogether was rejected, because an overloaded node would then forget the throttle of its volume.
+`SetsNoLimitForWaitsForTheCpu` checks it. The factor was not tuned.

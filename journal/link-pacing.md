@@ -31,7 +31,7 @@ In the simulator, pacing costs about 2% of the time (1.05 times the floor, again
 
 ## Not done
 
-- The budget covers only what the receive scheduler grants. Uploads keep `SocketPacer`, and downloads of a restore are not paced.
+- Uploads keep `SocketPacer`. Downloads now have [a window of their own](link-budget.md).
 - A source's outbound link has no rate. Two destinations that pull from it at once queue there, by up to the source window's 2 ms.
 - The worst second is still 3 to 5 times the worst steady one. It is usually the second after the new nodes start; the cause was not examined.
 
@@ -46,6 +46,15 @@ and the probe needed most of the short transfer to correct it. The figures are t
 | 0.1%, as in later probes | 1.19-1.46 | 1.38 |
 | 0.5% | 1.19-1.39 | 1.29 |
 | 1% | 1.18-1.34 | 1.27; `LeavesNoStandingQueueOnceItKnowsTheRate` failed narrowly |
-| 2%, chosen | 1.18-1.31 | 1.23 |
+| 2%, chosen at first | 1.18-1.31 | 1.23 |
 
-Seed 3 is still just above the limit, so another change of the random choices can fail the test again. The step was not measured on real links.
+That only hid the cause. The intervals of a shared source vary (17 to 40 MB/s), and those of a link do not, so pacing now starts only if they agree within 15%, and the larger first step is gone.
+The other test was marginal because a rate slightly above the link's left a queue that the 2% margin drained slowly. The pause now follows every measurement that lowers the rate. Seeds 1 to 16:
+
+| | Time of `IsNotDelayed...`; limit 1.3 | Median queue of `LeavesNoStandingQueue...`, ms; limit 0.75 | Its time over the floor |
+|---|---|---|---|
+| Before (12 seeds) | 1.16-1.32 | 0.52-0.86 | 1.04-1.06 |
+| The steady measurement alone | 1.17-1.27 | 0.52-0.83 | 1.03-1.07 |
+| With the pause, chosen | 1.17-1.27 | 0.48-0.67 | 1.04-1.07 |
+| Instead of the pause, a mean of the intervals near the median | 1.18-1.24 | 0.54-0.82 | 1.04-1.06 |
+| Instead of the pause, 97.5% of the rate | 1.17-1.26 | 0.49-0.78 | 1.04-1.08 |
