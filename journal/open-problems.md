@@ -7,7 +7,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 ## Most urgent
 
 - **At full size, relief takes 3.4 times the floor** (1.9 for the median node). The CPU throttle still slows new nodes, and slow machines keep files for the backup ([where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way)).
-- **Restore downloads are not paced,** so at full size they delay heartbeats and the leader changes. They belong in the link's budget.
+- A restore's downloads are bounded, but still leave a queue of 5 to 14 ms on the link ([link-budget](link-budget.md)).
 - **Request priorities cost goodput:** 0.42 beside a backfill and 0.63 beside scans, against 0.54 and 0.87 before. Requests still fail at 80% of the peak. One trial had 3,575 failed live requests, for an unknown reason ([fair-admission](fair-admission.md)).
 - **A backup no longer downloads the S3 objects that it reuses,** so it finds less damage.
 - [The last check](independent-check-digests-scans-restores.md) left one bug open. The scrub of S3 objects
@@ -182,8 +182,8 @@ The figures of [fair admission](fair-admission.md) are from three runs on three 
 - **Missed: no failure at 80% of the peak.** All three runs of 30 s had 50,000 or more; that peak is measured on empty tables. The 30-minute run was not repeated.
 - An overloading client is now slowed for 5 s before it is refused; its latency was 2 to 5 s. The overload figures of the manual are from before that.
 - A shard does not see saturated replicas on other nodes. In simulation, a backfill that overloads the core made requests fail; the cause was not found.
-- **Missed: 1.5 times the steady p99 during a scale-out.** Only inbound transfers are paced; uploads, restores and a source's link have no common budget ([link-pacing](link-pacing.md)).
-- With clients, a saturated disk gives up 4 to 7% of its bandwidth. Client reads and deletions are not charged. A queued request cannot be cancelled, so P4's 250 ms can be missed on a slow disk.
+- **Missed: 1.5 times the steady p99 during a scale-out.** Uploads and a source's pulls have no common budget, and the rows of a repair are outside the inbound one ([link-budget](link-budget.md)).
+- With clients, a saturated disk gives up 4 to 7% of its bandwidth. Client reads and deletions are not charged.
 - A node learns its disk's limits anew after each start, and none for a device that saturates with irregular pauses. The built-in dashboard does not show them. `SnapshotServer::disk_read_bytes_` remains beside the scheduler.
 - Not measured: the disk scheduler with NVMe or shared disks, from 18 to 24 nodes, at the peak write rate and in the demo; the time of a confirmation and its cost on the data path; the metadata quorum during a scale-out.
 
