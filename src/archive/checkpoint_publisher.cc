@@ -357,7 +357,7 @@ void CheckpointPublisher::set_newest_checkpoint(Checkpoint checkpoint) {
     progress_.last_gap_end_time = end;
     progress_.last_gap_cause = checkpoint.gap_cause;
   }
-  if (progress_.earliest_restore_time < checkpoint.complete_since) {
+  if (newest_checkpoint_ && newest_checkpoint_->complete_since != checkpoint.complete_since) {
     progress_.earliest_restore_time.reset();
   }
   read_start_time_ = end - backup::max_arrival_spread;
@@ -377,7 +377,8 @@ Task<> CheckpointPublisher::keep_base_backups(std::stop_token stop) {
     const WallTime complete_since = newest_checkpoint_->complete_since;
     const Result<WallTime> earliest_time = co_await keeper.ensure_base_backup(complete_since, stop);
     base_message_ = earliest_time ? "" : earliest_time.error().message;
-    if (earliest_time && complete_since == newest_checkpoint_->complete_since) {
+    if (earliest_time && complete_since == newest_checkpoint_->complete_since &&
+        *earliest_time <= progress_.watermark_time) {
       progress_.earliest_restore_time = *earliest_time;
     } else if (!earliest_time && earliest_time.error().code == ErrorCode::not_found) {
       progress_.earliest_restore_time.reset();

@@ -241,14 +241,14 @@ Task<Result<>> SegmentShipper::continue_previous_report(std::stop_token stop) {
                                                     store_stop);
   };
   Result<ShardReport> previous = co_await context_.use_store(read_report, std::move(stop));
+  if (!previous && previous.error().code != ErrorCode::not_found &&
+      previous.error().code != ErrorCode::corruption) {
+    co_return std::unexpected(std::move(previous).error());
+  }
   if (previous && is_next_boot(previous->boot, options_.boot)) {
     report_ = *std::move(previous);
     report_.boot = options_.boot;
     follows_report_ = true;
-  }
-  if (!previous && previous.error().code != ErrorCode::not_found &&
-      previous.error().code != ErrorCode::corruption) {
-    co_return std::unexpected(std::move(previous).error());
   }
   co_return {};
 }

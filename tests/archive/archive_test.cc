@@ -88,6 +88,33 @@ TEST(ArchiveTest, AShutdownOfTheOnlyNodeLeavesNoGapButACrashDoes) {
   expect_recovery_from_gap(cluster, time);
 }
 
+TEST_P(ArchiveSeedTest, AShutdownOfAllNodesLeavesNoGap) {
+  ArchiveCluster cluster({.seed = GetParam()});
+  cluster.write_for(7s);
+  for (std::size_t node = 0; node < 3; ++node) {
+    cluster.stop_node(node);
+  }
+  cluster.run_for(10min);
+  for (std::size_t node = 0; node < 3; ++node) {
+    cluster.begin_restart_node(node);
+  }
+  cluster.run_until([&] { return cluster.list_serving_shards().size() == 6; }, "all nodes serve");
+  cluster.write_for(2s);
+  cluster.expect_all_rows_archived();
+}
+
+// Each change of the leader continues the checkpoints of the previous one.
+TEST_P(ArchiveSeedTest, ANodeWithoutEtcdLeavesNoGap) {
+  ArchiveCluster cluster({.seed = GetParam()});
+  for (std::size_t node = 0; node < 3; ++node) {
+    cluster.set_metadata_reachable(node, false);
+    cluster.write_for(20s);
+    cluster.set_metadata_reachable(node, true);
+    EXPECT_LT(cluster.get_status().lag, 40s);
+  }
+  cluster.expect_all_rows_archived();
+}
+
 TEST(ArchiveTest, ACutHasTheWritesThatArrivedBeforeIt) {
   ArchiveCluster cluster;
   cluster.write_for(3s);
@@ -249,6 +276,23 @@ TEST(ArchiveTest, ReplacesADeletedBaseBackup) {
   cluster.run_for(30s);
   ASSERT_EQ(cluster.list_bases().size(), 1);
   EXPECT_NE(cluster.list_bases().front().id, base);
+}
+
+TEST(ArchiveTest, AStreamWithoutTablesIsCompleteFromItsStart) {
+  backup::BackupCluster cluster({.node_count = 6, .rack_count = 3});
+  require(cluster.call_operator(EnableRequest{test_location}));
+  cluster.get_simulation().run_for(20s);
+  const auto get_progress = [&] {
+    return require(cluster.call_operator(StatusRequest{})).stream.value().progress;
+  };
+  EXPECT_TRUE(get_progress().watermark_time);
+  EXPECT_THAT(get_progress().message, HasSubstr("waits for the first table"));
+  cluster.create_table("events", 3, 4);
+  cluster.get_simulation().run_for(40s);
+  EXPECT_TRUE(get_progress().earliest_restore_time);
+  EXPECT_FALSE(get_progress().last_gap_end_time);
+  const auto is_gap = [](const std::string& path) { return path.ends_with(".gap"); };
+  EXPECT_FALSE(std::ranges::any_of(cluster.get_store_disk().list_files(test_location), is_gap));
 }
 
 TEST(ArchiveTest, EnablesOneLocationAtATime) {
