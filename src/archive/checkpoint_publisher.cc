@@ -301,7 +301,15 @@ Task<Result<>> CheckpointPublisher::add_schemas(Checkpoint& checkpoint, std::sto
   if (!schemas.empty()) {
     schemas = {{checkpoint.interval.start, schemas.back().key}};
   }
-  for (const SchemaHistory::Change& change : schema_history_.list_changes(checkpoint.interval)) {
+  const std::vector<SchemaHistory::Change> changes = schema_history_.list_changes(checkpoint.interval);
+  for (const SchemaHistory::Change& change : changes) {
+    // The previous leader has seen a later schema sooner than this node. The last change follows a refresh.
+    const std::uint64_t change_count = count_schema_changes(*change.topology);
+    if (change_count < checkpoint.schema_change_count && &change != &changes.back()) {
+      context_.runtime.sync_points.mark("archive.skipped_old_schema");
+      continue;
+    }
+    checkpoint.schema_change_count = change_count;
     const backup::SchemaSnapshot snapshot = create_schema_snapshot(*change.topology);
     track_restores(checkpoint, snapshot);
     const Bytes contents = encode_stored(snapshot);

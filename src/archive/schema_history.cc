@@ -59,6 +59,17 @@ std::vector<SchemaHistory::Change> SchemaHistory::list_changes(TimeInterval inte
   return changes;
 }
 
+std::uint64_t count_schema_changes(const topology::Topology& topology) {
+  std::uint64_t count = topology.get_cluster().version;
+  for (const topology::KeyspaceRecord& keyspace : topology.list_keyspace_records()) {
+    count += keyspace.version;
+  }
+  for (const topology::TablePointer& table : topology.get_tables() | std::views::values) {
+    count += table->version;
+  }
+  return count;
+}
+
 backup::SchemaSnapshot create_schema_snapshot(const topology::Topology& topology) {
   backup::SchemaSnapshot snapshot{.roles = topology.get_cluster().roles};
   for (const topology::KeyspaceRecord* keyspace : topology.list_keyspaces()) {

@@ -32,6 +32,8 @@ class SchemaHistory {
   topology::TopologyView::Subscription subscription_;
 };
 
+// The sum of the versions of the records, also of the dropped ones. It grows with every change.
+[[nodiscard]] std::uint64_t count_schema_changes(const topology::Topology& topology);
 [[nodiscard]] backup::SchemaSnapshot create_schema_snapshot(const topology::Topology& topology);
 
 }  // namespace tabletdb::archive

@@ -168,6 +168,29 @@ TEST(ArchiveTest, HasTheSchemaOfEachTime) {
   EXPECT_FALSE(has_table(after_drop));
 }
 
+TEST(ArchiveTest, ALeaderThatHasLearnedOfATableLatePublishesNoSchemaWithoutIt) {
+  ArchiveCluster cluster;
+  for (const std::size_t node : {0, 1}) {
+    cluster.get_simulation().set_link_blocked(ArchiveCluster::get_host(node), ArchiveCluster::get_host(2),
+                                              true);
+  }
+  cluster.set_metadata_reachable(2, false);
+  cluster.run_for(10s);
+  require(cluster.run([&](server::Shard& shard) {
+    return shard.catalog->create_table(test::make_test_schema(cluster.schema.keyspace, "other"),
+                                       topology::TableState::serving, {}, {});
+  }));
+  const WallTime creation_time = cluster.get_wall_time() + 100ms;
+  cluster.run_until_archived();
+  cluster.get_simulation().unblock_all_links();
+  for (std::size_t node = 0; node < 3; ++node) {
+    cluster.set_metadata_reachable(node, node == 2);
+  }
+  const WallTime end_time = cluster.run_until_archived();
+  EXPECT_EQ(cluster.plan_replay({creation_time, end_time}).schemas.size(), 1);
+  EXPECT_GT(cluster.count_hits("archive.skipped_old_schema"), 0);
+}
+
 TEST(ArchiveTest, AStallThatFitsTheBuffersOnlyDelaysTheWatermark) {
   ArchiveCluster cluster;
   cluster.set_store_down(true);

@@ -103,6 +103,7 @@ struct Checkpoint {
   WallTime complete_since;         // The end of the last gap.
   QuorumPlacement placement;
   std::set<TableId> restoring_tables;
+  std::uint64_t schema_change_count = 0;  // Orders the last schema among those that nodes have seen.
 };
 
 // What the key of a checkpoint says.

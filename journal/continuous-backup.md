@@ -1,0 +1,35 @@
+# Continuous backup: who copies a write, and when the copies are complete
+
+## Problem
+
+A lost site lost every write since the last backup, and a wrong `DELETE` could be undone only to that backup. The target: every write that was acknowledged over a minute ago is in the
+store, across moves, splits, schema changes and the loss of a node, for under 10% of the peak. [The protocol](../docs/internals/continuous-backup.md) describes what was built.
+
+## Who copies a write
+
+| Option | Bytes | Why or why not |
+|---|---|---|
+| The coordinator | 1 copy | Its crash loses seconds of acknowledged writes that every replica still has. Not built |
+| One replica of each tablet | 1 copy | It misses the writes that the other two acknowledged, so it needs the catch-up's bookkeeping, and a handover in each move. Not built |
+| The commit log's files | 3 copies | They have no arrival times, and hold the writes of moves and repairs. A stalled store would pin them and fill the disk. Not built |
+| **Every replica, from memory** | 3 copies | No state moves with a tablet, and a quorum's overlap gives the tolerance. Chosen |
+
+The price is three times the bytes, and a replay that applies each write three times. A crash of a quorum of nodes is a gap although their disks have the writes.
+
+## When an interval is complete
+
+The first idea was "no quorum of nodes has a hole at the same time". That is wrong: a write can reach one replica in the last instant of its hole, and the other in the first instant of a later one.
+So a hole counts for 10 s longer, twice the default request timeout. Counting a stopped node as a hole would then make most rolling restarts a gap, so a shard stores its report at a shutdown
+and its next process continues it. The same object lets two nodes be decommissioned together.
+
+The rule uses the smallest quorum and the racks, not the replicas of each tablet, because the placement during a past interval is gone once the lost nodes' replicas are rebuilt.
+
+A checkpoint lists its segments, so an idle shard writes nothing, and no reader lists the segments, of which 1,280 shards write a million in an hour. The checkpoints are not in the location's catalog:
+a change of that takes several requests, and they need no agreement, because each is true by itself.
+
+A review found that a new leader could publish an older schema than its predecessor, if it had learned of a change late. A standby would then have dropped a table. A checkpoint now has the sum of the
+records' versions, and the leader skips what is older.
+
+## Measurements
+
+MEASUREMENTS
