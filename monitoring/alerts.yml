@@ -116,7 +116,7 @@ groups:
         annotations:
           summary: "The continuous backup lacks writes that are over a minute old. See `tabletdb backup continuous status`."
       - alert: TabletdbContinuousBackupHasNoBase
-        expr: max by (job) (tabletdb_continuous_backup_restorable) == 0
+        expr: min by (job) (tabletdb_continuous_backup_needs_base) == 1
         for: 15m
         labels: {severity: warning}
         annotations:

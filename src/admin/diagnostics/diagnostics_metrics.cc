@@ -192,7 +192,6 @@ Task<> add_backup_age_metrics(MetricWriter& writer, const Command& command) {
   }
 }
 
-// They have no samples while continuous backup is disabled.
 Task<> add_continuous_backup_metrics(MetricWriter& writer, const Command& command) {
   std::optional<archive::StreamStatus> stream;
   if (!command.get_topology()->get_cluster().continuous_backup.empty()) {
@@ -201,16 +200,10 @@ Task<> add_continuous_backup_metrics(MetricWriter& writer, const Command& comman
         co_await rpc.call(rpc.get_local_address(), archive::StatusRequest{}, {.stop = command.stop});
     stream = status.value_or(archive::StatusResponse()).stream;
   }
-  writer.start_family("continuous_backup_lag_seconds", "gauge",
-                      "The age of the watermark of continuous backup.");
-  if (stream) {
-    writer.add_sample(to_seconds(stream->lag));
-  }
-  writer.start_family("continuous_backup_restorable", "gauge",
-                      "1 if a base backup has followed the last gap.");
-  if (stream) {
-    writer.add_sample(stream->progress.earliest_restore_time.has_value());
-  }
+  writer.add_metric("continuous_backup_lag_seconds", stream ? to_seconds(stream->lag) : 0,
+                    "The age of the watermark of the continuous backup; 0 while that is disabled.");
+  writer.add_metric("continuous_backup_needs_base", stream && !stream->progress.earliest_restore_time,
+                    "1 until a base backup has followed the start or the last gap of the continuous backup.");
 }
 
 }  // namespace

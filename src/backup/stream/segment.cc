@@ -15,7 +15,8 @@ constexpr std::uint64_t has_table_flag = 2;
 constexpr std::uint64_t batch_log_flag = 4;
 constexpr int flag_bit_count = 3;
 
-constexpr int block_compression_level = 1;
+// 1.5 times as fast as level 1, for 13% more bytes (journal/continuous-backup.md).
+constexpr int block_compression_level = -3;
 // Above the largest mutation. It bounds the memory that a damaged frame header can claim.
 constexpr std::uint64_t max_block_bytes = gibibyte;
 
