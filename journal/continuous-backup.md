@@ -30,6 +30,25 @@ a change of that takes several requests, and they need no agreement, because eac
 A review found that a new leader could publish an older schema than its predecessor, if it had learned of a change late. A standby would then have dropped a table. A checkpoint now has the sum of the
 records' versions, and the leader skips what is older.
 
+The independent check found three more, on real processes. The history of the schema was only in memory, so after a restart of all nodes a `TRUNCATE` of the last seconds had the time of the restart,
+and a restore into the cluster caused no gap. Reports now say when each node has seen each sum of versions, and which tables were being restored. And a damaged base backup was not replaced.
+
 ## Measurements
 
-MEASUREMENTS
+Three nodes with one shard each, pinned to a core, RF 3, MinIO, and the reference profile at full load for 25 s. The other cores of the machine were busy. Off and on alternate.
+
+| Compression level | Writes/s, off | On | CPU µs for each write, off | On |
+|---|---|---|---|---|
+| 1 | 124,600; 136,300; 132,600 | 108,000; 122,500; 126,300 | 23.6; 21.5; 22.0 | 27.1; 23.2; 23.3 |
+
+That is 5 to 13% of the peak. A profile gave Zstandard up to 5.8% of a node, MD5 for S3 1%, the HTTP thread 1%, and the copy into the block 0.4%. A record of about 95 bytes shrinks to 48.
+
+| Level | Ratio | MB/s, blocks of 64 KiB |
+|---|---|---|
+| 1 | 1.99 | 295 |
+| -1 | 1.89 | 362 |
+| **-3** | 1.76 | 453 |
+| -8 | 1.34 | 750 |
+
+The lag was at most 11.5 s at the peak. At 20,000 writes/s it was 6 to 12 s while a node joined, and 19 s while one was killed. A pause of MinIO for 33 s raised it to 45 s, and neither that, nor a restart of MinIO,
+nor one of all nodes failed a request or left a gap.

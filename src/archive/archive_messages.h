@@ -62,6 +62,13 @@ struct StatusRequest {
   using Response = StatusResponse;
 };
 
+// A node has had this schema since `time`.
+struct SchemaObservation {
+  WallTime time;
+  std::uint64_t change_count = 0;  // The sum of the versions of all keyspaces and tables, also dropped ones.
+  std::set<TableId> restoring_tables;
+};
+
 // What one shard has stored.
 struct ShardReport {
   static constexpr FormatVersion first_format_version = backup::archive_format_version;
@@ -72,7 +79,8 @@ struct ShardReport {
   // Ascending and not adjacent. Every write that the shard has applied in them is in `segments`.
   std::vector<TimeInterval> covered_intervals;
   std::vector<SegmentInfo> segments;
-  std::string error;  // Of the last upload.
+  std::vector<SchemaObservation> observations;  // Of shard 0.
+  std::string error;                            // Of the last upload.
 };
 
 // From the leader to every shard.

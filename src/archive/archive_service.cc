@@ -92,7 +92,8 @@ class ArchiveService::Implementation {
       stream = std::make_unique<Stream>(ArchiveContext{runtime, catalog, rpc, stores, *std::move(settings)});
       replicas.get_admission().set_write_observer(&stream->shipper.emplace(stream->context, shipper_options));
       if (election != nullptr) {
-        stream->publisher.emplace(stream->context, *election);
+        stream->publisher.emplace(stream->context, *election,
+                                  std::bind_front(&SegmentShipper::add_observation, &*stream->shipper));
       }
     }
   }

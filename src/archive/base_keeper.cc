@@ -12,8 +12,8 @@ using backup::BaseBackup;
 using backup::JobRecord;
 using backup::ObjectStore;
 
-// Finds the backups that another cluster has deleted.
-constexpr Duration update_interval = 10min;
+// Finds damage, and the backups that another cluster has deleted.
+constexpr Duration update_interval = 1min;
 // An update that deletes many objects continues in the next one.
 constexpr auto update_timeout = 2min;
 constexpr Duration start_retry_delay = 1min;
@@ -81,7 +81,7 @@ Task<Result<WallTime>> BaseKeeper::ensure_base_backup(WallTime complete_since, s
       context_.runtime.logger.warn("continuous backup: cannot delete all old segments: {}", result.error());
     }
     finished_jobs_ = std::move(finished_jobs);
-    next_update_time_ = context_.get_time() + (result ? update_interval : start_retry_delay);
+    next_update_time_ = context_.get_time() + update_interval;
   }
   std::optional<WallTime> earliest_time;
   for (const BaseBackup& base : base_backups_) {
@@ -151,7 +151,11 @@ Task<Result<>> BaseKeeper::update_base_backups(const std::vector<JobRecord>& job
   base_backups_.clear();
   for (const BaseBackup& base : bases) {
     if (stored_backups.contains(base.id)) {
-      base_backups_.push_back(base);
+      // A damaged one keeps its segments, because the operator can still name it in a restore.
+      if (const auto& summary = catalog.backups.at(base.id).summary;
+          !summary || summary->damaged_file_count == 0) {
+        base_backups_.push_back(base);
+      }
       first_start_time = std::min(first_start_time, base.start_time);
     }
   }

@@ -72,25 +72,37 @@ void add_segments(Checkpoint& checkpoint, const NodeReports& reports) {
   }
 }
 
-// A restore imports files, so the stream lacks the rows of its tables.
-void track_restores(Checkpoint& checkpoint, const backup::SchemaSnapshot& snapshot) {
-  std::set<TableId> restoring_tables;
-  for (const topology::TableRecord& table : snapshot.tables) {
-    if (table.state == topology::TableState::restoring) {
-      restoring_tables.insert(table.schema.id);
-    } else if (checkpoint.restoring_tables.contains(table.schema.id)) {
-      checkpoint.gap_cause =
-          fmt::format("the table {}.{} was restored", table.schema.keyspace, table.schema.name);
+std::vector<SchemaObservation> list_observations(const NodeReports& reports) {
+  std::vector<SchemaObservation> observations;
+  for (const NodeReport& report : reports | std::views::values) {
+    for (const ShardReport& shard : report.shards) {
+      std::ranges::copy(shard.observations, std::back_inserter(observations));
     }
   }
-  checkpoint.restoring_tables = std::move(restoring_tables);
+  return observations;
+}
+
+// A restore imports files, so the stream lacks the rows of its tables.
+void track_restores(Checkpoint& checkpoint, const topology::Topology& topology) {
+  for (const auto& [id, table] : topology.get_tables()) {
+    if (table->state == topology::TableState::restoring) {
+      checkpoint.restoring_tables.insert(id);
+    } else if (checkpoint.restoring_tables.erase(id) > 0 && table->state == topology::TableState::serving) {
+      checkpoint.gap_cause =
+          fmt::format("the table {}.{} was restored", table->schema.keyspace, table->schema.name);
+    }
+  }
 }
 
 }  // namespace
 
 CheckpointPublisher::CheckpointPublisher(const ArchiveContext& context,
-                                         const topology::LeaderElection& election)
-    : context_(context), election_(election), schema_history_(context), tasks_(context.runtime.executor) {
+                                         const topology::LeaderElection& election,
+                                         SchemaHistory::Listener listener)
+    : context_(context),
+      election_(election),
+      schema_history_(context, std::move(listener)),
+      tasks_(context.runtime.executor) {
   tasks_.spawn(record_boundaries(tasks_.get_stop_token()));
   tasks_.spawn(publish_periodically(tasks_.get_stop_token()), SchedulingClass::flush);
   tasks_.spawn(keep_base_backups(tasks_.get_stop_token()));
@@ -150,12 +162,14 @@ Task<Result<>> CheckpointPublisher::publish_checkpoints(std::stop_token stop) {
   // Also after a failure, because the calls tell every node the progress.
   const NodeReports reports = co_await collect_reports(stop);
   CO_RETURN_IF_ERROR(read);
+  const std::vector<SchemaObservation> observations = list_observations(reports);
+  schema_history_.apply_observations(observations);
   while (!stop.stop_requested()) {
     CO_ASSIGN_OR_RETURN(std::optional<Checkpoint> checkpoint, build_checkpoint(reports));
     if (!checkpoint) {
       break;
     }
-    CO_RETURN_IF_ERROR(co_await add_schemas(*checkpoint, stop));
+    CO_RETURN_IF_ERROR(co_await add_schemas(*checkpoint, observations, stop));
     CO_RETURN_IF_ERROR(co_await write_checkpoint(*std::move(checkpoint), stop));
   }
   co_return {};
@@ -296,7 +310,20 @@ Result<std::optional<Checkpoint>> CheckpointPublisher::build_checkpoint(const No
   return checkpoint;
 }
 
-Task<Result<>> CheckpointPublisher::add_schemas(Checkpoint& checkpoint, std::stop_token stop) {
+Task<Result<>> CheckpointPublisher::add_schemas(Checkpoint& checkpoint,
+                                                std::span<const SchemaObservation> observations,
+                                                std::stop_token stop) {
+  for (const SchemaObservation& observation : observations) {
+    if (observation.change_count <= checkpoint.schema_change_count ||
+        observation.time > checkpoint.interval.end || checkpoint.schemas.empty()) {
+      continue;
+    }
+    checkpoint.restoring_tables.insert(observation.restoring_tables.begin(),
+                                       observation.restoring_tables.end());
+    if (schema_history_.has_missed(observation)) {
+      checkpoint.gap_cause = "the schema changed several times just before the leader started";
+    }
+  }
   std::vector<backup::SchemaVersion>& schemas = checkpoint.schemas;
   if (!schemas.empty()) {
     schemas = {{checkpoint.interval.start, schemas.back().key}};
@@ -304,15 +331,13 @@ Task<Result<>> CheckpointPublisher::add_schemas(Checkpoint& checkpoint, std::sto
   const std::vector<SchemaHistory::Change> changes = schema_history_.list_changes(checkpoint.interval);
   for (const SchemaHistory::Change& change : changes) {
     // The previous leader has seen a later schema sooner than this node. The last change follows a refresh.
-    const std::uint64_t change_count = count_schema_changes(*change.topology);
-    if (change_count < checkpoint.schema_change_count && &change != &changes.back()) {
+    if (change.change_count < checkpoint.schema_change_count && &change != &changes.back()) {
       context_.runtime.sync_points.mark("archive.skipped_old_schema");
       continue;
     }
-    checkpoint.schema_change_count = change_count;
-    const backup::SchemaSnapshot snapshot = create_schema_snapshot(*change.topology);
-    track_restores(checkpoint, snapshot);
-    const Bytes contents = encode_stored(snapshot);
+    checkpoint.schema_change_count = change.change_count;
+    track_restores(checkpoint, *change.topology);
+    const Bytes contents = encode_stored(create_schema_snapshot(*change.topology));
     const XXH128_hash_t hash = XXH3_128bits(contents.data(), contents.size());
     const std::string key = fmt::format(
         "{}/{:016x}{:016x}", get_stream_directory(context_.settings.id, "schemas"), hash.high64, hash.low64);
@@ -385,8 +410,7 @@ Task<> CheckpointPublisher::keep_base_backups(std::stop_token stop) {
     const WallTime complete_since = newest_checkpoint_->complete_since;
     const Result<WallTime> earliest_time = co_await keeper.ensure_base_backup(complete_since, stop);
     base_message_ = earliest_time ? "" : earliest_time.error().message;
-    if (earliest_time && complete_since == newest_checkpoint_->complete_since &&
-        *earliest_time <= progress_.watermark_time) {
+    if (earliest_time && complete_since == newest_checkpoint_->complete_since) {
       progress_.earliest_restore_time = *earliest_time;
     } else if (!earliest_time && earliest_time.error().code == ErrorCode::not_found) {
       progress_.earliest_restore_time.reset();

@@ -13,7 +13,8 @@ namespace tabletdb::archive {
 class CheckpointPublisher {
  public:
   // Starts its tasks.
-  CheckpointPublisher(const ArchiveContext& context, const topology::LeaderElection& election);
+  CheckpointPublisher(const ArchiveContext& context, const topology::LeaderElection& election,
+                      SchemaHistory::Listener listener);
   Task<> close() { return tasks_.close(); }
 
   // What the leader has sent to this node.
@@ -30,7 +31,8 @@ class CheckpointPublisher {
   Task<NodeReport> collect_report(topology::NodeRecord node, std::stop_token stop);
   // Fails with the reason why the next boundary cannot be decided yet. Returns nothing if that is normal.
   [[nodiscard]] Result<std::optional<backup::Checkpoint>> build_checkpoint(const NodeReports& reports) const;
-  Task<Result<>> add_schemas(backup::Checkpoint& checkpoint, std::stop_token stop);
+  Task<Result<>> add_schemas(backup::Checkpoint& checkpoint, std::span<const SchemaObservation> observations,
+                             std::stop_token stop);
   Task<Result<>> write_checkpoint(backup::Checkpoint checkpoint, std::stop_token stop);
   void set_newest_checkpoint(backup::Checkpoint checkpoint);
   Task<> keep_base_backups(std::stop_token stop);

@@ -8,11 +8,28 @@ namespace {
 
 // Beyond it, the newest changes are joined.
 constexpr std::size_t max_change_count = 4096;
+// One statement can change its records in several steps.
+constexpr auto max_statement_duration = 250ms;
+
+SchemaObservation observe_schema(const topology::Topology& topology, WallTime time) {
+  SchemaObservation observation{time};
+  for (const topology::KeyspaceRecord& keyspace : topology.list_keyspace_records()) {
+    observation.change_count += keyspace.version;
+  }
+  for (const auto& [id, table] : topology.get_tables()) {
+    observation.change_count += table->version;
+    if (table->state == topology::TableState::restoring) {
+      observation.restoring_tables.insert(id);
+    }
+  }
+  return observation;
+}
 
 }  // namespace
 
-SchemaHistory::SchemaHistory(const ArchiveContext& context)
+SchemaHistory::SchemaHistory(const ArchiveContext& context, Listener listener)
     : context_(context),
+      listener_(std::move(listener)),
       subscription_(context.catalog.get_view().subscribe([this](const topology::TopologyUpdate& update) {
         if (update.cluster || !update.keyspaces.empty() || !update.tables.empty()) {
           add_change();
@@ -29,7 +46,30 @@ void SchemaHistory::add_change() {
   if (changes_.size() >= max_change_count) {
     changes_.pop_back();
   }
-  changes_.push_back({time, context_.get_topology()});
+  SchemaObservation observation = observe_schema(*context_.get_topology(), time);
+  changes_.push_back({time, context_.get_topology(), observation.change_count});
+  if (now.is_synchronized) {
+    listener_(std::move(observation));
+  }
+}
+
+void SchemaHistory::apply_observations(std::span<const SchemaObservation> observations) {
+  for (const SchemaObservation& observation : observations) {
+    // Later changes with the same count are those of roles.
+    auto end = std::ranges::lower_bound(changes_, observation.change_count, {}, &Change::change_count);
+    if (end != changes_.end() && end->change_count == observation.change_count) {
+      ++end;
+    }
+    for (Change& change : std::ranges::subrange(changes_.begin(), end)) {
+      change.time = std::min(change.time, observation.time);
+    }
+  }
+}
+
+bool SchemaHistory::has_missed(const SchemaObservation& observation) const {
+  const Change& first = changes_.front();
+  return observation.change_count < first.change_count &&
+         observation.time + max_statement_duration < first.time;
 }
 
 void SchemaHistory::limit_times(WallTime time) {
@@ -54,20 +94,9 @@ std::vector<SchemaHistory::Change> SchemaHistory::list_changes(TimeInterval inte
     if (!changes.empty() && changes.back().time == time) {
       changes.pop_back();
     }
-    changes.push_back({time, change.topology});
+    changes.push_back({time, change.topology, change.change_count});
   }
   return changes;
-}
-
-std::uint64_t count_schema_changes(const topology::Topology& topology) {
-  std::uint64_t count = topology.get_cluster().version;
-  for (const topology::KeyspaceRecord& keyspace : topology.list_keyspace_records()) {
-    count += keyspace.version;
-  }
-  for (const topology::TablePointer& table : topology.get_tables() | std::views::values) {
-    count += table->version;
-  }
-  return count;
 }
 
 backup::SchemaSnapshot create_schema_snapshot(const topology::Topology& topology) {

@@ -13,10 +13,17 @@ class SchemaHistory {
   struct Change {
     WallTime time;
     std::shared_ptr<const topology::Topology> topology;
+    std::uint64_t change_count = 0;  // See SchemaObservation.
   };
 
-  explicit SchemaHistory(const ArchiveContext& context);
+  using Listener = std::function<void(SchemaObservation)>;
 
+  SchemaHistory(const ArchiveContext& context, Listener listener);
+
+  // Dates each change by the first node that has seen it, for example while this one was down.
+  void apply_observations(std::span<const SchemaObservation> observations);
+  // True if `observation` was in effect before this node's first schema, for more than an instant.
+  [[nodiscard]] bool has_missed(const SchemaObservation& observation) const;
   // Call after a refresh of the schema that began at `time`: any change that it has found may be that old.
   void limit_times(WallTime time);
   // Keeps the change that is in effect at `time`.
@@ -28,12 +35,11 @@ class SchemaHistory {
   void add_change();
 
   const ArchiveContext& context_;
+  Listener listener_;
   std::deque<Change> changes_;
   topology::TopologyView::Subscription subscription_;
 };
 
-// The sum of the versions of the records, also of the dropped ones. It grows with every change.
-[[nodiscard]] std::uint64_t count_schema_changes(const topology::Topology& topology);
 [[nodiscard]] backup::SchemaSnapshot create_schema_snapshot(const topology::Topology& topology);
 
 }  // namespace tabletdb::archive

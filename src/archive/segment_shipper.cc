@@ -246,6 +246,7 @@ Task<Result<>> SegmentShipper::continue_previous_report(std::stop_token stop) {
     co_return std::unexpected(std::move(previous).error());
   }
   if (previous && is_next_boot(previous->boot, options_.boot)) {
+    std::ranges::move(report_.observations, std::back_inserter(previous->observations));
     report_ = *std::move(previous);
     report_.boot = options_.boot;
     follows_report_ = true;
@@ -289,7 +290,15 @@ void SegmentShipper::add_to_report(const Segment& segment, std::string key) {
   }
 }
 
+void SegmentShipper::add_observation(SchemaObservation observation) {
+  if (report_.observations.size() < max_report_entry_count) {
+    report_.observations.push_back(std::move(observation));
+  }
+}
+
 void SegmentShipper::forget_until(WallTime time) {
+  std::erase_if(report_.observations,
+                [&](const SchemaObservation& observation) { return observation.time <= time; });
   std::erase_if(report_.segments,
                 [&](const SegmentInfo& segment) { return segment.max_arrival_time <= time; });
   std::erase_if(report_.covered_intervals,

@@ -31,6 +31,7 @@ class SegmentShipper final : public replica::WriteObserver {
   void begin_writes() override;
   void add_write(TableId table, messages::WriteOrigin origin, BytesView partition) override;
 
+  void add_observation(SchemaObservation observation);
   [[nodiscard]] const ShardReport& get_report() const { return report_; }
   // Removes the earlier intervals and segments from the report.
   void forget_until(WallTime time);

@@ -37,6 +37,20 @@ void expect_recovery_from_gap(ArchiveCluster& cluster, WallTime time) {
   cluster.expect_all_rows_archived();
 }
 
+bool has_table(ArchiveCluster& cluster, TableId table, WallTime time) {
+  const std::string key = cluster.plan_replay({time - 1us, time}).schemas.back().key;
+  const auto snapshot = cluster.use_store([&](backup::ObjectStore& store) {
+    return backup::read_archive_object<backup::SchemaSnapshot>(store, key, {});
+  });
+  return std::ranges::contains(snapshot.tables, table, [](const auto& record) { return record.schema.id; });
+}
+
+void restart_only_node(ArchiveCluster& cluster) {
+  cluster.stop_node(0);
+  cluster.run_for(5s);
+  cluster.restart_node(0);
+}
+
 class ArchiveSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ArchiveSeedTest, testing::Values(1, 2, 3, 4));
@@ -156,16 +170,42 @@ TEST(ArchiveTest, HasTheSchemaOfEachTime) {
   const WallTime after_drop = get_next_time();
   cluster.run_until_archived();
 
-  const auto has_table = [&](WallTime time) {
-    const std::string key = cluster.plan_replay({cluster.start_time, time}).schemas.back().key;
-    const auto snapshot = cluster.use_store([&](backup::ObjectStore& store) {
-      return backup::read_archive_object<backup::SchemaSnapshot>(store, key, {});
-    });
-    return std::ranges::contains(snapshot.tables, table, [](const auto& record) { return record.schema.id; });
-  };
-  EXPECT_FALSE(has_table(before_creation));
-  EXPECT_TRUE(has_table(before_drop));
-  EXPECT_FALSE(has_table(after_drop));
+  EXPECT_FALSE(has_table(cluster, table, before_creation));
+  EXPECT_TRUE(has_table(cluster, table, before_drop));
+  EXPECT_FALSE(has_table(cluster, table, after_drop));
+}
+
+TEST(ArchiveTest, ASchemaChangeJustBeforeARestartKeepsItsTime) {
+  ArchiveCluster cluster({.node_count = 1}, 1);
+  const WallTime before_creation = cluster.get_wall_time() - 10ms;
+  const TableId table = cluster.create_table("other", 1, 1).id;
+  const WallTime after_creation = cluster.get_wall_time() + 10ms;
+  restart_only_node(cluster);
+  cluster.expect_all_rows_archived();
+  EXPECT_FALSE(has_table(cluster, table, before_creation));
+  EXPECT_TRUE(has_table(cluster, table, after_creation));
+}
+
+TEST(ArchiveTest, ASchemaThatNoLeaderHasPublishedIsAGap) {
+  ArchiveCluster cluster({.node_count = 1}, 1);
+  const WallTime time = cluster.get_wall_time();
+  const TableId table = cluster.create_table("other", 1, 1).id;
+  cluster.run_for(500ms);
+  require(cluster.run([&](server::Shard& shard) { return shard.catalog->drop_table(table, {}); }));
+  restart_only_node(cluster);
+  expect_recovery_from_gap(cluster, time);
+}
+
+TEST(ArchiveTest, ARestoreJustBeforeARestartIsAGap) {
+  ArchiveCluster cluster({.node_count = 1}, 1);
+  const WallTime time = cluster.get_wall_time();
+  cluster.hold_everywhere("archive.before_upload");
+  cluster.write_new_rows(10, 100);
+  cluster.expect_complete(cluster.start_restore());
+  cluster.release_everywhere("archive.before_upload");
+  restart_only_node(cluster);
+  expect_recovery_from_gap(cluster, time);
+  EXPECT_THAT(cluster.get_status().progress.last_gap_cause, HasSubstr("restored.events was restored"));
 }
 
 TEST(ArchiveTest, ALeaderThatHasLearnedOfATableLatePublishesNoSchemaWithoutIt) {
@@ -299,6 +339,20 @@ TEST(ArchiveTest, ReplacesADeletedBaseBackup) {
   cluster.run_for(30s);
   ASSERT_EQ(cluster.list_bases().size(), 1);
   EXPECT_NE(cluster.list_bases().front().id, base);
+}
+
+TEST(ArchiveTest, ReplacesADamagedBaseBackup) {
+  ArchiveCluster cluster;
+  const BackupId first_base = cluster.list_bases().at(0).id;
+  cluster.write_new_rows(10, 100);
+  const BackupId base = cluster.expect_complete(cluster.start_backup()).id;
+  cluster.expect_complete(cluster.start_deletion(first_base));
+  cluster.get_store_disk().flip_bit(*cluster.list_newest_object_paths().begin(), 10);
+  EXPECT_EQ(cluster.verify_backup(base).state, backup::JobState::failed);
+  cluster.run_for(90s);
+  const auto bases = cluster.list_bases();
+  ASSERT_EQ(bases.size(), 2);
+  EXPECT_EQ(cluster.verify_backup(bases.back().id).state, backup::JobState::complete);
 }
 
 TEST(ArchiveTest, AStreamWithoutTablesIsCompleteFromItsStart) {
