@@ -35,7 +35,8 @@ class Standby : public ReplayFixture {
     return record;
   }
 
-  static constexpr std::string_view insert = "INSERT INTO test_rf3.events (key, position) VALUES (-1, 0)";
+  static constexpr std::string_view insert =
+      "INSERT INTO test_rf3.events (key, position, value) VALUES (-1, 0, 0x00)";
 };
 
 TEST_F(Standby, FollowsRowsAndSchemaChanges) {

@@ -203,12 +203,14 @@ Task<Result<>> end_standby_restore(BackupContext& context, JobRecord job, std::s
 }
 
 Task<> follow_primary(BackupContext& context, std::stop_token stop) {
-  bool has_more = false;
-  while (has_more || co_await sleep_for(standby_poll_interval, stop)) {
-    has_more = false;
+  while (!stop.stop_requested()) {
+    bool has_more = false;
     if (const auto standby = context.get_topology()->get_cluster().standby; is_following(standby)) {
       StandbyStep step(context, *standby, stop);
       has_more = co_await step.run();
+    }
+    if (!has_more) {
+      co_await sleep_for(standby_poll_interval, stop);
     }
   }
 }
