@@ -78,8 +78,10 @@ Result<std::optional<WallTime>> parse_recovery_time(const std::string& text) {
   }
   std::istringstream input(text.ends_with('Z') ? text.substr(0, text.size() - 1) + "+00:00" : text);
   WallTime time;
-  std::chrono::from_stream(input, "%FT%T%Ez", time);
-  if (input.fail() || input.peek() != std::istringstream::traits_type::eof()) {
+  std::chrono::minutes offset{};
+  std::chrono::from_stream(input, "%FT%T%Ez", time, static_cast<std::string*>(nullptr), &offset);
+  if (input.fail() || std::chrono::abs(offset) >= 24h ||
+      input.peek() != std::istringstream::traits_type::eof()) {
     return make_error(ErrorCode::invalid_argument,
                       "argument 'time' is '{}', but must be 'latest' or a time with its zone and at most 6 "
                       "decimals, as in 2026-01-31T14:05:00Z or 2026-01-31T15:05:00.25+01:00",
@@ -124,6 +126,7 @@ CommandResult start_restore(const Command& command) {
 CommandResult start_standby(const Command& command) {
   backup::StartRecoveryRequest request{.is_standby = true};
   CO_ASSIGN_OR_RETURN(request.restore.location, command.get_string("location"));
+  CO_ASSIGN_OR_RETURN(request.restore.backup, get_optional_id(command, "backup"));
   co_return co_await call_backup_service(command, std::move(request));
 }
 

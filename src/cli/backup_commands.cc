@@ -65,7 +65,8 @@ void add_standby_commands(CLI::App& app, Invocation& invocation) {
                   "Restore a continuous backup into an empty cluster, and follow it", follow_job("standby"),
                   format_fields)
       .add_location()
-      .add_detach_flag();
+      .add_detach_flag()
+      .add_argument("--backup", "Base backup id [the newest]");
   OperatorCommand(app, invocation, "promote", "Replay the rest of the continuous backup, and take writes",
                   run_promotion, format_promotion)
       .add_flag("--force", "Without replaying the rest; for a store that is lost too");

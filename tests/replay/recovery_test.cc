@@ -121,6 +121,25 @@ TEST_F(Recovery, SkipsAColumnThatTheSchemaOfTheCutLacks) {
               testing::AllOf(HasSubstr("kept"), Not(HasSubstr(later_cell.value))));
 }
 
+TEST_F(Recovery, NeverTakesTheHistoryOfAnotherClusterByAccident) {
+  primary.write_new_rows(10, 100);
+  ship_store();
+  const StreamInfo other{StreamId{1, 1}, ClusterId{1, 1}, primary.start_time};
+  const BaseBackup own_base = primary.list_bases().at(0);
+  BaseBackup other_base = own_base;
+  other_base.end_time += 1s;
+  primary.use_store([&](ObjectStore& store) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(
+        co_await write_archive_object(store, fmt::format("{}/other", streams_directory), other, {}));
+    co_return co_await write_archive_object(store, get_stream_directory(other.id, "bases") + "/other",
+                                            other_base, {});
+  });
+  copy_new_objects();
+  EXPECT_THAT(get_error_message(start_recovery(second, std::nullopt)), HasSubstr("several clusters"));
+  primary.expect_complete(require(start_recovery(primary, std::nullopt, {.target_keyspace = "own"})).id);
+  EXPECT_TRUE(primary.read_table("own", "events") == primary.rows);
+}
+
 TEST_F(Recovery, RefusesATimeThatItLacksAndNamesThoseThatItHas) {
   EXPECT_THAT(get_error_message(start_recovery(second, std::nullopt)), HasSubstr("no continuous backup"));
   primary.write_new_rows(10, 100);

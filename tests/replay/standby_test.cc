@@ -84,6 +84,20 @@ TEST_F(Standby, RefusesChangesAndMarksReadsUntilItIsPromoted) {
   run_statements(second, {std::string(insert)});
 }
 
+TEST_F(Standby, LosesNoWriteInAPlannedSwitchover) {
+  start_standby();
+  wait_for_replay();
+  primary.write_new_rows(20, 100);
+  second.get_simulation().run_for(1s);
+  while (require(second.call_operator(PromoteRequest{})).state != StandbyState::promoted) {
+    ASSERT_LT(second.get_time(), primary.get_time() + 1min);
+    second.get_simulation().run_for(1s);
+    primary.run_for(1s);
+    copy_new_objects();
+  }
+  EXPECT_TRUE(second.read_table("test_rf3", "events") == primary.rows);
+}
+
 TEST_F(Standby, StopsAtAGapAndCanBePromotedThere) {
   start_standby();
   primary.write_new_rows(20, 100);

@@ -1204,6 +1204,7 @@ paths:
               required: [location]
               properties:
                 location: *location
+                backup: *id
       responses:
         default: *error
         "200":

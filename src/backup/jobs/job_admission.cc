@@ -292,7 +292,9 @@ Task<Result<JobStatus>> admit_restore(BackupContext& context, StartRestoreReques
   const StopScope check_scope(context.runtime.executor, call.stop, get_check_deadline(call));
   const std::stop_token stop = check_scope.get_token();
   if (recovery) {
-    CO_RETURN_IF_ERROR(describe_location_error(co_await select_recovery_point(*store, *recovery, job, stop)));
+    const ClusterId cluster = context.get_topology()->get_cluster().id;
+    CO_RETURN_IF_ERROR(
+        describe_location_error(co_await select_recovery_point(*store, cluster, *recovery, job, stop)));
   }
   CO_ASSIGN_OR_RETURN(BackupManifest manifest,
                       co_await select_backup(context, *store, request.backup, job, stop));

@@ -16,6 +16,7 @@ constexpr Duration first_base_poll_interval = 1s;
 
 struct StoredBase {
   StreamId stream;
+  ClusterId cluster;
   BaseBackup backup;
   std::string manifest_key;
 };
@@ -45,7 +46,7 @@ Task<Result<std::vector<StoredBase>>> list_stored_bases(ObjectStore& store, std:
       }
       const bool is_damaged = entry->second.summary && entry->second.summary->damaged_file_count > 0;
       if (backup ? backup == base.id : !is_damaged) {
-        bases.push_back({stream.id, base, entry->second.manifest_key});
+        bases.push_back({stream.id, stream.cluster, base, entry->second.manifest_key});
       }
     }
   }
@@ -56,6 +57,26 @@ Task<Result<std::vector<StoredBase>>> list_stored_bases(ObjectStore& store, std:
   }
   std::ranges::stable_sort(bases, {}, [](const StoredBase& base) { return base.backup.end_time; });
   co_return bases;
+}
+
+// A restore prefers the cluster's own history, and a standby that of another.
+Result<> keep_one_cluster(std::vector<StoredBase>& bases, ClusterId local_cluster, bool is_standby) {
+  const auto is_preferred = [&](const StoredBase& base) {
+    return (base.cluster == local_cluster) != is_standby;
+  };
+  if (std::ranges::any_of(bases, is_preferred)) {
+    std::erase_if(bases, std::not_fn(is_preferred));
+  }
+  const StoredBase& newest = bases.back();
+  for (const StoredBase& base : bases | std::views::reverse) {
+    if (base.cluster != newest.cluster) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the location has continuous backups of several clusters, so name a base backup with "
+                        "--backup: the newest of cluster {} is {}, and that of cluster {} is {}",
+                        newest.cluster, newest.backup.id, base.cluster, base.backup.id);
+    }
+  }
+  return {};
 }
 
 Task<Result<StreamReach>> find_reach(ObjectStore& store, const StoredBase& base, std::stop_token stop) {
@@ -114,9 +135,11 @@ TableBackup create_empty_table_backup(const topology::Topology& topology, const 
 
 }  // namespace
 
-Task<Result<>> select_recovery_point(ObjectStore& store, const StartRecoveryRequest& request, JobRecord& job,
+Task<Result<>> select_recovery_point(ObjectStore& store, ClusterId local_cluster,
+                                     const StartRecoveryRequest& request, JobRecord& job,
                                      std::stop_token stop) {
-  CO_ASSIGN_OR_RETURN(const auto bases, co_await list_stored_bases(store, request.restore.backup, stop));
+  CO_ASSIGN_OR_RETURN(auto bases, co_await list_stored_bases(store, request.restore.backup, stop));
+  CO_RETURN_IF_ERROR(keep_one_cluster(bases, local_cluster, request.is_standby));
   if (!request.time && bases.size() == 1) {
     CO_RETURN_IF_ERROR(co_await wait_for_first_base(store, bases.front(), stop));
   }

@@ -10,7 +10,8 @@ class RunningJob;
 
 // Sets the job's base backup and its `recovery_point`. If the time cannot be restored, the error names an
 // interval that can.
-Task<Result<>> select_recovery_point(ObjectStore& store, const StartRecoveryRequest& request, JobRecord& job,
+Task<Result<>> select_recovery_point(ObjectStore& store, ClusterId local_cluster,
+                                     const StartRecoveryRequest& request, JobRecord& job,
                                      std::stop_token stop);
 
 // Gives the manifest of the base backup the schema and the roles of the point. A later table has no capture.

@@ -14,6 +14,8 @@ using topology::StandbyState;
 
 constexpr Duration standby_poll_interval = 1s;
 constexpr std::chrono::minutes max_checkpoint_delay{1};
+// A primary that has lost a node writes no checkpoint for about 15 s.
+constexpr Duration silent_primary_timeout = 20s;
 constexpr Duration promotion_broadcast_timeout = 2s;
 constexpr std::size_t promotion_broadcast_concurrency = 256;
 
@@ -44,11 +46,18 @@ Task<Result<std::string>> describe_silent_stream(ObjectStore& store, StreamId st
                         format_wall_time(streams.back().start_time));
 }
 
+// What the leader remembers between steps. A primary that still runs has yet to archive its last writes, so a
+// promotion waits until the watermark has passed its start, or has stood still for some time.
+struct PromotionWait {
+  std::optional<WallTime> start_time;
+  TimePoint last_progress_time;
+};
+
 // One step of the replay, from the record as it was before the stream was listed.
 class StandbyStep {
  public:
-  StandbyStep(BackupContext& context, StandbyRecord standby, std::stop_token stop)
-      : context_(context), standby_(std::move(standby)), stop_(std::move(stop)) {}
+  StandbyStep(BackupContext& context, StandbyRecord standby, PromotionWait& wait, std::stop_token stop)
+      : context_(context), standby_(std::move(standby)), wait_(wait), stop_(std::move(stop)) {}
 
   // Returns true if more of the stream can be replayed at once.
   Task<bool> run() {
@@ -82,6 +91,10 @@ class StandbyStep {
     const WallTime start = *standby_.replayed_time;
     CO_ASSIGN_OR_RETURN(const auto store, context_.stores.open_store(standby_.location));
     CO_ASSIGN_OR_RETURN(const auto names, co_await list_checkpoints(*store, stream, start, stop_));
+    if (!names.empty()) {
+      wait_.last_progress_time = context_.get_time();
+    }
+    const bool is_silent = context_.get_time() > wait_.last_progress_time + silent_primary_timeout;
     const WallTime watermark = names.empty() ? start : names.back().interval.end;
     const std::vector<TimeInterval> gaps = find_gaps(names, {start, watermark});
     const WallTime last_complete_time = gaps.empty() ? watermark : gaps.front().start;
@@ -99,7 +112,7 @@ class StandbyStep {
     if (names.empty() && context_.get_wall_time() > start + max_checkpoint_delay) {
       CO_ASSIGN_OR_RETURN(next.message, co_await describe_silent_stream(*store, stream, stop_));
     }
-    if (!has_more && standby_.state == StandbyState::promoting) {
+    if (!has_more && wait_.start_time && (step.end >= *wait_.start_time || is_silent || !gaps.empty())) {
       next.state = StandbyState::promoted;
     }
     co_return has_more;
@@ -127,6 +140,7 @@ class StandbyStep {
 
   BackupContext& context_;
   const StandbyRecord standby_;
+  PromotionWait& wait_;
   std::stop_token stop_;
 };
 
@@ -203,10 +217,15 @@ Task<Result<>> end_standby_restore(BackupContext& context, JobRecord job, std::s
 }
 
 Task<> follow_primary(BackupContext& context, std::stop_token stop) {
+  PromotionWait wait{.last_progress_time = context.get_time()};
   while (!stop.stop_requested()) {
     bool has_more = false;
     if (const auto standby = context.get_topology()->get_cluster().standby; is_following(standby)) {
-      StandbyStep step(context, *standby, stop);
+      wait.start_time =
+          standby->state == StandbyState::promoting
+              ? std::optional(wait.start_time.value_or(context.runtime.cluster_clock.get_upper_bound()))
+              : std::nullopt;
+      StandbyStep step(context, *standby, wait, stop);
       has_more = co_await step.run();
     }
     if (!has_more) {
