@@ -6,6 +6,7 @@
 #include "repair/tablet_sync.h"
 #include "replica/restart_detector.h"
 #include "topology/loss_markers.h"
+#include "topology/purge_time.h"
 
 namespace tabletdb::repair {
 
@@ -18,8 +19,8 @@ constexpr std::size_t max_repair_attempt_count = 3;
 
 // The horizon then lags by at most a tenth of the grace period: three intervals of an hour.
 constexpr std::chrono::seconds min_overlapping_gc_grace = 30h;
-// Covers the time between the arrivals of one write at the replicas of a standby's primary.
-constexpr std::chrono::seconds standby_purge_delay = 60s;
+// Exceeds the time for which a backup takes captures.
+constexpr std::chrono::seconds archived_purge_delay = 10min;
 
 // What a repair publishes once the replicas have been compared and fenced again.
 struct RepairOutcome {
@@ -54,13 +55,14 @@ class RangeRepair {
 
   Task<Result<RepairOutcome>> run() {
     // After this fence, no tombstone from before the horizon can reach a replica except by repair.
+    WallSeconds horizon = get_next_horizon();
     CO_RETURN_IF_ERROR(co_await update_tablets([&](TabletRecord& tablet) {
-      set_next_horizon(tablet);
+      horizon = std::min(horizon, announce_horizon(tablet));
       if (tablet.repair_time == topology::rolled_back_repair_time) {
         rolled_back_ranges_.push_back(tablet.range);
       }
     }));
-    CO_ASSIGN_OR_RETURN(const RepairOutcome outcome, co_await fence_and_sync(get_next_horizon()));
+    CO_ASSIGN_OR_RETURN(const RepairOutcome outcome, co_await fence_and_sync(horizon));
     // After this fence, no read repair or replay can deliver data that it read before the tombstones had
     // spread.
     CO_RETURN_IF_ERROR(co_await update_tablets([](TabletRecord& /*tablet*/) {}));
@@ -188,15 +190,23 @@ class RangeRepair {
     co_return {};
   }
 
-  // A standby has yet to receive the writes that its primary received after the replayed time.
   [[nodiscard]] WallSeconds get_next_horizon() const {
-    WallSeconds time = start_time_;
-    if (const topology::ClusterRecord& cluster = context_.view.get_snapshot()->get_cluster();
-        cluster.is_standby()) {
-      const WallTime replayed_time = cluster.standby->replayed_time.value_or(WallTime());
-      time = std::min(time, std::chrono::floor<std::chrono::seconds>(replayed_time) - standby_purge_delay);
+    return limit_purge_time(context_.view.get_snapshot()->get_cluster(), start_time_) -
+           table_->schema.options.gc_grace;
+  }
+
+  // Returns the horizon that this repair may publish for `tablet`. A restore to a time replays the writes
+  // from shortly before the captures of its base backup, which must still have the tombstones that hide
+  // those. The next horizon makes such writes fail, so with a continuous backup it precedes the purge by one
+  // repair.
+  [[nodiscard]] WallSeconds announce_horizon(TabletRecord& tablet) const {
+    const WallSeconds announced = tablet.next_purge_horizon;
+    const bool is_archived = !context_.view.get_snapshot()->get_cluster().continuous_backup.empty();
+    if (is_archived && announced + archived_purge_delay > get_next_horizon()) {
+      return tablet.purge_horizon;
     }
-    return time - table_->schema.options.gc_grace;
+    set_next_horizon(tablet);
+    return is_archived ? announced : get_next_horizon();
   }
 
   void set_next_horizon(TabletRecord& tablet) const {

@@ -4,6 +4,7 @@
 
 #include "messages/purge_messages.h"
 #include "runtime/task_group.h"
+#include "topology/purge_time.h"
 
 namespace tabletdb::replica {
 
@@ -116,7 +117,8 @@ class VoterLifetimes {
 // A watch could lag behind a raise of the bound, so this reads the record, and takes the time before it.
 Task<Result<Lifetime>> advance_lifetime_horizon(const ReplicaContext& shard, TableId id,
                                                 std::stop_token stop) {
-  const WallSeconds time = shard.runtime.cluster_clock.get_lower_bound_seconds();
+  const WallSeconds time = limit_purge_time(shard.get_topology().get_cluster(),
+                                            shard.runtime.cluster_clock.get_lower_bound_seconds());
   CO_ASSIGN_OR_RETURN(const topology::TablePointer table, co_await shard.catalog.refresh_table(id, stop));
   // A restore of etcd can have lost the raise that admitted a stored write.
   VoterLifetimes voters(shard, *table);

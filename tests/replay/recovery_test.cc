@@ -140,6 +140,20 @@ TEST_F(Recovery, NeverTakesTheHistoryOfAnotherClusterByAccident) {
   EXPECT_TRUE(primary.read_table("own", "events") == primary.rows);
 }
 
+// Otherwise a replay could have an accepted write, and its base backup lack the tombstone that hides it.
+TEST_F(Recovery, SourcePurgesATombstoneOnlyLongAfterItRefusesTheWritesThatItHides) {
+  run_statements(primary, {"ALTER TABLE test_rf3.events WITH gc_grace_seconds = 600"});
+  std::vector<topology::TabletRecord> history;
+  for (int minute = 0; minute < 45; ++minute) {
+    history.push_back(primary.list_tablets(primary.schema.id).front());
+    primary.run_for(1min);
+  }
+  for (const auto& [earlier, later] : std::views::zip(history, history | std::views::drop(9))) {
+    EXPECT_LE(later.purge_horizon, earlier.next_purge_horizon);
+  }
+  EXPECT_GT(history.back().purge_horizon, primary.start_time);
+}
+
 TEST_F(Recovery, RefusesATimeThatItLacksAndNamesThoseThatItHas) {
   EXPECT_THAT(get_error_message(start_recovery(second, std::nullopt)), HasSubstr("no continuous backup"));
   primary.write_new_rows(10, 100);

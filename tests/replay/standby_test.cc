@@ -172,6 +172,28 @@ TEST_F(Standby, KeepsATombstoneUntilItHasTheWritesThatItHides) {
   EXPECT_EQ(second.read_table("test_rf3", "events").size(), 0);
 }
 
+TEST_F(Standby, KeepsAnExpiredKeyUntilItHasTheWritesThatItHides) {
+  start_standby();
+  const Timestamp timestamp = primary.get_wall_time().time_since_epoch().count();
+  run_statements(primary, {keyspace_history[0][0],
+                           "CREATE TABLE k.b (p int PRIMARY KEY, v text) WITH default_time_to_live = 60",
+                           "INSERT INTO k.b (p, v) VALUES (1, 'newer')"});
+  wait_for_replay();
+  run_statements(primary,
+                 {fmt::format("INSERT INTO k.b (p, v) VALUES (1, 'hidden') USING TIMESTAMP {} AND TTL 86400",
+                              timestamp)});
+  second.get_simulation().run_for(10min);
+  second.flush_all_replicas();
+  const TableId table = second.get_shard(0).view.get_snapshot()->find_table("k", "b")->schema.id;
+  for (const topology::TabletRecord& tablet : second.list_tablets(table)) {
+    for (std::size_t slot = 0; slot < tablet.replicas.size(); ++slot) {
+      second.compact_replica(tablet, slot);
+    }
+  }
+  wait_for_replay();
+  EXPECT_THAT(try_statement(second, "SELECT * FROM k.b").value(), Not(HasSubstr("hidden")));
+}
+
 class SmallStandby : public Standby {
  protected:
   SmallStandby() : Standby(1, 1) {}
