@@ -16,7 +16,6 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 - On one machine, relief misses 1.10 times the floor ([relief-timeline](relief-timeline.md)).
 - The `dense` variant takes 7 to 9 times the floor, bound by the CPU. Write amplification at 96% full is 65 on the untuned schema.
 - Not built: a budget for the outbound link, continuous backup and the standby cluster.
-- `make soak-upgrade` has never run. It builds its old binary from the commit that froze version 3, which lacks two later fixes, so set `OLD_COMMIT` to "Keep an old binary from freezing an upgraded cluster". Version 4 is not frozen.
 - The short fault run lacks its 40 runs under ASan. A whole run of CI took 34 minutes, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
 - Read, not run: about 32 reads that wait for tablets without a quorum can delay that client's other reads. A scan that waits for its turn has no deadline, and keeps the requests behind it from being shed.
 - The cluster simulator still deletes no backup, and never runs overlapping repairs.
@@ -170,7 +169,7 @@ See [rolling-upgrades](rolling-upgrades.md).
 - The frozen description of a version does not cover a changed meaning, a new etcd key of an existing type, the framing of `records-N` and `positions`, or SSTable columns that Zstandard compresses.
 - `identity`, `positions`, the backup catalog, SSTables and the log have no check at run time against writing data of too new a version.
 - A node does not refuse a cluster whose version is too old for it. The first release that drops version 3 must add that check.
-- `make soak-upgrade` has no recorded run, so the upgrade was tested only between two links of one commit. Version 3 has no archive of stored data.
+- The archive of version 4 has no unfinished Paxos round, no standby, and no continuous backup that is still enabled. The segments of a continuous backup have no sample in `version-4.txt`.
 
 ## Isolation
 

@@ -55,3 +55,11 @@ edits the frozen file. Enumerators come from the compiler's function signature, 
 Not covered: a field whose meaning changes, a new etcd key of an existing type, the framing of `records-N` and `positions`, and SSTable columns that
 Zstandard compresses, whose bytes depend on the library's version. `make soak-upgrade` runs a really older binary for those.
 `tabletdb_previous` has the new code with a lower limit, so it finds a missing gate, but not a changed meaning.
+
+## The upgrade from an earlier commit
+
+The earliest commit that can serve as the old binary is the one that froze version 3. The commit that added rolling upgrades cannot: unconfirmed replicas and the metadata quorum added calls and fields
+to version 3 after it and before the freeze, so the two disagree on what that version is. That was read from the diff, and not run.
+
+`tools.upgrade --nodes 6 --rate 1200` passed from that commit at the first attempt, without and with `--crashes`. The run without crashes had 13 restarts, 194 moves on request, two restored backups, and 99,875 requests of which none failed.
+The old binary lacks three later fixes that the scenario does not reach: `clients` fails before the finalization, and an old binary that starts after it can wait for ever or freeze the metadata.

@@ -15,9 +15,12 @@ from tools.format_fixture.features import EMPTY_KEYSPACE, PARTS_TABLE, PASSWORD,
 from tools.format_fixture.rows import KEYSPACE, MAX_TTL_SECONDS
 from tools.support.local_cluster import BINARY, REPOSITORY, LocalCluster, run_json_command, wait_until
 
+VERSION_2_TABLES = {"cargo", "positions", "altered", "readings", "expired", "truncated", PARTS_TABLE}
 TABLES_BY_FORMAT_VERSION = {
     1: {"cargo", "positions"},
-    2: {"cargo", "positions", "altered", "readings", "expired", "truncated", PARTS_TABLE},
+    2: VERSION_2_TABLES,
+    3: VERSION_2_TABLES,
+    4: VERSION_2_TABLES | {"versions", "counters"},
 }
 
 
@@ -73,6 +76,13 @@ def assert_version_2_roles(cluster):
             session.execute(f"DELETE FROM {KEYSPACE}.cargo WHERE k = -1")
 
 
+def assert_transactions_continue(session):
+    condition = "WHERE k = 1 AND c = 0"
+    for table, assignment in (("versions", f"4 {condition} IF v = 3"), ("counters", f"v + 1 {condition}")):
+        session.execute(f"UPDATE {KEYSPACE}.{table} SET v = {assignment}")
+        assert read_rows(session, table)[1] == {"k": 1, "c": 0, "v": 4}
+
+
 def assert_contents(session, rows_file, format_version):
     tables = json.loads(rows_file.read_text())
     assert tables.keys() == TABLES_BY_FORMAT_VERSION[format_version]
@@ -97,17 +107,18 @@ def test_stored_cluster_has_every_row_also_after_moves_and_compaction(directory,
             if format_version >= 2:
                 assert_version_2_roles(cluster)
                 assert cluster.run("backup", "schedule", "show")["schedule"]["tables"] == [SCHEDULED_TABLE]
-                assert [job["state"] for job in cluster.run("backup", "status")["backups"]].count(
-                    "complete"
-                ) == 2
+                states = [job["state"] for job in cluster.run("backup", "status")["backups"]]
+                assert states.count("complete") == (3 if format_version >= 4 else 2)
             cluster.run("compaction", "resume")
             cluster.run("balancer", "resume")
             cluster.add_nodes(1)
             cluster.run("wait")
-            assert cluster.run("upgrade", "finalize")["previous_version"] == 3
+            assert cluster.run("upgrade", "finalize")["previous_version"] == max(format_version, 3)
             for command in ("flush", "compact"):
                 cluster.run(command)
             assert_contents(session, directory / "cluster-rows.json", format_version)
+            if format_version >= 4:
+                assert_transactions_continue(session)
         # A node that cannot read its directory takes a new id, and the quorum would hide that.
         logs = "".join(node.log_file.read_text() for node in cluster.get_nodes())
         assert "replacing node" not in logs
@@ -147,3 +158,10 @@ def test_stored_backup_restores_every_row(directory, format_version, start_clust
         assert_version_2_roles(cluster)
         cluster.run("restore", directory / "scheduled-backup", "--target-table", "scheduled")
         assert read_rows(session, "scheduled") == read_rows(session, SCHEDULED_TABLE)
+
+
+@pytest.mark.parametrize("format_version", [4])
+def test_stored_continuous_backup_restores_every_row(directory, format_version, start_cluster, connect):
+    cluster = start_cluster()
+    cluster.run("restore", directory / "continuous-backup", "--time", "latest")
+    assert_contents(connect(cluster), directory / "backup-rows.json", format_version)

@@ -1,16 +1,20 @@
 """Writes an archive with the directories of a killed cluster, a backup, and the rows that each must hold."""
 
 import argparse
+import contextlib
 import json
 import shutil
 import tarfile
 import tempfile
+import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from cassandra.cluster import Session
 
 from tools.format_fixture.features import FeatureWriter
 from tools.format_fixture.rows import KEYSPACE, RowWriter
+from tools.format_fixture.transactions import TransactionWriter
 from tools.support.local_cluster import LocalCluster, open_driver_session, wait_until
 
 # Stands for the cluster's directory in the archive's cluster.json.
@@ -20,13 +24,21 @@ SCHEDULED_TABLE = f"{KEYSPACE}.cargo"
 
 def write_contents(cluster: LocalCluster, session: Session, directory: Path) -> None:
     """Leaves compacted and flushed files, a merged tablet, an unfinished split, and rows only in the log."""
-    writer = RowWriter(session)
+    has_version_4 = cluster.run("status")["cluster"]["format"]["active_version"] >= 4
+    writers: list[RowWriter | TransactionWriter] = [RowWriter(session)]
+    if has_version_4:
+        writers.append(TransactionWriter(session))
     features = FeatureWriter(cluster, session)
 
-    def save_rows(name: str) -> None:
-        (directory / name).write_text(json.dumps(writer.get_rows() | features.rows))
+    def write_round() -> None:
+        for writer in writers:
+            writer.write_round()
 
-    writer.write_round()
+    def save_rows(name: str) -> None:
+        tables = {table: rows for writer in writers for table, rows in writer.get_rows().items()}
+        (directory / name).write_text(json.dumps(tables | features.rows))
+
+    write_round()
     session.execute("UPDATE cargo SET dropped = 1 WHERE k = 0 AND c = 1")
     cluster.run("flush")
     cluster.run("compact")
@@ -34,17 +46,35 @@ def write_contents(cluster: LocalCluster, session: Session, directory: Path) -> 
     cluster.run("tablet", "merge", f"{KEYSPACE}.cargo", "2-0")
     cluster.run("wait")
     cluster.run("compaction", "pause")
-    features.write_rows()
-    writer.write_round()
-    with features.repeat_logged_batch():
-        cluster.run("backup", "create", directory / "backup")
+    location = directory / "continuous-backup"
+    with run_continuous_backup(cluster, location) if has_version_4 else contextlib.nullcontext():
+        features.write_rows()
+        write_round()
+        with features.repeat_logged_batch():
+            cluster.run("backup", "create", directory / "backup")
     save_rows("backup-rows.json")
     set_backup_schedule(cluster, directory / "scheduled-backup")
     features.move_tablet()
     cluster.run("tablet", "split", f"{KEYSPACE}.positions", "1-0")
-    writer.write_round()
+    write_round()
     features.kill_nodes_during_logged_batch()
     save_rows("cluster-rows.json")
+
+
+@contextlib.contextmanager
+def run_continuous_backup(cluster: LocalCluster, location: Path) -> Iterator[None]:
+    """Its base backup precedes the body, so only its segments and checkpoints have those changes."""
+
+    def get_progress(name: str) -> float:
+        return cluster.run("backup", "continuous", "status")["stream"]["progress"][name] or 0
+
+    location.mkdir()
+    cluster.run("backup", "continuous", "enable", location)
+    wait_until(lambda: get_progress("earliest_restore_time"), "the base backup is complete")
+    yield
+    end_time = time.time()
+    wait_until(lambda: get_progress("watermark_time") > end_time, "the watermark has passed the last write")
+    cluster.run("backup", "continuous", "disable")
 
 
 def set_backup_schedule(cluster: LocalCluster, location: Path) -> None:
