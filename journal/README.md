@@ -126,6 +126,7 @@ Add each new entry to this page; `tests/integration/test_manual.py` fails otherw
 ### Backup and restore
 
 - [Continuous backup: who copies a write, and when the copies are complete](continuous-backup.md)
+- [Restore to a time, and the standby: one replay for both](replay-and-standby.md)
 - [Backup: captures and completion](backup-captures-and-completion.md)
 - [Backup: what a second capture may contain](backup-snapshot-time.md)
 - [Backup: captures from before and after a purge](backup-purge-horizon.md)

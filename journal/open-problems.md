@@ -15,7 +15,8 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 - The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
 - On one machine, relief misses 1.10 times the floor ([relief-timeline](relief-timeline.md)).
 - The `dense` variant takes 7 to 9 times the floor, bound by the CPU. Write amplification at 96% full is 65 on the untuned schema.
-- Not built: a budget for the outbound link, continuous backup and the standby cluster.
+- Not built: a budget for the outbound link.
+- A standby must be restored again after a gap, and does not follow roles ([replay-and-standby](replay-and-standby.md#what-remains)).
 - The short fault run lacks its 40 runs under ASan. A whole run of CI took 34 minutes, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
 - Read, not run: about 32 reads that wait for tablets without a quorum can delay that client's other reads. A scan that waits for its turn has no deadline, and keeps the requests behind it from being shed.
 - The cluster simulator still deletes no backup, and never runs overlapping repairs.
