@@ -33,6 +33,12 @@ records' versions, and the leader skips what is older.
 The independent check found three more, on real processes. The history of the schema was only in memory, so after a restart of all nodes a `TRUNCATE` of the last seconds had the time of the restart,
 and a restore into the cluster caused no gap. Reports now say when each node has seen each sum of versions, and which tables were being restored. And a damaged base backup was not replaced.
 
+## Not built
+
+- A verification of segments, and a replay that uses the other replicas' copies of a damaged one.
+- Closing a hole from the crashed node's own disk, which would make a power loss of all nodes no gap.
+- A watermark that advances without etcd, and gaps of single tables.
+
 ## Measurements
 
 Three nodes with one shard each, pinned to a core, RF 3, MinIO, and the reference profile at full load for 25 s. The other cores of the machine were busy. Off and on alternate.
@@ -50,5 +56,7 @@ That is 5 to 13% of the peak. A profile gave Zstandard up to 5.8% of a node, MD5
 | **-3** | 1.76 | 453 |
 | -8 | 1.34 | 750 |
 
-The lag was at most 11.5 s at the peak. At 20,000 writes/s it was 6 to 12 s while a node joined, and 19 s while one was killed. A pause of MinIO for 33 s raised it to 45 s, and neither that, nor a restart of MinIO,
+Level -3 is used. Its own series is inconclusive, because builds and tests ran beside it and the last pair overlapped the start of CI: off 126,800; 138,300; 166,900, and on 110,100; 99,600; 65,100.
+
+The lag was at most 16 s at the peak. At 20,000 writes/s it was 6 to 12 s while a node joined, and 19 s while one was killed. A pause of MinIO for 33 s raised it to 45 s, and neither that, nor a restart of MinIO,
 nor one of all nodes failed a request or left a gap.
