@@ -13,7 +13,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 - [The last check](independent-check-digests-scans-restores.md) left one bug open. The scrub of S3 objects
   never reads a file that exceeds the rest of its budget.
 - The independent check on real processes is due for rollbacks of disks and of etcd, and for the disk scheduler. Nobody reviewed the column codecs.
-- On one machine, relief misses 1.10 times the floor ([relief-timeline](relief-timeline.md)).
+- On one machine, relief misses 1.10 times the floor. The variants with faults, the shared disk and a backup need new runs, because the last series failed ([relief-timeline](relief-timeline.md#5fd2969)).
 - The `dense` variant takes 7 to 9 times the floor, bound by the CPU. Write amplification at 96% full is 65 on the untuned schema.
 - Not built: a budget for the outbound link.
 - A standby must be restored again after a gap, and does not follow roles ([replay-and-standby](replay-and-standby.md#what-remains)).

@@ -30,3 +30,15 @@ Single runs with disks of 1 GiB, before the planner's fix.
 | `relief --disk cloud` | 1.31 | 9.4; 10.1; 10.2 | 231 small moves; the start weighs twice as much at this size |
 | `slow-source` | 1.62 | 9.6; 12.4; 12.6 | 254 small moves, and saturated new nodes. The last was not the slow source |
 | `backup-slow-source` | 4.52 | 10.2; 11.3; 35.2 | The slow source. Its moves ended on time, from other voters' files, but the files that the backup holds must cross its own link |
+
+## `5fd2969`
+
+[Three runs](../docs/reference/performance.md#adding-nodes) took 1.13 to 1.15 times the floor, with 63 to 88 small moves before relief, below the share of 96. Nothing was changed for relief on one machine, and the limit above stands.
+The planner had changed since the run with 174 small moves; which change ended that was not examined.
+
+The write p99 of the median second is 2.0 times the steady one, against 1.8 earlier. The model used to count about five seconds before and after the event, in which it read all metrics, and no longer does.
+In a run with `--probes` and the profile `cloud`, the p99 of the disk and of a source's event loop rose 1.8 times, and that of a wake-up on the clients' CPUs 2.5 times. Those CPUs also run the model's devices, so a part of the miss
+is the model's. One run had a worst second of 14.5 times, for an unknown reason.
+
+**A series that failed.** Four of those six runs ended with an error after their measurement, for both releases. So did all nine runs of other variants in between, before their measurement: the backups, the slow source,
+`cloud`, the shared disk, and 65% of the peak with a killed, paused or slow node. The messages were not kept. The errors began with a third `--fill-cache`, after two of 32 GB, so a full disk is the likely cause. It was not confirmed, and the series was not repeated.
