@@ -98,7 +98,88 @@ The two targets seem to conflict. The live client alone keeps most of a core bus
 - A client that was alone protected itself, and then ran with low priority.
 - A connection that was shed read 8 KiB at a time, and answered each read with a packet. It now borrows 64 KiB for each turn. The servers sent 21,000 instead of 26,000 packets/s for each core.
 
+## Failures at 80% of the peak
+
+They had two causes. Three nodes on a busy machine ran at 80% of the peak of their first 10 s, with 5% reads, and were profiled.
+
+| | Seconds 2 to 10 | After a minute |
+|---|---|---|
+| Peak, requests/s | 68,800 | 40,000 to 49,000 |
+| Files for each read on a replica | 0.1 to 0.6 | 2.6 |
+| Reads, percent of the samples, roughly | 6 | 25 |
+| Flushes and compactions, likewise | 7 | 14 |
+
+**The offered rate was above the capacity.** No flush or compaction was behind, and the cores had no idle time. Empty tables have nothing to read or compact. `soak` now takes its peak after 90 s at full load. **It has not run in that form,** so the target is not shown.
+
+**A short backlog was shed.** The first refusals came at a write p99 of 0.56 s. The rule asked how long a connection had been behind, not how far, and 4,000 permits are 0.2 s of work.
+Near the peak, any stall takes over 5 s to drain. `ClientInput` now reads a backlog ahead into 16 MiB, which gives its age.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| The socket's queue length | The receive window closes after a few hundred KB, and the rest is in the client |
+| The client's timestamps | Not every driver sends them, and an application can set its own |
+| A smaller memory charge for waiting permits | Scans release their cost but keep their frames, so 30,000 could begin |
+
+**The price.** A client that limits its requests in flight to under about 100,000 is never refused, only slowed. The load generator is one. At twice the peak it now waits in its own queue and drops what is 5 s late:
+the goodput rose from 0.87 (0.78-0.88) to 0.94 (0.90-0.96), and at five times from 0.78 to 0.96. But the p99, which includes failures, rose from 0.4 and 1.9 s to 5.6 s.
+
+## A slow node among many
+
+On 12 machines at half of their peak, one coordinator lost half of its CPU time to other guests, and its round trips exceeded 100 ms. It shed 0.7% of the cluster's writes, with idle time on its shards, and eight equal clients had
+a p99 of either 0.8 or 5 s there. By the code, the stolen time counted as saturation, and so did background work that filled the idle time. With several clients the limit then fell to 120 writes in all, or 1,200 a second, and whoever had a backlog got low priority.
+
+A shard is now saturated only above 90% busy with 65% in the foreground, system calls included. The floor is 60 writes for each client. The CPU delay counts only while the requests are large: without it, the p99 in
+`ConcurrentScansDelayAnotherClientLittle` rose to 986 ms, against a limit of 600.
+
+**One machine did not reproduce the failure,** with eight clients, syncs of 15 to 30 ms, and a real-time process that took half of one node's core: both versions served every request. So the cause is inferred, and has only unit tests.
+
+## Where the capacity goes beside a backfill
+
+The cores are 94 to 97% busy, so neither idle time nor the floor is the main loss. The live client at 30% of its peak takes 75 to 80% of the cores when it is alone, at 1.6 packets and 0.6 syncs for each request, and priority kept its batches that small.
+Refusing four times the capacity takes another 12 to 17%, mostly in the kernel, and no class was charged for that. This also explains the 3,575 failed live requests, which came back in one of these trials: the live client fell behind, lost its protection after 2 s, and was shed.
+
+Paired trials on a busy machine, with the constants changed every 2 s; the median of three to six samples. The backfill's peak was about 16,500 batches/s.
+
+| Closed-loop backfill | Its batches/s | Live p50; p99, ms |
+|---|---|---|
+| Before | 4,300 | 3.6; 12.1 |
+| **A low slice whenever the other tasks have drained** | 5,600 | 5.1; 12.6 |
+| That, with a floor of 2 MiB | 6,000 | 8.1; 16.4 |
+| That, with slices of 500 µs | 6,200 | 12.4; 26.3 |
+| That, with slices of 1 ms, and background slices that are not preempted | 8,900 | 14.2; 22.8 |
+
+| Backfill that is shed; each row adds to the one above | Its batches/s | Live p50; p99, ms |
+|---|---|---|
+| Its connections read every 260 instead of 52 ms (in another trial, 1,600 against 860 batches/s) | 1,200 | 6.1; 26.2 |
+| Its responses are written with low priority | 1,300 | 5.7; 19.1 |
+| Low priority pays for its system calls | 1,300 | 4.6; 15.0 |
+| **The slice after a drain** | 1,500 | 7.7; 16.2 |
+| Two such slices | 2,000 | 8.7; 15.9 |
+
+Goodput and latency trade against each other along one curve: a write passes five stages, and each waits for a cycle that is long enough to form batches. No point reaches both targets.
+
+`b976fda` and `202851d` alternately on an idle machine, as under Results, with every row read back. No live request failed.
+
+| Figure | Before | After |
+|---|---|---|
+| Backfill: goodput | 0.38; 0.41; 0.37 | 0.41; 0.45; 0.48 |
+| Its write p99 ratio, median second | 11.8; 4.0; 21.9 | 3.8; 3.1; 2.7 |
+| Worst second against worst | 31; 31; 49 | 24; 26; 31 |
+| Scans: goodput | 0.51; 0.57; 0.48 | 0.66; 0.69; 0.68 |
+| Its write p99 ratio, median second | 1.2 (with twice the steady p99); 2.2; 2.3 | 3.1; 2.8; 2.9 |
+| Worst second against worst | 6; 8; 21 | 18; 13; 18 |
+
+Over the peaks after the event, the goodput is 0.46 to 0.53 and 0.62 to 0.65, so the growth of the data explains little here.
+
+## Stalled reads, and scans that wait
+
+A read is charged an estimate until its first round ends, so 32 reads of a new connection that waited for a tablet without a quorum filled the limit. When no request of a flow makes progress for 250 ms on a shard with an unreduced limit, their estimates now stop counting.
+A scan that waits for a further turn has the page timeout as its deadline, and shedding looks at every waiter.
+
 ## What remains
 
 - A shard does not see saturated replicas on other nodes, and the flush signal has only a unit test.
-- An open-loop client that overloads the cluster is slowed for 5 s before it is refused. At twice the peak on three cores, 81% of the peak succeeded, but the load generator fell 5 s behind.
+- The worst second beside another client, probably its first, before it has low priority.
+- A scan evaluates for up to 10 ms without yielding, which only tables with static cells need. That probably sets the p99 beside scans; a shorter slice was not tried.
+- Stalled reads still hold at least 128 KiB of the memory for results each. By reading, about 150 of them exhaust it.
+- A shard runs at most 2,000 writes, which is 4,000 a second at a latency of 500 ms.

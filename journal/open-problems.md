@@ -8,7 +8,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 
 - **At full size, relief takes 3.4 times the floor** (1.9 for the median node). The CPU throttle still slows new nodes, and slow machines keep files for the backup ([where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way)).
 - A restore's downloads are bounded, but still leave a queue of 5 to 14 ms on the link ([link-budget](link-budget.md)).
-- **Request priorities cost goodput:** 0.42 beside a backfill and 0.63 beside scans, against 0.54 and 0.87 before. Requests still fail at 80% of the peak. One trial had 3,575 failed live requests, for an unknown reason ([fair-admission](fair-admission.md)).
+- **Priorities cost goodput:** 0.45 beside a backfill and 0.68 beside scans. The 30-minute run at 80% of the sustained peak has not run, nor have the reproduction scripts of load since the last changes of the queue ([fair-admission](fair-admission.md)).
 - **A backup no longer downloads the S3 objects that it reuses,** so it finds less damage.
 - [The last check](independent-check-digests-scans-restores.md) left one bug open. The scrub of S3 objects
   never reads a file that exceeds the rest of its budget.
@@ -18,7 +18,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 - Not built: a budget for the outbound link.
 - A standby must be restored again after a gap, and does not follow roles ([replay-and-standby](replay-and-standby.md#what-remains)).
 - The short fault run lacks its 40 runs under ASan. A whole run of CI took 34 minutes, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
-- Read, not run: about 32 reads that wait for tablets without a quorum can delay that client's other reads. A scan that waits for its turn has no deadline, and keeps the requests behind it from being shed.
+- Read, not run: about 150 reads that wait for tablets without a quorum exhaust a shard's memory for results.
 - The cluster simulator still deletes no backup, and never runs overlapping repairs.
 
 ## State of every bug
@@ -174,13 +174,13 @@ See [rolling-upgrades](rolling-upgrades.md).
 
 ## Isolation
 
-The figures of [fair admission](fair-admission.md) are from three runs on three idle nodes, and those of the [disk scheduler](disk-scheduler.md) from single runs on a busy machine. None read its rows back.
+The figures of [fair admission](fair-admission.md) are from three runs on three idle nodes. Those of the [disk scheduler](disk-scheduler.md) are from single runs on a busy machine, which read no rows back.
 
-- **Missed: the latency beside another client.** The p99 rises 3 times beside a backfill. One run that cycled through seven variants, the old one included, had 3,575 failed live requests.
-- **Missed: the goodput beside a backfill** is 0.42 to 0.48, and 0.61 to 0.65 beside scans. Priority lowered both.
+- **Missed: the latency beside another client.** The p99 rises 3 times beside a backfill or scans, and up to 47 times in the worst second.
+- **Missed: the goodput beside a backfill** is 0.41 to 0.48, and 0.66 to 0.69 beside scans. It trades against the other client's latency.
 - **Missed: the CPU time and the peak of writes** ([write-batching](write-batching.md)). A driver that finds the node but not the shard spreads its writes over all peers of the node; passing them to the owning shard was not built.
-- **Missed: no failure at 80% of the peak.** All three runs of 30 s had 50,000 or more; that peak is measured on empty tables. The 30-minute run was not repeated.
-- An overloading client is now slowed for 5 s before it is refused; its latency was 2 to 5 s. The overload figures of the manual are from before that.
+- **Not shown: no failure at 80% of the peak.** The failed runs offered more than the sustained peak, and short backlogs were shed. Both are corrected, but `soak` has not run since.
+- An overloading client with under 100,000 requests in flight is slowed, and not refused; the load generator's p99 is then 5.6 s.
 - A shard does not see saturated replicas on other nodes. In simulation, a backfill that overloads the core made requests fail; the cause was not found.
 - **Missed: 1.5 times the steady p99 during a scale-out.** Uploads and a source's pulls have no common budget, and the rows of a repair are outside the inbound one ([link-budget](link-budget.md)).
 - With clients, a saturated disk gives up 4 to 7% of its bandwidth. Client reads and deletions are not charged.

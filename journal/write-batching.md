@@ -172,3 +172,25 @@ the CPU time, since TCP acknowledges every second small segment. Only the client
 
 **No regression since `f53864a` was visible.** In three alternating pairs on that contended host, a write at the routed peak took 37, 48 and 51 µs with it, and 53, 47 and 47 µs with `ac860f4`.
 Unrouted, it was 78, 92 and 83 against 85, 91 and 75. A difference of 20% would be within this noise.
+
+On 24 nodes, before one batch in flight, the peak for each core was 38,300 (31,900-42,500) with routing and 24,900 (21,000-27,900) without, against 23,200 and 17,800 in release 0.1.0. The same cores as 3 nodes of 8 shards reached 44,500.
+The Apache Java driver 4.19 at its defaults limited the rate to 16,000, at 36 µs for each write.
+
+## A minimum time between wake-ups, again (rejected)
+
+At the reference load nothing is batched, so a write costs 8 wake-ups, 5 packets and 3 syncs. The profile has 10% of a core in receiving packets and waking their readers, 4% in sending, 9% in the disk and io_uring, and 10% in user code.
+One log for several shards, or one connection for each pair of nodes, would replace a sync or a packet by two wake-ups. So only fewer wake-ups were tried: an idle loop waited for a timeout instead of the first completion.
+
+Paired trials on a busy machine, two samples each, with 16 or 32 connections for each shard. Each cell has the CPU time for a request in µs; the median latency and the p99 in ms.
+
+| Minimum time | 6 nodes, shared disk | 3 nodes, syncs of 0.5 ms | Syncs of 2 ms | Those, at 4,700 requests/s for each core |
+|---|---|---|---|---|
+| None | | 184; 3.0, 6.4 | 115; 7.8, 13.5 | 102; 9.2, 14.8 |
+| 250 µs | 192; 1.5, 5.1 | 186; 3.6, 5.8 | 159; 8.9, 12.8 | 99; 9.6, 14.7 |
+| 500 µs | 142; 3.1, 7.8 | 150; 4.4, 6.8 | 144; 9.7, 13.6 | 95; 10.7, 15.6 |
+| 1 ms | 119; 4.9, 8.2 | 145; 5.5, 9.4 | 95; 10.8, 27.3 | 83; 12.0, 15.8 |
+
+No value reaches 90 µs at the reference load, and each adds three to five times itself to the latency. A time in proportion to the round trip would be harmless, but a long round trip already forms batches, and the gain is then within the noise.
+A shard cannot tell an open-loop client from one that waits for its responses, and the time that it saves is idle time.
+
+At the peak, about 70% of the samples are in user code, and no function has over 4%. Prefetches of the allocation cache have 5%, and the lookups of a write's tablet and replica about 10%; both wait for cache misses. Nothing was changed there.
