@@ -35,5 +35,5 @@ I expected the search for new destinations among 250 nodes. The profile had 44% 
 every tablet in random order, although nearly all their nodes had nothing left to send. A sweep now leaves a replica group as soon as none of its shards can send even its smallest tablet,
 and prefetches the next tablets. The schedule of 393,268 moves has the same hash as before.
 
-On a busy machine that took the first plan from 5.6 s to 1.9 s, where later plans took 1.1 to 1.4 s. The profile is now flat, and mostly misses of the cache and the TLB.
+On a busy machine that took the first plan from 5.6 s to 1.9 and 2.2 s in single runs (the old planner took 2.7 s once, when the machine was less busy), where later plans took 1.1 to 1.4 s. The profile is now flat, and mostly misses of the cache and the TLB.
 Huge pages (`MIMALLOC_ALLOW_LARGE_OS_PAGES=1`) gave 13 to 32% in one run. They were left off, because they apply to all memory of a node.
