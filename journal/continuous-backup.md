@@ -57,6 +57,8 @@ That is 5 to 13% of the peak. A profile gave Zstandard up to 5.8% of a node, MD5
 | -8 | 1.34 | 750 |
 
 Level -3 is used. Its own series is inconclusive, because builds and tests ran beside it and the last pair overlapped the start of CI: off 126,800; 138,300; 166,900, and on 110,100; 99,600; 65,100.
+**So the target of under 10% is not shown.** The profile adds up to about 8%, but four of the six pairs lost more than 10%. MinIO shared the nodes' disk and the load generator's cores, which may explain the rest.
+The next step is the same comparison on an idle machine, with the store on another disk.
 
 The lag was at most 16 s at the peak. At 20,000 writes/s it was 6 to 12 s while a node joined, and 19 s while one was killed. A pause of MinIO for 33 s raised it to 45 s, and neither that, nor a restart of MinIO,
 nor one of all nodes failed a request or left a gap.

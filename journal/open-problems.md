@@ -19,6 +19,7 @@ The figures under Transfers, Data path and Scale are from before the fair queue,
 - A standby must be restored again after a gap, and does not follow roles ([replay-and-standby](replay-and-standby.md#what-remains)).
 - The short fault run lacks its 40 runs under ASan. A whole run of CI took 34 minutes, with most objects compiled anew; the targets are 25 and 15. Its short tests and clang-tidy run last, so their failures appear late.
 - Read, not run: about 150 reads that wait for tablets without a quorum exhaust a shard's memory for results.
+- The [cost of continuous backup](continuous-backup.md#measurements) at the peak was measured only on a busy machine, where it was over 10% in four of six pairs of runs.
 - The cluster simulator still deletes no backup, and never runs overlapping repairs.
 
 ## State of every bug
