@@ -46,10 +46,23 @@ The alternating runs gave 119 MB/s for a split and 49 for a major compaction, wi
 
 - A split of small files is a flat profile: the kernel has 35%, the outline with its 26 allocations 15%, and the blocks around the middle token and the runs below 64 KiB 15%.
 - In a major compaction, a block that late rows overlap is decoded, hashed and encoded again, although it comes out unchanged, because those rows go to another window. That is half of the time.
-  The writer could copy such a block when the slices of one window cover all of it; that was not built.
+  That has since been removed; see below.
 - With text, zstd takes a third of a merge, and slices of five rows another third.
 
+## Copying past late rows
+
+A merge now offers a block of one partition although other inputs have rows within it, if those rows have other keys and go to another time window. The outline has the keys, so the cells are never decoded.
+In single runs a major compaction of 20 million rows went from 59 to 80 MB/s for each core. Removing any of the four conditions (other keys, another window, no header, the other input's chunk reaches the block's end) fails
+`MajorCompactionsOfLateWritesStoreWhatTheRulesForRowsGive`; its first version missed the last two.
+
+Two other designs lost on paper. A writer that recognizes the slices of a whole block would still decode its cells, a tenth of the time. Forwarding only past shadows helps only at the bounds of passes, which the model has and daily windows mostly lack.
+
+What remains is the late rows themselves, which are merged and encoded, the blocks at whose start another input also makes an offer, and the same cost for each file as in a split.
+A second profile of a split showed no item above 11%: the outline, the encoding of small runs, and then the kernel's writes, reads and unlinks. It was left as it is.
+
 ## Write amplification above 95%
+
+[Rewrites on a nearly full disk](rewrites-on-full-disks.md) has since changed the policy that this section describes.
 
 `amplification-90` has 3.5, and 4.6 on the untuned schema. `amplification-96` had 5.6 and 87. Every insert of a map writes a tombstone, and above 95% each flush with a tombstone started a major compaction.
 A file now records whether all its tombstones are part of overwrites. In the simulator, inserts with such tombstones have 3.65 at 95.8%, as others do.

@@ -42,3 +42,22 @@ With disks of 1 GiB, `dense` moves 14,600 files of 35 KB in a floor of 1.2 s, wh
 already use 80% of the cores. So its 8.3 to 8.6 times the floor says little about files of 45 MB. `--replicas-per-core` makes them larger; with 600 KB it was 9.0, and the
 background throttle held the moves back throughout. `small-rows` took 1.48 times its floor. On a separate machine, beside other benchmarks, `dense` took 6.8, 8.3 and 24.7 times its floor, and one local run took 31; the host was overloaded in the last two.
 Splits completed in every run, and no request failed. None of these runs read its rows back.
+
+## Where `dense` spends its cores
+
+These are profiles of `dense --nodes 3 --added-nodes 1` on a busy machine, without a read-back. With files of 100 KB it took 6.7 times the floor, and with 2 MB (`--replicas-per-core 24 --no-splits`) 3.0.
+The old nodes' cores were full, and the transfer was a small part of that.
+
+| Cost | Share of the core | Change |
+|---|---|---|
+| Old nodes: a point read checks 90 filters, each through about seven dependent cache misses and a splice of the LRU list | 11.8% with files of 2 MB | Each step is taken for all files, with prefetches, and a flag replaces the splice: 2.3%. That run took 2.1 times the floor, but the machine was also less busy |
+| New node, 100 KB: the kernel's write, sync, create and rename | 9%, 9%, 6% and 4% | None |
+| The same: closing on another thread; unlinking the name that was just renamed; looking up the entry for its path | About 3%; 1%; 1% | Removed, and not measured again |
+| New node, 2 MB: the page cache (write, write-back, eviction) | 23% | None |
+| The same: the socket's receive; two checksums; three copies | 7%; 4.5%; 6% | One copy is gone |
+
+A new node spends about 1 ms on a file of 100 KB, which passes between threads five times, and the floor leaves 0.2 ms. Only fewer files would close that gap, which needs files that hold several windows.
+
+With large files a received byte cost 2.5 ns, so 3.1 Gbit/s would take a whole core without its clients. **That misses the target**, and three quarters of it are in the kernel. The copies and checksums that the plan blamed are a quarter.
+Direct writes would remove up to half. They were not built, because the disk scheduler paces write-backs and not writes, and a new file would lose its cached index.
+The frame's checksum stays, although the file has its own: a wrong file checksum blames the source's disk.

@@ -17,3 +17,23 @@ so a full disk frees space as quickly as before.
 | Ordinary thresholds for all until the limit is near | A table that fills the disk would stay at 95.8% instead of 93%, where backups lose their pins and no move can arrive |
 | Wait for the first refused write | Turns disk work into failed requests |
 | Sample the deletions, like overwrites | One partition deletion among 10,000 inserts is missed, and it may hide most of the tablet |
+
+## What it gained
+
+`SmallTableAmplificationTest` runs one size-tiered replica at 95.5% in the simulator, with a flush in each second.
+
+| Writes | Without the rule | With it |
+|---|---|---|
+| Rows with a TTL, beside a large static table | 14.6 | 4.7 |
+| Overwrites, beside that table | 95 | 4.3 |
+| Inserts, and one deletion for ten | 150 | 3.9 |
+
+In single runs of `amplification-96`, `positions` went from 5.0 to 3.5, which is its figure at 90%. The untuned schema went from 64 to 5.5, at a mean level of 95.3%; it has 4.5 at 90%.
+
+## What went wrong
+
+The untuned schema first stayed at 18 to 36, and two attempts to grade the thresholds changed little. Then its run at "90%" turned out to peak at 91.3%. The tombstones of its maps stay for `gc_grace_seconds`,
+so the table grows by a point in each TTL, and the run at "95.7%" pressed against the write limit, where eager rewrites are all that admits the next write. The model now allows for that growth.
+So the 64 and the 5.5 are not from the same tool. A table that does press against the limit had 19 to 36 with the rule.
+
+The first threshold for a merge of deletions was 1/32 of the group. Small groups met it by the rounding of their blocks alone, which gave 5.6 instead of 3.9.

@@ -46,3 +46,4 @@ The [manual](../docs/reference/performance.md#aggregates) has the final figures:
 - The coordinator reads unresolved ranges one at a time. With one replica down and another far behind, a scan is about as slow as before.
 - A slow or paused replica delays a statement by 600 ms; the row path hedges after 50 ms at most.
 - A replica finishes the requests that it has queued, also if their statement has ended.
+- A later profile of the untuned schema found no single cause: classifying rows one at a time is 31% of the samples, outlines with their many shapes 16%, and building overwritten rows 17%. Nothing was changed.
